@@ -1,0 +1,1 @@
+//! The stand-in ledger as a pure state machine.

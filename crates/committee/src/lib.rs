@@ -1,0 +1,1 @@
+//! A validator, and the collector that turns votes into certificates.

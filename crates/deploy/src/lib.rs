@@ -1,0 +1,1 @@
+//! Making a network's keys and files, and supervising its processes.

@@ -1,0 +1,1 @@
+//! Scenarios, load, faults, attackers, audit and simulation.

@@ -1,0 +1,1 @@
+//! Messages, lane trees, certificates, evidence, and the light client that checks them.

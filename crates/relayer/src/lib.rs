@@ -1,0 +1,1 @@
+//! The courier, and the watch for conflicts.

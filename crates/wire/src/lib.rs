@@ -1,0 +1,1 @@
+//! What Tidewater's processes say to each other.
