@@ -1,0 +1,35 @@
+//! What every command's process needs before it starts: a log, enough file descriptors, a runtime.
+
+use std::io::{IsTerminal, stderr};
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tracing_subscriber::EnvFilter;
+
+/// Libraries speak only of trouble, unless `TIDEWATER_LOG` says otherwise.
+const DEFAULT_LOG: &str = "warn,tidewater=info";
+
+/// What to ask for where the hard limit is infinite, which some systems refuse to grant.
+const AMPLE_FILES: u64 = 10_240;
+
+pub fn log_to_stderr(json: bool) {
+    let filter = EnvFilter::try_from_env("TIDEWATER_LOG").unwrap_or_else(|_| DEFAULT_LOG.into());
+    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
+    if json { log.json().init() } else { log.with_ansi(stderr().is_terminal()).init() }
+}
+
+/// The usual soft limit of 1,024 is fewer than a replica's connections and files.
+pub fn raise_open_file_limit() {
+    let limit = getrlimit(Resource::Nofile);
+    let raised = Rlimit { current: limit.maximum.or(Some(AMPLE_FILES)), ..limit };
+    if let Err(error) = setrlimit(Resource::Nofile, raised) {
+        tracing::warn!(%error, "could not raise the limit on open files");
+    }
+}
+
+/// Runs `work` to its end on this thread alone.
+pub fn on_one_thread<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(work);
+    runtime.shutdown_background();
+    result
+}
