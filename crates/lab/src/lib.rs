@@ -1,1 +1,4 @@
 //! Scenarios, load, faults, attackers, audit and simulation.
+
+pub mod scenario;
+pub mod seed;

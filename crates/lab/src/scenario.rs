@@ -1,0 +1,101 @@
+//! A scenario: a network, its traffic, its faults, and what must hold.
+//!
+//! The format is described in `scenarios/README.md`. A [`Scenario`] has been checked: every name
+//! in it exists and every value is possible. Whether the network can survive it is not checked.
+
+mod episode;
+mod expect;
+mod fault;
+mod keys;
+mod names;
+mod traffic;
+
+use std::{str::FromStr, time::Duration};
+
+use serde::Deserialize;
+
+pub use episode::Episode;
+pub use expect::{Bound, Expectation};
+pub use fault::{Action, Behaviour, Disk, Fault};
+pub use keys::Mistake;
+pub use names::{Node, Size};
+pub use traffic::{MAX_PAYLOAD, Mix, Payload, Phase, Traffic};
+
+use keys::{Flaw, Key, seconds};
+
+/// One file's content, with the defaults filled in.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// What it shows, in a sentence.
+    pub about: String,
+    /// How long the run waits for the last messages after the last phase.
+    pub drain_timeout: Duration,
+    /// How many nodes of each kind start.
+    pub network: Size,
+    /// How many accounts are funded at genesis, over all the ledgers.
+    pub accounts: u64,
+    /// The load, one phase after another. Never empty.
+    pub phases: Vec<Phase>,
+    /// The faults, in the file's order.
+    pub faults: Vec<Fault>,
+    /// What must hold besides the safety promises.
+    pub expect: Vec<Expectation>,
+}
+
+impl Scenario {
+    /// How long the phases last together.
+    pub fn length(&self) -> Duration {
+        self.phases.iter().map(|phase| phase.length).sum()
+    }
+
+    /// Whether the file asks for a conflict to be proven.
+    pub fn expects_evidence(&self) -> bool {
+        self.expect.iter().any(|it| it.key == "evidence" && it.bound != Bound::AtMost(0.0))
+    }
+}
+
+impl FromStr for Scenario {
+    type Err = Mistake;
+
+    fn from_str(text: &str) -> Result<Self, Mistake> {
+        toml::from_str::<File>(text)
+            .map_err(Flaw::from)
+            .and_then(File::check)
+            .map_err(|flaw| flaw.within(text))
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct File {
+    #[serde(default)]
+    about: String,
+    drain_timeout_s: Key<f64>,
+    #[serde(default)]
+    network: names::SizeKeys,
+    #[serde(default)]
+    traffic: traffic::TrafficKeys,
+    #[serde(default)]
+    phase: Vec<toml::Spanned<traffic::PhaseKeys>>,
+    #[serde(default)]
+    fault: Vec<fault::FaultKeys>,
+    #[serde(default)]
+    expect: expect::ExpectKeys,
+}
+
+impl File {
+    fn check(self) -> Result<Scenario, Flaw> {
+        let network = self.network.check()?;
+        let phases = traffic::phases(&self.traffic, &self.phase, network)?;
+        let length = phases.iter().map(|phase| phase.length).sum();
+        Ok(Scenario {
+            about: self.about,
+            drain_timeout: seconds(&self.drain_timeout_s)?.unwrap_or(Duration::from_secs(120)),
+            network,
+            accounts: self.traffic.accounts(network)?,
+            faults: fault::faults(&self.fault, network, length)?,
+            expect: self.expect.check()?,
+            phases,
+        })
+    }
+}

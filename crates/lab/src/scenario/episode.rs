@@ -1,0 +1,59 @@
+//! A scenario's faults as they fall under one seed: every repetition unrolled, every `pick` drawn.
+
+use std::time::Duration;
+
+use rand::seq::index;
+
+use super::{Action, Behaviour, Node, Scenario};
+use crate::seed::Seed;
+
+/// One occurrence of a fault. Times count from the start of the first phase.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Episode {
+    /// When it begins.
+    pub start: Duration,
+    /// When it ends, if it does. That may be after the last phase.
+    pub end: Option<Duration>,
+    /// What happens.
+    pub action: Action,
+    /// To whom, in the order in which the file names them.
+    pub who: Vec<Node>,
+}
+
+impl Episode {
+    /// Whether it is in force at `time`.
+    pub fn covers(&self, time: Duration) -> bool {
+        self.start <= time && self.end.is_none_or(|end| time < end)
+    }
+
+    /// Each attacker with the behaviour dealt to it. Empty unless the action is Byzantine.
+    pub fn attackers(&self) -> impl Iterator<Item = (Node, Behaviour)> {
+        let behaviours = match &self.action {
+            Action::Byzantine(behaviours) => behaviours.as_slice(),
+            _ => &[],
+        };
+        self.who.iter().copied().zip(behaviours.iter().copied().cycle())
+    }
+}
+
+impl Scenario {
+    /// All occurrences of all faults, by their start, and in the file's order at one moment.
+    pub fn episodes(&self, seed: Seed) -> Vec<Episode> {
+        let mut episodes = Vec::new();
+        for (number, fault) in (0..).zip(&self.faults) {
+            let mut draws = seed.stream("fault", number);
+            for start in fault.starts(self.length()) {
+                let mut drawn = index::sample(&mut draws, fault.who.len(), fault.pick).into_vec();
+                drawn.sort_unstable();
+                episodes.push(Episode {
+                    start,
+                    end: fault.lasts.map(|lasts| start + lasts),
+                    action: fault.action.clone(),
+                    who: drawn.into_iter().map(|place| fault.who[place]).collect(),
+                });
+            }
+        }
+        episodes.sort_by_key(|episode| episode.start);
+        episodes
+    }
+}

@@ -1,0 +1,267 @@
+//! The `[[fault]]` tables: what goes wrong, for whom, and when.
+
+use std::{fmt, time::Duration};
+
+use serde::Deserialize;
+use toml::Spanned;
+
+use super::{
+    Node, Size,
+    keys::{Flaw, Key, bounded, moment, or, seconds},
+};
+
+/// More repetitions than this are taken for a slip of the pen.
+const MAX_REPETITIONS: usize = 100_000;
+
+/// A fault as written. [`Scenario::episodes`](super::Scenario::episodes) draws its occurrences.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Fault {
+    /// When it begins, from the start of the first phase.
+    pub at: Duration,
+    /// How long it lasts, if it ends.
+    pub lasts: Option<Duration>,
+    /// The period with which it repeats until the phases end.
+    pub every: Option<Duration>,
+    /// What happens.
+    pub action: Action,
+    /// To whom.
+    pub who: Vec<Node>,
+    /// To how many of them: all, unless the file says `pick`.
+    pub pick: usize,
+}
+
+/// What a fault does.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Action {
+    /// SIGKILL, and a new start when the fault ends.
+    Kill(Disk),
+    /// SIGSTOP, then SIGCONT.
+    Pause,
+    /// Traffic is lost silently.
+    Partition {
+        /// The other side: everyone else, if `None`.
+        from: Option<Vec<Node>>,
+        /// Only what `who` sends is lost.
+        one_way: bool,
+    },
+    /// Traffic is slower, each way.
+    Delay {
+        /// The other side: everyone else, if `None`.
+        from: Option<Vec<Node>>,
+        /// What is always added.
+        by: Duration,
+        /// The most that is added at random.
+        jitter: Duration,
+    },
+    /// The nodes keep their keys and misbehave, in these ways, dealt out in turn.
+    Byzantine(Vec<Behaviour>),
+    /// The committee replaces the nodes with new validators, which take the next free numbers.
+    Rotate,
+}
+
+/// What a killed node finds when it starts again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Disk {
+    /// Its data, as it was.
+    Kept,
+    /// Nothing.
+    Empty,
+    /// A copy taken this long before the kill.
+    Stale(Duration),
+}
+
+/// A way to misbehave. `scenarios/README.md` says what each means for each role.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[serde(rename_all = "lowercase")]
+#[allow(missing_docs)]
+pub enum Behaviour {
+    Silent,
+    Slow,
+    Selective,
+    Equivocate,
+    Forge,
+    Premature,
+    Garbage,
+    Flood,
+    Replay,
+    Reorder,
+    Skip,
+    Tamper,
+    Misroute,
+    Nibble,
+    Stall,
+    Lie,
+    Censor,
+}
+
+impl Behaviour {
+    /// The behaviours open to a node of this role.
+    pub fn open_to(node: Node) -> &'static [Self] {
+        use Behaviour::*;
+        match node {
+            Node::Validator(_) => {
+                &[Silent, Slow, Selective, Equivocate, Forge, Premature, Garbage, Flood]
+            }
+            Node::Relayer(_) => {
+                &[Replay, Reorder, Skip, Tamper, Misroute, Forge, Nibble, Stall, Flood]
+            }
+            Node::Replica { .. } => &[Equivocate, Lie, Censor],
+        }
+    }
+}
+
+impl fmt::Display for Behaviour {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&format!("{self:?}").to_lowercase())
+    }
+}
+
+impl Fault {
+    /// When each occurrence begins, in a scenario whose phases last `length`.
+    pub fn starts(&self, length: Duration) -> impl Iterator<Item = Duration> {
+        let again = move |&at: &Duration| Some(at + self.every?).filter(|&next| next < length);
+        std::iter::successors(Some(self.at), again)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Verb {
+    Kill,
+    Pause,
+    Partition,
+    Delay,
+    Byzantine,
+    Rotate,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum DiskKey {
+    Kept,
+    Empty,
+    Stale,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct FaultKeys {
+    at: Spanned<f64>,
+    seconds: Key<f64>,
+    every: Key<f64>,
+    #[serde(rename = "do")]
+    verb: Spanned<Verb>,
+    who: Spanned<Vec<Spanned<String>>>,
+    pick: Key<usize>,
+    disk: Option<Spanned<DiskKey>>,
+    stale_s: Key<f64>,
+    from: Key<Vec<Spanned<String>>>,
+    one_way: Key<bool>,
+    ms: Key<f64>,
+    jitter_ms: Key<f64>,
+    behaviour: Key<Vec<Behaviour>>,
+}
+
+/// Checks the faults. They may name the validators that a rotation brings in.
+pub(super) fn faults(keys: &[FaultKeys], size: Size, length: Duration) -> Result<Vec<Fault>, Flaw> {
+    let mut grown = size;
+    for rotation in keys.iter().filter(|keys| *keys.verb.get_ref() == Verb::Rotate) {
+        let fault = rotation.check(Size { validators: u16::MAX, ..size }, length)?;
+        let newcomers = u16::try_from(fault.pick * fault.starts(length).count());
+        grown.validators = grown.validators.saturating_add(newcomers.unwrap_or(u16::MAX));
+    }
+    keys.iter().map(|keys| keys.check(grown, length)).collect()
+}
+
+impl FaultKeys {
+    fn check(&self, size: Size, length: Duration) -> Result<Fault, Flaw> {
+        self.refuse_strays()?;
+        let who = size.resolve(&self.who)?;
+        let pick = or(&self.pick, who.len(), 1..=who.len())?;
+        let fault = Fault {
+            at: Duration::from_secs_f64(bounded(&self.at, 0.0..=length.as_secs_f64())?),
+            lasts: seconds(&self.seconds)?,
+            every: seconds(&self.every)?,
+            action: self.action(size, &who, pick)?,
+            who,
+            pick,
+        };
+        match &self.every {
+            Some(every) if fault.starts(length).nth(MAX_REPETITIONS).is_some() => {
+                Err(Flaw::at(every.span(), format!("more than {MAX_REPETITIONS} repetitions")))
+            }
+            _ => Ok(fault),
+        }
+    }
+
+    /// A key that means nothing for this verb is a mistake, not something to ignore.
+    fn refuse_strays(&self) -> Result<(), Flaw> {
+        fn stray<T>(key: &Key<T>, belongs: bool, home: &str) -> Result<(), Flaw> {
+            match key {
+                Some(key) if !belongs => {
+                    Err(Flaw::at(key.span(), format!("this key goes only with {home}")))
+                }
+                _ => Ok(()),
+            }
+        }
+        let verb = *self.verb.get_ref();
+        let stale = matches!(self.disk.as_ref().map(Spanned::get_ref), Some(DiskKey::Stale));
+        stray(&self.disk, verb == Verb::Kill, "`kill`")?;
+        stray(&self.stale_s, stale, "`disk = \"stale\"`")?;
+        stray(&self.from, matches!(verb, Verb::Partition | Verb::Delay), "`partition` or `delay`")?;
+        stray(&self.one_way, verb == Verb::Partition, "`partition`")?;
+        stray(&self.ms, verb == Verb::Delay, "`delay`")?;
+        stray(&self.jitter_ms, verb == Verb::Delay, "`delay`")?;
+        stray(&self.behaviour, verb == Verb::Byzantine, "`byzantine`")?;
+        stray(&self.seconds, verb != Verb::Rotate, "a fault that can end")
+    }
+
+    fn action(&self, size: Size, who: &[Node], pick: usize) -> Result<Action, Flaw> {
+        let from = self.from.as_ref().map(|names| size.resolve(names)).transpose()?;
+        let millis = |key| or(key, 0.0, 0.0..=600e3).map(|ms| Duration::from_secs_f64(ms / 1e3));
+        Ok(match self.verb.get_ref() {
+            Verb::Kill => Action::Kill(self.disk()?),
+            Verb::Pause => Action::Pause,
+            Verb::Partition => {
+                let one_way = self.one_way.as_ref().is_some_and(|key| *key.get_ref());
+                Action::Partition { from, one_way }
+            }
+            Verb::Delay if self.ms.is_none() && self.jitter_ms.is_none() => {
+                return Err(Flaw::at(self.verb.span(), "`delay` needs `ms`"));
+            }
+            Verb::Delay => {
+                Action::Delay { from, by: millis(&self.ms)?, jitter: millis(&self.jitter_ms)? }
+            }
+            Verb::Byzantine => Action::Byzantine(self.behaviours(who, pick)?),
+            Verb::Rotate if who.iter().all(|node| matches!(node, Node::Validator(_))) => {
+                Action::Rotate
+            }
+            Verb::Rotate => return Err(Flaw::at(self.who.span(), "only validators rotate")),
+        })
+    }
+
+    fn disk(&self) -> Result<Disk, Flaw> {
+        let age = self.stale_s.as_ref().map_or(Ok(Duration::from_secs(5)), moment)?;
+        Ok(match self.disk.as_ref().map(Spanned::get_ref) {
+            None | Some(DiskKey::Kept) => Disk::Kept,
+            Some(DiskKey::Empty) => Disk::Empty,
+            Some(DiskKey::Stale) => Disk::Stale(age),
+        })
+    }
+
+    fn behaviours(&self, who: &[Node], pick: usize) -> Result<Vec<Behaviour>, Flaw> {
+        let Some(key) = self.behaviour.as_ref().filter(|key| !key.get_ref().is_empty()) else {
+            return Err(Flaw::at(self.verb.span(), "`byzantine` needs a `behaviour` list"));
+        };
+        let listed = key.get_ref();
+        for (turn, &node) in who.iter().enumerate() {
+            // After a draw, any behaviour may fall to any node.
+            let possible =
+                if pick < who.len() { listed } else { &listed[turn % listed.len()..][..1] };
+            if let Some(odd) = possible.iter().find(|it| !Behaviour::open_to(node).contains(it)) {
+                return Err(Flaw::at(key.span(), format!("{node} has no behaviour `{odd}`")));
+            }
+        }
+        Ok(listed.clone())
+    }
+}
