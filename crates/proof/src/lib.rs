@@ -1,1 +1,51 @@
 //! Messages, lane trees, certificates, evidence, and the light client that checks them.
+//!
+//! This crate holds all of Tidewater's trust. It does no I/O and reads no clock.
+//! `docs/protocol.md` specifies every byte and rule in it.
+//!
+//! Whatever has a decoder is untrusted. [`Certified`], [`Final`] and [`Proven`]
+//! have none: only verification makes them.
+
+#![no_std]
+
+extern crate alloc;
+
+mod bls;
+mod certificate;
+mod checkpoint;
+mod codec;
+mod committee;
+mod delivery;
+mod digest;
+mod ed25519;
+mod finality;
+mod genesis;
+mod ids;
+mod message;
+mod refusal;
+mod text;
+mod tree;
+mod vote;
+
+pub use bls::{CompactSignature, PublicKey, VoteKey, VoteSignature};
+pub use bytes::Bytes;
+pub use certificate::{Certificate, Certified, Signers};
+pub use checkpoint::Checkpoint;
+pub use codec::{Decode, Encode, Malformed, Reader};
+pub use committee::{Committee, MAX_MEMBERS, Member, faults, quorum};
+pub use delivery::{Delivery, Excerpt, Proven};
+pub use digest::Digest;
+pub use ed25519::{Signature, SigningKey, VerifyingKey, verify_batch};
+pub use finality::{Final, Finality, Header};
+pub use genesis::{Genesis, LedgerKeys, MAX_LEDGERS};
+pub use ids::{Epoch, Height, Lane, LedgerId, MessageId, NetworkId, Seat, Sequence};
+pub use message::{Bodies, MAX_BODY, Message, Run, RunBuilder};
+pub use refusal::Refusal;
+pub use text::Unreadable;
+pub use tree::{
+    ConsistencyProof, Frontier, MemoryTree, Nodes, RangeProof, TreeHead, leaf_hash, node_hash,
+};
+pub use vote::Vote;
+
+#[doc(hidden)]
+pub use alloc::vec::Vec as __Vec;

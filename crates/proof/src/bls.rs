@@ -1,0 +1,178 @@
+//! BLS12-381 for validators, in Ethereum's suite: keys in G1, with proofs of possession.
+//! A [`PublicKey`] is always in the subgroup and never the identity. An aggregate says who signed
+//! only if each key's possession was proved, which [`crate::Committee`] sees to.
+
+use alloc::vec::Vec;
+use core::cmp::Ordering;
+use core::fmt;
+use core::hash::{Hash, Hasher};
+
+use blst::{BLST_ERROR, min_pk};
+
+use crate::text::hexadecimal;
+use crate::{Decode, Digest, Encode, Malformed, Reader, Refusal, canonical};
+
+const SIGNING: &[u8] = b"BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
+const POSSESSION: &[u8] = b"BLS_POP_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
+
+/// A validator's secret key.
+#[derive(Clone)]
+pub struct VoteKey(min_pk::SecretKey);
+
+impl VoteKey {
+    /// Derives a key from 32 random bytes.
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(min_pk::SecretKey::key_gen(&seed, &[]).expect("32 bytes are enough"))
+    }
+
+    /// The key with this big-endian scalar, if it is one.
+    pub fn from_scalar(scalar: [u8; 32]) -> Option<Self> {
+        min_pk::SecretKey::from_bytes(&scalar).ok().map(Self)
+    }
+
+    /// The secret scalar.
+    pub fn scalar(&self) -> [u8; 32] {
+        self.0.to_bytes()
+    }
+
+    /// The public half.
+    pub fn public_key(&self) -> PublicKey {
+        let point = self.0.sk_to_pk();
+        PublicKey { point, bytes: point.compress() }
+    }
+
+    /// The proof that this key's owner knows it.
+    pub fn possession(&self) -> CompactSignature {
+        CompactSignature(self.0.sign(&self.public_key().bytes, POSSESSION, &[]).compress())
+    }
+
+    /// Signs a tagged digest.
+    pub fn sign(&self, digest: &Digest) -> VoteSignature {
+        VoteSignature(self.0.sign(&digest.0, SIGNING, &[]))
+    }
+}
+
+impl fmt::Debug for VoteKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "VoteKey(for {:?})", self.public_key())
+    }
+}
+
+/// A validator's public key.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct PublicKey {
+    point: min_pk::PublicKey,
+    bytes: [u8; 48],
+}
+
+hexadecimal!(PublicKey, "a BLS key of 96 hexadecimal digits");
+
+impl PublicKey {
+    /// Whether `proof` shows that somebody knows this key's secret.
+    pub fn is_possessed(&self, proof: &CompactSignature) -> bool {
+        proof.expand().is_ok_and(|proof| {
+            proof.0.verify(true, &self.bytes, POSSESSION, &[], &self.point, false)
+                == BLST_ERROR::BLST_SUCCESS
+        })
+    }
+
+    /// The x coordinate, which a key shares only with its negation.
+    pub(crate) fn unsigned(&self) -> [u8; 48] {
+        let mut bytes = self.bytes;
+        bytes[0] &= !0x20;
+        bytes
+    }
+}
+
+impl Ord for PublicKey {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.bytes.cmp(&other.bytes)
+    }
+}
+
+impl PartialOrd for PublicKey {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Hash for PublicKey {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.bytes.hash(state);
+    }
+}
+
+impl Encode for PublicKey {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.bytes.encode(out);
+    }
+}
+
+impl Decode for PublicKey {
+    fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+        let bytes: [u8; 48] = reader.read()?;
+        let point = min_pk::PublicKey::key_validate(&bytes);
+        point.map(|point| Self { point, bytes }).map_err(|_| Malformed::Invalid("BLS key"))
+    }
+}
+
+/// A signature as a point on the curve. It travels uncompressed, in 192 bytes, so that a
+/// collector adds votes without taking a square root for each.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct VoteSignature(min_pk::Signature);
+
+hexadecimal!(VoteSignature, "a BLS signature of 384 hexadecimal digits");
+
+impl VoteSignature {
+    /// The sum of `signatures`, unless there are none.
+    pub fn sum<'a>(signatures: impl IntoIterator<Item = &'a Self>) -> Option<Self> {
+        let points: Vec<_> = signatures.into_iter().map(|signature| &signature.0).collect();
+        let sum = min_pk::AggregateSignature::aggregate(&points, false).ok()?;
+        Some(Self(sum.to_signature()))
+    }
+
+    /// Checks that this is the sum of the signatures of all `keys` over `message`.
+    pub fn verify<'a>(
+        &self,
+        message: &[u8],
+        keys: impl IntoIterator<Item = &'a PublicKey>,
+    ) -> Result<(), Refusal> {
+        let points: Vec<_> = keys.into_iter().map(|key| &key.point).collect();
+        match self.0.fast_aggregate_verify(true, message, SIGNING, &points) {
+            BLST_ERROR::BLST_SUCCESS => Ok(()),
+            _ => Err(Refusal::BadSignature),
+        }
+    }
+
+    /// The same signature in 96 bytes.
+    pub fn compact(&self) -> CompactSignature {
+        CompactSignature(self.0.compress())
+    }
+}
+
+impl Encode for VoteSignature {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.0.serialize().encode(out);
+    }
+}
+
+impl Decode for VoteSignature {
+    fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+        let point = min_pk::Signature::deserialize(reader.slice(192)?);
+        point.map(Self).map_err(|_| Malformed::Invalid("BLS signature"))
+    }
+}
+
+/// A compressed signature. It stays bytes until it is verified, so decoding one costs nothing.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CompactSignature(pub [u8; 96]);
+
+canonical!(struct CompactSignature(_));
+hexadecimal!(CompactSignature, "a BLS signature of 192 hexadecimal digits");
+
+impl CompactSignature {
+    /// The point that these bytes name.
+    pub fn expand(&self) -> Result<VoteSignature, Refusal> {
+        min_pk::Signature::uncompress(&self.0).map(VoteSignature).map_err(|_| Refusal::BadSignature)
+    }
+}

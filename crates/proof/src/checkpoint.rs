@@ -1,0 +1,53 @@
+//! What validators sign: a pure function of one final source block.
+//! It holds no round, no local time and no earlier certificate, so honest votes cannot split.
+
+use alloc::vec::Vec;
+
+use crate::{
+    Committee, Digest, Encode, Epoch, Height, LedgerId, MAX_LEDGERS, NetworkId, Refusal, TreeHead,
+    canonical,
+};
+
+/// The state of all of a source's lanes at one height.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Checkpoint {
+    /// The source's network.
+    pub network: NetworkId,
+    /// The ledger whose state this is.
+    pub source: LedgerId,
+    /// The block's height.
+    pub height: Height,
+    /// The digest of the block's header.
+    pub block: Digest,
+    /// How many handovers came before this height.
+    pub epoch: Epoch,
+    /// The digest of the committee that answers for this height.
+    pub committee: Digest,
+    /// The head of each outbound lane, by destination.
+    pub outbound: Vec<TreeHead>,
+    /// How many messages of each inbound lane have been applied, by source.
+    pub applied: Vec<u64>,
+    /// At a handover, the digest of the committee that answers for later heights.
+    pub next: Option<Digest>,
+}
+
+canonical!(struct Checkpoint {
+    network, source, height, block, epoch, committee, outbound <= MAX_LEDGERS, applied <= MAX_LEDGERS, next
+});
+
+impl Checkpoint {
+    /// What a vote signs.
+    pub fn digest(&self) -> Digest {
+        Digest::tagged("tidewater/checkpoint/1", &self.to_bytes())
+    }
+
+    /// The head of the lane to `destination`.
+    pub fn lane(&self, destination: LedgerId) -> Option<&TreeHead> {
+        self.outbound.get(destination.index())
+    }
+
+    pub(crate) fn check_committee(&self, committee: &Committee) -> Result<(), Refusal> {
+        let (found, expected) = (self.committee, committee.digest());
+        (found == expected).then_some(()).ok_or(Refusal::WrongCommittee { found, expected })
+    }
+}

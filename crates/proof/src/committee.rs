@@ -1,0 +1,213 @@
+//! The validators who answer for a source during one epoch. No key or name has two seats, and no
+//! signature is checked against a committee until every member has proved possession of its key.
+//! Whether this is the *right* committee is for the light client to say.
+
+use alloc::collections::BTreeSet;
+use alloc::string::String;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+use core::fmt;
+use core::sync::atomic::{AtomicBool, Ordering};
+
+use crate::{
+    CompactSignature, Decode, Digest, Encode, Malformed, PublicKey, Reader, Refusal, Seat,
+    VerifyingKey, VoteKey, VoteSignature, canonical,
+};
+
+/// The most seats that a committee may have.
+pub const MAX_MEMBERS: usize = 1024;
+const MAX_NAME: usize = 64;
+const MAX_ADDRESS: usize = 255;
+
+/// How many of `n` may be faulty: 13 of 40.
+pub const fn faults(n: usize) -> usize {
+    n.saturating_sub(1) / 3
+}
+
+/// How many of `n` must agree: 27 of 40.
+pub const fn quorum(n: usize) -> usize {
+    n - faults(n)
+}
+
+/// One validator.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[cfg_attr(
+    feature = "serde",
+    derive(serde::Serialize, serde::Deserialize),
+    serde(deny_unknown_fields)
+)]
+pub struct Member {
+    /// What people call it: 1 to 64 printable ASCII characters.
+    pub name: String,
+    /// The key of its votes.
+    pub key: PublicKey,
+    /// The proof that it knows that key's secret.
+    pub possession: CompactSignature,
+    /// The key of its connections.
+    pub identity: VerifyingKey,
+    /// Where it listens. Only a hint: the committee's digest leaves it out.
+    pub address: String,
+}
+
+canonical!(struct Member { name, key, possession, identity, address });
+
+impl Member {
+    /// The member who holds `key`.
+    pub fn new(name: String, key: &VoteKey, identity: VerifyingKey, address: String) -> Self {
+        Self { name, key: key.public_key(), possession: key.possession(), identity, address }
+    }
+
+    fn is_legible(&self) -> bool {
+        let printable = |text: &str| text.bytes().all(|byte| (b' '..=b'~').contains(&byte));
+        (1..=MAX_NAME).contains(&self.name.len())
+            && self.address.len() <= MAX_ADDRESS
+            && printable(&self.name)
+            && printable(&self.address)
+    }
+}
+
+/// Members in the order of their seats. Cloning is cheap.
+#[derive(Clone)]
+pub struct Committee(Arc<Seated>);
+
+struct Seated {
+    members: Vec<Member>,
+    digest: Digest,
+    /// Possession costs a pairing a member. It is checked at first need and not when decoding,
+    /// so that a stranger's bytes cannot demand that work.
+    possession_checked: AtomicBool,
+}
+
+impl Committee {
+    /// Seats `members`, after checking their names, keys and proofs of possession.
+    pub fn new(members: Vec<Member>) -> Result<Self, Refusal> {
+        let committee = Self::seat(members)?;
+        committee.check_possession().map(|()| committee)
+    }
+
+    fn seat(members: Vec<Member>) -> Result<Self, Refusal> {
+        if !(1..=MAX_MEMBERS).contains(&members.len()) {
+            return Err(Refusal::CommitteeSize { found: members.len() });
+        }
+        let (mut keys, mut names) = (BTreeSet::new(), BTreeSet::new());
+        let mut bytes = Vec::new();
+        (members.len() as u32).encode(&mut bytes);
+        for (seat, member) in (0..).map(Seat).zip(&members) {
+            if !member.is_legible() {
+                return Err(Refusal::IllegibleMember { seat });
+            }
+            if !keys.insert(member.key.unsigned()) || !names.insert(&member.name) {
+                return Err(Refusal::SeatedTwice { seat });
+            }
+            (&member.name, member.key, member.possession, member.identity).encode(&mut bytes);
+        }
+        let digest = Digest::tagged("tidewater/committee/1", &bytes);
+        Ok(Self(Arc::new(Seated { members, digest, possession_checked: AtomicBool::new(false) })))
+    }
+
+    /// Checks every proof of possession, once in this value's life.
+    pub fn check_possession(&self) -> Result<(), Refusal> {
+        if !self.0.possession_checked.load(Ordering::Relaxed) {
+            let mut seated = self.seats().zip(self.members());
+            if let Some((seat, _)) = seated.find(|(_, m)| !m.key.is_possessed(&m.possession)) {
+                return Err(Refusal::NoPossession { seat });
+            }
+            self.0.possession_checked.store(true, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    /// Checks that `signature` is the sum of the signatures of `seats` over `digest`.
+    pub fn verify(
+        &self,
+        digest: &Digest,
+        seats: impl IntoIterator<Item = Seat>,
+        signature: &VoteSignature,
+    ) -> Result<(), Refusal> {
+        let key = |seat| self.member(seat).map(|m| &m.key).ok_or(Refusal::NoSuchSeat { seat });
+        let keys = seats.into_iter().map(key).collect::<Result<Vec<_>, _>>()?;
+        self.check_possession()?;
+        signature.verify(&digest.0, keys)
+    }
+
+    /// The name by which checkpoints know this committee.
+    pub fn digest(&self) -> Digest {
+        self.0.digest
+    }
+
+    /// How many seats there are.
+    #[expect(clippy::len_without_is_empty, reason = "a committee is never empty")]
+    pub fn len(&self) -> usize {
+        self.0.members.len()
+    }
+
+    /// How many members must sign.
+    pub fn quorum(&self) -> usize {
+        quorum(self.len())
+    }
+
+    /// How many members may be faulty.
+    pub fn faults(&self) -> usize {
+        faults(self.len())
+    }
+
+    /// The members, by seat.
+    pub fn members(&self) -> &[Member] {
+        &self.0.members
+    }
+
+    /// Every seat.
+    pub fn seats(&self) -> impl Iterator<Item = Seat> + use<> {
+        (0..self.len() as u16).map(Seat)
+    }
+
+    /// The member in `seat`.
+    pub fn member(&self, seat: Seat) -> Option<&Member> {
+        self.members().get(seat.index())
+    }
+
+    /// The seat of the member with `key`.
+    pub fn seat_of(&self, key: &PublicKey) -> Option<Seat> {
+        self.members().iter().position(|member| member.key == *key).map(|seat| Seat(seat as u16))
+    }
+}
+
+impl PartialEq for Committee {
+    fn eq(&self, other: &Self) -> bool {
+        self.members() == other.members()
+    }
+}
+
+impl Eq for Committee {}
+
+impl fmt::Debug for Committee {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Committee({:?}, {} seats)", self.digest(), self.len())
+    }
+}
+
+impl Encode for Committee {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.members().encode(out);
+    }
+}
+
+impl Decode for Committee {
+    fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+        Self::seat(reader.list(MAX_MEMBERS)?).map_err(|_| Malformed::Invalid("committee"))
+    }
+}
+
+#[cfg(feature = "serde")]
+impl serde::Serialize for Committee {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.members().serialize(serializer)
+    }
+}
+
+#[cfg(feature = "serde")]
+impl<'de> serde::Deserialize<'de> for Committee {
+    fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        Self::seat(Vec::deserialize(from)?).map_err(serde::de::Error::custom)
+    }
+}

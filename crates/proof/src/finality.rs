@@ -1,0 +1,117 @@
+//! A ledger's header and the proof that it is final: a quorum of its replicas signed it.
+//! Assumes that an honest replica signs a header only once the block is final, executed and on
+//! its disk. If more than a third of them lie, two proofs can conflict, and that is evidence.
+
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use crate::genesis::verify_quorum;
+use crate::{
+    Checkpoint, Digest, Encode, Epoch, Genesis, Height, LedgerId, MAX_LEDGERS, MAX_MEMBERS,
+    NetworkId, Refusal, Signature, SigningKey, TreeHead, VerifyingKey, canonical, quorum,
+};
+
+/// The outcome of executing one block.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Header {
+    /// The ledger's network.
+    pub network: NetworkId,
+    /// The ledger.
+    pub ledger: LedgerId,
+    /// The block's height.
+    pub height: Height,
+    /// The digest of the header before.
+    pub parent: Digest,
+    /// The block's time, in milliseconds of Unix time.
+    pub time_ms: u64,
+    /// The block's digest.
+    pub block: Digest,
+    /// The tree of the block's outcomes.
+    pub entries: TreeHead,
+    /// How many handovers came before this height.
+    pub epoch: Epoch,
+    /// The digest of the committee that answers for this height.
+    pub committee: Digest,
+    /// At a handover, the digest of the committee that answers for later heights.
+    pub next: Option<Digest>,
+    /// The head of each outbound lane, by destination.
+    pub outbound: Vec<TreeHead>,
+    /// How many messages of each inbound lane have been applied, by source.
+    pub applied: Vec<u64>,
+    /// Whether validators sign this height.
+    pub is_checkpoint: bool,
+}
+
+canonical!(struct Header {
+    network, ledger, height, parent, time_ms, block, entries, epoch, committee, next,
+    outbound <= MAX_LEDGERS, applied <= MAX_LEDGERS, is_checkpoint
+});
+
+impl Header {
+    /// What a replica signs.
+    pub fn digest(&self) -> Digest {
+        Digest::tagged("tidewater/header/1", &self.to_bytes())
+    }
+
+    /// What this header says about the lanes. Validators sign it only if `is_checkpoint`.
+    pub fn checkpoint(&self) -> Checkpoint {
+        Checkpoint {
+            network: self.network,
+            source: self.ledger,
+            height: self.height,
+            block: self.digest(),
+            epoch: self.epoch,
+            committee: self.committee,
+            outbound: self.outbound.clone(),
+            applied: self.applied.clone(),
+            next: self.next,
+        }
+    }
+
+    /// A replica's signature.
+    pub fn sign(&self, key: &SigningKey) -> Signature {
+        key.sign_digest(&self.digest())
+    }
+
+    /// Checks one replica's signature.
+    pub fn verify(&self, key: &VerifyingKey, signature: &Signature) -> Result<(), Refusal> {
+        key.verify_raw(&self.digest().0, signature)
+    }
+}
+
+/// A claim that a header is final.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Finality {
+    /// The header.
+    pub header: Header,
+    /// Replicas' indices, ascending, and their signatures.
+    pub signatures: Vec<(u16, Signature)>,
+}
+
+canonical!(struct Finality { header, signatures <= MAX_MEMBERS });
+
+impl Finality {
+    /// Checks that a quorum of the ledger's replicas signed the header.
+    pub fn verify(&self, genesis: &Genesis) -> Result<Final, Refusal> {
+        genesis.check_network(self.header.network)?;
+        let replicas = &genesis.ledger(self.header.ledger)?.replicas;
+        verify_quorum(replicas, quorum(replicas.len()), &self.header.digest(), &self.signatures)?;
+        Ok(Final(Arc::new(self.clone())))
+    }
+}
+
+/// A header that is known to be final. Cloning is cheap.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Final(Arc<Finality>);
+
+impl Final {
+    /// The header.
+    pub fn header(&self) -> &Header {
+        &self.0.header
+    }
+
+    /// The proof, for passing on.
+    pub fn proof(&self) -> &Finality {
+        &self.0
+    }
+}

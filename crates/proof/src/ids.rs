@@ -1,0 +1,145 @@
+//! Each number has a type, and each message has a name that a person can type: `0/5/17`.
+
+use core::fmt;
+use core::str::FromStr;
+
+use crate::text::{hexadecimal, serde_as_text};
+use crate::{Digest, Unreadable, canonical};
+
+macro_rules! number {
+    ($(#[$doc:meta])+ $name:ident($integer:ty)) => {
+        $(#[$doc])+
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize), serde(transparent))]
+        pub struct $name(pub $integer);
+
+        canonical!(struct $name(_));
+
+        impl $name {
+            /// The number after this one. The greatest is its own successor.
+            #[must_use]
+            pub fn next(self) -> Self {
+                Self(self.0.saturating_add(1))
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = core::num::ParseIntError;
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                text.parse().map(Self)
+            }
+        }
+    };
+}
+
+number! {
+    /// A ledger's place in the genesis file.
+    LedgerId(u16)
+}
+number! {
+    /// A block's place in its ledger. Genesis is 0.
+    Height(u64)
+}
+number! {
+    /// A message's place in its lane, from 0.
+    Sequence(u64)
+}
+number! {
+    /// How many handovers a source has made.
+    Epoch(u64)
+}
+number! {
+    /// A member's place in its committee.
+    Seat(u16)
+}
+
+impl LedgerId {
+    /// The ledger's index in a list by ledger.
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+}
+
+impl Seat {
+    /// The member's index in its committee.
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+}
+
+/// Names one network. Every signature covers it.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct NetworkId(pub Digest);
+
+canonical!(struct NetworkId(_));
+hexadecimal!(NetworkId, "a network id of 64 hexadecimal digits");
+
+/// The ordered stream of messages from one ledger to another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Lane {
+    /// The ledger that sends.
+    pub source: LedgerId,
+    /// The ledger that applies.
+    pub destination: LedgerId,
+}
+
+canonical!(struct Lane { source, destination });
+serde_as_text!(Lane);
+
+impl Lane {
+    /// The lane that carries this one's refunds and replies.
+    #[must_use]
+    pub fn reverse(self) -> Self {
+        Self { source: self.destination, destination: self.source }
+    }
+}
+
+impl fmt::Display for Lane {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{}", self.source, self.destination)
+    }
+}
+
+impl FromStr for Lane {
+    type Err = Unreadable;
+    fn from_str(text: &str) -> Result<Self, Unreadable> {
+        let lane = text.split_once('/').and_then(|(source, destination)| {
+            Some(Self { source: source.parse().ok()?, destination: destination.parse().ok()? })
+        });
+        lane.ok_or(Unreadable("source/destination, such as 0/5"))
+    }
+}
+
+/// A message's name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct MessageId {
+    /// Its lane.
+    pub lane: Lane,
+    /// Its place there.
+    pub sequence: Sequence,
+}
+
+canonical!(struct MessageId { lane, sequence });
+serde_as_text!(MessageId);
+
+impl fmt::Display for MessageId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{}", self.lane, self.sequence)
+    }
+}
+
+impl FromStr for MessageId {
+    type Err = Unreadable;
+    fn from_str(text: &str) -> Result<Self, Unreadable> {
+        let id = text.rsplit_once('/').and_then(|(lane, sequence)| {
+            Some(Self { lane: lane.parse().ok()?, sequence: sequence.parse().ok()? })
+        });
+        id.ok_or(Unreadable("source/destination/sequence, such as 0/5/17"))
+    }
+}

@@ -1,0 +1,96 @@
+//! Every reason for which a proof is refused, with the values that caused it.
+//! A lost race is not among them: see [`crate::Admission`].
+
+use core::ops::Range;
+
+use crate::{Digest, Epoch, Height, Lane, LedgerId, Malformed, NetworkId, Seat, Sequence};
+
+/// Why input was refused. Nothing has changed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message is its documentation")]
+pub enum Refusal {
+    #[error(transparent)]
+    Malformed(#[from] Malformed),
+
+    #[error("leaves {range:?} are none, or not all in a tree of {size}")]
+    OutsideTree { range: Range<u64>, size: u64 },
+    #[error("the proof has too many hashes or too few")]
+    ProofShape,
+    #[error("the proof leads to another root")]
+    WrongRoot,
+
+    #[error("a committee cannot have {found} members")]
+    CommitteeSize { found: usize },
+    #[error("the name or address in seat {seat} is too short, too long or not printable ASCII")]
+    IllegibleMember { seat: Seat },
+    #[error("the name or key in seat {seat} already has a seat")]
+    SeatedTwice { seat: Seat },
+    #[error("the member in seat {seat} has not proved that it holds its key")]
+    NoPossession { seat: Seat },
+    #[error("ledger {ledger} needs distinct keys, a replica, and a quorum of 2 or more governors")]
+    UnsoundLedger { ledger: LedgerId },
+
+    #[error("the committee has no seat {seat}")]
+    NoSuchSeat { seat: Seat },
+    #[error("the ledger has no replica or governor {index}")]
+    NoSuchSigner { index: u16 },
+    #[error("the signers are repeated or out of order")]
+    SignersOutOfOrder,
+    #[error("the bitmap has {found} bytes, not {expected}")]
+    BitmapLength { found: usize, expected: usize },
+    #[error("{found} signed, and {needed} are needed")]
+    TooFewSigners { found: usize, needed: usize },
+    #[error("the signature is invalid")]
+    BadSignature,
+
+    #[error("it is for another network, {found}")]
+    WrongNetwork { found: NetworkId },
+    #[error("there is no ledger {ledger}")]
+    UnknownLedger { ledger: LedgerId },
+    #[error("it is for ledger {found}, not {expected}")]
+    WrongLedger { found: LedgerId, expected: LedgerId },
+    #[error("it is for another lane, {found}")]
+    WrongLane { found: Lane },
+    #[error("it names committee {found:?}, not {expected:?}")]
+    WrongCommittee { found: Digest, expected: Digest },
+    #[error("the certificate is for another checkpoint than the messages")]
+    WrongCheckpoint,
+
+    #[error("epoch {found} is over: this is epoch {current}")]
+    EpochOver { found: Epoch, current: Epoch },
+    #[error("not yet: epoch {found} needs the handover of epoch {current} first")]
+    EpochAhead { found: Epoch, current: Epoch },
+    #[error("height {found} is not above the handover at {handover}")]
+    BeforeHandover { found: Height, handover: Height },
+    #[error("the checkpoint does not hand over to this committee")]
+    NotAHandover,
+    #[error("a recovery takes effect only when this ledger's governors adopt it")]
+    NotAdopted,
+    #[error("only a recovery can be adopted")]
+    NotARecovery,
+    #[error("the lane cannot resume at {found}, which is past {limit}")]
+    CannotResume { found: Sequence, limit: Sequence },
+    #[error("it acknowledges {found} messages, and {sent} were sent")]
+    NeverSent { found: u64, sent: u64 },
+    #[error("the lanes from ledger {ledger} are frozen")]
+    Frozen { ledger: LedgerId },
+
+    #[error("the two attestations do not clash in the way that is claimed")]
+    NoClash,
+    #[error("nobody signed both attestations")]
+    NoCulprit,
+}
+
+impl Refusal {
+    /// Whether an honest relayer can meet this refusal by being early or late.
+    /// Any other shows that the sender is broken or lying.
+    pub fn is_untimely(&self) -> bool {
+        matches!(
+            self,
+            Self::EpochOver { .. }
+                | Self::EpochAhead { .. }
+                | Self::Frozen { .. }
+                | Self::NotAdopted
+        )
+    }
+}

@@ -1,0 +1,56 @@
+//! A proof that one tree is the beginning of another, hash for hash that of RFC 9162.
+//! Beyond the RFC, the empty tree begins every tree and each tree begins itself, with no hashes.
+
+use alloc::vec::Vec;
+
+use super::{MAX_DEPTH, Nodes, Sibling, TreeHead, node_hash, path, subtree_root};
+use crate::{Digest, Refusal, canonical};
+
+/// The hashes that lead from an old root to a new one.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ConsistencyProof(pub Vec<Digest>);
+
+canonical!(struct ConsistencyProof { 0 <= MAX_DEPTH + 1 });
+
+impl ConsistencyProof {
+    /// Proves that the first `old` leaves begin the first `new`.
+    /// `None` if `old` is the greater, or a node is not held.
+    pub fn build(nodes: &(impl Nodes + ?Sized), old: u64, new: u64) -> Option<Self> {
+        if old == 0 || old >= new {
+            return (old <= new).then(Self::default);
+        }
+        let lowest = old.trailing_zeros() as u8;
+        let start = (!old.is_power_of_two()).then(|| nodes.node(lowest, (old - 1) >> lowest));
+        let siblings = path(old, new).map(|sibling| match sibling {
+            Sibling::Left(level) => nodes.node(level, ((old - 1) >> level) - 1),
+            Sibling::Right(leaves) => subtree_root(nodes, leaves),
+        });
+        start.into_iter().chain(siblings).collect::<Option<_>>().map(Self)
+    }
+
+    /// Checks that `old` is the beginning of `new`.
+    pub fn verify(&self, old: &TreeHead, new: &TreeHead) -> Result<(), Refusal> {
+        if old.size > new.size {
+            return Err(Refusal::OutsideTree { range: 0..old.size, size: new.size });
+        }
+        let mut hashes = self.0.iter();
+        let roots = if old.size == new.size {
+            (if old.size == 0 { TreeHead::empty().root } else { old.root }, old.root)
+        } else if old.size == 0 {
+            (TreeHead::empty().root, new.root)
+        } else {
+            let mut next = || hashes.next().copied().ok_or(Refusal::ProofShape);
+            let start = if old.size.is_power_of_two() { old.root } else { next()? };
+            path(old.size, new.size).try_fold((start, start), |(old, new), sibling| {
+                next().map(|hash| match sibling {
+                    Sibling::Left(_) => (node_hash(&hash, &old), node_hash(&hash, &new)),
+                    Sibling::Right(_) => (old, node_hash(&new, &hash)),
+                })
+            })?
+        };
+        if hashes.next().is_some() {
+            return Err(Refusal::ProofShape);
+        }
+        (roots == (old.root, new.root)).then_some(()).ok_or(Refusal::WrongRoot)
+    }
+}

@@ -1,0 +1,99 @@
+//! All that is needed to go on appending to a tree: one hash for each bit set in its size.
+
+use alloc::vec::Vec;
+
+use super::{MAX_DEPTH, Nodes, Sibling, TreeHead, node_hash, path, peaks};
+use crate::{Decode, Digest, Encode, Malformed, Reader};
+
+/// The roots of the perfect subtrees that make up a tree, largest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Frontier {
+    size: u64,
+    peaks: Vec<Digest>,
+}
+
+impl Frontier {
+    /// The frontier of an empty tree.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// The frontier with these peaks, if there are as many as `size` needs.
+    pub fn from_peaks(size: u64, peaks: Vec<Digest>) -> Option<Self> {
+        (peaks.len() == size.count_ones() as usize).then_some(Self { size, peaks })
+    }
+
+    /// The frontier of the first `size` leaves, if its nodes are held.
+    pub fn build(nodes: &(impl Nodes + ?Sized), size: u64) -> Option<Self> {
+        let peaks = peaks(0..size).map(|(level, index)| nodes.node(level, index));
+        Some(Self { size, peaks: peaks.collect::<Option<_>>()? })
+    }
+
+    /// How many leaves the tree has.
+    pub fn size(&self) -> u64 {
+        self.size
+    }
+
+    /// The level, index and hash of each peak, largest first.
+    pub fn nodes(&self) -> impl Iterator<Item = (u8, u64, Digest)> {
+        peaks(0..self.size).zip(&self.peaks).map(|((level, index), peak)| (level, index, *peak))
+    }
+
+    /// Appends a leaf's hash.
+    #[inline]
+    pub fn append(&mut self, leaf: Digest) {
+        self.append_with(leaf, |_, _, _| {});
+    }
+
+    /// Appends a leaf's hash, and reports the level, index and hash of each node that it
+    /// completes, from the leaf itself upwards.
+    #[inline]
+    pub fn append_with(&mut self, leaf: Digest, mut completed: impl FnMut(u8, u64, Digest)) {
+        let mut node = leaf;
+        completed(0, self.size, node);
+        let kept = self.peaks.len() - self.size.trailing_ones() as usize;
+        for (level, left) in (1..).zip(self.peaks[kept..].iter().rev()) {
+            node = node_hash(left, &node);
+            completed(level, self.size >> level, node);
+        }
+        self.peaks.truncate(kept);
+        self.peaks.push(node);
+        self.size += 1;
+    }
+
+    /// The tree's size and root.
+    pub fn head(&self) -> TreeHead {
+        let root = self.peaks.iter().copied().rev().reduce(|right, left| node_hash(&left, &right));
+        root.map_or_else(TreeHead::empty, |root| TreeHead { size: self.size, root })
+    }
+
+    /// Whether this tree, which is not empty, followed by the subtrees `right` makes `head`.
+    pub(super) fn grows_into(&self, right: &[Digest], head: &TreeHead) -> bool {
+        let (mut left, mut right) = (self.peaks.iter().rev(), right.iter());
+        let Some(lowest) = left.next().filter(|_| self.size <= head.size) else { return false };
+        let root = path(self.size, head.size).try_fold(*lowest, |node, sibling| match sibling {
+            Sibling::Left(_) => Some(node_hash(left.next()?, &node)),
+            Sibling::Right(_) => Some(node_hash(&node, right.next()?)),
+        });
+        root == Some(head.root) && right.next().is_none()
+    }
+}
+
+impl Nodes for Frontier {
+    fn node(&self, level: u8, index: u64) -> Option<Digest> {
+        self.nodes().find(|node| (node.0, node.1) == (level, index)).map(|node| node.2)
+    }
+}
+
+impl Encode for Frontier {
+    fn encode(&self, out: &mut Vec<u8>) {
+        (self.size, &self.peaks).encode(out);
+    }
+}
+
+impl Decode for Frontier {
+    fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+        Self::from_peaks(reader.read()?, reader.list(MAX_DEPTH)?)
+            .ok_or(Malformed::Invalid("frontier"))
+    }
+}

@@ -1,0 +1,97 @@
+//! A tree held in memory. After pruning it still proves everything about the leaves that remain.
+
+use alloc::collections::VecDeque;
+use alloc::vec::Vec;
+
+use super::{Frontier, Nodes, TreeHead};
+use crate::Digest;
+
+/// Every node of a tree from some leaf on.
+#[derive(Clone, Debug, Default)]
+pub struct MemoryTree {
+    frontier: Frontier,
+    levels: Vec<Level>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Level {
+    first: u64,
+    nodes: VecDeque<Digest>,
+}
+
+impl MemoryTree {
+    /// An empty tree.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// A tree that goes on from `frontier`, as if all before it had been pruned.
+    pub fn resume(frontier: Frontier) -> Self {
+        let mut levels = Vec::new();
+        frontier.nodes().for_each(|(level, index, node)| keep(&mut levels, level, index, node));
+        Self { frontier, levels }
+    }
+
+    /// Appends a leaf's hash.
+    pub fn append(&mut self, leaf: Digest) {
+        let levels = &mut self.levels;
+        self.frontier.append_with(leaf, |level, index, node| keep(levels, level, index, node));
+    }
+
+    /// How many leaves were ever appended.
+    pub fn size(&self) -> u64 {
+        self.frontier.size()
+    }
+
+    /// The tree's size and root.
+    pub fn head(&self) -> TreeHead {
+        self.frontier.head()
+    }
+
+    /// The head that the tree had at `size`, unless that is pruned or still to come.
+    pub fn head_at(&self, size: u64) -> Option<TreeHead> {
+        Frontier::build(self, size).map(|frontier| frontier.head())
+    }
+
+    /// The tree's frontier.
+    pub fn frontier(&self) -> &Frontier {
+        &self.frontier
+    }
+
+    /// Forgets what only proofs about leaves before `first` would need.
+    pub fn prune(&mut self, first: u64) {
+        let first = first.min(self.size());
+        for (height, level) in self.levels.iter_mut().enumerate() {
+            // The left sibling of the first leaf's ancestor stays.
+            let forgotten = ((first >> height) & !1).saturating_sub(level.first);
+            level.nodes.drain(..level.nodes.len().min(forgotten as usize));
+            level.first += forgotten;
+        }
+    }
+}
+
+fn keep(levels: &mut Vec<Level>, level: u8, index: u64, node: Digest) {
+    let level = usize::from(level);
+    if levels.len() <= level {
+        levels.resize_with(level + 1, Level::default);
+    }
+    if levels[level].nodes.is_empty() {
+        levels[level].first = index;
+    }
+    levels[level].nodes.push_back(node);
+}
+
+impl Nodes for MemoryTree {
+    fn node(&self, level: u8, index: u64) -> Option<Digest> {
+        let level = self.levels.get(usize::from(level))?;
+        level.nodes.get(usize::try_from(index.checked_sub(level.first)?).ok()?).copied()
+    }
+}
+
+impl FromIterator<Digest> for MemoryTree {
+    fn from_iter<I: IntoIterator<Item = Digest>>(leaves: I) -> Self {
+        let mut tree = Self::new();
+        leaves.into_iter().for_each(|leaf| tree.append(leaf));
+        tree
+    }
+}

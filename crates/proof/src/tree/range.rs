@@ -1,0 +1,66 @@
+//! A proof that consecutive leaves are in a tree: at most two hashes for each level, however many
+//! leaves. The positions alone fix its shape, so a prover has no choice to abuse.
+
+use alloc::vec::Vec;
+use core::ops::Range;
+
+use super::{Frontier, MAX_DEPTH, Nodes, Sibling, TreeHead, path, peaks, subtree_root};
+use crate::{Digest, Refusal, canonical};
+
+/// The subtrees on either side of a range of leaves.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RangeProof {
+    /// The frontier of the leaves before the range, largest subtree first.
+    pub left: Vec<Digest>,
+    /// The subtrees after the range, nearest first.
+    pub right: Vec<Digest>,
+}
+
+canonical!(struct RangeProof { left <= MAX_DEPTH, right <= MAX_DEPTH });
+
+impl RangeProof {
+    /// Proves `range` in the tree of the first `size` leaves.
+    /// `None` if the range is empty or outside that tree, or a node is not held.
+    pub fn build(nodes: &(impl Nodes + ?Sized), range: Range<u64>, size: u64) -> Option<Self> {
+        if range.is_empty() || range.end > size {
+            return None;
+        }
+        let left = peaks(0..range.start).map(|(level, index)| nodes.node(level, index));
+        let right = spans_after(range.end, size).map(|leaves| subtree_root(nodes, leaves));
+        Some(Self { left: left.collect::<Option<_>>()?, right: right.collect::<Option<_>>()? })
+    }
+
+    /// Checks that `leaves` are the hashes of exactly the leaves `range` of `head`.
+    pub fn verify(
+        &self,
+        range: Range<u64>,
+        leaves: impl IntoIterator<Item = Digest>,
+        head: &TreeHead,
+    ) -> Result<(), Refusal> {
+        if range.is_empty() || range.end > head.size {
+            return Err(Refusal::OutsideTree { range, size: head.size });
+        }
+        let fits = self.right.len() == spans_after(range.end, head.size).count();
+        let mut frontier =
+            self.frontier(range.start).filter(|_| fits).ok_or(Refusal::ProofShape)?;
+        let mut leaves = leaves.into_iter();
+        range.clone().zip(&mut leaves).for_each(|(_, leaf)| frontier.append(leaf));
+        if frontier.size() != range.end || leaves.next().is_some() {
+            return Err(Refusal::ProofShape);
+        }
+        frontier.grows_into(&self.right, head).then_some(()).ok_or(Refusal::WrongRoot)
+    }
+
+    /// The tree's frontier at `start`, the range's first leaf. It is as trusted as the proof.
+    pub fn frontier(&self, start: u64) -> Option<Frontier> {
+        Frontier::from_peaks(start, self.left.clone())
+    }
+}
+
+/// The spans of the subtrees that cover `end..size`, nearest first.
+pub(super) fn spans_after(end: u64, size: u64) -> impl Iterator<Item = Range<u64>> {
+    path(end, size).filter_map(|sibling| match sibling {
+        Sibling::Left(_) => None,
+        Sibling::Right(leaves) => Some(leaves),
+    })
+}
