@@ -1,1 +1,32 @@
-//! What Tidewater's processes say to each other.
+//! What Tidewater's processes say to each other, and how they find and recognise one another.
+//!
+//! - Who is who: [`Network`], [`NodeName`], [`Contact`], [`keyfile`].
+//! - What is said: [`pb`], and a ledger of any kind as a [`Source`] and a [`Destination`].
+//! - Calling: [`Dialer`], [`Channel`], [`resume()`], [`SendQueue`], [`Mesh`].
+//! - Answering: [`serve()`], within [`Limits`]; [`Metrics`] for the operator.
+
+mod channel;
+mod dialer;
+pub mod keyfile;
+mod mesh;
+mod metrics;
+mod name;
+mod network;
+pub mod pb;
+mod queue;
+mod resume;
+mod serve;
+mod silence;
+mod tls;
+
+pub use async_trait::async_trait;
+pub use channel::Channel;
+pub use dialer::{Dialer, Proxy};
+pub use mesh::{Class, MAX_FRAME, Mesh, MeshInlet};
+pub use metrics::{Counter, Gauge, Histogram, Labelled, Metrics};
+pub use name::{BadName, Contact, NodeName};
+pub use network::{Description, LedgerInfo, Network, NetworkError, Parameters, ReplicaInfo};
+pub use queue::SendQueue;
+pub use resume::{REOPEN, Resumed, resume};
+pub use serve::{Caller, Limits, MAX_MESSAGE, Ration, listen, serve};
+pub use tonic;

@@ -1,0 +1,117 @@
+//! One HTTP/2 connection to one node, for any gRPC client, redialled whenever a call finds it gone.
+//! Calls fail with `UNAVAILABLE` while the node is out of reach. A node that answers pings but not
+//! calls is not noticed here: callers set their own deadlines.
+
+use std::{
+    sync::Arc,
+    task::{Context, Poll},
+    time::{Duration, Instant},
+};
+
+use futures::future::{BoxFuture, FutureExt, Shared};
+use hyper::{
+    body::Incoming,
+    client::conn::http2::{Builder, SendRequest},
+};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use parking_lot::Mutex;
+use tonic::{Status, body::Body};
+
+use crate::{
+    Contact,
+    dialer::Route,
+    silence::{QUIET, SILENCE},
+};
+
+/// Enough to fill a gigabit link with a round trip of a quarter of a second.
+pub(crate) const WINDOW: u32 = 32 << 20;
+pub(crate) const FRAME: u32 = 256 << 10;
+/// How long a failed dial answers for all calls, so that a dead node stays cheap.
+const REFUSAL_HOLDS: Duration = Duration::from_millis(50);
+
+type Dial = Shared<BoxFuture<'static, Result<SendRequest<Body>, Status>>>;
+
+/// A connection to a node, shared by its clones. Get one from a [`Dialer`](crate::Dialer).
+#[derive(Clone)]
+pub struct Channel {
+    route: Arc<Route>,
+    latest: Arc<Mutex<Option<(Instant, Dial)>>>,
+}
+
+impl Channel {
+    pub(crate) fn new(route: Route) -> Self {
+        Self { route: Arc::new(route), latest: Arc::default() }
+    }
+
+    /// The node at the other end.
+    pub fn contact(&self) -> &Contact {
+        &self.route.contact
+    }
+
+    fn connection(&self) -> Dial {
+        let mut latest = self.latest.lock();
+        let stands = |(began, dial): &&(Instant, Dial)| match dial.peek() {
+            None => true,
+            Some(Ok(connection)) => !connection.is_closed(),
+            Some(Err(_)) => began.elapsed() < REFUSAL_HOLDS,
+        };
+        if let Some((_, dial)) = latest.as_ref().filter(stands) {
+            return dial.clone();
+        }
+        let route = self.route.clone();
+        let dial = async move { open(&route).await.map_err(|error| route.unreachable(&*error)) };
+        let dial = dial.boxed().shared();
+        // The dial goes on even if every caller gives up, so that the next one gains by it.
+        tokio::spawn(dial.clone());
+        *latest = Some((Instant::now(), dial.clone()));
+        dial
+    }
+}
+
+async fn open(route: &Route) -> Result<SendRequest<Body>, tonic::codegen::StdError> {
+    let (sender, connection) = Builder::new(TokioExecutor::new())
+        .timer(TokioTimer::new())
+        .initial_connection_window_size(2 * WINDOW)
+        .initial_stream_window_size(WINDOW)
+        .max_frame_size(FRAME)
+        .keep_alive_interval(QUIET)
+        .keep_alive_timeout(20 * SILENCE)
+        .keep_alive_while_idle(true)
+        .handshake(TokioIo::new(route.dial().await?))
+        .await?;
+    tokio::spawn(connection);
+    Ok(sender)
+}
+
+impl Route {
+    fn unreachable(&self, error: &dyn std::error::Error) -> Status {
+        Status::unavailable(format!("{} at {}: {error}", self.contact.name, self.contact.address))
+    }
+}
+
+impl tower_service::Service<http::Request<Body>> for Channel {
+    type Response = http::Response<Incoming>;
+    type Error = Status;
+    type Future = BoxFuture<'static, Result<Self::Response, Status>>;
+
+    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<Result<(), Status>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, mut request: http::Request<Body>) -> Self::Future {
+        let (connection, route) = (self.connection(), self.route.clone());
+        Box::pin(async move {
+            let mut uri = request.uri().clone().into_parts();
+            uri.scheme = Some(http::uri::Scheme::HTTPS);
+            uri.authority = Some(http::uri::Authority::from_static("tidewater"));
+            *request.uri_mut() = uri.try_into().map_err(|error| route.unreachable(&error))?;
+            connection.await?.send_request(request).await.map_err(|error| route.unreachable(&error))
+        })
+    }
+}
+
+impl std::fmt::Debug for Channel {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_tuple("Channel").field(&self.route.contact.name).finish()
+    }
+}

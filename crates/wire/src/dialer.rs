@@ -1,0 +1,128 @@
+//! Opens authenticated connections, directly or through an HTTP proxy.
+//! Attempts overlap, so a network that heals is used at once, however long its round trip.
+//! A node that refuses costs one system call, and one that is frozen one handshake a dial.
+
+use std::{io, sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use rustls::{pki_types::ServerName, sign::SingleCertAndKey};
+use serde::{Deserialize, Serialize};
+use tidewater_proof::SigningKey;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    time::{MissedTickBehavior, interval, timeout},
+};
+use tokio_rustls::{TlsConnector, client::TlsStream};
+
+use crate::{Channel, Contact, NodeName, silence::Watched, tls};
+
+/// TCP sends a lost SYN again after a second or more, so we send fresh ones instead.
+const OVERLAP: Duration = Duration::from_millis(200);
+/// A dial ends after this long, so that its caller may turn to another node.
+const PATIENCE: Duration = Duration::from_secs(3);
+const MAX_PROXY_REPLY: usize = 1024;
+
+/// An HTTP proxy that speaks `CONNECT`. It sees only ciphertext.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Proxy {
+    /// Where it listens, as `host:port`.
+    pub address: String,
+    /// The nodes that are reached through it; empty for all.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub only: Vec<NodeName>,
+}
+
+/// Who we are to those we call, and by which way we call them.
+#[derive(Clone, Default)]
+pub struct Dialer {
+    credentials: Option<Arc<SingleCertAndKey>>,
+    proxy: Option<Proxy>,
+}
+
+impl Dialer {
+    /// Calls as a stranger.
+    pub fn anonymous() -> Self {
+        Self::default()
+    }
+
+    /// Calls as the holder of `identity`.
+    pub fn new(identity: &SigningKey) -> Self {
+        Self { credentials: Some(tls::credentials(identity)), proxy: None }
+    }
+
+    /// Calls through a proxy, if there is one.
+    pub fn through(self, proxy: Option<Proxy>) -> Self {
+        Self { proxy, ..self }
+    }
+
+    /// A channel with a connection of its own, which is opened when first used.
+    pub fn channel(&self, contact: &Contact) -> Channel {
+        let serves = |proxy: &&Proxy| {
+            proxy.only.is_empty() || contact.name.parse().is_ok_and(|n| proxy.only.contains(&n))
+        };
+        Channel::new(Route {
+            contact: contact.clone(),
+            proxy: self.proxy.as_ref().filter(serves).map(|proxy| proxy.address.clone()),
+            tls: Arc::new(tls::client(self.credentials.clone(), contact.identity)).into(),
+        })
+    }
+}
+
+/// The way to one node.
+pub(crate) struct Route {
+    pub contact: Contact,
+    proxy: Option<String>,
+    tls: TlsConnector,
+}
+
+impl Route {
+    pub async fn dial(&self) -> io::Result<TlsStream<Watched>> {
+        let socket = timeout(PATIENCE, self.reach()).await??;
+        let any_name = ServerName::from(std::net::Ipv4Addr::UNSPECIFIED);
+        timeout(PATIENCE, self.tls.connect(any_name, Watched::new(socket))).await?
+    }
+
+    /// The first answer decides, be it yes or no.
+    async fn reach(&self) -> io::Result<TcpStream> {
+        let mut attempts = FuturesUnordered::new();
+        let mut pace = interval(OVERLAP);
+        pace.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        pace.reset();
+        loop {
+            attempts.push(self.attempt());
+            tokio::select! {
+                biased;
+                Some(answer) = attempts.next() => return answer,
+                _ = pace.tick() => {}
+            }
+        }
+    }
+
+    async fn attempt(&self) -> io::Result<TcpStream> {
+        let first_hop = self.proxy.as_ref().unwrap_or(&self.contact.address);
+        let mut socket = TcpStream::connect(first_hop).await?;
+        socket.set_nodelay(true)?;
+        if self.proxy.is_some() {
+            tunnel(&mut socket, &self.contact.address).await?;
+        }
+        Ok(socket)
+    }
+}
+
+/// In TLS the client speaks first, so all that arrives here is the proxy's own reply.
+async fn tunnel(socket: &mut TcpStream, address: &str) -> io::Result<()> {
+    let request = format!("CONNECT {address} HTTP/1.1\r\nHost: {address}\r\n\r\n");
+    socket.write_all(request.as_bytes()).await?;
+    let mut reply = Vec::with_capacity(MAX_PROXY_REPLY);
+    while !reply.ends_with(b"\r\n\r\n") {
+        if reply.len() >= MAX_PROXY_REPLY || socket.read_buf(&mut reply).await? == 0 {
+            return Err(io::Error::other("the proxy gave no complete reply"));
+        }
+    }
+    match String::from_utf8_lossy(&reply).split_whitespace().nth(1) {
+        Some("200") => Ok(()),
+        status => Err(io::Error::other(format!("the proxy answered {}", status.unwrap_or("")))),
+    }
+}

@@ -1,0 +1,70 @@
+//! Secret keys on disk: one to a file, in hexadecimal, readable by their owner alone.
+//! A file is never overwritten, and no error repeats its content. Keys are not encrypted.
+
+use std::{
+    fs::{File, OpenOptions},
+    io::{self, Read, Write},
+    os::unix::fs::{OpenOptionsExt, PermissionsExt},
+    path::{Path, PathBuf},
+};
+
+use tidewater_proof::{SigningKey, VoteKey};
+
+/// Why a key file cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum KeyError {
+    /// It cannot be read or written.
+    #[error("cannot use the key file {}: {}", .0.display(), .1)]
+    File(PathBuf, io::Error),
+    /// Others can read it.
+    #[error("the key file {} is open to other users: restrict it with `chmod 600`", .0.display())]
+    Exposed(PathBuf),
+    /// It holds something else.
+    #[error("{} does not hold a key of the kind `{}`", .0.display(), .1)]
+    Malformed(PathBuf, &'static str),
+}
+
+const SIGNING: &str = "ed25519";
+const VOTE: &str = "bls12-381";
+
+/// Writes the key of a replica, an account, a governor or a validator's TLS identity.
+pub fn write_signing_key(path: &Path, key: &SigningKey) -> Result<(), KeyError> {
+    write(path, SIGNING, key.seed())
+}
+
+/// Reads what [`write_signing_key`] wrote.
+pub fn read_signing_key(path: &Path) -> Result<SigningKey, KeyError> {
+    read(path, SIGNING).map(SigningKey::from_seed)
+}
+
+/// Writes the key that a validator votes with.
+pub fn write_vote_key(path: &Path, key: &VoteKey) -> Result<(), KeyError> {
+    write(path, VOTE, key.scalar())
+}
+
+/// Reads what [`write_vote_key`] wrote.
+pub fn read_vote_key(path: &Path) -> Result<VoteKey, KeyError> {
+    VoteKey::from_scalar(read(path, VOTE)?).ok_or_else(|| KeyError::Malformed(path.into(), VOTE))
+}
+
+fn write(path: &Path, kind: &str, secret: [u8; 32]) -> Result<(), KeyError> {
+    let create = || {
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+        file.write_all(format!("{kind} {}\n", hex::encode(secret)).as_bytes())?;
+        file.sync_all()
+    };
+    create().map_err(|error| KeyError::File(path.into(), error))
+}
+
+fn read(path: &Path, kind: &'static str) -> Result<[u8; 32], KeyError> {
+    let unusable = |error| KeyError::File(path.into(), error);
+    let file = File::open(path).map_err(unusable)?;
+    if file.metadata().map_err(unusable)?.permissions().mode() & 0o077 != 0 {
+        return Err(KeyError::Exposed(path.into()));
+    }
+    let mut text = String::new();
+    file.take(256).read_to_string(&mut text).map_err(unusable)?;
+    text.strip_prefix(kind)
+        .and_then(|digits| hex::FromHex::from_hex(digits.trim()).ok())
+        .ok_or_else(|| KeyError::Malformed(path.into(), kind))
+}

@@ -1,0 +1,135 @@
+//! One-way links among a ledger's replicas. A frame that arrives was sent by the peer that it names.
+//! Frames of one class to one peer keep their order, but are lost when a link is down or too slow.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream::BoxStream};
+use tidewater_proof::VerifyingKey;
+use tokio::{sync::mpsc, task::JoinSet};
+use tonic::{Request, Response, Status, Streaming};
+
+use crate::{
+    Caller, Channel, Contact, Dialer, Resumed, SendQueue,
+    pb::{
+        Frame, Nothing,
+        peer_client::PeerClient,
+        peer_server::{Peer, PeerServer},
+    },
+    resume,
+};
+
+/// The largest frame that a peer accepts.
+pub const MAX_FRAME: usize = 64 << 20;
+const INBOX: usize = 256;
+
+/// Each class has its own connection, so that a vote never waits behind a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Class {
+    /// Small, and on the path to finality.
+    Urgent,
+    /// Large, or in no hurry.
+    Bulk,
+}
+
+type ByClass = [Arc<SendQueue<Frame>>; 2];
+
+/// The sending half of the links. They close when its last clone is dropped.
+#[derive(Clone)]
+pub struct Mesh {
+    /// By peer. We have no link to ourselves.
+    queues: Arc<[Option<ByClass>]>,
+    _links: Arc<JoinSet<()>>,
+}
+
+impl Mesh {
+    /// Links replica `me` to the others among `peers`. Returns the sending half, the frames that
+    /// arrive with their senders, and the service that must be served for any to arrive.
+    pub fn start(
+        dialer: &Dialer,
+        peers: Vec<Contact>,
+        me: u16,
+    ) -> (Self, mpsc::Receiver<(u16, Bytes)>, PeerServer<MeshInlet>) {
+        let mut links = JoinSet::new();
+        let mut link = |peer: &Contact, budget| {
+            let queue = SendQueue::new(budget);
+            links.spawn(carry(dialer.channel(peer), queue.clone()));
+            queue
+        };
+        let queues = (0..)
+            .zip(&peers)
+            .map(|(index, peer)| {
+                (index != me).then(|| [link(peer, MAX_FRAME / 4), link(peer, MAX_FRAME)])
+            })
+            .collect();
+        let (inbox, arrivals) = mpsc::channel(INBOX);
+        let inlet = MeshInlet { peers: peers.iter().map(|peer| peer.identity).collect(), inbox };
+        let service = PeerServer::new(inlet).max_decoding_message_size(MAX_FRAME + 16);
+        (Self { queues, _links: Arc::new(links) }, arrivals, service)
+    }
+
+    /// Queues a frame, and never blocks. One that is too large or for no peer is dropped.
+    pub fn send(&self, peer: u16, class: Class, payload: Bytes) {
+        let size = payload.len();
+        match self.queues.get(usize::from(peer)) {
+            _ if size > MAX_FRAME => tracing::error!(size, "dropped a frame that is too large"),
+            Some(Some(queues)) => queues[class as usize].push(Frame { payload }, size),
+            _ => {}
+        }
+    }
+
+    /// Queues a frame for every peer.
+    pub fn broadcast(&self, class: Class, payload: Bytes) {
+        for (peer, _) in (0..).zip(self.queues.iter()) {
+            self.send(peer, class, payload.clone());
+        }
+    }
+}
+
+async fn carry(channel: Channel, queue: Arc<SendQueue<Frame>>) {
+    let peer = channel.contact().name.clone();
+    let frames = queue.clone();
+    let mut link = resume(move || {
+        let (mut client, frames) = (PeerClient::new(channel.clone()), frames.drain());
+        async move { client.carry(frames).await }
+    });
+    while let Some(event) = link.next().await {
+        if let Resumed::Lost(status) = event {
+            tracing::trace!(peer, reason = status.message(), "no link");
+            // A peer that comes back needs what is current, and would only be held up by the rest.
+            queue.clear();
+        }
+    }
+}
+
+/// The receiving half of the links.
+pub struct MeshInlet {
+    peers: Vec<VerifyingKey>,
+    inbox: mpsc::Sender<(u16, Bytes)>,
+}
+
+#[async_trait::async_trait]
+impl Peer for MeshInlet {
+    type CarryStream = BoxStream<'static, Result<Nothing, Status>>;
+
+    async fn carry(
+        &self,
+        request: Request<Streaming<Frame>>,
+    ) -> Result<Response<Self::CarryStream>, Status> {
+        let caller = Caller::of(&request).and_then(|caller| caller.identity);
+        let (peer, _) = (0..)
+            .zip(&self.peers)
+            .find(|(_, identity)| Some(**identity) == caller)
+            .ok_or_else(|| Status::permission_denied("only this ledger's replicas may call"))?;
+        let (mut frames, inbox) = (request.into_inner(), self.inbox.clone());
+        let receive = async move {
+            while let Some(frame) = frames.message().await? {
+                if inbox.send((peer, frame.payload)).await.is_err() {
+                    break;
+                }
+            }
+            Err(Status::unavailable("the link has closed"))
+        };
+        Ok(Response::new(futures::stream::once(receive).boxed()))
+    }
+}

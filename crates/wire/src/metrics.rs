@@ -1,0 +1,98 @@
+//! A process's `/metrics`, `/healthz` and `/readyz`, over plain HTTP.
+//! It has no authentication and no limits, so it belongs on a private address.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
+
+use axum::{Router, extract::State, http::StatusCode, response::IntoResponse, routing::get};
+use parking_lot::Mutex;
+pub use prometheus_client::metrics::{counter::Counter, gauge::Gauge, histogram::Histogram};
+use prometheus_client::{
+    metrics::{family::Family, histogram::exponential_buckets},
+    registry::{Metric, Registry},
+};
+use tokio::net::TcpListener;
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// Metrics of one name, told apart by labels such as `vec![("source", "2".into())]`.
+pub type Labelled<M> = Family<Vec<(&'static str, String)>, M>;
+
+/// What a process tells its operator. Every name gets the prefix `tidewater_`.
+#[derive(Clone)]
+pub struct Metrics {
+    registry: Arc<Mutex<Registry>>,
+    ready: Arc<AtomicBool>,
+}
+
+impl Default for Metrics {
+    fn default() -> Self {
+        let registry = Arc::new(Mutex::new(Registry::with_prefix("tidewater")));
+        Self { registry, ready: Arc::default() }
+    }
+}
+
+impl Metrics {
+    /// No metrics yet, and not ready.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// A count that only rises. Its name gets the suffix `_total`.
+    pub fn counter(&self, name: &str, help: &str) -> Counter {
+        self.register(name, help, Counter::default())
+    }
+
+    /// A number that rises and falls.
+    pub fn gauge(&self, name: &str, help: &str) -> Gauge {
+        self.register(name, help, Gauge::default())
+    }
+
+    /// Durations in seconds, from a millisecond to half a minute.
+    pub fn seconds(&self, name: &str, help: &str) -> Histogram {
+        self.register(name, help, Histogram::new(exponential_buckets(0.001, 2.0, 16)))
+    }
+
+    /// Counters or gauges with labels.
+    pub fn labelled<M>(&self, name: &str, help: &str) -> Labelled<M>
+    where
+        Labelled<M>: Metric + Default + Clone,
+    {
+        self.register(name, help, Labelled::default())
+    }
+
+    fn register<M: Metric + Clone>(&self, name: &str, help: &str, metric: M) -> M {
+        self.registry.lock().register(name, help, metric.clone());
+        metric
+    }
+
+    /// Sets whether `/readyz` says that the process has caught up and does its job.
+    pub fn set_ready(&self, ready: bool) {
+        self.ready.store(ready, Ordering::Relaxed);
+    }
+
+    /// Serves the three paths until it is dropped.
+    pub async fn serve(self, listener: TcpListener) -> std::io::Result<()> {
+        let routes = Router::new()
+            .route("/healthz", get("ok\n"))
+            .route("/readyz", get(async |State(metrics): State<Self>| metrics.readiness()))
+            .route("/metrics", get(async |State(metrics): State<Self>| metrics.exposition()));
+        axum::serve(listener, routes.with_state(self)).await
+    }
+
+    fn readiness(&self) -> (StatusCode, &'static str) {
+        match self.ready.load(Ordering::Relaxed) {
+            true => (StatusCode::OK, "ready\n"),
+            false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
+        }
+    }
+
+    fn exposition(&self) -> Result<impl IntoResponse + use<>, StatusCode> {
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &self.registry.lock())
+            .map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?;
+        Ok(([("content-type", OPEN_METRICS)], text))
+    }
+}

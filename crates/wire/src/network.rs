@@ -1,0 +1,232 @@
+//! A network's public description, `network.toml`: all that it takes to join it or to check it.
+//! The network's id is a digest of everything in it but the addresses, so two nodes that disagree
+//! on a key or a rule accept none of each other's signatures. Assumes that the file is the true one.
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewater_proof::{
+    Committee, Digest, Encode, Genesis, LedgerId, LedgerKeys, Member, NetworkId, Refusal,
+    VerifyingKey,
+};
+
+use crate::{Contact, NodeName};
+
+/// The rules that every ledger of a network follows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Parameters {
+    /// How many assets there are.
+    pub assets: u16,
+    /// What each genesis account holds of each asset.
+    pub opening_balance: u64,
+    /// How many unacknowledged messages a lane may hold.
+    pub lane_limit: u64,
+    /// The least block time from one snapshot to the next.
+    pub snapshot_ms: u64,
+}
+
+impl Default for Parameters {
+    fn default() -> Self {
+        Self {
+            assets: 4,
+            opening_balance: 1_000_000_000_000,
+            lane_limit: 16_000_000,
+            snapshot_ms: 20_000,
+        }
+    }
+}
+
+/// One replica of a ledger.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReplicaInfo {
+    /// The key that it signs headers with, and proves in TLS.
+    pub identity: VerifyingKey,
+    /// Where it listens, as `host:port`.
+    pub address: String,
+}
+
+/// One ledger.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LedgerInfo {
+    /// How many accounts it opens with.
+    pub accounts: u64,
+    /// The SHA-256 of the file of their keys, 32 bytes each: see [`Network::keys_path`].
+    pub keys_digest: Digest,
+    /// Who may together replace a committee that has failed.
+    pub governors: Vec<VerifyingKey>,
+    /// How many of them that takes.
+    pub governor_quorum: u16,
+    /// Its replicas, by index.
+    pub replicas: Vec<ReplicaInfo>,
+}
+
+/// The file's content, not yet checked.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Description {
+    /// The ledger that orders changes of committee.
+    pub ordering: LedgerId,
+    /// The ledgers' rules.
+    pub parameters: Parameters,
+    /// The ledgers, by id.
+    pub ledgers: Vec<LedgerInfo>,
+    /// The first committee, by seat.
+    pub validators: Vec<Member>,
+}
+
+impl Description {
+    fn id(&self) -> NetworkId {
+        let Parameters { assets, opening_balance, lane_limit, snapshot_ms } = self.parameters;
+        let mut bytes = Vec::new();
+        (self.ordering, assets).encode(&mut bytes);
+        [opening_balance, lane_limit, snapshot_ms].to_vec().encode(&mut bytes);
+        (self.ledgers.len() as u64).encode(&mut bytes);
+        for ledger in &self.ledgers {
+            (ledger.accounts, ledger.keys_digest, ledger.keys()).encode(&mut bytes);
+        }
+        for member in &self.validators {
+            Member { address: String::new(), ..member.clone() }.encode(&mut bytes);
+        }
+        NetworkId(Digest::tagged("tidewater/network", &bytes))
+    }
+}
+
+impl LedgerInfo {
+    fn keys(&self) -> LedgerKeys {
+        LedgerKeys {
+            replicas: self.replicas.iter().map(|replica| replica.identity).collect(),
+            governors: self.governors.clone(),
+            governor_quorum: self.governor_quorum,
+        }
+    }
+}
+
+/// Why there is no network to be had.
+#[derive(Debug, thiserror::Error)]
+pub enum NetworkError {
+    /// A file cannot be read or written.
+    #[error("cannot use {}: {}", .0.display(), .1)]
+    File(PathBuf, io::Error),
+    /// The file is not a description.
+    #[error("{} is not a network's description: {}", .0.display(), .1)]
+    Syntax(PathBuf, Box<toml::de::Error>),
+    /// What it describes cannot work.
+    #[error("the network's description is invalid: {0}")]
+    Invalid(String),
+    /// A file of keys is not the one that the description names.
+    #[error("{} is damaged or of another network: copy it again from where network.toml came", .0.display())]
+    ForeignKeys(PathBuf),
+}
+
+/// A description that was checked. Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Network {
+    description: Arc<Description>,
+    genesis: Arc<Genesis>,
+}
+
+impl Network {
+    /// Checks a description, and derives the genesis from it.
+    pub fn new(description: Description) -> Result<Self, NetworkError> {
+        if description.parameters.assets == 0 {
+            return Err(NetworkError::Invalid("there must be an asset".into()));
+        }
+        let invalid = |refusal: Refusal| NetworkError::Invalid(refusal.to_string());
+        let committee = Committee::new(description.validators.clone()).map_err(invalid)?;
+        let genesis = Genesis {
+            network: description.id(),
+            committee,
+            ledgers: description.ledgers.iter().map(LedgerInfo::keys).collect(),
+            ordering: description.ordering,
+        };
+        genesis.check().map_err(invalid)?;
+        Ok(Self { description: Arc::new(description), genesis: Arc::new(genesis) })
+    }
+
+    /// Reads and checks a `network.toml`.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, NetworkError> {
+        let path = path.as_ref();
+        let text = fs::read_to_string(path).map_err(|e| NetworkError::File(path.into(), e))?;
+        Self::new(toml::from_str(&text).map_err(|e| NetworkError::Syntax(path.into(), e.into()))?)
+    }
+
+    /// Writes a `network.toml`, durably.
+    pub fn save(&self, path: impl AsRef<Path>) -> Result<(), NetworkError> {
+        let path = path.as_ref();
+        let text = toml::to_string(self.description())
+            .map_err(|error| NetworkError::Invalid(error.to_string()))?;
+        fs::write(path, text)
+            .and_then(|()| fs::File::open(path)?.sync_all())
+            .map_err(|error| NetworkError::File(path.into(), error))
+    }
+
+    /// Where the keys of a ledger's genesis accounts are: beside the description at `path`.
+    pub fn keys_path(path: &Path, ledger: LedgerId) -> PathBuf {
+        path.with_file_name(format!("accounts-{}.keys", ledger.0))
+    }
+
+    /// Reads those keys, and checks them against this description, which is at `path`.
+    pub fn read_keys(&self, path: &Path, ledger: LedgerId) -> Result<Bytes, NetworkError> {
+        let path = Self::keys_path(path, ledger);
+        let keys = fs::read(&path).map_err(|error| NetworkError::File(path.clone(), error))?;
+        match self.ledger(ledger) {
+            Some(info) if info.keys_digest == Digest::of(&keys) => Ok(keys.into()),
+            _ => Err(NetworkError::ForeignKeys(path)),
+        }
+    }
+
+    /// What every signature on this network covers.
+    pub fn id(&self) -> NetworkId {
+        self.genesis.network
+    }
+
+    /// The root of all trust.
+    pub fn genesis(&self) -> &Arc<Genesis> {
+        &self.genesis
+    }
+
+    /// What the file says.
+    pub fn description(&self) -> &Description {
+        &self.description
+    }
+
+    /// The ledgers' ids, in order.
+    pub fn ledgers(&self) -> impl ExactSizeIterator<Item = LedgerId> + Clone + use<> {
+        (0..self.description.ledgers.len() as u16).map(LedgerId)
+    }
+
+    /// One ledger, if there is such.
+    pub fn ledger(&self, ledger: LedgerId) -> Option<&LedgerInfo> {
+        self.description.ledgers.get(usize::from(ledger.0))
+    }
+
+    /// A ledger's replicas, by index; none for an unknown ledger.
+    pub fn replicas(&self, ledger: LedgerId) -> &[ReplicaInfo] {
+        self.ledger(ledger).map_or(&[], |info| &info.replicas)
+    }
+
+    /// The same, ready to be dialled.
+    pub fn replica_contacts(&self, ledger: LedgerId) -> Vec<Contact> {
+        let contact = |(index, replica): (u16, &ReplicaInfo)| Contact {
+            name: NodeName::Replica(ledger, index).to_string(),
+            address: replica.address.clone(),
+            identity: replica.identity,
+        };
+        (0..).zip(self.replicas(ledger)).map(contact).collect()
+    }
+
+    /// Whether `identity` is a replica's, or that of a member of the first committee.
+    pub fn knows(&self, identity: &VerifyingKey) -> bool {
+        let Description { ledgers, validators, .. } = self.description();
+        validators.iter().any(|member| member.identity == *identity)
+            || ledgers.iter().flat_map(|l| &l.replicas).any(|r| r.identity == *identity)
+    }
+}

@@ -1,0 +1,17 @@
+//! The gRPC messages and services, generated from `proto/`, where they are documented.
+//! Nothing in them is verified.
+#![allow(missing_docs)]
+
+include!(concat!(env!("OUT_DIR"), "/tidewater.v1.rs"));
+
+impl From<std::ops::Range<tidewater_proof::Sequence>> for Span {
+    fn from(range: std::ops::Range<tidewater_proof::Sequence>) -> Self {
+        Self { start: range.start.0, end: range.end.0 }
+    }
+}
+
+impl From<Span> for std::ops::Range<tidewater_proof::Sequence> {
+    fn from(span: Span) -> Self {
+        tidewater_proof::Sequence(span.start)..tidewater_proof::Sequence(span.end)
+    }
+}

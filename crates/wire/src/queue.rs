@@ -1,0 +1,90 @@
+//! What waits to be sent on a link that may be down or slow.
+//! Pushing never blocks, and the bytes that wait are bounded: the oldest items give way.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use futures::{Stream, StreamExt};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+/// What an item is charged besides its own size, so that empty ones are bounded too.
+const OVERHEAD: usize = 64;
+
+/// A lossy queue that outlives the connections which drain it.
+pub struct SendQueue<T> {
+    budget: usize,
+    state: Mutex<State<T>>,
+    changed: Notify,
+}
+
+struct State<T> {
+    items: VecDeque<(T, usize)>,
+    bytes: usize,
+    /// Which call of `drain` may take items.
+    reader: u64,
+}
+
+impl<T> State<T> {
+    fn pop(&mut self) -> Option<T> {
+        let (item, size) = self.items.pop_front()?;
+        self.bytes -= size;
+        Some(item)
+    }
+}
+
+impl<T: Send + 'static> SendQueue<T> {
+    /// A queue that holds `budget` bytes, or one item of any size.
+    pub fn new(budget: usize) -> Arc<Self> {
+        let state = Mutex::new(State { items: VecDeque::new(), bytes: 0, reader: 0 });
+        Arc::new(Self { budget, state, changed: Notify::new() })
+    }
+
+    /// Queues an item of `size` bytes.
+    pub fn push(&self, item: T, size: usize) {
+        let size = size + OVERHEAD;
+        let mut state = self.state.lock();
+        while state.bytes + size > self.budget && state.pop().is_some() {}
+        state.items.push_back((item, size));
+        state.bytes += size;
+        drop(state);
+        self.changed.notify_waiters();
+    }
+
+    /// Forgets all that waits.
+    pub fn clear(&self) {
+        let mut state = self.state.lock();
+        while state.pop().is_some() {}
+    }
+
+    /// The items as they come. This ends the stream that the last call returned, so that a dead
+    /// connection takes nothing from its successor.
+    pub fn drain(self: &Arc<Self>) -> impl Stream<Item = T> + Send + Unpin + use<T> {
+        let reader = {
+            let mut state = self.state.lock();
+            state.reader += 1;
+            state.reader
+        };
+        self.changed.notify_waiters();
+        futures::stream::unfold(self.clone(), move |queue| async move {
+            queue.next(reader).await.map(|item| (item, queue))
+        })
+        .fuse()
+        .boxed()
+    }
+
+    async fn next(&self, reader: u64) -> Option<T> {
+        loop {
+            let changed = self.changed.notified();
+            {
+                let mut state = self.state.lock();
+                if state.reader != reader {
+                    return None;
+                }
+                if let Some(item) = state.pop() {
+                    return Some(item);
+                }
+            }
+            changed.await;
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! A socket that fails once its other end has shown no sign of life for [`SILENCE`].
+//! Any byte that arrives is such a sign, and so is a blocked write that moves again, so a slow link
+//! is not taken for a dead one. Assumes that its user pings when nothing arrives.
+
+use std::{
+    io::{self, IoSlice},
+    pin::Pin,
+    task::{Context, Poll, ready},
+    time::Duration,
+};
+
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    net::TcpStream,
+    time::{Instant, Sleep, sleep},
+};
+
+/// How long a connection may be quiet before it is pinged.
+pub(crate) const QUIET: Duration = Duration::from_millis(500);
+/// This leaves a ping a whole second, for a long link and a busy machine.
+pub(crate) const SILENCE: Duration = Duration::from_millis(1500);
+
+pub(crate) struct Watched {
+    socket: TcpStream,
+    heard: Instant,
+    blocked: bool,
+    alarm: Pin<Box<Sleep>>,
+}
+
+impl Watched {
+    pub fn new(socket: TcpStream) -> Self {
+        Self { socket, heard: Instant::now(), blocked: false, alarm: Box::pin(sleep(SILENCE)) }
+    }
+}
+
+impl AsyncRead for Watched {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        if let Poll::Ready(result) = Pin::new(&mut self.socket).poll_read(cx, buffer) {
+            self.heard = Instant::now();
+            return Poll::Ready(result);
+        }
+        // The alarm is moved only when it rings, which keeps the timer wheel off the hot path.
+        loop {
+            ready!(self.alarm.as_mut().poll(cx));
+            let deadline = self.heard + SILENCE;
+            if deadline <= Instant::now() {
+                return Poll::Ready(Err(io::Error::new(io::ErrorKind::TimedOut, "fell silent")));
+            }
+            self.alarm.as_mut().reset(deadline);
+        }
+    }
+}
+
+impl AsyncWrite for Watched {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let written = Pin::new(&mut self.socket).poll_write_vectored(cx, slices);
+        if std::mem::replace(&mut self.blocked, written.is_pending()) && written.is_ready() {
+            self.heard = Instant::now();
+        }
+        written
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(cx)
+    }
+}

@@ -1,0 +1,82 @@
+use std::convert::Infallible;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use http_body::Frame;
+use http_body_util::{BodyExt, StreamBody};
+use tidewater_wire::{Dialer, Limits, Ration, tonic::body::Body};
+use tokio::{io::AsyncReadExt, net::TcpStream, task::JoinSet, time::timeout};
+use tower_service::Service;
+
+use crate::{EVENTUALLY, Receiver, key};
+
+const TIGHT: Limits = Limits {
+    handshakes: 8,
+    strangers: Ration { connections: 8, bytes: 1 << 20 },
+    known: Ration { connections: 4, bytes: 1 << 20 },
+    streams: 4,
+};
+
+/// Begins a message of 8 MiB, sends `bytes` of it, and returns when it is thrown out.
+async fn squat(receiver: &Receiver, bytes: usize) -> impl Future<Output = ()> + use<> {
+    let start = Bytes::from([&[0, 0, 0x80, 0, 0][..], &vec![0; bytes]].concat());
+    let frames = stream::iter([Ok::<_, Infallible>(Frame::data(start))]).chain(stream::pending());
+    let request = http::Request::post("/tidewater.v1.Peer/Carry")
+        .header("content-type", "application/grpc")
+        .body(Body::new(StreamBody::new(frames)));
+    let mut channel = Dialer::new(&key(1)).channel(&receiver.peers[0]);
+    let reply = channel.call(request.expect("a request")).await;
+    async move {
+        if let Ok(reply) = reply {
+            drop(reply.into_body().collect().await);
+        }
+        drop(channel);
+    }
+}
+
+async fn thrown_out(squatters: &mut JoinSet<()>, count: usize) {
+    for _ in 0..count {
+        timeout(EVENTUALLY, squatters.join_next()).await.expect("a squatter stayed");
+    }
+}
+
+#[tokio::test]
+async fn handshakes_that_never_end_keep_nobody_out() {
+    let mut receiver = Receiver::start(TIGHT, false);
+    let mut idlers = JoinSet::new();
+    for _ in 0..100 {
+        let mut socket = TcpStream::connect(&receiver.peers[0].address).await.unwrap();
+        idlers.spawn(async move { drop(socket.read(&mut [0]).await) });
+    }
+    let mesh = receiver.sender(&Dialer::new(&key(1)));
+    receiver.hears(&mesh, "let in").await;
+    thrown_out(&mut idlers, 100).await;
+}
+
+#[tokio::test]
+async fn a_full_house_of_strangers_makes_room_for_a_newcomer() {
+    let mut receiver = Receiver::start(TIGHT, false);
+    let mut squatters = JoinSet::new();
+    for _ in 0..40 {
+        squatters.spawn(squat(&receiver, 0).await);
+    }
+    thrown_out(&mut squatters, 40 - TIGHT.strangers.connections).await;
+    let mesh = receiver.sender(&Dialer::new(&key(1)));
+    receiver.hears(&mesh, "let in").await;
+}
+
+#[tokio::test]
+async fn half_sent_messages_cost_their_senders_the_connection_and_nobody_else() {
+    let mut receiver = Receiver::start(TIGHT, false);
+    let honest = squat(&receiver, 100).await;
+    let mut bystander = JoinSet::new();
+    bystander.spawn(honest);
+    let mut squatters = JoinSet::new();
+    for _ in 0..5 {
+        squatters.spawn(squat(&receiver, 400_000).await);
+    }
+    thrown_out(&mut squatters, 3).await;
+    let mesh = receiver.sender(&Dialer::new(&key(1)));
+    receiver.hears(&mesh, "let in").await;
+    assert!(bystander.try_join_next().is_none());
+}
