@@ -1,0 +1,93 @@
+//! A network's folder, as [`init`](crate::init()) leaves it.
+//!
+//! ```text
+//! network.toml  accounts-0.keys ..    public
+//! faucet/    the seed of the genesis accounts, and the governors' keys
+//! hosts/NAME/    one for each machine
+//! ```
+//! Only `network.toml` must be there, so a host's folder or a user's is a site too.
+
+use std::path::{Path, PathBuf};
+
+use tidewater_proof::LedgerId;
+use tidewater_wire::Network;
+
+use crate::error::{At, Error, Result};
+use crate::faucet::Faucet;
+use crate::host::Host;
+use crate::topology::LOCAL;
+
+pub const NETWORK_FILE: &str = "network.toml";
+pub const FAUCET_FOLDER: &str = "faucet";
+pub const HOSTS_FOLDER: &str = "hosts";
+
+/// A folder with a network's description in it.
+#[derive(Clone, Debug)]
+pub struct Site {
+    folder: PathBuf,
+    network: Network,
+}
+
+impl Site {
+    /// Whether a network was made in `folder`, to the end.
+    pub fn exists(folder: &Path) -> bool {
+        folder.join(NETWORK_FILE).exists()
+    }
+
+    /// Reads and checks the description in `folder`.
+    pub fn open(folder: impl AsRef<Path>) -> Result<Self> {
+        let folder = folder.as_ref();
+        if !Self::exists(folder) {
+            return Err(Error::NoNetwork(folder.into()));
+        }
+        let network = Network::load(folder.join(NETWORK_FILE))?;
+        Ok(Self { folder: std::path::absolute(folder).at(folder)?, network })
+    }
+
+    /// The folder itself.
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
+    /// The public description.
+    pub fn network(&self) -> &Network {
+        &self.network
+    }
+
+    /// Its file.
+    pub fn network_path(&self) -> PathBuf {
+        self.folder.join(NETWORK_FILE)
+    }
+
+    /// The keys of the genesis accounts.
+    pub fn faucet(&self) -> Result<Faucet> {
+        Faucet::open(&self.folder.join(FAUCET_FOLDER))
+    }
+
+    /// The key file of a governor that came from the faucet.
+    pub fn governor_key(&self, ledger: LedgerId, index: u16) -> PathBuf {
+        governor_key(&self.folder, ledger, index)
+    }
+
+    /// The folder of the host `name`: one under `hosts`, or this one if it is a copy of that.
+    pub fn host(&self, name: &str) -> Result<Host> {
+        let label = |folder: &PathBuf| std::fs::read_to_string(folder.join(HOST_LABEL));
+        [self.folder.join(HOSTS_FOLDER).join(name), self.folder.clone()]
+            .into_iter()
+            .find(|folder| label(folder).is_ok_and(|label| label.trim() == name))
+            .map(Host::at)
+            .ok_or_else(|| Error::NoHost { folder: self.folder.clone(), name: name.into() })
+    }
+
+    /// A local network's one host.
+    pub fn local(&self) -> Result<Host> {
+        self.host(LOCAL)
+    }
+}
+
+/// The file by which a host's folder knows its name, wherever it is copied.
+pub const HOST_LABEL: &str = "host";
+
+pub fn governor_key(site: &Path, ledger: LedgerId, index: u16) -> PathBuf {
+    site.join(FAUCET_FOLDER).join(format!("governor-{}-{index}.key", ledger.0))
+}
