@@ -3,8 +3,8 @@
 //! This crate holds all of Tidewater's trust. It does no I/O and reads no clock.
 //! `docs/protocol.md` specifies every byte and rule in it.
 //!
-//! Whatever has a decoder is untrusted. [`Certified`], [`Final`] and [`Proven`]
-//! have none: only verification makes them.
+//! Whatever has a decoder is untrusted. [`Certified`], [`Final`], [`Proven`] and
+//! [`Conviction`] have none: only verification makes them.
 
 #![no_std]
 
@@ -18,11 +18,21 @@ mod committee;
 mod delivery;
 mod digest;
 mod ed25519;
+mod evidence;
 mod finality;
 mod genesis;
+mod handover;
 mod ids;
+mod light_client;
 mod message;
+mod message_proof;
+mod recovery;
 mod refusal;
+mod submission;
+mod succession;
+mod term;
+#[cfg(feature = "testing")]
+pub mod testing;
 mod text;
 mod tree;
 mod vote;
@@ -36,11 +46,19 @@ pub use committee::{Committee, MAX_MEMBERS, Member, faults, quorum};
 pub use delivery::{Delivery, Excerpt, Proven};
 pub use digest::Digest;
 pub use ed25519::{Signature, SigningKey, VerifyingKey, verify_batch};
+pub use evidence::{Attestation, Clash, Conviction, Culprit, Evidence, Prefix};
 pub use finality::{Final, Finality, Header};
 pub use genesis::{Genesis, LedgerKeys, MAX_LEDGERS};
+pub use handover::{Authority, Handover, MAX_HANDOVERS};
 pub use ids::{Epoch, Height, Lane, LedgerId, MessageId, NetworkId, Seat, Sequence};
+pub use light_client::{Admission, LightClient};
 pub use message::{Bodies, MAX_BODY, Message, Run, RunBuilder};
+pub use message_proof::MessageProof;
+pub use recovery::{Adoption, Recovery};
 pub use refusal::Refusal;
+pub use submission::Submission;
+pub use succession::Succession;
+pub use term::Term;
 pub use text::Unreadable;
 pub use tree::{
     ConsistencyProof, Frontier, MemoryTree, Nodes, RangeProof, TreeHead, leaf_hash, node_hash,

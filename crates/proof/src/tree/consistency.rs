@@ -2,6 +2,7 @@
 //! Beyond the RFC, the empty tree begins every tree and each tree begins itself, with no hashes.
 
 use alloc::vec::Vec;
+use core::ops::Range;
 
 use super::{MAX_DEPTH, Nodes, Sibling, TreeHead, node_hash, path, subtree_root};
 use crate::{Digest, Refusal, canonical};
@@ -16,16 +17,22 @@ impl ConsistencyProof {
     /// Proves that the first `old` leaves begin the first `new`.
     /// `None` if `old` is the greater, or a node is not held.
     pub fn build(nodes: &(impl Nodes + ?Sized), old: u64, new: u64) -> Option<Self> {
+        Self::assemble(old, new, |leaves| subtree_root(nodes, leaves))
+    }
+
+    /// Builds the proof from whatever gives the root over a node's span of leaves.
+    pub(super) fn assemble(
+        old: u64,
+        new: u64,
+        root: impl Fn(Range<u64>) -> Option<Digest>,
+    ) -> Option<Self> {
         if old == 0 || old >= new {
             return (old <= new).then(Self::default);
         }
-        let lowest = old.trailing_zeros() as u8;
-        let start = (!old.is_power_of_two()).then(|| nodes.node(lowest, (old - 1) >> lowest));
-        let siblings = path(old, new).map(|sibling| match sibling {
-            Sibling::Left(level) => nodes.node(level, ((old - 1) >> level) - 1),
-            Sibling::Right(leaves) => subtree_root(nodes, leaves),
-        });
-        start.into_iter().chain(siblings).collect::<Option<_>>().map(Self)
+        let start = (!old.is_power_of_two()).then_some(old & (old - 1)..old);
+        let siblings =
+            path(old, new).map(|(Sibling::Left(leaves) | Sibling::Right(leaves))| leaves);
+        start.into_iter().chain(siblings).map(root).collect::<Option<_>>().map(Self)
     }
 
     /// Checks that `old` is the beginning of `new`.

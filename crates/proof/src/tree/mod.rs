@@ -6,6 +6,7 @@ mod consistency;
 mod frontier;
 mod memory;
 mod range;
+mod revealed;
 
 use core::ops::Range;
 
@@ -13,6 +14,7 @@ pub use consistency::ConsistencyProof;
 pub use frontier::Frontier;
 pub use memory::MemoryTree;
 pub use range::RangeProof;
+pub(crate) use revealed::Revealed;
 
 use crate::{Digest, canonical};
 
@@ -82,8 +84,8 @@ fn subtree_root(nodes: &(impl Nodes + ?Sized), leaves: Range<u64>) -> Option<Dig
 
 /// One step from a node to its parent.
 enum Sibling {
-    /// A perfect subtree at this level is on the left.
-    Left(u8),
+    /// These leaves are on the left.
+    Left(Range<u64>),
     /// These leaves are on the right.
     Right(Range<u64>),
 }
@@ -94,7 +96,7 @@ fn path(end: u64, size: u64) -> impl Iterator<Item = Sibling> {
     (end.trailing_zeros() as u8..MAX_DEPTH as u8).filter_map(move |level| {
         let index = (end - 1) >> level;
         if index & 1 == 1 {
-            return Some(Sibling::Left(level));
+            return Some(Sibling::Left((index - 1) << level..index << level));
         }
         let start = (index + 1) << level;
         (start < size).then(|| Sibling::Right(start..size.min(start.saturating_add(1 << level))))

@@ -1,0 +1,91 @@
+//! The three ways in which somebody can put a signature to a checkpoint.
+
+use crate::{
+    Certificate, Certified, Checkpoint, Committee, Final, Finality, Genesis, Refusal, Seat, Vote,
+    canonical,
+};
+
+/// A signed statement about a source at one height.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Attestation {
+    /// By one validator.
+    Vote(Vote),
+    /// By a quorum of validators.
+    Certificate(Certificate),
+    /// By a quorum of the source's replicas.
+    Finality(Finality),
+}
+
+canonical!(enum Attestation { 0 => Vote(vote), 1 => Certificate(certificate), 2 => Finality(finality) });
+
+impl Attestation {
+    /// What it states.
+    pub fn checkpoint(&self) -> Checkpoint {
+        match self {
+            Self::Vote(vote) => vote.checkpoint.clone(),
+            Self::Certificate(certificate) => certificate.checkpoint.clone(),
+            Self::Finality(finality) => finality.header.checkpoint(),
+        }
+    }
+
+    /// Whether replicas made it, and not validators.
+    pub fn is_finality(&self) -> bool {
+        matches!(self, Self::Finality(_))
+    }
+
+    /// Whether one signer's rules cover both. A validator's end with its epoch: after a recovery
+    /// from a fork it may rightly sign a history that contradicts the one it signed before.
+    pub(super) fn is_comparable(&self, other: &Self) -> bool {
+        let (a, b) = (self.checkpoint(), other.checkpoint());
+        let same_term = (a.epoch, a.committee) == (b.epoch, b.committee);
+        (a.network, a.source) == (b.network, b.source)
+            && (same_term || self.is_finality() && other.is_finality())
+    }
+
+    /// Whether the validator in `seat` is bound by this. All are bound by what is final.
+    pub(super) fn binds(&self, seat: Seat) -> bool {
+        match self {
+            Self::Vote(vote) => vote.seat == seat,
+            Self::Certificate(certificate) => certificate.signers.contains(seat),
+            Self::Finality(_) => true,
+        }
+    }
+
+    pub(super) fn verify(&self, genesis: &Genesis, committee: &Committee) -> Result<(), Refusal> {
+        match self {
+            Self::Vote(vote) => vote.verify(committee),
+            Self::Certificate(certificate) => certificate.verify(committee).map(drop),
+            Self::Finality(finality) => finality.verify(genesis).map(drop),
+        }
+    }
+}
+
+impl From<Vote> for Attestation {
+    fn from(vote: Vote) -> Self {
+        Self::Vote(vote)
+    }
+}
+
+impl From<Certificate> for Attestation {
+    fn from(certificate: Certificate) -> Self {
+        Self::Certificate(certificate)
+    }
+}
+
+impl From<&Certified> for Attestation {
+    fn from(certified: &Certified) -> Self {
+        certified.certificate().clone().into()
+    }
+}
+
+impl From<Finality> for Attestation {
+    fn from(finality: Finality) -> Self {
+        Self::Finality(finality)
+    }
+}
+
+impl From<&Final> for Attestation {
+    fn from(proven: &Final) -> Self {
+        proven.proof().clone().into()
+    }
+}

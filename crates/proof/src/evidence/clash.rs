@@ -1,0 +1,112 @@
+//! The four ways in which two checkpoints of a source cannot both be true.
+//! These are exactly the rules that a validator must keep within an epoch.
+
+use core::fmt;
+
+use crate::{Checkpoint, ConsistencyProof, Digest, LedgerId, TreeHead, canonical};
+
+/// How a checkpoint contradicts another at the same or a greater height.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Clash {
+    /// They differ at one height.
+    SameHeight,
+    /// The first ends its epoch, and the second goes on with that epoch.
+    PastHandover,
+    /// A lane is shorter at the greater height.
+    LaneShrank {
+        /// The lane's destination.
+        destination: LedgerId,
+    },
+    /// A lane has different messages among its first `size`.
+    LanesDiverge {
+        /// The lane's destination.
+        destination: LedgerId,
+        /// How many messages are compared.
+        size: u64,
+        /// Their root according to the first checkpoint.
+        first: Prefix,
+        /// Their root according to the second.
+        second: Prefix,
+    },
+}
+
+canonical!(enum Clash {
+    0 => SameHeight,
+    1 => PastHandover,
+    2 => LaneShrank { destination },
+    3 => LanesDiverge { destination, size, first, second },
+});
+
+/// The root of a lane's first messages, and the proof that a checkpoint's lane begins with them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Prefix {
+    /// The root.
+    pub root: Digest,
+    /// The proof.
+    pub proof: ConsistencyProof,
+}
+
+canonical!(struct Prefix { root, proof });
+
+impl Prefix {
+    /// The prefix that is all of `head`.
+    pub(super) fn whole(head: &TreeHead) -> Self {
+        Self { root: head.root, proof: ConsistencyProof::default() }
+    }
+
+    fn begins(&self, size: u64, head: &TreeHead) -> bool {
+        self.proof.verify(&TreeHead { size, root: self.root }, head).is_ok()
+    }
+}
+
+impl Clash {
+    /// The clash, if any, that two checkpoints of one source show by themselves, in either order.
+    /// Lanes of different sizes may still diverge: only Merkle proofs can tell.
+    pub fn between(a: &Checkpoint, b: &Checkpoint) -> Option<Self> {
+        let (first, second) = if a.height <= b.height { (a, b) } else { (b, a) };
+        let lanes = (0..=u16::MAX).map(LedgerId).zip(first.outbound.iter().zip(&second.outbound));
+        let by_lane = lanes.map(|(destination, (old, new))| {
+            if old.size != new.size {
+                return Self::LaneShrank { destination };
+            }
+            let (first, second) = (Prefix::whole(old), Prefix::whole(new));
+            Self::LanesDiverge { destination, size: old.size, first, second }
+        });
+        let mut candidates = [Self::SameHeight, Self::PastHandover].into_iter().chain(by_lane);
+        candidates.find(|clash| clash.holds(first, second))
+    }
+
+    /// Whether two checkpoints of one source clash in this way.
+    pub(super) fn holds(&self, a: &Checkpoint, b: &Checkpoint) -> bool {
+        let heads = |&destination| a.lane(destination).zip(b.lane(destination));
+        match self {
+            Self::SameHeight => a.height == b.height && a != b,
+            _ if a.height >= b.height => false,
+            Self::PastHandover => a.next.is_some() && a.epoch == b.epoch,
+            Self::LaneShrank { destination } => {
+                heads(destination).is_some_and(|(old, new)| old.size > new.size)
+            }
+            Self::LanesDiverge { destination, size, first, second } => {
+                first.root != second.root
+                    && heads(destination).is_some_and(|(old, new)| {
+                        first.begins(*size, old) && second.begins(*size, new)
+                    })
+            }
+        }
+    }
+}
+
+impl fmt::Display for Clash {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::SameHeight => write!(f, "two checkpoints at one height"),
+            Self::PastHandover => write!(f, "a checkpoint after its epoch's handover"),
+            Self::LaneShrank { destination } => {
+                write!(f, "the lane to ledger {destination} shrank")
+            }
+            Self::LanesDiverge { destination, size, .. } => {
+                write!(f, "two versions of the first {size} messages to ledger {destination}")
+            }
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! Evidence: two attestations that no honest signer would both have made, checkable from genesis.
+//!
+//! Validators are judged only within one source, epoch and committee, by rules that each can keep
+//! from its own journal. So two votes or certificates never name an honest one, even if the source
+//! forks. Against a finality proof that holds only while the source has not forked.
+
+mod attestation;
+mod clash;
+mod conviction;
+mod search;
+
+use alloc::vec::Vec;
+
+pub use attestation::Attestation;
+pub use clash::{Clash, Prefix};
+pub use conviction::{Conviction, Culprit};
+
+use crate::{
+    Digest, Encode, Genesis, Handover, LedgerId, MAX_HANDOVERS, Malformed, Refusal, Term, canonical,
+};
+
+/// An accusation. [`Evidence::find`] makes one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Evidence {
+    /// The attestation at the lower height, or either.
+    pub first: Attestation,
+    /// The other.
+    pub second: Attestation,
+    /// Why they cannot both be true.
+    pub clash: Clash,
+    /// The handovers that lead to the accused committee. None if replicas are accused.
+    pub handovers: Vec<Handover>,
+}
+
+canonical!(struct Evidence { first, second, clash, handovers <= MAX_HANDOVERS });
+
+impl Evidence {
+    /// A digest of every byte.
+    pub fn id(&self) -> Digest {
+        Digest::tagged("tidewater/evidence/1", &self.to_bytes())
+    }
+
+    /// The ledger that the attestations speak of.
+    pub fn source(&self) -> LedgerId {
+        self.first.checkpoint().source
+    }
+
+    /// Checks the accusation, and names those who are guilty.
+    pub fn verify(&self, genesis: &Genesis) -> Result<Conviction, Refusal> {
+        let (first, second) = (self.first.checkpoint(), self.second.checkpoint());
+        genesis.check_network(first.network)?;
+        if !self.first.is_comparable(&self.second) || !self.clash.holds(&first, &second) {
+            return Err(Refusal::NoClash);
+        }
+        if let (Attestation::Finality(a), Attestation::Finality(b)) = (&self.first, &self.second) {
+            if !self.handovers.is_empty() {
+                return Err(Malformed::Invalid("handovers in evidence against replicas").into());
+            }
+            return Conviction::of_replicas(
+                self,
+                &a.verify(genesis)?,
+                &b.verify(genesis)?,
+                genesis,
+            );
+        }
+        let term = Term::reached(genesis, first.source, &self.handovers)?;
+        if term.epoch() != first.epoch {
+            return Err(Malformed::Invalid("handovers that end in another epoch").into());
+        }
+        self.first.verify(genesis, term.committee())?;
+        self.second.verify(genesis, term.committee())?;
+        Conviction::of_validators(self, &term, genesis)
+    }
+}

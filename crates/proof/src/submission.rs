@@ -1,0 +1,47 @@
+//! All that anyone may hand a ledger without an account. Each kind proves itself, so who brought
+//! it does not matter.
+
+use crate::{
+    Adoption, Certificate, Delivery, Digest, Encode, Evidence, Handover, Recovery, Succession,
+    canonical,
+};
+
+/// Something for a ledger to check and act on.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "deliveries, the common kind, are nearly as large")]
+pub enum Submission {
+    /// Messages to apply.
+    Delivery(Delivery),
+    /// A certificate alone, for the applied counts in it.
+    Acknowledgement(Certificate),
+    /// Another ledger's handover to follow, or this ledger's own to keep.
+    Handover(Handover),
+    /// Evidence to keep, which may freeze a source.
+    Evidence(Evidence),
+    /// An approved proposal, for the ordering ledger.
+    Succession(Succession),
+    /// This ledger's governors replace its committee.
+    Recovery(Recovery),
+    /// This ledger's governors accept another's recovery.
+    Adoption(Adoption),
+}
+
+canonical!(enum Submission {
+    0 => Delivery(delivery),
+    1 => Acknowledgement(certificate),
+    2 => Handover(handover),
+    3 => Evidence(evidence),
+    4 => Succession(succession),
+    5 => Recovery(recovery),
+    6 => Adoption(adoption),
+});
+
+impl Submission {
+    /// A digest of everything but a delivery's bodies: see [`Delivery::id`].
+    pub fn id(&self) -> Digest {
+        match self {
+            Self::Delivery(delivery) => delivery.id(),
+            other => Digest::tagged("tidewater/submission/1", &other.to_bytes()),
+        }
+    }
+}

@@ -1,0 +1,273 @@
+//! A small network whose keys are known to all, for tests. The same calls always give the same
+//! bytes. It signs whatever it is asked to, true or not, and panics when misused.
+//!
+//! ```
+//! # use tidewater_proof::{testing::Testnet, *};
+//! let net = Testnet::new(4, 2);
+//! let mut source = net.source(LedgerId(0));
+//! source.send(LedgerId(1), b"hello");
+//! let checkpoint = source.cut().checkpoint();
+//! let delivery = source.delivery(&checkpoint, LedgerId(1), 0..1);
+//!
+//! let mut client = LightClient::new(&net.genesis, delivery.lane());
+//! let certified = delivery.certificate.verify(client.committee_for(&checkpoint)?)?;
+//! let admission = client.admit(&delivery.prove()?, &certified)?;
+//! assert_eq!(admission, Admission::Fresh(Sequence(0)..Sequence(1)));
+//! # Ok::<(), Refusal>(())
+//! ```
+
+use alloc::vec::Vec;
+use alloc::{format, vec};
+use core::ops::Range;
+
+use crate::*;
+
+const REPLICAS: u16 = 4;
+const GOVERNORS: u16 = 3;
+
+fn seed(name: &str) -> [u8; 32] {
+    Digest::tagged("tidewater/testing", name.as_bytes()).0
+}
+
+/// The vote key of validator `number`, which need not be a founder.
+pub fn vote_key(number: u16) -> VoteKey {
+    VoteKey::from_seed(seed(&format!("validator/{number}")))
+}
+
+/// The connection key of validator `number`.
+pub fn identity_key(number: u16) -> SigningKey {
+    SigningKey::from_seed(seed(&format!("identity/{number}")))
+}
+
+/// The key of one of a ledger's four replicas.
+pub fn replica_key(ledger: LedgerId, index: u16) -> SigningKey {
+    SigningKey::from_seed(seed(&format!("ledger/{ledger}/{index}")))
+}
+
+/// The key of one of a ledger's three governors, of whom two are needed.
+pub fn governor_key(ledger: LedgerId, index: u16) -> SigningKey {
+    SigningKey::from_seed(seed(&format!("governor/{ledger}/{index}")))
+}
+
+/// Validator `number`.
+pub fn member(number: u16) -> Member {
+    let (name, address) = (format!("validator/{number}"), format!("validator-{number}.test:7000"));
+    Member::new(name, &vote_key(number), identity_key(number).verifying_key(), address)
+}
+
+/// The committee of the validators with these numbers.
+pub fn committee(numbers: impl IntoIterator<Item = u16>) -> Committee {
+    Committee::new(numbers.into_iter().map(member).collect()).expect("distinct numbers")
+}
+
+/// The vote key of the member in `seat`.
+pub fn key_in(committee: &Committee, seat: Seat) -> VoteKey {
+    VoteKey::from_seed(seed(&committee.members()[seat.index()].name))
+}
+
+/// The vote of the member in `seat`.
+pub fn vote(checkpoint: &Checkpoint, committee: &Committee, seat: u16) -> Vote {
+    Vote::sign(checkpoint.clone(), Seat(seat), &key_in(committee, Seat(seat)))
+}
+
+/// The certificate of the first seats that make a quorum.
+pub fn certify(checkpoint: &Checkpoint, committee: &Committee) -> Certificate {
+    certify_by(checkpoint, committee, 0..committee.quorum() as u16)
+}
+
+/// The sum of the votes of `seats`, however few.
+pub fn certify_by(
+    checkpoint: &Checkpoint,
+    committee: &Committee,
+    seats: impl IntoIterator<Item = u16>,
+) -> Certificate {
+    let votes: Vec<_> = seats.into_iter().map(|seat| vote(checkpoint, committee, seat)).collect();
+    let votes = votes.iter().map(|vote| (vote.seat, &vote.signature));
+    Certificate::aggregate(checkpoint.clone(), committee, votes).expect("a seat")
+}
+
+/// The finality proof of the first three replicas.
+pub fn finalize(header: &Header) -> Finality {
+    finalize_by(header, 0..3)
+}
+
+/// The signatures of `replicas`, however few.
+pub fn finalize_by(header: &Header, replicas: impl IntoIterator<Item = u16>) -> Finality {
+    let sign = |index| (index, header.sign(&replica_key(header.ledger, index)));
+    Finality { header: header.clone(), signatures: replicas.into_iter().map(sign).collect() }
+}
+
+/// An adoption that two of the destination's governors approved.
+pub fn adoption(destination: LedgerId, handover: &Handover, resume: Option<Sequence>) -> Adoption {
+    let mut adoption = Adoption::new(destination, handover.clone(), resume);
+    (0..2).for_each(|index| adoption.approve(index, &governor_key(destination, index)));
+    adoption
+}
+
+/// A network of founders numbered from 0.
+#[derive(Clone, Debug)]
+pub struct Testnet {
+    /// Its root of trust.
+    pub genesis: Genesis,
+}
+
+impl Testnet {
+    /// A network of so many validators and ledgers. Ledger 0 orders successions.
+    pub fn new(validators: u16, ledgers: u16) -> Self {
+        let keys = |ledger| LedgerKeys {
+            replicas: (0..REPLICAS).map(|i| replica_key(ledger, i).verifying_key()).collect(),
+            governors: (0..GOVERNORS).map(|i| governor_key(ledger, i).verifying_key()).collect(),
+            governor_quorum: 2,
+        };
+        let genesis = Genesis {
+            network: NetworkId(Digest(seed("network"))),
+            committee: committee(0..validators),
+            ledgers: (0..ledgers).map(LedgerId).map(keys).collect(),
+            ordering: LedgerId(0),
+        };
+        Self { genesis }
+    }
+
+    /// A ledger at height 0 that has sent nothing.
+    pub fn source(&self, ledger: LedgerId) -> TestSource {
+        let ledgers = self.genesis.ledgers.len();
+        let header = Header {
+            network: self.genesis.network,
+            ledger,
+            height: Height(0),
+            parent: Digest::default(),
+            time_ms: 0,
+            block: Digest::default(),
+            entries: TreeHead::empty(),
+            epoch: Epoch(0),
+            committee: self.genesis.committee.digest(),
+            next: None,
+            outbound: vec![TreeHead::empty(); ledgers],
+            applied: vec![0; ledgers],
+            is_checkpoint: false,
+        };
+        TestSource {
+            applied: header.applied.clone(),
+            header,
+            committees: vec![self.genesis.committee.clone()],
+            lanes: vec![Default::default(); ledgers],
+        }
+    }
+
+    /// A succession that a quorum of `sitting` approved.
+    pub fn succession(&self, epoch: Epoch, sitting: &Committee, next: &Committee) -> Succession {
+        let mut succession = Succession::new(epoch, next.clone());
+        for seat in sitting.seats().take(sitting.quorum()) {
+            succession.approve(self.genesis.network, seat, &key_in(sitting, seat));
+        }
+        succession
+    }
+
+    /// A recovery that two of the source's governors approved.
+    pub fn recovery(&self, source: LedgerId, epoch: Epoch, next: &Committee) -> Recovery {
+        recovery(self.genesis.network, source, epoch, next)
+    }
+}
+
+fn recovery(network: NetworkId, source: LedgerId, epoch: Epoch, next: &Committee) -> Recovery {
+    let mut recovery = Recovery::new(source, epoch, next.clone());
+    (0..2).for_each(|index| recovery.approve(network, index, &governor_key(source, index)));
+    recovery
+}
+
+/// A source that remembers everything. Clone it to fork it.
+#[derive(Clone, Debug)]
+pub struct TestSource {
+    /// The newest header. Raise its height to leap ahead.
+    pub header: Header,
+    /// The applied counts that the next header will carry.
+    pub applied: Vec<u64>,
+    committees: Vec<Committee>,
+    lanes: Vec<(MemoryTree, Vec<Bytes>)>,
+}
+
+impl TestSource {
+    /// Appends a message to the lane to `destination`.
+    pub fn send(&mut self, destination: LedgerId, body: &[u8]) -> MessageId {
+        let (tree, bodies) = &mut self.lanes[destination.index()];
+        let lane = Lane { source: self.header.ledger, destination };
+        let id = MessageId { lane, sequence: Sequence(tree.size()) };
+        tree.append(id.leaf_hash(body));
+        bodies.push(Bytes::copy_from_slice(body));
+        id
+    }
+
+    /// Makes a checkpoint at the next height.
+    pub fn cut(&mut self) -> Header {
+        self.header = Header {
+            height: self.header.height.next(),
+            parent: self.header.digest(),
+            epoch: Epoch(self.committees.len() as u64 - 1),
+            committee: self.committee().digest(),
+            next: None,
+            outbound: self.lanes.iter().map(|(tree, _)| tree.head()).collect(),
+            applied: self.applied.clone(),
+            is_checkpoint: true,
+            ..self.header
+        };
+        self.header.clone()
+    }
+
+    /// Ends the epoch at the next height, with the outgoing committee's certificate.
+    pub fn hand_over(&mut self, next: &Committee) -> Handover {
+        let checkpoint = self.end_epoch(next).checkpoint();
+        Handover::certified(self.certify(&checkpoint), next.clone())
+    }
+
+    /// Ends the epoch at the next height, by the governors' decree.
+    pub fn recover(&mut self, next: &Committee) -> Handover {
+        let header = self.end_epoch(next);
+        let recovery = recovery(header.network, header.ledger, header.epoch, next);
+        Handover::decreed(recovery, finalize(&header))
+    }
+
+    fn end_epoch(&mut self, next: &Committee) -> Header {
+        self.cut();
+        self.header.next = Some(next.digest());
+        self.committees.push(next.clone());
+        self.header.clone()
+    }
+
+    /// The committee that answers for the next height.
+    pub fn committee(&self) -> &Committee {
+        &self.committees[self.committees.len() - 1]
+    }
+
+    /// A certificate by the committee of the checkpoint's epoch.
+    pub fn certify(&self, checkpoint: &Checkpoint) -> Certificate {
+        certify(checkpoint, &self.committees[checkpoint.epoch.0 as usize])
+    }
+
+    /// The tree of the lane to `destination`.
+    pub fn tree(&self, destination: LedgerId) -> &MemoryTree {
+        &self.lanes[destination.index()].0
+    }
+
+    /// Some messages to `destination`, proved under the lane's head at `size`.
+    pub fn excerpt(&self, destination: LedgerId, range: Range<u64>, size: u64) -> Excerpt {
+        let (tree, bodies) = &self.lanes[destination.index()];
+        let lane = Lane { source: self.header.ledger, destination };
+        let mut run = RunBuilder::new(lane, Sequence(range.start));
+        for sequence in range {
+            run.push(&bodies[sequence as usize]);
+        }
+        Excerpt::build(tree, run.finish(), size).expect("a range within the lane")
+    }
+
+    /// Some messages to `destination`, certified under `checkpoint`.
+    pub fn delivery(
+        &self,
+        checkpoint: &Checkpoint,
+        destination: LedgerId,
+        range: Range<u64>,
+    ) -> Delivery {
+        let excerpt =
+            self.excerpt(destination, range, checkpoint.outbound[destination.index()].size);
+        Delivery { certificate: self.certify(checkpoint), excerpt }
+    }
+}
