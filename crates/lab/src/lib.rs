@@ -1,4 +1,5 @@
 //! Scenarios, load, faults, attackers, audit and simulation.
 
+pub mod faults;
 pub mod scenario;
 pub mod seed;

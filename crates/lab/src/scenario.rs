@@ -18,7 +18,7 @@ pub use episode::Episode;
 pub use expect::{Bound, Expectation};
 pub use fault::{Action, Behaviour, Disk, Fault};
 pub use keys::Mistake;
-pub use names::{Node, Size};
+pub use names::Size;
 pub use traffic::{MAX_PAYLOAD, Mix, Payload, Phase, Traffic};
 
 use keys::{Flaw, Key, seconds};

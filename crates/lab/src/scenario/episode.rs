@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use rand::seq::index;
+use tidewater_wire::NodeName;
 
-use super::{Action, Behaviour, Node, Scenario};
+use super::{Action, Behaviour, Scenario};
 use crate::seed::Seed;
 
 /// One occurrence of a fault. Times count from the start of the first phase.
@@ -17,7 +18,7 @@ pub struct Episode {
     /// What happens.
     pub action: Action,
     /// To whom, in the order in which the file names them.
-    pub who: Vec<Node>,
+    pub who: Vec<NodeName>,
 }
 
 impl Episode {
@@ -27,7 +28,7 @@ impl Episode {
     }
 
     /// Each attacker with the behaviour dealt to it. Empty unless the action is Byzantine.
-    pub fn attackers(&self) -> impl Iterator<Item = (Node, Behaviour)> {
+    pub fn attackers(&self) -> impl Iterator<Item = (NodeName, Behaviour)> {
         let behaviours = match &self.action {
             Action::Byzantine(behaviours) => behaviours.as_slice(),
             _ => &[],

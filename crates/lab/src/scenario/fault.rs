@@ -3,10 +3,11 @@
 use std::{fmt, time::Duration};
 
 use serde::Deserialize;
+use tidewater_wire::NodeName;
 use toml::Spanned;
 
 use super::{
-    Node, Size,
+    Size,
     keys::{Flaw, Key, bounded, moment, or, seconds},
 };
 
@@ -25,7 +26,7 @@ pub struct Fault {
     /// What happens.
     pub action: Action,
     /// To whom.
-    pub who: Vec<Node>,
+    pub who: Vec<NodeName>,
     /// To how many of them: all, unless the file says `pick`.
     pub pick: usize,
 }
@@ -40,14 +41,14 @@ pub enum Action {
     /// Traffic is lost silently.
     Partition {
         /// The other side: everyone else, if `None`.
-        from: Option<Vec<Node>>,
+        from: Option<Vec<NodeName>>,
         /// Only what `who` sends is lost.
         one_way: bool,
     },
     /// Traffic is slower, each way.
     Delay {
         /// The other side: everyone else, if `None`.
-        from: Option<Vec<Node>>,
+        from: Option<Vec<NodeName>>,
         /// What is always added.
         by: Duration,
         /// The most that is added at random.
@@ -96,16 +97,16 @@ pub enum Behaviour {
 
 impl Behaviour {
     /// The behaviours open to a node of this role.
-    pub fn open_to(node: Node) -> &'static [Self] {
+    pub fn open_to(node: NodeName) -> &'static [Self] {
         use Behaviour::*;
         match node {
-            Node::Validator(_) => {
+            NodeName::Validator(_) => {
                 &[Silent, Slow, Selective, Equivocate, Forge, Premature, Garbage, Flood]
             }
-            Node::Relayer(_) => {
+            NodeName::Relayer(_) => {
                 &[Replay, Reorder, Skip, Tamper, Misroute, Forge, Nibble, Stall, Flood]
             }
-            Node::Replica { .. } => &[Equivocate, Lie, Censor],
+            NodeName::Replica { .. } => &[Equivocate, Lie, Censor],
         }
     }
 }
@@ -216,7 +217,7 @@ impl FaultKeys {
         stray(&self.seconds, verb != Verb::Rotate, "a fault that can end")
     }
 
-    fn action(&self, size: Size, who: &[Node], pick: usize) -> Result<Action, Flaw> {
+    fn action(&self, size: Size, who: &[NodeName], pick: usize) -> Result<Action, Flaw> {
         let from = self.from.as_ref().map(|names| size.resolve(names)).transpose()?;
         let millis = |key| or(key, 0.0, 0.0..=600e3).map(|ms| Duration::from_secs_f64(ms / 1e3));
         Ok(match self.verb.get_ref() {
@@ -233,7 +234,7 @@ impl FaultKeys {
                 Action::Delay { from, by: millis(&self.ms)?, jitter: millis(&self.jitter_ms)? }
             }
             Verb::Byzantine => Action::Byzantine(self.behaviours(who, pick)?),
-            Verb::Rotate if who.iter().all(|node| matches!(node, Node::Validator(_))) => {
+            Verb::Rotate if who.iter().all(|node| matches!(node, NodeName::Validator(_))) => {
                 Action::Rotate
             }
             Verb::Rotate => return Err(Flaw::at(self.who.span(), "only validators rotate")),
@@ -249,7 +250,7 @@ impl FaultKeys {
         })
     }
 
-    fn behaviours(&self, who: &[Node], pick: usize) -> Result<Vec<Behaviour>, Flaw> {
+    fn behaviours(&self, who: &[NodeName], pick: usize) -> Result<Vec<Behaviour>, Flaw> {
         let Some(key) = self.behaviour.as_ref().filter(|key| !key.get_ref().is_empty()) else {
             return Err(Flaw::at(self.verb.span(), "`byzantine` needs a `behaviour` list"));
         };

@@ -1,8 +1,10 @@
 //! The network's size, and the names by which faults choose among its nodes.
 
-use std::{fmt, ops::RangeInclusive};
+use std::ops::RangeInclusive;
 
 use serde::Deserialize;
+use tidewater_proof::LedgerId;
+use tidewater_wire::NodeName;
 use toml::Spanned;
 
 use super::keys::{Flaw, Key, or};
@@ -18,27 +20,6 @@ pub struct Size {
     pub validators: u16,
     /// Relayers.
     pub relayers: u16,
-}
-
-/// One process.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Node {
-    /// `ledger/2/1`.
-    Replica(u16, u16),
-    /// `validator/7`.
-    Validator(u16),
-    /// `relayer/0`.
-    Relayer(u16),
-}
-
-impl fmt::Display for Node {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Replica(ledger, index) => write!(f, "ledger/{ledger}/{index}"),
-            Self::Validator(index) => write!(f, "validator/{index}"),
-            Self::Relayer(index) => write!(f, "relayer/{index}"),
-        }
-    }
 }
 
 #[derive(Default, Deserialize)]
@@ -63,7 +44,10 @@ impl SizeKeys {
 
 impl Size {
     /// The nodes that a list of names stands for, each once, in the order written.
-    pub(super) fn resolve(self, names: &Spanned<Vec<Spanned<String>>>) -> Result<Vec<Node>, Flaw> {
+    pub(super) fn resolve(
+        self,
+        names: &Spanned<Vec<Spanned<String>>>,
+    ) -> Result<Vec<NodeName>, Flaw> {
         let mut nodes = Vec::new();
         for name in names.get_ref() {
             let named = self.named(name.get_ref()).map_err(|why| Flaw::at(name.span(), why))?;
@@ -79,17 +63,19 @@ impl Size {
         Ok(nodes)
     }
 
-    fn named(self, name: &str) -> Result<Vec<Node>, String> {
+    fn named(self, name: &str) -> Result<Vec<NodeName>, String> {
         let replicas = |ledgers, indices: RangeInclusive<u16>| {
-            let each = |ledger| indices.clone().map(move |index| Node::Replica(ledger, index));
+            let each = |ledger| {
+                indices.clone().map(move |index| NodeName::Replica(LedgerId(ledger), index))
+            };
             Ok(numbers(ledgers, self.ledgers, "ledger")?.flat_map(each).collect())
         };
         match name.split('/').collect::<Vec<_>>()[..] {
             ["validator", which] => {
-                Ok(numbers(which, self.validators, "validator")?.map(Node::Validator).collect())
+                Ok(numbers(which, self.validators, "validator")?.map(NodeName::Validator).collect())
             }
             ["relayer", which] => {
-                Ok(numbers(which, self.relayers, "relayer")?.map(Node::Relayer).collect())
+                Ok(numbers(which, self.relayers, "relayer")?.map(NodeName::Relayer).collect())
             }
             ["ledger", ledgers] => replicas(ledgers, 0..=self.replicas - 1),
             ["ledger", ledgers, which] => {

@@ -1,0 +1,142 @@
+//! Plays a scenario's faults against a local network's real processes, without root.
+//!
+//! What a node or a link suffers at any moment is a pure function of the episodes in force, so faults
+//! combine in any way. Each node has a thread of its own, so that a slow disk delays nobody else's
+//! fault. The player judges only what it alone can see: the audit judges the rest.
+
+mod attackers;
+mod disk;
+mod line;
+mod links;
+mod node;
+mod proxy;
+mod report;
+mod rotation;
+mod stage;
+mod tolerance;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::Instant;
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use tidewater_deploy::{Site, Supervisor};
+use tidewater_wire::NodeName;
+
+use self::node::Actor;
+use self::proxy::Proxy;
+pub use self::report::{Played, Report};
+use self::rotation::Rotation;
+use self::stage::Stage;
+use crate::scenario::{Action, Episode};
+use crate::seed::Seed;
+
+/// A running network, and the faults that it is to suffer. Dropping it kills every process.
+pub struct Player {
+    stage: Arc<Stage>,
+    proxy: Arc<Proxy>,
+    site: Site,
+    rotations: Vec<Rotation>,
+    actors: Vec<Arc<Mutex<Actor>>>,
+    threads: Mutex<Vec<JoinHandle<()>>>,
+}
+
+impl Player {
+    /// Starts every process of the site's genesis, honest and unhindered.
+    pub fn prepare(site: &Site, binary: &Path, episodes: Vec<Episode>, seed: Seed) -> Result<Self> {
+        let host = site.local()?;
+        let founders = host.nodes();
+        let rotations = rotation::plan(site, &host, &episodes)?;
+        let everyone = host.nodes();
+
+        let proxy = Proxy::start(&links::affected(&episodes, &everyone), seed.0)?;
+        for &name in &everyone {
+            if let Some((door, reached)) = proxy.route(name) {
+                host.route(name, door, &reached)?;
+            }
+        }
+
+        let stage = Arc::new(Stage::new(host, binary, episodes, founders)?);
+        let mut actors = Vec::new();
+        for name in everyone {
+            let joins = rotations.iter().find(|rotation| rotation.brings(name));
+            let actor = Actor::enter(name, joins.map(|rotation| rotation.start), stage.clone())?;
+            actors.push(Arc::new(Mutex::new(actor)));
+        }
+        let (proxy, site) = (Arc::new(proxy), site.clone());
+        Ok(Self { stage, proxy, site, rotations, actors, threads: Mutex::default() })
+    }
+
+    /// The processes.
+    pub fn supervisor(&self) -> Arc<Supervisor> {
+        self.stage.supervisor.clone()
+    }
+
+    /// Begins to play, counting from `start`, and returns at once.
+    pub fn play(&self, start: Instant) {
+        for actor in self.actors.clone() {
+            self.spawn(move |_| actor.lock().play(start));
+        }
+        let proxy = self.proxy.clone();
+        self.spawn(move |stage| {
+            links::play(stage, &proxy, start);
+            Ok(())
+        });
+        let (site, rotations) = (self.site.clone(), self.rotations.clone());
+        self.spawn(move |stage| rotation::play(stage, &site, &rotations, start));
+    }
+
+    /// How many episodes have yet to end: those with an end, and the rotations.
+    pub fn open_faults(&self) -> usize {
+        let ends = |episode: &Episode| episode.end.is_some() || episode.action == Action::Rotate;
+        let times = self.stage.times();
+        let episodes = self.stage.episodes.iter().zip(times);
+        episodes.filter(|(episode, times)| ends(episode) && times.ended_us.is_none()).count()
+    }
+
+    /// Whether the node is never Byzantine in this run.
+    pub fn is_honest(&self, name: NodeName) -> bool {
+        self.stage.episodes.iter().flat_map(Episode::attackers).all(|(node, _)| node != name)
+    }
+
+    /// Whether the node's process is running now, and not paused.
+    pub fn is_up(&self, name: NodeName) -> bool {
+        let supervisor = &self.stage.supervisor;
+        supervisor.pids().contains_key(&name) && !supervisor.is_paused(name)
+    }
+
+    /// What has been played so far.
+    pub fn report(&self) -> Report {
+        Report::of(&self.stage, &self.rotations)
+    }
+
+    /// Stops playing and lifts every kill, pause, partition and delay. Attackers stay.
+    pub fn heal(&self) {
+        self.stop_playing();
+        self.proxy.set(|_| line::Condition::default());
+        for actor in &self.actors {
+            self.stage.note(actor.lock().heal());
+        }
+    }
+
+    fn spawn(&self, part: impl FnOnce(&Stage) -> Result<()> + Send + 'static) {
+        let stage = self.stage.clone();
+        self.threads.lock().push(std::thread::spawn(move || stage.note(part(&stage))));
+    }
+
+    fn stop_playing(&self) {
+        self.stage.close();
+        for thread in self.threads.lock().drain(..) {
+            let _ = thread.join();
+        }
+    }
+}
+
+impl Drop for Player {
+    fn drop(&mut self) {
+        self.stop_playing();
+        self.stage.supervisor.stop();
+    }
+}

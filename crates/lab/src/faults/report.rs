@@ -1,0 +1,105 @@
+//! What the player did and saw: the faults as they really fell, and what only it can hold against a run.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use tidewater_wire::NodeName;
+
+use super::attackers::Tally;
+use super::rotation::{self, Rotation};
+use super::stage::{Stage, Times};
+use super::tolerance::tolerates;
+use crate::scenario::{Action, Disk, Episode};
+
+/// An episode that has begun. Times are Unix microseconds, read when the deed was done.
+#[derive(Clone, Debug, Serialize)]
+pub struct Played {
+    /// The fault, in words.
+    pub what: String,
+    /// Whom it struck.
+    pub who: Vec<NodeName>,
+    /// When it struck the first of them.
+    pub began_us: u64,
+    /// When it let the last go. A rotation ends when every source holds its certified handover.
+    pub ended_us: Option<u64>,
+}
+
+/// The player's account of a run.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Report {
+    /// The episodes that have begun, in order.
+    pub episodes: Vec<Played>,
+    /// For each fault that has ended, the first moment from then on at which the network was within
+    /// what it tolerates: there its `recovery_s` clock starts.
+    pub recoveries_us: Vec<u64>,
+    /// Every node that was ever Byzantine, and how.
+    pub byzantine: BTreeMap<NodeName, String>,
+    /// What each attacker counted.
+    pub tallies: BTreeMap<NodeName, Tally>,
+    /// Processes that died unbidden, attackers that did nothing, and faults that could not be played.
+    pub violations: Vec<String>,
+}
+
+impl Report {
+    pub(super) fn of(stage: &Stage, rotations: &[Rotation]) -> Self {
+        let times = stage.times();
+        let played = |(episode, times): (&Episode, &Times)| {
+            let (what, who) = (describe(&episode.action), episode.who.clone());
+            Some(Played { what, who, began_us: times.began_us?, ended_us: times.ended_us })
+        };
+        let mut report = Self {
+            episodes: stage.episodes.iter().zip(&times).filter_map(played).collect(),
+            recoveries_us: recoveries(stage, rotations, &times),
+            violations: stage.failures(),
+            ..Self::default()
+        };
+        report.violations.extend(stage.supervisor.unbidden().iter().map(ToString::to_string));
+
+        for ((name, behaviour), tally) in stage.attackers.tallies() {
+            if tally.values().all(|&count| count == 0) {
+                report
+                    .violations
+                    .push(format!("{name} was to attack ({behaviour}) and did nothing"));
+            }
+            let ways = report.byzantine.entry(name).or_default();
+            *ways += &format!("{}{behaviour}", if ways.is_empty() { "" } else { ", " });
+            for (deed, count) in tally {
+                *report.tallies.entry(name).or_default().entry(deed).or_default() += count;
+            }
+        }
+        report
+    }
+}
+
+/// Tolerance is judged by the script, so that two faults that end together do so exactly; the clock
+/// then starts when the last episode that was to end at that moment really did.
+fn recoveries(stage: &Stage, rotations: &[Rotation], times: &[Times]) -> Vec<u64> {
+    let mut ends = BTreeMap::new();
+    for (episode, times) in stage.episodes.iter().zip(times) {
+        if let Some((end, ended_us)) = episode.end.zip(times.ended_us) {
+            let latest = ends.entry(end).or_insert(ended_us);
+            *latest = ended_us.max(*latest);
+        }
+    }
+    let tolerable = |&time: &_| {
+        let in_force: Vec<_> = stage.episodes.iter().filter(|it| it.covers(time)).collect();
+        tolerates(&rotation::sitting(&stage.founders, rotations, time), &in_force)
+    };
+    // A fault that ends beyond tolerance shares the clock of the next one that ends within it.
+    ends.into_iter().filter(|(end, _)| tolerable(end)).map(|(_, ended_us)| ended_us).collect()
+}
+
+fn describe(action: &Action) -> String {
+    match action {
+        Action::Kill(Disk::Kept) => "kill".into(),
+        Action::Kill(Disk::Empty) => "kill, empty disk".into(),
+        Action::Kill(Disk::Stale(age)) => format!("kill, disk {age:?} stale"),
+        Action::Pause => "pause".into(),
+        Action::Partition { one_way: false, .. } => "partition".into(),
+        Action::Partition { one_way: true, .. } => "partition, one way".into(),
+        Action::Delay { by, jitter, .. } if jitter.is_zero() => format!("delay {by:?}"),
+        Action::Delay { by, jitter, .. } => format!("delay {by:?}, jitter {jitter:?}"),
+        Action::Byzantine(_) => "byzantine".into(),
+        Action::Rotate => "rotate".into(),
+    }
+}
