@@ -33,8 +33,8 @@ pub fn text(name: NodeName, place: &Placement, settings: ReplicaSettings) -> Str
             lines.extend(settings.timings.then(|| quoted("timings", &timings_file(name))));
         }
         NodeName::Validator(_) => lines.extend([
-            quoted("identity", &identity_file(name)),
-            quoted("key", &vote_file(name)),
+            quoted("identity_key", &identity_file(name)),
+            quoted("vote_key", &vote_file(name)),
             quoted("listen", &place.listen),
         ]),
         NodeName::Relayer(_) => {}
