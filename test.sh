@@ -1,0 +1,22 @@
+#!/usr/bin/env bash
+# Runs every test, after installing what a fresh machine lacks. Arguments go to `cargo test`.
+set -euo pipefail
+cd "$(dirname "$0")"
+
+if ! command -v cargo >/dev/null; then
+  echo "Tidewater needs Rust 1.95 or later: see https://rustup.rs" >&2
+  exit 1
+fi
+
+# The cryptography libraries bring C and assembly of their own.
+if ! command -v cc >/dev/null; then
+  if ! command -v apt-get >/dev/null; then
+    echo "Tidewater needs a C compiler: install one and run this again" >&2
+    exit 1
+  fi
+  as_root=$([ "$(id -u)" = 0 ] || echo sudo)
+  $as_root apt-get update
+  $as_root apt-get install --yes build-essential
+fi
+
+cargo test --workspace --all-features --locked "$@"
