@@ -1,1 +1,41 @@
-//! The stand-in ledger as a pure state machine.
+//! The stand-in ledger as a pure state machine: [`Books::execute`] turns a final [`Block`] into a
+//! header, entries and outbound messages. It does no I/O and reads no clock.
+//!
+//! `docs/ledger.md` specifies its bytes and rules, and `docs/contracts.md` its contracts.
+
+mod accounts;
+mod block;
+mod body;
+mod books;
+mod charter;
+mod contracts;
+mod entry;
+mod execution;
+mod ids;
+pub mod netting;
+mod nonces;
+mod order;
+mod paged;
+mod reasons;
+mod receipt;
+mod snapshot;
+mod transaction;
+mod trust;
+mod verifier;
+
+pub use accounts::Totals;
+pub use block::{Block, Item};
+pub use body::{Body, Content, MAX_DATA};
+pub use books::{Account, Books, Executed};
+pub use charter::{Charter, SnapshotPace};
+pub use contracts::{Contract, InvalidContract, MAX_CODE, MAX_FUEL, assemble};
+pub use entry::{Applied, Entry, Refused, Span, Verdict};
+pub use execution::MAX_SUBMISSIONS;
+pub use ids::{AccountId, Asset};
+pub use nonces::MAX_GAPS;
+pub use order::{MAX_HOPS, Order, Payload};
+pub use reasons::{Reason, Rejection, TurnedAway};
+pub use receipt::{Confirmed, Receipt, entries_head, entry_leaves};
+pub use transaction::{Action, MAX_ORDERS, MAX_TRANSACTION, Transaction};
+pub use trust::{Ending, Trust};
+pub use verifier::{Afresh, Verifier};

@@ -2,8 +2,8 @@
 //! it does not matter.
 
 use crate::{
-    Adoption, Certificate, Delivery, Digest, Encode, Evidence, Handover, Recovery, Succession,
-    canonical,
+    Adoption, Certificate, Delivery, Digest, Encode, Evidence, Finality, Handover, Recovery,
+    Succession, canonical,
 };
 
 /// Something for a ledger to check and act on.
@@ -24,6 +24,8 @@ pub enum Submission {
     Recovery(Recovery),
     /// This ledger's governors accept another's recovery.
     Adoption(Adoption),
+    /// The finality proof of one of this ledger's own handovers, to keep.
+    Finality(Finality),
 }
 
 canonical!(enum Submission {
@@ -34,6 +36,7 @@ canonical!(enum Submission {
     4 => Succession(succession),
     5 => Recovery(recovery),
     6 => Adoption(adoption),
+    7 => Finality(finality),
 });
 
 impl Submission {

@@ -1,0 +1,217 @@
+//! One ledger's whole state. It is a function of the charter and the blocks, and of nothing else.
+//! Assumes that the caller gives it each final block once, in order.
+
+use std::sync::Arc;
+
+use tidewater_proof::{
+    Digest, Encode, Epoch, Frontier, Header, Height, LedgerId, LightClient, MessageId, Refusal,
+    Run, Submission, TreeHead, VerifyingKey, canonical,
+};
+
+use crate::accounts::Accounts;
+use crate::contracts::{Contracts, Program};
+use crate::execution::{self, Effects};
+use crate::snapshot::SinceSnapshot;
+use crate::{
+    AccountId, Asset, Block, Charter, Contract, Entry, Totals, Transaction, Trust, TurnedAway,
+    Verifier, entries_head,
+};
+
+/// A ledger's state after some block. A clone shares nearly all of it, and takes microseconds.
+#[derive(Clone)]
+pub struct Books {
+    pub(crate) charter: Arc<Charter>,
+    pub(crate) header: Header,
+    /// Whether there is something that no checkpoint of this epoch covers.
+    pub(crate) dirty: bool,
+    pub(crate) since_snapshot: SinceSnapshot,
+    /// The outbound lanes, by destination.
+    pub(crate) frontiers: Vec<Frontier>,
+    pub(crate) trust: Trust,
+    pub(crate) accounts: Accounts,
+    pub(crate) contracts: Contracts,
+}
+
+/// All that executing one block produced.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Executed {
+    /// What the replicas sign.
+    pub header: Header,
+    /// The outcomes, in order.
+    pub entries: Vec<Entry>,
+    /// The new outbound messages: one run for each lane that grew.
+    pub sent: Vec<Run>,
+    /// Each notice or reply that an account received.
+    pub notices: Vec<(AccountId, MessageId)>,
+    /// How many messages each destination is known to have applied.
+    pub acknowledged: Vec<u64>,
+    /// Whether every replica takes a snapshot at this height.
+    pub snapshot_due: bool,
+}
+
+canonical!(struct Executed { header, entries, sent, notices, acknowledged, snapshot_due });
+
+/// An account as it stands.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Account {
+    /// The key that signs for it. A contract has none.
+    pub key: Option<VerifyingKey>,
+    /// What it holds, by asset.
+    pub balances: Vec<u64>,
+    /// The nonce after the greatest that it has used.
+    pub next_nonce: u64,
+}
+
+impl Books {
+    /// The books at height 0.
+    ///
+    /// # Panics
+    /// If one of the charter's contracts is invalid: [`assemble`](crate::assemble) tells beforehand.
+    pub fn new(charter: impl Into<Arc<Charter>>) -> Self {
+        let charter: Arc<Charter> = charter.into();
+        let (mut accounts, mut contracts) = (Accounts::new(&charter), Contracts::default());
+        for code in &charter.contracts {
+            let account = accounts.create(None).expect("there is room at genesis");
+            contracts.install(
+                account,
+                Program::compile(code).expect("the charter's contracts are valid"),
+            );
+        }
+        let ledgers = charter.genesis.ledgers.len();
+        let header = Header {
+            network: charter.genesis.network,
+            ledger: charter.ledger,
+            height: Height(0),
+            parent: Digest::default(),
+            time_ms: 0,
+            block: Self::first_parent(&charter),
+            entries: TreeHead::empty(),
+            epoch: Epoch(0),
+            committee: charter.genesis.committee.digest(),
+            next: None,
+            outbound: vec![TreeHead::empty(); ledgers],
+            applied: vec![0; ledgers],
+            is_checkpoint: false,
+        };
+        Self {
+            header,
+            dirty: false,
+            since_snapshot: SinceSnapshot::default(),
+            frontiers: vec![Frontier::new(); ledgers],
+            trust: Trust::new(charter.clone()),
+            accounts,
+            contracts,
+            charter,
+        }
+    }
+
+    /// The digest that the first block names as its parent.
+    pub fn first_parent(charter: &Charter) -> Digest {
+        Digest::tagged("tidewater/genesis/1", &(charter.genesis.network, charter.ledger).to_bytes())
+    }
+
+    /// Executes the next block.
+    pub fn execute(&mut self, block: &Block, verifier: &mut impl Verifier) -> Executed {
+        let time_ms = block.time_ms.max(self.header.time_ms);
+        let Effects { mut entries, sent, notices } =
+            execution::execute(self, &block.items, time_ms, verifier);
+
+        let mut header = Header {
+            height: self.header.height.next(),
+            parent: self.header.digest(),
+            time_ms,
+            block: block.digest(),
+            epoch: self.trust.epoch(),
+            committee: self.trust.committee().digest(),
+            applied: self.light_clients().iter().map(|client| client.cursor().0).collect(),
+            ..self.header.clone()
+        };
+        for destination in sent.iter().map(|run| run.lane().destination.index()) {
+            header.outbound[destination] = self.frontiers[destination].head();
+        }
+        self.trust.close(&mut header);
+        let epoch = header.epoch.next();
+        entries.extend(header.next.map(|committee| Entry::HandedOver { epoch, committee }));
+        header.entries = entries_head(&entries);
+
+        let dirty = self.dirty || !sent.is_empty() || header.applied != self.header.applied;
+        header.is_checkpoint = (block.cut && dirty) || header.next.is_some();
+        // A recovery has no certificate, so what came before it needs the new committee's.
+        self.dirty = (dirty && !block.cut) || header.next.is_some();
+        self.trust.record(&header);
+
+        let snapshot_due =
+            self.since_snapshot.count(&self.header, &header, block, self.charter.snapshots);
+        let acknowledged = self.light_clients().iter().map(LightClient::acknowledged).collect();
+        self.header = header.clone();
+        Executed { header, entries, sent, notices, acknowledged, snapshot_due }
+    }
+
+    /// Whether a block with `cut` set is worth making even if it is empty.
+    pub fn is_dirty(&self) -> bool {
+        self.dirty || self.trust.lags()
+    }
+
+    /// Whether `transaction`, if it is properly signed, would make an entry in the next block.
+    pub fn admits(&self, transaction: &Transaction) -> Result<(), TurnedAway> {
+        execution::admit(&self.charter, &self.accounts, transaction)
+    }
+
+    /// As [`Trust::wants`].
+    pub fn wants(
+        &self,
+        submission: &Submission,
+        verifier: &mut impl Verifier,
+    ) -> Result<bool, Refusal> {
+        self.trust.wants(submission, verifier)
+    }
+
+    /// What the ledger started from.
+    pub fn charter(&self) -> &Charter {
+        &self.charter
+    }
+
+    /// The last block's header.
+    pub fn header(&self) -> &Header {
+        &self.header
+    }
+
+    /// The light clients, the committees and the evidence.
+    pub fn trust(&self) -> &Trust {
+        &self.trust
+    }
+
+    /// As [`Trust::light_client`].
+    pub fn light_client(&self, source: LedgerId) -> Option<&LightClient> {
+        self.trust.light_client(source)
+    }
+
+    /// As [`Trust::light_clients`].
+    pub fn light_clients(&self) -> &[LightClient] {
+        self.trust.light_clients()
+    }
+
+    /// The account or contract with this number.
+    pub fn account(&self, account: AccountId) -> Option<Account> {
+        let next_nonce = self.accounts.nonces(account)?.next();
+        let balances =
+            (0..self.charter.assets).map(|asset| self.accounts.balance(account, Asset(asset)));
+        let key = self.accounts.key(&self.charter, account);
+        Some(Account { key, balances: balances.collect::<Option<_>>()?, next_nonce })
+    }
+
+    /// Whether `account` exists and can no longer use `nonce`.
+    pub fn has_used(&self, account: AccountId, nonce: u64) -> bool {
+        self.accounts.nonces(account).is_some_and(|nonces| nonces.is_used(nonce))
+    }
+
+    /// The contract with this number.
+    pub fn contract(&self, account: AccountId) -> Option<&Contract> {
+        self.contracts.get(account)
+    }
+
+    /// Each asset's totals. This adds up every balance.
+    pub fn totals(&self) -> Vec<Totals> {
+        self.accounts.totals(&self.charter)
+    }
+}

@@ -1,0 +1,71 @@
+//! All that a ledger starts from. Every replica of a ledger must hold the same charter.
+
+use bytes::Bytes;
+use tidewater_proof::{Genesis, LedgerId, VerifyingKey};
+
+use crate::{AccountId, netting};
+
+/// One ledger's genesis and its rules.
+#[derive(Clone, Debug)]
+pub struct Charter {
+    /// The network's root of trust.
+    pub genesis: Genesis,
+    /// Which of its ledgers this is.
+    pub ledger: LedgerId,
+    /// The keys of the first accounts, 32 bytes each.
+    pub keys: Bytes,
+    /// The code of the contracts that take the numbers after those accounts.
+    pub contracts: Vec<Bytes>,
+    /// How many assets there are.
+    pub assets: u16,
+    /// What each of the first accounts holds of each asset.
+    pub opening_balance: u64,
+    /// How many unacknowledged messages a lane may hold. Only refunds go beyond it.
+    pub lane_limit: u64,
+    /// When snapshots are taken.
+    pub snapshots: SnapshotPace,
+}
+
+/// A snapshot is due once `ms` and `work` have both passed since the last one, or else `blocks`.
+/// All three are counted on the chain, so that every replica takes the same snapshots.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SnapshotPace {
+    /// Milliseconds of block time.
+    pub ms: u64,
+    /// Items executed, plus messages sent and applied.
+    pub work: u64,
+    /// Blocks.
+    pub blocks: u64,
+}
+
+impl Default for SnapshotPace {
+    fn default() -> Self {
+        Self { ms: 20_000, work: 100_000, blocks: 10_000 }
+    }
+}
+
+impl Charter {
+    /// A charter with the usual rules, and [`netting`] as its one contract.
+    pub fn new(genesis: Genesis, ledger: LedgerId, keys: Bytes) -> Self {
+        Self {
+            genesis,
+            ledger,
+            keys,
+            contracts: vec![netting::code()],
+            assets: 4,
+            opening_balance: 1_000_000_000_000,
+            lane_limit: 16_000_000,
+            snapshots: SnapshotPace::default(),
+        }
+    }
+
+    /// How many accounts have a key at genesis. It is also the first contract's number.
+    pub fn accounts(&self) -> u64 {
+        (self.keys.len() / size_of::<VerifyingKey>()) as u64
+    }
+
+    /// The key of one of those accounts.
+    pub fn key(&self, account: AccountId) -> Option<VerifyingKey> {
+        self.keys.as_chunks().0.get(account.index()).copied().map(VerifyingKey)
+    }
+}

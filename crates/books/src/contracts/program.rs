@@ -1,0 +1,100 @@
+//! A compiled contract. Every call gets a fresh instance, so only its storage outlives a call.
+//! What a call costs and how it ends depend on nothing but the code, the storage and the call.
+
+use super::host::{self, Host};
+use crate::Reason;
+use bytes::Bytes;
+use wasmi::{CompilationMode, Config, EnforcedLimits, Engine, Linker, Module, Store, TrapCode};
+
+/// The size of the largest module.
+pub const MAX_CODE: usize = 256 << 10;
+
+/// What `memory.grow` charges for a page, so that memory costs the same however it is got.
+const PAGE_FUEL: u64 = 1024;
+/// Bytes of code for each unit of fuel: setting up an instance copies the module's data.
+const CODE_PER_FUEL: u64 = 16;
+
+/// Why some bytes are not a contract.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("not a valid contract: {0}")]
+pub struct InvalidContract(String);
+
+fn invalid(why: impl ToString) -> InvalidContract {
+    InvalidContract(why.to_string())
+}
+
+/// Turns WebAssembly, as text or binary, into a module that a ledger would deploy.
+pub fn assemble(source: &[u8]) -> Result<Bytes, InvalidContract> {
+    let code = Bytes::from(wat::parse_bytes(source).map_err(invalid)?.into_owned());
+    Ok(Program::compile(&code)?.code)
+}
+
+pub(crate) struct Program {
+    pub code: Bytes,
+    module: Module,
+    linker: Linker<Host>,
+    setup_fuel: u64,
+}
+
+impl Program {
+    pub fn compile(code: &[u8]) -> Result<Self, InvalidContract> {
+        if code.len() > MAX_CODE {
+            return Err(invalid(format!("{} bytes, and at most {MAX_CODE} fit", code.len())));
+        }
+        // An engine never frees code, so each program has its own and a refused one leaves nothing.
+        let engine = Engine::new(&rules());
+        let module = Module::new(&engine, code).map_err(invalid)?;
+        let memory = module.get_export("memory").and_then(|export| export.memory().copied());
+        let pages = memory.ok_or_else(|| invalid("it exports no `memory`"))?.minimum();
+        let linker = host::linker(&engine).map_err(invalid)?;
+        let setup_fuel = pages * PAGE_FUEL + code.len() as u64 / CODE_PER_FUEL;
+        let program = Self { code: Bytes::copy_from_slice(code), module, linker, setup_fuel };
+        program.instantiate(&mut Store::new(&engine, Host::default())).map_err(invalid)?;
+        Ok(program)
+    }
+
+    /// Runs one call. Returns the fuel that it burned, and the host with what the call left in it.
+    pub fn run(&self, host: Host, fuel: u64) -> (u64, Result<Host, Reason>) {
+        let Some(left) = fuel.checked_sub(self.setup_fuel) else {
+            return (0, Err(Reason::OutOfFuel));
+        };
+        let mut store = Store::new(self.linker.engine(), host);
+        let ended = self.instantiate(&mut store).and_then(|handle| {
+            store.set_fuel(left)?;
+            handle.call(&mut store, ())
+        });
+        let burned = fuel - store.get_fuel().unwrap_or(0);
+        let outcome = match ended {
+            Ok(()) => Ok(store.into_data()),
+            Err(error) if error.as_trap_code() == Some(TrapCode::OutOfFuel) => {
+                Err(Reason::OutOfFuel)
+            }
+            Err(_) => Err(Reason::Trapped),
+        };
+        (burned, outcome)
+    }
+
+    fn instantiate(
+        &self,
+        store: &mut Store<Host>,
+    ) -> Result<wasmi::TypedFunc<(), ()>, wasmi::Error> {
+        store.limiter(|host| &mut host.limits);
+        let instance = self.linker.instantiate_and_start(&mut *store, &self.module)?;
+        store.data_mut().memory = instance.get_memory(&*store, "memory");
+        instance.get_typed_func(&*store, "handle")
+    }
+}
+
+fn rules() -> Config {
+    let mut config = Config::default();
+    config
+        .consume_fuel(true)
+        // Lazy compilation charges the first caller, and a restarted replica has another first caller.
+        .compilation_mode(CompilationMode::Eager)
+        .enforced_limits(EnforcedLimits::strict())
+        .allow_start_fn(false)
+        .ignore_custom_sections(true)
+        .set_max_recursion_depth(256)
+        .set_max_stack_height(64 << 10);
+    config
+}

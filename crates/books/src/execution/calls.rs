@@ -1,0 +1,52 @@
+//! A message to a contract. Its writes and the message that it sends take effect together or not
+//! at all. Each message that a contract sends has one hop less, so every conversation ends.
+
+use bytes::Bytes;
+use tidewater_proof::MessageId;
+
+use super::Execution;
+use crate::contracts::{Host, Outgoing};
+use crate::{Body, Content, MAX_FUEL, MAX_HOPS, Reason};
+
+impl Execution<'_> {
+    /// Runs the recipient of `body`, and returns the message that it sent, if any.
+    pub(super) fn call(
+        &mut self,
+        id: MessageId,
+        body: &Body,
+        input: Bytes,
+        fuel: u32,
+        hops: u8,
+    ) -> Result<Option<MessageId>, Reason> {
+        let contract = self.contracts.get(body.to).ok_or(Reason::WrongRecipient)?;
+        let (source, fuel) = (id.lane.source, fuel.min(MAX_FUEL));
+        let (caller, storage) = ((source, body.from), contract.storage.draft());
+        let host = Host { caller, time_ms: self.time_ms, input, storage, ..Host::default() };
+        let (burned, outcome) = contract.program.run(host, fuel.into());
+        self.fuel[source.index()] += burned;
+        let Host { storage, outgoing, .. } = outcome?;
+
+        let sent = outgoing.map(|outgoing| {
+            let hops = hops.min(MAX_HOPS).checked_sub(1).ok_or(Reason::Trapped)?;
+            let (destination, to, content) = match &outgoing {
+                Outgoing::Reply(data) => {
+                    (source, body.from, Content::Reply { of: id.sequence, fuel, hops, data })
+                }
+                Outgoing::Call { ledger, contract, input } => {
+                    (*ledger, *contract, Content::Call { fuel, hops, input })
+                }
+            };
+            if !self.has_room(destination, 1) {
+                return Err(Reason::Trapped);
+            }
+            Ok(self
+                .outbox
+                .send(destination, &Body { from: body.to, to, expires_ms: None, content }))
+        });
+        let sent = sent.transpose()?;
+        if let Some(contract) = self.contracts.get_mut(body.to) {
+            contract.storage.commit(storage);
+        }
+        Ok(sent)
+    }
+}

@@ -1,0 +1,100 @@
+//! Inbound messages. Each takes its number whatever it says, so none can block its lane: it
+//! either has its effect, or is refused with a reason and its value sent back.
+//! Trusts no field of a body, not even a certified one.
+
+use tidewater_proof::{Delivery, MessageId, Run, Sequence};
+
+use super::Execution;
+use crate::{AccountId, Applied, Asset, Body, Content, Entry, Reason, Refused, Verifier};
+
+/// Once one source's calls have burned this much in a block, its other messages wait for the next.
+const LANE_FUEL: u64 = 100_000_000;
+
+impl Execution<'_> {
+    pub(super) fn deliver(&mut self, delivery: &Delivery, verifier: &mut impl Verifier) {
+        let Ok(Some((proven, certified))) = self.trust.check(delivery, verifier) else { return };
+        let (run, checkpoint) = (proven.run(), certified.checkpoint());
+        let lane = run.lane();
+        let first = self.trust.light_clients()[lane.source.index()].cursor();
+        let mut applied = Applied {
+            source: lane.source,
+            sequences: first..first,
+            certified: checkpoint.height,
+            head: checkpoint.outbound[lane.destination.index()],
+            refusals: Vec::new(),
+            replies: Vec::new(),
+        };
+        for (sequence, bytes) in run.skip_to(first).iter() {
+            if self.fuel[lane.source.index()] >= LANE_FUEL {
+                break;
+            }
+            let (id, body) = (MessageId { lane, sequence }, Body::parse(bytes));
+            match body
+                .as_ref()
+                .ok_or(Reason::Malformed)
+                .and_then(|body| self.receive(id, body, run))
+            {
+                Ok(None) => {}
+                Ok(Some(reply)) => applied.replies.push((sequence, reply)),
+                Err(reason) => {
+                    let refund = body.and_then(|body| self.refund(id, &body));
+                    applied.refusals.push(Refused { sequence, reason, refund });
+                }
+            }
+            applied.sequences.end = sequence.next();
+        }
+        if !applied.sequences.is_empty() {
+            self.trust.advance(applied.sequences.end, &proven, &certified);
+            self.effects.entries.push(Entry::Applied(applied));
+        }
+    }
+
+    /// Gives a message its effect, and returns the message that a contract sent in turn.
+    #[inline]
+    fn receive(
+        &mut self,
+        id: MessageId,
+        body: &Body,
+        run: &Run,
+    ) -> Result<Option<MessageId>, Reason> {
+        let expired = body.expires_ms.is_some_and(|last| self.time_ms > last);
+        let to_key = self.accounts.has_key(body.to);
+        match body.content {
+            Content::Refund { asset, amount, .. } => self.restore(body.to, asset, amount)?,
+            _ if expired => return Err(Reason::Expired),
+            _ if body.to.index() >= self.accounts.len() => return Err(Reason::UnknownRecipient),
+            Content::Transfer { asset, .. } if asset.0 >= self.charter.assets => {
+                return Err(Reason::UnknownAsset);
+            }
+            Content::Transfer { asset, amount, .. } if to_key => {
+                self.accounts.mint(body.to, asset, amount).ok_or(Reason::Overflow)?;
+            }
+            Content::Notice { .. } | Content::Reply { .. } if to_key => {
+                self.effects.notices.push((body.to, id))
+            }
+            Content::Call { fuel, hops, input }
+            | Content::Reply { fuel, hops, data: input, .. } => {
+                return self.call(id, body, run.packed().slice_ref(input), fuel, hops);
+            }
+            Content::Transfer { .. } | Content::Notice { .. } => {
+                return Err(Reason::WrongRecipient);
+            }
+        }
+        Ok(None)
+    }
+
+    /// Credits a refund. Only a forged one can name no balance, and only forged value can fill one.
+    fn restore(&mut self, to: AccountId, asset: Asset, amount: u64) -> Result<(), Reason> {
+        let room = self.accounts.balance(to, asset).map(|balance| u64::MAX - balance);
+        room.and_then(|room| self.accounts.mint(to, asset, amount.min(room)))
+            .ok_or(Reason::Malformed)
+    }
+
+    /// Sends a refused transfer's value back, however full the lane is.
+    fn refund(&mut self, id: MessageId, refused: &Body) -> Option<Sequence> {
+        let Content::Transfer { asset, amount, .. } = refused.content else { return None };
+        let content = Content::Refund { of: id.sequence, asset, amount };
+        let refund = Body { from: refused.to, to: refused.from, expires_ms: None, content };
+        Some(self.outbox.send(id.lane.source, &refund).sequence)
+    }
+}

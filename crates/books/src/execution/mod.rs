@@ -1,0 +1,82 @@
+//! One block's items, executed in order. Nothing in a block can make execution fail: what is
+//! invalid is skipped. The work is bounded by the block's size, [`MAX_SUBMISSIONS`] and fuel.
+
+mod calls;
+mod inbox;
+mod outbox;
+mod transactions;
+
+use tidewater_proof::{LedgerId, MessageId, Run, Submission};
+
+use crate::{
+    AccountId, Books, Charter, Entry, Item, Trust, Verifier, accounts::Accounts,
+    contracts::Contracts,
+};
+use outbox::Outbox;
+pub(crate) use transactions::admit;
+
+/// How many of a block's submissions are looked at. Each may cost a signature check.
+pub const MAX_SUBMISSIONS: usize = 256;
+
+/// What a block's items have produced.
+#[derive(Default)]
+pub(crate) struct Effects {
+    pub entries: Vec<Entry>,
+    pub sent: Vec<Run>,
+    pub notices: Vec<(AccountId, MessageId)>,
+}
+
+struct Execution<'a> {
+    charter: &'a Charter,
+    accounts: &'a mut Accounts,
+    contracts: &'a mut Contracts,
+    trust: &'a mut Trust,
+    outbox: Outbox<'a>,
+    time_ms: u64,
+    /// What each source's calls have burned in this block.
+    fuel: Vec<u64>,
+    effects: Effects,
+}
+
+pub(crate) fn execute(
+    books: &mut Books,
+    items: &[Item],
+    time_ms: u64,
+    verifier: &mut impl Verifier,
+) -> Effects {
+    let Books { charter, accounts, contracts, trust, frontiers, .. } = books;
+    let fuel = vec![0; frontiers.len()];
+    let outbox = Outbox::open(charter.ledger, frontiers);
+    let effects = Effects { entries: Vec::with_capacity(items.len()), ..Effects::default() };
+    let mut execution =
+        Execution { charter, accounts, contracts, trust, outbox, time_ms, fuel, effects };
+    let mut submissions = 0;
+    for item in items {
+        match item {
+            Item::Transaction(transaction) => execution.transact(transaction, verifier),
+            Item::Submission(submission) if submissions < MAX_SUBMISSIONS => {
+                submissions += 1;
+                execution.submit(submission, verifier);
+            }
+            Item::Submission(_) => {}
+        }
+    }
+    Effects { sent: execution.outbox.close(), ..execution.effects }
+}
+
+impl Execution<'_> {
+    fn submit(&mut self, submission: &Submission, verifier: &mut impl Verifier) {
+        match submission {
+            Submission::Delivery(delivery) => self.deliver(delivery, verifier),
+            other => _ = self.trust.apply(other, verifier, &mut self.effects.entries),
+        }
+    }
+
+    /// Whether there is a lane to `destination`, with room for so many more `messages`.
+    fn has_room(&self, destination: LedgerId, messages: u64) -> bool {
+        self.trust.light_client(destination).is_some_and(|client| {
+            let queued = self.outbox.next(destination).0.saturating_sub(client.acknowledged());
+            queued + messages <= self.charter.lane_limit
+        })
+    }
+}

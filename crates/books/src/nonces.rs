@@ -1,0 +1,91 @@
+//! The nonces that one account has used. A nonce is used at most once, and they may come in any
+//! order. Beyond [`MAX_GAPS`] gaps the lowest is retired: its nonces count as used for ever.
+
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
+
+/// How many separate stretches of unused nonces an account may leave behind it.
+pub const MAX_GAPS: usize = 16_384;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Nonces {
+    /// Every nonce below this one is used.
+    floor: u64,
+    /// The used ranges above the floor, from start to end. No two touch. Most accounts have none.
+    islands: Option<Arc<BTreeMap<u64, u64>>>,
+}
+
+impl Nonces {
+    /// The greatest nonce counts as used from the start, so that every range has an end.
+    pub fn is_used(&self, nonce: u64) -> bool {
+        let below = self.islands.as_ref().and_then(|islands| islands.range(..=nonce).next_back());
+        nonce < self.floor || nonce == u64::MAX || below.is_some_and(|(_, end)| nonce < *end)
+    }
+
+    /// The nonce after the greatest used one.
+    pub fn next(&self) -> u64 {
+        self.islands
+            .as_ref()
+            .and_then(|islands| islands.values().next_back())
+            .map_or(self.floor, |end| *end)
+    }
+
+    /// Marks `unused`, which overlaps nothing that is used, as used.
+    pub fn mark(&mut self, unused: Range<u64>) {
+        if self.islands.is_none() && unused.start == self.floor {
+            self.floor = unused.end;
+            return;
+        }
+        let islands = Arc::make_mut(self.islands.get_or_insert_default());
+        let end = islands.remove(&unused.end).unwrap_or(unused.end);
+        match islands.range_mut(..unused.start).next_back() {
+            Some((_, before)) if *before == unused.start => *before = end,
+            _ if unused.start == self.floor => self.floor = end,
+            _ => _ = islands.insert(unused.start, end),
+        }
+        if islands.len() > MAX_GAPS {
+            self.floor = islands.pop_first().map_or(self.floor, |(_, end)| end);
+        }
+        if islands.is_empty() {
+            self.islands = None;
+        }
+    }
+
+    /// The used nonces, in order.
+    pub fn ranges(&self) -> impl Iterator<Item = Range<u64>> {
+        let islands = self.islands.iter().flat_map(|islands| islands.iter());
+        let floor = (self.floor > 0).then_some(0..self.floor);
+        floor.into_iter().chain(islands.map(|(start, end)| *start..*end))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+    use std::collections::BTreeSet;
+
+    proptest! {
+        #[test]
+        fn ranges_behave_like_a_plain_set(arrivals in prop::collection::vec(0..48u64, 0..120)) {
+            let (mut nonces, mut used) = (Nonces::default(), BTreeSet::new());
+            for nonce in arrivals {
+                prop_assert_eq!(nonces.is_used(nonce), !used.insert(nonce));
+                if !nonces.is_used(nonce) {
+                    nonces.mark(nonce..nonce + 1);
+                }
+                prop_assert!(nonces.ranges().flatten().eq(used.iter().copied()));
+                prop_assert_eq!(Some(nonces.next() - 1), used.last().copied());
+            }
+        }
+    }
+
+    #[test]
+    fn too_many_gaps_retire_the_lowest_and_free_no_used_nonce() {
+        let mut nonces = Nonces::default();
+        let odd = || (0..=MAX_GAPS as u64).map(|i| 2 * i + 1);
+        odd().for_each(|nonce| nonces.mark(nonce..nonce + 1));
+        assert!(nonces.is_used(0) && !nonces.is_used(2));
+        assert!(odd().all(|nonce| nonces.is_used(nonce)));
+        assert_eq!(nonces.ranges().count(), MAX_GAPS + 1);
+    }
+}

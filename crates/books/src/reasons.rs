@@ -1,0 +1,74 @@
+//! The three ways to hear no: at the door, in the source's books, and in the destination's.
+
+use tidewater_proof::{LedgerId, canonical};
+
+use crate::{AccountId, Asset};
+
+/// Why a transaction cannot enter a block. Its nonce stays as it was, and no entry is made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message is its documentation")]
+pub enum TurnedAway {
+    #[error("it is for ledger {found}, and this is ledger {expected}")]
+    WrongLedger { found: LedgerId, expected: LedgerId },
+    #[error("there is no account {account}")]
+    UnknownAccount { account: AccountId },
+    #[error("that is not the key of account {account}")]
+    WrongKey { account: AccountId },
+    #[error("nonce {nonce} is used")]
+    NonceUsed { nonce: u64 },
+    #[error("it sends no message")]
+    Empty,
+    #[error("there is no lane from here to ledger {destination}")]
+    NoLane { destination: LedgerId },
+    #[error("there is no asset {asset}")]
+    UnknownAsset { asset: Asset },
+    #[error("{found} bytes are too many for a message or a contract: the limit is {limit}")]
+    TooLarge { found: usize, limit: usize },
+    #[error("a call may have {limit} fuel, not {found}")]
+    TooMuchFuel { found: u32, limit: u32 },
+}
+
+/// Why a transaction in a final block did nothing but use up its nonce.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message is its documentation")]
+pub enum Rejection {
+    #[error("the account holds only {balance} of asset {asset}")]
+    Overdraft { asset: Asset, balance: u64 },
+    #[error("the lane to ledger {destination} is full: send again later, under a new nonce")]
+    LaneFull { destination: LedgerId },
+    #[error("the code is not a valid contract")]
+    InvalidContract,
+    #[error("the ledger has no room for another account or contract")]
+    NoRoom,
+}
+
+canonical!(enum Rejection {
+    0 => Overdraft { asset, balance }, 1 => LaneFull { destination }, 2 => InvalidContract, 3 => NoRoom
+});
+
+/// Why a destination refused a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message is its documentation")]
+pub enum Reason {
+    #[error("the body is malformed")]
+    Malformed,
+    #[error("the message expired")]
+    Expired,
+    #[error("the recipient is unknown")]
+    UnknownRecipient,
+    #[error("only a contract takes calls, and it takes no transfers or notices")]
+    WrongRecipient,
+    #[error("the asset is unknown")]
+    UnknownAsset,
+    #[error("the recipient's balance would overflow")]
+    Overflow,
+    #[error("the contract trapped")]
+    Trapped,
+    #[error("the contract ran out of fuel")]
+    OutOfFuel,
+}
+
+canonical!(enum Reason {
+    0 => Malformed, 1 => Expired, 2 => UnknownRecipient, 3 => WrongRecipient, 4 => UnknownAsset,
+    5 => Overflow, 6 => Trapped, 7 => OutOfFuel
+});

@@ -1,0 +1,191 @@
+//! An account's signed instruction. It takes effect whole or not at all, and at most once.
+//! Decoding checks only its shape: the signature and the books have their own say.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewater_proof::{
+    Decode, Digest, Encode, LedgerId, Malformed, NetworkId, Reader, Refusal, Signature, SigningKey,
+    VerifyingKey, verify_batch,
+};
+
+use crate::{AccountId, Order};
+
+/// The size of the largest transaction.
+pub const MAX_TRANSACTION: usize = 4 << 20;
+/// The most messages that one transaction may send.
+pub const MAX_ORDERS: usize = 65_536;
+
+const TAG: &[u8] = b"tidewater/transaction/1";
+
+/// What a transaction does.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Sends one message or more.
+    Send(Vec<Order>),
+    /// Creates a contract.
+    Deploy {
+        /// A WebAssembly module.
+        code: Bytes,
+    },
+    /// Creates an empty account.
+    Open {
+        /// The key that will sign for it.
+        key: VerifyingKey,
+    },
+}
+
+impl Encode for Action {
+    fn encode(&self, out: &mut Vec<u8>) {
+        match self {
+            Self::Send(orders) => (0u8, orders).encode(out),
+            Self::Deploy { code } => (1u8, code).encode(out),
+            Self::Open { key } => (2u8, key).encode(out),
+        }
+    }
+}
+
+impl Decode for Action {
+    fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+        match reader.read()? {
+            0 => reader.list(MAX_ORDERS).map(Self::Send),
+            1 => Ok(Self::Deploy { code: reader.read()? }),
+            2 => Ok(Self::Open { key: reader.read()? }),
+            tag => Err(Malformed::UnknownTag(tag)),
+        }
+    }
+}
+
+/// A transaction and its bytes. Cloning is cheap.
+#[derive(Clone, Debug)]
+pub struct Transaction(Arc<Fields>);
+
+#[derive(Debug)]
+struct Fields {
+    ledger: LedgerId,
+    account: AccountId,
+    nonce: u64,
+    key: VerifyingKey,
+    action: Action,
+    signature: Signature,
+    bytes: Bytes,
+    id: Digest,
+}
+
+impl Transaction {
+    /// Signs `action` for `account`. Each nonce works once, and they may be used in any order.
+    /// Fails only if the transaction would be too large.
+    pub fn sign(
+        network: NetworkId,
+        ledger: LedgerId,
+        account: AccountId,
+        nonce: u64,
+        action: Action,
+        key: &SigningKey,
+    ) -> Result<Self, Malformed> {
+        let mut bytes = Vec::with_capacity(256);
+        (ledger, account, nonce, key.verifying_key(), action).encode(&mut bytes);
+        key.sign_digest(&signed_digest(network, &bytes)).encode(&mut bytes);
+        Self::from_bytes(bytes.into())
+    }
+
+    /// Checks that [`key`](Self::key) signed this for `network`.
+    pub fn verify(&self, network: NetworkId) -> Result<(), Refusal> {
+        let (key, digest, signature) = self.claim(network);
+        key.verify_raw(&digest.0, &signature)
+    }
+
+    /// Says of each transaction whether [`verify`](Self::verify) accepts it, in half the time.
+    pub fn verify_batch(network: NetworkId, transactions: &[Self]) -> Vec<bool> {
+        verify_batch(&Vec::from_iter(transactions.iter().map(|each| each.claim(network))))
+    }
+
+    fn claim(&self, network: NetworkId) -> (VerifyingKey, Digest, Signature) {
+        let unsigned = &self.0.bytes[..self.0.bytes.len() - size_of::<Signature>()];
+        (self.0.key, signed_digest(network, unsigned), self.0.signature)
+    }
+
+    /// The SHA-256 of all its bytes.
+    pub fn id(&self) -> Digest {
+        self.0.id
+    }
+
+    /// The ledger that holds the account.
+    pub fn ledger(&self) -> LedgerId {
+        self.0.ledger
+    }
+
+    /// The account that acts.
+    pub fn account(&self) -> AccountId {
+        self.0.account
+    }
+
+    /// The number that the account uses up.
+    pub fn nonce(&self) -> u64 {
+        self.0.nonce
+    }
+
+    /// The key that is said to have signed. It travels along so that checking needs no state.
+    pub fn key(&self) -> &VerifyingKey {
+        &self.0.key
+    }
+
+    /// What it does.
+    pub fn action(&self) -> &Action {
+        &self.0.action
+    }
+
+    /// The messages that it sends, if any.
+    pub fn orders(&self) -> &[Order] {
+        match &self.0.action {
+            Action::Send(orders) => orders,
+            Action::Deploy { .. } | Action::Open { .. } => &[],
+        }
+    }
+
+    /// How many messages it sends.
+    pub fn messages(&self) -> usize {
+        self.orders().len()
+    }
+
+    /// Its canonical bytes.
+    pub fn bytes(&self) -> &Bytes {
+        &self.0.bytes
+    }
+}
+
+/// [`Digest::tagged`] of the network's id and `unsigned`, without copying them together.
+fn signed_digest(network: NetworkId, unsigned: &[u8]) -> Digest {
+    Digest::of_parts(&[&[TAG.len() as u8], TAG, &network.0.0, unsigned])
+}
+
+impl PartialEq for Transaction {
+    fn eq(&self, other: &Self) -> bool {
+        self.id() == other.id()
+    }
+}
+
+impl Eq for Transaction {}
+
+impl Encode for Transaction {
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice(self.bytes());
+    }
+
+    fn to_bytes(&self) -> Bytes {
+        self.bytes().clone()
+    }
+}
+
+impl Decode for Transaction {
+    fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+        let start = reader.position();
+        let (ledger, account, nonce, key, action, signature) = reader.read()?;
+        let bytes = reader.since(start);
+        if bytes.len() > MAX_TRANSACTION {
+            return Err(Malformed::TooLong { found: bytes.len(), limit: MAX_TRANSACTION });
+        }
+        let id = Digest::of(&bytes);
+        Ok(Self(Arc::new(Fields { ledger, account, nonce, key, action, signature, bytes, id })))
+    }
+}

@@ -1,0 +1,230 @@
+//! Whom a ledger trusts: a light client for each source, its own committee, and the evidence.
+//! Only submissions change any of it, never a transaction or a message. A refusal changes nothing.
+
+mod docket;
+mod tenure;
+
+use std::sync::Arc;
+
+use tidewater_proof::{
+    Admission, Adoption, Authority, Certificate, Certified, Committee, Delivery, Encode, Epoch,
+    Evidence, Handover, Header, Lane, LedgerId, LightClient, Malformed, Proven, Reader, Refusal,
+    Sequence, Submission,
+};
+
+use crate::{Charter, Entry, Verifier};
+use docket::Docket;
+pub use tenure::Ending;
+use tenure::Tenure;
+
+/// The part of the books that judges submissions. Cloning is cheap.
+#[derive(Clone)]
+pub struct Trust {
+    charter: Arc<Charter>,
+    /// By source. The ledger's own place is filled by one that never moves.
+    clients: Vec<LightClient>,
+    /// The size of each outbound lane when the last block ended.
+    sent: Vec<u64>,
+    tenure: Tenure,
+    docket: Arc<Docket>,
+}
+
+impl Trust {
+    pub(crate) fn new(charter: Arc<Charter>) -> Self {
+        let Charter { genesis, ledger: destination, .. } = &*charter;
+        let lanes = genesis.ledger_ids().map(|source| Lane { source, destination: *destination });
+        Self {
+            clients: lanes.map(|lane| LightClient::new(genesis, lane)).collect(),
+            sent: vec![0; genesis.ledgers.len()],
+            tenure: Tenure::default(),
+            docket: Arc::default(),
+            charter,
+        }
+    }
+
+    /// The light client of the lane from `source`, if there is such a lane.
+    pub fn light_client(&self, source: LedgerId) -> Option<&LightClient> {
+        self.clients.get(source.index()).filter(|_| source != self.charter.ledger)
+    }
+
+    /// Every light client, by source. The one in this ledger's own place never moves.
+    pub fn light_clients(&self) -> &[LightClient] {
+        &self.clients
+    }
+
+    /// The epoch of this ledger's next block.
+    pub fn epoch(&self) -> Epoch {
+        self.tenure.epoch()
+    }
+
+    /// The committee that answers for this ledger's next block.
+    pub fn committee(&self) -> &Committee {
+        self.tenure.committee(self.epoch(), &self.charter.genesis)
+    }
+
+    /// How each of this ledger's past epochs ended.
+    pub fn endings(&self) -> &[Ending] {
+        &self.tenure.endings
+    }
+
+    /// The evidence on record, oldest first.
+    pub fn evidence(&self) -> &[Evidence] {
+        &self.docket.evidence
+    }
+
+    /// Whether `submission` would change anything if it came first in the next block.
+    pub fn wants(
+        &self,
+        submission: &Submission,
+        verifier: &mut impl Verifier,
+    ) -> Result<bool, Refusal> {
+        self.clone().apply(submission, verifier, &mut Vec::new())
+    }
+
+    /// Acts on all but a delivery, which it only checks. Says whether there was anything to do.
+    pub(crate) fn apply(
+        &mut self,
+        submission: &Submission,
+        verifier: &mut impl Verifier,
+        entries: &mut Vec<Entry>,
+    ) -> Result<bool, Refusal> {
+        let charter = self.charter.clone();
+        let Charter { genesis, ledger, .. } = &*charter;
+        match submission {
+            Submission::Delivery(delivery) => Ok(self.check(delivery, verifier)?.is_some()),
+            Submission::Acknowledgement(certificate) => self.acknowledge(certificate, verifier),
+            Submission::Handover(handover) if handover.source() != *ledger => {
+                self.follow(handover, entries)
+            }
+            Submission::Handover(Handover { how: Authority::Certified(certificate), .. }) => {
+                self.tenure.keep_certificate(certificate, genesis, verifier)
+            }
+            Submission::Handover(Handover { how: Authority::Decreed { finality, .. }, .. })
+            | Submission::Finality(finality) => self.tenure.keep_finality(finality, genesis),
+            Submission::Evidence(evidence) => self.convict(evidence, entries),
+            Submission::Succession(succession) => {
+                expect_ledger(*ledger, genesis.ordering)?;
+                self.tenure.succeed(succession, genesis).map(|()| true)
+            }
+            Submission::Recovery(recovery) => {
+                expect_ledger(recovery.source, *ledger)?;
+                self.tenure.recover(recovery, genesis).map(|()| true)
+            }
+            Submission::Adoption(adoption) => self.adopt(adoption, entries),
+        }
+    }
+
+    /// Verifies a delivery that holds the awaited message. Any other costs no cryptography.
+    pub(crate) fn check(
+        &self,
+        delivery: &Delivery,
+        verifier: &mut impl Verifier,
+    ) -> Result<Option<(Proven, Certified)>, Refusal> {
+        let lane = delivery.lane();
+        let client = self.light_client(lane.source).filter(|client| client.lane() == lane);
+        let client = client.ok_or(Refusal::WrongLane { found: lane })?;
+        let Admission::Fresh(_) = client.place(delivery.range()) else { return Ok(None) };
+        let committee = client.committee_for(&delivery.certificate.checkpoint)?;
+        let certified = verifier.certify(&delivery.certificate, committee)?;
+        let proven = verifier.prove(delivery)?;
+        client.clone().admit(&proven, &certified)?;
+        Ok(Some((proven, certified)))
+    }
+
+    /// Moves the cursor to `end`, within a delivery that has just passed [`check`](Self::check).
+    pub(crate) fn advance(&mut self, end: Sequence, proven: &Proven, certified: &Certified) {
+        let source = proven.run().lane().source.index();
+        let client = &mut self.clients[source];
+        client.admit_before(end, proven, certified).expect("the delivery was checked");
+        // A count beyond what was sent acknowledges nothing, and is no reason to block the lane.
+        _ = client.acknowledge(certified, self.sent[source]);
+    }
+
+    fn acknowledge(
+        &mut self,
+        certificate: &Certificate,
+        verifier: &mut impl Verifier,
+    ) -> Result<bool, Refusal> {
+        let checkpoint = &certificate.checkpoint;
+        let applied = checkpoint.applied.get(self.charter.ledger.index());
+        let sent = self.sent.get(checkpoint.source.index()).copied().unwrap_or(0);
+        let client = self.client(checkpoint.source)?;
+        if applied.is_some_and(|applied| *applied <= client.acknowledged()) {
+            return Ok(false);
+        }
+        let certified = verifier.certify(certificate, client.committee_for(checkpoint)?)?;
+        client.acknowledge(&certified, sent)
+    }
+
+    fn follow(&mut self, handover: &Handover, entries: &mut Vec<Entry>) -> Result<bool, Refusal> {
+        let source = handover.source();
+        let client = self.client(source)?;
+        if handover.epoch() < client.epoch() {
+            return Ok(false);
+        }
+        client.follow(handover)?;
+        entries.push(Entry::Followed { source, epoch: client.epoch() });
+        Ok(true)
+    }
+
+    fn adopt(&mut self, adoption: &Adoption, entries: &mut Vec<Entry>) -> Result<bool, Refusal> {
+        let (charter, source) = (self.charter.clone(), adoption.handover.source());
+        let client = self.client(source)?;
+        if client.term().recovered() >= Some(adoption.handover.height()) {
+            return Ok(false);
+        }
+        client.adopt(adoption, &charter.genesis)?;
+        entries.push(Entry::Followed { source, epoch: client.epoch() });
+        Ok(true)
+    }
+
+    fn convict(&mut self, evidence: &Evidence, entries: &mut Vec<Entry>) -> Result<bool, Refusal> {
+        let conviction = evidence.verify(&self.charter.genesis)?;
+        if self.docket.voids(&conviction) {
+            return Ok(false);
+        }
+        let source = conviction.source();
+        let froze = self.client(source).is_ok_and(|client| client.freeze(&conviction));
+        let filed = self.docket.file(evidence, &conviction, froze);
+        entries.extend(filed.then(|| Entry::Convicted { source, evidence: evidence.id() }));
+        entries.extend(froze.then_some(Entry::Frozen { source }));
+        Ok(filed || froze)
+    }
+
+    fn client(&mut self, source: LedgerId) -> Result<&mut LightClient, Refusal> {
+        let client = self.clients.get_mut(source.index()).filter(|_| source != self.charter.ledger);
+        client.ok_or(Refusal::UnknownLedger { ledger: source })
+    }
+
+    /// Whether the next block has one of the ordering ledger's handovers to consider.
+    pub(crate) fn lags(&self) -> bool {
+        self.tenure.lags(self.clients[self.charter.genesis.ordering.index()].handovers())
+    }
+
+    /// Makes `header` a handover if one is due.
+    pub(crate) fn close(&mut self, header: &mut Header) {
+        let genesis = &self.charter.genesis;
+        self.tenure.close(header, self.clients[genesis.ordering.index()].handovers(), genesis);
+    }
+
+    /// Takes note of the finished `header`.
+    pub(crate) fn record(&mut self, header: &Header) {
+        self.sent = header.outbound.iter().map(|head| head.size).collect();
+        self.tenure.record(header);
+    }
+
+    pub(crate) fn save(&self, out: &mut Vec<u8>) {
+        (&self.clients, &self.sent, &self.tenure, &self.docket).encode(out);
+    }
+
+    pub(crate) fn load(charter: Arc<Charter>, reader: &mut Reader) -> Result<Self, Malformed> {
+        let (clients, sent, tenure, docket): (Vec<_>, Vec<_>, _, _) = reader.read()?;
+        let fits = [clients.len(), sent.len()] == [charter.genesis.ledgers.len(); 2];
+        let trust = Self { charter, clients, sent, tenure, docket };
+        fits.then_some(trust).ok_or(Malformed::Invalid("number of lanes"))
+    }
+}
+
+fn expect_ledger(found: LedgerId, expected: LedgerId) -> Result<(), Refusal> {
+    (found == expected).then_some(()).ok_or(Refusal::WrongLedger { found, expected })
+}
