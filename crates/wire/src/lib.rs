@@ -6,6 +6,7 @@
 //! - Answering: [`serve()`], within [`Limits`]; [`Metrics`] for the operator.
 
 mod channel;
+mod destination;
 mod dialer;
 pub mod keyfile;
 mod mesh;
@@ -17,10 +18,12 @@ mod queue;
 mod resume;
 mod serve;
 mod silence;
+mod source;
 mod tls;
 
 pub use async_trait::async_trait;
 pub use channel::Channel;
+pub use destination::{Destination, Inbound, InboundLane, Relayed};
 pub use dialer::{Dialer, Proxy};
 pub use mesh::{Class, MAX_FRAME, Mesh, MeshInlet};
 pub use metrics::{Counter, Gauge, Histogram, Labelled, Metrics};
@@ -29,4 +32,5 @@ pub use network::{Description, LedgerInfo, Network, NetworkError, Parameters, Re
 pub use queue::SendQueue;
 pub use resume::{REOPEN, Resumed, resume};
 pub use serve::{Caller, Limits, MAX_MESSAGE, Ration, listen, serve};
+pub use source::{AwaitedHandover, Finalized, Handovers, Source, Unanswered};
 pub use tonic;

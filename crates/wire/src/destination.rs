@@ -1,0 +1,77 @@
+//! A ledger as those see it who carry messages to it.
+//! A [`Destination`] believes no single replica, and waits for no single one.
+//! It does not promise that a submission arrives: only [`Destination::inbound`] tells.
+
+use std::ops::Range;
+
+use async_trait::async_trait;
+use futures::stream::BoxStream;
+use tidewater_proof::{Certificate, Epoch, Evidence, LedgerId, Sequence, Submission};
+
+use crate::Unanswered;
+
+/// Where one inbound lane stands. At least one honest replica has come this far.
+/// The numbers fall only when replicas lag, or when governors recover the lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct InboundLane {
+    /// The ledger that sends on it.
+    pub source: LedgerId,
+    /// The sequence number that is awaited: all before it are applied.
+    pub cursor: Sequence,
+    /// The epoch of the source's newest committee that the destination has followed.
+    pub epoch: Epoch,
+    /// How many of the destination's own messages it knows the source to have applied.
+    pub acknowledged: u64,
+    /// Whether evidence has frozen the lane.
+    pub frozen: bool,
+}
+
+/// News from a destination.
+#[derive(Clone, Debug)]
+pub enum Inbound {
+    /// A lane's standing: each lane's at first, again when the destination is back from an outage,
+    /// and whenever it changes.
+    Lane(InboundLane),
+    /// A certificate that some replica says it accepted. **Not verified**, and it may repeat.
+    Accepted(Box<Certificate>),
+}
+
+/// What became of a submission.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Relayed {
+    /// It waits for a block.
+    Taken,
+    /// The ledger has it already, or it would change nothing.
+    Redundant,
+    /// It lies too far beyond the lane's cursor.
+    NotYet,
+    /// The ledger is overloaded or out of reach, or its replicas disagree.
+    TryLater,
+    /// It is invalid there, for this reason.
+    Refused(String),
+}
+
+/// A ledger that receives messages.
+#[async_trait]
+pub trait Destination: Send + Sync {
+    /// Which ledger this is.
+    fn ledger(&self) -> LedgerId;
+
+    /// Uploads to every replica, and returns once more agree than may lie, or within seconds.
+    /// The uploads are queued when the future is first polled, and go on if it is dropped.
+    async fn submit(&self, submission: Submission) -> Relayed;
+
+    /// The inbound lanes, for ever.
+    fn inbound(&self, with_certificates: bool) -> BoxStream<'static, Inbound>;
+
+    /// Asks which messages from `source`, below `size`, nobody else is carrying.
+    /// This is one replica's advice: the caller must not let it delay the cursor for long.
+    async fn claim(
+        &self,
+        source: LedgerId,
+        size: u64,
+    ) -> Result<Option<Range<Sequence>>, Unanswered>;
+
+    /// The evidence that the ledger has recorded, each piece verified.
+    async fn evidence(&self) -> Result<Vec<Evidence>, Unanswered>;
+}

@@ -1,0 +1,93 @@
+//! A ledger as those see it who carry messages away from it.
+//! Whatever a [`Source`] yields, it has verified, unless the item's documentation says otherwise.
+//! It promises no answer: a ledger may be down, behind, or have pruned what is asked for.
+
+use std::ops::Range;
+
+use async_trait::async_trait;
+use futures::stream::BoxStream;
+use tidewater_proof::{
+    Committee, ConsistencyProof, Epoch, Excerpt, Final, Handover, Height, LedgerId, Sequence,
+    TreeHead,
+};
+
+/// Why a ledger gave no answer. Every call gives up within seconds.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unanswered {
+    /// Asking again later may succeed.
+    #[error("the ledger has not come that far yet")]
+    NotYet,
+    /// More replicas said so than may lie, and none had it.
+    #[error("the ledger has pruned it: it is older than the retention")]
+    Pruned,
+    /// Nobody answered, or nobody truthfully.
+    #[error("no replica gave a usable answer: {0}")]
+    Unavailable(String),
+}
+
+/// A final checkpoint, with what saves its reader a round trip.
+#[derive(Clone, Debug)]
+pub struct Finalized {
+    /// The checkpoint's block.
+    pub finality: Final,
+    /// By destination, proof that each lane extends its head in the item that the same stream
+    /// yielded last. Absent in the first item, and whenever checkpoints were skipped.
+    pub growth: Option<Vec<ConsistencyProof>>,
+    /// The messages that lanes gained, under this checkpoint's heads. Any may be missing.
+    pub excerpts: Vec<Excerpt>,
+}
+
+/// A handover that is final on its source, where its certificate is not yet.
+#[derive(Clone, Debug)]
+pub struct AwaitedHandover {
+    /// The handover's block.
+    pub finality: Final,
+    /// The committee that its header names as the next.
+    pub next: Committee,
+}
+
+/// A source's changes of committee.
+#[derive(Clone, Debug, Default)]
+pub struct Handovers {
+    /// Oldest first. **Not verified**: only the holder of the committee before can do that. They
+    /// come from several replicas, so an epoch may have several, the most widely reported first.
+    pub certified: Vec<Handover>,
+    /// Those that await their certificate, oldest first.
+    pub awaited: Vec<AwaitedHandover>,
+}
+
+/// A ledger that sends messages.
+#[async_trait]
+pub trait Source: Send + Sync {
+    /// Which ledger this is.
+    fn ledger(&self) -> LedgerId;
+
+    /// The newest checkpoint, then later ones, at rising heights and for ever.
+    /// Checkpoints are skipped only if the reader is slow or was cut off.
+    fn checkpoints(&self, with_excerpts: bool) -> BoxStream<'static, Finalized>;
+
+    /// The block that is final at `height`.
+    async fn final_at(&self, height: Height) -> Result<Final, Unanswered>;
+
+    /// Proof that the lane to `destination` at `new` extends the same lane at `old`.
+    /// There is none if either head is not the ledger's own.
+    async fn consistency(
+        &self,
+        destination: LedgerId,
+        old: TreeHead,
+        new: TreeHead,
+    ) -> Result<ConsistencyProof, Unanswered>;
+
+    /// Messages to `destination`, proven under `head`: the first of `sequences`, and as many of
+    /// the others as fit in about `max_bytes`.
+    async fn read(
+        &self,
+        destination: LedgerId,
+        sequences: Range<Sequence>,
+        head: TreeHead,
+        max_bytes: usize,
+    ) -> Result<Excerpt, Unanswered>;
+
+    /// The handovers that end epoch `from` or a later one.
+    async fn handovers(&self, from: Epoch) -> Result<Handovers, Unanswered>;
+}
