@@ -1,1 +1,30 @@
 //! A validator, and the collector that turns votes into certificates.
+//!
+//! The core decides, and sees no socket, clock or thread:
+//! - [`Signer`] signs each final checkpoint once, within its [`Pledges`], behind a [`Journal`].
+//! - [`Collector`] turns votes into certificates, and conflicts into accusations.
+//! - [`Roster`] knows which committee answers for each epoch of a source.
+//!
+//! The shells act: [`run`] is a validator's process, and [`follow`] gives anybody the committee's
+//! certificates. A [`Proposal`] carries a change of members from one operator to the next.
+
+mod collector;
+mod durable_file;
+mod follower;
+mod journal;
+mod pledges;
+mod proposal;
+mod reading;
+mod roster;
+mod signer;
+mod validator;
+
+pub use collector::{Collector, Outcome, PATIENCE};
+pub use follower::{Finding, Follower, Pace, follow};
+pub use journal::{Durable, Journal, JournalError, JournalFile, Medium, journal_length};
+pub use pledges::{Declined, Lineage, Pledges};
+pub use proposal::{Proposal, ProposalError};
+pub use reading::read_roster;
+pub use roster::Roster;
+pub use signer::{Batch, Signer, Withheld};
+pub use validator::{Config, Error, run};

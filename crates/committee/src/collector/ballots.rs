@@ -1,0 +1,83 @@
+//! The votes that a collector holds, none of them verified.
+//!
+//! Each seat has a shelf of its own, so whatever a seat sends can push out only that seat's votes.
+//! Assumes that a vote came from the seat that it names.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tidewater_proof::{Digest, Height, Seat, Vote};
+
+/// How many votes are held for each seat: some seconds' worth.
+pub(super) const SHELF: usize = 128;
+
+/// Names a ballot: a checkpoint's height and digest.
+pub(super) type Ballot = (Height, Digest);
+
+#[derive(Debug, Default)]
+pub(super) struct Ballots {
+    votes: BTreeMap<Ballot, BTreeMap<Seat, Vote>>,
+    /// The ballots that each seat voted in, oldest arrival first.
+    shelves: BTreeMap<Seat, VecDeque<Ballot>>,
+}
+
+impl Ballots {
+    /// Files a vote, unless it repeats one or its seat already has two at that height.
+    pub fn cast(&mut self, vote: Vote) -> Option<Ballot> {
+        let ballot = (vote.checkpoint.height, vote.checkpoint.digest());
+        let seat = vote.seat;
+        if self.vote(ballot, seat).is_some() || self.cast_by(seat, ballot.0).count() >= 2 {
+            return None;
+        }
+        self.votes.entry(ballot).or_default().insert(seat, vote);
+        let shelf = self.shelves.entry(seat).or_default();
+        shelf.push_back(ballot);
+        if let Some(&oldest) = shelf.front().filter(|_| shelf.len() > SHELF) {
+            self.withdraw(oldest, seat);
+        }
+        Some(ballot)
+    }
+
+    pub fn withdraw(&mut self, ballot: Ballot, seat: Seat) {
+        if let Some(shelf) = self.shelves.get_mut(&seat) {
+            shelf.retain(|held| *held != ballot);
+        }
+        if let Some(votes) = self.votes.get_mut(&ballot) {
+            votes.remove(&seat);
+            if votes.is_empty() {
+                self.votes.remove(&ballot);
+            }
+        }
+    }
+
+    pub fn vote(&self, ballot: Ballot, seat: Seat) -> Option<&Vote> {
+        self.votes.get(&ballot)?.get(&seat)
+    }
+
+    pub fn votes(&self, ballot: Ballot) -> impl Iterator<Item = &Vote> {
+        self.votes.get(&ballot).into_iter().flat_map(BTreeMap::values)
+    }
+
+    pub fn size(&self, ballot: Ballot) -> usize {
+        self.votes.get(&ballot).map_or(0, BTreeMap::len)
+    }
+
+    /// The ballots at one height.
+    pub fn at(&self, height: Height) -> impl Iterator<Item = Ballot> {
+        let all = (height, Digest([0; 32]))..=(height, Digest([u8::MAX; 32]));
+        self.votes.range(all).map(|(ballot, _)| *ballot)
+    }
+
+    /// One seat's votes at one height.
+    pub fn cast_by(&self, seat: Seat, height: Height) -> impl Iterator<Item = &Vote> {
+        self.at(height).filter_map(move |ballot| self.vote(ballot, seat))
+    }
+
+    /// The highest ballot with at least so many votes.
+    pub fn highest_with(&self, votes: usize) -> Option<Ballot> {
+        self.votes.iter().rev().find(|(_, held)| held.len() >= votes).map(|(ballot, _)| *ballot)
+    }
+
+    pub fn len(&self) -> usize {
+        self.shelves.values().map(VecDeque::len).sum()
+    }
+}

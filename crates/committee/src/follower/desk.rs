@@ -1,0 +1,208 @@
+//! A follower's work on one source: a collector for each committee that still serves.
+//!
+//! Promises that a vote counts only for the seat whose identity sent it. Whatever it must ask of the
+//! source runs as an errand beside the votes, so a slow source delays no certificate.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::StreamExt;
+use tidewater_proof::{Attestation, Certified, Epoch, Genesis, Handover, VerifyingKey, Vote};
+use tidewater_wire::Source;
+use tokio::{
+    sync::mpsc,
+    task::JoinSet,
+    time::{Instant, sleep_until, timeout},
+};
+
+use super::{
+    BEAT, Finding, Pace,
+    links::{Arrival, Links},
+    prosecutor::Prosecutor,
+};
+use crate::{Collector, Outcome, PATIENCE, Roster, read_roster};
+
+/// How often the source is asked for handovers when nothing hints at one.
+const ROUTINE: Duration = Duration::from_secs(2);
+/// How often at most, since any validator can hint.
+const HINTED: Duration = Duration::from_millis(100);
+
+pub(super) struct Desk {
+    genesis: Arc<Genesis>,
+    source: Arc<dyn Source>,
+    links: Arc<Links>,
+    prosecutor: Arc<Prosecutor>,
+    found: mpsc::Sender<Finding>,
+    roster: Roster,
+    collectors: BTreeMap<Epoch, Collector>,
+    /// Each sender's last vote for an epoch that is not known yet.
+    early: BTreeMap<VerifyingKey, Vote>,
+    /// Certificates of handovers that the source may lack.
+    handovers: BTreeMap<Epoch, Certified>,
+    hinted: bool,
+    errands: JoinSet<()>,
+}
+
+impl Desk {
+    pub fn new(
+        genesis: &Arc<Genesis>,
+        source: Arc<dyn Source>,
+        links: Arc<Links>,
+        prosecutor: Arc<Prosecutor>,
+        found: mpsc::Sender<Finding>,
+    ) -> Self {
+        Self {
+            roster: Roster::new(genesis.clone(), source.ledger()),
+            genesis: genesis.clone(),
+            source,
+            links,
+            prosecutor,
+            found,
+            collectors: BTreeMap::new(),
+            early: BTreeMap::new(),
+            handovers: BTreeMap::new(),
+            hinted: true,
+            errands: JoinSet::new(),
+        }
+    }
+
+    pub async fn run(mut self, mut inbox: mpsc::Receiver<Arrival>, pace: Pace) {
+        let start = Instant::now();
+        let (mut reading, mut read_at, mut polled_at) = (JoinSet::new(), start, start);
+        let (mut arrivals, mut unpolled) = (Vec::new(), false);
+        let pause = if pace == Pace::Paced { BEAT } else { Duration::ZERO };
+        self.on_roster(self.roster.clone()).await;
+        loop {
+            let awaits = !self.roster.awaited().is_empty();
+            let interval = if self.hinted {
+                HINTED
+            } else if awaits {
+                PATIENCE
+            } else {
+                ROUTINE
+            };
+            let deadline = self.collectors.values().filter_map(Collector::deadline).min();
+            let poll_at =
+                if unpolled { Some(polled_at + pause) } else { deadline.map(|it| start + it) };
+            let wake_at = [poll_at, reading.is_empty().then_some(read_at + interval)];
+            tokio::select! {
+                1.. = inbox.recv_many(&mut arrivals, 256) => {
+                    arrivals.drain(..).for_each(|(from, vote)| self.on_vote(from, vote));
+                }
+                Some(read) = reading.join_next() => if let Ok(Ok(roster)) = read {
+                    self.on_roster(roster).await;
+                },
+                () = sleep_until(wake_at.into_iter().flatten().min().unwrap_or(read_at + 10 * ROUTINE)) => {}
+            }
+            let now = Instant::now();
+            if reading.is_empty() && read_at + interval <= now {
+                let (source, roster) = (self.source.clone(), self.roster.clone());
+                reading.spawn(async move { read_roster(roster, &*source).await });
+                (read_at, self.hinted) = (now, false);
+            }
+            unpolled = now < polled_at + pause;
+            if !unpolled {
+                self.poll(now - start, pace).await;
+                polled_at = now;
+            }
+        }
+    }
+
+    fn on_vote(&mut self, from: VerifyingKey, vote: Vote) {
+        let (epoch, known) = (vote.checkpoint.epoch, self.roster.epoch());
+        self.hinted |= epoch > known || epoch == known && vote.checkpoint.next.is_some();
+        if let Some(collector) = self.collectors.get_mut(&epoch) {
+            let member = self.roster.committee(epoch).and_then(|it| it.member(vote.seat));
+            if member.is_some_and(|member| member.identity == from) {
+                collector.on_vote(vote.seat, vote);
+            }
+        } else if epoch > known {
+            self.early.insert(from, vote);
+        }
+    }
+
+    async fn on_roster(&mut self, roster: Roster) {
+        let (source, known) = (self.source.ledger(), self.roster.epoch());
+        self.roster = roster;
+        self.collectors = self.collectors.split_off(&self.roster.settled());
+        self.handovers = self.handovers.split_off(&self.roster.settled());
+        for (epoch, committee) in self.roster.serving() {
+            let collector = || Collector::new(&self.genesis, source, epoch, committee.clone());
+            self.collectors.entry(epoch).or_insert_with(collector);
+        }
+        self.links.need(source, self.roster.serving().flat_map(|(_, it)| it.members()));
+        if self.roster.epoch() > known {
+            std::mem::take(&mut self.early)
+                .into_iter()
+                .for_each(|(from, it)| self.on_vote(from, it));
+        }
+        for header in self.roster.awaited().iter().map(|awaited| awaited.finality.header()) {
+            if !self.handovers.contains_key(&header.epoch) {
+                self.links.ask(source, header.height);
+            }
+        }
+        self.offer_handovers().await;
+    }
+
+    async fn poll(&mut self, now: Duration, pace: Pace) {
+        while self.errands.try_join_next().is_some() {}
+        let mut collectors = std::mem::take(&mut self.collectors);
+        let poll = move || {
+            let outcomes: Vec<_> = collectors.values_mut().flat_map(|it| it.poll(now)).collect();
+            (collectors, outcomes)
+        };
+        let outcomes;
+        (self.collectors, outcomes) = match pace {
+            Pace::Live => poll(),
+            // A paced follower shares a thread with a validator, whose votes must not wait for it.
+            Pace::Paced => tokio::task::spawn_blocking(poll).await.unwrap_or_default(),
+        };
+        for outcome in outcomes {
+            match outcome {
+                Outcome::Certified(certified) => {
+                    self.found.send(Finding::Certified(certified.clone())).await.ok();
+                    if certified.checkpoint().next.is_some() {
+                        self.handovers.insert(certified.checkpoint().epoch, certified);
+                        self.offer_handovers().await;
+                    }
+                }
+                Outcome::Fork(one, other) => self.accuse((&one).into(), Some((&other).into())),
+                Outcome::Equivocation(one, other) => self.accuse(one.into(), Some(other.into())),
+                Outcome::Dissent(vote) => self.accuse(vote.into(), None),
+                Outcome::Stalled => self.line_up(),
+            }
+        }
+    }
+
+    async fn offer_handovers(&self) {
+        for awaited in self.roster.awaited() {
+            let certified = self.handovers.get(&awaited.finality.header().epoch);
+            let names_next = |it: &&Certified| it.checkpoint().next == Some(awaited.next.digest());
+            if let Some(certified) = certified.filter(names_next) {
+                let handover =
+                    Handover::certified(certified.certificate().clone(), awaited.next.clone());
+                self.found.send(Finding::Handover(handover)).await.ok();
+            }
+        }
+    }
+
+    /// The source names the height, since a height that votes suggest could be a liar's.
+    fn line_up(&mut self) {
+        let (source, links) = (self.source.clone(), self.links.clone());
+        self.errands.spawn(async move {
+            let mut checkpoints = source.checkpoints(false);
+            let tip = timeout(4 * PATIENCE, checkpoints.next()).await;
+            if let Ok(Some(tip)) = tip {
+                links.ask(source.ledger(), tip.finality.header().height);
+            }
+        });
+    }
+
+    fn accuse(&mut self, one: Attestation, other: Option<Attestation>) {
+        self.errands.spawn(self.prosecutor.clone().accuse(
+            self.source.clone(),
+            self.roster.clone(),
+            one,
+            other,
+        ));
+    }
+}

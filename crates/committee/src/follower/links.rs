@@ -1,0 +1,132 @@
+//! One connection to each validator that some source needs.
+//!
+//! Promises that a vote reaches its source's inbox with the identity that TLS proved, and that a
+//! validator who floods slows only its own stream. Checks no signature.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use tidewater_proof::{Decode, Genesis, Height, LedgerId, Member, VerifyingKey, Vote};
+use tidewater_wire::{
+    Contact, Dialer, Resumed, Source,
+    pb::{self, validator_client::ValidatorClient},
+    resume,
+};
+use tokio::{
+    sync::{broadcast, mpsc},
+    task::JoinSet,
+    time::{Instant, sleep_until, timeout},
+};
+use tokio_stream::wrappers::BroadcastStream;
+
+use super::{FRAME_ITEMS, Pace};
+
+/// What a frame, a vote or a KiB costs a stream, times the number of ledgers. An honest validator
+/// needs about a third of what this allows, even if every source makes 100 checkpoints a second.
+const TOLL: Duration = Duration::from_micros(1250);
+/// How much unused time a stream can save up.
+const BURST: Duration = Duration::from_millis(500);
+const ANSWER: Duration = Duration::from_secs(1);
+
+/// A vote, and who sent it.
+pub(super) type Arrival = (VerifyingKey, Vote);
+
+pub(super) struct Links {
+    dialer: Dialer,
+    routes: Arc<Routes>,
+    asks: broadcast::Sender<pb::SignRequest>,
+    open: Mutex<Open>,
+}
+
+#[derive(Default)]
+struct Open {
+    needed: BTreeMap<LedgerId, Vec<Contact>>,
+    /// Each set holds one task, which ends when the set is dropped.
+    tasks: Vec<(Contact, JoinSet<()>)>,
+}
+
+struct Routes {
+    inboxes: BTreeMap<LedgerId, mpsc::Sender<Arrival>>,
+    ledgers: usize,
+    pace: Pace,
+}
+
+impl Links {
+    /// No connections yet, and an inbox for each of `sources`.
+    pub fn new(
+        genesis: &Genesis,
+        dialer: Dialer,
+        sources: &[Arc<dyn Source>],
+        pace: Pace,
+    ) -> (Self, Vec<mpsc::Receiver<Arrival>>) {
+        let (senders, receivers): (Vec<_>, _) = sources.iter().map(|_| mpsc::channel(256)).unzip();
+        let inboxes = sources.iter().map(|source| source.ledger()).zip(senders).collect();
+        let routes = Arc::new(Routes { inboxes, ledgers: genesis.ledgers.len(), pace });
+        let asks = broadcast::Sender::new(2 * genesis.ledgers.len().max(8));
+        (Self { dialer, routes, asks, open: Mutex::default() }, receivers)
+    }
+
+    /// Says whom `source` needs from now on.
+    pub fn need<'a>(&self, source: LedgerId, members: impl Iterator<Item = &'a Member>) {
+        let Open { needed, tasks } = &mut *self.open.lock();
+        needed.insert(source, members.map(Contact::of_member).collect());
+        tasks.retain(|(contact, _)| needed.values().any(|contacts| contacts.contains(contact)));
+        for contact in needed.values().flatten() {
+            if !tasks.iter().any(|(open, _)| open == contact) {
+                let (dialer, asks) = (self.dialer.clone(), self.asks.subscribe());
+                let mut task = JoinSet::new();
+                task.spawn(listen(dialer, contact.clone(), self.routes.clone(), asks));
+                tasks.push((contact.clone(), task));
+            }
+        }
+    }
+
+    /// Asks every validator for its vote at `height`.
+    pub fn ask(&self, source: LedgerId, height: Height) {
+        self.asks.send(pb::SignRequest { source: source.0.into(), height: height.0 }).ok();
+    }
+}
+
+async fn listen(
+    dialer: Dialer,
+    contact: Contact,
+    routes: Arc<Routes>,
+    asks: broadcast::Receiver<pb::SignRequest>,
+) {
+    let largest_frame = FRAME_ITEMS * (512 + 48 * routes.ledgers);
+    let client =
+        ValidatorClient::new(dialer.channel(&contact)).max_decoding_message_size(largest_frame);
+    let request = pb::VotesRequest { paced: routes.pace == Pace::Paced };
+    let subscriber = client.clone();
+    let streamed = resume(move || {
+        let mut client = subscriber.clone();
+        async move { client.votes(request).await }
+    });
+    let streamed = streamed.map(|event| match event {
+        Resumed::Item(frame) => Some(frame),
+        Resumed::Opened | Resumed::Lost(_) => None,
+    });
+    let answers = BroadcastStream::new(asks).map(|ask| {
+        let mut client = client.clone();
+        async move { Some(timeout(ANSWER, client.sign(ask.ok()?)).await.ok()?.ok()?.into_inner()) }
+    });
+    let mut frames = stream::select(streamed, answers.buffer_unordered(routes.ledgers));
+
+    let mut paid_until = Instant::now();
+    while let Some(frame) = frames.next().await {
+        let votes = frame.map(|frame| frame.votes).unwrap_or_default();
+        let units = 1 + votes.len() + votes.iter().map(|vote| vote.len()).sum::<usize>() / 1024;
+        let decoded = votes.into_iter().take(FRAME_ITEMS).map_while(|it| Vote::from_bytes(it).ok());
+        for vote in decoded {
+            if let Some(inbox) = routes.inboxes.get(&vote.checkpoint.source) {
+                inbox.send((contact.identity, vote)).await.ok();
+            }
+        }
+        let now = Instant::now();
+        paid_until = paid_until.max(now) + TOLL * units as u32 / routes.ledgers as u32;
+        if paid_until > now + BURST {
+            sleep_until(paid_until - BURST).await;
+        }
+    }
+}

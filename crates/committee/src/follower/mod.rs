@@ -1,0 +1,75 @@
+//! Follows every validator's stream of votes, and yields certificates.
+//!
+//! Promises that all it yields is verified, and that it keeps up with changes of committee.
+//! Assumes nothing of any one validator: each is dialled under its pinned identity and throttled alone.
+//! It submits nothing and keeps nothing on disk.
+
+mod desk;
+mod links;
+mod prosecutor;
+
+use std::{sync::Arc, time::Duration};
+
+use desk::Desk;
+use links::Links;
+use prosecutor::Prosecutor;
+use tidewater_proof::{Certified, Evidence, Genesis, Handover};
+use tidewater_wire::{Dialer, Source};
+use tokio::{sync::mpsc, task::JoinSet};
+
+/// How often a paced stream sends, and a paced collector certifies.
+pub(crate) const BEAT: Duration = Duration::from_millis(200);
+/// The most votes or certificates in one frame.
+pub(crate) const FRAME_ITEMS: usize = 128;
+
+/// Whether a follower spends CPU to save time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pace {
+    /// Each vote at once, and a certificate as soon as one is possible.
+    Live,
+    /// Votes in batches, and a few certificates a second for each source.
+    Paced,
+}
+
+/// What a follower found.
+#[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "findings are few, and are not stored")]
+pub enum Finding {
+    /// A certificate higher than any before it of its source and epoch.
+    Certified(Certified),
+    /// A handover whose source awaits its certificate. It is repeated until the source has it.
+    Handover(Handover),
+    /// Evidence that names somebody whom no earlier finding named.
+    Evidence(Evidence),
+}
+
+/// A running follower. Dropping it stops its tasks and closes its connections.
+pub struct Follower {
+    findings: mpsc::Receiver<Finding>,
+    _desks: JoinSet<()>,
+}
+
+impl Follower {
+    /// The next finding. Cancel-safe. While nobody calls it, no votes are read.
+    pub async fn next(&mut self) -> Option<Finding> {
+        self.findings.recv().await
+    }
+}
+
+/// Starts following the committees of `sources`, with one task for each. Call it inside a runtime.
+pub fn follow(
+    genesis: Arc<Genesis>,
+    dialer: Dialer,
+    sources: Vec<Arc<dyn Source>>,
+    pace: Pace,
+) -> Follower {
+    let (found, findings) = mpsc::channel(256);
+    let (links, inboxes) = Links::new(&genesis, dialer, &sources, pace);
+    let (links, prosecutor) = (Arc::new(links), Prosecutor::new(genesis.clone(), found.clone()));
+    let mut desks = JoinSet::new();
+    for (source, inbox) in sources.into_iter().zip(inboxes) {
+        let desk = Desk::new(&genesis, source, links.clone(), prosecutor.clone(), found.clone());
+        desks.spawn(desk.run(inbox, pace));
+    }
+    Follower { findings, _desks: desks }
+}

@@ -1,0 +1,134 @@
+//! What a validator has bound itself to, and the rule for what it may still sign.
+//!
+//! Promises that no two checkpoints which pass [`Pledges::permit`] conflict, even on a forked source.
+//! Assumes that each permitted checkpoint is inserted before the next is judged.
+//! Remembers a bounded window, and so refuses any height below it.
+
+use std::collections::BTreeMap;
+
+use tidewater_proof::{Checkpoint, ConsistencyProof, Epoch, Height, LedgerId, TreeHead};
+
+/// How many of a source's newest checkpoints are remembered.
+pub(crate) const WINDOW: usize = 64;
+/// How many of a source's handovers are remembered besides, since they cannot be skipped.
+pub(crate) const HANDOVERS: usize = 16;
+
+/// What ties a checkpoint's lanes to those of the newest one signed.
+#[derive(Clone, Copy, Debug)]
+pub enum Lineage<'a> {
+    /// For each destination whose lane differs, a proof from the shorter tree to the longer.
+    Proven(&'a [(LedgerId, ConsistencyProof)]),
+    /// The source no longer has the shorter trees, so it is trusted not to have forked since.
+    Pruned,
+}
+
+/// Why a validator does not sign a checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Declined {
+    /// Only checkpoints are signed.
+    #[error("height {0} is not a checkpoint")]
+    NotACheckpoint(Height),
+    /// The source's handovers must be read first.
+    #[error("the committee of epoch {0} is not known")]
+    UnknownCommittee(Epoch),
+    /// This validator is not in that committee, or has erased its key.
+    #[error("this validator has no seat in epoch {0}")]
+    NoSeat(Epoch),
+    /// A handover could not be signed after a later height.
+    #[error("the handover at height {0} must be signed first")]
+    HandoverFirst(Height),
+    /// What was signed around that height is no longer remembered.
+    #[error("height {0} is too far below the newest one signed")]
+    TooOld(Height),
+    /// These lanes need consistency proofs: destination, shorter tree, longer tree.
+    #[error("nothing proves that {} lanes continue what was signed", .0.len())]
+    Unproven(Vec<(LedgerId, TreeHead, TreeHead)>),
+    /// The source has forked.
+    #[error("it conflicts with the checkpoint signed at height {0}")]
+    Conflict(Height),
+}
+
+/// The checkpoints of one source that a validator has signed, or is about to.
+#[derive(Clone, Debug, Default)]
+pub struct Pledges {
+    recent: BTreeMap<Height, Checkpoint>,
+    handovers: BTreeMap<Height, Checkpoint>,
+}
+
+impl Pledges {
+    /// The highest of them.
+    pub fn newest(&self) -> Option<&Checkpoint> {
+        self.recent.values().next_back()
+    }
+
+    /// The one at this height, if it is remembered.
+    pub fn at(&self, height: Height) -> Option<&Checkpoint> {
+        self.recent.get(&height).or_else(|| self.handovers.get(&height))
+    }
+
+    /// Whether signing `checkpoint` is compatible with all that was ever signed.
+    pub fn permit(&self, checkpoint: &Checkpoint, lineage: Lineage) -> Result<(), Declined> {
+        let height = checkpoint.height;
+        if let Some(signed) = self.at(height) {
+            return if signed == checkpoint { Ok(()) } else { Err(Declined::Conflict(height)) };
+        }
+        let Some(newest) = self.newest() else { return Ok(()) };
+        let (_, before) =
+            self.recent.range(..height).next_back().ok_or(Declined::TooOld(height))?;
+        if !may_follow(before, checkpoint) {
+            return Err(Declined::Conflict(before.height));
+        }
+        match self.recent.range(height..).next() {
+            None => continues(newest, checkpoint, lineage),
+            Some((_, after)) if may_follow(checkpoint, after) => {
+                continues(checkpoint, newest, lineage)
+            }
+            Some((&after, _)) => Err(Declined::Conflict(after)),
+        }
+    }
+
+    pub(crate) fn insert(&mut self, checkpoint: Checkpoint) {
+        if checkpoint.next.is_some() {
+            self.handovers.insert(checkpoint.height, checkpoint.clone());
+        }
+        self.recent.insert(checkpoint.height, checkpoint);
+        if self.handovers.len() > HANDOVERS {
+            self.handovers.pop_first();
+        }
+        if self.recent.len() > WINDOW {
+            self.recent.pop_first();
+        }
+    }
+
+    /// Checkpoints whose insertion, in any order, rebuilds this value.
+    pub(crate) fn remembered(&self) -> impl Iterator<Item = &Checkpoint> {
+        self.handovers.values().chain(self.recent.values())
+    }
+}
+
+/// Whether one history can hold both, as far as that shows without proofs.
+fn may_follow(earlier: &Checkpoint, later: &Checkpoint) -> bool {
+    let epochs = match earlier.next {
+        Some(_) => earlier.epoch < later.epoch,
+        None => earlier.epoch <= later.epoch,
+    };
+    let grows = |(old, new): (&TreeHead, &TreeHead)| old.size < new.size || old == new;
+    epochs
+        && earlier.outbound.len() == later.outbound.len()
+        && earlier.outbound.iter().zip(&later.outbound).all(grows)
+        && earlier.applied.iter().zip(&later.applied).all(|(old, new)| old <= new)
+}
+
+fn continues(earlier: &Checkpoint, later: &Checkpoint, lineage: Lineage) -> Result<(), Declined> {
+    let Lineage::Proven(proofs) = lineage else { return Ok(()) };
+    let unproven: Vec<_> = (0..=u16::MAX)
+        .map(LedgerId)
+        .zip(earlier.outbound.iter().zip(&later.outbound))
+        .filter(|(_, (old, new))| old != new && old.size > 0)
+        .filter(|(destination, (old, new))| {
+            !proofs.iter().any(|(of, proof)| of == destination && proof.verify(old, new).is_ok())
+        })
+        .map(|(destination, (old, new))| (destination, *old, *new))
+        .collect();
+    if unproven.is_empty() { Ok(()) } else { Err(Declined::Unproven(unproven)) }
+}

@@ -1,0 +1,124 @@
+//! A change of members, as a file that goes from operator to operator to gather approvals.
+//!
+//! The file is TOML, so that an operator can read exactly what an approval covers.
+//! Promises that only a member approves, and only a sound committee for this network.
+//! Assumes that the caller knows the sitting committee. Nothing takes effect until the ordering
+//! ledger has finalized the [`Succession`].
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
+
+use serde::{Deserialize, Serialize};
+use tidewater_proof::{
+    Committee, CompactSignature, Epoch, Member, NetworkId, Refusal, Seat, Succession, VoteKey,
+};
+
+/// Why a proposal cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum ProposalError {
+    /// Its file cannot be read, understood or written.
+    #[error("cannot use the proposal {}: {}", .0.display(), .1)]
+    File(PathBuf, io::Error),
+    /// It was made for another network.
+    #[error("the proposal is for another network, {0}")]
+    OtherNetwork(NetworkId),
+    /// The committee that it would replace no longer sits.
+    #[error("the proposal would end epoch {proposed}, but this is epoch {current}: make a new one")]
+    OtherEpoch {
+        /// The epoch that it would end.
+        proposed: Epoch,
+        /// The ordering ledger's epoch.
+        current: Epoch,
+    },
+    /// The approver has no say.
+    #[error("that vote key has no seat in the sitting committee")]
+    NotAMember,
+    /// Its committee or its approvals are invalid, or too few.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+}
+
+/// A proposed committee, and the approvals so far.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Proposal {
+    /// The network.
+    pub network: NetworkId,
+    /// The ordering ledger's epoch that is to end.
+    pub epoch: Epoch,
+    /// The proposed members, by seat.
+    pub members: Vec<Member>,
+    #[serde(default)]
+    approvals: Vec<Approval>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Approval {
+    seat: Seat,
+    signature: CompactSignature,
+}
+
+impl Proposal {
+    /// Proposes that `next` succeed the committee of `epoch`.
+    pub fn new(network: NetworkId, epoch: Epoch, next: &Committee) -> Self {
+        Self { network, epoch, members: next.members().to_vec(), approvals: Vec::new() }
+    }
+
+    /// Reads a proposal's file.
+    pub fn load(path: &Path) -> Result<Self, ProposalError> {
+        let read = || toml::from_str(&fs::read_to_string(path)?).map_err(io::Error::other);
+        read().map_err(|error| ProposalError::File(path.into(), error))
+    }
+
+    /// Writes it, replacing what was there.
+    pub fn save(&self, path: &Path) -> Result<(), ProposalError> {
+        let text = toml::to_string(self).map_err(io::Error::other);
+        text.and_then(|text| crate::durable_file::create(path, text.as_bytes()))
+            .map_err(|error| ProposalError::File(path.into(), error))
+    }
+
+    /// Checks that it is meant for this network and for the ordering ledger's `current` epoch.
+    pub fn check(&self, network: NetworkId, current: Epoch) -> Result<(), ProposalError> {
+        if self.network != network {
+            return Err(ProposalError::OtherNetwork(self.network));
+        }
+        let other_epoch = ProposalError::OtherEpoch { proposed: self.epoch, current };
+        (self.epoch == current).then_some(()).ok_or(other_epoch)
+    }
+
+    /// Adds the approval of the member of `sitting` who holds `key`, and returns its seat.
+    pub fn approve(&mut self, sitting: &Committee, key: &VoteKey) -> Result<Seat, ProposalError> {
+        let seat = sitting.seat_of(&key.public_key()).ok_or(ProposalError::NotAMember)?;
+        let mut succession = self.unverified()?;
+        succession.next.check_possession()?;
+        succession.approve(self.network, seat, key);
+        let approvals = succession.approvals.iter();
+        self.approvals =
+            approvals.map(|&(seat, it)| Approval { seat, signature: it.compact() }).collect();
+        Ok(seat)
+    }
+
+    /// The seats that the file says have approved.
+    pub fn approvers(&self) -> impl ExactSizeIterator<Item = Seat> {
+        self.approvals.iter().map(|approval| approval.seat)
+    }
+
+    /// What to submit to the ordering ledger, if a quorum of `sitting` has validly approved.
+    pub fn succession(&self, sitting: &Committee) -> Result<Succession, ProposalError> {
+        let succession = self.unverified()?;
+        succession.verify(self.network, sitting)?;
+        Ok(succession)
+    }
+
+    fn unverified(&self) -> Result<Succession, Refusal> {
+        let approvals = self.approvals.iter().map(|it| Ok((it.seat, it.signature.expand()?)));
+        Ok(Succession {
+            epoch: self.epoch,
+            next: Committee::new(self.members.clone())?,
+            approvals: approvals.collect::<Result<_, Refusal>>()?,
+        })
+    }
+}

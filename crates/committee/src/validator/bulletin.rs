@@ -1,0 +1,159 @@
+//! Where a validator posts its votes, or its certificates, for any number of readers.
+//!
+//! Promises a reader who is new or fell behind the newest item of each source and the recent handovers,
+//! and then every later item. Posting never waits for a reader, and no reader has a queue.
+//! A connection gets one stream, and only the longest-standing streams are served without a pause.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use futures::{Stream, stream};
+use parking_lot::Mutex;
+use tidewater_proof::{Checkpoint, Height, LedgerId};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+
+use crate::{
+    Pace,
+    follower::{BEAT, FRAME_ITEMS},
+};
+
+const RECENT: usize = 512;
+const HANDOVERS_OF_EACH: usize = 2;
+const LIVE_READERS: usize = 32;
+
+pub(super) struct Bulletin {
+    board: watch::Sender<Board>,
+    live: Arc<Semaphore>,
+    connections: Arc<Mutex<BTreeSet<u64>>>,
+}
+
+#[derive(Default)]
+struct Board {
+    posted: u64,
+    recent: VecDeque<((LedgerId, Height), Bytes)>,
+    newest: BTreeMap<LedgerId, (Height, Bytes)>,
+    handovers: BTreeMap<LedgerId, BTreeMap<Height, Bytes>>,
+}
+
+impl Board {
+    fn since(&self, read: Option<u64>) -> Vec<Bytes> {
+        let unread = read.map(|read| (self.posted - read) as usize);
+        match unread.filter(|&unread| unread <= FRAME_ITEMS) {
+            Some(unread) => {
+                let unread = self.recent.range(self.recent.len() - unread..);
+                unread.map(|(_, bytes)| bytes.clone()).collect()
+            }
+            None => {
+                let handovers = self.handovers.values().flat_map(BTreeMap::values);
+                handovers.chain(self.newest.values().map(|(_, bytes)| bytes)).cloned().collect()
+            }
+        }
+    }
+}
+
+impl Bulletin {
+    pub fn new() -> Self {
+        let live = Arc::new(Semaphore::new(LIVE_READERS));
+        Self { board: watch::Sender::default(), live, connections: Arc::default() }
+    }
+
+    /// Posts encoded items, each about a checkpoint, so that they travel together.
+    pub fn post<'a>(&self, items: impl IntoIterator<Item = (&'a Checkpoint, Bytes)>) {
+        self.board.send_modify(|board| {
+            for (&Checkpoint { source, height, next, .. }, bytes) in items {
+                if board.newest.get(&source).is_none_or(|(newest, _)| *newest < height) {
+                    board.newest.insert(source, (height, bytes.clone()));
+                }
+                if next.is_some() {
+                    let handovers = board.handovers.entry(source).or_default();
+                    handovers.insert(height, bytes.clone());
+                    if handovers.len() > HANDOVERS_OF_EACH {
+                        handovers.pop_first();
+                    }
+                }
+                if board.recent.len() == RECENT {
+                    board.recent.pop_front();
+                }
+                board.recent.push_back(((source, height), bytes));
+                board.posted += 1;
+            }
+        });
+    }
+
+    /// The item about this checkpoint, if it was posted lately.
+    pub fn find(&self, source: LedgerId, height: Height) -> Option<Bytes> {
+        let board = self.board.borrow();
+        let mut recent = board.recent.iter().rev();
+        recent.find(|(about, _)| *about == (source, height)).map(|(_, bytes)| bytes.clone())
+    }
+
+    /// The greatest height of `source` that was posted.
+    pub fn height(&self, source: LedgerId) -> Option<Height> {
+        self.board.borrow().newest.get(&source).map(|(height, _)| *height)
+    }
+
+    pub fn has_readers(&self) -> bool {
+        !self.connections.lock().is_empty()
+    }
+
+    /// Frames of items, unless `connection` is reading already.
+    pub fn read(
+        &self,
+        connection: u64,
+        pace: Pace,
+    ) -> Option<impl Stream<Item = Vec<Bytes>> + use<>> {
+        if !self.connections.lock().insert(connection) {
+            return None;
+        }
+        let reader = Reader {
+            board: self.board.subscribe(),
+            read: None,
+            unsent: Vec::new(),
+            queue: (pace == Pace::Live).then(|| self.live.clone()),
+            live: None,
+            connection,
+            connections: self.connections.clone(),
+        };
+        Some(stream::unfold(reader, |mut reader| async { Some((reader.frame().await?, reader)) }))
+    }
+}
+
+struct Reader {
+    board: watch::Receiver<Board>,
+    read: Option<u64>,
+    unsent: Vec<Bytes>,
+    /// Where it waits for a live place, if it wants one.
+    queue: Option<Arc<Semaphore>>,
+    live: Option<OwnedSemaphorePermit>,
+    connection: u64,
+    connections: Arc<Mutex<BTreeSet<u64>>>,
+}
+
+impl Reader {
+    async fn frame(&mut self) -> Option<Vec<Bytes>> {
+        while self.unsent.is_empty() {
+            if self.live.is_none() {
+                self.live = self.queue.clone().and_then(|queue| queue.try_acquire_owned().ok());
+            }
+            if self.read.is_some() {
+                if self.live.is_none() {
+                    tokio::time::sleep(BEAT).await;
+                }
+                self.board.changed().await.ok()?;
+            }
+            let board = self.board.borrow_and_update();
+            self.unsent = board.since(self.read.replace(board.posted));
+        }
+        let rest = self.unsent.split_off(self.unsent.len().min(FRAME_ITEMS));
+        Some(std::mem::replace(&mut self.unsent, rest))
+    }
+}
+
+impl Drop for Reader {
+    fn drop(&mut self) {
+        self.connections.lock().remove(&self.connection);
+    }
+}

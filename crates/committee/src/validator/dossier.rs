@@ -1,0 +1,88 @@
+//! The evidence that a validator has found, one file to a piece.
+//!
+//! Promises that a piece is on disk before it is shown, and is offered to every ledger until that
+//! ledger has it or refuses it, also after a restart. Assumes that what it is given was verified.
+//! Keeps one piece against each seat of a committee and one for each source's fork, so no liar can fill it.
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use futures::future::join_all;
+use tidewater_proof::{Attestation, Decode, Digest, Encode, Evidence, Submission};
+use tidewater_wire::{Destination, Relayed};
+use tokio::sync::watch;
+
+use crate::durable_file;
+
+const EXTENSION: &str = "evidence";
+const RETRY: Duration = Duration::from_millis(500);
+
+pub(super) struct Dossier {
+    folder: PathBuf,
+    pieces: watch::Sender<Vec<Evidence>>,
+}
+
+impl Dossier {
+    pub fn open(folder: &Path) -> io::Result<Self> {
+        fs::create_dir_all(folder)?;
+        let mut pieces = Vec::new();
+        for entry in fs::read_dir(folder)? {
+            let path = entry?.path();
+            if path.extension().is_some_and(|extension| extension == EXTENSION) {
+                let stored = <(Digest, Evidence)>::from_bytes(fs::read(&path)?.into()).ok();
+                let damaged =
+                    || io::Error::other(format!("{} is damaged: move it away", path.display()));
+                pieces.push(stored.filter(|(id, piece)| *id == piece.id()).ok_or_else(damaged)?.1);
+            }
+        }
+        Ok(Self { folder: folder.into(), pieces: watch::Sender::new(pieces) })
+    }
+
+    pub fn keep(&self, evidence: Evidence) -> io::Result<()> {
+        let checkpoint = evidence.first.checkpoint();
+        let accused = match (&evidence.first, &evidence.second) {
+            (Attestation::Vote(vote), _) | (_, Attestation::Vote(vote)) => {
+                format!("seat-{}", vote.seat)
+            }
+            _ => format!("source-{}", checkpoint.source),
+        };
+        let path = self.folder.join(format!("{}-{accused}.{EXTENSION}", checkpoint.committee));
+        if !path.try_exists()? {
+            durable_file::create(&path, &(evidence.id(), &evidence).to_bytes())?;
+            tracing::warn!(file = %path.display(), "found evidence");
+            self.pieces.send_modify(|pieces| pieces.push(evidence));
+        }
+        Ok(())
+    }
+
+    pub fn piece(&self, index: usize) -> Option<Evidence> {
+        self.pieces.borrow().get(index).cloned()
+    }
+
+    /// Passes every piece on, for ever. A ledger that is down holds up no other.
+    pub async fn pass_on(&self, destinations: &[Arc<dyn Destination>]) {
+        join_all(destinations.iter().map(|destination| self.inform(&**destination))).await;
+    }
+
+    async fn inform(&self, destination: &dyn Destination) {
+        let mut pieces = self.pieces.subscribe();
+        let (mut taken, mut unsettled) = (0, Vec::new());
+        while !unsettled.is_empty() || pieces.wait_for(|all| all.len() > taken).await.is_ok() {
+            while let Some(piece) = self.piece(taken) {
+                unsettled.push(piece);
+                taken += 1;
+            }
+            for piece in std::mem::take(&mut unsettled) {
+                let verdict = destination.submit(Submission::Evidence(piece.clone())).await;
+                if !matches!(verdict, Relayed::Redundant | Relayed::Refused(_)) {
+                    unsettled.push(piece);
+                }
+            }
+            tokio::time::sleep(RETRY).await;
+        }
+    }
+}

@@ -1,0 +1,192 @@
+//! A validator's process: it votes, serves its votes, takes turns at collecting, and retires.
+//!
+//! Needs one runtime thread, and one more that waits for the journal's syncs.
+//! Assumes that `sources` and `destinations` hold one entry for each ledger, in order.
+//! Stops at the first failed write, before the vote that depended on it leaves.
+
+mod bulletin;
+mod config;
+mod dossier;
+mod retirement;
+mod service;
+mod turns;
+mod voter;
+
+use std::{
+    collections::BTreeSet,
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use bulletin::Bulletin;
+pub use config::Config;
+use dossier::Dossier;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use service::Service;
+use tidewater_proof::{Genesis, VerifyingKey};
+use tidewater_wire::{
+    Destination, Limits, Metrics, Network, NetworkError, Ration, Source,
+    keyfile::{self, KeyError},
+    listen,
+    pb::validator_server::ValidatorServer,
+    serve,
+    tonic::service::Routes,
+};
+use tokio::sync::Semaphore;
+use voter::Voter;
+
+use crate::{Journal, JournalError, JournalFile, Signer, journal_length};
+
+/// No request is longer than a ledger's number and a height.
+const LARGEST_REQUEST: usize = 1024;
+
+/// Why a validator cannot start, or had to stop.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// Its configuration is not valid TOML of the right shape.
+    #[error("cannot understand {}: {}", .0.display(), .1)]
+    Config(PathBuf, Box<toml::de::Error>),
+    /// The network's description is unusable.
+    #[error(transparent)]
+    Network(#[from] NetworkError),
+    /// A key is unusable.
+    #[error(transparent)]
+    Key(#[from] KeyError),
+    /// A file cannot be read or written.
+    #[error("cannot use {}: {}", .0.display(), .1)]
+    File(PathBuf, io::Error),
+    /// The journal cannot be trusted.
+    #[error(
+        "cannot trust the journal {}: {}. Remove it to start afresh, which is safe unless a ledger has forked",
+        .0.display(), .1
+    )]
+    Journal(PathBuf, JournalError),
+    /// An address cannot be served.
+    #[error(transparent)]
+    Listen(io::Error),
+}
+
+impl Error {
+    fn file(path: &Path) -> impl FnOnce(io::Error) -> Self {
+        |error| Self::File(path.into(), error)
+    }
+}
+
+/// What a validator's tasks share.
+struct Node {
+    genesis: Arc<Genesis>,
+    sources: Vec<Arc<dyn Source>>,
+    destinations: Vec<Arc<dyn Destination>>,
+    voter: Voter,
+    certificates: Bulletin,
+    dossier: Dossier,
+    /// For each source, one place for a request to sign.
+    signing: Vec<Arc<Semaphore>>,
+}
+
+/// Runs a validator until something fails. Dropping the future stops it.
+pub async fn run(
+    config: Config,
+    sources: Vec<Arc<dyn Source>>,
+    destinations: Vec<Arc<dyn Destination>>,
+) -> Result<(), Error> {
+    let genesis = Network::load(&config.network)?.genesis().clone();
+    let identity = keyfile::read_signing_key(&config.identity_key)?;
+    let data = &config.data;
+    std::fs::create_dir_all(data).map_err(Error::file(data))?;
+    let journal_path = data.join("journal");
+    let journal = open_journal(&journal_path, &genesis)?;
+    let signer = match retirement::has_happened(&config).map_err(Error::file(&config.vote_key))? {
+        true => None,
+        false => Some(Signer::new(&genesis, keyfile::read_vote_key(&config.vote_key)?, &journal)),
+    };
+    let evidence = data.join("evidence");
+    let node = Arc::new(Node {
+        dossier: Dossier::open(&evidence).map_err(Error::file(&evidence))?,
+        signing: sources.iter().map(|_| Arc::new(Semaphore::new(1))).collect(),
+        voter: Voter::new(signer),
+        certificates: Bulletin::new(),
+        genesis,
+        sources,
+        destinations,
+    });
+    let listener = listen(config.listen).map_err(Error::Listen)?;
+    let metrics_listener = config.metrics.map(listen).transpose().map_err(Error::Listen)?;
+    let (dialer, metrics) = (config.dialer()?, Metrics::new());
+    tracing::info!(listen = %config.listen, "the validator is up");
+
+    let service = ValidatorServer::new(Service(node.clone()));
+    let routes = Routes::new(service.max_decoding_message_size(LARGEST_REQUEST));
+    let member = node.clone();
+    let serving = serve(listener, &identity, routes, limits(), move |it| member.is_member(it));
+    let failure = async {
+        tokio::try_join!(
+            async { node.voter.publish(journal).await.map_err(Error::file(&journal_path)) },
+            async { turns::take_turns(node.clone(), dialer).await.map_err(Error::file(&evidence)) },
+            async { retirement::await_and_erase(&node, &config).await.map_err(Error::file(data)) },
+            async {
+                let Some(listener) = metrics_listener else { return Ok(()) };
+                metrics.clone().serve(listener).await.map_err(Error::Listen)
+            },
+        )
+    };
+    let working = async {
+        tokio::join!(
+            serving,
+            node.watch_sources(&metrics),
+            node.dossier.pass_on(&node.destinations)
+        )
+    };
+    tokio::select! {
+        failure = failure => failure.map(drop),
+        _ = working => Ok(()),
+    }
+}
+
+impl Node {
+    async fn watch_sources(&self, metrics: &Metrics) {
+        let signed = metrics.labelled::<tidewater_wire::Gauge>(
+            "validator_height",
+            "The newest checkpoint that the validator has dealt with",
+        );
+        let behind = Mutex::new(BTreeSet::from_iter(self.genesis.ledger_ids()));
+        let watches = self.sources.iter().map(|source| {
+            let gauge =
+                signed.get_or_create(&vec![("source", source.ledger().to_string())]).clone();
+            let behind = &behind;
+            self.voter.watch(&self.genesis, &**source, move |height| {
+                gauge.set(height.0 as i64);
+                let mut behind = behind.lock();
+                behind.remove(&source.ledger());
+                metrics.set_ready(behind.is_empty());
+            })
+        });
+        join_all(watches).await;
+    }
+
+    fn is_member(&self, identity: &VerifyingKey) -> bool {
+        let sits = self.voter.with_roster(self.genesis.ordering, |roster| {
+            roster.serving().flat_map(|(_, it)| it.members()).any(|it| it.identity == *identity)
+        });
+        sits == Some(true)
+    }
+}
+
+fn open_journal(path: &Path, genesis: &Genesis) -> Result<Journal<JournalFile>, Error> {
+    let file = JournalFile::open(path, journal_length(genesis.ledgers.len()));
+    Journal::open(file.map_err(Error::file(path))?, genesis).map_err(|error| match error {
+        JournalError::Io(error) => Error::File(path.into(), error),
+        error => Error::Journal(path.into(), error),
+    })
+}
+
+fn limits() -> Limits {
+    Limits {
+        strangers: Ration { connections: 256, bytes: 32 << 20 },
+        known: Ration { connections: 8, bytes: 4 << 20 },
+        streams: 32,
+        ..Limits::default()
+    }
+}

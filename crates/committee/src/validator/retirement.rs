@@ -1,0 +1,64 @@
+//! Erases the vote key of a validator that has left the committee.
+//!
+//! A destination that has not yet followed the handover still trusts that key, so it must not outlive
+//! its use. Promises to erase it only after every source has confirmed that it holds the certificates
+//! which cannot be made without it. Cannot reach copies of the key.
+
+use std::{io, path::PathBuf, time::Duration};
+
+use tidewater_proof::{LedgerId, Submission};
+use tidewater_wire::Relayed;
+
+use super::{Config, Node};
+use crate::durable_file;
+
+const POLL: Duration = Duration::from_secs(1);
+
+/// Tells a restart that the key is missing on purpose.
+fn marker(config: &Config) -> PathBuf {
+    config.data.join("retired")
+}
+
+/// Whether the validator retired before this start. Finishes the erasure if a crash cut it short.
+pub(super) fn has_happened(config: &Config) -> io::Result<bool> {
+    let Ok(public_key) = std::fs::read_to_string(marker(config)) else { return Ok(false) };
+    let key = tidewater_wire::keyfile::read_vote_key(&config.vote_key);
+    match key {
+        Ok(key) if key.public_key().to_string() != public_key => Ok(false),
+        Ok(_) => durable_file::erase(&config.vote_key).map(|()| true),
+        Err(_) => Ok(true),
+    }
+}
+
+/// Waits until the validator is no longer needed, and then erases its key from disk and memory.
+pub(super) async fn await_and_erase(node: &Node, config: &Config) -> io::Result<()> {
+    let public_key = loop {
+        tokio::time::sleep(POLL).await;
+        let retired = node.voter.with_signer(|it| it.is_retired().then(|| it.public_key()));
+        if let Some(public_key) = retired
+            && sources_confirm(node).await
+        {
+            break public_key;
+        }
+    };
+    node.voter.forget_key();
+    durable_file::create(&marker(config), public_key.to_string().as_bytes())?;
+    durable_file::erase(&config.vote_key)?;
+    tracing::info!(
+        "retired: every handover is safe and the vote key is erased; this process can be stopped"
+    );
+    Ok(())
+}
+
+/// One replica can show a handover that its ledger does not hold. "Redundant" takes an honest one.
+async fn sources_confirm(node: &Node) -> bool {
+    let handovers = |source: LedgerId| node.voter.with_roster(source, |it| it.handovers().to_vec());
+    for source in &node.destinations {
+        for handover in handovers(source.ledger()).unwrap_or_default() {
+            if source.submit(Submission::Handover(handover)).await != Relayed::Redundant {
+                return false;
+            }
+        }
+    }
+    true
+}

@@ -1,0 +1,95 @@
+//! The `Validator` gRPC service. Anybody may call it, and no call makes it trust anything.
+//!
+//! Only `Sign` can cause real work, and it is rationed.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream::BoxStream};
+use tidewater_proof::{Encode, Height, LedgerId};
+use tidewater_wire::{
+    Caller, async_trait,
+    pb::{self, validator_server::Validator},
+    tonic::{Request, Response, Status},
+};
+
+use super::Node;
+use crate::{Pace, Roster};
+
+/// The least time for which a request to sign holds its source's place.
+const SIGNING_PAUSE: Duration = Duration::from_millis(20);
+
+pub(super) struct Service(pub Arc<Node>);
+
+type Reply<T> = Result<Response<T>, Status>;
+
+fn connection<T>(request: &Request<T>) -> u64 {
+    Caller::of(request).map_or(0, |caller| caller.connection)
+}
+
+fn one_stream() -> Status {
+    Status::resource_exhausted("this connection has that stream open already")
+}
+
+#[async_trait]
+impl Validator for Service {
+    type VotesStream = BoxStream<'static, Result<pb::VoteBatch, Status>>;
+    type CertificatesStream = BoxStream<'static, Result<pb::CertificateBatch, Status>>;
+
+    async fn votes(&self, request: Request<pb::VotesRequest>) -> Reply<Self::VotesStream> {
+        let pace = if request.get_ref().paced { Pace::Paced } else { Pace::Live };
+        let frames = self.0.voter.votes.read(connection(&request), pace).ok_or_else(one_stream)?;
+        Ok(Response::new(frames.map(|votes| Ok(pb::VoteBatch { votes })).boxed()))
+    }
+
+    async fn certificates(
+        &self,
+        request: Request<pb::CertificatesRequest>,
+    ) -> Reply<Self::CertificatesStream> {
+        let frames = self.0.certificates.read(connection(&request), Pace::Live);
+        let frames = frames.ok_or_else(one_stream)?;
+        Ok(Response::new(
+            frames.map(|certificates| Ok(pb::CertificateBatch { certificates })).boxed(),
+        ))
+    }
+
+    async fn sign(&self, request: Request<pb::SignRequest>) -> Reply<pb::VoteBatch> {
+        let pb::SignRequest { source, height } = request.into_inner();
+        let place = self.0.sources.iter().zip(&self.0.signing).nth(source as usize);
+        let (source, place) = place.ok_or_else(|| Status::invalid_argument("no such ledger"))?;
+        let voter = &self.0.voter;
+        if let Some(vote) = voter.votes.find(source.ledger(), Height(height)) {
+            return Ok(Response::new(pb::VoteBatch { votes: vec![vote] }));
+        }
+        let place = place.clone().try_acquire_owned();
+        let place = place.map_err(|_| Status::resource_exhausted("busy: try later"))?;
+        let (node, source) = (self.0.clone(), source.clone());
+        // In a task of its own, or a caller could free the place by hanging up.
+        tokio::spawn(async move {
+            if let Ok(block) = source.final_at(Height(height)).await {
+                node.voter.vote(&*source, &block, Vec::new()).await.ok();
+            }
+            tokio::time::sleep(SIGNING_PAUSE).await;
+            drop(place);
+        });
+        Ok(Response::new(pb::VoteBatch::default()))
+    }
+
+    async fn status(&self, _: Request<pb::ValidatorStatusRequest>) -> Reply<pb::ValidatorStatus> {
+        let Node { genesis, voter, certificates, .. } = &*self.0;
+        let progress = |source: LedgerId| pb::SourceProgress {
+            source: source.0.into(),
+            signed: voter.votes.height(source).unwrap_or_default().0,
+            certified: certificates.height(source).unwrap_or_default().0,
+            epoch: voter.with_roster(source, Roster::epoch).unwrap_or_default().0,
+        };
+        let retired = voter.with_signer(|_| Some(())).is_none();
+        let sources = genesis.ledger_ids().map(progress).collect();
+        Ok(Response::new(pb::ValidatorStatus { sources, retired }))
+    }
+
+    async fn evidence(&self, request: Request<pb::EvidenceRequest>) -> Reply<pb::EvidenceReply> {
+        let piece = self.0.dossier.piece(request.get_ref().skip as usize);
+        let evidence = piece.iter().map(Encode::to_bytes).collect();
+        Ok(Response::new(pb::EvidenceReply { evidence }))
+    }
+}

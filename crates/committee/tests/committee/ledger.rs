@@ -1,0 +1,118 @@
+//! A ledger in memory, for validators that run on real sockets and disks.
+
+use std::{ops::Range, sync::Arc};
+
+use futures::{StreamExt, stream, stream::BoxStream};
+use parking_lot::Mutex;
+use tidewater_proof::*;
+use tidewater_wire::*;
+use tokio::sync::watch;
+use tokio_stream::wrappers::WatchStream;
+
+use crate::world::History;
+
+#[derive(Clone)]
+pub struct Ledger {
+    pub history: watch::Sender<History>,
+    pub handovers: Arc<Mutex<Vec<Handover>>>,
+    pub evidence: Arc<Mutex<Vec<Evidence>>>,
+    /// The height at which its stream of checkpoints hangs, if it does.
+    pub hangs_at: Option<usize>,
+}
+
+impl Ledger {
+    pub fn new(history: History) -> Self {
+        let history = watch::Sender::new(history);
+        Self { history, handovers: Arc::default(), evidence: Arc::default(), hangs_at: None }
+    }
+
+    /// Adds a block, and returns its checkpoint.
+    pub fn grow(&self, grow: impl FnOnce(&mut History) -> Final) -> Checkpoint {
+        self.history.send_modify(|history| drop(grow(history)));
+        self.history.borrow().blocks.last().unwrap().header().checkpoint()
+    }
+}
+
+#[async_trait]
+impl Source for Ledger {
+    fn ledger(&self) -> LedgerId {
+        self.history.borrow().ledger
+    }
+
+    fn checkpoints(&self, _: bool) -> BoxStream<'static, Finalized> {
+        let item = |finality| Finalized { finality, growth: None, excerpts: Vec::new() };
+        if let Some(height) = self.hangs_at {
+            let last = item(self.history.borrow().blocks[height - 1].clone());
+            return stream::iter([last]).chain(stream::pending()).boxed();
+        }
+        let histories = WatchStream::new(self.history.subscribe());
+        histories.flat_map(move |mut history| stream::iter(history.blocks.pop().map(item))).boxed()
+    }
+
+    async fn final_at(&self, height: Height) -> Result<Final, Unanswered> {
+        self.history.borrow().blocks.get(height.0 as usize - 1).cloned().ok_or(Unanswered::NotYet)
+    }
+
+    async fn consistency(
+        &self,
+        _: LedgerId,
+        old: TreeHead,
+        new: TreeHead,
+    ) -> Result<ConsistencyProof, Unanswered> {
+        ConsistencyProof::build(&self.history.borrow().lane, old.size, new.size)
+            .ok_or(Unanswered::NotYet)
+    }
+
+    async fn read(
+        &self,
+        _: LedgerId,
+        _: Range<Sequence>,
+        _: TreeHead,
+        _: usize,
+    ) -> Result<Excerpt, Unanswered> {
+        panic!("message bodies never pass through the committee")
+    }
+
+    async fn handovers(&self, from: Epoch) -> Result<Handovers, Unanswered> {
+        let certified = self.handovers.lock().clone();
+        let awaited = self.history.borrow().awaited[certified.len()..].to_vec();
+        Ok(Handovers { certified: certified.into_iter().skip(from.0 as usize).collect(), awaited })
+    }
+}
+
+#[async_trait]
+impl Destination for Ledger {
+    fn ledger(&self) -> LedgerId {
+        Source::ledger(self)
+    }
+
+    async fn submit(&self, submission: Submission) -> Relayed {
+        let (mut handovers, mut recorded) = (self.handovers.lock(), self.evidence.lock());
+        match submission {
+            Submission::Handover(handover) => {
+                match (handover.epoch().0 as usize).cmp(&handovers.len()) {
+                    std::cmp::Ordering::Less => return Relayed::Redundant,
+                    std::cmp::Ordering::Equal => handovers.push(handover),
+                    std::cmp::Ordering::Greater => return Relayed::NotYet,
+                }
+            }
+            Submission::Evidence(evidence) if !recorded.contains(&evidence) => {
+                recorded.push(evidence)
+            }
+            _ => return Relayed::Redundant,
+        }
+        Relayed::Taken
+    }
+
+    fn inbound(&self, _: bool) -> BoxStream<'static, Inbound> {
+        stream::pending().boxed()
+    }
+
+    async fn claim(&self, _: LedgerId, _: u64) -> Result<Option<Range<Sequence>>, Unanswered> {
+        Ok(None)
+    }
+
+    async fn evidence(&self) -> Result<Vec<Evidence>, Unanswered> {
+        Ok(self.evidence.lock().clone())
+    }
+}

@@ -1,0 +1,10 @@
+//! The committee's promises, from its core up to real sockets.
+#![allow(clippy::unwrap_used)]
+
+mod collector;
+mod journal;
+mod ledger;
+mod process;
+mod proposal;
+mod signer;
+mod world;

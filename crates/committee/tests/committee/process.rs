@@ -1,0 +1,239 @@
+//! Validators on real sockets and disks. The founding committee is four, of whom three are needed.
+
+use std::{sync::Arc, time::Duration};
+
+use tempfile::TempDir;
+use tidewater_committee::*;
+use tidewater_proof::*;
+use tidewater_wire::{pb::validator_client::ValidatorClient, *};
+use tokio::{net::TcpSocket, task::JoinHandle, time::timeout};
+
+use crate::{ledger::Ledger, world::*};
+
+/// Only so that a failure does not hang.
+const FOR_EVER: Duration = Duration::from_secs(120);
+
+struct Site {
+    folder: TempDir,
+    genesis: Arc<Genesis>,
+    members: Vec<Member>,
+    ledgers: [Ledger; 2],
+    /// Bound but not listening, so that nobody else is given these ports.
+    _ports: Vec<TcpSocket>,
+}
+
+impl Site {
+    fn new() -> Self {
+        let reserve = |_| {
+            let socket = TcpSocket::new_v4().unwrap();
+            socket.set_reuseaddr(true).unwrap();
+            socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+            socket
+        };
+        let ports: Vec<_> = (0..8).map(reserve).collect();
+        let seated =
+            (0..).zip(&ports).map(|(n, port)| member(n, port.local_addr().unwrap().to_string()));
+        let members: Vec<_> = seated.collect();
+        let describe = |ledger| {
+            let LedgerKeys { replicas, governors, governor_quorum } = ledger_keys(ledger);
+            let replica = |identity| ReplicaInfo { identity, address: "127.0.0.1:1".into() };
+            let replicas = replicas.into_iter().map(replica).collect();
+            LedgerInfo {
+                accounts: 1,
+                keys_digest: Digest::default(),
+                governors,
+                governor_quorum,
+                replicas,
+            }
+        };
+        let network = Network::new(Description {
+            ordering: SOURCE,
+            parameters: Parameters::default(),
+            ledgers: [SOURCE, DESTINATION].map(describe).into(),
+            validators: members[..4].to_vec(),
+        });
+        let (network, folder) = (network.unwrap(), tempfile::tempdir().unwrap());
+        network.save(folder.path().join("network.toml")).unwrap();
+        let genesis = network.genesis().clone();
+        let ledgers = [SOURCE, DESTINATION].map(|id| Ledger::new(History::new(&genesis, id)));
+        let site = Self { folder, genesis, members, ledgers, _ports: ports };
+        for number in 0..8 {
+            let config = site.config(number);
+            keyfile::write_vote_key(&config.vote_key, &vote_key(number)).unwrap();
+            keyfile::write_signing_key(&config.identity_key, &identity_key(number)).unwrap();
+        }
+        site
+    }
+
+    fn config(&self, number: u16) -> Config {
+        let path = |name| self.folder.path().join(format!("{number}.{name}"));
+        Config {
+            network: self.folder.path().join("network.toml"),
+            vote_key: path("vote"),
+            identity_key: path("identity"),
+            data: path("data"),
+            listen: self.members[usize::from(number)].address.parse().unwrap(),
+            metrics: None,
+            proxy: None,
+        }
+    }
+
+    fn sources(&self, hangs_at: Option<usize>) -> Vec<Arc<dyn Source>> {
+        let [source, other] = self.ledgers.clone();
+        vec![Arc::new(Ledger { hangs_at, ..source }), Arc::new(other)]
+    }
+
+    fn start_on(&self, number: u16, sources: Vec<Arc<dyn Source>>) -> JoinHandle<()> {
+        let destinations = self.ledgers.clone().map(|ledger| Arc::new(ledger) as _).into();
+        let running = run(self.config(number), sources, destinations);
+        tokio::spawn(async { running.await.unwrap() })
+    }
+
+    fn start<const N: usize>(&self, numbers: [u16; N]) -> [JoinHandle<()>; N] {
+        numbers.map(|number| self.start_on(number, self.sources(None)))
+    }
+
+    fn follow(&self) -> Follower {
+        follow(self.genesis.clone(), Dialer::anonymous(), self.sources(None), Pace::Live)
+    }
+
+    fn client(&self, number: usize) -> ValidatorClient<Channel> {
+        ValidatorClient::new(
+            Dialer::anonymous().channel(&Contact::of_member(&self.members[number])),
+        )
+    }
+
+    fn send(&self) -> Checkpoint {
+        self.ledgers[0].grow(|history| history.send("a"))
+    }
+
+    fn hand_over(&self, members: std::ops::Range<usize>) {
+        let next = Committee::new(self.members[members].to_vec()).unwrap();
+        for ledger in &self.ledgers {
+            ledger.grow(|history| history.hand_over(next.clone()));
+        }
+    }
+}
+
+async fn await_certificate(follower: &mut Follower, checkpoint: &Checkpoint) -> Certified {
+    loop {
+        match timeout(FOR_EVER, follower.next()).await.unwrap().unwrap() {
+            Finding::Certified(certified) if certified.checkpoint() == checkpoint => {
+                return certified;
+            }
+            _ => {}
+        }
+    }
+}
+
+async fn until(mut holds: impl AsyncFnMut() -> bool) {
+    let wait = async {
+        while !holds().await {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(FOR_EVER, wait).await.unwrap();
+}
+
+async fn stop(validator: JoinHandle<()>) {
+    validator.abort();
+    assert!(validator.await.unwrap_err().is_cancelled());
+}
+
+#[tokio::test]
+async fn a_needed_validator_returns_to_an_idle_source_with_its_disk_or_without() {
+    let site = Site::new();
+    let mut follower = site.follow();
+    let [_, _, mut needed] = site.start([0, 1, 2]);
+    await_certificate(&mut follower, &site.send()).await;
+    for disk_is_lost in [false, true] {
+        stop(needed).await;
+        let tip = (0..100).map(|_| site.send()).last().unwrap();
+        if disk_is_lost {
+            std::fs::remove_dir_all(site.config(2).data).unwrap();
+        }
+        [needed] = site.start([2]);
+        await_certificate(&mut follower, &tip).await;
+    }
+}
+
+#[tokio::test]
+async fn validators_stuck_at_different_heights_line_up_when_asked() {
+    let site = Site::new();
+    let tip = (0..5).map(|_| site.send()).last().unwrap();
+    let _stuck = [1, 2, 3].map(|number| site.start_on(number, site.sources(Some(number.into()))));
+    await_certificate(&mut site.follow(), &tip).await;
+}
+
+#[tokio::test]
+async fn a_validator_out_of_turn_serves_certificates_when_those_in_turn_are_dead() {
+    let site = Site::new();
+    site.hand_over(0..7);
+    let founders = site.start([0, 1, 2, 3, 4, 5, 6]);
+    until(async || site.ledgers.iter().all(|it| !it.handovers.lock().is_empty())).await;
+    for in_turn in founders.into_iter().take(2) {
+        stop(in_turn).await;
+    }
+    let tip = site.send();
+    let client = site.client(4);
+    let mut certificates = resume(move || {
+        let mut client = client.clone();
+        async move { client.certificates(pb::CertificatesRequest {}).await }
+    });
+    until(async || {
+        let event = futures::StreamExt::next(&mut certificates).await;
+        let Some(Resumed::Item(batch)) = event else { return false };
+        let mut all = batch.certificates.into_iter().map(|it| Certificate::from_bytes(it).unwrap());
+        all.any(|certificate| certificate.checkpoint == tip)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn the_whole_committee_is_replaced_in_two_steps_with_no_relayer_and_erases_its_keys() {
+    let site = Site::new();
+    site.send();
+    let _newcomers = site.start([4, 5, 6, 7]);
+    site.hand_over(2..6);
+    site.hand_over(4..8);
+    let tip = site.send();
+    let [_, _, last] = site.start([1, 2, 3]);
+
+    let certified = await_certificate(&mut site.follow(), &tip).await;
+    assert_eq!(certified.checkpoint().epoch, Epoch(2));
+    until(async || (1..4).all(|number| !site.config(number).vote_key.exists())).await;
+    for (id, ledger) in [SOURCE, DESTINATION].into_iter().zip(&site.ledgers) {
+        let term = Term::reached(&site.genesis, id, &ledger.handovers.lock()).unwrap();
+        assert_eq!(term.epoch(), Epoch(2));
+    }
+    assert!((4..8).all(|number| site.config(number).vote_key.exists()));
+
+    stop(last).await;
+    let _again = site.start([3]);
+    let status = async || site.client(3).status(pb::ValidatorStatusRequest {}).await;
+    until(async || status().await.is_ok_and(|status| status.get_ref().retired)).await;
+}
+
+#[tokio::test]
+async fn a_vote_against_finality_becomes_evidence_that_outlives_a_restart_and_reaches_every_ledger()
+{
+    let site = Site::new();
+    let fork = Ledger::new(site.ledgers[0].history.borrow().clone());
+    fork.grow(|history| history.send("false"));
+    site.send();
+    let _liar = site.start_on(3, vec![Arc::new(fork), Arc::new(site.ledgers[1].clone())]);
+    let [collector, other, _] = site.start([0, 1, 2]);
+    let has_evidence = async |number| {
+        let reply = site.client(number).evidence(pb::EvidenceRequest { skip: 0 }).await;
+        reply.is_ok_and(|reply| !reply.get_ref().evidence.is_empty())
+    };
+    until(async || has_evidence(0).await).await;
+
+    stop(collector).await;
+    stop(other).await;
+    site.ledgers.iter().for_each(|ledger| ledger.evidence.lock().clear());
+    let _again = site.start([0]);
+    until(async || site.ledgers.iter().all(|ledger| !ledger.evidence.lock().is_empty())).await;
+    let conviction = site.ledgers[1].evidence.lock()[0].verify(&site.genesis).unwrap();
+    assert!(conviction.guilty().iter().map(|culprit| culprit.seat).eq([Seat(3)]));
+}

@@ -1,0 +1,107 @@
+//! Keys, and a source's history that a test can grow and fork.
+
+use std::sync::Arc;
+
+use tidewater_committee::{Lineage, Roster};
+pub use tidewater_proof::testing::{committee, identity_key, vote_key};
+use tidewater_proof::*;
+use tidewater_wire::{AwaitedHandover, Handovers};
+
+pub const SOURCE: LedgerId = LedgerId(0);
+pub const DESTINATION: LedgerId = LedgerId(1);
+pub const NO_PROOFS: Lineage = Lineage::Proven(&[]);
+
+pub fn member(number: u16, address: String) -> Member {
+    Member { address, ..testing::member(number) }
+}
+
+pub fn ledger_keys(ledger: LedgerId) -> LedgerKeys {
+    genesis(1).ledgers[ledger.index()].clone()
+}
+
+pub fn genesis(validators: u16) -> Arc<Genesis> {
+    Arc::new(testing::Testnet::new(validators, 2).genesis)
+}
+
+pub fn vote(checkpoint: &Checkpoint, seat: u16) -> Vote {
+    Vote::sign(checkpoint.clone(), Seat(seat), &vote_key(seat))
+}
+
+/// One history of a ledger, with a checkpoint at every height. Clone it to fork it.
+#[derive(Clone)]
+pub struct History {
+    pub genesis: Arc<Genesis>,
+    pub ledger: LedgerId,
+    pub lane: MemoryTree,
+    pub blocks: Vec<Final>,
+    pub awaited: Vec<AwaitedHandover>,
+    epoch: Epoch,
+    committee: Digest,
+}
+
+impl History {
+    pub fn new(genesis: &Arc<Genesis>, ledger: LedgerId) -> Self {
+        Self {
+            genesis: genesis.clone(),
+            ledger,
+            lane: MemoryTree::new(),
+            blocks: Vec::new(),
+            awaited: Vec::new(),
+            epoch: Epoch(0),
+            committee: genesis.committee.digest(),
+        }
+    }
+
+    /// A block that sends one message.
+    pub fn send(&mut self, body: &str) -> Final {
+        self.lane.append(leaf_hash(body.as_bytes()));
+        self.seal(None)
+    }
+
+    pub fn hand_over(&mut self, next: Committee) -> Final {
+        let finality = self.seal(Some(next.digest()));
+        (self.epoch, self.committee) = (self.epoch.next(), next.digest());
+        self.awaited.push(AwaitedHandover { finality: finality.clone(), next });
+        finality
+    }
+
+    pub fn handovers(&self) -> Handovers {
+        Handovers { certified: Vec::new(), awaited: self.awaited.clone() }
+    }
+
+    pub fn roster(&self) -> Roster {
+        let mut roster = Roster::new(self.genesis.clone(), self.ledger);
+        roster.update(self.handovers());
+        roster
+    }
+
+    /// The proof between the lanes of two blocks.
+    pub fn proofs(&self, old: &Final, new: &Final) -> Vec<(LedgerId, ConsistencyProof)> {
+        let size = |block: &Final| block.header().outbound[DESTINATION.index()].size;
+        vec![(DESTINATION, ConsistencyProof::build(&self.lane, size(old), size(new)).unwrap())]
+    }
+
+    pub fn finalize(&self, header: Header) -> Final {
+        testing::finalize(&header).verify(&self.genesis).unwrap()
+    }
+
+    fn seal(&mut self, next: Option<Digest>) -> Final {
+        let block = self.finalize(Header {
+            network: self.genesis.network,
+            ledger: self.ledger,
+            height: Height(self.blocks.len() as u64 + 1),
+            parent: self.blocks.last().map(|block| block.header().digest()).unwrap_or_default(),
+            time_ms: 0,
+            block: self.lane.head().root,
+            entries: TreeHead::empty(),
+            epoch: self.epoch,
+            committee: self.committee,
+            next,
+            outbound: vec![TreeHead::empty(), self.lane.head()],
+            applied: vec![0, 0],
+            is_checkpoint: true,
+        });
+        self.blocks.push(block.clone());
+        block
+    }
+}
