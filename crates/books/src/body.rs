@@ -33,7 +33,7 @@ pub enum Content<'a> {
     Call { fuel: u32, hops: u8, input: &'a [u8] },
     /// Returns the value of message `of` on the reverse lane, a transfer that was refused.
     Refund { of: Sequence, asset: Asset, amount: u64 },
-    /// Answers message `of` on the reverse lane. It is a call to a contract, and a notice to others.
+    /// Answers message `of` on the reverse lane. It is a notice, and to a contract also a call.
     Reply { of: Sequence, fuel: u32, hops: u8, data: &'a [u8] },
 }
 
@@ -69,6 +69,11 @@ impl Encode for Body<'_> {
 }
 
 impl<'a> Content<'a> {
+    /// Whether it is listed among its recipient's notices, once it has taken effect.
+    pub fn is_notice(&self) -> bool {
+        matches!(self, Self::Notice { .. } | Self::Reply { .. })
+    }
+
     /// The memo, text, input or reply: the rest of the body, after the fixed fields.
     pub fn data(&self) -> &'a [u8] {
         match *self {

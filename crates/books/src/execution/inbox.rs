@@ -29,13 +29,12 @@ impl Execution<'_> {
                 break;
             }
             let (id, body) = (MessageId { lane, sequence }, Body::parse(bytes));
-            match body
-                .as_ref()
-                .ok_or(Reason::Malformed)
-                .and_then(|body| self.receive(id, body, run))
-            {
-                Ok(None) => {}
-                Ok(Some(reply)) => applied.replies.push((sequence, reply)),
+            let readable = body.as_ref().ok_or(Reason::Malformed);
+            match readable.and_then(|body| Ok((body, self.receive(id, body, run)?))) {
+                Ok((body, reply)) => {
+                    applied.replies.extend(reply.map(|reply| (sequence, reply)));
+                    self.effects.notices.extend(body.content.is_notice().then_some((body.to, id)));
+                }
                 Err(reason) => {
                     let refund = body.and_then(|body| self.refund(id, &body));
                     applied.refusals.push(Refused { sequence, reason, refund });
@@ -69,9 +68,7 @@ impl Execution<'_> {
             Content::Transfer { asset, amount, .. } if to_key => {
                 self.accounts.mint(body.to, asset, amount).ok_or(Reason::Overflow)?;
             }
-            Content::Notice { .. } | Content::Reply { .. } if to_key => {
-                self.effects.notices.push((body.to, id))
-            }
+            Content::Notice { .. } | Content::Reply { .. } if to_key => {}
             Content::Call { fuel, hops, input }
             | Content::Reply { fuel, hops, data: input, .. } => {
                 return self.call(id, body, run.packed().slice_ref(input), fuel, hops);
