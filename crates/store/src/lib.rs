@@ -1,1 +1,34 @@
-//! What a ledger's replica keeps on disk.
+//! What a ledger's replica keeps on disk: blocks, history, the outbox and snapshots.
+//!
+//! Start at [`Store`]. Beneath it are append-only files of checksummed frames:
+//!
+//! | module | keeps | synced |
+//! | --- | --- | --- |
+//! | `blocks` | every block that the replica voted for | before the vote |
+//! | `history` | what each final block did, its finality proof, and the indexes | before any receipt |
+//! | `outbox` | each outbound lane's messages and Merkle tree | lazily: replay remakes it |
+//! | `snapshots` | the books at two recent heights | in the background |
+//!
+//! [`transfer`] brings an empty or old store up to date from peers that it does not trust.
+//! Nothing here starts a thread or reads a clock, so a simulation runs it on a [`MemoryDisk`].
+
+mod answer;
+mod blocks;
+mod disk;
+mod error;
+mod frame;
+mod generation;
+mod history;
+mod identity;
+mod log;
+mod outbox;
+mod queries;
+mod snapshots;
+mod store;
+pub mod transfer;
+mod volume;
+
+pub use answer::{Held, Notice, Notices, Record};
+pub use disk::{Disk, Fault, File, Folder, MemoryDisk};
+pub use error::{Error, Result};
+pub use store::{Options, Store};

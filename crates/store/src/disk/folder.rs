@@ -1,0 +1,108 @@
+//! A real folder, locked against other processes for as long as the value lives.
+//! Assumes that the file system and the drive honour `fdatasync`.
+
+use std::fs::{self, OpenOptions, TryLockError};
+use std::hash::{BuildHasher, RandomState};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use super::{Disk, File};
+use crate::{Error, Result};
+
+const LOCK: &str = "lock";
+
+/// The [`Disk`] of a running replica.
+#[derive(Debug)]
+pub struct Folder {
+    path: PathBuf,
+    directory: fs::File,
+    _lock: fs::File,
+}
+
+impl Folder {
+    /// Makes the folder if it is missing, and locks it. The lock ends with the process.
+    pub fn open(path: impl AsRef<Path>) -> Result<Self> {
+        let path = path.as_ref();
+        let failed = |cause| Error::disk(&path.display().to_string(), cause);
+        make_durably(&std::path::absolute(path).map_err(failed)?).map_err(failed)?;
+        let lock = fs::File::create(path.join(LOCK)).map_err(failed)?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => Error::Locked { folder: path.to_owned() },
+            TryLockError::Error(cause) => failed(cause),
+        })?;
+        let directory = fs::File::open(path).map_err(failed)?;
+        Ok(Self { path: path.to_owned(), directory, _lock: lock })
+    }
+
+    fn file(&self, name: &str, afresh: bool) -> io::Result<Arc<dyn File>> {
+        let mut options = OpenOptions::new();
+        options.read(true).write(true).create(afresh).truncate(afresh);
+        Ok(Arc::new(options.open(self.path.join(name))?))
+    }
+}
+
+fn make_durably(path: &Path) -> io::Result<()> {
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+    make_durably(parent)?;
+    fs::create_dir_all(path)?;
+    fs::File::open(parent)?.sync_all()
+}
+
+impl Disk for Folder {
+    fn list(&self) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            names.extend(entry?.file_name().into_string().ok().filter(|name| name != LOCK));
+        }
+        names.sort();
+        Ok(names)
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.file(name, false)
+    }
+
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.file(name, true)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path.join(from), self.path.join(to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.directory.sync_all()
+    }
+
+    fn salt(&self) -> u64 {
+        RandomState::new().hash_one(&self.path)
+    }
+}
+
+impl File for fs::File {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.read_exact_at(buffer, offset)
+    }
+
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_all_at(bytes, offset)
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.set_len(size)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_data()
+    }
+}

@@ -1,0 +1,296 @@
+//! A disk in memory that is as unkind as a real one may be, and that a seed replays.
+//!
+//! A crash keeps an arbitrary subset of the unsynced sectors and of the unsynced changes of name.
+//! It never harms what was synced: [`MemoryDisk::damage`] does that.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use parking_lot::{Mutex, MutexGuard};
+
+use super::{Disk, File};
+
+const SECTOR: usize = 512;
+
+/// What goes wrong with an operation that changes the disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// It and all later operations fail, until [`MemoryDisk::crash`] or [`MemoryDisk::restart`].
+    Crash,
+    /// It fails as on a full disk. Later ones succeed.
+    Full,
+    /// It fails with an I/O error. Later ones succeed.
+    Broken,
+}
+
+/// A [`Disk`] for tests and simulations. Clones share one disk.
+#[derive(Clone, Default)]
+pub struct MemoryDisk(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    names: BTreeMap<String, Inode>,
+    durable_names: BTreeMap<String, Inode>,
+    renamings: Vec<Renaming>,
+    operations: u64,
+    fault: Option<(u64, Fault)>,
+    down: bool,
+    /// Files opened before the last restart are dead.
+    boot: u64,
+}
+
+type Inode = Arc<Mutex<Contents>>;
+
+/// An unsynced change of name: the name that goes, and the one that comes.
+type Renaming = (Option<String>, Option<(String, Inode)>);
+
+#[derive(Default)]
+struct Contents {
+    bytes: Vec<u8>,
+    durable_size: usize,
+    /// What each sector that has changed held at the last sync.
+    undo: BTreeMap<usize, Vec<u8>>,
+}
+
+impl MemoryDisk {
+    /// An empty disk.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// How many operations have changed or synced the disk.
+    pub fn operations(&self) -> u64 {
+        self.0.lock().operations
+    }
+
+    /// Lets so many more operations succeed, and then plays the fault.
+    pub fn fail_after(&self, operations: u64, fault: Fault) {
+        let mut state = self.0.lock();
+        state.fault = Some((state.operations.saturating_add(operations), fault));
+    }
+
+    /// The process dies and the machine lives: unsynced writes stay, and stay unsynced.
+    pub fn restart(&self) {
+        let mut state = self.0.lock();
+        (state.fault, state.down) = (None, false);
+        state.boot += 1;
+    }
+
+    /// The power fails and returns. The seed decides which unsynced writes survive.
+    pub fn crash(&self, seed: u64) {
+        self.restart();
+        let (state, mut dice) = (&mut *self.0.lock(), Dice(seed));
+        for (goes, comes) in std::mem::take(&mut state.renamings) {
+            if dice.below(2) == 0 {
+                goes.map(|name| state.durable_names.remove(&name));
+                state.durable_names.extend(comes);
+            }
+        }
+        state.names = state.durable_names.clone();
+        state.names.values().for_each(|inode| inode.lock().tear(&mut dice));
+    }
+
+    /// A file's contents, synced or not.
+    pub fn contents(&self, name: &str) -> Option<Vec<u8>> {
+        Some(self.0.lock().names.get(name)?.lock().bytes.clone())
+    }
+
+    /// Durably changes a file behind the store's back, making it if it is missing.
+    pub fn damage(&self, name: &str, change: impl FnOnce(&mut Vec<u8>)) {
+        let mut state = self.0.lock();
+        let inode = state.names.entry(name.to_owned()).or_default().clone();
+        state.durable_names.insert(name.to_owned(), inode.clone());
+        let mut contents = inode.lock();
+        change(&mut contents.bytes);
+        contents.settle();
+    }
+
+    /// Another disk that durably holds what this one shows now.
+    pub fn copy(&self) -> Self {
+        let copy = Self::new();
+        for (name, inode) in &self.0.lock().names {
+            copy.damage(name, |bytes| bytes.clone_from(&inode.lock().bytes));
+        }
+        copy
+    }
+
+    fn handle(&self, inode: Inode, boot: u64) -> Arc<dyn File> {
+        Arc::new(Handle { disk: self.clone(), inode, boot })
+    }
+
+    fn running(&self) -> io::Result<MutexGuard<'_, State>> {
+        Some(self.0.lock()).filter(|state| !state.down).ok_or_else(crashed)
+    }
+
+    fn changing(&self) -> io::Result<MutexGuard<'_, State>> {
+        let mut state = self.running()?;
+        let now = state.operations;
+        state.operations += 1;
+        match state.fault.take_if(|(at, _)| *at == now) {
+            None => Ok(state),
+            Some((_, Fault::Full)) => Err(ErrorKind::StorageFull.into()),
+            Some((_, Fault::Broken)) => Err(io::Error::other("input/output error")),
+            Some((_, Fault::Crash)) => {
+                state.down = true;
+                Err(crashed())
+            }
+        }
+    }
+}
+
+fn crashed() -> io::Error {
+    io::Error::other("the machine has crashed")
+}
+
+impl Disk for MemoryDisk {
+    fn list(&self) -> io::Result<Vec<String>> {
+        Ok(self.running()?.names.keys().cloned().collect())
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let state = self.running()?;
+        Ok(self.handle(state.names.get(name).ok_or(ErrorKind::NotFound)?.clone(), state.boot))
+    }
+
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let (mut state, inode) = (self.changing()?, Inode::default());
+        state.names.insert(name.to_owned(), inode.clone());
+        state.renamings.push((None, Some((name.to_owned(), inode.clone()))));
+        Ok(self.handle(inode, state.boot))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut state = self.changing()?;
+        let inode = state.names.remove(from).ok_or(ErrorKind::NotFound)?;
+        state.names.insert(to.to_owned(), inode.clone());
+        state.renamings.push((Some(from.to_owned()), Some((to.to_owned(), inode))));
+        Ok(())
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let mut state = self.changing()?;
+        state.names.remove(name).ok_or(ErrorKind::NotFound)?;
+        state.renamings.push((Some(name.to_owned()), None));
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let mut state = self.changing()?;
+        state.renamings.clear();
+        state.durable_names = state.names.clone();
+        Ok(())
+    }
+
+    fn salt(&self) -> u64 {
+        Dice(self.operations()).next()
+    }
+}
+
+struct Handle {
+    disk: MemoryDisk,
+    inode: Inode,
+    boot: u64,
+}
+
+impl Handle {
+    fn contents(&self) -> io::Result<MutexGuard<'_, Contents>> {
+        let alive = self.disk.running()?.boot == self.boot;
+        alive.then(|| self.inode.lock()).ok_or_else(crashed)
+    }
+
+    fn changing(&self) -> io::Result<MutexGuard<'_, Contents>> {
+        drop(self.contents()?);
+        drop(self.disk.changing()?);
+        self.contents()
+    }
+}
+
+impl File for Handle {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.contents()?.bytes.len() as u64)
+    }
+
+    fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let contents = self.contents()?;
+        let found = contents.bytes.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));
+        buffer.copy_from_slice(found.ok_or(ErrorKind::UnexpectedEof)?);
+        Ok(())
+    }
+
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        match self.changing() {
+            Ok(mut contents) => contents.write(offset as usize, bytes),
+            Err(error) => {
+                // A write that fails may have begun.
+                self.contents()?.write(offset as usize, &bytes[..bytes.len() / 2]);
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        let mut contents = self.changing()?;
+        let end = contents.bytes.len();
+        contents.remember(size as usize, end);
+        contents.bytes.truncate(size as usize);
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.changing().map(|mut contents| contents.settle())
+    }
+}
+
+impl Contents {
+    fn write(&mut self, offset: usize, bytes: &[u8]) {
+        let end = offset + bytes.len();
+        self.remember(offset, end);
+        self.bytes.resize(end.max(self.bytes.len()), 0);
+        self.bytes[offset..end].copy_from_slice(bytes);
+    }
+
+    fn remember(&mut self, start: usize, end: usize) {
+        for sector in start / SECTOR..end.div_ceil(SECTOR) {
+            let held = self.bytes.chunks(SECTOR).nth(sector).unwrap_or_default();
+            self.undo.entry(sector).or_insert_with(|| held.to_vec());
+        }
+    }
+
+    fn settle(&mut self) {
+        self.undo.clear();
+        self.durable_size = self.bytes.len();
+    }
+
+    fn tear(&mut self, dice: &mut Dice) {
+        let (old, new) = (self.durable_size, self.bytes.len());
+        let between = old.min(new) + dice.below(old.abs_diff(new) + 1);
+        self.bytes.resize([old, new, new, between][dice.below(4)], 0);
+        let lost_in_eight = [0, 1, 4, 8][dice.below(4)];
+        for (sector, mut held) in std::mem::take(&mut self.undo) {
+            let Some(bytes) = self.bytes.chunks_mut(SECTOR).nth(sector) else { continue };
+            if dice.below(8) < lost_in_eight || (sector + 1) * SECTOR > new && old > new {
+                held.resize(bytes.len(), 0);
+                bytes.copy_from_slice(&held);
+            }
+        }
+        self.settle();
+    }
+}
+
+/// SplitMix64, so that a seed means the same for ever.
+struct Dice(u64);
+
+impl Dice {
+    fn next(&mut self) -> u64 {
+        self.0 = self.0.wrapping_add(0x9e37_79b9_7f4a_7c15);
+        let mixed = (self.0 ^ (self.0 >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        let mixed = (mixed ^ (mixed >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+        mixed ^ (mixed >> 31)
+    }
+
+    fn below(&mut self, bound: usize) -> usize {
+        (self.next() % bound as u64) as usize
+    }
+}

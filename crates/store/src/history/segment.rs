@@ -1,0 +1,215 @@
+//! One file of history, for a run of heights, and what its frames mean.
+//!
+//! A height is its outcomes followed by its commit; only the commit makes it count. Its seal
+//! comes later, and may land in a later segment.
+
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+use tidewater_books::{AccountId, Block, Entry};
+use tidewater_proof::{Encode, Header, Height, MessageId, Signature, canonical};
+
+use super::index::{self, Key, Rows};
+use crate::blocks::Place;
+use crate::frame::Frames;
+use crate::log::Log;
+use crate::volume::{Kind, Volume};
+use crate::{Error, Result};
+
+// Each frame's first byte.
+const OUTCOMES: u8 = 0;
+const COMMIT: u8 = 1;
+const SEAL: u8 = 2;
+const BLOCK: u8 = 3;
+
+pub type Signatures = Vec<(u16, Signature)>;
+
+#[derive(Clone)]
+pub struct Commit {
+    pub header: Header,
+    /// How much of each outbound lane was acknowledged, at least.
+    pub acknowledged: Vec<u64>,
+    /// All heights below this had been sealed.
+    pub first_unsealed: Height,
+    /// The block's place in the block log, unless it came from a peer along with its outcomes.
+    pub kept: Option<Place>,
+    /// The offset of the outcomes. A block that was not kept follows the commit.
+    pub outcomes: u64,
+}
+
+canonical!(struct Commit { header, acknowledged, first_unsealed, kept, outcomes });
+
+pub struct Outcomes {
+    pub entries: Vec<Entry>,
+    pub notices: Vec<(AccountId, MessageId)>,
+}
+
+canonical!(struct Outcomes { entries, notices });
+
+impl Outcomes {
+    fn rows(&self, height: Height) -> impl Iterator<Item = (Key, u64)> {
+        let transactions = self.entries.iter().filter_map(|entry| match entry {
+            Entry::Transaction { account, nonce, id, .. } => {
+                Some([Key::nonce(*account, *nonce), Key::transaction(id)])
+            }
+            _ => None,
+        });
+        let notices = self.notices.iter().map(move |&(account, _)| Key::notice(account, height));
+        transactions.flatten().chain(notices).map(move |key| (key, height.0))
+    }
+}
+
+/// Adds frames to a segment's log, and gathers the rows that will find them.
+pub struct Pen<'a> {
+    pub log: &'a mut Log,
+    pub rows: Vec<(Key, u64)>,
+}
+
+impl Pen<'_> {
+    fn frame(&mut self, kind: u8, value: &impl Encode) -> u64 {
+        self.log.push_with(|payload| {
+            payload.push(kind);
+            value.encode(payload);
+        })
+    }
+
+    pub fn commit(&mut self, commit: &mut Commit, outcomes: &Outcomes) {
+        commit.outcomes = self.frame(OUTCOMES, outcomes);
+        let offset = self.frame(COMMIT, commit);
+        self.rows.push((Key::commit(commit.header.height), offset));
+        self.rows.extend(outcomes.rows(commit.header.height));
+    }
+
+    pub fn block(&mut self, block: &Block) {
+        self.frame(BLOCK, block);
+    }
+
+    pub fn seal(&mut self, height: Height, signatures: Signatures) {
+        let offset = self.frame(SEAL, &(height, signatures));
+        self.rows.push((Key::seal(height), offset));
+    }
+}
+
+/// Remakes a segment's index from its frames.
+#[derive(Default)]
+pub struct Scan {
+    pub rows: Rows,
+    pub newest: Option<Commit>,
+    outcomes: Option<Outcomes>,
+}
+
+impl Scan {
+    pub fn visit(&mut self, file: &Frames, offset: u64, payload: Bytes) -> Result<()> {
+        let value = payload.slice(1..);
+        match payload[0] {
+            OUTCOMES => self.outcomes = Some(file.decode(value)?),
+            COMMIT => {
+                // A copy, since the newest commit must not keep the whole file in memory.
+                let commit: Commit = file.decode(Bytes::copy_from_slice(&value))?;
+                let height = commit.header.height;
+                self.rows.insert(Key::commit(height), offset);
+                self.rows.extend(self.outcomes.take().ok_or(file.damaged(offset))?.rows(height));
+                self.newest = Some(commit);
+            }
+            SEAL => {
+                let (height, _): (Height, Signatures) = file.decode(value)?;
+                self.rows.insert(Key::seal(height), offset);
+            }
+            BLOCK => {}
+            _ => return Err(file.damaged(offset)),
+        }
+        Ok(())
+    }
+}
+
+pub enum Index {
+    Memory(Rows),
+    File(String),
+}
+
+pub struct Segment {
+    volume: Volume,
+    pub first: Height,
+    pub name: String,
+    index: RwLock<Index>,
+}
+
+impl Segment {
+    pub fn new(volume: &Volume, first: Height, index: Index) -> Self {
+        let name = volume.name(Kind::History, &[first.0]);
+        Self { volume: volume.clone(), first, name, index: RwLock::new(index) }
+    }
+
+    pub fn extend(&self, new: Vec<(Key, u64)>) {
+        if let Index::Memory(rows) = &mut *self.index.write() {
+            rows.extend(new);
+        }
+    }
+
+    pub fn is_filed(&self) -> bool {
+        matches!(*self.index.read(), Index::File(_))
+    }
+
+    /// Moves the index of a segment that ends before `end`, and no longer grows, to its file.
+    pub fn file_index(&self, end: Height) -> Result<()> {
+        let name = self.volume.name(Kind::Index, &[self.first.0, end.0]);
+        match &*self.index.read() {
+            Index::Memory(rows) => index::write(&self.volume, &name, rows)?,
+            Index::File(_) => return Ok(()),
+        }
+        // Freeing the rows takes a while, so it happens after the lock is released.
+        let _rows = std::mem::replace(&mut *self.index.write(), Index::File(name));
+        Ok(())
+    }
+
+    pub fn remove(&self, end: Height) -> Result<()> {
+        self.volume.remove(&self.volume.name(Kind::Index, &[self.first.0, end.0]))?;
+        self.volume.remove(&self.name)
+    }
+
+    pub fn search(&self, keys: RangeInclusive<Key>, limit: usize) -> Result<Vec<u64>> {
+        let name = match &*self.index.read() {
+            Index::Memory(rows) => return Ok(rows.range(keys).map(|r| *r.1).take(limit).collect()),
+            Index::File(name) => name.clone(),
+        };
+        index::search(&self.volume.open(&name)?, keys, limit)
+    }
+
+    pub fn find(&self, key: Key) -> Result<Option<u64>> {
+        Ok(self.search(key..=key, 1)?.pop())
+    }
+
+    pub fn signatures(&self, height: Height) -> Result<Option<Signatures>> {
+        let Some(offset) = self.find(Key::seal(height))? else { return Ok(None) };
+        let (_, (_, signatures)): (u8, (Height, _)) = self.volume.open(&self.name)?.get(offset)?;
+        Ok(Some(signatures))
+    }
+
+    pub fn stored(&self, height: Height) -> Result<Stored> {
+        let lost = || Error::corrupt(&self.name, format!("height {height} is missing"));
+        let offset = self.find(Key::commit(height))?.ok_or_else(lost)?;
+        let file = self.volume.open(&self.name)?;
+        let (payload, next) = file.payload(offset)?;
+        let commit: Commit = file.decode(payload.slice(1..))?;
+        if commit.header.height == height { Ok(Stored { commit, file, next }) } else { Err(lost()) }
+    }
+}
+
+/// A commit that has been read, and the way to the rest of its height.
+pub struct Stored {
+    pub commit: Commit,
+    file: Frames,
+    next: u64,
+}
+
+impl Stored {
+    pub fn outcomes(&self) -> Result<Outcomes> {
+        Ok(self.file.get::<(u8, Outcomes)>(self.commit.outcomes)?.1)
+    }
+
+    /// The block, where the commit points at none in the block log.
+    pub fn fetched_block(&self) -> Result<Block> {
+        Ok(self.file.get::<(u8, Block)>(self.next)?.1)
+    }
+}

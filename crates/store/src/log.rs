@@ -1,0 +1,136 @@
+//! Appends frames to a file, and finds where they end after a crash.
+//!
+//! A bad frame is a torn tail, and is cut, unless a later frame was written after it had been
+//! synced: then it is corruption. So damage to the very last write cannot be told from a crash
+//! during it, and leaves the store as a slightly old copy would.
+
+use bytes::Bytes;
+use tidewater_proof::Encode;
+
+use crate::frame::{Frames, OVERHEAD};
+use crate::volume::Volume;
+use crate::{Error, Result};
+
+/// Ends the name of a file that is not complete. Such files are removed at the next start.
+pub const DRAFT: &str = ".draft";
+
+/// A buffer that grew beyond this is not kept for the next write.
+const KEPT_BUFFER: usize = 256 << 10;
+
+/// A few milliseconds of the disk's time.
+const BURDEN: u64 = 1 << 20;
+
+pub struct Log {
+    pub frames: Frames,
+    pending: Vec<u8>,
+    written: u64,
+    durable: u64,
+    is_draft: bool,
+}
+
+impl Log {
+    /// A new file, which appears under its name only with all that precedes its first sync.
+    pub fn draft(volume: &Volume, name: &str) -> Result<Self> {
+        let frames = volume.create(name, &format!("{name}{DRAFT}"))?;
+        Ok(Self { is_draft: true, ..Self::at(frames, 0) })
+    }
+
+    /// Goes on with a file that is durable up to `end`.
+    pub fn at(frames: Frames, end: u64) -> Self {
+        Self { frames, pending: Vec::new(), written: end, durable: end, is_draft: false }
+    }
+
+    /// Goes on with a file that began as a draft, after showing each frame and its offset.
+    pub fn recover(frames: Frames, visit: impl FnMut(u64, Bytes) -> Result<()>) -> Result<Self> {
+        let (contents, end) = walk(&frames, visit)?;
+        let vouches = |at: usize| {
+            frames
+                .header(at as u64, &contents[at..])
+                .is_some_and(|later| later.durable > end as u64)
+        };
+        if end == 0 || (end..contents.len()).any(vouches) {
+            return Err(frames.damaged(end as u64));
+        }
+        frames.cut(end as u64)?;
+        Ok(Self::at(frames, end as u64))
+    }
+
+    /// Shows each frame of a file that was synced whole.
+    pub fn replay(frames: &Frames, visit: impl FnMut(u64, Bytes) -> Result<()>) -> Result<()> {
+        let (contents, end) = walk(frames, visit)?;
+        if end == contents.len() && end > 0 { Ok(()) } else { Err(frames.damaged(end as u64)) }
+    }
+
+    /// Where the next frame will begin.
+    pub fn end(&self) -> u64 {
+        self.written + self.pending.len() as u64
+    }
+
+    /// Adds a frame, so far only in memory, and tells its offset.
+    pub fn push(&mut self, value: &impl Encode) -> u64 {
+        self.push_with(|payload| value.encode(payload))
+    }
+
+    pub fn push_with(&mut self, fill: impl FnOnce(&mut Vec<u8>)) -> u64 {
+        let (offset, start) = (self.end(), self.pending.len());
+        self.pending.extend_from_slice(&[0; OVERHEAD]);
+        fill(&mut self.pending);
+        self.frames.close(&mut self.pending[start..], offset, self.durable);
+        offset
+    }
+
+    /// Hands the new frames to the operating system: readers can find them.
+    pub fn flush(&mut self) -> Result<()> {
+        if !self.pending.is_empty() {
+            self.frames.write(self.written, &self.pending)?;
+            self.written = self.end();
+            self.pending.clear();
+            self.pending.shrink_to(KEPT_BUFFER);
+        }
+        Ok(())
+    }
+
+    /// Syncs a big file as it grows, so that no other writer queues behind all of it.
+    pub fn sync_if_burdened(&mut self) -> Result<()> {
+        if self.end() - self.durable >= BURDEN { self.sync_contents() } else { Ok(()) }
+    }
+
+    fn sync_contents(&mut self) -> Result<()> {
+        self.flush()?;
+        if self.durable < self.written {
+            self.frames.sync()?;
+            self.durable = self.written;
+        }
+        Ok(())
+    }
+
+    /// Makes all frames durable, under the file's own name.
+    pub fn sync(&mut self) -> Result<()> {
+        self.sync_contents()?;
+        if std::mem::take(&mut self.is_draft) {
+            let Frames { volume, name, .. } = &self.frames;
+            volume.change(name, |disk| disk.rename(&format!("{name}{DRAFT}"), name))?;
+            volume.sync()?;
+        }
+        Ok(())
+    }
+}
+
+/// The file's contents, and the offset of the first thing in them that is not a frame.
+fn walk(
+    frames: &Frames,
+    mut visit: impl FnMut(u64, Bytes) -> Result<()>,
+) -> Result<(Bytes, usize)> {
+    let size =
+        usize::try_from(frames.size()?).map_err(|huge| Error::corrupt(&frames.name, huge))?;
+    let (contents, mut at) = (frames.bytes(0, size)?, 0);
+    while let Some(header) = frames.header(at as u64, &contents[at..]) {
+        let payload = at + OVERHEAD..at + OVERHEAD + header.length;
+        if !contents.get(payload.clone()).is_some_and(|payload| header.matches(payload)) {
+            break;
+        }
+        visit(at as u64, contents.slice(payload.clone()))?;
+        at = payload.end;
+    }
+    Ok((contents, at))
+}

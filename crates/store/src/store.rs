@@ -1,0 +1,216 @@
+//! The store, and all that changes it. What a method calls durable survives any crash.
+//!
+//! Keeping blocks, committing and background work each have their own files and their own lock, so
+//! none waits for another's sync. After any failed write, or any corruption found, nothing more
+//! is written.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use tidewater_books::{Block, Executed};
+use tidewater_proof::{Finality, Height, LedgerId, NetworkId};
+
+use crate::blocks::Blocks;
+use crate::generation::Generation;
+use crate::identity::{self, Identity};
+use crate::volume::{self, LASTING, Volume};
+use crate::{Disk, Error, Held, Result};
+
+/// Whose data a store holds, and for how long.
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// The network.
+    pub network: NetworkId,
+    /// The replica's ledger.
+    pub ledger: LedgerId,
+    /// How many ledgers the network has.
+    pub ledgers: u16,
+    /// History and acknowledged messages are kept at least this long.
+    pub retention_ms: u64,
+    /// A file of blocks or messages ends at this size, and one of history at a quarter of it.
+    /// Pruning removes whole files.
+    pub segment_bytes: u64,
+}
+
+impl Options {
+    /// A day's retention, in files of 32 MiB.
+    pub fn new(network: NetworkId, ledger: LedgerId, ledgers: u16) -> Self {
+        Self { network, ledger, ledgers, retention_ms: 86_400_000, segment_bytes: 32 << 20 }
+    }
+}
+
+/// All that a replica keeps on disk, but for its consensus engine's journal.
+pub struct Store {
+    pub(crate) options: Options,
+    identity: Identity,
+    pub(crate) root: Volume,
+    pub(crate) blocks: Blocks,
+    current: RwLock<Arc<Generation>>,
+    committing: Mutex<()>,
+    pub(crate) background: Mutex<()>,
+    pub(crate) restoring: futures::lock::Mutex<()>,
+}
+
+impl Store {
+    /// Opens or creates a store, cuts torn tails, and syncs what it keeps.
+    ///
+    /// The outbox then reaches at least to [`Self::latest_snapshot`]. To refill it, execute and
+    /// [`Self::commit`] each block from there to [`Self::committed`] again.
+    pub fn open(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
+        let root = Volume::new(disk);
+        let identity = Identity::establish(&root, &options)?;
+        let current = Generation::open(root.with(identity.generation, identity.salt), options)?;
+        let committed = current.history.view().committed;
+        let blocks =
+            Blocks::open(root.with(LASTING, identity.salt), options.segment_bytes, committed)?;
+        blocks.settle(committed);
+        let store = Self {
+            options,
+            identity,
+            root,
+            blocks,
+            current: RwLock::new(Arc::new(current)),
+            committing: Mutex::default(),
+            background: Mutex::default(),
+            restoring: futures::lock::Mutex::default(),
+        };
+        // A block log that is older than the history shows here.
+        store.block_at(committed)?.here();
+        Ok(store)
+    }
+
+    /// Renames a corrupt store's files to `aside.*`, so that the next [`Self::open`] finds an empty
+    /// disk. Files set aside earlier are removed. No store may be open on the disk.
+    pub fn set_aside(disk: &dyn Disk) -> Result<()> {
+        identity::set_aside(disk).map_err(|cause| Error::disk("the folder", cause))
+    }
+
+    /// Keeps a block that may or may not become final. Durable on return, and free the second time.
+    /// Assumes that its height is its parent's plus one, and that its deliveries prove themselves.
+    pub fn keep_block(&self, block: &Block) -> Result<()> {
+        self.keep_blocks([block])
+    }
+
+    /// Keeps several blocks with one sync.
+    pub fn keep_blocks<'a>(&self, blocks: impl IntoIterator<Item = &'a Block>) -> Result<()> {
+        self.root.healthy()?;
+        self.blocks.keep(blocks)
+    }
+
+    /// Records what the next block, which was kept, did. Durable on return.
+    /// For a height that is already committed, it only refills the outbox.
+    pub fn commit(&self, executed: &Executed) -> Result<()> {
+        self.commit_all([executed])
+    }
+
+    /// Commits consecutive heights with one sync.
+    pub fn commit_all<'a>(&self, batch: impl IntoIterator<Item = &'a Executed>) -> Result<()> {
+        let batch: Vec<_> = batch.into_iter().collect();
+        let _committing = self.committing.lock();
+        self.root.healthy()?;
+        let current = self.current();
+        let view = current.history.view();
+        let (mut newest, mut tip, mut fresh) = (view.committed, view.tip, Vec::new());
+        for &executed in &batch {
+            let (header, height) = (&executed.header, executed.header.height);
+            if height <= view.committed {
+                match self.header(height)? {
+                    Held::Here(stored) if stored != *header => {
+                        return Err(Error::Diverged { height });
+                    }
+                    _ => continue,
+                }
+            } else if height != newest.next() {
+                return Err(Error::OutOfOrder { height, missing: "the commit before it" });
+            } else if tip.is_some_and(|tip| tip != header.parent) {
+                return Err(Error::Diverged { height });
+            }
+            let place = self.blocks.place(&header.block);
+            fresh
+                .push((executed, place.ok_or(Error::OutOfOrder { height, missing: "its block" })?));
+            (newest, tip) = (height, Some(header.digest()));
+        }
+        current.history.append(&fresh)?;
+        self.blocks.settle(newest);
+        batch.into_iter().try_for_each(|executed| Self::post(&current, executed))
+    }
+
+    /// Puts a committed block's messages in the outbox.
+    fn post(current: &Generation, executed: &Executed) -> Result<()> {
+        let height = executed.header.height;
+        for run in &executed.sent {
+            let destination = run.lane().destination.index();
+            let lane = current.lanes.get(destination).filter(|lane| lane.size() >= run.first().0);
+            let lane = lane.ok_or(Error::OutOfOrder { height, missing: "the replay before it" })?;
+            if lane.size() < run.end().0 {
+                lane.append(run)?;
+                let head = executed.header.outbound.get(destination);
+                if head.is_none_or(|head| head.size == run.end().0 && *head != lane.head()) {
+                    return Err(current.volume.poison(Error::Diverged { height }));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds a committed height's finality proof, which the caller has verified. It is durable with
+    /// the next commit; until then a crash may move [`Self::first_unsealed`] back.
+    pub fn seal(&self, finality: &Finality) -> Result<()> {
+        let _committing = self.committing.lock();
+        self.root.healthy()?;
+        self.current().history.seal(finality)
+    }
+
+    /// Saves the books as they were at a committed height, and forgets all but two snapshots.
+    /// Slow, and meant for a background thread.
+    pub fn save_snapshot(&self, height: Height, books: Bytes) -> Result<()> {
+        let _background = self.background.lock();
+        self.current().save_snapshot(height, &books)
+    }
+
+    /// Removes what has outlived the retention, unless a kept snapshot needs it or it is
+    /// unacknowledged. Also writes out the outbox and finished indexes, so call it about once a
+    /// second from a background thread, and the disk sees no bursts.
+    pub fn prune(&self, now_ms: u64) -> Result<()> {
+        let _background = self.background.lock();
+        let current = self.current();
+        current.sync_lanes()?;
+        current.history.file_indexes()?;
+        current.prune(now_ms.saturating_sub(self.options.retention_ms))?;
+        self.blocks.prune(current.history.view().oldest())?;
+        let replaced = LASTING + 1..current.volume.generation;
+        self.remove_files(|generation| replaced.contains(&generation), 2)
+    }
+
+    fn remove_files(&self, doomed: impl Fn(u64) -> bool, most: usize) -> Result<()> {
+        let is_doomed = |name: &String| volume::parse(name).is_some_and(|name| doomed(name.1));
+        let mut names = self.root.names()?.into_iter().filter(is_doomed).take(most);
+        names.try_for_each(|name| self.root.remove(&name))
+    }
+
+    pub(crate) fn current(&self) -> Arc<Generation> {
+        self.current.read().clone()
+    }
+
+    /// An empty volume for a restore to fill. It counts for nothing until it is installed.
+    pub(crate) fn next_generation(&self) -> Result<Volume> {
+        let next = self.current().volume.generation + 1;
+        self.remove_files(|generation| generation >= next, usize::MAX)?;
+        Ok(self.root.with(next, self.identity.salt))
+    }
+
+    /// Makes a filled volume the store's, unless the store has got as far by itself meanwhile.
+    pub(crate) fn install(&self, volume: Volume) -> Result<Option<Height>> {
+        let generation = Generation::open(volume, self.options)?;
+        let height = generation.history.view().committed;
+        let _locks = (self.background.lock(), self.committing.lock());
+        if height <= self.committed() {
+            return self.next_generation().map(|_| None);
+        }
+        self.identity.with_generation(generation.volume.generation).save(&self.root)?;
+        *self.current.write() = Arc::new(generation);
+        self.blocks.settle(height);
+        Ok(Some(height))
+    }
+}

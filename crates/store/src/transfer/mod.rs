@@ -1,0 +1,23 @@
+//! Brings an empty or old store up to date from the ledger's other replicas.
+//!
+//! Nothing that a peer says is believed unless it proves itself, or f + 1 peers say the same.
+//! A liar or a silent peer costs one wasted question. Each answer that is accepted is a step
+//! towards a goal that was vouched for, so every transfer ends.
+//!
+//! [`restore`] and [`backfill`] write to the disk as they go, blocking the thread that polls them.
+
+mod backfill;
+mod message;
+mod past;
+mod restore;
+mod serve;
+mod sources;
+
+pub use backfill::backfill;
+pub use message::{Request, Response};
+pub use past::Past;
+pub use restore::restore;
+pub use serve::serve;
+pub use sources::Peers;
+
+pub use crate::snapshots::Manifest;

@@ -1,0 +1,126 @@
+//! Replaces a store's state with a snapshot that its peers vouch for.
+//!
+//! The new state is built beside the old, which is still served, and takes its place in one step:
+//! a crash or a failure on the way changes nothing. Kept blocks stay. The old history does not
+//! join the snapshot, so it goes, and [`super::backfill`] fetches it again.
+
+use tidewater_proof::{Digest, Excerpt, Frontier, Genesis, Height, Lane, LedgerId, MAX_BODY};
+use tidewater_proof::{Sequence, TreeHead};
+
+use super::message::RESPONSE_BYTES;
+use super::sources::Sources;
+use super::{Manifest, Peers, Request, Response};
+use crate::history::{Fetched, History};
+use crate::outbox::{self, LaneLog, Mark};
+use crate::snapshots::Snapshots;
+use crate::volume::Volume;
+use crate::{Result, Store};
+
+/// Installs the newest snapshot that f + 1 of the peers of replica `me` offer, with its block, its
+/// finality proof and every message that was unacknowledged at it, and tells its height.
+///
+/// `None` leaves the store as it was: either nothing newer than its own state is vouched for, or
+/// the peers fell silent or moved on. Asking again later may then succeed.
+pub async fn restore(
+    store: &Store,
+    peers: &impl Peers,
+    genesis: &Genesis,
+    me: u16,
+) -> Result<Option<Height>> {
+    let _restoring = store.restoring.lock().await;
+    let source = store.options.ledger;
+    let mut sources = Sources::new(peers, genesis, source, me);
+    let manifest = sources.vouched_manifest().await;
+    let Some(manifest) = manifest.filter(|manifest| manifest.height > store.committed()) else {
+        return Ok(None);
+    };
+    let Some(tip) = tip(&mut sources, &manifest, genesis).await else { return Ok(None) };
+    let Some(books) = books(&mut sources, &manifest).await else { return Ok(None) };
+
+    let (volume, mut marks) = (store.next_generation()?, Vec::new());
+    let lanes = tip.finality.header.outbound.iter().zip(&manifest.acknowledged);
+    for ((head, &acknowledged), destination) in lanes.zip(0..) {
+        let lane = Lane { source, destination: LedgerId(destination) };
+        match refill(&mut sources, store, &volume, lane, acknowledged, head).await? {
+            Some(mark) => marks.push(mark),
+            None => return store.next_generation().map(|_| None),
+        }
+    }
+    History::write_segment(&volume, &[tip])?;
+    Snapshots::open(volume.clone())?.save(&manifest, &books, &marks)?;
+    store.install(volume)
+}
+
+async fn tip(
+    sources: &mut Sources<'_, impl Peers>,
+    manifest: &Manifest,
+    genesis: &Genesis,
+) -> Option<Fetched> {
+    let verify = |response| match response {
+        Response::History(heights) => heights.into_iter().next()?.verify(&manifest.header, genesis),
+        _ => None,
+    };
+    let tip = sources.fetch(Request::History { from: manifest.height }, verify).await?;
+    Some(Fetched { acknowledged: manifest.acknowledged.clone(), ..tip })
+}
+
+async fn books(sources: &mut Sources<'_, impl Peers>, manifest: &Manifest) -> Option<Vec<u8>> {
+    let mut books = Vec::new();
+    for (digest, index) in manifest.chunks.iter().zip(0..) {
+        let verify = |response| match response {
+            Response::Chunk(chunk) if Digest::of(&chunk) == *digest => Some(chunk),
+            _ => None,
+        };
+        let request = Request::Chunk { height: manifest.height, index };
+        books.extend_from_slice(&sources.fetch(request, verify).await?);
+    }
+    Some(books)
+}
+
+/// Fetches and syncs all that a lane must hold.
+async fn refill(
+    sources: &mut Sources<'_, impl Peers>,
+    store: &Store,
+    volume: &Volume,
+    lane: Lane,
+    acknowledged: u64,
+    head: &TreeHead,
+) -> Result<Option<Mark>> {
+    let mut next = outbox::first_needed(acknowledged, head.size);
+    let (mut log, mut mark) = (None, Mark::at(lane, Frontier::new()));
+    while next < head.size {
+        let Some((before, excerpt)) = excerpt(sources, lane, next, head).await else {
+            return Ok(None);
+        };
+        let log = match &mut log {
+            Some(log) => log,
+            None => {
+                let start = Mark::at(lane, before);
+                log.insert(LaneLog::open(volume.clone(), store.options.segment_bytes, start)?)
+            }
+        };
+        log.append(&excerpt.run)?;
+        (next, mark) = (excerpt.run.end().0, log.sync()?);
+    }
+    Ok(Some(mark))
+}
+
+/// The messages from `first` on, and the tree before them.
+async fn excerpt(
+    sources: &mut Sources<'_, impl Peers>,
+    lane: Lane,
+    first: u64,
+    head: &TreeHead,
+) -> Option<(Frontier, Excerpt)> {
+    let verify = |response| {
+        let Response::Excerpt(excerpt) = response else { return None };
+        let run = &excerpt.run;
+        // A peer that doles out true messages a few at a time is no help either.
+        let is_full =
+            run.end().0 == head.size || run.packed().len() + 4 + MAX_BODY > RESPONSE_BYTES;
+        let fits = is_full && run.lane() == lane && run.first().0 == first;
+        (fits && excerpt.verify(head).is_ok()).then_some((excerpt.proof.frontier(first)?, excerpt))
+    };
+    let range = Sequence(first)..Sequence(head.size);
+    sources.fetch(Request::Excerpt { destination: lane.destination, range }, verify).await
+}

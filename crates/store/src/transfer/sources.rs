@@ -1,0 +1,67 @@
+//! The peers that one transfer still listens to.
+//!
+//! They take turns, so a slow one sets no one else's pace. One that fails a question, by silence,
+//! ignorance or a lie, is not asked again until the next transfer.
+
+use std::collections::VecDeque;
+
+use futures::future::join_all;
+use tidewater_proof::{Genesis, LedgerId, faults};
+
+use super::{Manifest, Request, Response};
+use crate::snapshots::KEPT;
+
+/// The way to a ledger's other replicas.
+pub trait Peers {
+    /// The answer of the replica with this index, or `None` if it sends none in good time.
+    fn ask(&self, peer: u16, request: Request) -> impl Future<Output = Option<Response>>;
+}
+
+pub(super) struct Sources<'a, P> {
+    peers: &'a P,
+    turns: VecDeque<u16>,
+    liars: usize,
+}
+
+impl<'a, P: Peers> Sources<'a, P> {
+    pub fn new(peers: &'a P, genesis: &Genesis, ledger: LedgerId, me: u16) -> Self {
+        let replicas = genesis.ledger(ledger).map_or(1, |keys| keys.replicas.len());
+        let turns = (0..replicas as u16).filter(|&peer| peer != me).collect();
+        Self { peers, turns, liars: faults(replicas) }
+    }
+
+    /// The newest manifest that more peers offer than can be lying. From then on only peers that
+    /// answered are asked.
+    pub async fn vouched_manifest(&mut self) -> Option<Manifest> {
+        let asked = std::mem::take(&mut self.turns);
+        let answers = join_all(asked.iter().map(|&peer| self.peers.ask(peer, Request::Manifests)));
+        let mut offers = Vec::new();
+        for (answer, peer) in answers.await.into_iter().zip(asked) {
+            if let Some(Response::Manifests(manifests)) = answer
+                && manifests.len() <= KEPT + 1
+            {
+                self.turns.push_back(peer);
+                offers.push(manifests);
+            }
+        }
+        let is_vouched = |manifest: &&Manifest| {
+            offers.iter().filter(|offer| offer.contains(manifest)).count() > self.liars
+        };
+        offers.iter().flatten().filter(is_vouched).max_by_key(|manifest| manifest.height).cloned()
+    }
+
+    /// The first answer that `verify` accepts, or `None` once no peer is left.
+    pub async fn fetch<T>(
+        &mut self,
+        request: Request,
+        verify: impl Fn(Response) -> Option<T>,
+    ) -> Option<T> {
+        loop {
+            let peer = self.turns.pop_front()?;
+            if let Some(verified) = self.peers.ask(peer, request.clone()).await.and_then(&verify) {
+                self.turns.push_back(peer);
+                return Some(verified);
+            }
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! One generation's view of the disk: names made of numbers, and no write after a failed one.
+//!
+//! After a failed sync the kernel may have dropped the data and still report the next sync as a
+//! success, so the first failure poisons every volume of the store until it is opened again.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use crate::frame::Frames;
+use crate::{Disk, Error, Result};
+
+/// Files that outlive a restore belong to this generation.
+pub const LASTING: u64 = 0;
+
+/// What a file holds. Its name is `kind-generation-number-number..`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Identity,
+    Blocks,
+    History,
+    Index,
+    Pages,
+    Offsets,
+    Snapshot,
+}
+
+const KINDS: [&str; 7] = ["identity", "blocks", "history", "index", "pages", "offsets", "snapshot"];
+
+/// The generation of one of the store's files, and the rest of its name's numbers.
+pub fn parse(name: &str) -> Option<(&str, u64, Vec<u64>)> {
+    let mut words = name.split('-');
+    let kind = words.next().filter(|kind| KINDS.contains(kind))?;
+    let generation = words.next()?.parse().ok()?;
+    Some((kind, generation, words.map(|word| word.parse().ok()).collect::<Option<_>>()?))
+}
+
+#[derive(Clone)]
+pub struct Volume {
+    shared: Arc<Shared>,
+    pub generation: u64,
+    salt: u64,
+}
+
+struct Shared {
+    disk: Arc<dyn Disk>,
+    poisoned: AtomicBool,
+    removals: AtomicU64,
+}
+
+impl Volume {
+    pub fn new(disk: Arc<dyn Disk>) -> Self {
+        let shared = Shared { disk, poisoned: false.into(), removals: 0.into() };
+        Self { shared: Arc::new(shared), generation: LASTING, salt: 0 }
+    }
+
+    pub fn with(&self, generation: u64, salt: u64) -> Self {
+        Self { shared: self.shared.clone(), generation, salt }
+    }
+
+    pub fn name(&self, kind: Kind, numbers: &[u64]) -> String {
+        let stem = format!("{}-{}", KINDS[kind as usize], self.generation);
+        numbers.iter().fold(stem, |name, number| format!("{name}-{number}"))
+    }
+
+    pub fn names(&self) -> Result<Vec<String>> {
+        self.shared.disk.list().map_err(|cause| Error::disk("the folder", cause))
+    }
+
+    /// The numbers of this generation's files of one kind, in order.
+    pub fn list<const N: usize>(&self, kind: Kind) -> Result<Vec<[u64; N]>> {
+        let numbers = |name: &String| {
+            let numbers = <[u64; N]>::try_from(parse(name)?.2).ok()?;
+            (*name == self.name(kind, &numbers)).then_some(numbers)
+        };
+        let mut found: Vec<_> = self.names()?.iter().filter_map(numbers).collect();
+        found.sort_unstable();
+        Ok(found)
+    }
+
+    pub fn open(&self, name: &str) -> Result<Frames> {
+        let file = self.shared.disk.open(name).map_err(|cause| Error::reading(name, cause))?;
+        Ok(Frames::new(self.clone(), name, file, self.salt))
+    }
+
+    /// Makes a file that will be called `name`, and until then `working_name`.
+    pub fn create(&self, name: &str, working_name: &str) -> Result<Frames> {
+        let file = self.change(name, |disk| disk.create(working_name))?;
+        Ok(Frames::new(self.clone(), name, file, self.salt))
+    }
+
+    /// Removes a file for good. New readers must already be unable to find it.
+    pub fn remove(&self, name: &str) -> Result<()> {
+        self.shared.removals.fetch_add(1, SeqCst);
+        self.change(name, |disk| match disk.remove(name) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => disk.sync(),
+        })
+    }
+
+    pub fn sync(&self) -> Result<()> {
+        self.change("the folder", |disk| disk.sync())
+    }
+
+    /// Every write goes through here.
+    pub fn change<T>(&self, name: &str, act: impl FnOnce(&dyn Disk) -> io::Result<T>) -> Result<T> {
+        self.healthy()?;
+        act(&*self.shared.disk).map_err(|cause| self.poison(Error::disk(name, cause)))
+    }
+
+    /// Every query goes through here. Readers hold no lock against pruning: one that fails while
+    /// files are being removed asks again, and then learns that what it wanted was pruned.
+    pub fn read<T>(&self, query: impl Fn() -> Result<T>) -> Result<T> {
+        loop {
+            let removals = self.shared.removals.load(SeqCst);
+            match query() {
+                Err(_) if self.shared.removals.load(SeqCst) != removals => {}
+                Err(error) if error.is_corruption() => return Err(self.poison(error)),
+                answer => return answer,
+            }
+        }
+    }
+
+    pub fn healthy(&self) -> Result<()> {
+        if self.shared.poisoned.load(SeqCst) { Err(Error::Poisoned) } else { Ok(()) }
+    }
+
+    pub fn poison(&self, error: Error) -> Error {
+        self.shared.poisoned.store(true, SeqCst);
+        error
+    }
+}

@@ -1,0 +1,157 @@
+//! Sixty heights of ledger 0, a second apart. It trades notices with ledger 1, which acknowledges
+//! them, and sends to ledger 2, which never does.
+
+use std::sync::{Arc, LazyLock};
+
+use bytes::Bytes;
+use tidewater_books::*;
+use tidewater_proof::*;
+use tidewater_store::{Disk, MemoryDisk, Options, Result, Store};
+
+pub const HEIGHTS: u64 = 60;
+pub const ACCOUNTS: u64 = 3;
+pub const PARTNER: LedgerId = LedgerId(1);
+pub const STUCK: LedgerId = LedgerId(2);
+pub const RETENTION_MS: u64 = 8_000;
+
+pub static GENESIS: LazyLock<Genesis> = LazyLock::new(|| {
+    let member = Member::new("only".into(), &vote_key(), key(0).verifying_key(), "here:1".into());
+    let keys = |seeds: std::ops::Range<u8>| seeds.map(|seed| key(seed).verifying_key()).collect();
+    let ledger = LedgerKeys { replicas: keys(0..4), governors: keys(4..6), governor_quorum: 2 };
+    let (network, committee) =
+        (NetworkId(Digest::of(b"test")), Committee::new(vec![member]).unwrap());
+    Genesis { network, committee, ledgers: vec![ledger; 3], ordering: LedgerId(0) }
+});
+
+static CHAIN: LazyLock<Vec<Step>> = LazyLock::new(|| {
+    let (mut ours, mut partner) = (Ledger::new(LedgerId(0)), Ledger::new(PARTNER));
+    let mut inbound = None;
+    let step = |height| {
+        let sends = [(PARTNER, height * 37 % 150), (STUCK, height * 5 % 31)];
+        let step = ours.step(&sends, inbound.take());
+        partner.step(&[(LedgerId(0), 1 + height % 7)], ours.delivery(PARTNER));
+        inbound = partner.delivery(LedgerId(0));
+        step
+    };
+    (1..=HEIGHTS).map(step).collect()
+});
+
+pub struct Step {
+    pub block: Block,
+    pub executed: Executed,
+    pub finality: Finality,
+    /// At every tenth height.
+    pub snapshot: Option<Bytes>,
+}
+
+pub fn step(height: u64) -> &'static Step {
+    &CHAIN[height as usize - 1]
+}
+
+pub fn head(height: u64, destination: LedgerId) -> TreeHead {
+    step(height).executed.header.outbound[destination.index()]
+}
+
+/// Files so small that a few heights fill one.
+pub fn options() -> Options {
+    let options = Options::new(GENESIS.network, LedgerId(0), 3);
+    Options { segment_bytes: 24 << 10, retention_ms: RETENTION_MS, ..options }
+}
+
+/// Opens a store and replays, as a replica does.
+pub fn start(disk: &(impl Disk + Clone + 'static)) -> Result<Store> {
+    let store = Store::open(Arc::new(disk.clone()), options())?;
+    let snapshot = store.latest_snapshot()?;
+    for height in snapshot.map_or(0, |(height, _)| height.0) + 1..=store.committed().0 {
+        assert_eq!(store.block_at(Height(height))?.here().unwrap(), step(height).block);
+        store.commit(&step(height).executed)?;
+    }
+    for height in store.first_unsealed().0..=store.committed().0 {
+        store.seal(&step(height).finality)?;
+    }
+    Ok(store)
+}
+
+/// Plays the chain up to a height, with the clock standing at 0 so that nothing is pruned.
+pub fn play(store: &Store, to: u64) -> Result<()> {
+    for height in store.committed().0 + 1..=to {
+        let Step { block, executed, finality, snapshot } = step(height);
+        store.keep_block(block)?;
+        store.commit(executed)?;
+        store.seal(finality)?;
+        snapshot.iter().try_for_each(|books| store.save_snapshot(block.height, books.clone()))?;
+        store.prune(0)?;
+    }
+    Ok(())
+}
+
+pub fn played(to: u64) -> (MemoryDisk, Store) {
+    let disk = MemoryDisk::new();
+    let store = start(&disk).unwrap();
+    play(&store, to).unwrap();
+    (disk, store)
+}
+
+fn key(seed: u8) -> SigningKey {
+    SigningKey::from_seed([seed; 32])
+}
+
+fn vote_key() -> VoteKey {
+    VoteKey::from_seed([1; 32])
+}
+
+struct Ledger {
+    books: Books,
+    trees: Vec<MemoryTree>,
+    sent: Vec<Run>,
+}
+
+impl Ledger {
+    fn new(id: LedgerId) -> Self {
+        let keys = key(9).verifying_key().0.repeat(ACCOUNTS as usize).into();
+        let books = Books::new(Charter::new(GENESIS.clone(), id, keys));
+        Self { books, trees: (0..3).map(|_| MemoryTree::new()).collect(), sent: Vec::new() }
+    }
+
+    fn step(&mut self, sends: &[(LedgerId, u64)], inbound: Option<Delivery>) -> Step {
+        let last = self.books.header();
+        let height = last.height.next();
+        // Account 3 is a contract, which refuses notices.
+        let order = |destination, n: u64| {
+            let payload = Payload::Notice { text: vec![height.0 as u8; n as usize % 23].into() };
+            Order { destination, to: AccountId(n % (ACCOUNTS + 1)), expires_ms: None, payload }
+        };
+        let orders = sends.iter().flat_map(|&(to, count)| (0..count).map(move |n| order(to, n)));
+        let (account, action) = (AccountId(height.0 % ACCOUNTS), Action::Send(orders.collect()));
+        let signed =
+            Transaction::sign(last.network, last.ledger, account, height.0, action, &key(9));
+        let mut items = vec![Item::Transaction(signed.unwrap())];
+        items.extend(
+            inbound.map(|delivery| Item::Submission(Submission::Delivery(delivery).into())),
+        );
+        let (parent, time_ms) = (last.block, height.0 * 1000);
+        let block = Block { parent, height, time_ms, cut: true, items, ..Block::default() };
+
+        let executed = self.books.execute(&block, &mut Afresh(GENESIS.network));
+        for run in &executed.sent {
+            run.leaf_hashes()
+                .for_each(|leaf| self.trees[run.lane().destination.index()].append(leaf));
+        }
+        self.sent = executed.sent.clone();
+        let signatures = (0..3).map(|n| (n.into(), executed.header.sign(&key(n)))).collect();
+        let finality = Finality { header: executed.header.clone(), signatures };
+        let snapshot = height.0.is_multiple_of(10).then(|| self.books.snapshot());
+        Step { block, executed, finality, snapshot }
+    }
+
+    /// What the last block sent to a ledger.
+    fn delivery(&self, to: LedgerId) -> Option<Delivery> {
+        let run = self.sent.iter().find(|run| run.lane().destination == to)?.clone();
+        let tree = &self.trees[to.index()];
+        let vote = Vote::sign(self.books.header().checkpoint(), Seat(0), &vote_key());
+        let votes = [(vote.seat, &vote.signature)];
+        let certificate =
+            Certificate::aggregate(vote.checkpoint, &GENESIS.committee, votes).ok()?;
+        Some(Delivery { certificate, excerpt: Excerpt::build(tree, run, tree.size())? })
+    }
+}

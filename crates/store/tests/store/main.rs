@@ -1,0 +1,12 @@
+//! The store's promises, each held against a chain that real books executed.
+
+#![allow(clippy::unwrap_used)]
+
+mod audit;
+mod chain;
+mod corruption;
+mod crashes;
+mod keeping;
+mod peers;
+mod retention;
+mod transfer;
