@@ -28,6 +28,11 @@ impl Store {
         self.current().history.view().first_unsealed
     }
 
+    /// The height of the newest snapshot, without reading it.
+    pub fn snapshot_height(&self) -> Option<Height> {
+        self.current().snapshots.newest().map(|snapshot| snapshot.manifest.height)
+    }
+
     /// The newest snapshot of the books.
     pub fn latest_snapshot(&self) -> Result<Option<(Height, Bytes)>> {
         self.root.read(|| {
