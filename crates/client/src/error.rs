@@ -1,0 +1,34 @@
+//! Why a call of the SDK failed.
+
+use tidewater_books::{AccountId, Rejection};
+use tidewater_proof::{LedgerId, Malformed, MessageId};
+use tidewater_wire::{Unanswered, pb::Declined};
+
+/// Why a call of the SDK failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The network has no such ledger.
+    #[error("there is no ledger {0} in this network")]
+    UnknownLedger(LedgerId),
+    /// The ledger has no such account.
+    #[error("there is no account {1} on ledger {0}")]
+    UnknownAccount(LedgerId, AccountId),
+    /// The account has another key.
+    #[error("this key does not sign for account {1} on ledger {0}")]
+    WrongKey(LedgerId, AccountId),
+    /// The transaction cannot be encoded.
+    #[error("the transaction cannot be made: {0}")]
+    Unsignable(#[from] Malformed),
+    /// The transaction is final, and did nothing but use up its nonce.
+    #[error("the ledger rejected the transaction: {0}")]
+    Rejected(Rejection),
+    /// The transaction will get into no block.
+    #[error("the ledger turned the transaction away: {1}")]
+    TurnedAway(Declined, String),
+    /// The message has not been applied.
+    #[error("message {0} has not been applied yet: wait for its receipt")]
+    NotApplied(MessageId),
+    /// The ledger gave no answer.
+    #[error(transparent)]
+    Unanswered(#[from] Unanswered),
+}

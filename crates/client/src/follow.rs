@@ -1,0 +1,146 @@
+//! Follows one ledger through f + 1 replicas at a time, and takes each height from the first to send it.
+//! One of them is honest, so no liar can slow the stream. Duplicates cost no cryptography.
+//! A replica that fails, lies or lags gives its place to the one that has rested longest.
+
+use std::{
+    sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use futures::{
+    StreamExt, TryFutureExt,
+    future::BoxFuture,
+    stream::{self, BoxStream},
+};
+use tidewater_proof::Height;
+use tidewater_wire::{
+    REOPEN,
+    tonic::{Response, Status, Streaming},
+};
+use tokio::time::{Instant, sleep_until};
+
+use crate::replicas::{Miss, Replicas, Stub};
+
+/// How far a replica may trail the fastest.
+const LAG: Duration = Duration::from_secs(1);
+
+pub type Opening<T> = BoxFuture<'static, Result<Response<Streaming<T>>, Status>>;
+
+/// What is followed, and how it is checked.
+pub trait Feed: Send + 'static {
+    type Raw: Send + 'static;
+    type Item;
+
+    /// Asks a replica for what comes after the last item that was verified.
+    fn open(&mut self, replica: usize, stub: Stub) -> Opening<Self::Raw>;
+
+    /// The height that `raw` claims.
+    fn height(raw: &Self::Raw) -> Result<Height, Miss>;
+
+    /// Checks an item whose claimed height is above all that were verified.
+    fn verify(&mut self, replica: usize, raw: Self::Raw) -> Result<Self::Item, Miss>;
+
+    /// Learns why a replica lost its place. Returns whether the feed is over.
+    fn ends_with(&mut self, _replica: usize, _miss: &Miss) -> bool {
+        false
+    }
+}
+
+struct Place<T> {
+    replica: usize,
+    stream: BoxStream<'static, Result<T, Status>>,
+    reached: Option<Height>,
+    /// A height that another replica has sent, and when.
+    owes: Option<(Height, Instant)>,
+}
+
+struct Follower<F: Feed> {
+    replicas: Arc<Replicas>,
+    feed: F,
+    places: Vec<Place<F::Raw>>,
+    /// The replicas without a place, longest rested first.
+    bench: Vec<usize>,
+    /// By replica, when it may next be called.
+    callable: Vec<Instant>,
+    newest: Option<Height>,
+}
+
+pub fn follow<F: Feed>(replicas: Arc<Replicas>, feed: F) -> BoxStream<'static, F::Item> {
+    let count = replicas.len();
+    let mut follower = Follower {
+        bench: (0..count).map(|step| (replicas.salt + step) % count).collect(),
+        callable: vec![Instant::now(); count],
+        places: Vec::new(),
+        newest: None,
+        replicas,
+        feed,
+    };
+    stream::poll_fn(move |cx| follower.poll(cx)).boxed()
+}
+
+impl<F: Feed> Follower<F> {
+    fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Option<F::Item>> {
+        let mut index = 0;
+        while index < self.replicas.witnesses() {
+            if index == self.places.len() {
+                self.seat_next();
+            }
+            match self.poll_place(index, cx) {
+                Poll::Pending => index += 1,
+                Poll::Ready(Ok(item)) => {
+                    // The others are heard first next time, so that their duplicates do not pile up.
+                    self.places[index..].rotate_left(1);
+                    return Poll::Ready(Some(item));
+                }
+                Poll::Ready(Err(miss)) => {
+                    let (ledger, replica) =
+                        (self.replicas.ledger, self.places.remove(index).replica);
+                    tracing::trace!(%ledger, replica, ?miss, "turning to another replica");
+                    self.bench.push(replica);
+                    if self.feed.ends_with(replica, &miss) {
+                        return Poll::Ready(None);
+                    }
+                }
+            }
+        }
+        Poll::Pending
+    }
+
+    fn seat_next(&mut self) {
+        let replica = self.bench.remove(0);
+        let (now, due) = (Instant::now(), self.callable[replica]);
+        self.callable[replica] = due.max(now) + REOPEN;
+        let opening = self.feed.open(replica, self.replicas.stub(replica));
+        let opened = async move {
+            if due > now {
+                sleep_until(due).await;
+            }
+            opening.await.map(Response::into_inner)
+        };
+        let stream = opened.try_flatten_stream().boxed();
+        self.places.push(Place { replica, stream, reached: None, owes: None });
+    }
+
+    fn poll_place(&mut self, index: usize, cx: &mut Context<'_>) -> Poll<Result<F::Item, Miss>> {
+        let place = &mut self.places[index];
+        while let Poll::Ready(next) = place.stream.poll_next_unpin(cx) {
+            let raw = next.ok_or_else(|| Miss::Failed("the stream ended".into()))??;
+            let height = F::height(&raw)?;
+            Miss::unless(place.reached < Some(height), "heights that do not rise")?;
+            place.reached = Some(height);
+            place.owes.take_if(|(owed, _)| *owed <= height);
+            if self.newest < Some(height) {
+                let item = self.feed.verify(place.replica, raw)?;
+                self.newest = Some(height);
+                for other in self.places.iter_mut().filter(|other| other.reached < Some(height)) {
+                    other.owes.get_or_insert_with(|| (height, Instant::now()));
+                }
+                return Poll::Ready(Ok(item));
+            }
+        }
+        // Judged only when it has nothing to read, since the delay might be our own.
+        Miss::unless(place.owes.is_none_or(|(_, since)| since.elapsed() < LAG), "it lags")?;
+        Poll::Pending
+    }
+}

@@ -1,0 +1,150 @@
+//! Reads of a ledger's state. The header does not commit to the state, so these rest on f + 1
+//! replicas that agree. None is older than a block that the same client has already seen.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use futures::{
+    StreamExt,
+    stream::{self, BoxStream},
+};
+use tidewater_books::{AccountId, Body};
+use tidewater_proof::{
+    Decode, Final, Finality, Height, Lane, LedgerId, MessageId, Sequence, VerifyingKey, quorum,
+};
+use tidewater_wire::{Unanswered, pb};
+
+use crate::{
+    Client, Error,
+    checkpoints::checkpoints,
+    client::RETRY,
+    replicas::{Miss, Stub},
+};
+
+const PAGE: u32 = 256;
+
+/// An account or a contract.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Account {
+    /// The key that signs for it; a contract has none.
+    pub key: Option<VerifyingKey>,
+    /// What it holds, by asset.
+    pub balances: Vec<u64>,
+    /// A nonce above all that it has used.
+    pub next_nonce: u64,
+}
+
+/// A notice, or a contract's reply, that an account received.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Notice {
+    /// The block that applied it.
+    pub height: Height,
+    /// The message that carried it.
+    pub id: MessageId,
+    /// Its sender, on the message's source.
+    pub from: AccountId,
+    /// What it says.
+    pub text: Bytes,
+}
+
+impl Notice {
+    fn read(destination: LedgerId, notice: pb::Notice) -> Option<Self> {
+        let (place, body) = (notice.place?, Body::parse(&notice.body)?);
+        let lane = Lane { source: LedgerId(place.source.try_into().ok()?), destination };
+        Some(Self {
+            height: Height(place.height),
+            id: MessageId { lane, sequence: Sequence(place.sequence) },
+            from: body.from,
+            text: notice.body.slice_ref(body.content.data()),
+        })
+    }
+
+    fn place(&self) -> pb::NoticePlace {
+        let (source, sequence) = (self.id.lane.source.0.into(), self.id.sequence.0);
+        pb::NoticePlace { height: self.height.0, source, sequence }
+    }
+}
+
+impl Client {
+    /// The newest final block that a quorum of replicas knows of.
+    pub async fn tip(&self, ledger: LedgerId) -> Result<Final, Error> {
+        let replicas = self.ledger(ledger)?;
+        let question = |mut stub: Stub| async move {
+            let reply = stub.status(pb::StatusRequest {}).await?.into_inner();
+            replicas.verify(&Finality::from_bytes(reply.finality)?)
+        };
+        let tips = replicas.gather(question, |tips| tips.len() >= quorum(replicas.len())).await?;
+        Ok(tips.into_iter().max_by_key(|tip| tip.header().height).ok_or(Unanswered::NotYet)?)
+    }
+
+    /// An account's key, balances and next nonce.
+    pub async fn account(&self, ledger: LedgerId, account: AccountId) -> Result<Account, Error> {
+        let question = |mut stub: Stub| async move {
+            let reply = stub.account(pb::AccountRequest { account: account.0 }).await?.into_inner();
+            let key = VerifyingKey::from_bytes(reply.key).ok();
+            let found = Account { key, balances: reply.balances, next_nonce: reply.next_nonce };
+            Ok((Height(reply.height), reply.exists.then_some(found)))
+        };
+        self.ledger(ledger)?.agree(question).await?.ok_or(Error::UnknownAccount(ledger, account))
+    }
+
+    /// What a contract has stored under `key`.
+    pub async fn storage(
+        &self,
+        ledger: LedgerId,
+        contract: AccountId,
+        key: Bytes,
+    ) -> Result<Option<Bytes>, Error> {
+        let request = &pb::ContractRequest { contract: contract.0, key };
+        let question = |mut stub: Stub| async move {
+            let reply = stub.contract(request.clone()).await?.into_inner();
+            Ok((Height(reply.height), reply.exists.then_some(reply.value)))
+        };
+        self.ledger(ledger)?.agree(question).await?.ok_or(Error::UnknownAccount(ledger, contract))
+    }
+
+    /// One page of an account's notices, oldest first. An empty page ends them.
+    pub async fn notices(
+        &self,
+        ledger: LedgerId,
+        account: AccountId,
+        after: Option<&Notice>,
+    ) -> Result<Vec<Notice>, Error> {
+        let after = after.map(Notice::place);
+        let request = pb::NoticesRequest { account: account.0, after, limit: PAGE };
+        let question = |mut stub: Stub| async move {
+            let reply = stub.notices(request).await?.into_inner();
+            let page: Option<_> =
+                reply.notices.into_iter().map(|n| Notice::read(ledger, n)).collect();
+            Ok((
+                Height(reply.height),
+                page.ok_or_else(|| Miss::Failed("a malformed notice".into()))?,
+            ))
+        };
+        Ok(self.ledger(ledger)?.agree(question).await?)
+    }
+
+    /// An account's notices, oldest first, and then each new one, for ever.
+    pub fn follow_notices(
+        &self,
+        ledger: LedgerId,
+        account: AccountId,
+        after: Option<Notice>,
+    ) -> Result<BoxStream<'static, Notice>, Error> {
+        // Whatever applies a message is followed by a checkpoint, so each is a cue to look again.
+        let cues = checkpoints(self.ledger(ledger)?.clone(), false).ready_chunks(64);
+        let start = (self.clone(), cues, after, VecDeque::new());
+        let notices = stream::unfold(start, move |(client, mut cues, last, mut page)| async move {
+            while page.is_empty() {
+                match client.notices(ledger, account, last.as_ref()).await {
+                    Ok(none) if none.is_empty() => _ = cues.next().await?,
+                    Ok(more) => page.extend(more),
+                    Err(_) => tokio::time::sleep(RETRY).await,
+                }
+            }
+            let notice: Notice = page.pop_front()?;
+            Some((notice.clone(), (client, cues, Some(notice), page)))
+        });
+        Ok(notices.boxed())
+    }
+}

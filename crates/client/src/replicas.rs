@@ -1,0 +1,292 @@
+//! One ledger's replicas, and the two ways to get a true answer from them: ask them in turn for one
+//! that proves itself, or ask them all until more agree than may lie.
+//! Assumes that at most f of them lie. Every question ends within [`DEADLINE`].
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use tidewater_proof::{
+    Final, Finality, Genesis, Height, LedgerId, Malformed, Refusal, faults, quorum,
+};
+use tidewater_wire::{
+    Channel, Dialer, MAX_FRAME, Network, Unanswered,
+    pb::ledger_client::LedgerClient,
+    tonic::{Code, Status},
+};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+pub const DEADLINE: Duration = Duration::from_secs(5);
+/// How long a replica that failed, lied or was overtaken goes to the back of the line.
+const DISGRACE: Duration = Duration::from_secs(5);
+const LEAST_HEDGE: Duration = Duration::from_millis(100);
+const GREATEST_HEDGE: Duration = Duration::from_secs(1);
+
+pub type Stub = LedgerClient<Channel>;
+
+/// Why one replica's reply is no answer.
+#[derive(Debug)]
+pub enum Miss {
+    NotYet,
+    Pruned,
+    Failed(String),
+}
+
+impl Miss {
+    pub fn unless(holds: bool, lie: &str) -> Result<(), Self> {
+        holds.then_some(()).ok_or_else(|| Self::Failed(lie.to_owned()))
+    }
+}
+
+impl From<Status> for Miss {
+    fn from(status: Status) -> Self {
+        match status.code() {
+            Code::OutOfRange => Self::NotYet,
+            Code::NotFound => Self::Pruned,
+            _ => Self::Failed(status.message().to_owned()),
+        }
+    }
+}
+
+impl From<Unanswered> for Miss {
+    fn from(unanswered: Unanswered) -> Self {
+        match unanswered {
+            Unanswered::NotYet => Self::NotYet,
+            Unanswered::Pruned => Self::Pruned,
+            Unanswered::Unavailable(why) => Self::Failed(why),
+        }
+    }
+}
+
+impl From<Malformed> for Miss {
+    fn from(error: Malformed) -> Self {
+        Self::Failed(format!("a malformed reply: {error}"))
+    }
+}
+
+impl From<Refusal> for Miss {
+    fn from(error: Refusal) -> Self {
+        Self::Failed(format!("a false reply: {error}"))
+    }
+}
+
+/// Which replica is asked first, and over which connection.
+#[derive(Clone, Copy)]
+pub enum Route {
+    /// The one that our salt picks, so that few connections are needed.
+    Near,
+    /// The one that this number picks, whatever the salt: those who pass the same number meet there.
+    Meeting(usize),
+    /// Each in turn, to spread the work.
+    Spread,
+    /// Each in turn, over the connections for large messages.
+    Bulk,
+}
+
+pub struct Replicas {
+    pub ledger: LedgerId,
+    pub genesis: Arc<Genesis>,
+    pub salt: usize,
+    small: Vec<Stub>,
+    bulk: Vec<Stub>,
+    turn: AtomicUsize,
+    disgraced_until: Mutex<Vec<Instant>>,
+    /// How long a small and a bulk answer usually take.
+    usual: Mutex<[Duration; 2]>,
+    newest: AtomicU64,
+}
+
+impl Replicas {
+    /// Every ledger's, by id. Nothing is dialled until it is needed.
+    pub fn of_all(network: &Network, dialer: &Dialer, salt: u64) -> Vec<Arc<Self>> {
+        let of_one = |ledger| {
+            let contacts = network.replica_contacts(ledger);
+            let stub = |contact| Stub::new(dialer.channel(contact));
+            let stubs = || contacts.iter().map(|c| stub(c).max_decoding_message_size(MAX_FRAME));
+            Arc::new(Self {
+                ledger,
+                genesis: network.genesis().clone(),
+                salt: (salt % contacts.len() as u64) as usize,
+                small: stubs().collect(),
+                bulk: stubs().collect(),
+                turn: AtomicUsize::new(0),
+                disgraced_until: Mutex::new(vec![Instant::now(); contacts.len()]),
+                usual: Mutex::default(),
+                newest: AtomicU64::new(0),
+            })
+        };
+        network.ledgers().map(of_one).collect()
+    }
+
+    pub fn len(&self) -> usize {
+        self.small.len()
+    }
+
+    /// The fewest replicas among which one is honest.
+    pub fn witnesses(&self) -> usize {
+        faults(self.len()) + 1
+    }
+
+    pub fn stub(&self, replica: usize) -> Stub {
+        self.small[replica].clone()
+    }
+
+    pub fn bulk_stub(&self, replica: usize) -> Stub {
+        self.bulk[replica].clone()
+    }
+
+    /// Checks that a header is final, and on this ledger.
+    pub fn verify(&self, finality: &Finality) -> Result<Final, Miss> {
+        Miss::unless(finality.header.ledger == self.ledger, "another ledger's header")?;
+        let verified = finality.verify(&self.genesis)?;
+        self.newest.fetch_max(finality.header.height.0, Relaxed);
+        Ok(verified)
+    }
+
+    /// Takes the first reply that `question` can verify. It turns to the next replica as soon as one
+    /// misses, and also, without giving up on that one, when it takes unusually long.
+    pub async fn ask<T, F>(
+        &self,
+        route: Route,
+        question: impl Fn(Stub) -> F,
+    ) -> Result<T, Unanswered>
+    where
+        F: Future<Output = Result<T, Miss>>,
+    {
+        let class = usize::from(matches!(route, Route::Bulk));
+        let hedge = (LEAST_HEDGE + 2 * self.usual.lock()[class]).min(GREATEST_HEDGE);
+        let deadline = Instant::now() + DEADLINE;
+        let mut line = self.line(route).into_iter();
+        let (mut asked, mut silent, mut misses) = (FuturesUnordered::new(), Vec::new(), Vec::new());
+        loop {
+            if let Some(replica) = line.next() {
+                let reply = question([&self.small, &self.bulk][class][replica].clone());
+                let began = Instant::now();
+                asked.push(async move { (replica, began, reply.await) });
+                silent.push(replica);
+            }
+            // A silent replica may not hold up what a quorum of the others has said.
+            let said = misses.iter().filter(|miss| !matches!(miss, Miss::Failed(_))).count();
+            let last = line.len() == 0 && said >= quorum(self.len());
+            let until = if line.len() > 0 || last { Instant::now() + hedge } else { deadline };
+            match timeout_at(until, asked.next()).await {
+                Ok(Some((replica, began, Ok(answer)))) => {
+                    silent.iter().take_while(|r| **r != replica).for_each(|r| self.disgrace(*r));
+                    let usual = &mut self.usual.lock()[class];
+                    *usual = (*usual * 3 + began.elapsed()) / 4;
+                    return Ok(answer);
+                }
+                Ok(Some((replica, _, Err(miss)))) => {
+                    silent.retain(|other| *other != replica);
+                    if matches!(miss, Miss::Failed(_)) {
+                        self.disgrace(replica);
+                    }
+                    misses.push(miss);
+                }
+                Err(_) if line.len() > 0 => {}
+                Ok(None) | Err(_) => return Err(self.sum_up(&misses)),
+            }
+        }
+    }
+
+    /// Asks every replica, and gives the answers that have come once they are `enough`, or once
+    /// all have replied. Stragglers are not awaited for long after f + 1 have answered.
+    pub async fn gather<T, F>(
+        &self,
+        question: impl Fn(Stub) -> F,
+        enough: impl Fn(&[T]) -> bool,
+    ) -> Result<Vec<T>, Unanswered>
+    where
+        F: Future<Output = Result<T, Miss>>,
+    {
+        let mut asked: FuturesUnordered<_> = self.small.iter().cloned().map(question).collect();
+        let (began, mut answers, mut misses) = (Instant::now(), Vec::new(), Vec::new());
+        let mut until = began + DEADLINE;
+        while let Ok(Some(reply)) = timeout_at(until, asked.next()).await {
+            match reply {
+                Ok(answer) => answers.push(answer),
+                Err(miss) => misses.push(miss),
+            }
+            if enough(&answers) {
+                break;
+            }
+            if answers.len() >= self.witnesses() {
+                until = until.min(Instant::now() + began.elapsed() + LEAST_HEDGE);
+            }
+        }
+        if answers.is_empty() { Err(self.sum_up(&misses)) } else { Ok(answers) }
+    }
+
+    /// The answer that f + 1 replicas give, each at a height no lower than any verified before.
+    pub async fn agree<T, F>(&self, question: impl Fn(Stub) -> F) -> Result<T, Unanswered>
+    where
+        T: PartialEq,
+        F: Future<Output = Result<(Height, T), Miss>>,
+    {
+        let floor = Height(self.newest.load(Relaxed));
+        let fresh = |stub| {
+            let reply = question(stub);
+            async move {
+                let (height, answer) = reply.await?;
+                if height < floor { Err(Miss::NotYet) } else { Ok(answer) }
+            }
+        };
+        let agreed = |answers: &[T]| {
+            let votes = |answer| answers.iter().filter(|other| *other == answer).count();
+            answers.iter().position(|answer| votes(answer) >= self.witnesses())
+        };
+        let rounds = async {
+            loop {
+                match self.gather(fresh, |answers| agreed(answers).is_some()).await {
+                    Ok(mut answers) => {
+                        if let Some(index) = agreed(&answers) {
+                            return Ok(answers.swap_remove(index));
+                        }
+                    }
+                    Err(Unanswered::NotYet) => {}
+                    Err(unanswered) => return Err(unanswered),
+                }
+                sleep(LEAST_HEDGE / 4).await;
+            }
+        };
+        let undecided = || Unanswered::Unavailable("too few replicas agree".into());
+        timeout(DEADLINE, rounds).await.map_err(|_| undecided())?
+    }
+
+    fn line(&self, route: Route) -> Vec<usize> {
+        let first = match route {
+            Route::Near => self.salt,
+            Route::Meeting(number) => number,
+            Route::Spread | Route::Bulk => self.salt + self.turn.fetch_add(1, Relaxed),
+        };
+        let mut line: Vec<_> = (0..self.len()).map(|step| (first + step) % self.len()).collect();
+        let (now, disgraced_until) = (Instant::now(), self.disgraced_until.lock());
+        line.sort_by_key(|replica| disgraced_until[*replica] > now);
+        line
+    }
+
+    fn disgrace(&self, replica: usize) {
+        self.disgraced_until.lock()[replica] = Instant::now() + DISGRACE;
+    }
+
+    fn sum_up(&self, misses: &[Miss]) -> Unanswered {
+        let count = |kind: fn(&Miss) -> bool| misses.iter().filter(|miss| kind(miss)).count();
+        if count(|miss| matches!(miss, Miss::Pruned)) >= self.witnesses() {
+            return Unanswered::Pruned;
+        }
+        if count(|miss| matches!(miss, Miss::NotYet)) > 0 {
+            return Unanswered::NotYet;
+        }
+        let failure = misses.iter().find_map(|miss| match miss {
+            Miss::Failed(why) => Some(why.clone()),
+            _ => None,
+        });
+        Unanswered::Unavailable(failure.unwrap_or_else(|| "the replicas are silent".into()))
+    }
+}

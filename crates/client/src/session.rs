@@ -1,0 +1,144 @@
+//! Sends any number of transactions, and reports what became of them and of their messages.
+//! Every outcome is proven by a final block, or else stated by f + 1 replicas.
+//! A session keeps nothing on disk: after a crash, submit the same transactions again.
+
+mod dispatch;
+mod driver;
+mod event;
+mod link;
+mod receipts;
+mod settle;
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidewater_books::Transaction;
+use tidewater_proof::LedgerId;
+use tidewater_wire::{Dialer, Network};
+use tokio::{sync::mpsc, task::JoinSet};
+
+pub use self::event::{Event, Events};
+use self::{dispatch::Parcel, driver::Driver, receipts::Receipts};
+use crate::replicas::Replicas;
+
+/// Batches of events that may wait for their reader. Beyond that the session waits.
+const UNREAD: usize = 4096;
+
+/// A session's bounds.
+#[derive(Clone, Copy, Debug)]
+pub struct SessionOptions {
+    /// How many transactions may await their outcome on each ledger.
+    pub max_pending: usize,
+}
+
+impl Default for SessionOptions {
+    fn default() -> Self {
+        Self { max_pending: 2_000_000 }
+    }
+}
+
+/// A transaction that the session did not take. No event follows.
+#[derive(Debug, thiserror::Error)]
+#[error("ledger {0} is unknown, or too many transactions await it: try later")]
+pub struct Busy(pub LedgerId);
+
+enum Command {
+    Submit(Parcel),
+    Copy(Transaction),
+}
+
+#[derive(Default)]
+struct Counts {
+    pending: AtomicUsize,
+    resent: AtomicU64,
+}
+
+struct Desk {
+    ledger: LedgerId,
+    commands: mpsc::Sender<Command>,
+    counts: Arc<Counts>,
+}
+
+/// The sending half of a session, which ends when its last clone is dropped.
+#[derive(Clone)]
+pub struct Session {
+    desks: Arc<[Desk]>,
+    options: SessionOptions,
+    _drivers: Arc<JoinSet<()>>,
+}
+
+impl Session {
+    /// Connects to every ledger. Call it inside a runtime, and keep reading the events.
+    pub fn start(
+        network: &Network,
+        dialer: &Dialer,
+        options: SessionOptions,
+    ) -> (Self, mpsc::Receiver<Events>) {
+        Self::among(&Replicas::of_all(network, dialer, rand::random()), options)
+    }
+
+    pub(crate) fn among(
+        ledgers: &[Arc<Replicas>],
+        options: SessionOptions,
+    ) -> (Self, mpsc::Receiver<Events>) {
+        let (events, reader) = mpsc::channel(UNREAD);
+        let receipts = Arc::new(Mutex::new(Receipts::default()));
+        let mut drivers = JoinSet::new();
+        let open = |replicas: &Arc<Replicas>| {
+            let (commands, inbox) = mpsc::channel(options.max_pending.max(1));
+            let counts = Arc::<Counts>::default();
+            let driver =
+                Driver::new(replicas.clone(), receipts.clone(), events.clone(), counts.clone());
+            drivers.spawn(driver.run(inbox));
+            Desk { ledger: replicas.ledger, commands, counts }
+        };
+        let desks = ledgers.iter().map(open).collect();
+        (Self { desks, options, _drivers: Arc::new(drivers) }, reader)
+    }
+
+    /// Sends a transaction until it is final or turned away. Exactly one event with this `tag`
+    /// follows, and then receipts for its messages. Never blocks.
+    pub fn submit(&self, transaction: Transaction, tag: u64) -> Result<(), Busy> {
+        self.hand_in(transaction.ledger(), Parcel::of(transaction, tag))
+    }
+
+    /// Like [`submit`](Self::submit), for bytes that need not be a transaction of that ledger.
+    pub fn submit_raw(&self, ledger: LedgerId, bytes: Bytes, tag: u64) -> Result<(), Busy> {
+        self.hand_in(ledger, Parcel::raw(bytes, tag))
+    }
+
+    /// Sends a transaction once, to another replica than its account's. No event follows.
+    pub fn submit_copy(&self, transaction: Transaction) {
+        if let Some(desk) = self.desk(transaction.ledger()) {
+            let _ = desk.commands.try_send(Command::Copy(transaction));
+        }
+    }
+
+    /// How many transactions await their outcome.
+    pub fn pending(&self) -> usize {
+        self.desks.iter().map(|desk| desk.counts.pending.load(Relaxed)).sum()
+    }
+
+    /// How many times a transaction had to be sent again.
+    pub fn resent(&self) -> u64 {
+        self.desks.iter().map(|desk| desk.counts.resent.load(Relaxed)).sum()
+    }
+
+    fn desk(&self, ledger: LedgerId) -> Option<&Desk> {
+        self.desks.iter().find(|desk| desk.ledger == ledger)
+    }
+
+    fn hand_in(&self, ledger: LedgerId, parcel: Parcel) -> Result<(), Busy> {
+        let desk = self.desk(ledger).ok_or(Busy(ledger))?;
+        let has_room = desk.counts.pending.fetch_add(1, Relaxed) < self.options.max_pending;
+        if has_room && desk.commands.try_send(Command::Submit(parcel)).is_ok() {
+            return Ok(());
+        }
+        desk.counts.pending.fetch_sub(1, Relaxed);
+        Err(Busy(ledger))
+    }
+}

@@ -1,0 +1,248 @@
+//! Decides which replica gets each transaction of one ledger, and when another must. No I/O.
+//!
+//! A late transaction is sent again only if a later one has overtaken it. Otherwise the ledger
+//! itself may be slow or down, and only one probe for each replica goes out, as in TCP's RACK.
+//! So a censor is left within one timeout, and an overloaded ledger gets no storm of retries.
+
+use std::{
+    collections::{HashMap, VecDeque, hash_map::Entry},
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use tidewater_books::Transaction;
+use tidewater_proof::{Decode, Digest, faults};
+use tidewater_wire::pb::Declined;
+
+use super::link::Link;
+
+const LEAST_PATIENCE: Duration = Duration::from_millis(200);
+const GREATEST_PATIENCE: Duration = Duration::from_secs(3);
+
+/// Bytes on their way into a ledger.
+pub struct Parcel {
+    pub bytes: Bytes,
+    /// What they say, if they parse.
+    pub transaction: Option<Transaction>,
+    /// One for each time that they were submitted.
+    pub tags: Vec<u64>,
+    /// The replica that has them now, and since when.
+    carrier: Option<(usize, Instant)>,
+    last_carrier: Option<usize>,
+    /// The replicas that said no for good, and why.
+    declines: Vec<(usize, Declined)>,
+}
+
+impl Parcel {
+    pub fn of(transaction: Transaction, tag: u64) -> Self {
+        Self::new(transaction.bytes().clone(), Some(transaction), tag)
+    }
+
+    pub fn raw(bytes: Bytes, tag: u64) -> Self {
+        Self::new(bytes.clone(), Transaction::from_bytes(bytes).ok(), tag)
+    }
+
+    fn new(bytes: Bytes, transaction: Option<Transaction>, tag: u64) -> Self {
+        let (tags, declines) = (vec![tag], Vec::new());
+        Self { bytes, transaction, tags, carrier: None, last_carrier: None, declines }
+    }
+
+    /// How many replicas gave this reason.
+    pub fn declined(&self, reason: Declined) -> usize {
+        self.declines.iter().filter(|(_, given)| *given == reason).count()
+    }
+
+    fn was_declined_by(&self, replica: usize) -> bool {
+        self.declines.iter().any(|(by, _)| *by == replica)
+    }
+}
+
+pub struct Dispatch {
+    parcels: HashMap<Digest, Parcel>,
+    unsent: VecDeque<Digest>,
+    links: Vec<Link>,
+    /// How long a transaction usually takes to be final.
+    usual: Duration,
+    pub resent: u64,
+}
+
+impl Dispatch {
+    pub fn new(replicas: usize) -> Self {
+        let links = (0..replicas).map(|_| Link::default()).collect();
+        let (parcels, unsent) = Default::default();
+        Self { parcels, unsent, links, usual: LEAST_PATIENCE / 2, resent: 0 }
+    }
+
+    pub fn submit(&mut self, parcel: Parcel) {
+        let id =
+            parcel.transaction.as_ref().map_or_else(|| Digest::of(&parcel.bytes), Transaction::id);
+        match self.parcels.entry(id) {
+            Entry::Occupied(mut known) => known.get_mut().tags.extend(parcel.tags),
+            Entry::Vacant(place) => {
+                place.insert(parcel);
+                self.unsent.push_back(id);
+            }
+        }
+    }
+
+    pub fn parcel(&self, id: &Digest) -> Option<&Parcel> {
+        self.parcels.get(id)
+    }
+
+    /// The next bytes to send, and to which replica.
+    pub fn next(&mut self, now: Instant) -> Option<(usize, Bytes)> {
+        loop {
+            let id = *self.unsent.front()?;
+            let Some(parcel) = self.parcels.get_mut(&id) else {
+                self.unsent.pop_front();
+                continue;
+            };
+            let replica =
+                candidates(&self.links, parcel.transaction.as_ref(), now).min_by_key(|r| {
+                    let is_shunned = self.links[*r].is_shunned(now);
+                    (parcel.was_declined_by(*r), parcel.last_carrier == Some(*r), is_shunned)
+                })?;
+            self.unsent.pop_front();
+            self.resent += u64::from(parcel.last_carrier.is_some());
+            parcel.carrier = Some((replica, now));
+            self.links[replica].sendings.push_back((now, id));
+            self.links[replica].in_flight += parcel.bytes.len();
+            return Some((replica, parcel.bytes.clone()));
+        }
+    }
+
+    /// The replica after the one that a transaction goes to first.
+    pub fn second_choice(&self, transaction: &Transaction, now: Instant) -> Option<usize> {
+        candidates(&self.links, Some(transaction), now).take(2).last()
+    }
+
+    pub fn on_link(&mut self, replica: usize, is_up: bool) {
+        self.links[replica].is_up = is_up;
+        if !is_up {
+            self.recall_all(replica);
+        }
+    }
+
+    /// A block holds this transaction. Returns it, if it is ours.
+    pub fn on_final(&mut self, id: &Digest, now: Instant) -> Option<Parcel> {
+        let parcel = self.give_up(id)?;
+        if let Some((replica, sent)) = parcel.carrier {
+            self.links[replica].on_final(sent, parcel.bytes.len());
+            if parcel.last_carrier.is_none() {
+                self.usual = (self.usual * 15 + (now - sent).min(GREATEST_PATIENCE)) / 16;
+            }
+        }
+        Some(parcel)
+    }
+
+    pub fn give_up(&mut self, id: &Digest) -> Option<Parcel> {
+        let parcel = self.parcels.remove(id)?;
+        if let Some((replica, _)) = parcel.carrier {
+            self.links[replica].in_flight -= parcel.bytes.len();
+        }
+        Some(parcel)
+    }
+
+    /// Returns the parcel once f + 1 replicas have turned it away. A used nonce is never the last
+    /// word, since the transaction itself may have used it: see [`on_tick`](Self::on_tick).
+    pub fn on_decline(
+        &mut self,
+        replica: usize,
+        id: &Digest,
+        reason: Declined,
+        now: Instant,
+    ) -> Option<Parcel> {
+        let parcel = self.parcels.get_mut(id)?;
+        let is_carrier = parcel.carrier.is_some_and(|(carrier, _)| carrier == replica);
+        if reason == Declined::TryLater {
+            self.links[replica].on_overload(now);
+        } else if parcel.was_declined_by(replica) {
+            return None;
+        } else {
+            parcel.declines.push((replica, reason));
+            if reason == Declined::NonceUsed {
+                return None;
+            }
+            if parcel.declines.len() - parcel.declined(Declined::NonceUsed)
+                > faults(self.links.len())
+            {
+                return self.give_up(id);
+            }
+        }
+        if is_carrier {
+            self.recall(id);
+        }
+        None
+    }
+
+    /// Takes back what is late. Returns the late ones whose nonce is said to be used, to be looked up.
+    pub fn on_tick(&mut self, now: Instant) -> Vec<Transaction> {
+        let patience =
+            (LEAST_PATIENCE / 2 + self.usual * 5 / 2).clamp(LEAST_PATIENCE, GREATEST_PATIENCE);
+        let delivered = self.links.iter().map(|link| link.delivered).max().flatten();
+        let mut doubtful = Vec::new();
+        for replica in 0..self.links.len() {
+            while let Some((sent, id)) =
+                self.oldest(replica).filter(|(sent, _)| now - *sent >= patience)
+            {
+                let (link, parcel) = (&mut self.links[replica], &self.parcels[&id]);
+                if parcel.declined(Declined::NonceUsed) > 0 && parcel.was_declined_by(replica) {
+                    doubtful.extend(parcel.transaction.clone());
+                } else if delivered <= Some(sent) {
+                    if link.probed.is_some_and(|probed| now - probed < patience) {
+                        break;
+                    }
+                    link.probed = Some(now);
+                } else if link.delivered < Some(sent) {
+                    link.shun(now);
+                    self.recall_all(replica);
+                }
+                self.recall(&id);
+            }
+        }
+        doubtful
+    }
+
+    /// The oldest sending through `replica` that still stands.
+    fn oldest(&mut self, replica: usize) -> Option<(Instant, Digest)> {
+        let sendings = &mut self.links[replica].sendings;
+        while let Some(&(sent, id)) = sendings.front() {
+            if self.parcels.get(&id).is_some_and(|parcel| parcel.carrier == Some((replica, sent))) {
+                return Some((sent, id));
+            }
+            sendings.pop_front();
+        }
+        None
+    }
+
+    fn recall_all(&mut self, replica: usize) {
+        for (sent, id) in std::mem::take(&mut self.links[replica].sendings).into_iter().rev() {
+            if self.parcels.get(&id).is_some_and(|parcel| parcel.carrier == Some((replica, sent))) {
+                self.recall(&id);
+            }
+        }
+    }
+
+    fn recall(&mut self, id: &Digest) {
+        if let Some(parcel) = self.parcels.get_mut(id)
+            && let Some((replica, _)) = parcel.carrier.take()
+        {
+            self.links[replica].in_flight -= parcel.bytes.len();
+            parcel.last_carrier = Some(replica);
+            self.unsent.push_front(*id);
+        }
+    }
+}
+
+/// The replicas that have room, starting from the account's own.
+fn candidates<'a>(
+    links: &'a [Link],
+    transaction: Option<&Transaction>,
+    now: Instant,
+) -> impl Iterator<Item = usize> + use<'a> {
+    let home = transaction.map_or(0, |transaction| transaction.account().index() % links.len());
+    (home..links.len()).chain(0..home).filter(move |replica| links[*replica].has_room(now))
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,104 @@
+use tidewater_books::{AccountId, Action};
+use tidewater_proof::{LedgerId, NetworkId, SigningKey};
+
+use super::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn transaction(account: u64, nonce: u64) -> Transaction {
+    let key = SigningKey::from_seed([1; 32]);
+    let action = Action::Open { key: key.verifying_key() };
+    Transaction::sign(NetworkId::default(), LedgerId(0), AccountId(account), nonce, action, &key)
+        .unwrap()
+}
+
+fn four_replicas() -> (Dispatch, Instant) {
+    let mut dispatch = Dispatch::new(4);
+    (0..4).for_each(|replica| dispatch.on_link(replica, true));
+    (dispatch, Instant::now())
+}
+
+fn submit(dispatch: &mut Dispatch, account: u64, nonce: u64) -> Digest {
+    dispatch.submit(Parcel::of(transaction(account, nonce), nonce));
+    transaction(account, nonce).id()
+}
+
+fn sent_to(dispatch: &mut Dispatch, now: Instant) -> Vec<usize> {
+    std::iter::from_fn(|| dispatch.next(now)).map(|(replica, _)| replica).collect()
+}
+
+#[test]
+fn an_account_keeps_its_replica_until_the_link_breaks() {
+    let (mut dispatch, now) = four_replicas();
+    (0..3).for_each(|nonce| _ = submit(&mut dispatch, 6, nonce));
+    assert_eq!(sent_to(&mut dispatch, now), [2, 2, 2]);
+    dispatch.on_link(2, false);
+    assert_eq!(sent_to(&mut dispatch, now), [3, 3, 3]);
+}
+
+#[test]
+fn a_censor_loses_all_that_it_holds_once_it_is_overtaken() {
+    let (mut dispatch, start) = four_replicas();
+    (0..3).for_each(|nonce| _ = submit(&mut dispatch, 0, nonce));
+    assert_eq!(sent_to(&mut dispatch, start), [0, 0, 0]);
+    let later = submit(&mut dispatch, 1, 0);
+    sent_to(&mut dispatch, start + SECOND / 100);
+    dispatch.on_final(&later, start + SECOND / 10).unwrap();
+
+    dispatch.on_tick(start + SECOND);
+    submit(&mut dispatch, 0, 3);
+    assert_eq!(sent_to(&mut dispatch, start + SECOND), [1, 1, 1, 1]);
+
+    (4..7).for_each(|nonce| _ = submit(&mut dispatch, 0, nonce));
+    assert_eq!(sent_to(&mut dispatch, start + 60 * SECOND), [0, 1, 1], "it is tried with one only");
+}
+
+#[test]
+fn a_stalled_ledger_gets_probes_and_no_storm() {
+    let (mut dispatch, start) = four_replicas();
+    (0..1000).for_each(|account| _ = submit(&mut dispatch, account, 0));
+    assert_eq!(sent_to(&mut dispatch, start).len(), 1000);
+    for second in 1..20 {
+        dispatch.on_tick(start + second * SECOND);
+        assert_eq!(sent_to(&mut dispatch, start + second * SECOND).len(), 4);
+    }
+}
+
+#[test]
+fn an_overloaded_ledger_is_offered_less_and_less() {
+    let (mut dispatch, start) = four_replicas();
+    (0..1000).for_each(|account| _ = submit(&mut dispatch, account, 0));
+    let offers = (0..12).map(|second| {
+        let now = start + second * SECOND;
+        let offered: Vec<_> = std::iter::from_fn(|| dispatch.next(now)).collect();
+        for (replica, bytes) in &offered {
+            dispatch.on_decline(*replica, &Digest::of(bytes), Declined::TryLater, now);
+        }
+        assert!(dispatch.next(now).is_none());
+        offered.len()
+    });
+    assert_eq!(offers.fold(0, |_, last| last), 4);
+}
+
+#[test]
+fn one_replica_cannot_turn_a_transaction_away_but_two_can() {
+    let (mut dispatch, now) = four_replicas();
+    let id = submit(&mut dispatch, 0, 0);
+    assert_eq!(sent_to(&mut dispatch, now), [0]);
+    for _ in 0..3 {
+        assert!(dispatch.on_decline(0, &id, Declined::BadSignature, now).is_none());
+    }
+    assert_eq!(sent_to(&mut dispatch, now), [1]);
+    assert!(dispatch.on_decline(1, &id, Declined::BadSignature, now).is_some());
+}
+
+#[test]
+fn a_used_nonce_is_looked_up_only_if_no_block_explains_it() {
+    let (mut dispatch, now) = four_replicas();
+    let ids = [submit(&mut dispatch, 0, 0), submit(&mut dispatch, 0, 1)];
+    sent_to(&mut dispatch, now);
+    ids.iter()
+        .for_each(|id| assert!(dispatch.on_decline(0, id, Declined::NonceUsed, now).is_none()));
+    dispatch.on_final(&ids[0], now).unwrap();
+    assert_eq!(dispatch.on_tick(now + SECOND), [transaction(0, 1)]);
+}

@@ -1,0 +1,210 @@
+//! One ledger's part of a session: it moves bytes between the sockets and the two deciders,
+//! [`Dispatch`] and [`Receipts`], and looks up whatever happened in blocks that it did not see.
+
+use std::{
+    collections::HashSet,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use futures::{
+    FutureExt, StreamExt,
+    future::BoxFuture,
+    stream::{self, FuturesUnordered},
+};
+use parking_lot::Mutex;
+use tidewater_books::Receipt;
+use tidewater_proof::{Digest, MessageId};
+use tidewater_wire::{Resumed, SendQueue, Unanswered, pb, resume};
+use tokio::{
+    sync::mpsc,
+    time::{MissedTickBehavior, interval},
+};
+
+use super::{
+    Command, Counts, Event, Events, dispatch::Dispatch, receipts::Receipts, settle::Settle,
+};
+use crate::{FinalBlock, MessageStatus, blocks::blocks, replicas::Replicas};
+
+const TICK: Duration = Duration::from_millis(25);
+/// Sending waits this long at most for the first block, so that no outcome passes unseen.
+const WARM_UP: Duration = Duration::from_secs(1);
+const MAX_BATCH: usize = 256 << 10;
+const BACKLOG: usize = 64 << 20;
+const MAX_LOOKUPS: usize = 32;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Sought {
+    Transaction(Digest),
+    Message(MessageId),
+}
+
+/// What arrives that may settle something.
+enum News {
+    Block(FinalBlock),
+    Declines(usize, Vec<pb::Decline>),
+    Found(Sought, Box<Result<Receipt, Unanswered>>),
+}
+
+pub struct Driver {
+    replicas: Arc<Replicas>,
+    dispatch: Dispatch,
+    receipts: Arc<Mutex<Receipts>>,
+    events: mpsc::Sender<Events>,
+    counts: Arc<Counts>,
+    queues: Vec<Arc<SendQueue<pb::Transactions>>>,
+    sought: HashSet<Sought>,
+    lookups: FuturesUnordered<BoxFuture<'static, News>>,
+}
+
+impl Driver {
+    pub fn new(
+        replicas: Arc<Replicas>,
+        receipts: Arc<Mutex<Receipts>>,
+        events: mpsc::Sender<Events>,
+        counts: Arc<Counts>,
+    ) -> Self {
+        let queues = (0..replicas.len()).map(|_| SendQueue::new(BACKLOG)).collect();
+        let (dispatch, (sought, lookups)) = (Dispatch::new(replicas.len()), Default::default());
+        Self { replicas, dispatch, receipts, events, counts, queues, sought, lookups }
+    }
+
+    pub async fn run(mut self, mut inbox: mpsc::Receiver<Command>) {
+        let replicas = self.replicas.clone();
+        let mut blocks = stream::repeat(replicas).flat_map(|replicas| blocks(replicas, None));
+        let mut links =
+            stream::select_all(self.queues.iter().enumerate().map(|(replica, queue)| {
+                let (stub, queue) = (self.replicas.bulk_stub(replica), queue.clone());
+                let open = move || {
+                    let (mut stub, batches) = (stub.clone(), queue.drain());
+                    async move { stub.submit(batches).await }
+                };
+                resume(open).map(move |event| (replica, event))
+            }));
+        let mut ticks = interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (mut commands, mut warm_at) = (Vec::new(), Instant::now() + WARM_UP);
+        loop {
+            // Blocks come before ticks: if we were slow ourselves, nothing is late until they are read.
+            tokio::select! {
+                biased;
+                Some(block) = blocks.next() => {
+                    warm_at = warm_at.min(Instant::now());
+                    self.report(News::Block(block)).await;
+                }
+                _ = ticks.tick() => self.on_tick(),
+                Some(found) = self.lookups.next() => self.report(found).await,
+                _ = inbox.recv_many(&mut commands, 4096) => if commands.is_empty() {
+                    return;
+                },
+                Some((replica, event)) = links.next() => match event {
+                    Resumed::Item(reply) => self.report(News::Declines(replica, reply.declines)).await,
+                    Resumed::Opened => self.dispatch.on_link(replica, true),
+                    Resumed::Lost(_) => {
+                        self.queues[replica].clear();
+                        self.dispatch.on_link(replica, false);
+                    }
+                },
+            }
+            commands.drain(..).for_each(|command| self.on_command(command));
+            if warm_at <= Instant::now() {
+                self.flush();
+            }
+        }
+    }
+
+    fn on_command(&mut self, command: Command) {
+        match command {
+            Command::Submit(parcel) => self.dispatch.submit(parcel),
+            Command::Copy(transaction) => {
+                if let Some(replica) = self.dispatch.second_choice(&transaction, Instant::now()) {
+                    self.enqueue(
+                        replica,
+                        (vec![transaction.bytes().clone()], transaction.bytes().len()),
+                    );
+                }
+            }
+        }
+    }
+
+    fn flush(&mut self) {
+        let (now, mut batches) = (Instant::now(), vec![(Vec::new(), 0); self.queues.len()]);
+        while let Some((replica, bytes)) = self.dispatch.next(now) {
+            let batch = &mut batches[replica];
+            batch.1 += bytes.len();
+            batch.0.push(bytes);
+            if batch.1 >= MAX_BATCH {
+                self.enqueue(replica, std::mem::take(batch));
+            }
+        }
+        batches.into_iter().enumerate().for_each(|(replica, batch)| self.enqueue(replica, batch));
+        self.counts.resent.store(self.dispatch.resent, Relaxed);
+    }
+
+    fn enqueue(&self, replica: usize, (transactions, size): (Vec<Bytes>, usize)) {
+        if !transactions.is_empty() {
+            self.queues[replica].push(pb::Transactions { transactions }, size);
+        }
+    }
+
+    fn on_tick(&mut self) {
+        for transaction in self.dispatch.on_tick(Instant::now()) {
+            let (replicas, id) = (self.replicas.clone(), transaction.id());
+            self.seek(Sought::Transaction(id), async move {
+                replicas.find_nonce(transaction.account(), transaction.nonce()).await
+            });
+        }
+        let missed: Vec<_> = self.receipts.lock().missed(self.replicas.ledger).collect();
+        for id in missed {
+            let replicas = self.replicas.clone();
+            self.seek(Sought::Message(id), async move {
+                match replicas.find_message(id).await? {
+                    MessageStatus::Applied(receipt) => Ok(*receipt),
+                    MessageStatus::Pending { .. } => Err(Unanswered::NotYet),
+                    MessageStatus::Pruned => Err(Unanswered::Pruned),
+                }
+            });
+        }
+    }
+
+    fn seek(
+        &mut self,
+        sought: Sought,
+        lookup: impl Future<Output = Result<Receipt, Unanswered>> + Send + 'static,
+    ) {
+        if self.sought.len() < MAX_LOOKUPS && self.sought.insert(sought) {
+            self.lookups.push(lookup.map(move |found| News::Found(sought, found.into())).boxed());
+        }
+    }
+
+    /// Events are sent under the lock that all ledgers share, so no receipt overtakes its acceptance.
+    async fn report(&mut self, news: News) {
+        let permit = self.events.clone().reserve_owned().await;
+        let mut receipts = self.receipts.lock();
+        let mut settle = Settle {
+            dispatch: &mut self.dispatch,
+            receipts: &mut receipts,
+            replicas: &self.replicas,
+            now: Instant::now(),
+            events: Vec::new(),
+        };
+        match news {
+            News::Block(block) => settle.block(block),
+            News::Declines(replica, declines) => settle.declines(replica, declines),
+            News::Found(sought, found) => {
+                self.sought.remove(&sought);
+                match sought {
+                    Sought::Transaction(id) => settle.nonce_found(id, *found),
+                    Sought::Message(id) => settle.message_found(id, *found),
+                }
+            }
+        }
+        let Settle { events, now, .. } = settle;
+        let ended = events.iter().filter(|event| !matches!(event, Event::Receipts { .. })).count();
+        self.counts.pending.fetch_sub(ended, Relaxed);
+        if let (Ok(permit), false) = (permit, events.is_empty()) {
+            permit.send(Events { at: now, events });
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! What a session knows of one replica as a way into its ledger: what it has been given, and
+//! whether that tends to become final.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use tidewater_proof::Digest;
+
+/// The most bytes that may await their block through one replica.
+const WINDOW: usize = 16 << 20;
+/// How long a replica that said "try later" is left alone.
+const PAUSE: Duration = Duration::from_millis(50);
+/// How long a replica that swallowed transactions is passed over.
+const SHUN: Duration = Duration::from_secs(5);
+
+pub struct Link {
+    pub is_up: bool,
+    /// Each sending, oldest first. One whose transaction has since ended or moved is stale.
+    pub sendings: VecDeque<(Instant, Digest)>,
+    /// When the newest transaction that became final through it was sent.
+    pub delivered: Option<Instant>,
+    pub probed: Option<Instant>,
+    pub in_flight: usize,
+    window: usize,
+    paused_until: Option<Instant>,
+    shunned_until: Option<Instant>,
+}
+
+impl Default for Link {
+    fn default() -> Self {
+        Self {
+            is_up: false,
+            sendings: VecDeque::new(),
+            delivered: None,
+            probed: None,
+            in_flight: 0,
+            window: WINDOW,
+            paused_until: None,
+            shunned_until: None,
+        }
+    }
+}
+
+impl Link {
+    pub fn has_room(&self, now: Instant) -> bool {
+        self.is_up && self.in_flight < self.window && self.paused_until <= Some(now)
+    }
+
+    pub fn is_shunned(&self, now: Instant) -> bool {
+        self.shunned_until > Some(now)
+    }
+
+    pub fn on_final(&mut self, sent: Instant, size: usize) {
+        self.delivered = self.delivered.max(Some(sent));
+        self.window = (self.window + size).min(WINDOW);
+    }
+
+    pub fn on_overload(&mut self, now: Instant) {
+        if self.paused_until <= Some(now) {
+            self.paused_until = Some(now + PAUSE);
+            self.window = (self.window.min(self.in_flight) / 2).max(1);
+        }
+    }
+
+    /// It starts again with one transaction at a time, so a replica that still censors costs little.
+    pub fn shun(&mut self, now: Instant) {
+        self.shunned_until = Some(now + SHUN);
+        self.window = 1;
+    }
+}

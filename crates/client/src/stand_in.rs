@@ -1,0 +1,44 @@
+//! The stand-in ledger behind the two interfaces that validators and relayers know ledgers by.
+
+mod destination;
+mod inbound;
+mod source;
+mod uplinks;
+
+use std::{
+    collections::HashSet,
+    sync::{Arc, OnceLock},
+};
+
+use parking_lot::Mutex;
+use tidewater_proof::Digest;
+use tidewater_wire::{Destination, Dialer, Network, Source};
+
+use self::uplinks::Uplinks;
+use crate::replicas::Replicas;
+
+/// Every ledger as a source and as a destination, each list by id.
+pub type StandIns = (Vec<Arc<dyn Source>>, Vec<Arc<dyn Destination>>);
+
+/// A network's ledgers. Callers with different `salt` favour different replicas.
+/// Nothing is dialled until it is used.
+pub fn stand_ins(network: &Network, dialer: &Dialer, salt: u64) -> StandIns {
+    let both = |replicas| {
+        let ledger = Arc::new(StandIn::new(replicas));
+        (ledger.clone() as Arc<dyn Source>, ledger as Arc<dyn Destination>)
+    };
+    Replicas::of_all(network, dialer, salt).into_iter().map(both).unzip()
+}
+
+pub(crate) struct StandIn {
+    replicas: Arc<Replicas>,
+    uplinks: OnceLock<Uplinks>,
+    /// The digests of evidence that has been verified, so that asking again is cheap.
+    sound: Mutex<HashSet<Digest>>,
+}
+
+impl StandIn {
+    pub fn new(replicas: Arc<Replicas>) -> Self {
+        Self { replicas, uplinks: OnceLock::new(), sound: Mutex::default() }
+    }
+}

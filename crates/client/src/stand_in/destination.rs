@@ -1,0 +1,87 @@
+//! The stand-in as a [`Destination`].
+
+use std::{collections::HashSet, ops::Range};
+
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use tidewater_proof::{Decode, Digest, Encode, Evidence, LedgerId, Sequence, Submission, quorum};
+use tidewater_wire::{Destination, Inbound, Relayed, Unanswered, async_trait, pb};
+
+use super::{StandIn, inbound::inbound, uplinks::Uplinks};
+use crate::replicas::{Miss, Route, Stub};
+
+/// The most evidence that is taken from one replica, in pieces and in bytes.
+const MAX_PIECES: usize = 4096;
+const MAX_BYTES: usize = 64 << 20;
+
+#[async_trait]
+impl Destination for StandIn {
+    fn ledger(&self) -> LedgerId {
+        self.replicas.ledger
+    }
+
+    async fn submit(&self, submission: Submission) -> Relayed {
+        self.uplinks
+            .get_or_init(|| Uplinks::start(&self.replicas))
+            .send(submission.to_bytes())
+            .await
+    }
+
+    fn inbound(&self, with_certificates: bool) -> BoxStream<'static, Inbound> {
+        inbound(&self.replicas, with_certificates)
+    }
+
+    async fn claim(
+        &self,
+        source: LedgerId,
+        size: u64,
+    ) -> Result<Option<Range<Sequence>>, Unanswered> {
+        let question = |mut stub: Stub| async move {
+            let reply = stub.claim(pb::ClaimRequest { source: source.0.into(), size }).await?;
+            let granted = reply.into_inner().granted;
+            let sensible = granted.is_none_or(|span| span.start < span.end && span.end <= size);
+            Miss::unless(sensible, "a grant outside the lane")?;
+            Ok(granted.map(Range::from))
+        };
+        // Each replica keeps its own claims, so a lane's relayers must all ask the same one.
+        self.replicas.ask(Route::Meeting(source.index()), question).await
+    }
+
+    async fn evidence(&self) -> Result<Vec<Evidence>, Unanswered> {
+        let enough = |lists: &[_]| lists.len() >= quorum(self.replicas.len());
+        let (mut seen, mut evidence) = (HashSet::new(), Vec::new());
+        for list in self.replicas.gather(all_evidence, enough).await? {
+            let fresh = list.into_iter().filter(|bytes| seen.insert(bytes.clone()));
+            evidence.extend(fresh.map_while(|bytes| self.verify_evidence(bytes)));
+        }
+        Ok(evidence)
+    }
+}
+
+impl StandIn {
+    fn verify_evidence(&self, bytes: Bytes) -> Option<Evidence> {
+        let digest = Digest::of(&bytes);
+        let evidence = Evidence::from_bytes(bytes).ok()?;
+        if !self.sound.lock().contains(&digest) {
+            evidence.verify(&self.replicas.genesis).ok()?;
+            let mut sound = self.sound.lock();
+            if sound.len() < MAX_PIECES {
+                sound.insert(digest);
+            }
+        }
+        Some(evidence)
+    }
+}
+
+async fn all_evidence(mut stub: Stub) -> Result<Vec<Bytes>, Miss> {
+    let mut list = Vec::new();
+    while list.len() < MAX_PIECES && list.iter().map(Bytes::len).sum::<usize>() < MAX_BYTES {
+        let page = stub.evidence(pb::EvidenceRequest { skip: list.len() as u64 }).await?;
+        match page.into_inner().evidence {
+            page if page.is_empty() => break,
+            page => list.extend(page),
+        }
+    }
+    list.truncate(MAX_PIECES);
+    Ok(list)
+}

@@ -1,0 +1,148 @@
+//! The stand-in as a [`Source`]. Each answer is checked against what the caller already trusts,
+//! so one honest replica is enough.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
+
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use tidewater_proof::{
+    Committee, ConsistencyProof, Decode, Epoch, Excerpt, Final, Finality, Handover, Height, Lane,
+    LedgerId, Sequence, TreeHead, quorum,
+};
+use tidewater_wire::{AwaitedHandover, Finalized, Handovers, Source, Unanswered, async_trait, pb};
+
+use super::StandIn;
+use crate::{
+    checkpoints::checkpoints,
+    replicas::{Miss, Route, Stub},
+};
+
+#[async_trait]
+impl Source for StandIn {
+    fn ledger(&self) -> LedgerId {
+        self.replicas.ledger
+    }
+
+    fn checkpoints(&self, with_excerpts: bool) -> BoxStream<'static, Finalized> {
+        checkpoints(self.replicas.clone(), with_excerpts)
+    }
+
+    async fn final_at(&self, height: Height) -> Result<Final, Unanswered> {
+        let question = |mut stub: Stub| async move {
+            let reply = stub.final_at(pb::FinalAtRequest { height: height.0 }).await?;
+            let finality = Finality::from_bytes(reply.into_inner().finality)?;
+            Miss::unless(finality.header.height == height, "another height's header")?;
+            self.replicas.verify(&finality)
+        };
+        self.replicas.ask(Route::Near, question).await
+    }
+
+    async fn consistency(
+        &self,
+        destination: LedgerId,
+        old: TreeHead,
+        new: TreeHead,
+    ) -> Result<ConsistencyProof, Unanswered> {
+        let trivial = ConsistencyProof::default();
+        if trivial.verify(&old, &new).is_ok() {
+            return Ok(trivial);
+        }
+        let destination = destination.0.into();
+        let request =
+            pb::ConsistencyRequest { destination, old_size: old.size, new_size: new.size };
+        let question = |mut stub: Stub| async move {
+            let reply = stub.consistency(request).await?;
+            let proof = ConsistencyProof::from_bytes(reply.into_inner().proof)?;
+            proof.verify(&old, &new)?;
+            Ok(proof)
+        };
+        self.replicas.ask(Route::Near, question).await
+    }
+
+    async fn read(
+        &self,
+        destination: LedgerId,
+        sequences: Range<Sequence>,
+        head: TreeHead,
+        max_bytes: usize,
+    ) -> Result<Excerpt, Unanswered> {
+        let lane = Lane { source: self.replicas.ledger, destination };
+        let (first, end) = (sequences.start, sequences.end);
+        let request = pb::ReadRequest {
+            destination: destination.0.into(),
+            sequences: Some(sequences.into()),
+            size: head.size,
+            max_bytes: max_bytes.try_into().unwrap_or(u32::MAX),
+        };
+        let question = |mut stub: Stub| async move {
+            let excerpt = Excerpt::from_bytes(stub.read(request).await?.into_inner().excerpt)?;
+            let run = &excerpt.run;
+            let fits = run.len() == 1 || run.packed().len() / 2 <= max_bytes;
+            let asked_for = run.lane() == lane && run.first() == first && run.end() <= end;
+            Miss::unless(asked_for && fits, "other messages than were asked for")?;
+            excerpt.verify(&head)?;
+            Ok(excerpt)
+        };
+        self.replicas.ask(Route::Bulk, question).await
+    }
+
+    async fn handovers(&self, from: Epoch) -> Result<Handovers, Unanswered> {
+        let question = |mut stub: Stub| async move {
+            Ok(stub.handovers(pb::HandoversRequest { from_epoch: from.0 }).await?.into_inner())
+        };
+        let enough = |replies: &[_]| replies.len() >= quorum(self.replicas.len());
+        let replies: Vec<pb::HandoversReply> = self.replicas.gather(question, enough).await?;
+
+        // No signature covers a committee's addresses, so the most widely reported version leads.
+        let certified = by_popularity(replies.iter().map(|reply| reply.certified.clone()));
+        let mut certified: Vec<_> = certified.flat_map(Handover::from_bytes).collect();
+        certified.retain(|handover| handover.epoch() >= from);
+        certified.sort_by_key(Handover::epoch);
+
+        let nexts = replies.iter().map(|r| r.awaited.iter().map(|a| a.next.clone()).collect());
+        let nexts: Vec<_> = by_popularity(nexts).flat_map(Committee::from_bytes).collect();
+        let mut awaited = Vec::<AwaitedHandover>::new();
+        for reply in replies {
+            // A replica's first lie is the last of its claims that we spend time on.
+            let _ = reply
+                .awaited
+                .into_iter()
+                .try_for_each(|claim| self.note_awaited(claim.finality, &nexts, &mut awaited));
+        }
+        awaited.retain(|handover| handover.finality.header().epoch >= from);
+        awaited.sort_by_key(|handover| handover.finality.header().epoch);
+        Ok(Handovers { certified, awaited })
+    }
+}
+
+impl StandIn {
+    fn note_awaited(
+        &self,
+        finality: Bytes,
+        nexts: &[Committee],
+        awaited: &mut Vec<AwaitedHandover>,
+    ) -> Result<(), Miss> {
+        let finality = Finality::from_bytes(finality)?;
+        if awaited.iter().all(|known| *known.finality.header() != finality.header) {
+            let next = nexts.iter().find(|next| Some(next.digest()) == finality.header.next);
+            let next = next.ok_or_else(|| Miss::Failed("not the next committee".into()))?.clone();
+            awaited.push(AwaitedHandover { finality: self.replicas.verify(&finality)?, next });
+        }
+        Ok(())
+    }
+}
+
+/// Each distinct item once, those that more replicas listed first.
+fn by_popularity(lists: impl Iterator<Item = Vec<Bytes>>) -> impl Iterator<Item = Bytes> {
+    let mut counts = BTreeMap::<Bytes, usize>::new();
+    for item in lists.flat_map(BTreeSet::from_iter) {
+        *counts.entry(item).or_default() += 1;
+    }
+    let mut counts = Vec::from_iter(counts);
+    counts.sort_by_key(|(_, count)| Reverse(*count));
+    counts.into_iter().map(|(item, _)| item)
+}
