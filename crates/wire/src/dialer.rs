@@ -11,7 +11,7 @@ use tidewater_proof::SigningKey;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
-    time::{MissedTickBehavior, interval, timeout},
+    time::{Instant, MissedTickBehavior, interval, timeout},
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
@@ -81,11 +81,11 @@ impl Route {
     pub async fn dial(&self) -> io::Result<TlsStream<Watched>> {
         let socket = timeout(PATIENCE, self.reach()).await??;
         let any_name = ServerName::from(std::net::Ipv4Addr::UNSPECIFIED);
-        timeout(PATIENCE, self.tls.connect(any_name, Watched::new(socket))).await?
+        timeout(PATIENCE, self.tls.connect(any_name, socket)).await?
     }
 
     /// The first answer decides, be it yes or no.
-    async fn reach(&self) -> io::Result<TcpStream> {
+    async fn reach(&self) -> io::Result<Watched> {
         let mut attempts = FuturesUnordered::new();
         let mut pace = interval(OVERLAP);
         pace.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -100,20 +100,23 @@ impl Route {
         }
     }
 
-    async fn attempt(&self) -> io::Result<TcpStream> {
+    async fn attempt(&self) -> io::Result<Watched> {
         let first_hop = self.proxy.as_ref().unwrap_or(&self.contact.address);
+        let began = Instant::now();
         let mut socket = TcpStream::connect(first_hop).await?;
         socket.set_nodelay(true)?;
         if self.proxy.is_some() {
-            tunnel(&mut socket, &self.contact.address).await?;
+            tunnel(&mut socket, &self.contact).await?;
         }
-        Ok(socket)
+        Ok(Watched::new(socket, began.elapsed()))
     }
 }
 
 /// In TLS the client speaks first, so all that arrives here is the proxy's own reply.
-async fn tunnel(socket: &mut TcpStream, address: &str) -> io::Result<()> {
-    let request = format!("CONNECT {address} HTTP/1.1\r\nHost: {address}\r\n\r\n");
+async fn tunnel(socket: &mut TcpStream, target: &Contact) -> io::Result<()> {
+    let Contact { name, address, .. } = target;
+    let request =
+        format!("CONNECT {address} HTTP/1.1\r\nHost: {address}\r\nTidewater-To: {name}\r\n\r\n");
     socket.write_all(request.as_bytes()).await?;
     let mut reply = Vec::with_capacity(MAX_PROXY_REPLY);
     while !reply.ends_with(b"\r\n\r\n") {

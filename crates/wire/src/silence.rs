@@ -1,4 +1,4 @@
-//! A socket that fails once its other end has shown no sign of life for [`SILENCE`].
+//! A socket that fails once its other end has shown no sign of life for [`SILENCE`] and a round trip.
 //! Any byte that arrives is such a sign, and so is a blocked write that moves again, so a slow link
 //! is not taken for a dead one. Assumes that its user pings when nothing arrives.
 
@@ -17,19 +17,21 @@ use tokio::{
 
 /// How long a connection may be quiet before it is pinged.
 pub(crate) const QUIET: Duration = Duration::from_millis(500);
-/// This leaves a ping a whole second, for a long link and a busy machine.
+/// This leaves a ping a whole second, for a busy machine or a link that has slowed.
 pub(crate) const SILENCE: Duration = Duration::from_millis(1500);
 
 pub(crate) struct Watched {
     socket: TcpStream,
+    limit: Duration,
     heard: Instant,
     blocked: bool,
     alarm: Pin<Box<Sleep>>,
 }
 
 impl Watched {
-    pub fn new(socket: TcpStream) -> Self {
-        Self { socket, heard: Instant::now(), blocked: false, alarm: Box::pin(sleep(SILENCE)) }
+    pub fn new(socket: TcpStream, round_trip: Duration) -> Self {
+        let limit = SILENCE + round_trip;
+        Self { socket, limit, heard: Instant::now(), blocked: false, alarm: Box::pin(sleep(limit)) }
     }
 }
 
@@ -46,7 +48,7 @@ impl AsyncRead for Watched {
         // The alarm is moved only when it rings, which keeps the timer wheel off the hot path.
         loop {
             ready!(self.alarm.as_mut().poll(cx));
-            let deadline = self.heard + SILENCE;
+            let deadline = self.heard + self.limit;
             if deadline <= Instant::now() {
                 return Poll::Ready(Err(io::Error::new(io::ErrorKind::TimedOut, "fell silent")));
             }
