@@ -22,10 +22,9 @@ pub fn text(name: NodeName, place: &Placement, settings: ReplicaSettings) -> Str
         quoted("data", &data_folder(name)),
     ];
     match name {
-        NodeName::Replica(ledger, index) => {
+        NodeName::Replica(ledger, _) => {
             lines.extend([
                 format!("ledger = {}", ledger.0),
-                format!("index = {index}"),
                 quoted("key", &identity_file(name)),
                 quoted("listen", &place.listen),
             ]);

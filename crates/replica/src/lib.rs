@@ -1,1 +1,53 @@
-//! One replica of a stand-in ledger.
+//! One replica of a stand-in ledger. It orders first and executes after.
+//!
+//! A transaction or a delivery comes in at the `door` and waits in the `pool`. A leader puts it in a
+//! block (`order`), and the `engine` makes the block final. Each replica then executes it and puts the
+//! effects on disk (`execute`), and only then signs the header. A quorum of those signatures is the
+//! finality proof (`seal`), with which the `api` shows the block to the world.
+//!
+//! A replica that starts, or falls behind, catches up (`follow`) before it votes (`join`).
+//!
+//! All of it but `api` and `process` knows sockets and clocks only through [`Runtime`] and [`Links`],
+//! so a simulation runs the same code.
+
+mod candidate;
+mod certificates;
+mod door;
+mod engine;
+mod execute;
+mod failure;
+mod follow;
+pub mod frame;
+mod join;
+mod metrics;
+mod node;
+mod order;
+mod peers;
+mod pool;
+mod process;
+mod replica;
+mod router;
+mod seal;
+mod workers;
+
+use std::time::UNIX_EPOCH;
+
+use commonware_runtime::{Clock, Metrics, Spawner, Storage};
+use rand_core::CryptoRng;
+
+pub use door::{Declined, Relayed, Standing};
+pub use engine::Channel;
+pub use failure::Failure;
+pub use peers::Links;
+pub use process::{Config, Front, run, run_with};
+pub use replica::{Replica, Sealed, Setup, Timings};
+
+/// Tasks, time, randomness and the engine's storage: the operating system's, or a simulation's.
+pub trait Runtime: Clock + CryptoRng + Metrics + Spawner + Storage {}
+
+impl<R: Clock + CryptoRng + Metrics + Spawner + Storage> Runtime for R {}
+
+fn unix_us(clock: &impl Clock) -> u64 {
+    let since = clock.current().duration_since(UNIX_EPOCH).unwrap_or_default();
+    u64::try_from(since.as_micros()).unwrap_or(u64::MAX)
+}

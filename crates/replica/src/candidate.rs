@@ -1,0 +1,165 @@
+//! A block that may become final, and the checks that are made while the replicas vote on it.
+//!
+//! Promises that the block is the one that its digest names. The digest leaves out the bodies of
+//! delivered messages, so a candidate exists only once those have been hashed up to their proofs.
+//! Signatures do not decide whether a block may be voted for: execution skips a badly signed item.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use tidewater_books::{Block, Item, Transaction, Verifier};
+use tidewater_proof::{
+    Certificate, Certified, Committee, Delivery, Digest, Proven, Refusal, Submission,
+};
+
+use crate::node::Node;
+use crate::pool::Origin;
+use crate::workers::spread;
+
+/// Fewer signatures than this are checked sooner than another thread starts.
+const SIGNATURES_A_THREAD: usize = 96;
+/// Fewer bytes than this are hashed sooner than another thread starts.
+const BYTES_A_THREAD: usize = 256 << 10;
+
+pub struct Candidate {
+    pub digest: Digest,
+    pub block: Arc<Block>,
+    proven: HashMap<Digest, Proven>,
+    badly_signed: OnceLock<HashSet<Digest>>,
+    is_kept: AtomicBool,
+}
+
+impl Candidate {
+    /// Hashes the deliveries that the pool has not, and takes the pool's copy of the others.
+    pub fn new(node: &Node, mut block: Block) -> Result<Self, Refusal> {
+        let mut proven = HashMap::new();
+        let mut unproven = Vec::new();
+        for delivery in deliveries(&block) {
+            match node.pool.lock().proven(&delivery.id()) {
+                Some(known) => drop(proven.insert(delivery.id(), known)),
+                None => unproven.push(delivery),
+            }
+        }
+        let bytes: usize = unproven.iter().map(|d| d.excerpt.run.packed().len()).sum();
+        let least = unproven.len().div_ceil(1 + bytes / BYTES_A_THREAD).max(1);
+        for fresh in
+            spread(&unproven, least, |all| all.iter().map(|&d| d.clone().prove()).collect())
+        {
+            let fresh: Proven = fresh?;
+            proven.insert(fresh.delivery().id(), fresh);
+        }
+        for item in &mut block.items {
+            if let Some(known) = item.delivery().and_then(|delivery| proven.get(&delivery.id())) {
+                *item = Submission::Delivery(known.delivery().clone()).into();
+            }
+        }
+        Ok(Self {
+            digest: block.digest(),
+            block: Arc::new(block),
+            proven,
+            badly_signed: OnceLock::new(),
+            is_kept: AtomicBool::new(false),
+        })
+    }
+
+    /// Whether [`Self::new`] might take long enough to be worth another thread.
+    pub fn is_heavy(block: &Block) -> bool {
+        deliveries(block).map(|d| d.excerpt.run.packed().len()).sum::<usize>() > BYTES_A_THREAD
+    }
+
+    /// Puts the block on disk, unless it is there.
+    pub fn keep(&self, node: &Node) -> Result<(), tidewater_store::Error> {
+        if !self.is_kept() {
+            node.store.keep_block(&self.block)?;
+            self.is_kept.store(true, Ordering::Release);
+        }
+        Ok(())
+    }
+
+    pub fn is_kept(&self) -> bool {
+        self.is_kept.load(Ordering::Acquire)
+    }
+
+    /// Checks every signature ahead of execution, which then finds the answers ready.
+    pub fn check<'a>(&'a self, node: &'a Node) -> impl Verifier + 'a {
+        for certificate in self.block.items.iter().filter_map(certificate) {
+            if let Ok(committee) = node.committee_for(&certificate.checkpoint) {
+                let _ = node.certificates.verify(certificate, &committee);
+            }
+        }
+        let badly_signed = self.badly_signed.get_or_init(|| self.find_badly_signed(node));
+        Checked { node, proven: &self.proven, badly_signed }
+    }
+
+    fn find_badly_signed(&self, node: &Node) -> HashSet<Digest> {
+        let unchecked: Vec<Transaction> = {
+            let pool = node.pool.lock();
+            let is_checked =
+                |t: &Transaction| pool.transactions.origin(&t.id()) == Some(Origin::Client);
+            transactions(&self.block).filter(|t| !is_checked(t)).cloned().collect()
+        };
+        let network = node.genesis().network;
+        let verdicts = spread(&unchecked, SIGNATURES_A_THREAD, |share| {
+            Transaction::verify_batch(network, share)
+        });
+        unchecked.iter().zip(verdicts).filter(|(_, good)| !good).map(|(t, _)| t.id()).collect()
+    }
+}
+
+/// Checks everything, but no certificate twice.
+pub struct Cached<'a>(pub &'a crate::certificates::Certificates);
+
+impl Verifier for Cached<'_> {
+    fn signed(&mut self, _: &Transaction) -> bool {
+        false
+    }
+
+    fn certify(&mut self, claim: &Certificate, by: &Committee) -> Result<Certified, Refusal> {
+        self.0.verify(claim, by)
+    }
+
+    fn prove(&mut self, delivery: &Delivery) -> Result<Proven, Refusal> {
+        delivery.clone().prove()
+    }
+}
+
+struct Checked<'a> {
+    node: &'a Node,
+    proven: &'a HashMap<Digest, Proven>,
+    badly_signed: &'a HashSet<Digest>,
+}
+
+impl Verifier for Checked<'_> {
+    fn signed(&mut self, transaction: &Transaction) -> bool {
+        !self.badly_signed.contains(&transaction.id())
+    }
+
+    fn certify(&mut self, claim: &Certificate, by: &Committee) -> Result<Certified, Refusal> {
+        self.node.certificates.verify(claim, by)
+    }
+
+    fn prove(&mut self, delivery: &Delivery) -> Result<Proven, Refusal> {
+        self.proven.get(&delivery.id()).cloned().map_or_else(|| delivery.clone().prove(), Ok)
+    }
+}
+
+fn transactions(block: &Block) -> impl Iterator<Item = &Transaction> {
+    block.items.iter().filter_map(|item| match item {
+        Item::Transaction(transaction) => Some(transaction),
+        Item::Submission(_) => None,
+    })
+}
+
+fn deliveries(block: &Block) -> impl Iterator<Item = &Delivery> {
+    block.items.iter().filter_map(Item::delivery)
+}
+
+fn certificate(item: &Item) -> Option<&Certificate> {
+    let Item::Submission(submission) = item else { return None };
+    match &**submission {
+        Submission::Delivery(delivery) => Some(&delivery.certificate),
+        Submission::Acknowledgement(certificate) => Some(certificate),
+        _ => None,
+    }
+}

@@ -1,0 +1,234 @@
+//! Where transactions and submissions come in from the world.
+//!
+//! Promises that nothing enters the pool from here unchecked, that what is already known costs no
+//! cryptography, and that strangers share one thread for theirs, apart from the relayers who have
+//! brought something true. Does not promise that what it takes will be in a block.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use tidewater_books::{Transaction, TurnedAway};
+use tidewater_proof::{Delivery, LedgerId, Refusal, Sequence, Submission};
+use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
+
+use crate::Replica;
+use crate::candidate::Cached;
+use crate::frame::Frame;
+use crate::node::Node;
+use crate::pool::{Origin, Room};
+
+/// So few signatures are checked sooner than another thread wakes.
+const INLINE: usize = 12;
+/// What a connection waits after handing in something false.
+const PENALTY: Duration = Duration::from_millis(100);
+const GOSSIP_PAUSE: Duration = Duration::from_millis(3);
+
+/// Why a transaction was not taken.
+#[derive(Debug)]
+pub enum Declined {
+    /// The pool is full.
+    TryLater,
+    /// It is not signed by the key that it names.
+    BadSignature,
+    /// The books would not have it.
+    TurnedAway(TurnedAway),
+}
+
+/// What became of a submission.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Relayed {
+    /// It waits for a block.
+    Taken,
+    /// It has been applied or is waiting, or it would change nothing.
+    Redundant,
+    /// It begins too far beyond the lane's cursor.
+    NotYet {
+        /// The first message that is missing.
+        awaited: Sequence,
+    },
+    /// There is no room.
+    TryLater,
+    /// It is invalid, or untimely.
+    Refused(Refusal),
+}
+
+/// One connection's record at the door.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Standing {
+    /// It has brought nothing new yet.
+    #[default]
+    Stranger,
+    /// It has brought something new and true, and nothing false.
+    Proven,
+    /// It has brought something false.
+    Caught,
+}
+
+/// The threads that checking may take.
+pub struct Turns {
+    transactions: Semaphore,
+    proven: Semaphore,
+    strangers: Semaphore,
+    caught: Semaphore,
+}
+
+impl Default for Turns {
+    fn default() -> Self {
+        let [transactions, proven, strangers, caught] = [4, 8, 1, 1].map(Semaphore::new);
+        Self { transactions, proven, strangers, caught }
+    }
+}
+
+impl Turns {
+    async fn wait(&self, standing: Standing) -> Option<SemaphorePermit<'_>> {
+        let queue = match standing {
+            Standing::Stranger => &self.strangers,
+            Standing::Proven => &self.proven,
+            Standing::Caught => &self.caught,
+        };
+        queue.acquire().await.ok()
+    }
+}
+
+impl Replica {
+    /// Takes transactions for a coming block, and returns the positions of those that it declines.
+    pub async fn submit(&self, transactions: Vec<Transaction>) -> Vec<(usize, Declined)> {
+        let mut declined = Vec::new();
+        let (positions, admitted) = {
+            let books = self.node.books.read();
+            let room = self.node.pool.lock().transactions.room(Origin::Client);
+            let (mut positions, mut admitted) = (Vec::new(), Vec::new());
+            for (position, transaction) in transactions.into_iter().enumerate() {
+                match books.admits(&transaction) {
+                    Err(reason) => declined.push((position, Declined::TurnedAway(reason))),
+                    Ok(()) if admitted.len() >= room => {
+                        declined.push((position, Declined::TryLater))
+                    }
+                    Ok(()) => {
+                        positions.push(position);
+                        admitted.push(transaction);
+                    }
+                }
+            }
+            (positions, admitted)
+        };
+        let (network, is_few) = (self.node.genesis().network, admitted.len() <= INLINE);
+        let verify = move || (Transaction::verify_batch(network, &admitted), admitted);
+        let (verdicts, admitted) = if is_few {
+            verify()
+        } else {
+            let _turn = self.turns.transactions.acquire().await;
+            self.node.workers.run(verify).await
+        };
+        let mut taken = Vec::new();
+        let mut pool = self.node.pool.lock();
+        for ((position, transaction), is_signed) in
+            positions.into_iter().zip(admitted).zip(verdicts)
+        {
+            if !is_signed {
+                declined.push((position, Declined::BadSignature));
+            } else if pool.transactions.insert(transaction.clone(), Origin::Client) {
+                taken.push(transaction);
+            } else {
+                declined.push((position, Declined::TryLater));
+            }
+        }
+        if !taken.is_empty() {
+            let _ = self.gossip.try_send(taken);
+            self.node.stirred.notify_one();
+        }
+        declined
+    }
+
+    /// Takes a submission for a coming block. `standing` belongs to the connection that brought it.
+    pub async fn relay(&self, submission: Submission, standing: &mut Standing) -> Relayed {
+        if let Some(known) = self.look_up(&submission) {
+            return known;
+        }
+        let _turn = self.turns.wait(*standing).await;
+        let replica = self.clone();
+        let outcome = self.node.workers.run(move || {
+            let known = replica.look_up(&submission);
+            known.map_or_else(|| take(&replica.node, submission), Ok)
+        });
+        let outcome = outcome.await.unwrap_or_else(Relayed::Refused);
+        match &outcome {
+            Relayed::Taken => {
+                self.node.stirred.notify_one();
+                if *standing == Standing::Stranger {
+                    *standing = Standing::Proven;
+                }
+            }
+            Relayed::Refused(refusal) if !refusal.is_untimely() => {
+                drop(_turn);
+                *standing = Standing::Caught;
+                self.node.workers.sleep(PENALTY).await;
+            }
+            _ => {}
+        }
+        outcome
+    }
+
+    /// Which messages a relayer that can prove `size` of them from `source` should bring next.
+    pub fn claim(&self, source: LedgerId, size: u64) -> Option<Range<Sequence>> {
+        self.node.pool.lock().lane(source)?.claim(self.node.workers.now(), Sequence(size))
+    }
+
+    /// The outcome, if it can be told without any cryptography.
+    fn look_up(&self, submission: &Submission) -> Option<Relayed> {
+        let Submission::Delivery(delivery) = submission else { return None };
+        let found = delivery.lane();
+        let is_ours = found.destination == self.node.ledger && found.source != self.node.ledger;
+        match self.node.pool.lock().lane(found.source).filter(|_| is_ours) {
+            Some(lane) => {
+                Some(lane.room(&delivery.range())).filter(|r| *r != Room::Wanted).map(outcome)
+            }
+            None => Some(Relayed::Refused(Refusal::WrongLane { found })),
+        }
+    }
+}
+
+fn outcome(room: Room) -> Relayed {
+    match room {
+        Room::Wanted => Relayed::Taken,
+        Room::AlreadyApplied | Room::AlreadyHeld => Relayed::Redundant,
+        Room::NotYet { awaited } => Relayed::NotYet { awaited },
+    }
+}
+
+fn take(node: &Node, submission: Submission) -> Result<Relayed, Refusal> {
+    if let Submission::Delivery(delivery) = submission {
+        return take_delivery(node, delivery);
+    }
+    let trust = node.books.read().trust().clone();
+    Ok(match trust.wants(&submission, &mut Cached(&node.certificates))? {
+        false => Relayed::Redundant,
+        true if node.pool.lock().hold(submission) => Relayed::Taken,
+        true => Relayed::TryLater,
+    })
+}
+
+fn take_delivery(node: &Node, delivery: Delivery) -> Result<Relayed, Refusal> {
+    let committee = node.committee_for(&delivery.certificate.checkpoint)?;
+    let proven = delivery.prove()?;
+    node.certificates.verify(&proven.delivery().certificate, &committee)?;
+    let found = proven.delivery().lane();
+    let mut pool = node.pool.lock();
+    Ok(outcome(pool.lane(found.source).ok_or(Refusal::WrongLane { found })?.hold(proven)))
+}
+
+/// Passes clients' transactions on to the peers, a few milliseconds' worth in each frame.
+pub async fn gossip(node: std::sync::Arc<Node>, mut taken: mpsc::Receiver<Vec<Transaction>>) {
+    while let Some(mut transactions) = taken.recv().await {
+        let size = |batch: &[Transaction]| batch.iter().map(|t| t.bytes().len()).sum::<usize>();
+        let mut bytes = size(&transactions);
+        while bytes < crate::pool::limit::TRANSACTION_BYTES
+            && let Ok(more) = taken.try_recv()
+        {
+            bytes += size(&more);
+            transactions.extend(more);
+        }
+        node.peers.broadcast(&Frame::Gossip(transactions));
+        node.workers.sleep(GOSSIP_PAUSE).await;
+    }
+}

@@ -1,0 +1,157 @@
+//! The engine's three channels, carried by the links between the ledger's replicas.
+//!
+//! Like those links they may lose messages, which the engine repairs by repeating and asking.
+
+use std::io;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use bytes::Bytes;
+use commonware_actor::{Feedback, Unreliable};
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_p2p::{BlockedSubscription, Blocker, CheckedSender, LimitedSender, Recipients};
+use commonware_runtime::{IoBuf, IoBufs};
+use commonware_utils::NZUsize;
+use commonware_utils::channel::ring;
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+
+use super::Seats;
+use crate::frame::Frame;
+use crate::peers::Peers;
+
+const BACKLOG: NonZeroUsize = NZUsize!(1024);
+
+/// What one of the engine's messages is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Channel {
+    /// One replica's vote.
+    Votes,
+    /// A quorum's votes.
+    Certificates,
+    /// Requests for missed certificates, and the answers.
+    Repairs,
+}
+
+impl Channel {
+    pub(super) const ALL: [Self; 3] = [Self::Votes, Self::Certificates, Self::Repairs];
+}
+
+type Inlet = mpsc::Sender<(u16, Bytes)>;
+
+/// Where arriving messages go. A channel that nobody listens to drops them.
+#[derive(Clone, Default)]
+pub struct Inlets(Arc<Mutex<[Option<Inlet>; 3]>>);
+
+impl Inlets {
+    /// Takes a channel over from its previous listener.
+    pub fn listen(&self, channel: Channel) -> mpsc::Receiver<(u16, Bytes)> {
+        let (inlet, messages) = mpsc::channel(BACKLOG.get());
+        self.0.lock()[channel as usize] = Some(inlet);
+        messages
+    }
+
+    pub fn deliver(&self, channel: Channel, from: u16, message: Bytes) {
+        if let Some(inlet) = &self.0.lock()[channel as usize] {
+            let _ = inlet.try_send((from, message));
+        }
+    }
+}
+
+pub(super) fn open(
+    channel: Channel,
+    seats: &Seats,
+    peers: &Peers,
+    inlets: &Inlets,
+) -> (Sender, Receiver) {
+    let sender = Sender { channel, seats: seats.clone(), peers: peers.clone() };
+    (sender, Receiver { seats: seats.clone(), messages: inlets.listen(channel) })
+}
+
+#[derive(Clone)]
+pub(super) struct Sender {
+    channel: Channel,
+    seats: Seats,
+    peers: Peers,
+}
+
+pub(super) struct Addressed<'a> {
+    sender: &'a Sender,
+    to: Vec<u16>,
+}
+
+impl LimitedSender for Sender {
+    type PublicKey = PublicKey;
+    type Checked<'a> = Addressed<'a>;
+
+    fn check(&mut self, recipients: Recipients<PublicKey>) -> Result<Addressed<'_>, SystemTime> {
+        let to = match recipients {
+            Recipients::All => self.peers.others().collect(),
+            Recipients::Some(keys) => keys.iter().filter_map(|k| self.seats.replica(k)).collect(),
+            Recipients::One(key) => self.seats.replica(&key).into_iter().collect(),
+        };
+        Ok(Addressed { sender: self, to })
+    }
+}
+
+impl CheckedSender for Addressed<'_> {
+    type PublicKey = PublicKey;
+
+    fn recipients(&self) -> Vec<PublicKey> {
+        self.to.iter().filter_map(|&replica| self.sender.seats.key(replica).cloned()).collect()
+    }
+
+    fn send(self, message: impl Into<IoBufs> + Send, _priority: bool) -> Unreliable<Feedback> {
+        let frame = Frame::Engine(self.sender.channel, message.into().coalesce().into());
+        self.sender.peers.send(self.to, &frame);
+        Unreliable::new(Feedback::Ok)
+    }
+}
+
+pub(super) struct Receiver {
+    seats: Seats,
+    messages: mpsc::Receiver<(u16, Bytes)>,
+}
+
+impl std::fmt::Debug for Receiver {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.messages.fmt(formatter)
+    }
+}
+
+impl commonware_p2p::Receiver for Receiver {
+    type Error = io::Error;
+    type PublicKey = PublicKey;
+
+    async fn recv(&mut self) -> io::Result<(PublicKey, IoBuf)> {
+        while let Some((from, message)) = self.messages.recv().await {
+            if let Some(key) = self.seats.key(from) {
+                return Ok((key.clone(), message.into()));
+            }
+        }
+        Err(io::ErrorKind::BrokenPipe.into())
+    }
+
+    fn capacity(&self) -> NonZeroUsize {
+        BACKLOG
+    }
+}
+
+/// The engine asks to shut out a replica that broke its rules. We go on listening: the culprit may
+/// be an honest replica that lost its disk, and the ledger will need it again.
+#[derive(Clone)]
+pub(super) struct NeverBlock;
+
+impl Blocker for NeverBlock {
+    type PublicKey = PublicKey;
+
+    fn block(&mut self, peer: PublicKey) -> Feedback {
+        tracing::warn!(%peer, "a replica broke the engine's rules");
+        Feedback::Ok
+    }
+
+    fn blocked(&mut self) -> BlockedSubscription<PublicKey> {
+        ring::channel(NonZeroUsize::MIN).1
+    }
+}

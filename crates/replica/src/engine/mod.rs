@@ -1,0 +1,95 @@
+//! The BFT engine, commonware's `simplex`, which puts the digests of blocks in order.
+//!
+//! Promises that all honest replicas are told of one chain of final digests, while at most f lie.
+//! Assumes that it is started only when the replica may vote (see [`crate::join`]).
+//! Never sees a block: making, fetching and keeping those is [`crate::order`]'s work.
+
+mod application;
+mod channels;
+mod seats;
+
+use std::time::Duration;
+
+use commonware_consensus::simplex::elector::RoundRobin;
+use commonware_consensus::simplex::{self, Floor, ForwardPolicy, SkipBudget, SkipPolicy};
+use commonware_consensus::types::{Epoch, ViewDelta};
+use commonware_cryptography::sha256::{self, Sha256};
+use commonware_parallel::Sequential;
+use commonware_runtime::buffer::paged::{CacheRef, page_size};
+use commonware_runtime::{Handle, Storage};
+use commonware_utils::{NZDuration, NZUsize};
+use tidewater_proof::Digest;
+
+pub use application::{Application, Proposal, Request};
+pub use channels::{Channel, Inlets};
+pub use seats::{Decision, Seats};
+
+use crate::Runtime;
+use crate::peers::Peers;
+
+/// One leader's turn. Views that end in a timeout have no block, so views outrun heights.
+pub type View = u64;
+
+/// How long a leader may keep the others waiting for its block.
+pub const LEADER_TIMEOUT: Duration = Duration::from_millis(300);
+
+const JOURNAL: &str = "votes";
+
+/// Where the engine begins, unless its journal has come further.
+pub enum Start {
+    /// At the digest that the ledger's first block names as its parent.
+    Genesis(Digest),
+    /// After a final block. The engine votes in no view up to that block's.
+    After(Decision),
+}
+
+/// Starts voting, until the handle is aborted or the calling task ends.
+pub fn start(
+    context: impl Runtime,
+    seats: &Seats,
+    peers: &Peers,
+    inlets: &Inlets,
+    application: Application,
+    start: Start,
+) -> Handle<()> {
+    let config = simplex::Config {
+        scheme: seats.scheme().clone(),
+        elector: RoundRobin::<Sha256>::default(),
+        blocker: channels::NeverBlock,
+        automaton: application.clone(),
+        relay: application.clone(),
+        reporter: application,
+        track_historical_votes: false,
+        strategy: Sequential,
+        partition: JOURNAL.into(),
+        mailbox_size: NZUsize!(1024),
+        epoch: Epoch::zero(),
+        floor: match start {
+            Start::Genesis(digest) => Floor::Genesis(sha256::Digest(digest.0)),
+            Start::After(decision) => Floor::Finalized(decision.into_finalization()),
+        },
+        replay_buffer: NZUsize!(16 << 10),
+        write_buffer: NZUsize!(16 << 10),
+        page_cache: CacheRef::new(page_size(4096), NZUsize!(16)),
+        leader_timeout: LEADER_TIMEOUT,
+        certification_timeout: LEADER_TIMEOUT * 3,
+        timeout_retry: LEADER_TIMEOUT / 2,
+        view_retention: ViewDelta::new(8),
+        skip: SkipPolicy::Enabled {
+            timeout: LEADER_TIMEOUT * 7 / 2,
+            budget: SkipBudget::default(),
+        },
+        fetch_timeout: NZDuration!(LEADER_TIMEOUT),
+        fetch_retry_delay: Duration::from_millis(20),
+        forward: ForwardPolicy::Disabled,
+    };
+    let [votes, certificates, repairs] =
+        Channel::ALL.map(|channel| channels::open(channel, seats, peers, inlets));
+    simplex::Engine::new(context, config).start(votes, certificates, repairs)
+}
+
+/// The newest view of which the engine's journal holds anything.
+pub async fn journalled_view(storage: &impl Storage) -> Option<View> {
+    let sections = storage.scan(JOURNAL).await.unwrap_or_default();
+    sections.into_iter().filter_map(|name| name.try_into().ok().map(View::from_be_bytes)).max()
+}

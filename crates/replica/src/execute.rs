@@ -1,0 +1,141 @@
+//! Executes final blocks, one after another, and puts what they did on disk.
+//!
+//! Promises that nothing which a block did leaves this module before it is durable, and that after a
+//! restart the books are what they were: the newest snapshot, and the blocks since executed again.
+//! A failed write or sync stops the replica.
+
+use std::sync::Arc;
+
+use tidewater_books::{Books, Charter, Executed};
+use tidewater_proof::{Final, Height, LedgerId, LightClient};
+use tidewater_store::{Held, Store, transfer};
+use tidewater_wire::InboundLane;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::candidate::Candidate;
+use crate::follow::Asker;
+use crate::node::Node;
+use crate::order::Link;
+use crate::pool::Pool;
+use crate::seal::{Durable, Input};
+use crate::workers::spread;
+use crate::{Failure, Runtime, unix_us};
+
+/// Blocks whose signatures are checked side by side during a replay.
+const REPLAYED_AT_ONCE: usize = 32;
+
+pub enum Job {
+    /// The next final block, with its finality proof if that came along.
+    Block { candidate: Arc<Candidate>, proof: Option<Final>, final_us: u64 },
+    /// Jump to the peers' snapshot: the blocks between are gone, or too many.
+    Restore { done: oneshot::Sender<()> },
+}
+
+/// The books as of the newest snapshot on disk.
+pub fn open_books(charter: &Charter, store: &Store) -> Result<Books, Failure> {
+    Ok(match store.latest_snapshot()? {
+        Some((_, snapshot)) => Books::restore(charter.clone(), snapshot)?,
+        None => Books::new(charter.clone()),
+    })
+}
+
+pub struct Executor<R> {
+    pub context: R,
+    pub node: Arc<Node>,
+    pub sealer: mpsc::Sender<Input>,
+}
+
+impl<R: Runtime> Executor<R> {
+    /// Executes again the blocks that were committed after the snapshot.
+    pub async fn replay(&self) -> Result<(), Failure> {
+        let (node, committed) = (&*self.node, self.node.store.committed());
+        let first = node.executed.borrow().height.next();
+        for heights in (first.0..=committed.0).collect::<Vec<_>>().chunks(REPLAYED_AT_ONCE) {
+            let load = |&height: &u64| {
+                let Held::Here(block) = node.store.block_at(Height(height))? else {
+                    return Err(Failure::MissingBlock(Height(height)));
+                };
+                let candidate = Candidate::new(node, block)?;
+                drop(candidate.check(node));
+                Ok(candidate)
+            };
+            for candidate in spread(heights, 4, |share| share.iter().map(load).collect()) {
+                let candidate = candidate?;
+                let proof = node.stored_proof(candidate.block.height)?;
+                let durable = self.commit(&candidate, proof)?;
+                self.hand_on(durable).await;
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn run(self, mut jobs: mpsc::Receiver<Job>) -> Result<(), Failure> {
+        while let Some(job) = jobs.recv().await {
+            match job {
+                Job::Block { candidate, proof, final_us } => {
+                    if !self.node.executed.borrow().is_parent_of(&candidate.block) {
+                        continue;
+                    }
+                    candidate.keep(&self.node)?;
+                    let durable = self.commit(&candidate, proof)?;
+                    self.hand_on(durable).await;
+                    (self.node.timings)(candidate.block.height, final_us, unix_us(&self.context));
+                }
+                Job::Restore { done } => {
+                    self.restore().await?;
+                    let _ = done.send(());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn commit(&self, candidate: &Candidate, proof: Option<Final>) -> Result<Durable, Failure> {
+        let node = &*self.node;
+        let mut verifier = candidate.check(node);
+        let mut books = node.books.write();
+        let executed: Executed = books.execute(&candidate.block, &mut verifier);
+        let books = parking_lot::RwLockWriteGuard::downgrade(books);
+        if proof.as_ref().is_some_and(|proof| *proof.header() != executed.header) {
+            return Err(Failure::Diverged(candidate.block.height));
+        }
+        let inbound = inbound(&books);
+        let snapshot = executed.snapshot_due.then(|| books.clone());
+        node.pool.lock().on_executed(&candidate.block, &executed.header);
+        drop(books);
+        node.store.commit(&executed)?;
+        Ok(Durable { block: candidate.block.clone(), executed, inbound, snapshot, proof })
+    }
+
+    async fn hand_on(&self, durable: Durable) {
+        self.node.on_executed(Link::of_header(&durable.executed.header), &durable.block);
+        let _ = self.sealer.send(Input::Durable(Box::new(durable))).await;
+    }
+
+    async fn restore(&self) -> Result<(), Failure> {
+        let node = &*self.node;
+        let asker = Asker { clock: &self.context, peers: &node.peers };
+        if transfer::restore(&node.store, &asker, node.genesis(), node.peers.me()).await?.is_some()
+        {
+            let books = open_books(&node.charter, &node.store)?;
+            let header = books.header().clone();
+            tracing::info!(height = %header.height, "restored from the peers' snapshot");
+            *node.books.write() = books;
+            *node.pool.lock() = Pool::new(&header);
+            node.executed.send_replace(Link::of_header(&header));
+            let _ = self.sealer.send(Input::Restored(header.height)).await;
+        }
+        Ok(())
+    }
+}
+
+fn inbound(books: &Books) -> Vec<InboundLane> {
+    let lane = |(source, client): (u16, &LightClient)| InboundLane {
+        source: LedgerId(source),
+        cursor: client.cursor(),
+        epoch: client.epoch(),
+        acknowledged: client.acknowledged(),
+        frozen: client.is_frozen(),
+    };
+    (0..).zip(books.light_clients()).map(lane).collect()
+}

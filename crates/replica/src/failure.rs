@@ -1,0 +1,49 @@
+//! Why a replica stops. It stops before it confirms anything that it is not sure of.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use tidewater_proof::{Height, LedgerId, Malformed, Refusal};
+use tidewater_wire::NetworkError;
+use tidewater_wire::keyfile::KeyError;
+
+/// Why a replica cannot start, or cannot go on.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message is its documentation")]
+pub enum Failure {
+    #[error(transparent)]
+    Network(#[from] NetworkError),
+    #[error(transparent)]
+    Key(#[from] KeyError),
+    #[error("this key is not that of a replica of ledger {0}: check `key` and `ledger`")]
+    ForeignKey(LedgerId),
+    #[error("cannot listen on {0}: {1}; stop what uses it, or change the address")]
+    Listen(SocketAddr, io::Error),
+    #[error("cannot use {}: {}", .0.display(), .1)]
+    File(PathBuf, io::Error),
+    #[error(transparent)]
+    Store(#[from] tidewater_store::Error),
+    #[error("the snapshot on disk cannot be read: {0}")]
+    Snapshot(#[from] Malformed),
+    #[error("what is on disk does not verify: {0}")]
+    Unsound(#[from] Refusal),
+    #[error("block {0} is missing from the disk")]
+    MissingBlock(Height),
+    #[error("executing block {0} gave another header than the one that a quorum signed")]
+    Diverged(Height),
+    #[error("a part of the replica has stopped; see the log above")]
+    Stopped,
+}
+
+impl Failure {
+    /// Whether the data on disk is damaged, so that the replica should take it from its peers again.
+    pub fn is_damage(&self) -> bool {
+        matches!(
+            self,
+            Self::Store(tidewater_store::Error::Corrupt { .. })
+                | Self::Snapshot(_)
+                | Self::MissingBlock(_)
+        )
+    }
+}

@@ -1,0 +1,182 @@
+//! Watches how far the peers have come, and catches up when this replica has fallen behind.
+//!
+//! Believes no peer: a block counts only with its finality proof, and a snapshot only if f + 1 vouch
+//! for it. A peer that claims more than it can show costs one question now and then.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use commonware_runtime::Clock;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tidewater_books::Block;
+use tidewater_proof::{Final, Finality};
+use tidewater_store::transfer::{self, Request, Response};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::candidate::Candidate;
+use crate::execute::Job;
+use crate::frame::{Answer, Question};
+use crate::node::Node;
+use crate::order::{Arrival, MAX_LAG};
+use crate::peers::{Heard, Peers};
+use crate::workers::spread;
+use crate::{Failure, Runtime, unix_us};
+
+const POLL_WHILE_JOINING: Duration = Duration::from_millis(25);
+const POLL: Duration = Duration::from_millis(200);
+const STATUS_PATIENCE: Duration = Duration::from_secs(2);
+const TRANSFER_PATIENCE: Duration = Duration::from_secs(2);
+const TEND: Duration = Duration::from_secs(1);
+/// Further behind a snapshot than this, fetching it is quicker than executing the blocks.
+const FAR_BEHIND: u64 = 1000;
+
+/// Asks one peer for its status, for ever. An unanswered question does not hold up the next.
+pub async fn poll(context: impl Runtime, node: Arc<Node>, peer: u16) {
+    let mut asked = FuturesUnordered::new();
+    let (mut next, mut newest_us) = (context.current(), 0);
+    loop {
+        tokio::select! {
+            biased;
+            Some((asked_us, heard)) = asked.next() => {
+                if asked_us >= newest_us {
+                    newest_us = asked_us;
+                    node.peers.note(peer, heard);
+                }
+            }
+            () = context.sleep_until(next) => {
+                asked.push(ask_status(&context, &node, peer));
+                next = context.current() + if node.is_voting() { POLL } else { POLL_WHILE_JOINING };
+            }
+        }
+    }
+}
+
+/// When the question was asked, and what came of it.
+async fn ask_status(clock: &impl Clock, node: &Node, peer: u16) -> (u64, Option<Heard>) {
+    let (question, asked_us) = (Question::Status(node.greeting()), unix_us(clock));
+    let Some(Answer::Status(status)) = node.peers.ask(clock, peer, question, STATUS_PATIENCE).await
+    else {
+        return (asked_us, None);
+    };
+    let then_ms = asked_us.midpoint(unix_us(clock)) / 1000;
+    (
+        asked_us,
+        Some(Heard { ahead_ms: status.clock_ms.wrapping_sub(then_ms).cast_signed(), status }),
+    )
+}
+
+/// The peers, as the store's transfers see them.
+pub struct Asker<'a, C> {
+    pub clock: &'a C,
+    pub peers: &'a Peers,
+}
+
+impl<C: Clock> transfer::Peers for Asker<'_, C> {
+    async fn ask(&self, peer: u16, request: Request) -> Option<Response> {
+        let question = Question::Transfer(request);
+        match self.peers.ask(self.clock, peer, question, TRANSFER_PATIENCE).await? {
+            Answer::Transfer(response) => Some(response),
+            Answer::Status(_) => None,
+        }
+    }
+}
+
+pub struct Follower<R> {
+    pub context: R,
+    pub node: Arc<Node>,
+    pub orderer: mpsc::Sender<Arrival>,
+    pub executor: mpsc::Sender<Job>,
+}
+
+impl<R: Runtime> Follower<R> {
+    pub async fn run(self) {
+        let node = &*self.node;
+        let executed = || node.executed.borrow().height;
+        let mut turn = 0;
+        loop {
+            let before = executed();
+            self.context.sleep(if node.is_voting() { POLL / 2 } else { POLL_WHILE_JOINING }).await;
+            // While blocks keep coming by themselves, a small lead is only the age of our news.
+            let lead = if executed() == before { 0 } else { MAX_LAG };
+            let mut ahead = node.peers.statuses();
+            ahead.retain(|(_, status)| status.sealed.0 > executed().0 + lead);
+            if ahead.is_empty() {
+                continue;
+            }
+            let snapshot = node.peers.vouched(|status| status.snapshot).unwrap_or_default();
+            let is_far = snapshot.0 > executed().0 + FAR_BEHIND;
+            if is_far {
+                self.restore().await;
+            }
+            let mut has_moved = false;
+            for _ in 0..ahead.len() {
+                turn += 1;
+                has_moved = self.fetch_from(ahead[turn % ahead.len()].0).await;
+                if has_moved {
+                    break;
+                }
+            }
+            if !has_moved && !is_far && snapshot > executed() {
+                self.restore().await;
+            }
+        }
+    }
+
+    async fn restore(&self) {
+        let (done, finished) = oneshot::channel();
+        if self.executor.send(Job::Restore { done }).await.is_ok() {
+            let _ = finished.await;
+        }
+    }
+
+    /// Fetches final blocks for as long as the peer has many, and says whether there were any.
+    async fn fetch_from(&self, peer: u16) -> bool {
+        let asker = Asker { clock: &self.context, peers: &self.node.peers };
+        let first = self.node.executed.borrow().height.next();
+        let mut from = first;
+        while let Some(Response::Blocks(blocks)) =
+            transfer::Peers::ask(&asker, peer, Request::Blocks { from }).await
+        {
+            let node = self.node.clone();
+            let checked = self.node.workers.run(move || {
+                spread(&blocks, 16, |share| {
+                    share.iter().map(|sealed| check(&node, sealed)).collect()
+                })
+            });
+            let asked = from;
+            for (candidate, proof) in checked.await.into_iter().map_while(|checked| checked) {
+                if candidate.block.height == from {
+                    from = from.next();
+                    let _ = self.orderer.send(Arrival::Final(Arc::new(candidate), proof)).await;
+                }
+            }
+            if from.0 < asked.0 + 2 {
+                break;
+            }
+        }
+        from > first
+    }
+}
+
+/// Looks after the disk: fetches the history from before a snapshot, and drops what is old.
+pub async fn tend(context: impl Runtime, node: Arc<Node>) -> Result<(), Failure> {
+    loop {
+        context.sleep(TEND).await;
+        // The earlier of two clocks, so that one which has leapt ahead prunes nothing too soon.
+        let now_ms = node.peers.time_ms(&context).min(node.executed.borrow().time_ms);
+        node.store.prune(now_ms)?;
+        if node.is_voting() {
+            let asker = Asker { clock: &context, peers: &node.peers };
+            transfer::backfill(&node.store, &asker, node.genesis(), node.peers.me(), now_ms)
+                .await?;
+        }
+    }
+}
+
+fn check(node: &Node, (proof, block): &(Finality, Block)) -> Option<(Candidate, Final)> {
+    let proof = proof.verify(node.genesis()).ok()?;
+    let candidate = Candidate::new(node, block.clone()).ok()?;
+    let header = proof.header();
+    (header.ledger == node.ledger && header.block == candidate.digest).then_some((candidate, proof))
+}

@@ -1,0 +1,137 @@
+//! Decides when a replica that has just started may vote.
+//!
+//! It cannot tell by itself whether its disk is the one that it had, so it assumes not. It greets its
+//! peers with a random number and follows the ledger in silence until a final block carries that
+//! number. The block was made after this start, so no earlier life of this replica can have voted in
+//! a later view, and from there on voting is safe whatever the disk holds.
+//!
+//! If no such block comes, the ledger needs this replica's vote: it is restarting as a whole, or is
+//! one short. Then the replica goes by its journal. Where the peers show that the journal is not
+//! whole, it waits longer, votes only to leave the views in doubt, and counts as the ledger's fault.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_proof::Height;
+
+use crate::Runtime;
+use crate::engine::{self, Application, Channel, Decision, Seats, Start, View};
+use crate::frame::Status;
+use crate::node::Node;
+
+const POLL: Duration = Duration::from_millis(10);
+/// Long enough for a ledger that can do without us to show it, past our own missed turn.
+const PATIENCE: Duration = engine::LEADER_TIMEOUT.saturating_mul(3);
+const PATIENCE_IN_DOUBT: Duration = engine::LEADER_TIMEOUT.saturating_mul(10);
+
+/// What a starting replica has found out. Every view here was proven by signatures.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Findings {
+    /// The view of a final block that carries our greeting.
+    pub greeted: Option<View>,
+    /// The newest decision.
+    pub decided: View,
+    /// The newest view in our journal.
+    pub journalled: Option<View>,
+    /// The newest view in which a peer saw us vote.
+    pub seen_voting: Option<View>,
+    /// Enough peers answer to make a quorum with us, and we have executed all that they vouch for.
+    pub is_level: bool,
+    /// All peers answer, and too few of them vote to finalize anything without us.
+    pub is_needed: bool,
+    /// For how long nothing has been decided.
+    pub stalled: Duration,
+}
+
+/// Whether to vote.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Wait,
+    /// No vote of an earlier life can be contradicted.
+    Vote,
+    /// Up to this view an earlier life may have voted, and we do not know how.
+    VoteInDoubtThrough(View),
+}
+
+impl Findings {
+    pub fn verdict(&self) -> Verdict {
+        if self.greeted.is_some_and(|view| view <= self.decided) {
+            return Verdict::Vote;
+        }
+        let has_lost_votes =
+            self.seen_voting > self.journalled || (self.journalled.is_none() && self.decided > 0);
+        let is_current = self.journalled.unwrap_or(0) >= self.decided;
+        match (self.is_level, has_lost_votes) {
+            (true, false) if (self.is_needed && is_current) || self.stalled >= PATIENCE => {
+                Verdict::Vote
+            }
+            (true, true) if self.stalled >= PATIENCE_IN_DOUBT => {
+                Verdict::VoteInDoubtThrough(self.seen_voting.unwrap_or(0).max(self.decided) + 1)
+            }
+            _ => Verdict::Wait,
+        }
+    }
+}
+
+/// Follows the ledger until this replica may vote, and then runs the engine.
+pub async fn run(
+    mut context: impl Runtime,
+    node: Arc<Node>,
+    seats: Seats,
+    application: Application,
+) {
+    let mut certificates = node.inlets.listen(Channel::Certificates);
+    let mut findings =
+        Findings { journalled: engine::journalled_view(&context).await, ..Findings::default() };
+    let mut progress = (context.current(), 0);
+    let mut shown = Vec::new();
+    let in_doubt_through = loop {
+        context.sleep(POLL).await;
+        let statuses = node.peers.statuses();
+        let mut proofs: Vec<_> = std::iter::from_fn(|| certificates.try_recv().ok()).collect();
+        for (peer, status) in statuses.iter().filter(|status| !shown.contains(*status)) {
+            proofs.push((*peer, status.decision.clone()));
+            let vote = seats.own_vote(&mut context, status.your_vote.clone());
+            findings.seen_voting = findings.seen_voting.max(vote);
+        }
+        for (_, proof) in proofs {
+            if let Some(decision) = seats.read_decision(&mut context, proof) {
+                application.decide(decision);
+            }
+        }
+        findings.decided = node.decisions.borrow().as_ref().map_or(0, Decision::view);
+        findings.greeted = node.greeted_in();
+        survey(&node, &statuses, &mut findings);
+        if findings.decided != progress.1 || !findings.is_level {
+            progress = (context.current(), findings.decided);
+        }
+        findings.stalled = context.current().duration_since(progress.0).unwrap_or_default();
+        shown = statuses;
+        match findings.verdict() {
+            Verdict::Wait => {}
+            Verdict::Vote => break 0,
+            Verdict::VoteInDoubtThrough(view) => {
+                tracing::warn!(view, "votes were lost, and the ledger cannot go on without us");
+                break view;
+            }
+        }
+    };
+    let start = match node.decisions.borrow().clone() {
+        Some(decision) => Start::After(decision),
+        None => Start::Genesis(node.first_parent),
+    };
+    tracing::info!(view = findings.decided, height = %node.sealed_height(), "caught up; voting");
+    node.on_joined();
+    let application = application.silent_through(in_doubt_through);
+    let engine = context.child("engine");
+    let _ = engine::start(engine, &seats, &node.peers, &node.inlets, application, start).await;
+}
+
+fn survey(node: &Node, statuses: &[(u16, Status)], findings: &mut Findings) {
+    let peers = &node.peers;
+    let vouched = peers.vouched(|status| status.sealed).unwrap_or(Height(0));
+    findings.is_level =
+        statuses.len() + 1 >= peers.quorum() && node.executed.borrow().height >= vouched;
+    let voting = statuses.iter().filter(|(_, status)| status.is_voting).count();
+    findings.is_needed = statuses.len() == peers.others().count() && voting < peers.quorum();
+}

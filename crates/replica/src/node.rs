@@ -1,0 +1,162 @@
+//! What the parts of one replica share. Locks are taken in the order of the fields: books, then pool.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::{Mutex, RwLock};
+use tidewater_books::{Block, Books, Charter, Transaction};
+use tidewater_proof::{
+    Checkpoint, Committee, Digest, Final, Genesis, Height, LedgerId, Refusal, SigningKey,
+};
+use tidewater_store::{Held, Store};
+use tokio::sync::{Notify, broadcast, mpsc, watch};
+
+use crate::certificates::Certificates;
+use crate::engine::{Decision, Inlets, View};
+use crate::order::Link;
+use crate::peers::Peers;
+use crate::pool::{Origin, Pool};
+use crate::workers::Workers;
+use crate::{Failure, Sealed, Timings};
+
+pub struct Node {
+    pub ledger: LedgerId,
+    pub charter: Charter,
+    /// The digest that the first block names as its parent.
+    pub first_parent: Digest,
+    pub key: SigningKey,
+    pub store: Store,
+    pub books: RwLock<Books>,
+    pub pool: Mutex<Pool>,
+    pub certificates: Certificates,
+    pub peers: Peers,
+    pub inlets: Inlets,
+    pub workers: Workers,
+    pub timings: Timings,
+
+    /// The engine's newest decision.
+    pub decisions: watch::Sender<Option<Decision>>,
+    /// The newest block whose effects are on disk.
+    pub executed: watch::Sender<Link>,
+    /// The newest block with a finality proof, once this replica has caught up.
+    pub tip: watch::Sender<Option<Arc<Sealed>>>,
+    pub sealed: broadcast::Sender<Arc<Sealed>>,
+    /// Tells the orderer that something which it may be waiting for has happened.
+    pub stirred: Notify,
+    pub progress: Mutex<Progress>,
+    pub failures: mpsc::Sender<Failure>,
+}
+
+/// How far this replica has come.
+#[derive(Default)]
+pub struct Progress {
+    pub sealed: Height,
+    pub newest: Option<Arc<Sealed>>,
+    /// Our greeting, until we vote. See [`crate::join`].
+    pub greeting: Option<u64>,
+    pub greeted_in: Option<View>,
+    /// The peers' greetings that no executed block carries yet.
+    pub greetings: BTreeMap<u16, (u64, bool)>,
+}
+
+impl Node {
+    pub fn genesis(&self) -> &Genesis {
+        &self.charter.genesis
+    }
+
+    /// Stops the replica.
+    pub fn fail(&self, failure: impl Into<Failure>) {
+        let _ = self.failures.try_send(failure.into());
+    }
+
+    /// The committee whose certificate for this checkpoint the books would believe.
+    pub fn committee_for(&self, checkpoint: &Checkpoint) -> Result<Committee, Refusal> {
+        let books = self.books.read();
+        let unknown = Refusal::UnknownLedger { ledger: checkpoint.source };
+        books.light_client(checkpoint.source).ok_or(unknown)?.committee_for(checkpoint).cloned()
+    }
+
+    pub fn stored_proof(&self, height: Height) -> Result<Option<Final>, Failure> {
+        let Held::Here(record) = self.store.record(height)? else { return Ok(None) };
+        Ok(record.finality.and_then(|proof| proof.verify(self.genesis()).ok()))
+    }
+
+    pub fn sealed_height(&self) -> Height {
+        self.progress.lock().sealed
+    }
+
+    pub fn greeting(&self) -> Option<u64> {
+        self.progress.lock().greeting
+    }
+
+    pub fn is_voting(&self) -> bool {
+        self.greeting().is_none()
+    }
+
+    pub fn greeted_in(&self) -> Option<View> {
+        self.progress.lock().greeted_in
+    }
+
+    /// The greetings that our next block should carry.
+    pub fn greetings(&self) -> Vec<u64> {
+        let progress = self.progress.lock();
+        progress.greetings.values().filter(|(_, is_final)| !is_final).map(|(g, _)| *g).collect()
+    }
+
+    pub fn on_greeting(&self, peer: u16, greeting: Option<u64>) {
+        let greetings = &mut self.progress.lock().greetings;
+        match greeting {
+            None => drop(greetings.remove(&peer)),
+            Some(greeting) if greetings.get(&peer).is_none_or(|(known, _)| *known != greeting) => {
+                greetings.insert(peer, (greeting, false));
+                self.stirred.notify_one();
+            }
+            Some(_) => {}
+        }
+    }
+
+    pub fn on_gossip(&self, transactions: Vec<Transaction>, origin: Origin) {
+        let mut pool = self.pool.lock();
+        for transaction in transactions {
+            pool.transactions.insert(transaction, origin);
+        }
+        self.stirred.notify_one();
+    }
+
+    pub fn on_executed(&self, link: Link, block: &Block) {
+        let mut progress = self.progress.lock();
+        if progress.greeting.is_some_and(|ours| block.greetings.contains(&ours)) {
+            progress.greeted_in.get_or_insert(block.view);
+        }
+        for (greeting, is_final) in progress.greetings.values_mut() {
+            *is_final |= block.greetings.contains(greeting);
+        }
+        self.executed.send_replace(link);
+        self.stirred.notify_one();
+    }
+
+    pub fn on_sealed(&self, sealed: Sealed) {
+        let (sealed, mut progress) = (Arc::new(sealed), self.progress.lock());
+        progress.sealed = sealed.block.height;
+        progress.newest = Some(sealed.clone());
+        if progress.greeting.is_none() {
+            self.tip.send_replace(Some(sealed.clone()));
+            let _ = self.sealed.send(sealed);
+        }
+        self.stirred.notify_one();
+    }
+
+    /// The books have jumped, and until the next block there is no tip that goes with them.
+    pub fn on_restored(&self, height: Height) {
+        let mut progress = self.progress.lock();
+        (progress.sealed, progress.newest) = (height, None);
+        self.tip.send_replace(None);
+        self.stirred.notify_one();
+    }
+
+    pub fn on_joined(&self) {
+        let mut progress = self.progress.lock();
+        progress.greeting = None;
+        self.tip.send_replace(progress.newest.clone());
+    }
+}

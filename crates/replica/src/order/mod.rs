@@ -1,0 +1,312 @@
+//! Between the engine and the books: makes blocks, judges them, and hands the final ones on.
+//!
+//! Promises that the executor gets each final block once, after its parent; that no vote to
+//! finalize is cast before the block is on this replica's disk; and that a replica which is behind
+//! casts none at all. Fetches a missing block from the peers, but leaves a long way to
+//! [`crate::follow`].
+
+mod pace;
+mod tree;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_books::{Block, Item};
+use tidewater_proof::{Digest, Final, Height};
+use tokio::sync::mpsc;
+
+pub use tree::Link;
+use tree::{Branch, Missing, Tree};
+
+use crate::candidate::Candidate;
+use crate::engine::{Proposal, Request, View};
+use crate::execute::Job;
+use crate::frame::Frame;
+use crate::node::Node;
+use crate::pool::limit;
+use crate::{Runtime, unix_us};
+
+/// How many final blocks may await execution and signatures before this replica stops voting.
+pub const MAX_LAG: u64 = 8;
+/// How far a block's time may be ahead of the ledger's.
+const MAX_SKEW_MS: u64 = 1000;
+/// A missing block is most often on its way, so it is asked for only after this long.
+const FETCH_MS: u64 = 30;
+const TICK_MS: u64 = 20;
+
+/// A block from the network.
+pub enum Arrival {
+    /// A peer proposed it, or sent it when asked.
+    Offered(u16, Arc<Candidate>),
+    /// It came with its finality proof.
+    Final(Arc<Candidate>, Final),
+    /// A peer asks for it.
+    Wanted(u16, Digest),
+}
+
+pub struct Orderer<R> {
+    context: R,
+    node: Arc<Node>,
+    jobs: mpsc::Sender<Job>,
+    tree: Tree,
+    /// The last block handed to the executor.
+    settled: Link,
+    requests: Vec<Request>,
+    /// When each recent decision was learned, by its view.
+    learned_us: BTreeMap<View, u64>,
+    /// Blocks whose checks and disk write have begun.
+    begun: BTreeSet<(Height, Digest)>,
+    /// Missing blocks: when to ask next, and how often we have.
+    fetches: BTreeMap<Digest, (u64, usize)>,
+    missing: BTreeSet<Digest>,
+    wake_ms: u64,
+}
+
+impl<R: Runtime> Orderer<R> {
+    pub fn new(context: R, node: Arc<Node>, jobs: mpsc::Sender<Job>, kept: Vec<Candidate>) -> Self {
+        let settled = *node.executed.borrow();
+        let mut tree = Tree::new(settled);
+        kept.into_iter().for_each(|candidate| tree.plant(Arc::new(candidate)));
+        Self {
+            context,
+            node,
+            jobs,
+            tree,
+            settled,
+            requests: Vec::new(),
+            learned_us: BTreeMap::new(),
+            begun: BTreeSet::new(),
+            fetches: BTreeMap::new(),
+            missing: BTreeSet::new(),
+            wake_ms: 0,
+        }
+    }
+
+    pub async fn run(
+        mut self,
+        mut requests: mpsc::Receiver<Request>,
+        mut arrivals: mpsc::Receiver<Arrival>,
+    ) {
+        let node = self.node.clone();
+        let mut decisions = node.decisions.subscribe();
+        loop {
+            let pause = Duration::from_millis(self.step());
+            tokio::select! {
+                biased;
+                Ok(()) = decisions.changed() => {
+                    if let Some(decision) = &*decisions.borrow_and_update() {
+                        self.learned_us.entry(decision.view()).or_insert(unix_us(&self.context));
+                    }
+                }
+                Some(request) = requests.recv() => self.requests.push(request),
+                Some(arrival) = arrivals.recv(), if self.jobs.capacity() > 0 => self.on_arrival(arrival),
+                () = node.stirred.notified() => {}
+                () = self.context.sleep(pause) => {}
+            }
+        }
+    }
+
+    fn on_arrival(&mut self, arrival: Arrival) {
+        match arrival {
+            Arrival::Offered(peer, candidate) => self.tree.offer(peer, candidate),
+            Arrival::Final(candidate, proof) => {
+                self.settle(&candidate, Some(proof));
+            }
+            Arrival::Wanted(peer, digest) => {
+                if let Some(candidate) = self.tree.get(&digest) {
+                    self.node.peers.send([peer], &Frame::Block(candidate.block.clone()));
+                }
+            }
+        }
+    }
+
+    /// Does all that can be done now, and says in how many milliseconds to look again.
+    fn step(&mut self) -> u64 {
+        let now_ms = self.node.peers.time_ms(&self.context);
+        self.wake_ms = now_ms + 10 * TICK_MS;
+        self.follow_executor();
+        self.follow_engine();
+        for request in std::mem::take(&mut self.requests) {
+            let unanswered = self.answer(request, now_ms);
+            self.requests.extend(unanswered);
+        }
+        self.fetch(now_ms);
+        self.wake_ms.saturating_sub(now_ms).max(1)
+    }
+
+    fn follow_executor(&mut self) {
+        let executed = *self.node.executed.borrow();
+        self.tree.advance(executed);
+        self.begun.retain(|(height, _)| *height > executed.height);
+        if executed.height > self.settled.height {
+            self.settled = executed;
+        }
+    }
+
+    fn follow_engine(&mut self) {
+        let Some(decided) = self.node.decisions.borrow().as_ref().map(|d| (d.view(), d.block()))
+        else {
+            return;
+        };
+        if self.learned_us.is_empty() {
+            return;
+        }
+        self.learned_us.entry(decided.0).or_insert(unix_us(&self.context));
+        for candidate in self.branch(decided.1).map_or_else(Vec::new, |branch| branch.blocks) {
+            self.settle(&candidate, None);
+        }
+        if self.settled.digest == decided.1 {
+            self.learned_us.clear();
+        }
+        // Forgetting a time makes a block look as if it had been final later, so forget the ones
+        // that no peer can have needed: by then we are far behind, and others were first.
+        while self.learned_us.len() > 1024 {
+            self.learned_us.pop_last();
+        }
+    }
+
+    /// Hands a final block to the executor, if it is the next and there is room.
+    fn settle(&mut self, candidate: &Arc<Candidate>, proof: Option<Final>) {
+        if !self.settled.is_parent_of(&candidate.block) || self.jobs.capacity() == 0 {
+            return;
+        }
+        self.learned_us = self.learned_us.split_off(&candidate.block.view);
+        let learned_us = self.learned_us.values().next().copied();
+        let final_us = learned_us.unwrap_or_else(|| unix_us(&self.context));
+        self.begin(candidate);
+        if self.jobs.try_send(Job::Block { candidate: candidate.clone(), proof, final_us }).is_ok()
+        {
+            self.settled = Link::of(candidate);
+        }
+    }
+
+    /// Starts writing a block and checking its signatures, both while the vote goes on.
+    fn begin(&mut self, candidate: &Arc<Candidate>) {
+        self.tree.plant(candidate.clone());
+        if !self.begun.insert((candidate.block.height, candidate.digest)) {
+            return;
+        }
+        let (node, kept) = (self.node.clone(), candidate.clone());
+        self.node.workers.start(move || match kept.keep(&node) {
+            Ok(()) => node.stirred.notify_one(),
+            Err(error) => node.fail(error),
+        });
+        if !candidate.block.items.is_empty() {
+            let (node, checked) = (self.node.clone(), candidate.clone());
+            self.node.workers.start(move || drop(checked.check(&node)));
+        }
+    }
+
+    fn branch(&mut self, end: Digest) -> Option<Branch> {
+        self.tree.branch(end).map_err(|Missing(digest)| self.missing.insert(digest)).ok()
+    }
+
+    /// Answers the engine, or gives the request back to be tried again.
+    fn answer(&mut self, request: Request, now_ms: u64) -> Option<Request> {
+        let is_behind = self.settled.height.0 > self.node.sealed_height().0 + MAX_LAG;
+        match request {
+            Request::Propose { ref reply, .. } if reply.is_closed() => None,
+            Request::Verify { ref reply, .. } | Request::Keep { ref reply, .. }
+                if reply.is_closed() =>
+            {
+                None
+            }
+            _ if is_behind => Some(request),
+            Request::Propose { view, parent, reply } => {
+                let reply = self.propose(view, parent, reply, now_ms)?;
+                Some(Request::Propose { view, parent, reply })
+            }
+            Request::Verify { view, parent, block, reply } => {
+                match self.verify(view, parent, block, now_ms) {
+                    Some(verdict) => reply.send(verdict).ok().and(None),
+                    None => Some(Request::Verify { view, parent, block, reply }),
+                }
+            }
+            Request::Keep { block, reply } => match self.is_kept(block) {
+                true => reply.send(true).ok().and(None),
+                false => Some(Request::Keep { block, reply }),
+            },
+        }
+    }
+
+    fn propose(
+        &mut self,
+        view: View,
+        parent: Digest,
+        reply: Proposal,
+        now_ms: u64,
+    ) -> Option<Proposal> {
+        let Some(branch) = self.branch(parent) else { return Some(reply) };
+        let earliest = pace::due_ms(branch.end.time_ms.min(now_ms), true);
+        if now_ms < earliest && branch.end.time_ms <= now_ms {
+            self.wake_ms = self.wake_ms.min(earliest);
+            return Some(reply);
+        }
+        let items = {
+            let pool = self.node.pool.lock();
+            let pending = branch.blocks.iter().filter(|c| c.block.height > pool.executed());
+            pool.select(&pending.map(|c| c.block.clone()).collect::<Vec<_>>(), true)
+        };
+        let greetings = self.node.greetings();
+        let has_work = !items.is_empty() || !greetings.is_empty();
+        let due = pace::due_ms(branch.end.time_ms, has_work);
+        if now_ms < due && branch.end.time_ms <= now_ms {
+            self.wake_ms = self.wake_ms.min(due);
+            return Some(reply);
+        }
+        let (height, time_ms) = (Height(branch.end.height.0 + 1), now_ms.max(branch.end.time_ms));
+        let block = Block { parent, height, view, time_ms, cut: true, greetings, items };
+        let candidate = Arc::new(Candidate::new(&self.node, block).ok()?);
+        self.node.peers.broadcast(&Frame::Block(candidate.block.clone()));
+        self.begin(&candidate);
+        reply.send(candidate.digest);
+        None
+    }
+
+    /// Whether a block may be voted for, once that can be told.
+    fn verify(&mut self, view: View, parent: Digest, digest: Digest, now_ms: u64) -> Option<bool> {
+        let Some(candidate) = self.tree.get(&digest).cloned() else {
+            self.missing.insert(digest);
+            return None;
+        };
+        let block = &candidate.block;
+        let submissions = block.items.iter().filter(|item| matches!(item, Item::Submission(_)));
+        let fits = block.items.len() <= limit::ITEMS
+            && submissions.count() <= limit::SUBMISSIONS
+            && block.greetings.len() <= self.node.peers.others().count();
+        if !(fits && block.view == view && self.branch(parent)?.end.is_parent_of(block)) {
+            return Some(false);
+        }
+        if block.time_ms > now_ms + MAX_SKEW_MS {
+            return None;
+        }
+        self.begin(&candidate);
+        Some(true)
+    }
+
+    fn is_kept(&mut self, digest: Digest) -> bool {
+        let Some(branch) = self.branch(digest) else { return false };
+        branch.blocks.iter().for_each(|candidate| self.begin(candidate));
+        branch.blocks.iter().all(|candidate| candidate.is_kept())
+    }
+
+    /// Asks one peer after another for each block that is still missing.
+    fn fetch(&mut self, now_ms: u64) {
+        let missing = std::mem::take(&mut self.missing);
+        self.fetches.retain(|digest, _| missing.contains(digest));
+        let ahead = self.node.peers.vouched(|status| status.sealed).unwrap_or(Height(0));
+        if ahead.0 > self.settled.height.0 + 4 * MAX_LAG {
+            return;
+        }
+        for digest in missing {
+            let (due_ms, asked) = self.fetches.entry(digest).or_insert((now_ms + FETCH_MS, 0));
+            if now_ms >= *due_ms {
+                let peer = self.node.peers.others().cycle().nth(*asked % 64);
+                self.node.peers.send(peer, &Frame::Wanted(digest));
+                (*due_ms, *asked) = (now_ms + FETCH_MS, *asked + 1);
+            }
+            self.wake_ms = self.wake_ms.min(*due_ms);
+        }
+    }
+}

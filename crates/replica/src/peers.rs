@@ -1,0 +1,140 @@
+//! The other replicas of the ledger: telling them, asking them, and what they last said.
+//!
+//! Links authenticate their sender and may lose any frame. What one peer says is only a hint;
+//! what f + 1 say is true of at least one honest replica.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use commonware_runtime::Clock;
+use parking_lot::Mutex;
+use tidewater_proof::{Encode, faults, quorum};
+use tidewater_wire::Class;
+use tokio::sync::oneshot;
+
+use crate::frame::{Answer, Frame, Question, Status};
+
+/// The way out to the ledger's other replicas: real sockets, or a simulation's.
+pub trait Links: Send + Sync + 'static {
+    /// Sends a frame or loses it. Never blocks.
+    fn send(&self, peer: u16, class: Class, frame: Bytes);
+}
+
+/// A peer's newest status, and how its clock differs from ours.
+#[derive(Clone)]
+pub struct Heard {
+    pub status: Status,
+    pub ahead_ms: i64,
+}
+
+#[derive(Default)]
+struct Memory {
+    next_question: u64,
+    awaited: BTreeMap<(u16, u64), oneshot::Sender<Answer>>,
+    heard: BTreeMap<u16, Heard>,
+}
+
+#[derive(Clone)]
+pub struct Peers {
+    links: Arc<dyn Links>,
+    me: u16,
+    replicas: u16,
+    memory: Arc<Mutex<Memory>>,
+}
+
+impl Peers {
+    /// Questions are numbered from the random `first_question`, so that an answer which was on its
+    /// way to this replica's previous life is not taken for a fresh one.
+    pub fn new(links: Arc<dyn Links>, me: u16, replicas: u16, first_question: u64) -> Self {
+        let memory = Memory { next_question: first_question, ..Memory::default() };
+        Self { links, me, replicas, memory: Arc::new(Mutex::new(memory)) }
+    }
+
+    pub fn me(&self) -> u16 {
+        self.me
+    }
+
+    pub fn others(&self) -> impl Iterator<Item = u16> + Clone + use<> {
+        let (me, replicas) = (self.me, self.replicas);
+        (me + 1..replicas).chain(0..me)
+    }
+
+    pub fn faults(&self) -> usize {
+        faults(self.replicas.into())
+    }
+
+    pub fn quorum(&self) -> usize {
+        quorum(self.replicas.into())
+    }
+
+    pub fn send(&self, to: impl IntoIterator<Item = u16>, frame: &Frame) {
+        let (class, bytes) = (frame.class(), frame.to_bytes());
+        for peer in to.into_iter().filter(|&peer| peer != self.me) {
+            self.links.send(peer, class, bytes.clone());
+        }
+    }
+
+    pub fn broadcast(&self, frame: &Frame) {
+        self.send(self.others(), frame);
+    }
+
+    pub async fn ask(
+        &self,
+        clock: &impl Clock,
+        peer: u16,
+        question: Question,
+        patience: Duration,
+    ) -> Option<Answer> {
+        let (reply, answer) = oneshot::channel();
+        let number = {
+            let mut memory = self.memory.lock();
+            let number = memory.next_question.wrapping_add(1);
+            memory.next_question = number;
+            memory.awaited.retain(|_, reply| !reply.is_closed());
+            memory.awaited.insert((peer, number), reply);
+            number
+        };
+        self.send([peer], &Frame::Ask(number, question));
+        clock.timeout(patience, answer).await.ok()?.ok()
+    }
+
+    pub fn on_answer(&self, peer: u16, number: u64, answer: Answer) {
+        if let Some(reply) = self.memory.lock().awaited.remove(&(peer, number)) {
+            let _ = reply.send(answer);
+        }
+    }
+
+    /// Records a peer's status, or with `None` that it has fallen silent.
+    pub fn note(&self, peer: u16, heard: Option<Heard>) {
+        let known = &mut self.memory.lock().heard;
+        match heard {
+            Some(heard) => known.insert(peer, heard),
+            None => known.remove(&peer),
+        };
+    }
+
+    /// The newest status of each peer that answers.
+    pub fn statuses(&self) -> Vec<(u16, Status)> {
+        self.memory.lock().heard.iter().map(|(&peer, heard)| (peer, heard.status.clone())).collect()
+    }
+
+    /// The greatest value that f + 1 peers reach, and so at least one honest peer.
+    pub fn vouched<T: Ord>(&self, value: impl Fn(&Status) -> T) -> Option<T> {
+        let mut values: Vec<T> =
+            self.memory.lock().heard.values().map(|h| value(&h.status)).collect();
+        values.sort_unstable();
+        values.into_iter().rev().nth(self.faults())
+    }
+
+    /// The ledger's time in Unix milliseconds: the median of its replicas' clocks, so that a replica
+    /// whose own is wrong still makes and accepts the same blocks as the others.
+    pub fn time_ms(&self, clock: &impl Clock) -> u64 {
+        let mut ahead: Vec<i64> = self.memory.lock().heard.values().map(|h| h.ahead_ms).collect();
+        ahead.push(0);
+        ahead.sort_unstable();
+        let median = if ahead.len() > 2 * self.faults() { ahead[ahead.len() / 2] } else { 0 };
+        (crate::unix_us(clock) / 1000).saturating_add_signed(median)
+    }
+}

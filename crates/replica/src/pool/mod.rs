@@ -1,0 +1,153 @@
+//! What waits for a block: transactions, deliveries, and the rarer submissions.
+//!
+//! Everything here is bounded, and none of it is promised: whoever handed it in sends it again.
+//! An item leaves when a block that holds it has been executed, or when it is of no more use.
+
+mod lane;
+mod transactions;
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
+
+use tidewater_books::{Block, Item};
+use tidewater_proof::{Digest, Header, Height, LedgerId, Proven, Sequence, Submission};
+
+pub use lane::{Lane, Room};
+pub use transactions::{Origin, Transactions};
+
+/// What one block may hold. A replica does not vote for a larger one.
+pub mod limit {
+    /// Transactions and submissions together.
+    pub const ITEMS: usize = 8192;
+    /// Submissions: each may cost a signature check of a millisecond or more.
+    pub const SUBMISSIONS: usize = 96;
+    /// Bytes of transactions, which the first may exceed.
+    pub const TRANSACTION_BYTES: usize = 4 << 20;
+    /// Bytes of delivered messages, which each lane's first delivery may exceed.
+    pub const DELIVERY_BYTES: usize = 12 << 20;
+}
+
+const MAX_RARE: usize = 32;
+
+pub struct Pool {
+    executed: Height,
+    pub transactions: Transactions,
+    lanes: Vec<Lane>,
+    /// Handovers, evidence and the like, in the order in which they came.
+    rare: Vec<Item>,
+    acknowledgements: BTreeMap<LedgerId, (Height, Item)>,
+}
+
+impl Pool {
+    /// An empty pool for the ledger as of `header`.
+    pub fn new(header: &Header) -> Self {
+        Self {
+            executed: header.height,
+            transactions: Transactions::default(),
+            lanes: header.applied.iter().map(|&cursor| Lane::new(Sequence(cursor))).collect(),
+            rare: Vec::new(),
+            acknowledgements: BTreeMap::new(),
+        }
+    }
+
+    /// The height that the pool has been brought up to.
+    pub fn executed(&self) -> Height {
+        self.executed
+    }
+
+    pub fn lane(&mut self, source: LedgerId) -> Option<&mut Lane> {
+        self.lanes.get_mut(usize::from(source.0))
+    }
+
+    /// The waiting delivery of this id, whose messages need not be hashed again.
+    pub fn proven(&self, id: &Digest) -> Option<Proven> {
+        self.lanes.iter().find_map(|lane| lane.get(id)).cloned()
+    }
+
+    /// Holds a submission other than a delivery, which the books want. False if there is no room.
+    pub fn hold(&mut self, submission: Submission) -> bool {
+        if let Submission::Acknowledgement(certificate) = &submission {
+            let (source, height) = (certificate.checkpoint.source, certificate.checkpoint.height);
+            if self.acknowledgements.get(&source).is_none_or(|(held, _)| *held < height) {
+                self.acknowledgements.insert(source, (height, submission.into()));
+            }
+            return true;
+        }
+        let item = Item::from(submission);
+        let is_held = self.rare.iter().any(|held| held.id() == item.id());
+        let has_room = self.rare.len() < MAX_RARE;
+        if !is_held && has_room {
+            self.rare.push(item);
+        }
+        is_held || has_room
+    }
+
+    /// The items of a block that follows `pending`, the blocks not yet executed, oldest first.
+    pub fn select(&self, pending: &[Arc<Block>], with_transactions: bool) -> Vec<Item> {
+        let pending_items = || pending.iter().flat_map(|block| &block.items);
+        let taken: HashSet<Digest> = pending_items()
+            .filter(|item| with_transactions || matches!(item, Item::Submission(_)))
+            .map(Item::id)
+            .collect();
+        let acknowledgements = self.acknowledgements.values().map(|(_, item)| item);
+        let others = self.rare.iter().chain(acknowledgements).filter(|i| !taken.contains(&i.id()));
+        let mut items: Vec<Item> = others.take(limit::SUBMISSIONS / 2).cloned().collect();
+
+        let mut cursors: Vec<Sequence> = self.lanes.iter().map(Lane::cursor).collect();
+        for item in pending_items() {
+            if let Some(delivery) = item.delivery()
+                && let run = &delivery.excerpt.run
+                && let Some(cursor) = cursors.get_mut(usize::from(run.lane().source.0))
+                && run.first() <= *cursor
+            {
+                *cursor = run.end().max(*cursor);
+            }
+        }
+        self.select_deliveries(cursors, &mut items);
+
+        if with_transactions {
+            let chosen = self.transactions.select(&taken, limit::ITEMS - items.len());
+            items.extend(chosen.map(Item::Transaction));
+        }
+        items
+    }
+
+    /// Lanes take turns, so that one lane's backlog does not hold up another's live traffic.
+    fn select_deliveries(&self, mut cursors: Vec<Sequence>, items: &mut Vec<Item>) {
+        let mut bytes = 0;
+        for turn in 0.. {
+            let before = items.len();
+            for (lane, cursor) in self.lanes.iter().zip(&mut cursors) {
+                let Some(proven) = lane.next(*cursor) else { continue };
+                let run = &proven.delivery().excerpt.run;
+                let fits = bytes + run.packed().len() <= limit::DELIVERY_BYTES
+                    || (turn == 0 && bytes <= 2 * limit::DELIVERY_BYTES);
+                if fits && items.len() < limit::SUBMISSIONS {
+                    bytes += run.packed().len();
+                    *cursor = run.end();
+                    items.push(Submission::Delivery(proven.delivery().clone()).into());
+                }
+            }
+            if items.len() == before {
+                break;
+            }
+        }
+    }
+
+    /// Drops what an executed block held, and what it overtook.
+    pub fn on_executed(&mut self, block: &Block, header: &Header) {
+        self.executed = header.height;
+        let mut submissions = HashSet::new();
+        for item in &block.items {
+            match item {
+                Item::Transaction(transaction) => self.transactions.remove(&transaction.id()),
+                Item::Submission(_) => drop(submissions.insert(item.id())),
+            }
+        }
+        self.rare.retain(|item| !submissions.contains(&item.id()));
+        self.acknowledgements.retain(|_, (_, item)| !submissions.contains(&item.id()));
+        for (lane, &cursor) in self.lanes.iter_mut().zip(&header.applied) {
+            lane.advance(Sequence(cursor), |id| submissions.contains(id));
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! Transactions that wait for a block, first come first served.
+//!
+//! Clients and each peer have a share of their own, so that none can crowd out another.
+//! What a peer passed on has not been checked: its signature is checked once it is in a block.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use tidewater_books::Transaction;
+use tidewater_proof::Digest;
+
+use super::limit;
+
+/// Who handed a transaction in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Origin {
+    /// A client. We checked the signature.
+    Client,
+    /// Another replica, which says that it did.
+    Peer(u16),
+}
+
+/// How much of the pool one origin fills.
+#[derive(Clone, Copy, Default)]
+struct Share {
+    count: usize,
+    bytes: usize,
+}
+
+/// Enough to ride out a leader's timeout at the highest rate; a longer queue only adds waiting.
+const SHARE: Share = Share { count: 16_384, bytes: 24 << 20 };
+
+#[derive(Default)]
+pub struct Transactions {
+    arrivals: u64,
+    queue: BTreeMap<u64, (Transaction, Origin)>,
+    places: HashMap<Digest, u64>,
+    shares: BTreeMap<Origin, Share>,
+}
+
+impl Transactions {
+    pub fn len(&self) -> usize {
+        self.queue.len()
+    }
+
+    pub fn origin(&self, id: &Digest) -> Option<Origin> {
+        self.queue.get(self.places.get(id)?).map(|(_, origin)| *origin)
+    }
+
+    /// How many more transactions `origin` may hand in.
+    pub fn room(&self, origin: Origin) -> usize {
+        let share = self.shares.get(&origin).copied().unwrap_or_default();
+        if share.bytes < SHARE.bytes { SHARE.count.saturating_sub(share.count) } else { 0 }
+    }
+
+    /// False if there is no room. A transaction that is already here keeps its place.
+    pub fn insert(&mut self, transaction: Transaction, origin: Origin) -> bool {
+        if self.places.contains_key(&transaction.id()) {
+            return true;
+        }
+        if self.room(origin) == 0 {
+            return false;
+        }
+        let share = self.shares.entry(origin).or_default();
+        share.count += 1;
+        share.bytes += transaction.bytes().len();
+        self.arrivals += 1;
+        self.places.insert(transaction.id(), self.arrivals);
+        self.queue.insert(self.arrivals, (transaction, origin));
+        true
+    }
+
+    pub fn remove(&mut self, id: &Digest) {
+        let held = self.places.remove(id).and_then(|place| self.queue.remove(&place));
+        if let Some((transaction, origin)) = held {
+            let share = self.shares.entry(origin).or_default();
+            share.count -= 1;
+            share.bytes -= transaction.bytes().len();
+        }
+    }
+
+    /// The oldest that are not `taken`, as many as fit in a block.
+    pub fn select(
+        &self,
+        taken: &HashSet<Digest>,
+        most: usize,
+    ) -> impl Iterator<Item = Transaction> {
+        let mut bytes = 0;
+        let waiting = self.queue.values().map(|(transaction, _)| transaction);
+        let fits = move |transaction: &&Transaction| {
+            let is_first = bytes == 0;
+            bytes += transaction.bytes().len();
+            is_first || bytes <= limit::TRANSACTION_BYTES
+        };
+        waiting.filter(|t| !taken.contains(&t.id())).take(most).take_while(fits).cloned()
+    }
+}

@@ -1,0 +1,185 @@
+//! A replica as a process: its configuration, its folder and its sockets.
+//!
+//! Data that turns out to be damaged is set aside, and the replica starts again from its peers.
+
+use std::fs::OpenOptions;
+use std::io::{self, Write};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use commonware_runtime::Runner;
+use serde::{Deserialize, Serialize};
+use tidewater_books::Charter;
+use tidewater_proof::{LedgerId, SigningKey};
+use tidewater_store::{Disk, Folder, Options, Store};
+use tidewater_wire::tonic::service::Routes;
+use tidewater_wire::{Class, Dialer, Limits, Mesh, Metrics, Network, Proxy, keyfile};
+
+use crate::{Failure, Links, Replica, Runtime, Setup, Timings};
+
+/// A replica's TOML file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The network's description. The ledger's file of account keys lies beside it.
+    pub network: PathBuf,
+    /// Which ledger this is a replica of.
+    pub ledger: LedgerId,
+    /// The replica's secret key, which says which replica it is.
+    pub key: PathBuf,
+    /// The folder that holds all of its data.
+    pub data: PathBuf,
+    /// Where clients and peers reach it.
+    pub listen: SocketAddr,
+    /// Where it serves its metrics and health.
+    pub metrics: Option<SocketAddr>,
+    /// For how long receipts, notices and acknowledged messages are kept.
+    #[serde(default = "Config::default_retention_s")]
+    pub retention_s: u64,
+    /// A file that gets a line for each block: its height, when it was final, when it was on disk.
+    pub timings: Option<PathBuf>,
+    /// A proxy through which to reach its peers.
+    pub proxy: Option<Proxy>,
+}
+
+impl Config {
+    /// Ten minutes.
+    pub fn default_retention_s() -> u64 {
+        600
+    }
+
+    /// Reads the file, whose paths are relative to its own folder.
+    pub fn load(file: &Path) -> Result<Self, Failure> {
+        let read = || toml::from_str(&std::fs::read_to_string(file)?).map_err(io::Error::other);
+        let mut config: Self = read().map_err(|error| Failure::File(file.into(), error))?;
+        let paths = [&mut config.network, &mut config.key, &mut config.data];
+        for path in paths.into_iter().chain(&mut config.timings) {
+            *path = file.with_file_name("").join(&*path);
+        }
+        Ok(config)
+    }
+}
+
+/// What stands between a replica and its sockets. The defaults are an ordinary replica's.
+pub trait Front {
+    /// The way out to the peers.
+    fn links(&self, mesh: Mesh) -> Arc<dyn Links> {
+        Arc::new(mesh)
+    }
+
+    /// What is served to clients.
+    fn routes(&self, replica: Replica) -> Routes {
+        let _ = replica;
+        Routes::default()
+    }
+}
+
+struct Plain;
+
+impl Front for Plain {}
+
+impl Links for Mesh {
+    fn send(&self, peer: u16, class: Class, frame: Bytes) {
+        Mesh::send(self, peer, class, frame);
+    }
+}
+
+/// Runs a replica until it fails.
+pub fn run(config: &Config) -> Failure {
+    run_with(config, &Plain)
+}
+
+/// Runs a replica behind another front than its own.
+pub fn run_with(config: &Config, front: &impl Front) -> Failure {
+    match Process::prepare(config) {
+        Ok(process) => process.run(front),
+        Err(failure) => failure,
+    }
+}
+
+struct Process<'a> {
+    config: &'a Config,
+    network: Network,
+    charter: Charter,
+    key: SigningKey,
+    disk: Arc<dyn Disk>,
+}
+
+impl<'a> Process<'a> {
+    fn prepare(config: &'a Config) -> Result<Self, Failure> {
+        let network = Network::load(&config.network)?;
+        let key = keyfile::read_signing_key(&config.key)?;
+        let keys = network.read_keys(&config.network, config.ledger)?;
+        let rules = network.description().parameters;
+        let mut charter = Charter::new((**network.genesis()).clone(), config.ledger, keys);
+        charter.assets = rules.assets;
+        charter.opening_balance = rules.opening_balance;
+        charter.lane_limit = rules.lane_limit;
+        charter.snapshots.ms = rules.snapshot_ms;
+        let disk = Arc::new(Folder::open(config.data.join("store"))?);
+        Ok(Self { config, network, charter, key, disk })
+    }
+
+    fn run(&self, front: &impl Front) -> Failure {
+        let mut is_repaired = false;
+        loop {
+            let runtime = commonware_runtime::tokio::Config::new()
+                .with_worker_threads(2)
+                .with_storage_directory(self.config.data.join("engine"));
+            let runner = commonware_runtime::tokio::Runner::new(runtime);
+            let Err(failure) = runner.start(|context| self.serve(context, front));
+            if !failure.is_damage() || std::mem::replace(&mut is_repaired, true) {
+                return failure;
+            }
+            tracing::error!(%failure, "setting the data aside, to take it from the peers again");
+            if let Err(error) = Store::set_aside(&*self.disk) {
+                return error.into();
+            }
+        }
+    }
+
+    async fn serve(
+        &self,
+        context: impl Runtime,
+        front: &impl Front,
+    ) -> Result<std::convert::Infallible, Failure> {
+        let Self { config, network, charter, key, disk } = self;
+        let contacts = network.replica_contacts(config.ledger);
+        let me = contacts.iter().position(|contact| contact.identity == key.verifying_key());
+        let me = me.ok_or(Failure::ForeignKey(config.ledger))? as u16;
+        let listen = |at| tidewater_wire::listen(at).map_err(|error| Failure::Listen(at, error));
+        let (listener, watched) = (listen(config.listen)?, config.metrics.map(listen).transpose()?);
+
+        let mut options = Options::new(network.id(), config.ledger, network.ledgers().len() as u16);
+        options.retention_ms = config.retention_s.saturating_mul(1000);
+        let store = Store::open(disk.clone(), options)?;
+        let dialer = Dialer::new(key).through(config.proxy.clone());
+        let (mesh, inbox, peer_service) = Mesh::start(&dialer, contacts, me);
+        let (charter, links, timings) = (charter.clone(), front.links(mesh), timings(config)?);
+        let setup = Setup { charter, key: key.clone(), store, links, inbox, timings };
+        let (replica, failure) = Replica::start(context.child("replica"), setup)?;
+
+        if let Some(listener) = watched {
+            let metrics = Metrics::new();
+            tokio::spawn(crate::metrics::report(replica.clone(), metrics.clone()));
+            tokio::spawn(metrics.serve(listener));
+        }
+        let (routes, network, key) = (front.routes(replica), network.clone(), key.clone());
+        tokio::spawn(async move {
+            let (routes, known) = (routes.add_service(peer_service), move |k: &_| network.knows(k));
+            tidewater_wire::serve(listener, &key, routes, Limits::default(), known).await;
+        });
+        Err(failure.await)
+    }
+}
+
+fn timings(config: &Config) -> Result<Timings, Failure> {
+    let Some(path) = &config.timings else { return Ok(Box::new(|_, _, _| {})) };
+    let file = OpenOptions::new().create(true).append(true).open(path);
+    let file = file.map_err(|error| Failure::File(path.clone(), error))?;
+    Ok(Box::new(move |height, final_us, stored_us| {
+        let _ = (&file).write_all(format!("{} {final_us} {stored_us}\n", height.0).as_bytes());
+    }))
+}

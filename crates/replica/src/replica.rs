@@ -1,0 +1,225 @@
+//! Puts one replica together, on any runtime and any links, and is the handle that the world holds.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use tidewater_books::{Block, Books, Charter, Executed, Transaction};
+use tidewater_proof::{Final, Height, SigningKey};
+use tidewater_store::Store;
+use tidewater_wire::InboundLane;
+use tokio::sync::{Notify, broadcast, mpsc, oneshot, watch};
+
+use crate::candidate::Candidate;
+use crate::certificates::Certificates;
+use crate::door::{self, Turns};
+use crate::engine::{Application, Inlets, Seats};
+use crate::execute::{Executor, open_books};
+use crate::follow::{self, Follower};
+use crate::node::{Node, Progress};
+use crate::order::{Link, MAX_LAG, Orderer};
+use crate::peers::{Links, Peers};
+use crate::pool::Pool;
+use crate::router::Router;
+use crate::seal::Sealer;
+use crate::workers::Workers;
+use crate::{Failure, Runtime, join};
+
+/// Told of each block: its height, when it was known to be final and when it was on disk (Unix µs).
+pub type Timings = Box<dyn Fn(Height, u64, u64) + Send + Sync>;
+
+/// What a replica is made of.
+pub struct Setup {
+    /// The ledger's genesis and rules.
+    pub charter: Charter,
+    /// This replica's key, which is one of those in the genesis.
+    pub key: SigningKey,
+    /// Its disk, but for the engine's journal, which is the runtime's storage.
+    pub store: Store,
+    /// The way to its peers.
+    pub links: Arc<dyn Links>,
+    /// The frames from them.
+    pub inbox: mpsc::Receiver<(u16, Bytes)>,
+    /// Where it reports its times.
+    pub timings: Timings,
+}
+
+/// A final block that a quorum has on disk, and what it did.
+#[derive(Debug)]
+pub struct Sealed {
+    /// The header, and its proof.
+    pub finality: Final,
+    /// The block.
+    pub block: Arc<Block>,
+    /// What it did.
+    pub executed: Executed,
+    /// Each inbound lane after it.
+    pub inbound: Vec<InboundLane>,
+}
+
+/// A running replica.
+#[derive(Clone)]
+pub struct Replica {
+    pub(crate) node: Arc<Node>,
+    pub(crate) turns: Arc<Turns>,
+    pub(crate) gossip: mpsc::Sender<Vec<Transaction>>,
+}
+
+impl Replica {
+    /// Starts a replica, which stops when the calling task ends. The future ends if it fails first.
+    pub fn start<R: Runtime>(
+        mut context: R,
+        setup: Setup,
+    ) -> Result<(Self, impl Future<Output = Failure> + Send + use<R>), Failure> {
+        let Setup { charter, key, store, links, inbox, timings } = setup;
+        let (genesis, ledger) = (&charter.genesis, charter.ledger);
+        let replicas = &genesis.ledger(ledger)?.replicas;
+        let me = (0..).zip(replicas).find(|(_, known)| **known == key.verifying_key());
+        let (Some((me, _)), Some(seats)) = (me, Seats::new(genesis, ledger, &key)) else {
+            return Err(Failure::ForeignKey(ledger));
+        };
+        let peers = Peers::new(links, me, replicas.len() as u16, context.next_u64());
+        let books = open_books(&charter, &store)?;
+        let header = books.header().clone();
+        let (failures, mut failed) = mpsc::channel(1);
+        let greeting = Some(context.next_u64());
+        let node = Arc::new(Node {
+            ledger,
+            first_parent: Books::first_parent(&charter),
+            charter,
+            key,
+            store,
+            books: RwLock::new(books),
+            pool: Mutex::new(Pool::new(&header)),
+            certificates: Certificates::default(),
+            peers,
+            inlets: Inlets::default(),
+            workers: Workers::new(context.child("workers")),
+            timings,
+            decisions: watch::Sender::new(None),
+            executed: watch::Sender::new(Link::of_header(&header)),
+            tip: watch::Sender::new(None),
+            sealed: broadcast::Sender::new(32),
+            stirred: Notify::new(),
+            progress: Mutex::new(Progress {
+                sealed: header.height,
+                greeting,
+                ..Progress::default()
+            }),
+            failures,
+        });
+        let (gossip, taken) = mpsc::channel(4096);
+        let replica = Self { node: node.clone(), turns: Arc::default(), gossip };
+        let gossip = door::gossip(node.clone(), taken);
+        context.child("gossip").spawn(|_| gossip);
+        let life = context.child("life").spawn(|context| live(context, node, seats, inbox));
+        let failure = async move {
+            tokio::select! {
+                biased;
+                Some(failure) = failed.recv() => failure,
+                ended = life => ended.map_or(Failure::Stopped, |Err(failure)| failure),
+            }
+        };
+        Ok((replica, failure))
+    }
+
+    /// The ledger's genesis and rules.
+    pub fn charter(&self) -> &Charter {
+        &self.node.charter
+    }
+
+    /// What is on disk. It may be a few blocks ahead of the [tip](Self::tip).
+    pub fn store(&self) -> &Store {
+        &self.node.store
+    }
+
+    /// The books. They may be ahead of the disk: wait for the [tip](Self::tip) to reach their height
+    /// before telling anyone what they say. Execution waits while they are held.
+    pub fn books(&self) -> RwLockReadGuard<'_, Books> {
+        self.node.books.read()
+    }
+
+    /// The newest sealed block, or `None` while this replica has not caught up.
+    pub fn tip(&self) -> watch::Receiver<Option<Arc<Sealed>>> {
+        self.node.tip.subscribe()
+    }
+
+    /// Each new tip. Heights jump when the replica takes a snapshot from its peers.
+    pub fn sealed(&self) -> broadcast::Receiver<Arc<Sealed>> {
+        self.node.sealed.subscribe()
+    }
+
+    /// How many transactions wait for a block.
+    pub fn pending(&self) -> usize {
+        self.node.pool.lock().transactions.len()
+    }
+
+    /// Stops the replica, because its disk was found to be damaged.
+    pub fn fail(&self, error: tidewater_store::Error) {
+        self.node.fail(error);
+    }
+}
+
+/// Starts each part, and ends when one that the others cannot do without ends.
+async fn live(
+    context: impl Runtime,
+    node: Arc<Node>,
+    seats: Seats,
+    inbox: mpsc::Receiver<(u16, Bytes)>,
+) -> Result<Infallible, Failure> {
+    let (to_orderer, arrivals) = mpsc::channel(64);
+    let (to_sealer, durable) = mpsc::channel(256);
+    let (to_executor, jobs) = mpsc::channel(2 * MAX_LAG as usize);
+    let (from_engine, requests) = mpsc::channel(64);
+    let task = |label| (context.child(label), node.clone());
+
+    let (seal, its_node) = task("seal");
+    let sealer = seal.dedicated().spawn(|context| Sealer::new(context, its_node).run(durable));
+    let router = Router::new(node.clone(), to_orderer.clone(), to_sealer.clone());
+    context.child("route").spawn(|_| router.run(inbox));
+
+    let (replayed, has_replayed) = oneshot::channel();
+    let (execute, its_node) = task("execute");
+    let executor = execute.dedicated().spawn(|context| async move {
+        let executor = Executor { context, node: its_node, sealer: to_sealer };
+        executor.replay().await?;
+        let _ = replayed.send(());
+        executor.run(jobs).await
+    });
+    if has_replayed.await.is_err() {
+        return Err(why(executor.await));
+    }
+
+    let kept = node.store.unsettled_blocks()?.into_iter().map(|block| Candidate::new(&node, block));
+    let kept = kept.collect::<Result<_, _>>()?;
+    let ((order, its_node), jobs) = (task("order"), to_executor.clone());
+    let orderer =
+        order.spawn(|context| Orderer::new(context, its_node, jobs, kept).run(requests, arrivals));
+    for peer in node.peers.others() {
+        let (poll, node) = task("poll");
+        poll.spawn(move |context| follow::poll(context, node, peer));
+    }
+    let (follow, its_node) = task("follow");
+    follow.spawn(|context| {
+        Follower { context, node: its_node, orderer: to_orderer, executor: to_executor }.run()
+    });
+    let (tend, its_node) = task("tend");
+    let tender = tend.dedicated().spawn(|context| follow::tend(context, its_node));
+    let application = Application::new(from_engine, node.decisions.clone());
+    let (join, its_node) = task("join");
+    let engine = join.spawn(|context| join::run(context, its_node, seats, application));
+
+    Err(tokio::select! {
+        biased;
+        ended = executor => why(ended),
+        ended = sealer => why(ended),
+        ended = tender => why(ended),
+        _ = orderer => Failure::Stopped,
+        _ = engine => Failure::Stopped,
+    })
+}
+
+fn why(ended: Result<Result<(), Failure>, commonware_runtime::Error>) -> Failure {
+    ended.ok().and_then(Result::err).unwrap_or(Failure::Stopped)
+}

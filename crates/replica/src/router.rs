@@ -1,0 +1,143 @@
+//! Takes each frame from a peer to the part of the replica that it is for.
+//!
+//! Never waits for any of them: what a part has no room for is dropped, as the link might have done.
+//! The work that one peer can cause is bounded apart from the other peers'.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewater_books::Block;
+use tidewater_proof::{Decode, Height};
+use tidewater_store::transfer;
+use tokio::sync::{Semaphore, mpsc};
+
+use crate::candidate::Candidate;
+use crate::engine::{Channel, Decision, Seats, View};
+use crate::frame::{Answer, Frame, Question, Status};
+use crate::node::Node;
+use crate::order::Arrival;
+use crate::pool::Origin;
+use crate::seal;
+
+/// How many threads one peer may keep busy.
+const CHORES: usize = 6;
+
+pub struct Router {
+    node: Arc<Node>,
+    orderer: mpsc::Sender<Arrival>,
+    sealer: mpsc::Sender<seal::Input>,
+    chores: BTreeMap<u16, Arc<Semaphore>>,
+    /// Each peer's newest vote, which it will ask for if it restarts.
+    votes: BTreeMap<u16, (View, Bytes)>,
+}
+
+impl Router {
+    pub fn new(
+        node: Arc<Node>,
+        orderer: mpsc::Sender<Arrival>,
+        sealer: mpsc::Sender<seal::Input>,
+    ) -> Self {
+        let chores = node.peers.others().map(|peer| (peer, Arc::new(Semaphore::new(CHORES))));
+        Self { chores: chores.collect(), node, orderer, sealer, votes: BTreeMap::new() }
+    }
+
+    pub async fn run(mut self, mut inbox: mpsc::Receiver<(u16, Bytes)>) {
+        while let Some((peer, bytes)) = inbox.recv().await {
+            match Frame::from_bytes(bytes) {
+                Ok(frame) if self.chores.contains_key(&peer) => self.route(peer, frame),
+                Ok(_) => {}
+                Err(error) => tracing::debug!(peer, %error, "a peer sent a malformed frame"),
+            }
+        }
+    }
+
+    fn route(&mut self, peer: u16, frame: Frame) {
+        match frame {
+            Frame::Engine(channel, message) => {
+                // A copy, so that what the engine keeps does not pin the link's whole buffer.
+                let message = Bytes::copy_from_slice(&message[..message.len().min(1 << 16)]);
+                if channel == Channel::Votes {
+                    self.remember_vote(peer, &message);
+                }
+                self.node.inlets.deliver(channel, peer, message);
+            }
+            Frame::Gossip(transactions) => self.node.on_gossip(transactions, Origin::Peer(peer)),
+            Frame::Block(block) => self.on_block(peer, Arc::unwrap_or_clone(block)),
+            Frame::Wanted(digest) => {
+                let _ = self.orderer.try_send(Arrival::Wanted(peer, digest));
+            }
+            Frame::Signature { height, signature, again } => {
+                if again && height <= self.node.sealed_height() {
+                    self.send_proof(peer, height);
+                }
+                let _ = self.sealer.try_send(seal::Input::Signature(peer, height, signature));
+            }
+            Frame::Proof(proof) => {
+                let _ = self.sealer.try_send(seal::Input::Proof(proof));
+            }
+            Frame::Ask(number, Question::Status(greeting)) => {
+                let status = Answer::Status(self.status(peer, greeting));
+                self.node.peers.send([peer], &Frame::Answer(number, status));
+            }
+            Frame::Ask(number, Question::Transfer(request)) => self.chore(peer, move |node| {
+                match transfer::serve(&node.store, &request).map(Answer::Transfer) {
+                    Ok(answer) => node.peers.send([peer], &Frame::Answer(number, answer)),
+                    Err(error) => node.fail(error),
+                }
+            }),
+            Frame::Answer(number, answer) => self.node.peers.on_answer(peer, number, answer),
+        }
+    }
+
+    fn remember_vote(&mut self, peer: u16, vote: &Bytes) {
+        if let Some(view) = Seats::claimed_view(vote.clone())
+            && self.votes.get(&peer).is_none_or(|(newest, _)| *newest < view)
+        {
+            self.votes.insert(peer, (view, vote.clone()));
+        }
+    }
+
+    fn on_block(&self, peer: u16, block: Block) {
+        let (orderer, is_heavy) = (self.orderer.clone(), Candidate::is_heavy(&block));
+        let offer = move |node: &Node| match Candidate::new(node, block) {
+            Ok(candidate) => drop(orderer.try_send(Arrival::Offered(peer, Arc::new(candidate)))),
+            Err(refusal) => tracing::debug!(peer, %refusal, "a peer sent a false block"),
+        };
+        if is_heavy { self.chore(peer, offer) } else { offer(&self.node) }
+    }
+
+    fn send_proof(&self, peer: u16, height: Height) {
+        self.chore(peer, move |node| match node.stored_proof(height) {
+            Ok(Some(proof)) => node.peers.send([peer], &Frame::Proof(proof.proof().clone().into())),
+            Ok(None) => {}
+            Err(error) => node.fail(error),
+        });
+    }
+
+    fn status(&self, peer: u16, greeting: Option<u64>) -> Status {
+        let node = &self.node;
+        node.on_greeting(peer, greeting);
+        let decision =
+            greeting.and_then(|_| node.decisions.borrow().as_ref().map(Decision::to_bytes));
+        let your_vote = greeting.and(self.votes.get(&peer)).map(|(_, vote)| vote.clone());
+        Status {
+            sealed: node.sealed_height(),
+            snapshot: node.store.snapshot_height().unwrap_or_default(),
+            clock_ms: u64::try_from(node.workers.now().as_millis()).unwrap_or(u64::MAX),
+            is_voting: node.is_voting(),
+            decision: decision.unwrap_or_default(),
+            your_vote: your_vote.unwrap_or_default(),
+        }
+    }
+
+    fn chore(&self, peer: u16, work: impl FnOnce(&Node) + Send + 'static) {
+        if let Ok(turn) = self.chores[&peer].clone().try_acquire_owned() {
+            let node = self.node.clone();
+            self.node.workers.start(move || {
+                work(&node);
+                drop(turn);
+            });
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! Signs each durable block's header, and gathers a quorum of such signatures: its finality proof.
+//!
+//! Promises that blocks are shown to the world in order, each only with its proof. A header follows
+//! from the chain alone, so signing again after a lost disk is signing the same. Signatures that
+//! were lost on the way are asked for again.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_books::{Block, Books, Executed};
+use tidewater_proof::{Final, Finality, Height, Signature};
+use tidewater_wire::InboundLane;
+use tokio::sync::mpsc;
+
+use crate::frame::Frame;
+use crate::node::Node;
+use crate::{Failure, Runtime, Sealed};
+
+/// How far ahead of our own a peer's signature is still kept.
+const WINDOW: u64 = 256;
+const REPEAT: Duration = Duration::from_millis(100);
+
+/// A block whose effects are on this replica's disk. Only the executor makes one.
+pub struct Durable {
+    pub block: Arc<Block>,
+    pub executed: Executed,
+    pub inbound: Vec<InboundLane>,
+    /// The books after this block, if a snapshot is due.
+    pub snapshot: Option<Books>,
+    pub proof: Option<Final>,
+}
+
+pub enum Input {
+    Durable(Box<Durable>),
+    /// The books have jumped to a snapshot.
+    Restored(Height),
+    /// A peer's signature.
+    Signature(u16, Height, Signature),
+    /// A peer's whole proof, in answer to a repeated signature.
+    Proof(Box<Finality>),
+}
+
+pub struct Sealer<R> {
+    context: R,
+    node: Arc<Node>,
+    waiting: VecDeque<Durable>,
+    signatures: BTreeMap<Height, BTreeMap<u16, Signature>>,
+}
+
+impl<R: Runtime> Sealer<R> {
+    pub fn new(context: R, node: Arc<Node>) -> Self {
+        Self { context, node, waiting: VecDeque::new(), signatures: BTreeMap::new() }
+    }
+
+    pub async fn run(mut self, mut inputs: mpsc::Receiver<Input>) -> Result<(), Failure> {
+        let mut repeat_at = self.context.current() + REPEAT;
+        loop {
+            tokio::select! {
+                biased;
+                () = self.context.sleep_until(repeat_at), if !self.waiting.is_empty() => {
+                    self.waiting.iter().take(16).for_each(|durable| self.sign(durable, true));
+                    repeat_at = self.context.current() + REPEAT;
+                }
+                input = inputs.recv() => {
+                    let Some(input) = input else { return Ok(()) };
+                    let oldest = self.oldest();
+                    self.on_input(input);
+                    self.seal()?;
+                    if self.oldest() != oldest {
+                        repeat_at = self.context.current() + REPEAT;
+                    }
+                }
+            }
+        }
+    }
+
+    fn oldest(&self) -> Option<Height> {
+        self.waiting.front().map(|durable| durable.block.height)
+    }
+
+    fn sign(&self, durable: &Durable, again: bool) {
+        let header = &durable.executed.header;
+        let ours = self.signatures.get(&header.height).and_then(|by| by.get(&self.node.peers.me()));
+        if let Some(&signature) = ours {
+            self.node.peers.broadcast(&Frame::Signature {
+                height: header.height,
+                signature,
+                again,
+            });
+        }
+    }
+
+    fn on_input(&mut self, input: Input) {
+        match input {
+            Input::Durable(durable) => {
+                if durable.proof.is_none() {
+                    let header = &durable.executed.header;
+                    let signatures = self.signatures.entry(header.height).or_default();
+                    signatures.insert(self.node.peers.me(), header.sign(&self.node.key));
+                    self.sign(&durable, false);
+                }
+                self.waiting.push_back(*durable);
+            }
+            Input::Restored(height) => {
+                self.waiting.clear();
+                self.signatures.clear();
+                self.node.on_restored(height);
+            }
+            Input::Signature(peer, height, signature) => {
+                let sealed = self.node.sealed_height();
+                if height > sealed && height.0 <= sealed.0 + WINDOW {
+                    self.signatures.entry(height).or_default().insert(peer, signature);
+                }
+            }
+            Input::Proof(proof) => {
+                let mut waiting = self.waiting.iter_mut().filter(|d| d.proof.is_none());
+                if let Some(durable) = waiting.find(|d| d.executed.header == proof.header) {
+                    durable.proof = proof.verify(self.node.genesis()).ok();
+                }
+            }
+        }
+    }
+
+    /// Shows the world each block at the front of the queue whose proof is whole.
+    fn seal(&mut self) -> Result<(), Failure> {
+        while let Some(mut durable) = self.waiting.pop_front() {
+            let Some(finality) = durable.proof.take().or_else(|| self.assemble(&durable)) else {
+                self.waiting.push_front(durable);
+                break;
+            };
+            let Durable { block, executed, inbound, snapshot, .. } = durable;
+            self.signatures = self.signatures.split_off(&Height(block.height.0 + 1));
+            self.node.store.seal(finality.proof())?;
+            self.node.on_sealed(Sealed { finality, block, executed, inbound });
+            if let Some(books) = snapshot {
+                self.save(books);
+            }
+        }
+        Ok(())
+    }
+
+    /// Verifies a quorum's signatures at once, and only if that fails looks for the bad ones.
+    fn assemble(&mut self, durable: &Durable) -> Option<Final> {
+        let (header, genesis) = (&durable.executed.header, self.node.genesis());
+        let signatures = self.signatures.get_mut(&header.height)?;
+        let quorum = self.node.peers.quorum();
+        let verify = |signatures: &BTreeMap<u16, Signature>| {
+            let signatures: Vec<_> =
+                signatures.iter().take(quorum).map(|(&by, &s)| (by, s)).collect();
+            (signatures.len() == quorum)
+                .then(|| Finality { header: header.clone(), signatures }.verify(genesis))
+        };
+        verify(signatures)?.ok().or_else(|| {
+            let keys = &genesis.ledgers[usize::from(header.ledger.0)].replicas;
+            signatures
+                .retain(|&by, signature| header.verify(&keys[usize::from(by)], signature).is_ok());
+            verify(signatures)?.ok()
+        })
+    }
+
+    fn save(&self, books: Books) {
+        let node = self.node.clone();
+        self.node.workers.start(move || {
+            if let Err(error) = node.store.save_snapshot(books.header().height, books.snapshot()) {
+                node.fail(error);
+            }
+        });
+    }
+}

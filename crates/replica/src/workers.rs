@@ -1,0 +1,83 @@
+//! Work that would hold up the async threads: signatures, long hashes, the disk.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use tokio::sync::oneshot;
+
+use crate::Runtime;
+
+const MAX_THREADS: usize = 8;
+
+/// The runtime without its type, so that [`crate::Replica`] need not be generic.
+trait Host: Send + Sync {
+    fn start(&self, work: Box<dyn FnOnce() + Send>);
+    fn pause(&self, duration: Duration) -> BoxFuture<'static, ()>;
+    fn now_us(&self) -> u64;
+}
+
+impl<R: Runtime> Host for R {
+    fn start(&self, work: Box<dyn FnOnce() + Send>) {
+        self.child("worker").shared(true).spawn(|_| async { work() });
+    }
+
+    fn pause(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.sleep(duration).boxed()
+    }
+
+    fn now_us(&self) -> u64 {
+        crate::unix_us(self)
+    }
+}
+
+#[derive(Clone)]
+pub struct Workers(Arc<dyn Host>);
+
+impl Workers {
+    pub fn new(context: impl Runtime) -> Self {
+        Self(Arc::new(context))
+    }
+
+    /// Starts `work` on another thread. The caller bounds how much of it there is.
+    pub fn start(&self, work: impl FnOnce() + Send + 'static) {
+        self.0.start(Box::new(work));
+    }
+
+    /// Runs `work` on another thread. Never returns if the replica stops first.
+    pub async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let (reply, result) = oneshot::channel();
+        self.start(move || drop(reply.send(work())));
+        match result.await {
+            Ok(value) => value,
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    pub async fn sleep(&self, duration: Duration) {
+        self.0.pause(duration).await;
+    }
+
+    pub fn now(&self) -> Duration {
+        Duration::from_micros(self.0.now_us())
+    }
+}
+
+/// Maps `items` in order, on several threads if each would get `least` or more.
+pub fn spread<T: Sync, U: Send>(
+    items: &[T],
+    least: usize,
+    work: impl Fn(&[T]) -> Vec<U> + Sync,
+) -> Vec<U> {
+    let threads = (items.len() / least).min(MAX_THREADS);
+    if threads <= 1 {
+        return work(items);
+    }
+    std::thread::scope(|scope| {
+        let shares = items.chunks(items.len().div_ceil(threads));
+        let running: Vec<_> = shares.map(|share| scope.spawn(|| work(share))).collect();
+        let results = running.into_iter().map(|thread| thread.join());
+        results.flat_map(|result| result.unwrap_or_else(|e| std::panic::resume_unwind(e))).collect()
+    })
+}
