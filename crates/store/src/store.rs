@@ -14,7 +14,7 @@ use tidewater_proof::{Finality, Height, LedgerId, NetworkId};
 use crate::blocks::Blocks;
 use crate::generation::Generation;
 use crate::identity::{self, Identity};
-use crate::volume::{self, LASTING, Volume};
+use crate::volume::{LASTING, Volume};
 use crate::{Disk, Error, Held, Result};
 
 /// Whose data a store holds, and for how long.
@@ -48,7 +48,8 @@ pub struct Store {
     pub(crate) blocks: Blocks,
     current: RwLock<Arc<Generation>>,
     committing: Mutex<()>,
-    pub(crate) background: Mutex<()>,
+    /// Held during slow work. Lists the files of replaced generations, which go a few at a time.
+    pub(crate) background: Mutex<Vec<String>>,
     pub(crate) restoring: futures::lock::Mutex<()>,
 }
 
@@ -65,6 +66,7 @@ impl Store {
         let blocks =
             Blocks::open(root.with(LASTING, identity.salt), options.segment_bytes, committed)?;
         blocks.settle(committed);
+        let replaced = root.files_of(LASTING + 1..identity.generation)?;
         let store = Self {
             options,
             identity,
@@ -72,7 +74,7 @@ impl Store {
             blocks,
             current: RwLock::new(Arc::new(current)),
             committing: Mutex::default(),
-            background: Mutex::default(),
+            background: Mutex::new(replaced),
             restoring: futures::lock::Mutex::default(),
         };
         // A block log that is older than the history shows here.
@@ -173,20 +175,13 @@ impl Store {
     /// unacknowledged. Also writes out the outbox and finished indexes, so call it about once a
     /// second from a background thread, and the disk sees no bursts.
     pub fn prune(&self, now_ms: u64) -> Result<()> {
-        let _background = self.background.lock();
+        let mut replaced = self.background.lock();
         let current = self.current();
         current.sync_lanes()?;
         current.history.file_indexes()?;
         current.prune(now_ms.saturating_sub(self.options.retention_ms))?;
         self.blocks.prune(current.history.view().oldest())?;
-        let replaced = LASTING + 1..current.volume.generation;
-        self.remove_files(|generation| replaced.contains(&generation), 2)
-    }
-
-    fn remove_files(&self, doomed: impl Fn(u64) -> bool, most: usize) -> Result<()> {
-        let is_doomed = |name: &String| volume::parse(name).is_some_and(|name| doomed(name.1));
-        let mut names = self.root.names()?.into_iter().filter(is_doomed).take(most);
-        names.try_for_each(|name| self.root.remove(&name))
+        std::iter::from_fn(|| replaced.pop()).take(2).try_for_each(|name| self.root.remove(&name))
     }
 
     pub(crate) fn current(&self) -> Arc<Generation> {
@@ -196,7 +191,7 @@ impl Store {
     /// An empty volume for a restore to fill. It counts for nothing until it is installed.
     pub(crate) fn next_generation(&self) -> Result<Volume> {
         let next = self.current().volume.generation + 1;
-        self.remove_files(|generation| generation >= next, usize::MAX)?;
+        self.root.files_of(next..u64::MAX)?.iter().try_for_each(|name| self.root.remove(name))?;
         Ok(self.root.with(next, self.identity.salt))
     }
 
@@ -204,11 +199,12 @@ impl Store {
     pub(crate) fn install(&self, volume: Volume) -> Result<Option<Height>> {
         let generation = Generation::open(volume, self.options)?;
         let height = generation.history.view().committed;
-        let _locks = (self.background.lock(), self.committing.lock());
+        let (mut replaced, _committing) = (self.background.lock(), self.committing.lock());
         if height <= self.committed() {
             return self.next_generation().map(|_| None);
         }
         self.identity.with_generation(generation.volume.generation).save(&self.root)?;
+        *replaced = self.root.files_of(LASTING + 1..generation.volume.generation)?;
         *self.current.write() = Arc::new(generation);
         self.blocks.settle(height);
         Ok(Some(height))

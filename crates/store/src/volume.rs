@@ -4,6 +4,7 @@
 //! success, so the first failure poisons every volume of the store until it is opened again.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -66,6 +67,11 @@ impl Volume {
 
     pub fn names(&self) -> Result<Vec<String>> {
         self.shared.disk.list().map_err(|cause| Error::disk("the folder", cause))
+    }
+
+    pub fn files_of(&self, generations: Range<u64>) -> Result<Vec<String>> {
+        let belongs = |name: &String| parse(name).is_some_and(|name| generations.contains(&name.1));
+        Ok(self.names()?.into_iter().filter(belongs).collect())
     }
 
     /// The numbers of this generation's files of one kind, in order.
