@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 
 use bytes::Buf;
 use tidewater_books::AccountId;
-use tidewater_proof::{Digest, Encode, Height, canonical};
+use tidewater_proof::{Digest, Encode, Height, LedgerId, canonical};
 
 use crate::Result;
 use crate::frame::{Frames, OVERHEAD};
@@ -56,6 +56,12 @@ impl Key {
     /// Leads to that same height, if it brought the account any notice.
     pub fn notice(account: AccountId, height: Height) -> Self {
         Self { kind: 4, major: account.0, minor: height.0 }
+    }
+
+    /// Leads to that same height, if the source's committee changed in it: only then can the
+    /// cursor of its lane have moved back.
+    pub fn followed(source: LedgerId, height: Height) -> Self {
+        Self { kind: 5, major: source.0.into(), minor: height.0 }
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tidewater_books::AccountId;
+use tidewater_books::{AccountId, Entry};
 use tidewater_proof::{Digest, Header, Height, LedgerId, Sequence};
 
 use super::segment::{Segment, Signatures, Stored};
@@ -64,33 +64,50 @@ impl View {
         })
     }
 
+    /// A recovery can move a lane's cursor back, and then it is the last application that counts.
     pub fn find_applied(&self, source: LedgerId, sequence: Sequence) -> Result<Held<Height>> {
-        self.first_past(|at| {
-            at.applied.get(source.index()).is_some_and(|&count| count > sequence.0)
-        })
+        let past = |at: &Header| at.applied.get(source.index()).is_some_and(|&n| n > sequence.0);
+        let covers = |entry: &Entry| matches!(entry, Entry::Applied(at) if at.source == source && at.sequences.contains(&sequence));
+        let Some(found) = self.crossing(self.oldest(), past)? else { return Ok(Held::NotYet) };
+        let later = Key::followed(source, found)..=Key::followed(source, self.committed);
+        for segment in self.from(found).iter().rev() {
+            for height in segment.search(later.clone(), usize::MAX)?.into_iter().rev().map(Height) {
+                let stored = segment.stored(height)?;
+                if !past(&stored.commit.header) {
+                    return Ok(self.crossing(height, past)?.map_or(Held::NotYet, Held::Here));
+                } else if stored.outcomes()?.entries.iter().any(covers) {
+                    return Ok(Held::Here(height));
+                }
+            }
+        }
+        Ok(self.unless_inherited(found))
     }
 
     pub fn find_sent(&self, to: LedgerId, sequence: Sequence) -> Result<Held<Height>> {
-        self.first_past(|at| at.outbound.get(to.index()).is_some_and(|head| head.size > sequence.0))
+        let past = |at: &Header| at.outbound.get(to.index()).is_some_and(|n| n.size > sequence.0);
+        let found = self.crossing(self.oldest(), past)?;
+        Ok(found.map_or(Held::NotYet, |found| self.unless_inherited(found)))
     }
 
-    /// The first height whose header is `past` something, as all later ones then are.
-    /// Of the oldest height, which is beyond the retention, the headers cannot tell.
-    fn first_past(&self, past: impl Fn(&Header) -> bool) -> Result<Held<Height>> {
+    /// If the newest header is `past` something, a height at which it came to be, or else `start`.
+    fn crossing(&self, start: Height, past: impl Fn(&Header) -> bool) -> Result<Option<Height>> {
         let before = |height| {
             Ok(!self.stored(Height(height))?.here().is_some_and(|at| past(&at.commit.header)))
         };
         // Most questions are about the last few blocks, so the search widens from the tip.
-        let (oldest, end) = (self.oldest().0, self.committed.0 + 1);
-        let mut reach = 1;
-        while reach < end - oldest && !before(end - reach)? {
-            reach *= 4;
+        let (mut low, mut high) = (self.committed.0, self.committed.0);
+        while !before(low)? {
+            if low <= start.0 {
+                return Ok(Some(start));
+            }
+            (low, high) = (low.saturating_sub(3 * (self.committed.0 - low) + 1).max(start.0), low);
         }
-        Ok(match partition_point(end.saturating_sub(reach).max(oldest)..end, before)? {
-            found if found == end => Held::NotYet,
-            found if found == oldest && oldest > 1 => Held::Pruned,
-            found => Held::Here(Height(found)),
-        })
+        (low < high).then(|| partition_point(low + 1..high, before).map(Height)).transpose()
+    }
+
+    /// The oldest header, which is beyond the retention, also counts all that was pruned.
+    fn unless_inherited(&self, found: Height) -> Held<Height> {
+        if found == self.oldest() && found > Height(1) { Held::Pruned } else { Held::Here(found) }
     }
 
     pub fn notices(

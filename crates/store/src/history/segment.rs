@@ -49,14 +49,15 @@ canonical!(struct Outcomes { entries, notices });
 
 impl Outcomes {
     fn rows(&self, height: Height) -> impl Iterator<Item = (Key, u64)> {
-        let transactions = self.entries.iter().filter_map(|entry| match entry {
+        let entries = self.entries.iter().flat_map(move |entry| match *entry {
             Entry::Transaction { account, nonce, id, .. } => {
-                Some([Key::nonce(*account, *nonce), Key::transaction(id)])
+                [Some(Key::nonce(account, nonce)), Some(Key::transaction(&id))]
             }
-            _ => None,
+            Entry::Followed { source, .. } => [Some(Key::followed(source, height)), None],
+            _ => [None, None],
         });
         let notices = self.notices.iter().map(move |&(account, _)| Key::notice(account, height));
-        transactions.flatten().chain(notices).map(move |key| (key, height.0))
+        entries.flatten().chain(notices).map(move |key| (key, height.0))
     }
 }
 

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use tidewater_books::{AccountId, Block};
-use tidewater_proof::{Digest, Height, LedgerId, NetworkId, Sequence};
+use tidewater_books::{AccountId, Applied, Block, Entry};
+use tidewater_proof::{Digest, Epoch, Height, LedgerId, NetworkId, Sequence};
 use tidewater_store::{Error, Folder, Held, MemoryDisk, Options, Store};
 
 use crate::audit::audit;
@@ -151,4 +151,35 @@ fn readers_that_race_with_pruning_get_the_truth_or_pruned() {
         done.store(true, Ordering::Relaxed);
         played.unwrap();
     });
+}
+
+#[test]
+fn after_a_recovery_moves_a_cursor_back_the_last_application_is_the_one_found() {
+    let (_, store) = played(1);
+    let (mut executed, mut last_applied) = (step(1).executed.clone(), Vec::new());
+    executed.sent.clear();
+    for height in 2..=HEIGHTS {
+        let header = &mut executed.header;
+        let block = Block { height: Height(height), time_ms: height * 1000, ..Block::default() };
+        (header.parent, header.block) = (header.digest(), block.digest());
+        (header.height, header.time_ms) = (block.height, block.time_ms);
+        executed.entries.clear();
+        if height % 13 == 0 {
+            executed.entries.push(Entry::Followed { source: PARTNER, epoch: Epoch(height) });
+            last_applied.truncate(last_applied.len() - [0, 2, 20, 0, 30][height as usize / 13]);
+        }
+        let first = last_applied.len() as u64;
+        last_applied.extend([Height(height); 3]);
+        header.applied[PARTNER.index()] = first + 3;
+        let (sequences, head) = (Sequence(first)..Sequence(first + 3), header.entries);
+        let (source, certified, refusals, replies) = (PARTNER, Height(1), vec![], vec![]);
+        let applied = Applied { source, sequences, certified, head, refusals, replies };
+        executed.entries.push(Entry::Applied(applied));
+        store.keep_block(&block).and(store.commit(&executed)).unwrap();
+
+        for sequence in 0..200 {
+            let expected = last_applied.get(sequence).map_or(Held::NotYet, |&at| Held::Here(at));
+            assert_eq!(store.find_applied(PARTNER, Sequence(sequence as u64)).unwrap(), expected);
+        }
+    }
 }
