@@ -1,1 +1,16 @@
-//! The courier, and the watch for conflicts.
+//! The courier, and the watch for conflicts. A relayer has no keys and is trusted for nothing: anyone
+//! can start one from the network's description, and one honest one is enough.
+//!
+//! The core decides, and sees no socket, clock or thread:
+//! - [`Courier`] carries messages, acknowledgements and handovers.
+//! - [`Watch`] compares what is certified with what is final, and makes evidence.
+//! - [`Dossier`] keeps the evidence that says something new.
+//!
+
+mod courier;
+mod dossier;
+mod watch;
+
+pub use courier::{CHUNK_BYTES, Courier, Errand, Grant, Reading, TICK};
+pub use dossier::Dossier;
+pub use watch::{Exhibits, Inquiry, Watch};

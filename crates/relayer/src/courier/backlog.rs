@@ -1,0 +1,116 @@
+//! The messages of one lane that are not at hand: claims them, reads them, and counts their bytes
+//! until the cursor has passed them.
+//! Promises a bounded number of open calls and of bytes in flight, and one small call at a time to a
+//! destination that is down. Trusts a grant for nothing but what to read next.
+
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+use tidewater_proof::{Run, Sequence};
+
+use super::Grant;
+
+/// How many chunks are claimed or read at once: enough to hide the round trips of both.
+const DEPTH: usize = 3;
+/// The most messages that one read asks for.
+const CHUNK: u64 = 8192;
+/// The most messages that are taken from one grant.
+const MAX_GRANT: u64 = 8 * CHUNK;
+const MAX_BYTES_IN_FLIGHT: usize = 24 * 1024 * 1024;
+/// The pause after a claim that others were first to. A move of the cursor ends it.
+const REST_WHEN_BEATEN: Duration = Duration::from_millis(25);
+const REST_WHEN_UNANSWERED: Duration = Duration::from_millis(100);
+
+#[derive(Debug, Default)]
+pub(super) struct Backlog {
+    /// What is still to be read: each range's end, by its start.
+    wanted: BTreeMap<Sequence, Sequence>,
+    /// The bytes of each upload, by the cursor that will have passed it.
+    in_flight: BTreeMap<Sequence, usize>,
+    open_reads: usize,
+    open_claims: usize,
+    last_claim_granted: bool,
+    claim_at: Duration,
+    read_at: Duration,
+}
+
+impl Backlog {
+    pub fn want(&mut self, sequences: Range<Sequence>) {
+        if !sequences.is_empty() {
+            let end = self.wanted.entry(sequences.start).or_default();
+            *end = sequences.end.max(*end);
+        }
+    }
+
+    /// Gives up on whatever was granted or uploaded.
+    pub fn abandon(&mut self) {
+        self.wanted.clear();
+        self.in_flight.clear();
+    }
+
+    pub fn on_cursor(&mut self, cursor: Sequence) {
+        self.in_flight.retain(|end, _| *end > cursor);
+        self.claim_at = Duration::ZERO;
+    }
+
+    /// Whether to make one more claim now, which then counts as open.
+    pub fn next_claim(&mut self, now: Duration) -> bool {
+        let due = self.claim_at <= now
+            && (self.last_claim_granted || self.open_claims == 0)
+            && self.open_claims + self.open_reads < DEPTH
+            && self.wanted.is_empty()
+            && self.has_room();
+        self.open_claims += usize::from(due);
+        due
+    }
+
+    /// Takes the part of a grant that lies within `unsent`.
+    pub fn on_claim(&mut self, now: Duration, grant: Grant, unsent: Range<Sequence>) {
+        self.open_claims = self.open_claims.saturating_sub(1);
+        self.last_claim_granted = false;
+        self.claim_at = match grant {
+            Grant::Unanswered => now + REST_WHEN_UNANSWERED,
+            Grant::Nothing => now + REST_WHEN_BEATEN,
+            Grant::Chunk(chunk) => {
+                let chunk = chunk.start.max(unsent.start)..chunk.end.min(unsent.end);
+                self.last_claim_granted = !chunk.is_empty();
+                self.want(first_of(chunk, MAX_GRANT));
+                if self.last_claim_granted { now } else { now + REST_WHEN_BEATEN }
+            }
+        };
+    }
+
+    /// The lowest chunk that is wanted and not yet applied, if it can be read now.
+    pub fn next_read(&mut self, now: Duration, cursor: Sequence) -> Option<Range<Sequence>> {
+        self.wanted.retain(|_, end| *end > cursor);
+        let (&start, &end) = self.wanted.first_key_value()?;
+        // The chunk at the cursor is exempt, or the uploads that wait for it would shut it out.
+        let fits = self.has_room() || start <= cursor;
+        if self.read_at > now || self.open_reads >= DEPTH || !fits {
+            return None;
+        }
+        self.wanted.pop_first();
+        let chunk = first_of(start.max(cursor)..end, CHUNK);
+        self.want(chunk.end..end);
+        self.open_reads += 1;
+        Some(chunk)
+    }
+
+    /// Notes that `run` was read in answer to `asked`, and is being uploaded.
+    pub fn on_read(&mut self, now: Duration, asked: Range<Sequence>, run: Option<&Run>) {
+        self.open_reads = self.open_reads.saturating_sub(1);
+        self.want(run.map_or(asked.start, Run::end)..asked.end);
+        match run {
+            Some(run) => *self.in_flight.entry(run.end()).or_default() += run.packed().len(),
+            None => self.read_at = now + REST_WHEN_UNANSWERED,
+        }
+    }
+
+    fn has_room(&self) -> bool {
+        self.in_flight.values().sum::<usize>() < MAX_BYTES_IN_FLIGHT
+    }
+}
+
+/// The first `count` of `sequences`, or all if they are fewer.
+pub(super) fn first_of(sequences: Range<Sequence>, count: u64) -> Range<Sequence> {
+    sequences.start..sequences.end.min(Sequence(sequences.start.0.saturating_add(count)))
+}

@@ -1,0 +1,65 @@
+//! When to stop counting on earlier uploads and on other relayers, and carry from the cursor.
+//! The cursor must reach a goal, not merely move, or a rival could keep the hedge from ever running
+//! out by delivering one message at a time.
+
+use std::{ops::Range, time::Duration};
+
+use tidewater_proof::Sequence;
+
+use super::backlog::first_of;
+
+/// Above an upload, a block and the report of it, on links of 110 ms each way.
+const LIVE: Duration = Duration::from_millis(400);
+/// For a backlog, where the destination's own hedge on claims should act first, and for a
+/// destination that the last rescue did not move.
+const PATIENT: Duration = Duration::from_secs(1);
+/// How many messages the cursor must pass within a hedge, and how many a first rescue carries.
+const STRIDE: u64 = 2048;
+const MAX_RESCUE: u64 = 256 * STRIDE;
+/// A rescue says nothing about the next one after this long.
+const MEMORY: Duration = Duration::from_secs(4);
+
+#[derive(Clone, Copy, Debug)]
+struct Rescue {
+    at: Duration,
+    cursor: Sequence,
+    messages: u64,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Hedge {
+    /// What the cursor is to reach, and since when.
+    goal: Option<(Sequence, Duration)>,
+    last: Option<Rescue>,
+}
+
+impl Hedge {
+    /// The part of `awaited` to carry now whoever has claimed it, if the hedge has run out.
+    ///
+    /// Rescues that work and are needed again grow fourfold: the destination is up, so its grants
+    /// must be bad. One that moved nothing stays small.
+    pub fn rescue(
+        &mut self,
+        now: Duration,
+        awaited: Range<Sequence>,
+        draining: bool,
+    ) -> Option<Range<Sequence>> {
+        let cursor = awaited.start;
+        let fresh = (!awaited.is_empty()).then(|| (first_of(awaited.clone(), STRIDE).end, now));
+        self.goal = self.goal.filter(|(goal, _)| cursor < *goal).or(fresh);
+        let (_, since) = self.goal?;
+        if now < since + if draining || self.is_stuck_at(cursor) { PATIENT } else { LIVE } {
+            return None;
+        }
+        let worked = self.last.filter(|last| last.cursor < cursor && now < last.at + MEMORY);
+        let messages = worked.map_or(STRIDE, |last| MAX_RESCUE.min(last.messages * 4));
+        self.last = Some(Rescue { at: now, cursor, messages });
+        self.goal = fresh;
+        Some(first_of(awaited, messages))
+    }
+
+    /// Whether a rescue has been tried at this very cursor.
+    pub fn is_stuck_at(&self, cursor: Sequence) -> bool {
+        self.last.is_some_and(|last| last.cursor == cursor)
+    }
+}

@@ -1,0 +1,34 @@
+//! Brings a source's handovers to one destination, in order, however many it has missed.
+//! Assumes that they were verified. Never brings a recovery, which only the destination's own
+//! governors can adopt.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tidewater_proof::{Epoch, Handover};
+use tidewater_wire::InboundLane;
+
+const REPEAT_AFTER: Duration = Duration::from_millis(500);
+
+#[derive(Debug, Default)]
+pub(super) struct Herald {
+    /// The epoch whose end was announced last, and when.
+    announced: Option<(Epoch, Duration)>,
+}
+
+impl Herald {
+    /// The handover that the destination needs next, unless it has just been sent.
+    pub fn next<'a>(
+        &mut self,
+        now: Duration,
+        standing: InboundLane,
+        handovers: &'a BTreeMap<Epoch, Handover>,
+    ) -> Option<&'a Handover> {
+        let handover = handovers.get(&standing.epoch)?;
+        let pending = |(epoch, at)| epoch == standing.epoch && now < at + REPEAT_AFTER;
+        if standing.frozen || handover.is_decreed() || self.announced.is_some_and(pending) {
+            return None;
+        }
+        self.announced = Some((standing.epoch, now));
+        Some(handover)
+    }
+}

@@ -1,0 +1,41 @@
+//! Where a source's certificates wait for their checkpoint's messages, when the votes were quicker.
+//! The messages are on their way already, so a short wait beats a read. It never holds a certificate
+//! for longer than that, since the replica that is followed may be withholding them.
+
+use std::{collections::VecDeque, time::Duration};
+
+use tidewater_proof::{Certified, Epoch, Height};
+
+const WAIT: Duration = Duration::from_millis(50);
+const MAX_WAITING: usize = 64;
+
+#[derive(Debug, Default)]
+pub(super) struct Lobby {
+    streamed: Height,
+    newest: Option<(Epoch, Height)>,
+    waiting: VecDeque<(Certified, Duration)>,
+}
+
+impl Lobby {
+    pub fn on_checkpoint(&mut self, height: Height) {
+        self.streamed = height;
+    }
+
+    pub fn on_certified(&mut self, now: Duration, certified: Certified) {
+        // The epoch comes first: after a recovery, forged heights of the old committee count for nothing.
+        let place = Some((certified.checkpoint().epoch, certified.checkpoint().height));
+        if place > self.newest {
+            self.newest = place;
+            self.waiting.truncate(MAX_WAITING - 1);
+            self.waiting.push_back((certified, now + WAIT));
+        }
+    }
+
+    /// The newest certificate that need wait no longer. Those before it are dropped.
+    pub fn release(&mut self, now: Duration) -> Option<Certified> {
+        let last = self.waiting.iter().rposition(|(certified, until)| {
+            certified.checkpoint().height <= self.streamed || *until <= now
+        })?;
+        self.waiting.drain(..=last).next_back().map(|(certified, _)| certified)
+    }
+}

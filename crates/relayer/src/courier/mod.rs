@@ -1,0 +1,140 @@
+//! Decides what to upload to whom, and when.
+//!
+//! Promises that every certified message reaches its destination once both ledgers can be reached,
+//! whatever other relayers do and whatever is lost on the way, in bounded memory.
+//! Assumes that its inputs were verified, grants aside. Keeps nothing: it resumes from the cursors.
+
+mod backlog;
+mod errand;
+mod hedge;
+mod herald;
+mod lobby;
+mod recent;
+mod route;
+
+use std::{collections::BTreeMap, time::Duration};
+
+pub use errand::{CHUNK_BYTES, Errand, Grant, Reading};
+use herald::Herald;
+use lobby::Lobby;
+use route::Route;
+use tidewater_proof::{Certified, Epoch, Excerpt, Genesis, Handover, Lane, LedgerId, Submission};
+use tidewater_wire::{Finalized, InboundLane};
+
+/// The longest that [`Courier::poll`] should go uncalled. Only hedges and retries depend on it.
+pub const TICK: Duration = Duration::from_millis(25);
+
+/// One source, and the lanes that leave it.
+#[derive(Debug)]
+struct Depot {
+    lobby: Lobby,
+    /// By the epoch that each ends.
+    handovers: BTreeMap<Epoch, Handover>,
+    routes: BTreeMap<LedgerId, (Route, Herald)>,
+}
+
+/// Carries every lane of a network. Tell it what happens, then [`poll`](Self::poll) it.
+#[derive(Debug)]
+pub struct Courier {
+    depots: BTreeMap<LedgerId, Depot>,
+    errands: Vec<Errand>,
+}
+
+impl Courier {
+    /// A courier that knows nothing yet.
+    pub fn new(genesis: &Genesis) -> Self {
+        let depot = |source| {
+            let route = |destination| Route::new(Lane { source, destination });
+            let destinations = genesis.ledger_ids().filter(|destination| *destination != source);
+            let routes = destinations.map(|id| (id, (route(id), Herald::default()))).collect();
+            (source, Depot { lobby: Lobby::default(), handovers: BTreeMap::new(), routes })
+        };
+        Self { depots: genesis.ledger_ids().map(depot).collect(), errands: Vec::new() }
+    }
+
+    /// A source finalized a checkpoint.
+    pub fn on_finalized(&mut self, now: Duration, finalized: Finalized) {
+        let header = finalized.finality.header();
+        let Some(depot) = self.depots.get_mut(&header.ledger) else { return };
+        depot.lobby.on_checkpoint(header.height);
+        for excerpt in finalized.excerpts {
+            let destination = excerpt.run.lane().destination;
+            let head = header.outbound.get(destination.index());
+            if let Some(((route, _), head)) = depot.routes.get_mut(&destination).zip(head) {
+                route.on_excerpt(now, excerpt, *head);
+            }
+        }
+    }
+
+    /// The committee certified a checkpoint.
+    pub fn on_certified(&mut self, now: Duration, certified: Certified) {
+        if let Some(depot) = self.depots.get_mut(&certified.checkpoint().source) {
+            depot.lobby.on_certified(now, certified);
+        }
+    }
+
+    /// A source handed over to its next committee.
+    pub fn on_handover(&mut self, handover: Handover) {
+        if let Some(depot) = self.depots.get_mut(&handover.source()) {
+            depot.handovers.insert(handover.epoch(), handover);
+        }
+    }
+
+    /// `destination` told where one of its inbound lanes stands.
+    pub fn on_inbound(&mut self, destination: LedgerId, standing: InboundLane) {
+        if let Some(route) = self.route(Lane { source: standing.source, destination }) {
+            route.on_standing(standing);
+        }
+    }
+
+    /// The answer to an [`Errand::Claim`].
+    pub fn on_claim(&mut self, now: Duration, lane: Lane, grant: Grant) {
+        if let Some(route) = self.route(lane) {
+            route.on_claim(now, grant);
+        }
+    }
+
+    /// The answer to an [`Errand::Read`], or `None` if it failed.
+    pub fn on_read(&mut self, now: Duration, reading: Reading, excerpt: Option<Excerpt>) {
+        let route = self.route(reading.lane);
+        let delivery = route.and_then(|route| route.on_read(now, reading, excerpt));
+        self.errands.extend(delivery);
+    }
+
+    /// What is to be done now, in order.
+    pub fn poll(&mut self, now: Duration) -> Vec<Errand> {
+        let mut errands = std::mem::take(&mut self.errands);
+        for Depot { lobby, handovers, routes } in self.depots.values_mut() {
+            let certified = lobby.release(now);
+            for (destination, (route, herald)) in routes {
+                certified.iter().for_each(|certified| route.on_certified(certified));
+                route.advance(now, &mut errands);
+                let standing = route.standing();
+                if let Some(handover) = standing.and_then(|it| herald.next(now, it, handovers)) {
+                    let handover = Box::new(Submission::Handover(handover.clone()));
+                    errands.push(Errand::Submit(*destination, handover));
+                }
+            }
+        }
+        errands
+    }
+
+    /// How many messages are certified and not yet applied, on all lanes together.
+    pub fn awaited(&self) -> u64 {
+        let lanes = self.routes().map(Route::awaited);
+        lanes.fold(0, |sum, it| sum.saturating_add(it.end.0.saturating_sub(it.start.0)))
+    }
+
+    /// Whether every destination has said where its lanes stand.
+    pub fn knows_every_cursor(&self) -> bool {
+        self.routes().all(|route| route.standing().is_some())
+    }
+
+    fn routes(&self) -> impl Iterator<Item = &Route> {
+        self.depots.values().flat_map(|depot| depot.routes.values().map(|(route, _)| route))
+    }
+
+    fn route(&mut self, lane: Lane) -> Option<&mut Route> {
+        Some(&mut self.depots.get_mut(&lane.source)?.routes.get_mut(&lane.destination)?.0)
+    }
+}
