@@ -1,5 +1,6 @@
 //! The commands, one to a file. Each has its `Args` and a `run`.
 
+mod attack;
 mod completions;
 
 use std::process::ExitCode;
@@ -8,6 +9,9 @@ use crate::output::Output;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Play a Byzantine node, as `bench` does
+    #[command(hide = true)]
+    Attack(attack::Args),
     /// Print a script that completes these commands in your shell
     Completions(completions::Args),
 }
@@ -15,6 +19,7 @@ pub enum Command {
 impl Command {
     pub fn run(self, out: Output) -> anyhow::Result<ExitCode> {
         match self {
+            Self::Attack(args) => attack::run(args, out),
             Self::Completions(args) => completions::run(args, out),
         }
     }

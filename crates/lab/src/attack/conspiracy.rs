@@ -1,0 +1,82 @@
+//! The vote keys of all validators that are Byzantine at the moment, which any attacker may use.
+//!
+//! Its file lists their configurations, and is read again when it is half a second old.
+//! A key that its owner has erased is lost to the conspiracy too.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use serde::Deserialize;
+use tidewater_committee::Config;
+use tidewater_proof::{Certificate, Checkpoint, Committee, PublicKey, VoteKey};
+use tidewater_wire::keyfile;
+
+const REREAD: Duration = Duration::from_millis(500);
+
+#[derive(Deserialize)]
+struct Members {
+    #[serde(default)]
+    validators: Vec<PathBuf>,
+}
+
+struct Known {
+    read_at: Instant,
+    configs: Vec<PathBuf>,
+    keys: Arc<[(PublicKey, VoteKey)]>,
+}
+
+/// The Byzantine validators' keys. Cloning is cheap.
+#[derive(Clone)]
+pub struct Conspiracy {
+    path: Arc<Path>,
+    known: Arc<Mutex<Known>>,
+}
+
+impl Conspiracy {
+    /// Joins the conspiracy that the file at `path` describes.
+    pub fn watch(path: &Path) -> Result<Self> {
+        let configs = read(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let known = Known { read_at: Instant::now(), keys: keys_of(&configs), configs };
+        Ok(Self { path: path.into(), known: Arc::new(Mutex::new(known)) })
+    }
+
+    /// The signatures of every conspirator in `committee`, however few. `None` if there are none.
+    pub fn certificate(
+        &self,
+        checkpoint: &Checkpoint,
+        committee: &Committee,
+    ) -> Option<Certificate> {
+        let (keys, digest) = (self.keys(), checkpoint.digest());
+        let seated =
+            keys.iter().filter_map(|(public, key)| Some((committee.seat_of(public)?, key)));
+        let votes: Vec<_> = seated.map(|(seat, key)| (seat, key.sign(&digest))).collect();
+        let votes = votes.iter().map(|(seat, signature)| (*seat, signature));
+        Certificate::aggregate(checkpoint.clone(), committee, votes).ok()
+    }
+
+    fn keys(&self) -> Arc<[(PublicKey, VoteKey)]> {
+        let mut known = self.known.lock();
+        if known.read_at.elapsed() > REREAD {
+            known.read_at = Instant::now();
+            if let Some(configs) = read(&self.path).ok().filter(|now| *now != known.configs) {
+                (known.keys, known.configs) = (keys_of(&configs), configs);
+            }
+        }
+        known.keys.clone()
+    }
+}
+
+fn read(path: &Path) -> Result<Vec<PathBuf>> {
+    Ok(toml::from_str::<Members>(&fs::read_to_string(path)?)?.validators)
+}
+
+fn keys_of(configs: &[PathBuf]) -> Arc<[(PublicKey, VoteKey)]> {
+    let key = |config| keyfile::read_vote_key(&Config::load(config).ok()?.vote_key).ok();
+    configs.iter().filter_map(key).map(|key| (key.public_key(), key)).collect()
+}

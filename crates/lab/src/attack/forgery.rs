@@ -1,0 +1,61 @@
+//! The one lie that all attackers tell: each lane has one more message, which mints money.
+//!
+//! It is a pure function of the true checkpoint, so they agree on it without a word.
+//! The tree before the forged message is made up too: a destination sees it only as a proof's hashes.
+
+use tidewater_books::{AccountId, Asset, Body, Content};
+use tidewater_proof::{
+    Checkpoint, Digest, Encode, Excerpt, Lane, LedgerId, RangeProof, RunBuilder, Sequence, TreeHead,
+};
+
+/// What every forged message says.
+pub const BODY: Body = Body {
+    from: AccountId(0),
+    to: AccountId(0),
+    expires_ms: None,
+    content: Content::Transfer { asset: Asset(0), amount: 1_000_000, memo: b"forged" },
+};
+
+/// The false twin of `truth`, at the same height.
+pub fn checkpoint(truth: &Checkpoint) -> Checkpoint {
+    let lanes = (0..=u16::MAX).map(LedgerId).zip(&truth.outbound);
+    let forge = |(destination, head): (LedgerId, &TreeHead)| {
+        if destination == truth.source { *head } else { head_of(&excerpt(truth, destination)) }
+    };
+    Checkpoint { outbound: lanes.map(forge).collect(), ..truth.clone() }
+}
+
+/// The forged message to `destination`, proven under the false twin of `truth`.
+/// It has the sequence number that the next true message would get.
+pub fn excerpt(truth: &Checkpoint, destination: LedgerId) -> Excerpt {
+    let TreeHead { size, root } = truth.lane(destination).copied().unwrap_or_default();
+    let mut run = RunBuilder::new(Lane { source: truth.source, destination }, Sequence(size));
+    run.push(&BODY.to_bytes());
+    let left = vec![Digest::of(&root.0); size.count_ones() as usize];
+    Excerpt { run: run.finish(), proof: RangeProof { left, right: Vec::new() } }
+}
+
+fn head_of(excerpt: &Excerpt) -> TreeHead {
+    let mut frontier = excerpt.proof.frontier(excerpt.run.first().0).unwrap_or_default();
+    excerpt.run.leaf_hashes().for_each(|leaf| frontier.append(leaf));
+    frontier.head()
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_proof::testing::Testnet;
+
+    use super::*;
+
+    #[test]
+    fn the_forged_message_is_proven_under_the_false_checkpoint_and_no_true_one() {
+        let (mut source, destination) = (Testnet::new(4, 2).source(LedgerId(0)), LedgerId(1));
+        for _ in 0..10 {
+            let truth = source.cut().checkpoint();
+            let forged = excerpt(&truth, destination);
+            assert_eq!(forged.verify_under(&checkpoint(&truth)), Ok(()));
+            source.send(destination, b"true");
+            assert!(forged.verify_under(&source.cut().checkpoint()).is_err());
+        }
+    }
+}

@@ -1,0 +1,11 @@
+//! Byzantine nodes. Each takes an honest process's place, with its keys and its address.
+//!
+//! They collude through a [`Conspiracy`], agree on one [`forgery`], and count their deeds in a [`Tally`].
+
+mod conspiracy;
+pub mod forgery;
+mod tally;
+pub mod validator;
+
+pub use conspiracy::Conspiracy;
+pub use tally::{Counts, Tally};

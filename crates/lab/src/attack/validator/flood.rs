@@ -1,0 +1,72 @@
+//! Floods its listeners with votes, and the other validators with the calls that cost them most.
+//!
+//! The votes are for heights and epochs to come, and for rivals of the newest checkpoint, so that a
+//! careless collector would push honest votes out to make room.
+
+use std::time::Duration;
+
+use futures::{StreamExt, future::join_all};
+use tidewater_proof::{Checkpoint, Digest, Encode, Epoch, Height, Member, Vote};
+use tidewater_wire::{
+    Contact,
+    pb::{self, validator_client::ValidatorClient},
+};
+use tokio::{sync::watch, time::sleep};
+
+use super::Impostor;
+
+const VOTES_IN_FRAME: u64 = 120;
+const FRAME_PAUSE: Duration = Duration::from_millis(2);
+const CALL_PAUSE: Duration = Duration::from_millis(25);
+
+pub async fn attack(impostor: &Impostor) {
+    let newest = watch::Sender::new(None);
+    let signature = impostor.key.sign(&Digest::default());
+    let watching = impostor.duties().for_each(async |duty| {
+        newest.send_replace(Some(Vote { checkpoint: duty.truth, seat: duty.seat, signature }));
+    });
+    let voting = async {
+        loop {
+            if let Some(vote) = &*newest.borrow() {
+                let frame = (0..VOTES_IN_FRAME).map(|index| variant(vote, index).to_bytes());
+                impostor.pulpit.tell(|_| true, frame.collect());
+            }
+            sleep(FRAME_PAUSE).await;
+        }
+    };
+    let members = impostor.network.genesis().committee.members();
+    let calling = join_all(members.iter().map(|member| pester(impostor, member, &newest)));
+    tokio::join!(watching, voting, calling);
+}
+
+fn variant(vote: &Vote, index: u64) -> Vote {
+    let Checkpoint { height, epoch, .. } = vote.checkpoint;
+    let (height, epoch) = match index % 4 {
+        0 => (height, epoch),
+        1 => (Height(height.0 + index), epoch),
+        2 => (Height(u64::MAX - rand::random_range(0..1 << 20)), epoch),
+        _ => (height, Epoch(epoch.0 + index)),
+    };
+    let checkpoint =
+        Checkpoint { height, epoch, block: Digest(rand::random()), ..vote.checkpoint.clone() };
+    Vote { checkpoint, ..*vote }
+}
+
+/// Makes `member` collect out of turn, and asks it to sign heights that it must look up first.
+async fn pester(impostor: &Impostor, member: &Member, newest: &watch::Sender<Option<Vote>>) {
+    let mut client = ValidatorClient::new(impostor.dialer.channel(&Contact::of_member(member)));
+    let mut certificates = None;
+    loop {
+        sleep(CALL_PAUSE).await;
+        if certificates.is_none() {
+            certificates = client.certificates(pb::CertificatesRequest {}).await.ok();
+        }
+        let tip =
+            newest.borrow().as_ref().map(|vote| (vote.checkpoint.source, vote.checkpoint.height));
+        let (source, tip) = tip.unwrap_or_default();
+        let height = rand::random_range(0..=2 * tip.0);
+        let answer = client.sign(pb::SignRequest { source: source.0.into(), height }).await;
+        impostor.tally.sent(1);
+        impostor.tally.refused(answer.is_err().into());
+    }
+}

@@ -1,0 +1,92 @@
+//! A Byzantine validator's side of the `Validator` service: it streams whatever it is told to.
+//!
+//! It counts what each listener was sent, was denied, or would not take. It answers no request.
+
+use bytes::Bytes;
+use futures::{StreamExt, stream, stream::BoxStream};
+use tidewater_proof::{Encode, Vote};
+use tidewater_wire::{
+    Caller, async_trait,
+    pb::{self, validator_server::Validator},
+    tonic::{Request, Response, Status},
+};
+use tokio::sync::broadcast::{self, error::RecvError};
+
+use crate::attack::Tally;
+
+/// Decides by a listener's connection number whether it hears a frame.
+pub type Audience = fn(u64) -> bool;
+
+#[derive(Clone)]
+pub struct Pulpit {
+    frames: broadcast::Sender<(Vec<Bytes>, Audience)>,
+    tally: Tally,
+}
+
+impl Pulpit {
+    pub fn new(tally: Tally) -> Self {
+        Self { frames: broadcast::Sender::new(256), tally }
+    }
+
+    /// Sends votes to every listener, in one frame.
+    pub fn announce(&self, votes: impl IntoIterator<Item = Vote>) {
+        self.tell(|_| true, votes.into_iter().map(|vote| vote.to_bytes()).collect());
+    }
+
+    /// Sends any bytes to some listeners.
+    pub fn tell(&self, audience: Audience, frame: Vec<Bytes>) {
+        self.frames.send((frame, audience)).ok();
+    }
+
+    fn withhold<T>(&self) -> Reply<T> {
+        self.tally.withheld(1);
+        Err(Status::unavailable("try later"))
+    }
+}
+
+type Reply<T> = Result<Response<T>, Status>;
+
+#[async_trait]
+impl Validator for Pulpit {
+    type VotesStream = BoxStream<'static, Result<pb::VoteBatch, Status>>;
+    type CertificatesStream = BoxStream<'static, Result<pb::CertificateBatch, Status>>;
+
+    async fn votes(&self, request: Request<pb::VotesRequest>) -> Reply<Self::VotesStream> {
+        let listener = Caller::of(&request).map_or(0, |caller| caller.connection);
+        let state = (self.frames.subscribe(), self.tally.clone());
+        let frames = stream::unfold(state, move |(mut frames, tally)| async move {
+            loop {
+                match frames.recv().await {
+                    Ok((votes, audience)) if audience(listener) => {
+                        tally.sent(votes.len() as u64);
+                        return Some((Ok(pb::VoteBatch { votes }), (frames, tally)));
+                    }
+                    Ok((votes, _)) => tally.withheld(votes.len() as u64),
+                    Err(RecvError::Lagged(unread)) => tally.refused(unread),
+                    Err(RecvError::Closed) => return None,
+                }
+            }
+        });
+        Ok(Response::new(frames.boxed()))
+    }
+
+    async fn certificates(
+        &self,
+        _: Request<pb::CertificatesRequest>,
+    ) -> Reply<Self::CertificatesStream> {
+        self.tally.withheld(1);
+        Ok(Response::new(stream::pending().boxed()))
+    }
+
+    async fn sign(&self, _: Request<pb::SignRequest>) -> Reply<pb::VoteBatch> {
+        self.withhold()
+    }
+
+    async fn status(&self, _: Request<pb::ValidatorStatusRequest>) -> Reply<pb::ValidatorStatus> {
+        self.withhold()
+    }
+
+    async fn evidence(&self, _: Request<pb::EvidenceRequest>) -> Reply<pb::EvidenceReply> {
+        self.withhold()
+    }
+}
