@@ -1,0 +1,59 @@
+//! A destination reduced to one light client: section 7 of the protocol, step by step.
+
+use crate::*;
+
+/// What a submission did.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// These messages were applied.
+    Applied(Run),
+    /// The delivery was wholly behind the cursor.
+    AlreadyApplied,
+    /// The delivery was beyond the cursor.
+    Gap,
+    /// Something other than a delivery was accepted.
+    Accepted,
+    /// It is no business of a light client.
+    Ignored,
+}
+
+/// Hands `client` the bytes of a submission. `sent` is the size of the reverse lane.
+pub fn submit(
+    client: &mut LightClient,
+    genesis: &Genesis,
+    sent: u64,
+    bytes: Bytes,
+) -> Result<Outcome, Refusal> {
+    match Submission::from_bytes(bytes)? {
+        Submission::Delivery(delivery) => return deliver(client, delivery),
+        Submission::Acknowledgement(certificate) => {
+            client.acknowledge(&certified(client, &certificate)?, sent)?;
+        }
+        Submission::Handover(handover) => client.follow(&handover)?,
+        Submission::Evidence(evidence) => _ = client.freeze(&evidence.verify(genesis)?),
+        Submission::Adoption(adoption) => client.adopt(&adoption, genesis)?,
+        Submission::Succession(_) | Submission::Recovery(_) | Submission::Finality(_) => {
+            return Ok(Outcome::Ignored);
+        }
+    }
+    Ok(Outcome::Accepted)
+}
+
+fn deliver(client: &mut LightClient, delivery: Delivery) -> Result<Outcome, Refusal> {
+    if delivery.lane() != client.lane() {
+        return Err(Refusal::WrongLane { found: delivery.lane() });
+    }
+    match client.place(delivery.range()) {
+        Admission::AlreadyApplied => Ok(Outcome::AlreadyApplied),
+        Admission::Gap { .. } => Ok(Outcome::Gap),
+        Admission::Fresh(fresh) => {
+            let proven = delivery.prove()?;
+            client.admit(&proven, &certified(client, &proven.delivery().certificate)?)?;
+            Ok(Outcome::Applied(proven.run().skip_to(fresh.start)))
+        }
+    }
+}
+
+fn certified(client: &LightClient, certificate: &Certificate) -> Result<Certified, Refusal> {
+    certificate.verify(client.committee_for(&certificate.checkpoint)?)
+}

@@ -1,0 +1,80 @@
+//! The bodies of the fuzz targets, which ordinary tests also run. Each panics if a promise breaks.
+//! They play in the network of the golden vectors, whose bytes are the seeds.
+
+use alloc::format;
+
+use super::{Outcome, Testnet, submit};
+use crate::*;
+
+/// The lane of the golden vectors.
+pub const LANE: Lane = Lane { source: LedgerId(0), destination: LedgerId(1) };
+/// The size of its reverse lane.
+pub const SENT: u64 = 5;
+/// The only body that the vectors' corrupt committees ever put in the place of a true one.
+pub const FORGED: &[u8] = b"forged";
+
+/// The network of the golden vectors.
+pub fn network() -> Testnet {
+    Testnet::new(7, 3)
+}
+
+/// The true body of a message in the golden vectors.
+pub fn body(sequence: u64) -> Bytes {
+    format!("message {sequence}").into()
+}
+
+/// Every decoder accepts only the bytes that it would write itself.
+pub fn decoders(data: &[u8]) {
+    fn check<T: Decode + Encode>(bytes: &Bytes) {
+        let mut reader = Reader::new(bytes.clone());
+        if let Ok(value) = reader.read::<T>() {
+            assert_eq!(value.to_bytes(), reader.since(0), "{}", core::any::type_name::<T>());
+        }
+    }
+    macro_rules! check {
+        ($bytes:expr, $($decoded:ty),+) => { $(check::<$decoded>($bytes);)+ };
+    }
+    let bytes = &Bytes::copy_from_slice(data);
+    check!(bytes, Message, Run, Excerpt, RangeProof, ConsistencyProof, Frontier, Checkpoint, Vote);
+    check!(bytes, Certificate, Committee, Genesis, Finality, Delivery, Handover, MessageProof);
+    check!(bytes, Succession, Recovery, Adoption, Evidence, Submission, Term, LightClient);
+}
+
+/// A light client fed a series of byte strings applies only certified messages, each once and in
+/// order, and a refusal leaves it as it was.
+pub fn light_client(genesis: &Genesis, data: &[u8]) {
+    let mut reader = Reader::new(Bytes::copy_from_slice(data));
+    let mut client = LightClient::new(genesis, LANE);
+    while let Ok(submission) = reader.read::<Bytes>() {
+        let before = client.clone();
+        match submit(&mut client, genesis, SENT, submission) {
+            Ok(Outcome::Applied(run)) => {
+                assert!(!before.is_frozen());
+                assert_eq!((run.lane(), run.range()), (LANE, before.cursor()..client.cursor()));
+                assert!(run.iter().all(|(sequence, b)| b == body(sequence.0) || b == FORGED));
+            }
+            Ok(Outcome::Accepted) => {
+                assert!(client.cursor() <= before.cursor() && client.acknowledged() <= SENT);
+            }
+            _ => assert_eq!(client, before),
+        }
+    }
+}
+
+/// No message proof proves a message that was never certified, and whatever evidence verifies
+/// names somebody and can be found again from its attestations.
+pub fn offline(genesis: &Genesis, data: &[u8]) {
+    let bytes = Bytes::copy_from_slice(data);
+    if let Ok(Ok((message, _))) = MessageProof::from_bytes(bytes.clone()).map(|p| p.verify(genesis))
+    {
+        assert!(message.body == body(message.id.sequence.0) || message.body == FORGED);
+    }
+    let Ok(evidence) = Evidence::from_bytes(bytes) else { return };
+    let verdict = evidence.verify(genesis);
+    let Evidence { first, second, clash, handovers } = evidence;
+    let found = Evidence::find(genesis, second, first, &handovers, &[]);
+    if let Ok(conviction) = verdict {
+        assert_ne!(conviction.guilty().is_empty(), conviction.replicas().is_empty());
+        assert!(found.is_some() || matches!(clash, Clash::LanesDiverge { .. }));
+    }
+}

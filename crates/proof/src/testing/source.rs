@@ -1,0 +1,104 @@
+//! A source ledger reduced to its lanes, headers and committees.
+
+use alloc::vec::Vec;
+use core::ops::Range;
+
+use super::{certify, finalize, recovery};
+use crate::*;
+
+/// A source that remembers everything. Clone it to fork it.
+#[derive(Clone, Debug)]
+pub struct TestSource {
+    /// The newest header. Raise its height to leap ahead.
+    pub header: Header,
+    /// The applied counts that the next header will carry.
+    pub applied: Vec<u64>,
+    pub(super) committees: Vec<Committee>,
+    pub(super) lanes: Vec<(MemoryTree, Vec<Bytes>)>,
+}
+
+impl TestSource {
+    /// Appends a message to the lane to `destination`.
+    pub fn send(&mut self, destination: LedgerId, body: &[u8]) -> MessageId {
+        let (tree, bodies) = &mut self.lanes[destination.index()];
+        let lane = Lane { source: self.header.ledger, destination };
+        let id = MessageId { lane, sequence: Sequence(tree.size()) };
+        tree.append(id.leaf_hash(body));
+        bodies.push(Bytes::copy_from_slice(body));
+        id
+    }
+
+    /// Makes a checkpoint at the next height.
+    pub fn cut(&mut self) -> Header {
+        self.header = Header {
+            height: self.header.height.next(),
+            parent: self.header.digest(),
+            epoch: Epoch(self.committees.len() as u64 - 1),
+            committee: self.committee().digest(),
+            next: None,
+            outbound: self.lanes.iter().map(|(tree, _)| tree.head()).collect(),
+            applied: self.applied.clone(),
+            is_checkpoint: true,
+            ..self.header
+        };
+        self.header.clone()
+    }
+
+    /// Ends the epoch at the next height, with the outgoing committee's certificate.
+    pub fn hand_over(&mut self, next: &Committee) -> Handover {
+        let checkpoint = self.end_epoch(next).checkpoint();
+        Handover::certified(self.certify(&checkpoint), next.clone())
+    }
+
+    /// Ends the epoch at the next height, by the governors' decree.
+    pub fn recover(&mut self, next: &Committee) -> Handover {
+        let header = self.end_epoch(next);
+        let recovery = recovery(header.network, header.ledger, header.epoch, next);
+        Handover::decreed(recovery, finalize(&header))
+    }
+
+    fn end_epoch(&mut self, next: &Committee) -> Header {
+        self.cut();
+        self.header.next = Some(next.digest());
+        self.committees.push(next.clone());
+        self.header.clone()
+    }
+
+    /// The committee that answers for the next height.
+    pub fn committee(&self) -> &Committee {
+        &self.committees[self.committees.len() - 1]
+    }
+
+    /// A certificate by the committee of the checkpoint's epoch.
+    pub fn certify(&self, checkpoint: &Checkpoint) -> Certificate {
+        certify(checkpoint, &self.committees[checkpoint.epoch.0 as usize])
+    }
+
+    /// The tree of the lane to `destination`.
+    pub fn tree(&self, destination: LedgerId) -> &MemoryTree {
+        &self.lanes[destination.index()].0
+    }
+
+    /// Some messages to `destination`, proved under the lane's head at `size`.
+    pub fn excerpt(&self, destination: LedgerId, range: Range<u64>, size: u64) -> Excerpt {
+        let (tree, bodies) = &self.lanes[destination.index()];
+        let lane = Lane { source: self.header.ledger, destination };
+        let mut run = RunBuilder::new(lane, Sequence(range.start));
+        for sequence in range {
+            run.push(&bodies[sequence as usize]);
+        }
+        Excerpt::build(tree, run.finish(), size).expect("a range within the lane")
+    }
+
+    /// Some messages to `destination`, certified under `checkpoint`.
+    pub fn delivery(
+        &self,
+        checkpoint: &Checkpoint,
+        destination: LedgerId,
+        range: Range<u64>,
+    ) -> Delivery {
+        let excerpt =
+            self.excerpt(destination, range, checkpoint.outbound[destination.index()].size);
+        Delivery { certificate: self.certify(checkpoint), excerpt }
+    }
+}

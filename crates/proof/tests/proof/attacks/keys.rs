@@ -1,0 +1,120 @@
+//! Attacks on BLS aggregation and on who may take a seat.
+
+use blst::min_pk::{AggregatePublicKey, PublicKey as Point, Signature as SignaturePoint};
+use tidewater_proof::testing::{member, vote, vote_key};
+use tidewater_proof::*;
+
+use super::{NET, Target};
+use crate::world::{changed, unchecked_committee};
+
+fn negated(key: PublicKey) -> PublicKey {
+    PublicKey::from_bytes(changed(&key.to_bytes().to_vec(), |bytes| bytes[0] ^= 0x20).into())
+        .unwrap()
+}
+
+/// A compressed point with these flags and a small x coordinate.
+fn point<const N: usize>(flags: u8, x: u8) -> [u8; N] {
+    changed(&[0; N], |bytes| (bytes[0], bytes[N - 1]) = (flags, x))
+}
+
+#[test]
+fn one_vote_cannot_count_27_times() {
+    let target = Target::new();
+    let sitting = &NET.genesis.committee;
+    let only = vote(&target.checkpoint, sitting, 0).signature;
+    let aggregate =
+        |votes: Vec<_>| Certificate::aggregate(target.checkpoint.clone(), sitting, votes);
+    target.refuses("TooFewSigners", |d| {
+        d.certificate = aggregate(vec![(Seat(0), &only); 27]).unwrap()
+    });
+    let in_every_name = (0..27).map(|seat| (Seat(seat), &only)).collect();
+    target.refuses("BadSignature", |d| d.certificate = aggregate(in_every_name).unwrap());
+}
+
+#[test]
+fn a_key_its_negation_or_a_name_cannot_take_a_second_seat() {
+    let first = member(0);
+    let changes: [&dyn Fn(&mut Member); 3] =
+        [&|m| m.key = first.key, &|m| m.key = negated(first.key), &|m| m.name = first.name.clone()];
+    for change in changes {
+        let members = vec![first.clone(), changed(&member(1), change)];
+        assert_eq!(Committee::from_bytes(members.to_bytes()), Err(Malformed::Invalid("committee")));
+        assert_eq!(Committee::new(members), Err(Refusal::SeatedTwice { seat: Seat(1) }));
+    }
+}
+
+#[test]
+fn a_name_cannot_rewrite_an_operators_terminal() {
+    let sly = changed(&member(0), |member| member.name = "\u{1b}[2Kvalidator/7".into());
+    assert_eq!(Committee::new(vec![sly]), Err(Refusal::IllegibleMember { seat: Seat(0) }));
+}
+
+#[test]
+fn a_rogue_key_cannot_sign_for_an_honest_member() {
+    let (honest, attacker) = (member(0), vote_key(1));
+    let parts = [attacker.public_key(), negated(honest.key)]
+        .map(|key| Point::from_bytes(&key.to_bytes()).unwrap());
+    let rogue = AggregatePublicKey::aggregate(&parts.each_ref(), false).unwrap().to_public_key();
+    let rogue = PublicKey::from_bytes(rogue.compress().to_bytes()).unwrap();
+
+    // The arithmetic works: the attacker alone makes the sum of both signatures.
+    let digest = Digest::of(b"a lie");
+    assert_eq!(attacker.sign(&digest).verify(&digest.0, [&honest.key, &rogue]), Ok(()));
+
+    let members = vec![honest, changed(&member(1), |member| member.key = rogue)];
+    let refusal = Refusal::NoPossession { seat: Seat(1) };
+    let decoded = unchecked_committee(&members);
+    assert_eq!(
+        decoded.verify(&digest, decoded.seats(), &attacker.sign(&digest)),
+        Err(refusal.clone())
+    );
+    assert_eq!(Committee::new(members), Err(refusal));
+}
+
+#[test]
+fn an_ordinary_signature_over_the_key_is_no_proof_of_possession() {
+    let secret = blst::min_pk::SecretKey::from_bytes(&vote_key(0).scalar()).unwrap();
+    let key = vote_key(0).public_key();
+    let ordinary =
+        secret.sign(&key.to_bytes(), b"BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_", &[]);
+    let ordinary = CompactSignature(ordinary.compress());
+    assert_eq!(ordinary.expand().unwrap().verify(&key.to_bytes(), [&key]), Ok(()));
+    assert!(!key.is_possessed(&ordinary));
+}
+
+#[test]
+fn only_canonical_points_of_the_subgroup_are_keys() {
+    let on_curve = |bytes: &[u8; 48]| Point::uncompress(bytes).is_ok();
+    let outside = (1..=255).map(|x| point(0x80, x)).find(on_curve).unwrap();
+    let unreduced = changed(&[0xff; 48], |bytes| bytes[0] = 0x9f);
+    let key: [u8; 48] = Decode::from_bytes(member(0).key.to_bytes()).unwrap();
+    let unflagged = changed(&key, |bytes| bytes[0] &= 0x7f);
+    for bytes in [point(0xc0, 0), point(0xe0, 0), point(0xc0, 1), outside, unreduced, unflagged] {
+        assert_eq!(PublicKey::from_bytes(bytes.to_bytes()), Err(Malformed::Invalid("BLS key")));
+    }
+}
+
+#[test]
+fn only_canonical_points_of_the_subgroup_are_signatures() {
+    let target = Target::new();
+    let on_curve = |bytes: &[u8; 96]| SignaturePoint::uncompress(bytes).is_ok();
+    let outside = (1..=255).map(|x| point(0x80, x)).find(on_curve).unwrap();
+    for bytes in [point(0xc0, 0), point(0xe0, 0), outside, [0; 96], [0xff; 96]] {
+        target.refuses("BadSignature", |d| d.certificate.signature = CompactSignature(bytes));
+    }
+    let compressed = target.honest.certificate.signature.0;
+    let padded = [compressed, [0; 96]].concat();
+    assert_eq!(VoteSignature::from_bytes(padded.into()), Err(Malformed::Invalid("BLS signature")));
+}
+
+#[test]
+fn one_bad_signature_in_a_batch_spoils_only_itself() {
+    let signed = |i: u16| {
+        let (key, digest) = (testing::identity_key(i), Digest::of(&i.to_be_bytes()));
+        (key.verifying_key(), digest, key.sign_digest(&digest))
+    };
+    let mut batch: Vec<_> = (0..5).map(signed).collect();
+    assert_eq!(verify_batch(&batch), [true; 5]);
+    batch[3].2 = batch[1].2;
+    assert_eq!(verify_batch(&batch), [true, true, true, false, true]);
+}

@@ -1,0 +1,212 @@
+//! Finding evidence: every lie is reduced to something that convicts, and no truth is.
+
+use std::sync::LazyLock;
+
+use proptest::prelude::*;
+use tidewater_proof::testing::fuzz::{LANE, network};
+use tidewater_proof::testing::{
+    Testnet, certify, certify_by, committee, finalize, finalize_by, member, vote,
+};
+use tidewater_proof::*;
+
+use crate::world::{TO, changed, forge, seats, send, source};
+
+static NET: LazyLock<Testnet> = LazyLock::new(network);
+
+/// The conviction, as a stranger who is handed the evidence's bytes reaches it.
+fn convict(
+    a: impl Into<Attestation>,
+    b: impl Into<Attestation>,
+    handovers: &[Handover],
+    excerpts: &[Excerpt],
+) -> Option<Conviction> {
+    let (a, b) = (a.into(), b.into());
+    let found = Evidence::find(&NET.genesis, a.clone(), b.clone(), handovers, excerpts);
+    assert_eq!(found.is_some(), Evidence::find(&NET.genesis, b, a, handovers, excerpts).is_some());
+    found.map(|(evidence, _)| {
+        Evidence::from_bytes(evidence.to_bytes()).unwrap().verify(&NET.genesis).unwrap()
+    })
+}
+
+#[test]
+fn nothing_in_an_honest_history_convicts_anyone() {
+    let mut source = source(&NET, 3);
+    let (mut attestations, mut handovers, mut excerpts) =
+        (Vec::<Attestation>::new(), vec![], vec![]);
+    for epoch in 0..4 {
+        for sent in [0, 2] {
+            send(&mut source, sent);
+            let header = source.cut();
+            let size = source.tree(TO).size();
+            attestations.push(source.certify(&header.checkpoint()).into());
+            attestations.push(vote(&header.checkpoint(), source.committee(), 1).into());
+            attestations.push(finalize(&header).into());
+            attestations.push(finalize_by(&header, 1..4).into());
+            excerpts.push(source.excerpt(TO, 1..size, size));
+        }
+        let next = committee(epoch..epoch + 4);
+        handovers.push(if epoch == 1 { source.recover(&next) } else { source.hand_over(&next) });
+    }
+    attestations.extend(handovers.iter().map(Handover::attestation));
+    for (i, a) in attestations.iter().enumerate() {
+        for b in &attestations[i..] {
+            assert_eq!(convict(a.clone(), b.clone(), &handovers, &excerpts), None);
+        }
+    }
+}
+
+#[test]
+fn a_retired_committee_at_its_successors_height_is_convicted_by_its_own_handover() {
+    let mut source = source(&NET, 3);
+    let mut lingering = forge(&source, 1);
+    let handovers = [source.hand_over(&committee(10..14)), source.hand_over(&committee(20..24))];
+    lingering.header.height = source.header.height;
+    let (truth, lie) = (source.cut().checkpoint(), lingering.cut().checkpoint());
+    let lie = certify_by(&lie, &NET.genesis.committee, 2..7);
+    let conviction = convict(source.certify(&truth), lie, &handovers, &[]).unwrap();
+    assert_eq!((conviction.clash(), seats(&conviction)), (&Clash::PastHandover, vec![2, 3, 4]));
+}
+
+#[test]
+fn two_committees_for_one_epoch_convict_the_committee_that_named_both() {
+    let mut source = source(&NET, 3);
+    let mut fork = source.clone();
+    let usurpers = committee(100..104);
+    let handovers = [source.hand_over(&committee(10..14)), fork.hand_over(&usurpers)];
+    let (truth, lie) = (source.cut().checkpoint(), fork.cut().checkpoint());
+    let conviction = convict(source.certify(&truth), fork.certify(&lie), &handovers, &[]).unwrap();
+    assert_eq!((conviction.epoch(), conviction.freezes()), (Epoch(0), true));
+    assert!(
+        conviction.guilty().iter().all(|c| NET.genesis.committee.seat_of(&c.key) == Some(c.seat))
+    );
+}
+
+#[test]
+fn a_forged_handover_is_convicted_by_the_sources_next_header() {
+    let mut source = source(&NET, 3);
+    let mut fork = source.clone();
+    let forged = [fork.hand_over(&committee(100..104))];
+    let accepted = fork.cut().checkpoint();
+    source.header.height = Height(50);
+    let quiet = changed(&source.cut(), |header| header.is_checkpoint = false);
+    let conviction = convict(fork.certify(&accepted), finalize(&quiet), &forged, &[]).unwrap();
+    assert_eq!((seats(&conviction), conviction.assumes_no_fork()), (vec![0, 1, 2, 3, 4], true));
+}
+
+#[test]
+fn a_forgery_at_a_far_height_is_convicted_as_soon_as_the_source_contradicts_it() {
+    let mut source = source(&NET, 3);
+    let mut fork = forge(&source, 100);
+    fork.header.height = Height(u64::MAX - 1);
+    let checkpoint = fork.cut().checkpoint();
+    let Delivery { certificate, excerpt } = fork.delivery(&checkpoint, TO, 3..103);
+    let so_far = [excerpt.clone(), source.excerpt(TO, 0..3, 3)];
+    assert_eq!(convict(certificate.clone(), finalize(&source.cut()), &[], &so_far), None);
+
+    let clash = |header: &Header, excerpts: &[Excerpt]| {
+        convict(certificate.clone(), finalize(header), &[], excerpts).unwrap().clash().clone()
+    };
+    let mut recovered = source.clone();
+    recovered.recover(&committee(10..14));
+    assert_eq!(clash(&recovered.header, &[]), Clash::PastHandover);
+
+    let mut busy_elsewhere = source.clone();
+    busy_elsewhere.send(LedgerId(2), b"anything");
+    assert_eq!(clash(&busy_elsewhere.cut(), &[]), Clash::LaneShrank { destination: LedgerId(2) });
+
+    send(&mut source, 1);
+    assert!(matches!(clash(&source.cut(), &[excerpt]), Clash::LanesDiverge { size: 4, .. }));
+}
+
+#[test]
+fn a_proof_of_a_fork_voids_what_rested_on_finality_and_nothing_else() {
+    let founders = &NET.genesis.committee;
+    let mut source = source(&NET, 3);
+    let mut fork = forge(&source, 1);
+    let (left, right) = (source.cut(), fork.cut());
+    let honest = vote(&left.checkpoint(), founders, 6);
+    let unjust = convict(honest.clone(), finalize(&right), &[], &[]).unwrap();
+    let just = convict(honest, vote(&right.checkpoint(), founders, 6), &[], &[]).unwrap();
+    let forked =
+        convict(finalize(&source.cut()), finalize_by(&fork.cut(), 1..4), &[], &[]).unwrap();
+
+    assert_eq!(forked.replicas().iter().map(|(index, _)| *index).collect::<Vec<_>>(), [1, 2]);
+    assert!(forked.guilty().is_empty() && !forked.freezes());
+    assert!(
+        unjust.is_voided_by(&forked) && !just.is_voided_by(&forked) && !unjust.is_voided_by(&just)
+    );
+}
+
+#[test]
+fn a_validator_who_signed_an_abandoned_branch_may_serve_on_the_recovered_one() {
+    let founders = &NET.genesis.committee;
+    let mut kept = source(&NET, 3);
+    let mut abandoned = forge(&kept, 5);
+    abandoned.header.height = Height(1);
+    let decree = [kept.recover(founders)];
+    let (before, after) = (abandoned.cut().checkpoint(), kept.cut().checkpoint());
+    assert_eq!(before.height, after.height);
+
+    let (before, after) = (vote(&before, founders, 0), vote(&after, founders, 0));
+    let evidence = Evidence {
+        first: before.into(),
+        second: after.into(),
+        clash: Clash::SameHeight,
+        handovers: decree.into(),
+    };
+    assert_eq!(evidence.verify(&NET.genesis), Err(Refusal::NoClash));
+}
+
+#[test]
+fn a_forged_committee_cannot_put_an_honest_name_on_a_guilty_key() {
+    let impostor = changed(&member(100), |member| member.name = "validator/6".into());
+    let disguised = changed(&member(0), |member| member.name = "validator/5".into());
+    let forged = Committee::new(vec![impostor.clone(), disguised]).unwrap();
+    let mut source = source(&NET, 1);
+    let handovers = [source.hand_over(&forged)];
+    let one = source.cut().checkpoint();
+    let other = changed(&one, |checkpoint| checkpoint.block = Digest::default());
+    let named = |seat, number| {
+        let sign = |c: &Checkpoint| Vote::sign(c.clone(), Seat(seat), &testing::vote_key(number));
+        convict(sign(&one), sign(&other), &handovers, &[]).unwrap().guilty()[0].name.clone()
+    };
+    assert_eq!(named(0, 100), format!("validator/6#{:.8}", impostor.key));
+    assert_eq!(named(1, 0), "validator/0");
+}
+
+#[test]
+fn evidence_freezes_only_its_own_source_and_only_against_more_than_f() {
+    let founders = &NET.genesis.committee;
+    let one = source(&NET, 1).cut().checkpoint();
+    let other = changed(&one, |checkpoint| checkpoint.block = Digest::default());
+    let single = convict(certify(&one, founders), vote(&other, founders, 0), &[], &[]).unwrap();
+    let many = convict(certify(&one, founders), certify(&other, founders), &[], &[]).unwrap();
+    let mut client = LightClient::new(&NET.genesis, LANE);
+    assert!(!client.freeze(&single) && client.freeze(&many) && client.is_frozen());
+    assert!(!LightClient::new(&NET.genesis, Lane { source: LedgerId(2), ..LANE }).freeze(&many));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn one_differing_message_under_each_head_convicts(
+        shared in 0..70u64,
+        [truths, lies] in [1..70u64, 1..70u64],
+        [before, after] in [0..70u64, 1..70u64],
+    ) {
+        let mut source = source(&NET, shared);
+        let mut fork = forge(&source, lies);
+        send(&mut source, truths);
+        let excerpts = [
+            fork.excerpt(TO, before.min(shared)..shared + after.min(lies), shared + lies),
+            source.excerpt(TO, shared..shared + 1, shared + truths),
+        ];
+        // The longer lane is at the greater height, so that only the messages give the lie away.
+        if lies > truths { &mut fork } else { &mut source }.cut();
+        let (truth, lie) = (source.cut().checkpoint(), fork.cut().checkpoint());
+        let conviction = convict(source.certify(&truth), fork.certify(&lie), &[], &excerpts).unwrap();
+        let diverge = matches!(conviction.clash(), Clash::LanesDiverge { .. });
+        prop_assert!(diverge && conviction.freezes());
+    }
+}

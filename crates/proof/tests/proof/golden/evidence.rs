@@ -1,0 +1,168 @@
+use serde_json::json;
+use tidewater_proof::testing::fuzz::network;
+use tidewater_proof::testing::{certify, certify_by, committee, finalize, finalize_by, vote};
+use tidewater_proof::*;
+
+use super::{Cases, pin};
+use crate::world::{TO, changed, forge, seats, send, source};
+
+fn accuse(first: impl Into<Attestation>, second: impl Into<Attestation>, clash: Clash) -> Evidence {
+    Evidence { first: first.into(), second: second.into(), clash, handovers: Vec::new() }
+}
+
+#[test]
+fn evidence_keeps_its_bytes_and_verdicts() {
+    use Clash::{LaneShrank, PastHandover, SameHeight};
+    let net = network();
+    let founders = &net.genesis.committee;
+    let mut cases = Cases::new(|bytes| {
+        let conviction = Evidence::from_bytes(bytes)?.verify(&net.genesis)?;
+        let replicas: Vec<_> = conviction.replicas().iter().map(|(index, _)| index).collect();
+        Ok(json!({
+            "seats": seats(&conviction),
+            "names": conviction.guilty().iter().map(|culprit| &culprit.name).collect::<Vec<_>>(),
+            "replicas": replicas,
+            "freezes": conviction.freezes(),
+        }))
+    });
+    let low = |header: &Header| certify_by(&header.checkpoint(), founders, 0..5);
+    let high = |header: &Header| certify_by(&header.checkpoint(), founders, 2..7);
+    let cast = |header: &Header, seat| vote(&header.checkpoint(), founders, seat);
+
+    let mut honest = source(&net, 5);
+    let mut fork = forge(&honest, 1);
+    send(&mut honest, 2);
+    let (true_1, false_1) = (honest.cut(), fork.cut());
+    let retired = honest.clone().hand_over(&committee(3..7));
+    send(&mut honest, 4);
+    let (true_2, false_2, true_3) = (honest.cut(), fork.cut(), honest.cut());
+    let shrank = LaneShrank { destination: TO };
+    let excerpts = [honest.excerpt(TO, 5..6, 11)];
+    let (diverge, _) =
+        Evidence::find(&net.genesis, low(&false_1), high(&true_2), &[], &excerpts).unwrap();
+
+    let mut convicts = |about, seats: &[u16], evidence: &Evidence| {
+        let verdict = cases.valid(about, evidence);
+        assert_eq!(
+            (&verdict["seats"], &verdict["freezes"]),
+            (&json!(seats), &json!(seats.len() > 2))
+        );
+    };
+    let twice = accuse(low(&true_1), high(&false_1), SameHeight);
+    convicts("two certificates at one height", &[2, 3, 4], &twice);
+    convicts("a lane shrank", &[2, 3, 4], &accuse(low(&true_1), high(&false_2), shrank.clone()));
+    convicts("lanes diverge", &[2, 3, 4], &diverge);
+    convicts(
+        "signed past a handover",
+        &[2, 3, 4],
+        &accuse(retired.attestation(), high(&true_3), PastHandover),
+    );
+    convicts("two votes", &[6], &accuse(cast(&true_1, 6), cast(&false_1, 6), SameHeight));
+    convicts(
+        "a vote and a certificate",
+        &[1],
+        &accuse(low(&true_1), cast(&false_1, 1), SameHeight),
+    );
+    convicts(
+        "a vote against finality",
+        &[6],
+        &accuse(finalize(&true_1), cast(&false_1, 6), SameHeight),
+    );
+    convicts(
+        "a certificate against finality",
+        &[2, 3, 4, 5, 6],
+        &accuse(finalize(&true_1), high(&false_1), SameHeight),
+    );
+    let forked = accuse(finalize(&true_1), finalize_by(&false_1, 1..4), SameHeight);
+    convicts("two finality proofs", &[], &forked);
+
+    let next = committee(3..10);
+    let handover = honest.hand_over(&next);
+    let (mut fork, mut recovered) = (forge(&honest, 1), honest.clone());
+    let (true_5, false_5) = (honest.cut().checkpoint(), fork.cut().checkpoint());
+    let bare = accuse(certify(&true_5, &next), certify(&false_5, &next), SameHeight);
+    convicts(
+        "in a later epoch",
+        &[0, 1, 2, 3, 4],
+        &changed(&bare, |e| e.handovers.push(handover.clone())),
+    );
+
+    cases.refused("without its handover", "Malformed", &bare);
+    cases.refused(
+        "replicas, with a handover",
+        "Malformed",
+        &changed(&forked, |e| e.handovers.push(handover.clone())),
+    );
+    cases.refused(
+        "one checkpoint under two bitmaps",
+        "NoClash",
+        &accuse(low(&true_1), high(&true_1), SameHeight),
+    );
+    cases.refused("two heights", "NoClash", &accuse(low(&true_1), high(&true_2), SameHeight));
+    let other = net.source(LedgerId(2)).cut();
+    cases.refused("two sources", "NoClash", &accuse(low(&true_1), high(&other), SameHeight));
+    let elsewhere = changed(&false_1, |header| header.network = NetworkId::default());
+    cases.refused("two networks", "NoClash", &accuse(low(&true_1), high(&elsewhere), SameHeight));
+    cases.refused(
+        "a lane that grew",
+        "NoClash",
+        &accuse(low(&true_1), high(&true_2), shrank.clone()),
+    );
+    cases.refused(
+        "growth in reverse order",
+        "NoClash",
+        &accuse(low(&true_2), high(&true_1), shrank),
+    );
+    cases.refused(
+        "a height before the handover",
+        "NoClash",
+        &accuse(retired.attestation(), high(&true_1), PastHandover),
+    );
+    cases.refused(
+        "the next epoch",
+        "NoClash",
+        &accuse(handover.attestation(), certify(&true_5, &next), PastHandover),
+    );
+    cases.refused(
+        "a divergence from other checkpoints",
+        "NoClash",
+        &changed(&diverge, |e| e.first = low(&true_1).into()),
+    );
+    let short = certify_by(&false_1.checkpoint(), founders, 0..4);
+    cases.refused(
+        "a certificate short of a quorum",
+        "TooFewSigners",
+        &accuse(low(&true_1), short, SameHeight),
+    );
+    let padded = changed(&high(&false_1), |certificate| certificate.signers.0[0] |= 1);
+    cases.refused(
+        "an honest seat added to the bitmap",
+        "BadSignature",
+        &accuse(low(&true_1), padded, SameHeight),
+    );
+    let framed = changed(&cast(&false_1, 6), |vote| vote.seat = Seat(0));
+    cases.refused(
+        "a vote in another's name",
+        "BadSignature",
+        &accuse(cast(&true_1, 0), framed, SameHeight),
+    );
+    cases.refused(
+        "two validators, a vote each",
+        "NoCulprit",
+        &accuse(cast(&true_1, 0), cast(&false_1, 6), SameHeight),
+    );
+    cases.refused(
+        "a header that is not final",
+        "TooFewSigners",
+        &accuse(finalize_by(&false_1, 0..2), low(&true_1), SameHeight),
+    );
+
+    let rescuers = committee(10..14);
+    let decree = recovered.recover(&rescuers);
+    let abandoned = fork.cut();
+    let rightly = certify(&recovered.cut().checkpoint(), &rescuers);
+    let stale =
+        changed(&accuse(rightly, finalize(&abandoned), SameHeight), |e| e.handovers.push(decree));
+    cases.refused("a recovered committee against the abandoned branch", "NoClash", &stale);
+    pin("evidence.json", cases.cases.into());
+}

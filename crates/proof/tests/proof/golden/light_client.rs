@@ -1,0 +1,211 @@
+use serde_json::{Value, json};
+use tidewater_proof::testing::fuzz::{LANE, SENT, network};
+use tidewater_proof::testing::{
+    Outcome, Testnet, adoption, certify, committee, governor_key, submit,
+};
+use tidewater_proof::*;
+
+use super::{Cases, pin};
+use crate::world::{TO, changed, forge, send, source};
+
+/// A new light client, whose verdicts say what it did and its state afterwards.
+fn story(net: &Testnet) -> Cases<impl FnMut(Bytes) -> Result<Value, Refusal>> {
+    let mut client = LightClient::new(&net.genesis, LANE);
+    Cases::new(move |bytes| {
+        let before = client.clone();
+        let outcome = submit(&mut client, &net.genesis, SENT, bytes);
+        let outcome = match outcome.inspect_err(|_| assert_eq!(client, before))? {
+            Outcome::Applied(_) => "Applied".to_owned(),
+            other => format!("{other:?}"),
+        };
+        assert_eq!(LightClient::from_bytes(client.to_bytes()).as_ref(), Ok(&client));
+        Ok(json!({
+            "outcome": outcome, "cursor": client.cursor(), "acknowledged": client.acknowledged(),
+            "epoch": client.epoch(), "frozen": client.is_frozen(),
+        }))
+    })
+}
+
+#[test]
+fn the_light_client_keeps_its_verdicts() {
+    let net = network();
+    let stories =
+        [("in order", in_order(&net)), ("handover", handover(&net)), ("recovery", recovery(&net))];
+    let story =
+        |(about, steps)| json!({ "about": about, "lane": LANE, "sent": SENT, "steps": steps });
+    pin("light_client.json", stories.map(story).to_vec().into());
+}
+
+fn in_order(net: &Testnet) -> Vec<Value> {
+    let mut story = story(net);
+    let mut source = source(net, 6);
+    let old = source.cut().checkpoint();
+    send(&mut source, 4);
+    source.applied[TO.index()] = 3;
+    source.send(LedgerId(2), b"for another ledger");
+    let new = source.cut().checkpoint();
+    let deliver = |under, range| Submission::Delivery(source.delivery(under, TO, range));
+    let acknowledge =
+        |checkpoint: &Checkpoint| Submission::Acknowledgement(source.certify(checkpoint));
+
+    assert_eq!(story.valid("a gap", &deliver(&new, 1..4))["outcome"], "Gap");
+    assert_eq!(story.valid("the first two", &deliver(&new, 0..2))["cursor"], 2);
+    assert_eq!(story.valid("the same again", &deliver(&new, 0..2))["outcome"], "AlreadyApplied");
+    assert_eq!(
+        story.valid("an overlap, under an older certificate", &deliver(&old, 1..6))["cursor"],
+        6
+    );
+    story.refused(
+        "another lane",
+        "WrongLane",
+        &Submission::Delivery(source.delivery(&new, LedgerId(2), 0..1)),
+    );
+    let forged = changed(&source.delivery(&new, TO, 6..10), |d| {
+        d.excerpt = forge(&crate::world::source(net, 9), 1).excerpt(TO, 6..10, 10)
+    });
+    story.refused("a forged last message", "WrongRoot", &Submission::Delivery(forged));
+    assert_eq!(story.valid("the rest", &deliver(&new, 6..10))["cursor"], 10);
+    assert_eq!(story.valid("an acknowledgement", &acknowledge(&new))["acknowledged"], 3);
+    assert_eq!(story.valid("an older one", &acknowledge(&old))["acknowledged"], 3);
+    story.refused(
+        "more than was sent",
+        "NeverSent",
+        &acknowledge(&changed(&new, |c| c.applied[TO.index()] = SENT + 1)),
+    );
+    story.refused(
+        "another source's",
+        "WrongLedger",
+        &acknowledge(&net.source(LedgerId(2)).cut().checkpoint()),
+    );
+    story.cases
+}
+
+fn handover(net: &Testnet) -> Vec<Value> {
+    let mut story = story(net);
+    let mut source = source(net, 4);
+    let before = source.cut().checkpoint();
+    let mut lingering = forge(&source, 1);
+    let first = source.hand_over(&committee(3..7));
+    send(&mut source, 2);
+    let after = source.cut().checkpoint();
+    let second = source.hand_over(&committee(5..9));
+    let deliver =
+        |under: &Checkpoint, range| Submission::Delivery(source.delivery(under, TO, range));
+    let follow = |handover: &Handover| Submission::Handover(handover.clone());
+
+    story.refused("the new committee, too early", "EpochAhead", &deliver(&after, 0..6));
+    story.refused("a handover skipped", "EpochAhead", &follow(&second));
+    assert_eq!(story.valid("the handover", &follow(&first))["epoch"], 1);
+    story.refused("the handover replayed", "EpochOver", &follow(&first));
+    story.refused("the old committee, below its handover", "EpochOver", &deliver(&before, 0..4));
+    for about in ["the old committee, at its handover's height", "the old committee, above it"] {
+        let checkpoint = lingering.cut().checkpoint();
+        story.refused(
+            about,
+            "EpochOver",
+            &Submission::Delivery(lingering.delivery(&checkpoint, TO, 0..5)),
+        );
+    }
+    assert_eq!(
+        story.valid("the handover's own checkpoint", &deliver(&first.checkpoint(), 0..2))["cursor"],
+        2
+    );
+    assert_eq!(story.valid("the new committee", &deliver(&after, 0..3))["cursor"], 3);
+    assert_eq!(story.valid("the second handover", &follow(&second))["epoch"], 2);
+    story.refused(
+        "the first handover's checkpoint",
+        "EpochOver",
+        &deliver(&first.checkpoint(), 0..4),
+    );
+    story.cases
+}
+
+fn recovery(net: &Testnet) -> Vec<Value> {
+    let mut story = story(net);
+    let mut source = source(net, 2);
+    let mut fork = forge(&source, 2);
+    fork.header.height = Height(1 << 60);
+    let puppets = committee(100..104);
+    let usurpations = [fork.hand_over(&puppets), fork.hand_over(&puppets)];
+    let forged = fork.cut().checkpoint();
+    send(&mut source, 3);
+    let truth = source.cut();
+    let find = |a: Certificate, b: Attestation| {
+        Submission::Evidence(Evidence::find(&net.genesis, a, b, &usurpations, &[]).unwrap().0)
+    };
+    let evidence = find(fork.certify(&forged), source.certify(&truth.checkpoint()).into());
+
+    story.valid("a forged handover at a far height", &Submission::Handover(usurpations[0].clone()));
+    story.valid("and another", &Submission::Handover(usurpations[1].clone()));
+    assert_eq!(
+        story.valid("two forged messages", &Submission::Delivery(fork.delivery(&forged, TO, 0..4)))
+            ["cursor"],
+        4
+    );
+    assert_eq!(story.valid("evidence", &evidence)["frozen"], true);
+    story.refused("a frozen lane", "Frozen", &Submission::Acknowledgement(fork.certify(&forged)));
+
+    let decree = source.recover(&committee(10..14));
+    let adopt = |adoption| Submission::Adoption(adoption);
+    let good = adoption(TO, &decree, Some(Sequence(2)));
+    story.refused("a decree that nobody adopted", "Frozen", &Submission::Handover(decree.clone()));
+    story.refused(
+        "one governor",
+        "TooFewSigners",
+        &adopt(changed(&good, |a| a.approvals.truncate(1))),
+    );
+    let foreign =
+        changed(&good, |a| (0..2).for_each(|i| a.approve(i, &governor_key(LANE.source, i))));
+    story.refused("the source's governors", "BadSignature", &adopt(foreign));
+    story.refused(
+        "another destination's",
+        "WrongLedger",
+        &adopt(adoption(LedgerId(2), &decree, None)),
+    );
+    story.refused(
+        "another place to resume",
+        "BadSignature",
+        &adopt(changed(&good, |a| a.resume = None)),
+    );
+    story.refused(
+        "skipping a message",
+        "CannotResume",
+        &adopt(adoption(TO, &decree, Some(Sequence(5)))),
+    );
+    story.refused("no decree", "NotARecovery", &adopt(adoption(TO, &usurpations[0], None)));
+    let thawed = story.valid("the adoption", &adopt(good.clone()));
+    assert_eq!(
+        (&thawed["frozen"], &thawed["epoch"], &thawed["cursor"]),
+        (&json!(false), &json!(1), &json!(2))
+    );
+
+    let resumed = source.cut().checkpoint();
+    assert_eq!(
+        story.valid(
+            "the displaced messages",
+            &Submission::Delivery(source.delivery(&resumed, TO, 2..5))
+        )["cursor"],
+        5
+    );
+    story.refused("the adoption replayed", "BeforeHandover", &adopt(good));
+    story.refused("the usurpers", "WrongCommittee", &Submission::Handover(usurpations[1].clone()));
+    assert_eq!(story.valid("the old evidence", &evidence)["frozen"], false);
+    let again = changed(&forged, |c| c.block = Digest::default());
+    let staged = find(fork.certify(&forged), certify(&again, &puppets).into());
+    assert_eq!(story.valid("evidence staged in an invented later epoch", &staged)["frozen"], false);
+    let lie = changed(&resumed, |c| c.block = Digest::default());
+    let relapse = Evidence::find(
+        &net.genesis,
+        source.certify(&resumed),
+        source.certify(&lie),
+        &[decree],
+        &[],
+    );
+    assert_eq!(
+        story
+            .valid("evidence against the new committee", &Submission::Evidence(relapse.unwrap().0))
+            ["frozen"],
+        true
+    );
+    story.cases
+}

@@ -1,0 +1,177 @@
+use serde_json::json;
+use tidewater_proof::testing::fuzz::{FORGED, LANE, network};
+use tidewater_proof::testing::{certify, certify_by, committee, member, vote, vote_key};
+use tidewater_proof::*;
+
+use super::{Cases, pin};
+use crate::world::{TO, changed, source, unchecked_committee};
+
+fn run(lane: Lane, first: u64, bodies: &[&[u8]]) -> Run {
+    let mut run = RunBuilder::new(lane, Sequence(first));
+    bodies.iter().for_each(|body| _ = run.push(body));
+    run.finish()
+}
+
+#[test]
+fn message_proofs_keep_their_bytes_and_verdicts() {
+    let net = network();
+    let founders = &net.genesis.committee;
+    let mut cases = Cases::new(|bytes| {
+        let (message, certified) = MessageProof::from_bytes(bytes)?.verify(&net.genesis)?;
+        let height = certified.checkpoint().height;
+        Ok(json!({ "id": message.id, "body": hex::encode(message.body), "height": height }))
+    });
+    let mut source = source(&net, 11);
+    let checkpoint = source.cut().checkpoint();
+    let proof = |handovers: &[&Handover], delivery: &Delivery| MessageProof {
+        handovers: handovers.iter().copied().cloned().collect(),
+        delivery: delivery.clone(),
+    };
+    let good = source.delivery(&checkpoint, TO, 6..7);
+    let with = |change: &dyn Fn(&mut Delivery)| proof(&[], &changed(&good, change));
+    let signed = |certificate: Certificate| with(&|d| d.certificate = certificate.clone());
+    let carrying = |run: Run| with(&|d| d.excerpt.run = run.clone());
+
+    cases.valid("a message in the middle", &proof(&[], &good));
+    cases.valid("the first message", &proof(&[], &source.delivery(&checkpoint, TO, 0..1)));
+    cases.valid("the last message", &proof(&[], &source.delivery(&checkpoint, TO, 10..11)));
+    cases.valid("every validator signed", &signed(certify_by(&checkpoint, founders, 0..7)));
+
+    let bytes = proof(&[], &good).to_bytes();
+    cases.refused_bytes("nothing", "Malformed", &[]);
+    cases.refused_bytes("a byte too few", "Malformed", &bytes[..bytes.len() - 1]);
+    cases.refused_bytes("a byte too many", "Malformed", &[&bytes[..], &[0]].concat());
+    cases.refused_bytes("a huge count", "Malformed", &[&[0xff; 4], &bytes[4..]].concat());
+    cases.refused(
+        "two messages",
+        "Malformed",
+        &proof(&[], &source.delivery(&checkpoint, TO, 6..8)),
+    );
+    cases.refused("no message", "Malformed", &carrying(run(LANE, 6, &[])));
+
+    let six: &[u8] = b"message 6";
+    cases.refused("another body", "WrongRoot", &carrying(run(LANE, 6, &[FORGED])));
+    cases.refused("another sequence number", "WrongRoot", &carrying(run(LANE, 5, &[six])));
+    cases.refused("past the lane's end", "OutsideTree", &carrying(run(LANE, 11, &[six])));
+    let lane =
+        |source, destination| Lane { source: LedgerId(source), destination: LedgerId(destination) };
+    cases.refused("another source", "WrongLane", &carrying(run(lane(2, 1), 6, &[six])));
+    cases.refused("an empty lane", "OutsideTree", &carrying(run(lane(0, 2), 6, &[six])));
+    cases.refused("no such lane", "WrongLane", &carrying(run(lane(0, 3), 6, &[six])));
+    cases.refused(
+        "a hash too many",
+        "ProofShape",
+        &with(&|d| d.excerpt.proof.right.push(Digest::default())),
+    );
+    cases.refused("a hash too few", "ProofShape", &with(&|d| _ = d.excerpt.proof.left.pop()));
+    cases.refused("hashes reversed", "WrongRoot", &with(&|d| d.excerpt.proof.right.reverse()));
+
+    cases.refused(
+        "four signers of seven",
+        "TooFewSigners",
+        &signed(certify_by(&checkpoint, founders, 0..4)),
+    );
+    cases.refused("an empty bitmap", "BitmapLength", &with(&|d| d.certificate.signers.0.clear()));
+    cases.refused("a longer bitmap", "BitmapLength", &with(&|d| d.certificate.signers.0.push(0)));
+    cases.refused(
+        "a bit past the last seat",
+        "NoSuchSeat",
+        &with(&|d| d.certificate.signers.0[0] |= 0x80),
+    );
+    cases.refused(
+        "a signer who did not sign",
+        "BadSignature",
+        &with(&|d| d.certificate.signers.0[0] |= 0x40),
+    );
+    cases.refused(
+        "another height",
+        "BadSignature",
+        &with(&|d| d.certificate.checkpoint.height.0 += 1),
+    );
+    let repeated = VoteSignature::sum([&vote(&checkpoint, founders, 0).signature; 5]).unwrap();
+    cases.refused(
+        "one vote five times",
+        "BadSignature",
+        &with(&|d| d.certificate.signature = repeated.compact()),
+    );
+    let identity = CompactSignature(std::array::from_fn(|i| if i == 0 { 0xc0 } else { 0 }));
+    cases.refused(
+        "the identity as signature",
+        "BadSignature",
+        &with(&|d| d.certificate.signature = identity),
+    );
+    let outsiders = committee(100..107);
+    let theirs = changed(&checkpoint, |c| c.committee = outsiders.digest());
+    cases.refused(
+        "outsiders naming themselves",
+        "WrongCommittee",
+        &signed(certify(&theirs, &outsiders)),
+    );
+    cases.refused(
+        "outsiders naming the founders",
+        "BadSignature",
+        &signed(certify(&checkpoint, &outsiders)),
+    );
+    let elsewhere = changed(&checkpoint, |c| c.network = NetworkId::default());
+    cases.refused("another network", "WrongNetwork", &signed(certify(&elsewhere, founders)));
+
+    let unsound = |members: &[Member]| {
+        let mut source = source.clone();
+        let handover = source.hand_over(&unchecked_committee(members));
+        let checkpoint = source.cut().checkpoint();
+        proof(&[&handover], &source.delivery(&checkpoint, TO, 6..7))
+    };
+    let ordinary = vote_key(8).sign(&Digest::default()).compact();
+    let pretender = changed(&member(8), |member| member.possession = ordinary);
+    cases.refused("a member without possession", "NoPossession", &unsound(&[member(7), pretender]));
+
+    let first = source.hand_over(&committee(3..7));
+    let in_first = source.cut().checkpoint();
+    let after_first = source.delivery(&in_first, TO, 6..7);
+    let second = source.hand_over(&committee(5..9));
+    let in_second = source.cut().checkpoint();
+    let after_second = source.delivery(&in_second, TO, 6..7);
+    cases.valid("after a handover", &proof(&[&first], &after_first));
+    cases.valid("after two handovers", &proof(&[&first, &second], &after_second));
+    cases.refused("a handover left out", "EpochAhead", &proof(&[], &after_first));
+    cases.refused("a handover skipped", "EpochAhead", &proof(&[&second], &after_second));
+    cases.refused("a handover replayed", "EpochOver", &proof(&[&first, &first], &after_first));
+    cases.refused("the old committee after its handover", "EpochOver", &proof(&[&first], &good));
+    let swapped = changed(&first, |handover| handover.next = outsiders.clone());
+    cases.refused("another committee attached", "NotAHandover", &proof(&[&swapped], &after_first));
+    let early = changed(&in_first, |c| c.height = first.height());
+    cases.refused(
+        "the new committee at the handover's height",
+        "BeforeHandover",
+        &proof(&[&first], &source.delivery(&early, TO, 6..7)),
+    );
+
+    let decree = source.recover(&committee(10..14));
+    let recovered = source.cut().checkpoint();
+    let after_decree = source.delivery(&recovered, TO, 6..7);
+    let approved = |change: fn(&mut Vec<(u16, Signature)>)| {
+        let mut decree = decree.clone();
+        if let Authority::Decreed { approvals, .. } = &mut decree.how {
+            change(approvals);
+        }
+        proof(&[&decree], &after_decree)
+    };
+    cases.valid("after a decree, which needs no past", &proof(&[&decree], &after_decree));
+    cases.refused(
+        "a decree that is not first",
+        "NotAdopted",
+        &proof(&[&first, &second, &decree], &after_decree),
+    );
+    cases.refused("one governor", "TooFewSigners", &approved(|approvals| approvals.truncate(1)));
+    cases.refused(
+        "one governor twice",
+        "SignersOutOfOrder",
+        &approved(|approvals| approvals[1] = approvals[0]),
+    );
+    cases.refused(
+        "one governor under two indices",
+        "BadSignature",
+        &approved(|approvals| approvals[1].1 = approvals[0].1),
+    );
+    pin("message_proofs.json", cases.cases.into());
+}
