@@ -81,8 +81,10 @@ pub async fn run(
     application: Application,
 ) {
     let mut certificates = node.inlets.listen(Channel::Certificates);
-    let mut findings =
-        Findings { journalled: engine::journalled_view(&context).await, ..Findings::default() };
+    let mut findings = Findings {
+        journalled: engine::journalled_view(&context, &node.journal).await,
+        ..Findings::default()
+    };
     let mut progress = (context.current(), 0);
     let mut shown = Vec::new();
     let in_doubt_through = loop {
@@ -124,7 +126,7 @@ pub async fn run(
     node.on_joined();
     let application = application.silent_through(in_doubt_through);
     let engine = context.child("engine");
-    let _ = engine::start(engine, &seats, &node.peers, &node.inlets, application, start).await;
+    let _ = engine::start(engine, &seats, &node, application, start).await;
 }
 
 fn survey(node: &Node, statuses: &[(u16, Status)], findings: &mut Findings) {

@@ -26,6 +26,7 @@ pub struct Node {
     pub first_parent: Digest,
     pub key: SigningKey,
     pub store: Store,
+    pub journal: String,
     pub books: RwLock<Books>,
     pub pool: Mutex<Pool>,
     pub certificates: Certificates,

@@ -158,7 +158,15 @@ impl<'a> Process<'a> {
         let dialer = Dialer::new(key).through(config.proxy.clone());
         let (mesh, inbox, peer_service) = Mesh::start(&dialer, contacts, me);
         let (charter, links, timings) = (charter.clone(), front.links(mesh), timings(config)?);
-        let setup = Setup { charter, key: key.clone(), store, links, inbox, timings };
+        let setup = Setup {
+            charter,
+            key: key.clone(),
+            store,
+            journal: "votes".into(),
+            links,
+            inbox,
+            timings,
+        };
         let (replica, failure) = Replica::start(context.child("replica"), setup)?;
 
         if let Some(listener) = watched {

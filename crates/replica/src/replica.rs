@@ -35,8 +35,10 @@ pub struct Setup {
     pub charter: Charter,
     /// This replica's key, which is one of those in the genesis.
     pub key: SigningKey,
-    /// Its disk, but for the engine's journal, which is the runtime's storage.
+    /// Its disk, but for the engine's journal.
     pub store: Store,
+    /// Which partition of the runtime's storage is the engine's journal.
+    pub journal: String,
     /// The way to its peers.
     pub links: Arc<dyn Links>,
     /// The frames from them.
@@ -72,7 +74,7 @@ impl Replica {
         mut context: R,
         setup: Setup,
     ) -> Result<(Self, impl Future<Output = Failure> + Send + use<R>), Failure> {
-        let Setup { charter, key, store, links, inbox, timings } = setup;
+        let Setup { charter, key, store, journal, links, inbox, timings } = setup;
         let (genesis, ledger) = (&charter.genesis, charter.ledger);
         let replicas = &genesis.ledger(ledger)?.replicas;
         let me = (0..).zip(replicas).find(|(_, known)| **known == key.verifying_key());
@@ -90,6 +92,7 @@ impl Replica {
             charter,
             key,
             store,
+            journal,
             books: RwLock::new(books),
             pool: Mutex::new(Pool::new(&header)),
             certificates: Certificates::default(),

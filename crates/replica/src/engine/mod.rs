@@ -25,15 +25,13 @@ pub use channels::{Channel, Inlets};
 pub use seats::{Decision, Seats};
 
 use crate::Runtime;
-use crate::peers::Peers;
+use crate::node::Node;
 
 /// One leader's turn. Views that end in a timeout have no block, so views outrun heights.
 pub type View = u64;
 
 /// How long a leader may keep the others waiting for its block.
 pub const LEADER_TIMEOUT: Duration = Duration::from_millis(300);
-
-const JOURNAL: &str = "votes";
 
 /// Where the engine begins, unless its journal has come further.
 pub enum Start {
@@ -47,8 +45,7 @@ pub enum Start {
 pub fn start(
     context: impl Runtime,
     seats: &Seats,
-    peers: &Peers,
-    inlets: &Inlets,
+    node: &Node,
     application: Application,
     start: Start,
 ) -> Handle<()> {
@@ -61,7 +58,7 @@ pub fn start(
         reporter: application,
         track_historical_votes: false,
         strategy: Sequential,
-        partition: JOURNAL.into(),
+        partition: node.journal.clone(),
         mailbox_size: NZUsize!(1024),
         epoch: Epoch::zero(),
         floor: match start {
@@ -84,12 +81,12 @@ pub fn start(
         forward: ForwardPolicy::Disabled,
     };
     let [votes, certificates, repairs] =
-        Channel::ALL.map(|channel| channels::open(channel, seats, peers, inlets));
+        Channel::ALL.map(|channel| channels::open(channel, seats, &node.peers, &node.inlets));
     simplex::Engine::new(context, config).start(votes, certificates, repairs)
 }
 
 /// The newest view of which the engine's journal holds anything.
-pub async fn journalled_view(storage: &impl Storage) -> Option<View> {
-    let sections = storage.scan(JOURNAL).await.unwrap_or_default();
+pub async fn journalled_view(storage: &impl Storage, journal: &str) -> Option<View> {
+    let sections = storage.scan(journal).await.unwrap_or_default();
     sections.into_iter().filter_map(|name| name.try_into().ok().map(View::from_be_bytes)).max()
 }

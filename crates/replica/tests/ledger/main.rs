@@ -1,0 +1,99 @@
+//! One ledger, put through what its replicas promise to survive. A test that hangs fails.
+
+mod rig;
+
+use rig::{HERE, THERE, play};
+use tidewater_proof::{Refusal, Submission};
+use tidewater_replica::{Relayed, Standing};
+
+#[test]
+fn a_transaction_sent_to_every_replica_pays_once() {
+    play(async |rig| {
+        let transfer = rig.transfer();
+        for index in 0..4 {
+            assert!(rig.replica(index).submit(vec![transfer.clone()]).await.is_empty());
+        }
+        rig.pay_through(0).await;
+    });
+}
+
+#[test]
+fn the_whole_ledger_loses_power_and_goes_on() {
+    play(async |rig| {
+        for round in 0..5 {
+            rig.pay_through(round % 4).await;
+            for index in 0..4 {
+                rig.crash(index).await;
+            }
+            for index in 0..4 {
+                rig.start(index).await;
+            }
+        }
+        rig.pay_through(0).await;
+    });
+}
+
+#[test]
+fn a_replica_that_lagged_takes_over_from_one_that_died() {
+    play(async |rig| {
+        rig.pay_through(0).await;
+        rig.crash(3).await;
+        rig.pay_through(0).await;
+        rig.crash(2).await;
+        rig.start(3).await;
+        rig.pay_through(3).await;
+    });
+}
+
+#[test]
+fn each_replica_in_turn_loses_its_disk_after_its_peers_have_pruned() {
+    play(async |rig| {
+        for index in 0..4 {
+            rig.pay_through(index).await;
+            rig.crash(index).await;
+            rig.wipe(index);
+            rig.sleep(40_000).await;
+            rig.start(index as u16).await;
+            rig.pay_through(index).await;
+        }
+    });
+}
+
+#[test]
+fn a_replica_without_peers_answers_nothing() {
+    play(async |rig| {
+        rig.pay_through(0).await;
+        for index in 0..4 {
+            rig.crash(index).await;
+        }
+        rig.start(0).await;
+        rig.sleep(20_000).await;
+        assert!(rig.replica(0).tip().borrow().is_none());
+    });
+}
+
+#[test]
+fn deliveries_that_arrive_out_of_order_are_applied_in_order() {
+    play(async |rig| {
+        let mut source = rig.network.source(THERE);
+        for _ in 0..10 {
+            source.send(HERE, b"not a body, so refused");
+        }
+        let checkpoint = source.cut().checkpoint();
+        let (replica, mut standing) = (rig.replica(0).clone(), Standing::default());
+        let mut relay =
+            async |delivery| replica.relay(Submission::Delivery(delivery), &mut standing).await;
+
+        assert_eq!(relay(source.delivery(&checkpoint, HERE, 4..10)).await, Relayed::Taken);
+        assert_eq!(relay(source.delivery(&checkpoint, HERE, 5..7)).await, Relayed::Redundant);
+        rig.sleep(2000).await;
+        assert_eq!(replica.books().header().applied[1], 0);
+
+        let mut forged = source.delivery(&checkpoint, HERE, 0..5);
+        forged.certificate.checkpoint.height.0 += 1;
+        assert_eq!(relay(forged).await, Relayed::Refused(Refusal::BadSignature));
+        assert_eq!(relay(source.delivery(&checkpoint, HERE, 0..5)).await, Relayed::Taken);
+        rig.sleep(2000).await;
+        assert_eq!(rig.replica(1).books().header().applied[1], 10);
+    });
+}

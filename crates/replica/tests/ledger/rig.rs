@@ -1,0 +1,132 @@
+//! Four replicas on simulated time, with disks in memory and links that can be cut.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use commonware_runtime::deterministic::{Config, Context, Runner};
+use commonware_runtime::{Clock, Handle, Runner as _, Spawner, Supervisor};
+use parking_lot::Mutex;
+use tidewater_books::{AccountId, Action, Asset, Charter, Order, Payload, Transaction};
+use tidewater_proof::testing::{Testnet, replica_key};
+use tidewater_proof::{LedgerId, SigningKey};
+use tidewater_replica::{Links, Replica, Setup};
+use tidewater_store::{MemoryDisk, Options, Store};
+use tidewater_wire::Class;
+use tokio::sync::{mpsc, oneshot};
+
+pub const HERE: LedgerId = LedgerId(0);
+pub const THERE: LedgerId = LedgerId(1);
+
+type Inboxes = Arc<Mutex<[Option<mpsc::Sender<(u16, Bytes)>>; 4]>>;
+
+struct Wires {
+    me: u16,
+    inboxes: Inboxes,
+}
+
+impl Links for Wires {
+    fn send(&self, peer: u16, _class: Class, frame: Bytes) {
+        if let Some(inbox) = &self.inboxes.lock()[usize::from(peer)] {
+            let _ = inbox.try_send((self.me, frame));
+        }
+    }
+}
+
+pub struct Rig {
+    pub context: Context,
+    pub network: Testnet,
+    charter: Charter,
+    inboxes: Inboxes,
+    /// Each replica's store, and how many journals it has lost.
+    disks: [(MemoryDisk, u32); 4],
+    running: [Option<(Replica, Handle<()>)>; 4],
+    nonce: u64,
+}
+
+fn payer() -> SigningKey {
+    SigningKey::from_seed([7; 32])
+}
+
+/// Plays a test on a ledger whose four replicas have started.
+pub fn play(test: impl AsyncFnOnce(&mut Rig)) {
+    let config = Config::default().with_timeout(Some(Duration::from_secs(600)));
+    Runner::new(config).start(async |context| {
+        let network = Testnet::new(4, 2);
+        let keys = Bytes::copy_from_slice(&payer().verifying_key().0);
+        let mut charter = Charter::new(network.genesis.clone(), HERE, keys);
+        charter.snapshots.blocks = 40;
+        let (inboxes, disks, running) = Default::default();
+        let mut rig = Rig { context, network, charter, inboxes, disks, running, nonce: 0 };
+        for index in 0..4 {
+            rig.start(index).await;
+        }
+        test(&mut rig).await;
+    });
+}
+
+impl Rig {
+    pub async fn start(&mut self, me: u16) {
+        let index = usize::from(me);
+        let mut options = Options::new(self.charter.genesis.network, HERE, 2);
+        (options.retention_ms, options.segment_bytes) = (5000, 16 << 10);
+        let (inlet, inbox) = mpsc::channel(1024);
+        self.inboxes.lock()[index] = Some(inlet);
+        let setup = Setup {
+            charter: self.charter.clone(),
+            key: replica_key(HERE, me),
+            store: Store::open(Arc::new(self.disks[index].0.clone()), options).unwrap(),
+            journal: format!("votes-{me}-{}", self.disks[index].1),
+            links: Arc::new(Wires { me, inboxes: self.inboxes.clone() }),
+            inbox,
+            timings: Box::new(|_, _, _| {}),
+        };
+        let (started, replica) = oneshot::channel();
+        let life = self.context.child("replica").spawn(|context| async move {
+            let (replica, failure) = Replica::start(context, setup).unwrap();
+            let _ = started.send(replica);
+            panic!("{}", failure.await);
+        });
+        self.running[index] = Some((replica.await.unwrap(), life));
+    }
+
+    /// Cuts a replica's power.
+    pub async fn crash(&mut self, index: usize) {
+        let (_, life) = self.running[index].take().unwrap();
+        life.abort();
+        self.sleep(10).await;
+        self.disks[index].0.crash(self.nonce);
+    }
+
+    pub fn wipe(&mut self, index: usize) {
+        self.disks[index] = (MemoryDisk::new(), self.disks[index].1 + 1);
+    }
+
+    pub fn replica(&self, index: usize) -> &Replica {
+        &self.running[index].as_ref().unwrap().0
+    }
+
+    pub async fn sleep(&self, ms: u64) {
+        self.context.sleep(Duration::from_millis(ms)).await;
+    }
+
+    pub fn transfer(&mut self) -> Transaction {
+        let payload = Payload::Transfer { asset: Asset(0), amount: 1, memo: Bytes::new() };
+        let order = Order { destination: THERE, to: AccountId(0), expires_ms: None, payload };
+        self.nonce += 1;
+        let (network, action) = (self.charter.genesis.network, Action::Send(vec![order]));
+        Transaction::sign(network, HERE, AccountId(0), self.nonce, action, &payer()).unwrap()
+    }
+
+    /// Sends one more transfer, and waits until every running replica shows all that were sent.
+    pub async fn pay_through(&mut self, index: usize) {
+        let transfer = self.transfer();
+        let sent = |replica: &Replica| {
+            replica.tip().borrow().as_ref().map(|tip| tip.finality.header().outbound[1].size)
+        };
+        while !self.running.iter().flatten().all(|(replica, _)| sent(replica) == Some(self.nonce)) {
+            self.replica(index).submit(vec![transfer.clone()]).await;
+            self.sleep(100).await;
+        }
+    }
+}
