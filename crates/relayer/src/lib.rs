@@ -6,11 +6,14 @@
 //! - [`Watch`] compares what is certified with what is final, and makes evidence.
 //! - [`Dossier`] keeps the evidence that says something new.
 //!
+//! The shell acts: [`run`] is a relayer's process.
 
 mod courier;
 mod dossier;
+mod shell;
 mod watch;
 
 pub use courier::{CHUNK_BYTES, Courier, Errand, Grant, Reading, TICK};
 pub use dossier::Dossier;
+pub use shell::{Config, Error, run};
 pub use watch::{Exhibits, Inquiry, Watch};

@@ -1,0 +1,79 @@
+//! A relayer's TOML file, and what can stop a relayer.
+
+use std::{
+    io,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
+
+use serde::{Deserialize, Serialize};
+use tidewater_wire::{Dialer, NetworkError, Proxy};
+
+/// How to run one relayer. Only the network's description is needed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The network's public description.
+    pub network: PathBuf,
+    /// The folder for the evidence that it finds. Losing it costs only a longer look back.
+    #[serde(default = "Config::default_data")]
+    pub data: PathBuf,
+    /// Where it serves metrics and health checks, if anywhere.
+    pub metrics: Option<SocketAddr>,
+    /// A proxy for its connections.
+    pub proxy: Option<Proxy>,
+}
+
+impl Config {
+    /// A relayer for the network that is described at `network`, with its folder in the current one.
+    pub fn new(network: PathBuf) -> Self {
+        Self { network, data: Self::default_data(), metrics: None, proxy: None }
+    }
+
+    /// Reads the file at `path`, in which paths are relative to the file.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, Error> {
+        let path = path.as_ref();
+        let text = std::fs::read_to_string(path).map_err(Error::file(path))?;
+        let mut config: Self =
+            toml::from_str(&text).map_err(|error| Error::Config(path.into(), Box::new(error)))?;
+        for relative in [&mut config.network, &mut config.data] {
+            *relative = path.with_file_name("").join(&relative);
+        }
+        Ok(config)
+    }
+
+    /// Dials as nobody in particular.
+    pub fn dialer(&self) -> Dialer {
+        Dialer::anonymous().through(self.proxy.clone())
+    }
+
+    fn default_data() -> PathBuf {
+        "relayer-data".into()
+    }
+}
+
+/// Why a relayer did not start, or stopped. Nothing that another node does is among the reasons.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The configuration does not parse.
+    #[error("{0} is not a relayer's configuration: {1}")]
+    Config(PathBuf, Box<toml::de::Error>),
+    /// The network's description is unusable.
+    #[error(transparent)]
+    Network(#[from] NetworkError),
+    /// A file could not be read, written or synced.
+    #[error("cannot use {0}: {1}")]
+    File(PathBuf, io::Error),
+    /// The metrics could not be served.
+    #[error("cannot serve metrics: {0}")]
+    Metrics(io::Error),
+    /// One of its own tasks ended.
+    #[error("a part of the relayer ended unexpectedly")]
+    Ended,
+}
+
+impl Error {
+    pub(super) fn file(path: &Path) -> impl FnOnce(io::Error) -> Self {
+        move |error| Self::File(path.into(), error)
+    }
+}

@@ -1,0 +1,104 @@
+//! Keeps evidence on disk, hands it to every ledger, and fetches what ledgers and validators hold.
+//! Each piece goes to each ledger on its own, so a ledger that is down holds up no other.
+
+use std::{collections::{BTreeMap, BTreeSet}, sync::Arc, time::Duration};
+
+use tidewater_committee::Roster;
+use tidewater_proof::{Decode, Evidence, LedgerId, Submission};
+use tidewater_wire::{
+    Contact, Destination, Dialer, Relayed,
+    pb::{EvidenceRequest, validator_client::ValidatorClient},
+};
+use tokio::{
+    sync::{Notify, mpsc, watch},
+    task::{JoinSet, spawn_blocking},
+    time::{sleep, timeout},
+};
+
+use super::{Context, Error};
+use crate::Dossier;
+
+const OFFER_AGAIN: Duration = Duration::from_millis(300);
+/// A ledger may say that it has a piece, and then crash before a block holds it.
+const REMIND_AFTER: Duration = Duration::from_secs(10);
+/// Validators and ledgers are visited seldom, since those who find evidence hand it round themselves.
+const BETWEEN_LEDGER_VISITS: Duration = Duration::from_secs(2);
+const BETWEEN_VALIDATOR_VISITS: Duration = Duration::from_millis(500);
+/// How many ids of pieces already judged are remembered.
+const REMEMBERED: usize = 16_384;
+/// The most pieces that are taken from a validator in one visit.
+const PAGE: usize = 8;
+
+pub(super) async fn file(
+    context: Arc<Context>,
+    mut arrivals: mpsc::Receiver<Evidence>,
+) -> Result<(), Error> {
+    let (mut dossier, mut judged, mut offers) = (Dossier::default(), BTreeSet::new(), JoinSet::new());
+    let mut kept = context.folder.evidence()?;
+    while let Some(evidence) = if kept.is_empty() { arrivals.recv().await } else { kept.pop() } {
+        if judged.len() >= REMEMBERED {
+            judged.clear();
+        }
+        if !judged.insert(evidence.id()) {
+            continue;
+        }
+        let (genesis, piece) = (context.genesis.clone(), evidence.clone());
+        let Ok(Ok(conviction)) = spawn_blocking(move || piece.verify(&genesis)).await else { continue };
+        if !dossier.file(&evidence, &conviction) {
+            continue;
+        }
+        for destination in &context.destinations {
+            offers.spawn(offer(destination.clone(), evidence.clone(), conviction.freezes()));
+        }
+        context.folder.keep(&evidence).await?;
+        context.meters.evidence.inc();
+        let (source, guilty) = (conviction.source(), conviction.guilty().len());
+        tracing::warn!(%source, guilty, id = %evidence.id(), "evidence: {}", conviction.clash());
+    }
+    Ok(())
+}
+
+async fn offer(destination: Arc<dyn Destination>, evidence: Evidence, freezes: bool) {
+    loop {
+        match destination.submit(Submission::Evidence(evidence.clone())).await {
+            Relayed::Redundant | Relayed::Refused(_) if freezes => sleep(REMIND_AFTER).await,
+            Relayed::Redundant | Relayed::Refused(_) => return,
+            Relayed::Taken | Relayed::NotYet | Relayed::TryLater => sleep(OFFER_AGAIN).await,
+        }
+    }
+}
+
+/// Fetches a ledger's evidence now and then, and at once when it has frozen a lane.
+pub(super) async fn visit_ledger(context: &Context, ledger: LedgerId, froze: &Notify) {
+    loop {
+        for evidence in context.destination(ledger).evidence().await.unwrap_or_default() {
+            context.evidence.send(evidence).await.ok();
+        }
+        timeout(BETWEEN_LEDGER_VISITS, froze.notified()).await.ok();
+    }
+}
+
+/// Visits the sitting validators in turn, each over a connection that lasts only for the visit.
+pub(super) async fn visit_validators(
+    context: &Context,
+    dialer: &Dialer,
+    roster: watch::Receiver<Roster>,
+) {
+    let mut taken = BTreeMap::new();
+    loop {
+        let committee = roster.borrow().sitting().clone();
+        for member in committee.members() {
+            sleep(BETWEEN_VALIDATOR_VISITS).await;
+            let skip = taken.entry(member.identity).or_insert(0);
+            let mut validator = ValidatorClient::new(dialer.channel(&Contact::of_member(member)));
+            let asking = validator.evidence(EvidenceRequest { skip: *skip });
+            let Ok(Ok(reply)) = timeout(BETWEEN_LEDGER_VISITS, asking).await else { continue };
+            let page: Vec<_> = reply.into_inner().evidence.into_iter().take(PAGE).collect();
+            // Start over at the end, since a validator that restarts may number its pieces anew.
+            *skip = if page.is_empty() { 0 } else { *skip + page.len() as u64 };
+            for evidence in page.into_iter().flat_map(Evidence::from_bytes) {
+                context.evidence.send(evidence).await.ok();
+            }
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! Follows the committee and each ledger, and passes on what they say.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{FutureExt, StreamExt, future::join, stream::FuturesUnordered};
+use tidewater_committee::{Finding, Pace, Roster, follow, read_roster};
+use tidewater_proof::{Epoch, LedgerId, Submission};
+use tidewater_wire::{Dialer, Inbound};
+use tokio::{
+    sync::{Notify, watch},
+    time::sleep,
+};
+
+use super::{
+    Context, Error, News, filing,
+    reviewing::{self, Coverage},
+};
+
+/// How often a source is asked for a handover that its headers have shown.
+const ASK_AGAIN: Duration = Duration::from_millis(100);
+
+pub(super) async fn to_committee(context: Arc<Context>, dialer: Dialer) {
+    let mut follower = follow(context.genesis.clone(), dialer, context.sources.clone(), Pace::Live);
+    let mut errands = FuturesUnordered::new();
+    loop {
+        let finding = tokio::select! {
+            Some(()) = errands.next() => continue,
+            finding = follower.next() => finding,
+        };
+        match finding {
+            Some(Finding::Certified(it)) => context.tell_both(News::Certified(it)).await,
+            Some(Finding::Handover(handover)) => {
+                context.tell_both(News::Handover(Box::new(handover.clone()))).await;
+                let source = context.destination(handover.source());
+                errands.push(source.submit(Submission::Handover(handover)).map(drop).boxed());
+            }
+            Some(Finding::Evidence(it)) => errands.push(context.evidence.send(it).map(drop).boxed()),
+            None => return,
+        }
+    }
+}
+
+pub(super) async fn to_source(context: Arc<Context>, ledger: LedgerId, dialer: Dialer) {
+    let (shown, epochs) = watch::channel(Epoch(0));
+    let roster = watch::Sender::new(Roster::new(context.genesis.clone(), ledger));
+    let checkpoints = async {
+        let mut checkpoints = context.source(ledger).checkpoints(true);
+        while let Some(finalized) = checkpoints.next().await {
+            let header = finalized.finality.header();
+            let epoch = if header.next.is_some() { header.epoch.next() } else { header.epoch };
+            shown.send_if_modified(|known| std::mem::replace(known, epoch) != epoch);
+            context.tell_both(News::Finalized(finalized)).await;
+        }
+    };
+    let validators = async {
+        // Any one source's roster leads to the validators, whose evidence is about all sources.
+        if ledger == context.genesis.ordering {
+            filing::visit_validators(&context, &dialer, roster.subscribe()).await;
+        }
+    };
+    tokio::select! {
+        () = checkpoints => {}
+        _ = join(follow_handovers(&context, &roster, epochs), validators) => {}
+    }
+}
+
+/// Fetches every handover up to the epoch that the source's headers show.
+async fn follow_handovers(
+    context: &Context,
+    roster: &watch::Sender<Roster>,
+    mut epochs: watch::Receiver<Epoch>,
+) {
+    while epochs.wait_for(|shown| *shown > roster.borrow().settled()).await.is_ok() {
+        let known = roster.borrow().clone();
+        let (source, told) = (context.source(known.source()), known.handovers().len());
+        if let Ok(newer) = read_roster(known, &**source).await {
+            for handover in &newer.handovers()[told..] {
+                let news = News::Handover(Box::new(handover.clone()));
+                context.courier.send(news.clone()).await.ok();
+                context.watch.send(news).await.ok();
+            }
+            roster.send_replace(newer);
+        }
+        sleep(ASK_AGAIN).await;
+    }
+}
+
+pub(super) async fn to_destination(
+    context: Arc<Context>,
+    destination: LedgerId,
+) -> Result<(), Error> {
+    let (coverage, froze) = (watch::Sender::new(Coverage::default()), Notify::new());
+    let inbound = async {
+        let mut inbound = context.destination(destination).inbound(true);
+        while let Some(news) = inbound.next().await {
+            match news {
+                Inbound::Lane(standing) => {
+                    if standing.frozen {
+                        froze.notify_one();
+                    }
+                    context.courier.send(News::Lane(destination, standing)).await.ok();
+                }
+                Inbound::Accepted { certificate, height } => {
+                    let news = News::Accepted { certificate, destination, height };
+                    if context.watch.try_send(news).is_err() {
+                        coverage.send_modify(|coverage| coverage.broken = true);
+                    }
+                }
+                Inbound::Reached { height, unbroken } => {
+                    coverage.send_modify(|coverage| coverage.reach(height, unbroken));
+                }
+            }
+        }
+    };
+    tokio::select! {
+        () = inbound => Ok(()),
+        () = filing::visit_ledger(&context, destination, &froze) => Ok(()),
+        result = reviewing::review(&context, destination, coverage.subscribe()) => result,
+    }
+}

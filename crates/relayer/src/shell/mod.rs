@@ -1,0 +1,99 @@
+//! A relayer's process: tasks that listen to the network, and one each for the courier, the watch and
+//! the evidence. Nothing that the watch or the evidence does can hold up the courier.
+
+mod carrying;
+mod config;
+mod filing;
+mod folder;
+mod listening;
+mod meters;
+mod reviewing;
+mod watching;
+
+use std::sync::Arc;
+
+pub use config::{Config, Error};
+use folder::Folder;
+use futures::FutureExt;
+use meters::Meters;
+use tidewater_proof::{Certificate, Certified, Evidence, Genesis, Handover, Height, LedgerId};
+use tidewater_wire::{Destination, Finalized, InboundLane, Network, Source, listen};
+use tokio::{sync::mpsc, task::JoinSet};
+
+/// Something that the courier or the watch should know.
+#[derive(Clone)]
+enum News {
+    Finalized(Finalized),
+    Certified(Certified),
+    Handover(Box<Handover>),
+    Lane(LedgerId, InboundLane),
+    Accepted { certificate: Box<Certificate>, destination: LedgerId, height: Height },
+}
+
+/// What all tasks share.
+struct Context {
+    genesis: Arc<Genesis>,
+    sources: Vec<Arc<dyn Source>>,
+    destinations: Vec<Arc<dyn Destination>>,
+    folder: Folder,
+    meters: Meters,
+    courier: mpsc::Sender<News>,
+    watch: mpsc::Sender<News>,
+    /// Unverified, and it may repeat.
+    evidence: mpsc::Sender<Evidence>,
+}
+
+impl Context {
+    fn source(&self, ledger: LedgerId) -> &Arc<dyn Source> {
+        &self.sources[ledger.index()]
+    }
+
+    fn destination(&self, ledger: LedgerId) -> &Arc<dyn Destination> {
+        &self.destinations[ledger.index()]
+    }
+
+    /// A watch that has fallen behind misses this, and asks the source for what it needs.
+    async fn tell_both(&self, news: News) {
+        self.watch.try_send(news.clone()).ok();
+        self.courier.send(news).await.ok();
+    }
+}
+
+/// Runs a relayer until its disk fails. Give it a runtime with several threads.
+///
+/// # Panics
+/// Unless `sources` and `destinations` each hold every ledger of the network, in order.
+pub async fn run(
+    config: Config,
+    sources: Vec<Arc<dyn Source>>,
+    destinations: Vec<Arc<dyn Destination>>,
+) -> Result<(), Error> {
+    let genesis = Network::load(&config.network)?.genesis().clone();
+    assert!(sources.iter().map(|source| source.ledger()).eq(genesis.ledger_ids()));
+    assert!(destinations.iter().map(|destination| destination.ledger()).eq(genesis.ledger_ids()));
+    let (folder, meters) = (Folder::open(&config.data)?, Meters::new());
+    let (courier, for_courier) = mpsc::channel(1024);
+    let (watch, for_watch) = mpsc::channel(2048);
+    let (evidence, for_filing) = mpsc::channel(64);
+    let context = Context { genesis, sources, destinations, folder, meters, courier, watch, evidence };
+    let context = Arc::new(context);
+
+    let mut tasks = JoinSet::new();
+    if let Some(address) = config.metrics {
+        let serving = context.meters.all.clone().serve(listen(address).map_err(Error::Metrics)?);
+        tasks.spawn(serving.map(|result| result.map_err(Error::Metrics)));
+    }
+    tasks.spawn(carrying::carry(context.clone(), for_courier).map(Ok));
+    tasks.spawn(watching::watch(context.clone(), for_watch).map(Ok));
+    tasks.spawn(filing::file(context.clone(), for_filing));
+    tasks.spawn(listening::to_committee(context.clone(), config.dialer()).map(Ok));
+    for ledger in context.genesis.ledger_ids() {
+        tasks.spawn(listening::to_source(context.clone(), ledger, config.dialer()).map(Ok));
+        tasks.spawn(listening::to_destination(context.clone(), ledger));
+    }
+    tracing::info!(network = %context.genesis.network, "relaying");
+    match tasks.join_next().await {
+        Some(Ok(Err(error))) => Err(error),
+        _ => Err(Error::Ended),
+    }
+}
