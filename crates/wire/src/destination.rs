@@ -6,7 +6,9 @@ use std::ops::Range;
 
 use async_trait::async_trait;
 use futures::stream::BoxStream;
-use tidewater_proof::{Certificate, Epoch, Evidence, LedgerId, Sequence, Submission};
+use tidewater_proof::{
+    Certificate, Epoch, Evidence, Height, LedgerId, Sequence, Submission, TreeHead,
+};
 
 use crate::Unanswered;
 
@@ -33,7 +35,35 @@ pub enum Inbound {
     /// and whenever it changes.
     Lane(InboundLane),
     /// A certificate that some replica says it accepted. **Not verified**, and it may repeat.
-    Accepted(Box<Certificate>),
+    Accepted {
+        /// The certificate.
+        certificate: Box<Certificate>,
+        /// The block that is said to hold it.
+        height: Height,
+    },
+    /// The certificates of the blocks up to this height have been told.
+    Reached {
+        /// A height that an honest replica has reached.
+        height: Height,
+        /// False if the destination was out of reach for some of the blocks since the last time.
+        unbroken: bool,
+    },
+}
+
+/// What a final block took on another ledger's committee's word.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reliance {
+    /// It applied messages under this head of their lane.
+    Head {
+        /// The ledger that is said to have sent them.
+        source: LedgerId,
+        /// The height of its checkpoint.
+        certified: Height,
+        /// The lane's head in that checkpoint.
+        head: TreeHead,
+    },
+    /// It followed a handover.
+    Handover,
 }
 
 /// What became of a submission.
@@ -74,4 +104,15 @@ pub trait Destination: Send + Sync {
 
     /// The evidence that the ledger has recorded, each piece verified.
     async fn evidence(&self) -> Result<Vec<Evidence>, Unanswered>;
+
+    /// What each block from a height on relied on, with no gap. It ends where the ledger has pruned:
+    /// at once, for a kind of ledger that keeps no history.
+    fn reliances(&self, _from: Height) -> BoxStream<'static, (Height, Vec<Reliance>)> {
+        Box::pin(futures::stream::empty())
+    }
+
+    /// The submissions in the final block at a height, whether or not they were valid.
+    async fn submissions(&self, _height: Height) -> Result<Vec<Submission>, Unanswered> {
+        Err(Unanswered::Pruned)
+    }
 }

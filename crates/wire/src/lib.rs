@@ -23,7 +23,7 @@ mod tls;
 
 pub use async_trait::async_trait;
 pub use channel::Channel;
-pub use destination::{Destination, Inbound, InboundLane, Relayed};
+pub use destination::{Destination, Inbound, InboundLane, Relayed, Reliance};
 pub use dialer::{Dialer, Proxy};
 pub use mesh::{Class, MAX_FRAME, Mesh, MeshInlet};
 pub use metrics::{Counter, Gauge, Histogram, Labelled, Metrics};

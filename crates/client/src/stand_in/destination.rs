@@ -3,12 +3,18 @@
 use std::{collections::HashSet, ops::Range};
 
 use bytes::Bytes;
-use futures::stream::BoxStream;
-use tidewater_proof::{Decode, Digest, Encode, Evidence, LedgerId, Sequence, Submission, quorum};
-use tidewater_wire::{Destination, Inbound, Relayed, Unanswered, async_trait, pb};
+use futures::{StreamExt, stream::BoxStream};
+use tidewater_books::{Applied, Block, Entry, Item};
+use tidewater_proof::{
+    Decode, Digest, Encode, Evidence, Finality, Height, LedgerId, Sequence, Submission, quorum,
+};
+use tidewater_wire::{Destination, Inbound, Relayed, Reliance, Unanswered, async_trait, pb};
 
 use super::{StandIn, inbound::inbound, uplinks::Uplinks};
-use crate::replicas::{Miss, Route, Stub};
+use crate::{
+    blocks::{FinalBlock, blocks},
+    replicas::{Miss, Route, Stub},
+};
 
 /// The most evidence that is taken from one replica, in pieces and in bytes.
 const MAX_PIECES: usize = 4096;
@@ -55,6 +61,40 @@ impl Destination for StandIn {
             evidence.extend(fresh.map_while(|bytes| self.verify_evidence(bytes)));
         }
         Ok(evidence)
+    }
+
+    fn reliances(&self, from: Height) -> BoxStream<'static, (Height, Vec<Reliance>)> {
+        let reliance = |entry| match entry {
+            Entry::Applied(Applied { source, certified, head, .. }) => {
+                Some(Reliance::Head { source, certified, head })
+            }
+            Entry::Followed { .. } => Some(Reliance::Handover),
+            _ => None,
+        };
+        let of_block = move |FinalBlock { finality, entries }| {
+            (finality.header().height, entries.into_iter().filter_map(reliance).collect())
+        };
+        blocks(self.replicas.clone(), Some(from)).map(of_block).boxed()
+    }
+
+    async fn submissions(&self, height: Height) -> Result<Vec<Submission>, Unanswered> {
+        let question = |mut stub: Stub| async move {
+            let request = pb::FollowRequest { from_height: height.0, with_blocks: true };
+            let reply = stub.follow(request).await?.into_inner().message().await?;
+            let reply = reply.ok_or(Miss::NotYet)?;
+            let finality = self.replicas.verify(&Finality::from_bytes(reply.finality)?)?;
+            let (header, block) = (finality.header(), Block::from_bytes(reply.block)?);
+            Miss::unless(
+                (header.height, header.block) == (height, block.digest()),
+                "another block",
+            )?;
+            let submissions = block.items.into_iter().filter_map(|item| match item {
+                Item::Submission(submission) => Some(Submission::clone(&submission)),
+                Item::Transaction(_) => None,
+            });
+            Ok(submissions.collect())
+        };
+        self.replicas.ask(Route::Bulk, question).await
     }
 }
 

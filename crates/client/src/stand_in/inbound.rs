@@ -8,7 +8,9 @@ use futures::{
     StreamExt,
     stream::{self, BoxStream},
 };
-use tidewater_proof::{Certificate, Decode, Digest, Epoch, LedgerId, Sequence, faults, quorum};
+use tidewater_proof::{
+    Certificate, Decode, Digest, Epoch, Height, LedgerId, Sequence, faults, quorum,
+};
 use tidewater_wire::{Inbound, InboundLane, Resumed, pb, resume};
 
 use crate::replicas::Replicas;
@@ -43,7 +45,11 @@ struct Tally {
     lanes: Vec<Reports>,
     witnesses: usize,
     quorum: usize,
-    certificates: HashSet<Digest>,
+    certificates: HashSet<(Digest, Height)>,
+    /// By replica, from those that are connected.
+    heights: BTreeMap<usize, Height>,
+    /// The height that was last vouched for, unless too few have been connected since.
+    reached: Option<Height>,
 }
 
 impl Tally {
@@ -53,18 +59,33 @@ impl Tally {
             witnesses: faults(replicas) + 1,
             quorum: quorum(replicas),
             certificates: HashSet::new(),
+            heights: BTreeMap::new(),
+            reached: None,
         }
     }
 
     fn on_event(&mut self, replica: usize, event: Resumed<pb::InboundUpdate>) -> Vec<Inbound> {
         let Resumed::Item(update) = event else {
             self.lanes.iter_mut().for_each(|lane| _ = lane.latest.remove(&replica));
+            self.heights.remove(&replica);
+            self.reached.take_if(|_| self.heights.len() < self.witnesses);
             return Vec::new();
         };
         let lanes = update.lanes.into_iter().filter_map(|lane| self.on_lane(replica, lane));
         let mut news: Vec<_> = lanes.map(Inbound::Lane).collect();
-        news.extend(update.certificates.into_iter().filter_map(|bytes| self.on_certificate(bytes)));
+        let (height, certificates) = (Height(update.height), update.certificates.into_iter());
+        news.extend(certificates.filter_map(|bytes| self.on_certificate(bytes, height)));
+        news.extend(self.on_height(replica, height));
         news
+    }
+
+    fn on_height(&mut self, replica: usize, height: Height) -> Option<Inbound> {
+        self.heights.insert(replica, height);
+        let mut heights: Vec<_> = self.heights.values().copied().collect();
+        heights.sort_unstable();
+        let vouched = heights.into_iter().nth_back(self.witnesses - 1);
+        let height = vouched.filter(|_| vouched > self.reached)?;
+        Some(Inbound::Reached { height, unbroken: self.reached.replace(height).is_some() })
     }
 
     fn on_lane(&mut self, replica: usize, report: pb::InboundLane) -> Option<InboundLane> {
@@ -94,12 +115,15 @@ impl Tally {
         (believed.replace(lane) != Some(lane) || is_back).then_some(lane)
     }
 
-    fn on_certificate(&mut self, bytes: Bytes) -> Option<Inbound> {
+    fn on_certificate(&mut self, bytes: Bytes, height: Height) -> Option<Inbound> {
         if self.certificates.len() >= REMEMBERED {
             self.certificates.clear();
         }
-        self.certificates.insert(Digest::of(&bytes)).then_some(())?;
-        Some(Inbound::Accepted(Box::new(Certificate::from_bytes(bytes).ok()?)))
+        self.certificates.insert((Digest::of(&bytes), height)).then_some(())?;
+        Some(Inbound::Accepted {
+            certificate: Box::new(Certificate::from_bytes(bytes).ok()?),
+            height,
+        })
     }
 }
 

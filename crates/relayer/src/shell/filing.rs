@@ -1,7 +1,11 @@
 //! Keeps evidence on disk, hands it to every ledger, and fetches what ledgers and validators hold.
 //! Each piece goes to each ledger on its own, so a ledger that is down holds up no other.
 
-use std::{collections::{BTreeMap, BTreeSet}, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use tidewater_committee::Roster;
 use tidewater_proof::{Decode, Evidence, LedgerId, Submission};
@@ -33,7 +37,8 @@ pub(super) async fn file(
     context: Arc<Context>,
     mut arrivals: mpsc::Receiver<Evidence>,
 ) -> Result<(), Error> {
-    let (mut dossier, mut judged, mut offers) = (Dossier::default(), BTreeSet::new(), JoinSet::new());
+    let (mut dossier, mut judged, mut offers) =
+        (Dossier::default(), BTreeSet::new(), JoinSet::new());
     let mut kept = context.folder.evidence()?;
     while let Some(evidence) = if kept.is_empty() { arrivals.recv().await } else { kept.pop() } {
         if judged.len() >= REMEMBERED {
@@ -43,7 +48,9 @@ pub(super) async fn file(
             continue;
         }
         let (genesis, piece) = (context.genesis.clone(), evidence.clone());
-        let Ok(Ok(conviction)) = spawn_blocking(move || piece.verify(&genesis)).await else { continue };
+        let Ok(Ok(conviction)) = spawn_blocking(move || piece.verify(&genesis)).await else {
+            continue;
+        };
         if !dossier.file(&evidence, &conviction) {
             continue;
         }

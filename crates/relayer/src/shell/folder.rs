@@ -52,7 +52,8 @@ impl Folder {
     }
 
     pub fn reviewed(&self, ledger: LedgerId) -> Height {
-        let text = fs::read_to_string(self.0.join(format!("reviewed-{ledger}"))).unwrap_or_default();
+        let text =
+            fs::read_to_string(self.0.join(format!("reviewed-{ledger}"))).unwrap_or_default();
         text.trim().parse().unwrap_or_default()
     }
 
@@ -70,7 +71,10 @@ impl Folder {
         self.0.join(format!("{}.{EXTENSION}", evidence.id()))
     }
 
-    async fn write(&self, work: impl FnOnce() -> io::Result<()> + Send + 'static) -> Result<(), Error> {
+    async fn write(
+        &self,
+        work: impl FnOnce() -> io::Result<()> + Send + 'static,
+    ) -> Result<(), Error> {
         spawn_blocking(work).await.map_err(|_| Error::Ended)?.map_err(Error::file(&self.0))
     }
 }

@@ -34,7 +34,9 @@ pub(super) async fn to_committee(context: Arc<Context>, dialer: Dialer) {
                 let source = context.destination(handover.source());
                 errands.push(source.submit(Submission::Handover(handover)).map(drop).boxed());
             }
-            Some(Finding::Evidence(it)) => errands.push(context.evidence.send(it).map(drop).boxed()),
+            Some(Finding::Evidence(it)) => {
+                errands.push(context.evidence.send(it).map(drop).boxed())
+            }
             None => return,
         }
     }

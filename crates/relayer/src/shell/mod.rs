@@ -75,7 +75,8 @@ pub async fn run(
     let (courier, for_courier) = mpsc::channel(1024);
     let (watch, for_watch) = mpsc::channel(2048);
     let (evidence, for_filing) = mpsc::channel(64);
-    let context = Context { genesis, sources, destinations, folder, meters, courier, watch, evidence };
+    let context =
+        Context { genesis, sources, destinations, folder, meters, courier, watch, evidence };
     let context = Arc::new(context);
 
     let mut tasks = JoinSet::new();

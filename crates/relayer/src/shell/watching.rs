@@ -45,8 +45,12 @@ pub(super) async fn watch(context: Arc<Context>, mut news: mpsc::Receiver<News>)
 /// `None` if the news is about no ledger of this network.
 fn tell(watches: &mut [Watch], now: Duration, news: News) -> Option<()> {
     match news {
-        News::Finalized(it) => watches.get_mut(it.finality.header().ledger.index())?.on_finalized(&it),
-        News::Certified(it) => watches.get_mut(it.checkpoint().source.index())?.on_certified(now, it),
+        News::Finalized(it) => {
+            watches.get_mut(it.finality.header().ledger.index())?.on_finalized(&it)
+        }
+        News::Certified(it) => {
+            watches.get_mut(it.checkpoint().source.index())?.on_certified(now, it)
+        }
         News::Handover(it) => watches.get_mut(it.source().index())?.on_handover(*it),
         News::Accepted { certificate, destination, height } => {
             let watch = watches.get_mut(certificate.checkpoint.source.index())?;
@@ -63,8 +67,11 @@ async fn inquire(context: Arc<Context>, inquiry: Inquiry) -> (Inquiry, Exhibits)
     let reads = inquiry.reads.iter().cloned();
     let reads = reads.map(|(to, sequences, head)| source.read(to, sequences, head, CHUNK_BYTES));
     let accepted = inquiry.accepted.map(|(by, height)| accepted(&context, &inquiry, by, height));
-    let (finality, read, accepted) =
-        tokio::join!(source.final_at(claimed.height), join_all(reads), OptionFuture::from(accepted));
+    let (finality, read, accepted) = tokio::join!(
+        source.final_at(claimed.height),
+        join_all(reads),
+        OptionFuture::from(accepted)
+    );
     let exhibits = Exhibits {
         pruned: finality == Err(Unanswered::Pruned),
         finality: finality.ok(),

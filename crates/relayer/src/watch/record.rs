@@ -55,8 +55,8 @@ impl Record {
             (rival.epoch, rival.committee) == (suspect.epoch, suspect.committee)
         };
         let same_height = self.0.get(&suspect.height).and_then(|entry| entry.certified.as_ref());
-        let certificates = self.0.values().rev().filter_map(|entry| entry.certified.as_ref());
-        same_height.into_iter().chain(certificates.filter(of_its_term).next())
+        let mut certificates = self.0.values().rev().filter_map(|entry| entry.certified.as_ref());
+        same_height.into_iter().chain(certificates.find(of_its_term))
     }
 
     /// The tip, if `next` cannot follow it. Costs a few hashes for each lane.
