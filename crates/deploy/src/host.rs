@@ -3,10 +3,10 @@
 //! ```text
 //! network.toml  accounts-2.keys    public: the description, and the accounts of the ledgers it hosts
 //! ledger-2-1.toml  validator-7.toml    one for each node that runs here
-//! keys/  data/  logs/
+//! keys/  data/  logs/  run/
 //! ```
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -138,13 +138,18 @@ impl Host {
         keys.member(name, &place.address)
     }
 
+    /// Whether somebody runs this host now.
+    pub fn is_occupied(&self) -> bool {
+        File::open(&self.folder).is_ok_and(|folder| folder.try_lock_shared().is_err())
+    }
+
     /// Makes sure that nobody else runs this host, and that its nodes will find their ports free.
     pub fn occupy(&self) -> Result<Occupancy> {
-        let path = self.folder.join("up.lock");
-        let lock = File::create(&path).at(&path)?;
-        match lock.try_lock() {
-            Err(TryLockError::WouldBlock) => return Err(Error::Running(self.folder.clone())),
-            other => other.at(&path)?,
+        let lock = File::open(&self.folder).at(&self.folder)?;
+        // Whoever only asks whether the host is occupied holds the lock for an instant too.
+        if lock.try_lock().is_err() {
+            std::thread::sleep(LINGER / 10);
+            lock.try_lock().map_err(|_| Error::Running(self.folder.clone()))?;
         }
         let deadline = Instant::now() + LINGER;
         for name in self.nodes() {

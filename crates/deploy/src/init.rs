@@ -72,6 +72,15 @@ pub fn init(topology: &Topology, folder: &Path) -> Result<Site> {
     Site::open(folder)
 }
 
+/// Takes a network back to an unfinished attempt, in one step, and clears that.
+pub fn unmake(folder: &Path, network: &Network) -> Result<()> {
+    let description = folder.join(NETWORK_FILE);
+    fs::rename(&description, folder.join(DRAFT_FILE)).at(&description)?;
+    let _alone = clear(folder)?;
+    let mut keys = network.ledgers().map(|ledger| Network::keys_path(&description, ledger));
+    keys.try_for_each(|file| fs::remove_file(&file).at(&file))
+}
+
 /// Readies `folder`, and returns the lock that keeps a second `init` out of it.
 fn clear(folder: &Path) -> Result<File> {
     fs::create_dir_all(folder).at(folder)?;

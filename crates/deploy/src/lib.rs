@@ -2,7 +2,8 @@
 //!
 //! A [`Topology`] says which nodes run on which hosts. [`init()`] turns it into a [`Site`]: the public
 //! description, a [`Faucet`], and a [`Host`] folder for each machine with only that machine's secrets.
-//! A [`Supervisor`] runs one host's processes. Nothing here reaches another machine.
+//! A [`Supervisor`] runs processes, and a [`Keeper`] keeps one host's running.
+//! Nothing here reaches another machine.
 
 mod config;
 mod error;
@@ -10,6 +11,7 @@ mod faucet;
 mod files;
 mod host;
 mod init;
+mod keeper;
 mod node_keys;
 mod ports;
 mod site;
@@ -20,7 +22,8 @@ pub use error::{Error, Result};
 pub use faucet::Faucet;
 pub use host::{Host, Occupancy, role};
 pub use init::init;
+pub use keeper::Keeper;
 pub use node_keys::PublicKeys;
 pub use site::Site;
 pub use supervisor::{Death, Launch, Supervisor};
-pub use topology::{HostPlan, LedgerPlan, Placement, Shape, Topology};
+pub use topology::{HostPlan, LedgerPlan, Names, Placement, Shape, Topology};

@@ -79,6 +79,20 @@ impl Site {
             .ok_or_else(|| Error::NoHost { folder: self.folder.clone(), name: name.into() })
     }
 
+    /// The host that this folder is a copy of, or else a local network's one.
+    pub fn own_host(&self) -> Result<Host> {
+        let is_host = self.folder.join(HOST_LABEL).exists();
+        if is_host { Ok(Host::at(self.folder.clone())) } else { self.local() }
+    }
+
+    /// Removes a local network that is not running: its keys, its data, and nothing else.
+    pub fn erase(self) -> Result<()> {
+        if self.local()?.is_occupied() {
+            return Err(Error::Running(self.folder));
+        }
+        crate::init::unmake(&self.folder, &self.network)
+    }
+
     /// A local network's one host.
     pub fn local(&self) -> Result<Host> {
         self.host(LOCAL)

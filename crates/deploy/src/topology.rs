@@ -1,6 +1,7 @@
 //! Which nodes a network has, and where each listens. A local network is the case of one host.
 
 mod file;
+mod names;
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_proof::{LedgerId, VerifyingKey};
 use tidewater_wire::{NodeName, Parameters};
 
+pub use self::names::Names;
 use crate::error::{Error, Result};
 use crate::node_keys::PublicKeys;
 use crate::ports;
