@@ -1,7 +1,7 @@
 //! Reads of a ledger's state. The header does not commit to the state, so these rest on f + 1
 //! replicas that agree. None is older than a block that the same client has already seen.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use futures::{
@@ -12,13 +12,15 @@ use tidewater_books::{AccountId, Body};
 use tidewater_proof::{
     Decode, Final, Finality, Height, Lane, LedgerId, MessageId, Sequence, VerifyingKey, quorum,
 };
-use tidewater_wire::{Unanswered, pb};
+use tidewater_wire::{Inbound, InboundLane, Unanswered, pb};
+use tokio::time::{Instant, timeout_at};
 
 use crate::{
     Client, Error,
     checkpoints::checkpoints,
     client::RETRY,
-    replicas::{Miss, Stub},
+    replicas::{DEADLINE, Miss, Stub},
+    stand_in::inbound::inbound,
 };
 
 const PAGE: u32 = 256;
@@ -75,6 +77,23 @@ impl Client {
         };
         let tips = replicas.gather(question, |tips| tips.len() >= quorum(replicas.len())).await?;
         Ok(tips.into_iter().max_by_key(|tip| tip.header().height).ok_or(Unanswered::NotYet)?)
+    }
+
+    /// Where each lane into a ledger stands, by source.
+    pub async fn inbound(&self, ledger: LedgerId) -> Result<Vec<InboundLane>, Error> {
+        let replicas = self.ledger(ledger)?;
+        let (mut news, mut lanes) = (inbound(replicas, false), BTreeMap::new());
+        let deadline = Instant::now() + DEADLINE;
+        while lanes.len() + 1 < replicas.genesis.ledgers.len() {
+            match timeout_at(deadline, news.next()).await {
+                Ok(Some(Inbound::Lane(lane))) if lane.source != ledger => {
+                    _ = lanes.insert(lane.source, lane)
+                }
+                Ok(Some(_)) => {}
+                _ => return Err(Unanswered::Unavailable("too few replicas answer".into()).into()),
+            }
+        }
+        Ok(lanes.into_values().collect())
     }
 
     /// An account's key, balances and next nonce.

@@ -1,7 +1,7 @@
 //! The stand-in ledger behind the two interfaces that validators and relayers know ledgers by.
 
 mod destination;
-mod inbound;
+pub mod inbound;
 mod source;
 mod uplinks;
 
