@@ -3,9 +3,17 @@
 //! Results go to standard output and everything else to standard error. The exit code is 0 only if
 //! the command did what was asked. No protocol logic lives here.
 
+mod address;
 mod commands;
+mod contents;
+mod fate;
+mod lanes;
+mod online;
 mod output;
+mod place;
 mod process;
+mod sender;
+mod table;
 
 use std::process::ExitCode;
 

@@ -19,12 +19,21 @@ impl Output {
         Self { json }
     }
 
+    pub fn is_json(self) -> bool {
+        self.json
+    }
+
     /// Prints the result: `value` for a program, `text` for a person.
     pub fn result(self, value: &impl Serialize, text: impl Display) -> anyhow::Result<()> {
+        self.item(value, text).map(drop)
+    }
+
+    /// Prints one result of an endless stream, and says whether anybody still reads.
+    pub fn item(self, value: &impl Serialize, text: impl Display) -> anyhow::Result<bool> {
         let line = if self.json { serde_json::to_string(value)? } else { text.to_string() };
         match writeln!(stdout(), "{}", line.trim_end()) {
             Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => Err(error.into()),
-            _ => Ok(()),
+            written => Ok(written.is_ok()),
         }
     }
 

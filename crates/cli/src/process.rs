@@ -3,6 +3,7 @@
 use std::io::{IsTerminal, stderr};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::runtime::Builder;
 use tracing_subscriber::EnvFilter;
 
 /// Libraries speak only of trouble, unless `TIDEWATER_LOG` says otherwise.
@@ -28,7 +29,22 @@ pub fn raise_open_file_limit() {
 
 /// Runs `work` to its end on this thread alone.
 pub fn on_one_thread<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    run(&mut Builder::new_current_thread(), work)
+}
+
+/// Runs `work` to its end, with `threads` more for the tasks that it spawns.
+pub fn on_threads<T>(
+    threads: usize,
+    work: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<T> {
+    run(Builder::new_multi_thread().worker_threads(threads), work)
+}
+
+fn run<T>(
+    builder: &mut Builder,
+    work: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<T> {
+    let runtime = builder.enable_all().build()?;
     let result = runtime.block_on(work);
     runtime.shutdown_background();
     result

@@ -1,7 +1,21 @@
 //! The commands, one to a file. Each has its `Args` and a `run`.
 
 mod attack;
+mod balance;
 mod completions;
+mod deploy;
+mod init;
+mod keys;
+mod lanes;
+mod nodes;
+mod notices;
+mod proof;
+mod replica;
+mod send;
+mod status;
+mod up;
+mod validator;
+mod verify;
 
 use std::process::ExitCode;
 
@@ -12,6 +26,34 @@ pub enum Command {
     /// Play a Byzantine node, as `bench` does
     #[command(hide = true)]
     Attack(attack::Args),
+    /// Run a network on this machine, or one host of a larger one
+    Up(up::Args),
+    /// Send a transfer, a notice or a call to another ledger
+    Send(send::Args),
+    /// Show how far a message has come, and what it waits for
+    Status(status::Args),
+    /// Show what an account holds
+    Balance(balance::Args),
+    /// List or follow the notices that an account received
+    Notices(notices::Args),
+    /// Show how many messages each lane has carried, and how many wait
+    Lanes(lanes::Args),
+    /// Put a WebAssembly contract on a ledger
+    Deploy(deploy::Args),
+    /// Write a message's proof to a file
+    Proof(proof::Args),
+    /// Check a message's proof, offline
+    Verify(verify::Args),
+    /// Make keys, and open accounts for them
+    Keys(keys::Args),
+    /// List, stop and start the nodes that `up` runs
+    Nodes(nodes::Args),
+    /// Make a network for several machines from a topology file
+    Init(init::Args),
+    /// Run one replica of a ledger
+    Replica(replica::Args),
+    /// Run one validator
+    Validator(validator::Args),
     /// Print a script that completes these commands in your shell
     Completions(completions::Args),
 }
@@ -20,6 +62,20 @@ impl Command {
     pub fn run(self, out: Output) -> anyhow::Result<ExitCode> {
         match self {
             Self::Attack(args) => attack::run(args, out),
+            Self::Up(args) => up::run(args, out),
+            Self::Send(args) => send::run(args, out),
+            Self::Status(args) => status::run(args, out),
+            Self::Balance(args) => balance::run(args, out),
+            Self::Notices(args) => notices::run(args, out),
+            Self::Lanes(args) => lanes::run(args, out),
+            Self::Deploy(args) => deploy::run(args, out),
+            Self::Proof(args) => proof::run(args, out),
+            Self::Verify(args) => verify::run(args, out),
+            Self::Keys(args) => keys::run(args, out),
+            Self::Nodes(args) => nodes::run(args, out),
+            Self::Init(args) => init::run(args, out),
+            Self::Replica(args) => replica::run(args),
+            Self::Validator(args) => validator::run(args),
             Self::Completions(args) => completions::run(args, out),
         }
     }

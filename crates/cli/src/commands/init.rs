@@ -1,0 +1,62 @@
+//! `tidewater init`: from a topology file to a folder for each host. It starts and copies nothing.
+
+use std::fmt::Write;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use serde_json::json;
+use tidewater_deploy::Topology;
+
+use crate::output::Output;
+use crate::place::Place;
+
+const EXAMPLE: &str = include_str!("../../../../packaging/topology.toml");
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The file that says which nodes run on which hosts
+    #[arg(required_unless_present = "example")]
+    topology: Option<PathBuf>,
+
+    /// Print a topology file to start from, with every key explained
+    #[arg(long, conflicts_with = "topology")]
+    example: bool,
+
+    #[command(flatten)]
+    place: Place,
+}
+
+pub fn run(args: Args, out: Output) -> anyhow::Result<ExitCode> {
+    let Some(path) = &args.topology else {
+        out.result(&json!({ "topology": EXAMPLE }), EXAMPLE)?;
+        return Ok(ExitCode::SUCCESS);
+    };
+    let topology = Topology::read(path)?;
+    let site = tidewater_deploy::init(&topology, &args.place.dir)?;
+
+    let (id, dir) = (site.network().id(), args.place.dir.display());
+    let mut text = format!("Made network {id:.16} in {dir}.\n\n");
+    let mut hosts = Vec::new();
+    for plan in &topology.hosts {
+        let (name, count, secrets) = (&plan.name, plan.nodes.len(), plan.public_keys.is_none());
+        let keys = if secrets { "and their secret keys" } else { "whose operator adds keys/" };
+        writeln!(text, "  {:<32} {count} nodes, {keys}", format!("{dir}/hosts/{name}"))?;
+        let (folder, nodes) =
+            (site.host(name)?.folder().to_owned(), Vec::from_iter(plan.nodes.keys()));
+        hosts.push(json!({ "name": name, "folder": folder, "nodes": nodes, "secrets": secrets }));
+    }
+    writeln!(
+        text,
+        "  {:<32} public: all that a client or a relayer needs",
+        format!("{dir}/network.toml")
+    )?;
+    writeln!(
+        text,
+        "  {:<32} secret: the funded accounts and the governors",
+        format!("{dir}/faucet")
+    )?;
+    text += "\nCopy each host's folder to that host alone, keeping its modes (`rsync -a`), and run there:\n";
+    text += "  tidewater up --host NAME --dir FOLDER";
+    out.result(&json!({ "network": id, "dir": site.folder(), "hosts": hosts }), text)?;
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,42 @@
+//! `tidewater proof`: writes a message with its certificate and its Merkle path, for `tidewater verify`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use serde_json::json;
+use tidewater_proof::{Encode, MessageId};
+
+use crate::online::with_client;
+use crate::output::Output;
+use crate::place::{Place, check_message};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The message, as SOURCE/DESTINATION/SEQUENCE
+    message: MessageId,
+
+    /// The file to write [default: SOURCE-DESTINATION-SEQUENCE.proof]
+    #[arg(long, short, value_name = "FILE")]
+    out: Option<PathBuf>,
+
+    #[command(flatten)]
+    place: Place,
+}
+
+pub fn run(args: Args, out: Output) -> Result<ExitCode> {
+    let message = args.message;
+    let path = args.out.unwrap_or_else(|| format!("{message}.proof").replace('/', "-").into());
+    with_client(&args.place, async |site, client| {
+        check_message(site.network(), message)?;
+        let proof = client.prove(message).await?.to_bytes();
+        let (file, bytes) = (path.display(), proof.len());
+        std::fs::write(&path, &proof).with_context(|| format!("cannot write {file}"))?;
+        let verify = args.place.suggest(&format!("verify {file}"));
+        let text = format!(
+            "Wrote {file}, {bytes} bytes. Anyone who has network.toml can check it offline:\n  {verify}"
+        );
+        out.result(&json!({ "message": message, "file": path, "bytes": bytes }), text)?;
+        Ok(ExitCode::SUCCESS)
+    })
+}

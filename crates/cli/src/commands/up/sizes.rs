@@ -1,0 +1,104 @@
+//! The flags that shape a local network. They take effect when it is made, and must agree with it later.
+
+use std::net::{IpAddr, Ipv4Addr};
+
+use anyhow::{Context, Result, bail};
+use clap::value_parser;
+use indicatif::HumanCount;
+use tidewater_deploy::{Host, Shape, Site, Topology};
+use tidewater_wire::NodeName;
+
+use super::view::View;
+use crate::place::Place;
+
+#[derive(clap::Args)]
+pub struct Sizes {
+    /// How many ledgers [default: 6]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(2..=256))]
+    ledgers: Option<u16>,
+
+    /// How many replicas in each ledger [default: 4]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=64))]
+    replicas: Option<u16>,
+
+    /// How many validators [default: 40]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=1024))]
+    validators: Option<u16>,
+
+    /// How many relayers [default: 3]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(0..=256))]
+    relayers: Option<u16>,
+
+    /// How many funded accounts, spread over the ledgers [default: 2000000]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..=100_000_000))]
+    accounts: Option<u64>,
+
+    /// The address of this machine that the nodes listen on [default: 127.0.0.1]
+    #[arg(long, value_name = "IP")]
+    listen: Option<IpAddr>,
+}
+
+impl Sizes {
+    /// The local network in `place`, which is made first if there is none.
+    pub fn local_network(&self, place: &Place, fresh: bool, view: &View) -> Result<(Site, Host)> {
+        if Site::exists(&place.dir) {
+            let site = place.site()?;
+            let host = site.local().ok().with_context(|| {
+                format!(
+                    "{} holds no local network: say which host this is with --host",
+                    place.dir.display()
+                )
+            })?;
+            if !fresh {
+                self.check(&site, &host)?;
+                return Ok((site, host));
+            }
+            site.erase()?;
+        }
+        let shape = self.over(Shape::default());
+        view.busy(format!("Making the keys of {} accounts", HumanCount(shape.accounts)));
+        let topology = Topology::local(shape, self.listen.unwrap_or(Ipv4Addr::LOCALHOST.into()))?;
+        let site = tidewater_deploy::init(&topology, &place.dir)?;
+        let host = site.local()?;
+        Ok((site, host))
+    }
+
+    fn over(&self, base: Shape) -> Shape {
+        Shape {
+            ledgers: self.ledgers.unwrap_or(base.ledgers),
+            replicas: self.replicas.unwrap_or(base.replicas),
+            validators: self.validators.unwrap_or(base.validators),
+            relayers: self.relayers.unwrap_or(base.relayers),
+            accounts: self.accounts.unwrap_or(base.accounts),
+        }
+    }
+
+    fn check(&self, site: &Site, host: &Host) -> Result<()> {
+        let description = site.network().description();
+        let nodes = host.nodes();
+        let found = Shape {
+            ledgers: description.ledgers.len().try_into()?,
+            replicas: description.ledgers[0].replicas.len().try_into()?,
+            validators: description.validators.len().try_into()?,
+            relayers: nodes
+                .iter()
+                .filter(|it| matches!(it, NodeName::Relayer(_)))
+                .count()
+                .try_into()?,
+            accounts: description.ledgers.iter().map(|ledger| ledger.accounts).sum(),
+        };
+        let mut asked = self.over(found);
+        asked.accounts = asked.accounts.next_multiple_of(found.ledgers.into());
+        let ip = nodes.iter().find_map(|&name| host.listen(name)).map(|address| address.ip());
+        if asked != found || self.listen.is_some_and(|listen| Some(listen) != ip) {
+            let Shape { ledgers, replicas, validators, relayers, accounts } = found;
+            bail!(
+                "the network in {} was made with other flags ({ledgers} ledgers of {replicas} replicas, \
+                 {validators} validators, {relayers} relayers, {accounts} accounts). Leave them out to \
+                 resume it, add --fresh to replace it, or choose another --dir",
+                site.folder().display(),
+            );
+        }
+        Ok(())
+    }
+}
