@@ -134,7 +134,9 @@ impl Books {
         entries.extend(header.next.map(|committee| Entry::HandedOver { epoch, committee }));
         header.entries = entries_head(&entries);
 
-        let dirty = self.dirty || !sent.is_empty() || header.applied != self.header.applied;
+        // A replica that has just started may hold no checkpoint to show, so its greeting earns one.
+        let has_moved = !sent.is_empty() || header.applied != self.header.applied;
+        let dirty = self.dirty || has_moved || !block.greetings.is_empty();
         header.is_checkpoint = (block.cut && dirty) || header.next.is_some();
         // A recovery has no certificate, so what came before it needs the new committee's.
         self.dirty = (dirty && !block.cut) || header.next.is_some();
