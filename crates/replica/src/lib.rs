@@ -10,9 +10,11 @@
 //! All of it but `api` and `process` knows sockets and clocks only through [`Runtime`] and [`Links`],
 //! so a simulation runs the same code.
 
+mod api;
 mod candidate;
 mod certificates;
 mod door;
+mod endings;
 mod engine;
 mod execute;
 mod failure;
@@ -35,6 +37,7 @@ use std::time::UNIX_EPOCH;
 use commonware_runtime::{Clock, Metrics, Spawner, Storage};
 use rand_core::CryptoRng;
 
+pub use api::{Api, service};
 pub use door::{Declined, Relayed, Standing};
 pub use engine::Channel;
 pub use failure::Failure;

@@ -71,8 +71,7 @@ pub trait Front {
 
     /// What is served to clients.
     fn routes(&self, replica: Replica) -> Routes {
-        let _ = replica;
-        Routes::default()
+        Routes::new(crate::service(replica))
     }
 }
 

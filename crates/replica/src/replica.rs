@@ -116,6 +116,8 @@ impl Replica {
         let replica = Self { node: node.clone(), turns: Arc::default(), gossip };
         let gossip = door::gossip(node.clone(), taken);
         context.child("gossip").spawn(|_| gossip);
+        let endings = crate::endings::keep_finality(node.clone());
+        context.child("endings").spawn(|_| endings);
         let life = context.child("life").spawn(|context| live(context, node, seats, inbox));
         let failure = async move {
             tokio::select! {

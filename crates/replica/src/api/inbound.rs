@@ -1,0 +1,116 @@
+//! `Inbound`: where each inbound lane stands, and under which certificates it got there, so that
+//! relayers know what to bring and can compare what this ledger believed with the source's truth.
+//! Every update has every lane, so one who misses an update loses nothing but certificates.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidewater_books::{Entry, Item};
+use tidewater_proof::{Certificate, Encode, LedgerId, Submission};
+use tidewater_wire::{InboundLane, pb};
+use tokio::sync::broadcast;
+use tokio_stream::StreamExt;
+
+use super::history::came_under;
+use super::live::{SLACK, live};
+use super::{Frames, Parts};
+use crate::Sealed;
+
+pub struct Inbound {
+    shown: Mutex<Shown>,
+    updates: broadcast::Sender<pb::InboundUpdate>,
+}
+
+#[derive(Default)]
+struct Shown {
+    height: u64,
+    lanes: Vec<InboundLane>,
+    /// The newest that was accepted from each source.
+    certificates: BTreeMap<LedgerId, Bytes>,
+}
+
+impl Default for Inbound {
+    fn default() -> Self {
+        Self { shown: Mutex::default(), updates: broadcast::Sender::new(SLACK) }
+    }
+}
+
+impl Inbound {
+    pub fn publish(&self, sealed: &Sealed) {
+        let mut shown = self.shown.lock();
+        shown.height = sealed.block.height.0;
+        if shown.lanes == sealed.inbound {
+            return;
+        }
+        shown.lanes.clone_from(&sealed.inbound);
+        let fresh = accepted(sealed).filter_map(|certificate| {
+            let bytes = certificate.to_bytes();
+            let before = shown.certificates.insert(certificate.checkpoint.source, bytes.clone());
+            (before.as_ref() != Some(&bytes)).then_some(bytes)
+        });
+        let certificates = fresh.collect();
+        _ = self.updates.send(pb::InboundUpdate {
+            height: shown.height,
+            lanes: lanes(&shown.lanes),
+            certificates,
+        });
+    }
+}
+
+/// The block's certificates that agree with what it did.
+fn accepted(sealed: &Sealed) -> impl Iterator<Item = &Certificate> {
+    let Sealed { block, executed, .. } = sealed;
+    let outcomes = Vec::from_iter(
+        executed.entries.iter().filter(|entry| !matches!(entry, Entry::Transaction { .. })),
+    );
+    block.items.iter().filter_map(move |item| {
+        let Item::Submission(submission) = item else { return None };
+        let certificate = match &**submission {
+            Submission::Delivery(delivery) => &delivery.certificate,
+            Submission::Acknowledgement(certificate) => certificate,
+            Submission::Handover(handover) => handover.certificate()?,
+            _ => return None,
+        };
+        let checkpoint = &certificate.checkpoint;
+        let followed =
+            Entry::Followed { source: checkpoint.source, epoch: checkpoint.epoch.next() };
+        let has_effect = match &**submission {
+            Submission::Delivery(delivery) => outcomes.iter().any(
+                |entry| matches!(entry, Entry::Applied(applied) if came_under(applied, delivery)),
+            ),
+            Submission::Handover(_) => outcomes.contains(&&followed),
+            _ => {
+                let count = checkpoint.applied.get(executed.header.ledger.index());
+                count == Some(executed.acknowledged.get(checkpoint.source.index())?)
+            }
+        };
+        has_effect.then_some(certificate)
+    })
+}
+
+pub fn lanes(lanes: &[InboundLane]) -> Vec<pb::InboundLane> {
+    let lanes = lanes.iter().map(|lane| pb::InboundLane {
+        source: lane.source.0.into(),
+        cursor: lane.cursor.0,
+        epoch: lane.epoch.0,
+        acknowledged: lane.acknowledged,
+        frozen: lane.frozen,
+    });
+    lanes.collect()
+}
+
+impl Parts {
+    pub(super) fn inbound(&self, with_certificates: bool) -> Frames<pb::InboundUpdate> {
+        let later = self.inbound.updates.subscribe();
+        let shown = self.inbound.shown.lock();
+        let certificates = shown.certificates.values().cloned().collect();
+        let first =
+            pb::InboundUpdate { height: shown.height, lanes: lanes(&shown.lanes), certificates };
+        let updates = live((shown.height > 0).then_some(first), later, |update| update.height);
+        Box::pin(updates.map(move |mut update| {
+            update.certificates.retain(|_| with_certificates);
+            Ok(update)
+        }))
+    }
+}

@@ -1,0 +1,197 @@
+//! `Submit` and `Relay`: bytes from anybody, on their way to the door.
+//! Each stream has a task of its own, so one who stops reading its answers keeps no turn at the
+//! door. What strangers have in hand is bounded, and beyond that they are told to try later.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewater_books::{Transaction, TurnedAway};
+use tidewater_proof::{Decode, Digest, Encode, Malformed, Submission};
+use tidewater_wire::pb;
+use tidewater_wire::tonic::{Status, Streaming};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio_stream::wrappers::ReceiverStream;
+
+use super::desk::Desk;
+use super::visitor::RELAYS;
+use super::{Answer, Frames, Parts, Visitor};
+use crate::{Declined, Relayed, Standing};
+
+const IN_HAND: usize = 128 << 20;
+const BATCH: usize = 1 << 16;
+/// So few bytes are parsed sooner than another thread wakes.
+const INLINE: usize = 64 << 10;
+/// The size of the largest submission that holds committees, whose keys are slow to decode.
+const RARE: usize = 2 << 20;
+
+pub struct Intake {
+    transactions: Arc<Semaphore>,
+    submissions: Arc<Semaphore>,
+}
+
+impl Default for Intake {
+    fn default() -> Self {
+        let room = || Arc::new(Semaphore::new(IN_HAND));
+        Self { transactions: room(), submissions: room() }
+    }
+}
+
+fn hold(room: &Arc<Semaphore>, bytes: usize) -> Option<OwnedSemaphorePermit> {
+    room.clone().try_acquire_many_owned(bytes.try_into().ok()?).ok()
+}
+
+fn decline(id: Digest, reason: pb::Declined, detail: impl ToString) -> pb::Decline {
+    pb::Decline { id: id.to_bytes(), reason: reason.into(), detail: detail.to_string() }
+}
+
+fn explain(id: Digest, declined: Declined) -> pb::Decline {
+    match declined {
+        Declined::TryLater => decline(id, pb::Declined::TryLater, "the replica is busy"),
+        Declined::BadSignature => {
+            decline(id, pb::Declined::BadSignature, "the signature is invalid")
+        }
+        Declined::TurnedAway(why @ TurnedAway::NonceUsed { .. }) => {
+            decline(id, pb::Declined::NonceUsed, why)
+        }
+        Declined::TurnedAway(why) => decline(id, pb::Declined::Invalid, why),
+    }
+}
+
+fn parse(batch: Vec<Bytes>) -> (Vec<Transaction>, Vec<pb::Decline>) {
+    let (mut transactions, mut declines) = (Vec::with_capacity(batch.len()), Vec::new());
+    for bytes in batch {
+        // A copy, or one transaction in the pool would keep its whole batch in memory.
+        match Transaction::from_bytes(Bytes::copy_from_slice(&bytes)) {
+            Ok(transaction) => transactions.push(transaction),
+            Err(why) => declines.push(decline(Digest::of(&bytes), pb::Declined::Malformed, why)),
+        }
+    }
+    (transactions, declines)
+}
+
+impl Parts {
+    pub(super) fn submit(
+        self: Arc<Self>,
+        visitor: Arc<Visitor>,
+        mut batches: Streaming<pb::Transactions>,
+    ) -> Answer<Frames<pb::Declines>> {
+        let room = visitor.stream()?;
+        let (answers, sent) = mpsc::channel(1);
+        tokio::spawn(async move {
+            let _room = room;
+            while let Ok(slot) = answers.reserve().await
+                && let Some(batch) = batches.message().await.transpose()
+            {
+                match async { self.take_batch(&visitor, batch?.transactions).await }.await {
+                    Ok(declines) if declines.is_empty() => {}
+                    Ok(declines) => slot.send(Ok(pb::Declines { declines })),
+                    Err(status) => return slot.send(Err(status)),
+                }
+            }
+        });
+        Ok(Box::pin(ReceiverStream::new(sent)))
+    }
+
+    async fn take_batch(
+        self: &Arc<Self>,
+        visitor: &Visitor,
+        batch: Vec<Bytes>,
+    ) -> Answer<Vec<pb::Decline>> {
+        self.tip()?;
+        if batch.len() > BATCH {
+            return Err(Status::invalid_argument(format!(
+                "a batch holds at most {BATCH} transactions"
+            )));
+        }
+        let size = batch.iter().map(|bytes| bytes.len() + size_of::<Bytes>()).sum();
+        let Some(_in_hand) = hold(&self.intake.transactions, size) else {
+            return Ok(batch
+                .iter()
+                .map(|bytes| explain(Digest::of(bytes), Declined::TryLater))
+                .collect());
+        };
+        let (transactions, mut declines) = if size <= INLINE {
+            parse(batch)
+        } else {
+            self.at(Desk::Senders, visitor, |_| parse(batch)).await?
+        };
+        let ids = Vec::from_iter(transactions.iter().map(Transaction::id));
+        let declined = self.replica.submit(transactions).await;
+        declines.extend(declined.into_iter().map(|(position, why)| explain(ids[position], why)));
+        Ok(declines)
+    }
+
+    pub(super) fn relay(
+        self: Arc<Self>,
+        visitor: Arc<Visitor>,
+        mut requests: Streaming<pb::RelayRequest>,
+    ) -> Answer<Frames<pb::RelayVerdict>> {
+        let room = visitor.stream()?;
+        let (verdicts, sent) = mpsc::channel(4 * RELAYS as usize);
+        tokio::spawn(async move {
+            let _room = room;
+            while let Ok(slot) = verdicts.clone().reserve_owned().await
+                && let Ok(Some(pb::RelayRequest { tag, submission })) = requests.message().await
+            {
+                let is_proven = *visitor.standing.lock() == Standing::Proven;
+                let size = if is_proven { 0 } else { submission.len() };
+                let Some(in_hand) = hold(&self.intake.submissions, size) else {
+                    slot.send(Ok(verdict(tag, Relayed::TryLater)));
+                    continue;
+                };
+                let turn = visitor
+                    .relays
+                    .clone()
+                    .acquire_many_owned(if is_proven { 1 } else { RELAYS })
+                    .await;
+                let (parts, visitor) = (self.clone(), visitor.clone());
+                tokio::spawn(async move {
+                    let _held = (in_hand, turn);
+                    slot.send(
+                        parts
+                            .take_submission(&visitor, submission)
+                            .await
+                            .map(|relayed| verdict(tag, relayed)),
+                    );
+                });
+            }
+        });
+        Ok(Box::pin(ReceiverStream::new(sent)))
+    }
+
+    async fn take_submission(self: &Arc<Self>, visitor: &Visitor, bytes: Bytes) -> Answer<Relayed> {
+        self.tip()?;
+        let submission = match bytes.first() {
+            // Deliveries and acknowledgements.
+            Some(0 | 1) => Submission::from_bytes(bytes),
+            _ if bytes.len() > RARE => Err(Malformed::TooLong { found: bytes.len(), limit: RARE }),
+            _ => self.at(Desk::Senders, visitor, |_| Submission::from_bytes(bytes)).await?,
+        };
+        let mut standing = *visitor.standing.lock();
+        let relayed = match submission {
+            Ok(submission) => self.replica.relay(submission, &mut standing).await,
+            Err(malformed) => {
+                standing = Standing::Caught;
+                Relayed::Refused(malformed.into())
+            }
+        };
+        let mut kept = visitor.standing.lock();
+        if *kept == Standing::Stranger || standing == Standing::Caught {
+            *kept = standing;
+        }
+        Ok(relayed)
+    }
+}
+
+fn verdict(tag: u64, relayed: Relayed) -> pb::RelayVerdict {
+    let (relayed, detail) = match relayed {
+        Relayed::Taken => (pb::Relayed::Taken, String::new()),
+        Relayed::Redundant => (pb::Relayed::Redundant, String::new()),
+        Relayed::NotYet { awaited } => {
+            (pb::Relayed::NotYet, format!("message {awaited} is awaited"))
+        }
+        Relayed::TryLater => (pb::Relayed::TryLater, String::new()),
+        Relayed::Refused(refusal) => (pb::Relayed::Refused, refusal.to_string()),
+    };
+    pb::RelayVerdict { tag, relayed: relayed.into(), detail }
+}

@@ -1,0 +1,124 @@
+//! What validators and relayers ask of a source. Nothing beyond the sealed tip is shown.
+
+use std::sync::Arc;
+
+use tidewater_books::Ending;
+use tidewater_proof::{Encode, Height, LedgerId};
+use tidewater_store::Held;
+use tidewater_wire::pb;
+use tidewater_wire::tonic::Status;
+
+use super::desk::Desk;
+use super::{Answer, Parts, Visitor, here};
+
+const READ_BYTES: u32 = 8 << 20;
+const HANDOVERS: usize = 256;
+
+impl Parts {
+    pub(super) async fn final_at(
+        self: &Arc<Self>,
+        visitor: &Visitor,
+        request: pb::FinalAtRequest,
+    ) -> Answer<pb::FinalAtReply> {
+        let height = Height(request.height);
+        let read = self.at(Desk::Couriers, visitor, move |parts| {
+            match parts.stored(|store| store.finality(height))? {
+                Held::Pruned => {
+                    let books = parts.replica.books();
+                    let ending = books
+                        .trust()
+                        .endings()
+                        .iter()
+                        .find(|ending| ending.header.height == height);
+                    here(
+                        ending
+                            .and_then(|ending| ending.finality.clone())
+                            .map_or(Held::Pruned, Held::Here),
+                    )
+                }
+                held => here(held),
+            }
+        });
+        Ok(pb::FinalAtReply { finality: read.await??.to_bytes() })
+    }
+
+    pub(super) async fn consistency(
+        self: &Arc<Self>,
+        visitor: &Visitor,
+        request: pb::ConsistencyRequest,
+    ) -> Answer<pb::ConsistencyReply> {
+        let pb::ConsistencyRequest { destination, old_size, new_size } = request;
+        let destination = self.lane_of(destination, new_size)?;
+        if old_size > new_size {
+            return Err(Status::invalid_argument("the old size is above the new"));
+        }
+        let read = self.at(Desk::Couriers, visitor, move |parts| {
+            here(parts.stored(|store| store.consistency(destination, old_size, new_size))?)
+        });
+        Ok(pb::ConsistencyReply { proof: read.await??.to_bytes() })
+    }
+
+    pub(super) async fn read(
+        self: &Arc<Self>,
+        visitor: &Visitor,
+        request: pb::ReadRequest,
+    ) -> Answer<pb::ReadReply> {
+        let pb::ReadRequest { destination, sequences, size, max_bytes } = request;
+        let destination = self.lane_of(destination, size)?;
+        let sequences = sequences.filter(|span| span.start < span.end.min(size));
+        let sequences = sequences
+            .ok_or_else(|| Status::invalid_argument("no such messages are under that size"))?;
+        let max_bytes = max_bytes.min(READ_BYTES) as usize;
+        let read = self.at(Desk::Couriers, visitor, move |parts| {
+            let excerpt = parts
+                .stored(|store| store.excerpt(destination, sequences.into(), size, max_bytes))?;
+            Ok(pb::ReadReply { excerpt: here(excerpt)?.to_bytes() })
+        });
+        read.await?
+    }
+
+    pub(super) async fn handovers(
+        self: &Arc<Self>,
+        visitor: &Visitor,
+        request: pb::HandoversRequest,
+    ) -> Answer<pb::HandoversReply> {
+        let tip = self.tip()?;
+        let header = tip.finality.header();
+        if request.from_epoch >= header.epoch.0 + u64::from(header.next.is_some()) {
+            return Ok(pb::HandoversReply::default());
+        }
+        let asked = self.settled(Desk::Couriers, visitor, move |books| {
+            let endings = books.trust().endings().iter().skip(request.from_epoch as usize);
+            Vec::from_iter(endings.take(HANDOVERS).cloned())
+        });
+        let (_, endings) = asked.await?;
+        self.at(Desk::Couriers, visitor, |parts| parts.describe(endings)).await?
+    }
+
+    fn describe(&self, endings: Vec<Ending>) -> Answer<pb::HandoversReply> {
+        let mut reply = pb::HandoversReply::default();
+        for mut ending in endings {
+            if ending.finality.is_none() {
+                ending.finality = self.stored(|store| store.finality(ending.header.height))?.here();
+            }
+            match (ending.handover(), &ending.finality) {
+                (Some(handover), _) => reply.certified.push(handover.to_bytes()),
+                (None, Some(finality)) => {
+                    reply.awaited.push(pb::AwaitedHandover {
+                        finality: finality.to_bytes(),
+                        next: ending.next.to_bytes(),
+                    });
+                }
+                (None, None) => {}
+            }
+        }
+        Ok(reply)
+    }
+
+    /// The destination with this number, if its lane is sealed up to `size`.
+    fn lane_of(&self, destination: u32, size: u64) -> Answer<LedgerId> {
+        let destination = self.other_ledger(destination)?;
+        let sealed = self.tip()?.finality.header().outbound[destination.index()].size;
+        here(if size <= sealed { Held::Here(destination) } else { Held::NotYet })
+    }
+}

@@ -1,0 +1,219 @@
+//! The replica's public `Ledger` service; `ledger.proto` documents each call.
+//!
+//! Promises to answer nothing until the replica has caught up, and to show only what is sealed.
+//! Live streams share frames that are encoded once. Whatever reads the disk or the books waits at
+//! a `desk`, off the async threads, and each kind of caller has a desk of its own.
+
+mod blocks;
+mod checkpoints;
+mod desk;
+mod history;
+mod inbound;
+mod intake;
+mod lanes;
+mod live;
+mod state;
+mod visitor;
+
+use std::sync::Arc;
+
+use futures::stream::BoxStream;
+use tidewater_proof::LedgerId;
+use tidewater_store::Held;
+use tidewater_wire::pb::ledger_server::{Ledger, LedgerServer};
+use tidewater_wire::tonic::{Request, Response, Status, Streaming};
+use tidewater_wire::{MAX_MESSAGE, async_trait, pb};
+use tokio::sync::watch;
+
+use crate::{Replica, Sealed};
+use blocks::Blocks;
+use checkpoints::Checkpoints;
+use desk::Desks;
+use history::Pages;
+use inbound::Inbound;
+use intake::Intake;
+use visitor::{Visitor, Visitors};
+
+type Answer<T> = Result<T, Status>;
+type Reply<T> = Answer<Response<T>>;
+type Frames<T> = BoxStream<'static, Answer<T>>;
+
+/// The service of one replica. Cloning is cheap.
+#[derive(Clone)]
+pub struct Api(Arc<Parts>);
+
+struct Parts {
+    replica: Replica,
+    tip: watch::Receiver<Option<Arc<Sealed>>>,
+    visitors: Visitors,
+    desks: Desks,
+    intake: Intake,
+    pages: Pages,
+    blocks: Blocks,
+    checkpoints: Checkpoints,
+    inbound: Inbound,
+}
+
+/// The service of `replica`, ready to be routed to. Call it inside a tokio runtime.
+pub fn service(replica: Replica) -> LedgerServer<Api> {
+    LedgerServer::new(Api::start(replica)).max_decoding_message_size(MAX_MESSAGE)
+}
+
+impl Api {
+    /// Starts the tasks that feed the live streams.
+    pub fn start(replica: Replica) -> Self {
+        let parts = Arc::new(Parts {
+            tip: replica.tip(),
+            replica,
+            visitors: Visitors::default(),
+            desks: Desks::default(),
+            intake: Intake::default(),
+            pages: Pages::default(),
+            blocks: Blocks::default(),
+            checkpoints: Checkpoints::default(),
+            inbound: Inbound::default(),
+        });
+        tokio::spawn(parts.clone().publish_checkpoints());
+        tokio::spawn(parts.clone().publish_outcomes());
+        Self(parts)
+    }
+
+    /// Who is asking, and what, if this replica is fit to answer.
+    fn greet<T>(&self, request: Request<T>) -> Answer<(Arc<Visitor>, T)> {
+        self.0.tip()?;
+        Ok((self.0.visitors.of(&request), request.into_inner()))
+    }
+}
+
+impl Parts {
+    fn tip(&self) -> Answer<Arc<Sealed>> {
+        self.tip.borrow().clone().ok_or_else(behind)
+    }
+
+    /// The ledger with this number, if there is a lane to it and from it.
+    fn other_ledger(&self, number: u32) -> Answer<LedgerId> {
+        let charter = self.replica.charter();
+        let mut others = charter.genesis.ledger_ids().filter(|ledger| *ledger != charter.ledger);
+        let other = others.find(|ledger| u32::from(ledger.0) == number);
+        other.ok_or_else(|| {
+            Status::invalid_argument(format!(
+                "ledger {} has no lane with ledger {number}",
+                charter.ledger
+            ))
+        })
+    }
+}
+
+fn behind() -> Status {
+    Status::unavailable("this replica is catching up; ask another")
+}
+
+/// For replies that have no `Held` field of their own.
+fn here<T>(held: Held<T>) -> Answer<T> {
+    match held {
+        Held::Here(value) => Ok(value),
+        Held::Pruned => Err(Status::not_found("it is older than what this replica keeps")),
+        Held::NotYet => Err(Status::out_of_range("this replica has not come that far")),
+    }
+}
+
+#[async_trait]
+impl Ledger for Api {
+    type SubmitStream = Frames<pb::Declines>;
+    type FollowStream = Frames<pb::FinalBlock>;
+    type CheckpointsStream = Frames<pb::FinalCheckpoint>;
+    type RelayStream = Frames<pb::RelayVerdict>;
+    type InboundStream = Frames<pb::InboundUpdate>;
+
+    async fn submit(
+        &self,
+        request: Request<Streaming<pb::Transactions>>,
+    ) -> Reply<Self::SubmitStream> {
+        let (visitor, batches) = self.greet(request)?;
+        self.0.clone().submit(visitor, batches).map(Response::new)
+    }
+
+    async fn follow(&self, request: Request<pb::FollowRequest>) -> Reply<Self::FollowStream> {
+        let (visitor, request) = self.greet(request)?;
+        self.0.clone().follow(visitor, request).map(Response::new)
+    }
+
+    async fn lookup(&self, request: Request<pb::LookupRequest>) -> Reply<pb::LookupReply> {
+        let (visitor, request) = self.greet(request)?;
+        self.0.lookup(&visitor, request).await.map(Response::new)
+    }
+
+    async fn account(&self, request: Request<pb::AccountRequest>) -> Reply<pb::AccountReply> {
+        let (visitor, request) = self.greet(request)?;
+        self.0.account(&visitor, request).await.map(Response::new)
+    }
+
+    async fn contract(&self, request: Request<pb::ContractRequest>) -> Reply<pb::ContractReply> {
+        let (visitor, request) = self.greet(request)?;
+        self.0.contract(&visitor, request).await.map(Response::new)
+    }
+
+    async fn notices(&self, request: Request<pb::NoticesRequest>) -> Reply<pb::NoticesReply> {
+        let (visitor, request) = self.greet(request)?;
+        self.0.notices(&visitor, request).await.map(Response::new)
+    }
+
+    async fn status(&self, _: Request<pb::StatusRequest>) -> Reply<pb::StatusReply> {
+        self.0.status().map(Response::new)
+    }
+
+    async fn checkpoints(
+        &self,
+        request: Request<pb::CheckpointsRequest>,
+    ) -> Reply<Self::CheckpointsStream> {
+        let (_, request) = self.greet(request)?;
+        Ok(Response::new(self.0.checkpoints.subscribe(request.with_excerpts)))
+    }
+
+    async fn final_at(&self, request: Request<pb::FinalAtRequest>) -> Reply<pb::FinalAtReply> {
+        let (visitor, request) = self.greet(request)?;
+        self.0.final_at(&visitor, request).await.map(Response::new)
+    }
+
+    async fn consistency(
+        &self,
+        request: Request<pb::ConsistencyRequest>,
+    ) -> Reply<pb::ConsistencyReply> {
+        let (visitor, request) = self.greet(request)?;
+        self.0.consistency(&visitor, request).await.map(Response::new)
+    }
+
+    async fn read(&self, request: Request<pb::ReadRequest>) -> Reply<pb::ReadReply> {
+        let (visitor, request) = self.greet(request)?;
+        self.0.read(&visitor, request).await.map(Response::new)
+    }
+
+    async fn handovers(&self, request: Request<pb::HandoversRequest>) -> Reply<pb::HandoversReply> {
+        let (visitor, request) = self.greet(request)?;
+        self.0.handovers(&visitor, request).await.map(Response::new)
+    }
+
+    async fn relay(
+        &self,
+        request: Request<Streaming<pb::RelayRequest>>,
+    ) -> Reply<Self::RelayStream> {
+        let (visitor, requests) = self.greet(request)?;
+        self.0.clone().relay(visitor, requests).map(Response::new)
+    }
+
+    async fn inbound(&self, request: Request<pb::InboundRequest>) -> Reply<Self::InboundStream> {
+        let (_, request) = self.greet(request)?;
+        Ok(Response::new(self.0.inbound(request.with_certificates)))
+    }
+
+    async fn claim(&self, request: Request<pb::ClaimRequest>) -> Reply<pb::ClaimReply> {
+        let (_, request) = self.greet(request)?;
+        let granted = self.0.replica.claim(self.0.other_ledger(request.source)?, request.size);
+        Ok(Response::new(pb::ClaimReply { granted: granted.map(Into::into) }))
+    }
+
+    async fn evidence(&self, request: Request<pb::EvidenceRequest>) -> Reply<pb::EvidenceReply> {
+        let (visitor, request) = self.greet(request)?;
+        self.0.evidence(&visitor, request).await.map(Response::new)
+    }
+}

@@ -1,0 +1,75 @@
+//! Questions about the books as they stand. The answers carry no proof, only their height.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewater_books::AccountId;
+use tidewater_proof::Encode;
+use tidewater_wire::pb;
+
+use super::desk::Desk;
+use super::{Answer, Parts, Visitor, inbound};
+
+/// A reply ends with the piece of evidence that takes it past this size.
+const EVIDENCE_BYTES: usize = 1 << 20;
+
+impl Parts {
+    pub(super) fn status(&self) -> Answer<pb::StatusReply> {
+        let tip = self.tip()?;
+        Ok(pb::StatusReply {
+            finality: tip.finality.proof().to_bytes(),
+            inbound: inbound::lanes(&tip.inbound),
+        })
+    }
+
+    pub(super) async fn account(
+        self: &Arc<Self>,
+        visitor: &Visitor,
+        request: pb::AccountRequest,
+    ) -> Answer<pb::AccountReply> {
+        let asked = self.settled(Desk::Enquiries, visitor, move |books| {
+            books.account(AccountId(request.account))
+        });
+        let (height, account) = asked.await?;
+        let absent = pb::AccountReply { height: height.0, ..Default::default() };
+        Ok(account.map_or(absent, |account| pb::AccountReply {
+            height: height.0,
+            exists: true,
+            key: account.key.map(|key| key.to_bytes()).unwrap_or_default(),
+            balances: account.balances,
+            next_nonce: account.next_nonce,
+        }))
+    }
+
+    pub(super) async fn contract(
+        self: &Arc<Self>,
+        visitor: &Visitor,
+        request: pb::ContractRequest,
+    ) -> Answer<pb::ContractReply> {
+        let asked = self.settled(Desk::Enquiries, visitor, move |books| {
+            books
+                .contract(AccountId(request.contract))
+                .map(|contract| contract.get(&request.key).cloned())
+        });
+        let (height, value) = asked.await?;
+        Ok(pb::ContractReply { height: height.0, exists: value.is_some(), value: value.flatten() })
+    }
+
+    pub(super) async fn evidence(
+        self: &Arc<Self>,
+        visitor: &Visitor,
+        request: pb::EvidenceRequest,
+    ) -> Answer<pb::EvidenceReply> {
+        let asked = self.settled(Desk::Enquiries, visitor, move |books| {
+            let pieces =
+                books.trust().evidence().iter().skip(request.skip as usize).map(Encode::to_bytes);
+            let mut size = 0;
+            let has_room = |piece: &Bytes| {
+                size += piece.len();
+                size - piece.len() < EVIDENCE_BYTES
+            };
+            pieces.take_while(has_room).collect()
+        });
+        Ok(pb::EvidenceReply { evidence: asked.await?.1 })
+    }
+}

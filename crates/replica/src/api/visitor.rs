@@ -1,0 +1,58 @@
+//! One connection's share of the replica. Opening more calls on it earns no greater share, so in
+//! any queue an honest caller waits behind a few requests for each other connection, at most.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use tidewater_wire::Caller;
+use tidewater_wire::tonic::{Request, Status};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::Answer;
+use crate::Standing;
+
+/// Submissions that a relayer of proven standing may have checked at once.
+pub const RELAYS: u32 = 8;
+const QUESTIONS: usize = 4;
+const STREAMS: usize = 16;
+
+pub struct Visitor {
+    pub standing: Mutex<Standing>,
+    pub relays: Arc<Semaphore>,
+    pub questions: Semaphore,
+    streams: Arc<Semaphore>,
+}
+
+impl Visitor {
+    /// Room for one more stream that has a task of its own.
+    pub fn stream(&self) -> Answer<OwnedSemaphorePermit> {
+        let room = self.streams.clone().try_acquire_owned();
+        room.map_err(|_| Status::resource_exhausted("too many streams on one connection"))
+    }
+}
+
+/// Every connection that has a call open.
+#[derive(Default)]
+pub struct Visitors(Mutex<HashMap<Option<u64>, Weak<Visitor>>>);
+
+impl Visitors {
+    pub fn of<T>(&self, request: &Request<T>) -> Arc<Visitor> {
+        let connection = Caller::of(request).map(|caller| caller.connection);
+        let mut visitors = self.0.lock();
+        if let Some(visitor) = visitors.get(&connection).and_then(Weak::upgrade) {
+            return visitor;
+        }
+        if visitors.len() == visitors.capacity() {
+            visitors.retain(|_, visitor| visitor.strong_count() > 0);
+        }
+        let visitor = Arc::new(Visitor {
+            standing: Mutex::default(),
+            relays: Arc::new(Semaphore::new(RELAYS as usize)),
+            questions: Semaphore::new(QUESTIONS),
+            streams: Arc::new(Semaphore::new(STREAMS)),
+        });
+        visitors.insert(connection, Arc::downgrade(&visitor));
+        visitor
+    }
+}
