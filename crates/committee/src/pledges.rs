@@ -107,6 +107,7 @@ impl Pledges {
 }
 
 /// Whether one history can hold both, as far as that shows without proofs.
+/// Applied counts may fall: adopting a recovery can move a cursor back.
 fn may_follow(earlier: &Checkpoint, later: &Checkpoint) -> bool {
     let epochs = match earlier.next {
         Some(_) => earlier.epoch < later.epoch,
@@ -116,7 +117,6 @@ fn may_follow(earlier: &Checkpoint, later: &Checkpoint) -> bool {
     epochs
         && earlier.outbound.len() == later.outbound.len()
         && earlier.outbound.iter().zip(&later.outbound).all(grows)
-        && earlier.applied.iter().zip(&later.applied).all(|(old, new)| old <= new)
 }
 
 fn continues(earlier: &Checkpoint, later: &Checkpoint, lineage: Lineage) -> Result<(), Declined> {
