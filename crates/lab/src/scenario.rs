@@ -8,9 +8,10 @@ mod expect;
 mod fault;
 mod keys;
 mod names;
+mod random;
 mod traffic;
 
-use std::{str::FromStr, time::Duration};
+use std::{ops::Range, str::FromStr, time::Duration};
 
 use serde::Deserialize;
 
@@ -19,6 +20,7 @@ pub use expect::{Bound, Expectation};
 pub use fault::{Action, Behaviour, Disk, Fault};
 pub use keys::Mistake;
 pub use names::Size;
+pub use random::random;
 pub use traffic::{MAX_PAYLOAD, Mix, Payload, Phase, Traffic};
 
 use keys::{Flaw, Key, seconds};
@@ -46,6 +48,24 @@ impl Scenario {
     /// How long the phases last together.
     pub fn length(&self) -> Duration {
         self.phases.iter().map(|phase| phase.length).sum()
+    }
+
+    /// Each phase with its place in time.
+    pub fn spans(&self) -> impl Iterator<Item = (&Phase, Range<Duration>)> {
+        self.phases.iter().scan(Duration::ZERO, |end, phase| {
+            *end += phase.length;
+            Some((phase, *end - phase.length..*end))
+        })
+    }
+
+    /// The phase that plays at `time`, unless the last has ended.
+    pub fn phase_at(&self, time: Duration) -> Option<&Phase> {
+        self.spans().find(|(_, span)| span.contains(&time)).map(|(phase, _)| phase)
+    }
+
+    /// How many accounts each ledger opens with.
+    pub fn accounts_per_ledger(&self) -> u64 {
+        self.accounts.div_ceil(self.network.ledgers.into())
     }
 
     /// Whether the file asks for a conflict to be proven.

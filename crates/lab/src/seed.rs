@@ -12,7 +12,7 @@ use sha2::{Digest, Sha256};
 pub type Stream = rand_xoshiro::Xoshiro256PlusPlus;
 
 /// A run's seed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seed(pub u64);
 
 impl Seed {

@@ -95,3 +95,11 @@ fn a_repeated_fault_draws_afresh_and_a_seed_repeats_the_draws() {
     let dealt: Vec<_> = first.attackers().map(|(_, behaviour)| behaviour).collect();
     assert_eq!(dealt, [Behaviour::Slow, Behaviour::Forge, Behaviour::Slow]);
 }
+
+#[test]
+fn every_random_scenario_is_valid() {
+    for text in (0..500).map(Seed).map(tidewater_lab::scenario::random) {
+        let parsed = text.parse::<Scenario>();
+        assert!(parsed.is_ok(), "{text}\n{parsed:?}");
+    }
+}

@@ -2,6 +2,7 @@
 
 mod attack;
 mod balance;
+mod bench;
 mod completions;
 mod deploy;
 mod init;
@@ -54,6 +55,8 @@ pub enum Command {
     Replica(replica::Args),
     /// Run one validator
     Validator(validator::Args),
+    /// Play a scenario on a network of its own, audit it, and report
+    Bench(bench::Args),
     /// Print a script that completes these commands in your shell
     Completions(completions::Args),
 }
@@ -76,6 +79,7 @@ impl Command {
             Self::Init(args) => init::run(args, out),
             Self::Replica(args) => replica::run(args),
             Self::Validator(args) => validator::run(args),
+            Self::Bench(args) => bench::run(args, out),
             Self::Completions(args) => completions::run(args, out),
         }
     }

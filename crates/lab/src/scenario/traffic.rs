@@ -82,6 +82,13 @@ pub struct Payload {
     pub max: u32,
 }
 
+impl Phase {
+    /// How many messages it is expected to send.
+    pub fn messages(&self) -> f64 {
+        self.rate.midpoint(self.ramp_to) * self.length.as_secs_f64()
+    }
+}
+
 impl Traffic {
     /// The defaults, over all the lanes of `ledgers` ledgers.
     pub fn ordinary(ledgers: u16) -> Self {

@@ -148,6 +148,11 @@ impl Ledger for Api {
         self.0.account(&visitor, request).await.map(Response::new)
     }
 
+    async fn balances(&self, request: Request<pb::BalancesRequest>) -> Reply<pb::BalancesReply> {
+        let (visitor, request) = self.greet(request)?;
+        self.0.balances(&visitor, request).await.map(Response::new)
+    }
+
     async fn contract(&self, request: Request<pb::ContractRequest>) -> Reply<pb::ContractReply> {
         let (visitor, request) = self.greet(request)?;
         self.0.contract(&visitor, request).await.map(Response::new)

@@ -12,6 +12,8 @@ use super::{Answer, Parts, Visitor, inbound};
 
 /// A reply ends with the piece of evidence that takes it past this size.
 const EVIDENCE_BYTES: usize = 1 << 20;
+/// Execution waits while a page of balances is read, so a page is short.
+const ACCOUNTS_A_PAGE: usize = 4096;
 
 impl Parts {
     pub(super) fn status(&self) -> Answer<pb::StatusReply> {
@@ -39,6 +41,20 @@ impl Parts {
             balances: account.balances,
             next_nonce: account.next_nonce,
         }))
+    }
+
+    pub(super) async fn balances(
+        self: &Arc<Self>,
+        visitor: &Visitor,
+        request: pb::BalancesRequest,
+    ) -> Answer<pb::BalancesReply> {
+        let asked = self.settled(Desk::Enquiries, visitor, move |books| {
+            let numbers = (request.first..=u64::MAX).take(ACCOUNTS_A_PAGE);
+            let accounts = numbers.map_while(|number| books.account(AccountId(number)));
+            accounts.flat_map(|account| account.balances).collect()
+        });
+        let (height, balances) = asked.await?;
+        Ok(pb::BalancesReply { height: height.0, balances })
     }
 
     pub(super) async fn contract(

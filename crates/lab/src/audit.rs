@@ -1,0 +1,133 @@
+//! Holds what clients sent and were told against what the ledgers hold.
+//!
+//! [`survey`] reads the replicas through their public API and checks every proof again, with no
+//! help from the code that executed the blocks. [`judge`] then compares, and does no I/O.
+//!
+//! Assumes that the load has stopped, and that each ledger's whole history is within the retention
+//! of some replica. It does not follow a recovery that moved a cursor back, and reports one as
+//! messages applied out of order.
+
+mod accusations;
+mod applying;
+mod examine;
+mod findings;
+mod holdings;
+mod outbox;
+mod replica;
+mod sending;
+mod survey;
+mod value;
+
+use std::collections::BTreeSet;
+
+use rayon::prelude::*;
+use serde::Serialize;
+use tidewater_wire::{Network, NodeName};
+
+pub use examine::{Examined, Examiner};
+pub use findings::{Findings, Promise, Violation};
+pub use holdings::{Carried, Gist, Holdings, Inbox, Kind, Ledger, Ruling, Witness};
+pub use survey::{standings, survey};
+
+use crate::record::Record;
+
+/// What the auditor knows about a run, besides its records.
+#[derive(Clone, Debug, Default)]
+pub struct Circumstances {
+    /// The nodes that were ever Byzantine.
+    pub byzantine: BTreeSet<NodeName>,
+    /// Whether evidence was asked for. Then a frozen lane need not deliver.
+    pub evidence_expected: bool,
+    /// Whether others have used the network too, so that messages may be in no record.
+    pub shared: bool,
+    /// Whether replicas may be behind, because a partition is still in force.
+    pub partitioned: bool,
+}
+
+/// An audit's result.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Audit {
+    /// The promises that were broken. Empty if the audit is clean.
+    pub violations: Vec<Violation>,
+    /// Proven conflicts between two certificates.
+    pub conflicts: usize,
+    /// Everyone whom any evidence names.
+    pub convicted: BTreeSet<String>,
+    /// The lanes that evidence has frozen.
+    pub frozen: Vec<String>,
+    /// Messages that a committee beyond its tolerance forged, and that were applied.
+    pub forged_messages: u64,
+    /// By asset, the value that they made, less the value that they displaced.
+    pub forged_value: Vec<i128>,
+    /// Messages applied on all lanes, with refunds.
+    pub messages: u64,
+    /// The refunds among the messages sent.
+    pub refunds: u64,
+    /// Transactions that their source rejected because a lane was full.
+    pub lane_full: u64,
+    /// The replicas that were read.
+    pub replicas: usize,
+    /// Those among them that no longer hold their first blocks.
+    pub partial_replicas: Vec<NodeName>,
+}
+
+/// All that a check may look at.
+#[derive(Clone, Copy)]
+struct Case<'a> {
+    network: &'a Network,
+    records: &'a [Record],
+    holdings: &'a Holdings,
+    circumstances: &'a Circumstances,
+}
+
+impl Case<'_> {
+    /// Whether more validators lied than the committee tolerates.
+    fn committee_is_lost(&self) -> bool {
+        let is_validator = |name: &&NodeName| matches!(name, NodeName::Validator(_));
+        let liars = self.circumstances.byzantine.iter().filter(is_validator).count();
+        liars > self.network.genesis().committee.faults()
+    }
+}
+
+/// Checks every promise.
+pub fn judge(
+    network: &Network,
+    records: &[Record],
+    holdings: &Holdings,
+    circumstances: &Circumstances,
+) -> Audit {
+    let case = Case { network, records, holdings, circumstances };
+    let mut findings = holdings.flaws.clone();
+    let by_ledger = holdings.ledgers.par_iter().flat_map(|ledger| {
+        [sending::check, applying::check, value::check_balances].into_par_iter().map(move |check| {
+            let mut findings = Findings::default();
+            check(case, ledger, &mut findings);
+            findings
+        })
+    });
+    by_ledger.collect::<Vec<_>>().into_iter().for_each(|found| findings.absorb(found));
+    for surprise in records.iter().flat_map(|record| &record.surprises) {
+        findings.add(Promise::ExactlyOnce, || surprise.clone());
+    }
+    let forged_value = value::check_conservation(case, &mut findings);
+    let (conflicts, convicted) = accusations::check(case, &mut findings);
+
+    let lanes = || holdings.lanes().map(|lane| (lane, holdings.inbox(lane)));
+    let witnesses = || holdings.ledgers.iter().flat_map(|ledger| &ledger.witnesses);
+    let sent = holdings.lanes().flat_map(|lane| holdings.outbox(lane));
+    let sendings = records.iter().flat_map(|record| &record.transactions);
+    Audit {
+        violations: findings.into_violations(),
+        conflicts,
+        convicted,
+        frozen: lanes().filter(|(_, inbox)| inbox.frozen).map(|it| it.0.to_string()).collect(),
+        forged_messages: holdings.lanes().map(|lane| holdings.forged(lane).count() as u64).sum(),
+        forged_value,
+        messages: lanes().map(|(_, inbox)| inbox.messages.len() as u64).sum(),
+        refunds: sent.filter(|gist| gist.kind == Kind::Refund).count() as u64,
+        lane_full: sendings.filter(|it| it.answer == crate::record::Answer::LaneFull).count()
+            as u64,
+        replicas: witnesses().count(),
+        partial_replicas: witnesses().filter(|it| it.first > 1).map(|it| it.name).collect(),
+    }
+}

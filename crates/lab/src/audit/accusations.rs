@@ -1,0 +1,52 @@
+//! Evidence: each piece verifies from genesis and names nobody honest, a conflict between two
+//! certificates names all who must have signed both, and nothing else freezes a lane.
+
+use std::collections::BTreeSet;
+
+use tidewater_proof::Attestation;
+use tidewater_wire::NodeName;
+
+use super::{Case, Findings, Promise};
+
+/// Returns the number of conflicts between certificates, and everyone who is named.
+pub(super) fn check(case: Case, findings: &mut Findings) -> (usize, BTreeSet<String>) {
+    let genesis = case.network.genesis();
+    let overlap = 2 * genesis.committee.quorum() - genesis.committee.len();
+    let guilty: BTreeSet<_> =
+        case.circumstances.byzantine.iter().map(ToString::to_string).collect();
+    let (mut conflicts, mut convicted, mut freezable) = (0, BTreeSet::new(), BTreeSet::new());
+    for (id, evidence) in &case.holdings.evidence {
+        let mut fail = |why: String| findings.add(Promise::Accountable, || format!("{id} {why}"));
+        let conviction = match evidence.verify(genesis) {
+            Ok(conviction) => conviction,
+            Err(refusal) => {
+                fail(format!("proves nothing: {refusal}"));
+                continue;
+            }
+        };
+        let source = conviction.source();
+        let validators = conviction.guilty().iter().map(|culprit| culprit.name.clone());
+        let replicas = conviction.replicas().iter().map(|it| NodeName::Replica(source, it.0));
+        for name in validators.chain(replicas.map(String::from)) {
+            if !guilty.contains(&name) {
+                fail(format!("names {name}, who is honest"));
+            }
+            convicted.insert(name);
+        }
+        if let (Attestation::Certificate(_), Attestation::Certificate(_)) =
+            (&evidence.first, &evidence.second)
+        {
+            conflicts += 1;
+            if conviction.guilty().len() < overlap {
+                fail(format!("names {} signers, and not {overlap}", conviction.guilty().len()));
+            }
+        }
+        freezable.extend(conviction.freezes().then_some(source));
+    }
+    for lane in case.holdings.lanes().filter(|&lane| case.holdings.inbox(lane).frozen) {
+        if !freezable.contains(&lane.source) {
+            findings.add(Promise::Accountable, || format!("{lane} is frozen without evidence"));
+        }
+    }
+    (conflicts, convicted)
+}

@@ -1,0 +1,164 @@
+//! Checks one block as a stranger would: its finality proof, its entries, and for each run of
+//! applied messages a delivery in the block with a sound range proof and a valid certificate.
+//!
+//! Blocks can be examined on any thread. Whether a certified checkpoint is the source's own is
+//! judged later, when the source's chain is known.
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, OnceLock},
+};
+
+use anyhow::{Context, ensure};
+use parking_lot::Mutex;
+use tidewater_books::{Applied, Block, Entry, Item, Rejection, Verdict};
+use tidewater_proof::{
+    Certificate, Checkpoint, Committee, Decode, Delivery, Digest, Encode, Finality, Frontier,
+    Genesis, Header, Lane, LedgerId, Submission, leaf_hash,
+};
+use tidewater_wire::pb;
+
+use super::{Carried, Findings, Gist, Ledger, Promise, Ruling};
+use crate::record::Answer;
+
+/// Examines a network's blocks, and verifies each certificate only once.
+pub struct Examiner {
+    genesis: Arc<Genesis>,
+    committees: Vec<Committee>,
+    verified: Mutex<HashMap<Digest, Arc<OnceLock<bool>>>>,
+}
+
+/// A certified checkpoint, and messages that are proven to lie under it.
+type Backing = (Checkpoint, Vec<Gist>);
+
+/// What one block holds.
+pub struct Examined {
+    /// Its header, which is final.
+    pub header: Header,
+    rulings: Vec<Ruling>,
+    /// Each entry of applied messages, with what proves it, if anything does.
+    applied: Vec<(Applied, Option<Backing>)>,
+    frozen: Vec<LedgerId>,
+    carried: Carried,
+}
+
+impl Examiner {
+    /// `successors` need no vouching for: a checkpoint names its committee by digest.
+    pub fn new(genesis: Arc<Genesis>, mut successors: Vec<Committee>) -> Self {
+        successors.push(genesis.committee.clone());
+        Self { genesis, committees: successors, verified: Mutex::default() }
+    }
+
+    /// The header of a block of `ledger`, if it is final and commits to these entries.
+    pub fn header(&self, ledger: LedgerId, block: &pb::FinalBlock) -> anyhow::Result<Header> {
+        let finality = Finality::from_bytes(block.finality.clone())?;
+        finality.verify(&self.genesis)?;
+        ensure!(finality.header.ledger == ledger, "the header is another ledger's");
+        let mut entries = Frontier::new();
+        block.entries.iter().for_each(|entry| entries.append(leaf_hash(entry)));
+        ensure!(entries.head() == finality.header.entries, "the entries are not the header's");
+        Ok(finality.header)
+    }
+
+    /// All that a block of `ledger` holds, given with its items.
+    pub fn examine(&self, ledger: LedgerId, block: &pb::FinalBlock) -> anyhow::Result<Examined> {
+        let header = self.header(ledger, block)?;
+        let height = header.height;
+        let content = Block::from_bytes(block.block.clone())?;
+        ensure!(content.digest() == header.block, "the block is not the header's");
+        let deliveries = Vec::from_iter(content.items.iter().filter_map(delivery));
+        let (mut rulings, mut applied, mut frozen) = (Vec::new(), Vec::new(), Vec::new());
+        for entry in &block.entries {
+            match Entry::from_bytes(entry.clone())? {
+                Entry::Transaction { id, verdict, .. } => {
+                    rulings.push(Ruling { id: id.into(), height, answer: answer(&verdict) });
+                }
+                Entry::Applied(entry) => {
+                    let proof = deliveries.iter().find_map(|it| self.proves(it, ledger, &entry));
+                    applied.push((entry, proof));
+                }
+                Entry::Frozen { source } => frozen.push(source),
+                Entry::HandedOver { .. } | Entry::Followed { .. } | Entry::Convicted { .. } => {}
+            }
+        }
+        Ok(Examined { header, rulings, applied, frozen, carried: weigh(&deliveries) })
+    }
+
+    fn proves(
+        &self,
+        delivery: &Delivery,
+        destination: LedgerId,
+        entry: &Applied,
+    ) -> Option<Backing> {
+        let (checkpoint, run) = (&delivery.certificate.checkpoint, &delivery.excerpt.run);
+        let sound = run.lane() == Lane { source: entry.source, destination }
+            && run.first() <= entry.sequences.start
+            && entry.sequences.end <= run.end()
+            && (checkpoint.network, checkpoint.source) == (self.genesis.network, entry.source)
+            && checkpoint.height == entry.certified
+            && checkpoint.lane(destination) == Some(&entry.head)
+            && delivery.excerpt.verify(&entry.head).is_ok()
+            && self.certifies(&delivery.certificate);
+        let bodies = run.iter().filter(|(sequence, _)| entry.sequences.contains(sequence));
+        sound.then(|| (checkpoint.clone(), bodies.map(|(_, body)| Gist::of(body)).collect()))
+    }
+
+    fn certifies(&self, certificate: &Certificate) -> bool {
+        let verdict = self.verified.lock().entry(certificate.id()).or_default().clone();
+        *verdict.get_or_init(|| {
+            let named = |it: &&Committee| it.digest() == certificate.checkpoint.committee;
+            self.committees.iter().find(named).is_some_and(|it| certificate.verify(it).is_ok())
+        })
+    }
+}
+
+fn delivery(item: &Item) -> Option<&Delivery> {
+    let Item::Submission(submission) = item else { return None };
+    let Submission::Delivery(delivery) = &**submission else { return None };
+    Some(delivery)
+}
+
+fn answer(verdict: &Verdict) -> Answer {
+    match verdict {
+        Verdict::Accepted(_) | Verdict::Deployed(_) | Verdict::Opened(_) => Answer::Accepted,
+        Verdict::Rejected(Rejection::LaneFull { .. }) => Answer::LaneFull,
+        Verdict::Rejected(_) => Answer::Rejected,
+    }
+}
+
+fn weigh(deliveries: &[&Delivery]) -> Carried {
+    let proof = |it: &&Delivery| (&it.certificate, &it.excerpt.proof).to_bytes().len() as u64;
+    Carried {
+        body_bytes: deliveries.iter().map(|it| it.excerpt.run.packed().len() as u64).sum(),
+        proof_bytes: deliveries.iter().map(proof).sum(),
+    }
+}
+
+impl Ledger {
+    /// Adds the next block. Fails if it does not follow the one before.
+    pub fn append(&mut self, block: Examined, flaws: &mut Findings) -> anyhow::Result<()> {
+        let Examined { header, rulings, applied, frozen, carried } = block;
+        let (id, height) = (self.id, header.height);
+        let linked = self.headers.last().is_none_or(|last| last.digest() == header.parent);
+        ensure!(linked && height.0 == self.headers.len() as u64 + 1, "it does not follow");
+        for (entry, proof) in applied {
+            let inbox = self.inboxes.get_mut(entry.source.index()).context("an unknown source")?;
+            let Some((checkpoint, messages)) = proof else {
+                let (source, first) = (entry.source, entry.sequences.start);
+                let how = || format!("nothing at height {height} proves {source}/{id}/{first}");
+                flaws.add(Promise::Certified, how);
+                continue;
+            };
+            inbox.messages.extend(messages);
+            inbox.entries.push((height, entry, checkpoint));
+        }
+        for source in frozen {
+            self.inboxes.get_mut(source.index()).context("an unknown source")?.frozen = true;
+        }
+        self.rulings.extend(rulings);
+        self.carried.body_bytes += carried.body_bytes;
+        self.carried.proof_bytes += carried.proof_bytes;
+        self.headers.push(header);
+        Ok(())
+    }
+}

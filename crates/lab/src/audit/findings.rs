@@ -1,0 +1,101 @@
+//! Broken promises. One bug can break a promise millions of times, so each keeps a few examples.
+
+use std::{collections::BTreeMap, fmt};
+
+use serde::Serialize;
+
+const EXAMPLES: usize = 3;
+
+/// What the audit checks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+#[expect(missing_docs, reason = "each variant's message is its documentation")]
+pub enum Promise {
+    #[error("an honest replica answers for what it holds")]
+    Readable,
+    #[error("every block has a finality proof and follows the one before")]
+    Finality,
+    #[error("replicas agree")]
+    Agreement,
+    #[error("a message is applied only under a valid certificate of a final block")]
+    Certified,
+    #[error("a valid transaction becomes final")]
+    Included,
+    #[error("no invalid transaction is accepted")]
+    NoInvalid,
+    #[error("everything takes effect exactly once")]
+    ExactlyOnce,
+    #[error("a lane keeps its order")]
+    Order,
+    #[error("a message arrives byte for byte")]
+    Intact,
+    #[error("nothing is applied that was not sent")]
+    NothingElse,
+    #[error("every final message is applied")]
+    Delivered,
+    #[error("every outcome is the intended one")]
+    Intended,
+    #[error("what a client was told is still true")]
+    Receipts,
+    #[error("refused value returns to its sender")]
+    Refunded,
+    #[error("every asset is conserved")]
+    Conserved,
+    #[error("evidence is valid and names only the guilty")]
+    Accountable,
+}
+
+/// One promise that was broken.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Violation {
+    /// Which.
+    pub promise: Promise,
+    /// How often.
+    pub count: u64,
+    /// The first few times.
+    pub examples: Vec<String>,
+}
+
+/// Collects violations.
+#[derive(Clone, Debug, Default)]
+pub struct Findings(BTreeMap<Promise, Violation>);
+
+impl Findings {
+    /// Notes that `promise` was broken once. `how` is called only if an example is wanted.
+    pub fn add(&mut self, promise: Promise, how: impl FnOnce() -> String) {
+        let violation = self.of(promise);
+        violation.count += 1;
+        if violation.examples.len() < EXAMPLES {
+            violation.examples.push(how());
+        }
+    }
+
+    /// Adds all of `other`.
+    pub fn absorb(&mut self, other: Self) {
+        for Violation { promise, count, examples } in other.into_violations() {
+            let violation = self.of(promise);
+            violation.count += count;
+            violation.examples.extend(examples);
+            violation.examples.truncate(EXAMPLES);
+        }
+    }
+
+    /// One for each broken promise.
+    pub fn into_violations(self) -> Vec<Violation> {
+        self.0.into_values().collect()
+    }
+
+    fn of(&mut self, promise: Promise) -> &mut Violation {
+        self.0.entry(promise).or_insert(Violation { promise, count: 0, examples: Vec::new() })
+    }
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "\"{}\" is broken: {}", self.promise, self.examples.join("; "))?;
+        match self.count - self.examples.len() as u64 {
+            0 => Ok(()),
+            more => write!(f, "; and {more} more"),
+        }
+    }
+}

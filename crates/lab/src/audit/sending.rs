@@ -1,0 +1,149 @@
+//! A ledger as a source: it holds each valid transaction once and no invalid one, and its outboxes
+//! hold what was sent, the refunds and replies that it owed, and nothing else.
+
+use tidewater_proof::{Height, Lane, MessageId};
+
+use super::{Case, Findings, Gist, Kind, Ledger, Promise, Ruling};
+use crate::record::{Answer, Intent, Sending, Tracking};
+
+pub(super) fn check(case: Case, ledger: &Ledger, findings: &mut Findings) {
+    let mut rulings = ledger.rulings.clone();
+    rulings.sort_unstable_by_key(|ruling| ruling.id);
+    for [one, other] in rulings.array_windows().filter(|[one, other]| one.id == other.id) {
+        let (id, first, second) = (ledger.id, one.height, other.height);
+        let how = || format!("ledger/{id} executed a transaction at heights {first} and {second}");
+        findings.add(Promise::ExactlyOnce, how);
+    }
+    let unclaimed = ledger.outboxes.iter().map(|outbox| vec![true; outbox.len()]).collect();
+    let mut outboxes = Outboxes { ledger, unclaimed, findings };
+    for record in case.records {
+        let numbered = record.transactions.iter().enumerate();
+        for (number, sending) in numbered.filter(|(_, sending)| sending.source == ledger.id) {
+            let found = rulings.binary_search_by_key(&sending.id, |ruling| ruling.id);
+            if let Err((promise, how)) = compare(sending, found.ok().map(|place| rulings[place])) {
+                outboxes.findings.add(promise, || format!("transaction {number} {how}"));
+            }
+            if sending.answer == Answer::Accepted {
+                outboxes.claim_sent(sending, &record.messages[sending.places()]);
+            }
+        }
+    }
+    outboxes.claim_owed();
+    outboxes.leave_nothing(case.circumstances.shared);
+}
+
+/// Holds what was meant, what the sender was told and what the ledger has against each other.
+fn compare(sending: &Sending, ruling: Option<Ruling>) -> Result<(), (Promise, String)> {
+    let Sending { intent, answer, source, .. } = *sending;
+    let held = ruling.map(|ruling| (ruling.answer, ruling.height));
+    let is_final = !matches!(answer, Answer::Nothing | Answer::TurnedAway);
+    let told = is_final.then_some((answer, Height(sending.height.into())));
+    let accepted = answer == Answer::Accepted || matches!(held, Some((Answer::Accepted, _)));
+    let broken = match intent {
+        Intent::Valid if !matches!(answer, Answer::Accepted | Answer::LaneFull) => {
+            Promise::Included
+        }
+        Intent::BadSignature | Intent::Malformed if held.is_some() => Promise::NoInvalid,
+        _ if intent != Intent::Valid && (accepted || answer == Answer::Nothing) => {
+            Promise::NoInvalid
+        }
+        _ if told != held => Promise::Receipts,
+        _ => return Ok(()),
+    };
+    Err((broken, format!("({intent:?}) was answered {answer:?}, and ledger/{source} has {held:?}")))
+}
+
+/// A ledger's outboxes, in which each message must be accounted for once.
+struct Outboxes<'a> {
+    ledger: &'a Ledger,
+    unclaimed: Vec<Vec<bool>>,
+    findings: &'a mut Findings,
+}
+
+impl Outboxes<'_> {
+    fn claim(&mut self, name: MessageId) -> Option<Gist> {
+        let (lane, place) = (name.lane.destination.index(), name.sequence.0 as usize);
+        let gist = *self.ledger.outboxes.get(lane)?.get(place)?;
+        if !std::mem::take(&mut self.unclaimed[lane][place]) {
+            self.findings.add(Promise::ExactlyOnce, || format!("two messages are called {name}"));
+        }
+        Some(gist)
+    }
+
+    fn claim_sent(&mut self, sending: &Sending, messages: &[Tracking]) {
+        let height = Height(sending.height.into());
+        let headers = [Height(height.0.saturating_sub(1)), height].map(|it| self.ledger.header(it));
+        for message in messages {
+            let name = sending.name(message);
+            let [before, after] = headers.map(|header| {
+                let head = header.and_then(|it| it.outbound.get(message.destination.index()));
+                head.map_or(0, |head| head.size)
+            });
+            if !(before..after).contains(&name.sequence.0) {
+                self.findings
+                    .add(Promise::Receipts, || format!("{name} is not of height {height}"));
+            }
+            if self.claim(name).is_some_and(|gist| gist.body != message.body) {
+                self.findings.add(Promise::Intact, || format!("{name} is not what was sent"));
+            }
+        }
+        if messages.len() > 1 {
+            self.check_order(sending, messages);
+        }
+    }
+
+    fn check_order(&mut self, sending: &Sending, messages: &[Tracking]) {
+        let mut latest = vec![None; self.unclaimed.len()];
+        for message in messages {
+            let Some(latest) = latest.get_mut(message.destination.index()) else { continue };
+            if latest.replace(message.sequence).is_some_and(|latest| latest > message.sequence) {
+                let name = sending.name(message);
+                self.findings.add(Promise::Order, || format!("{name} overtook in its batch"));
+            }
+        }
+    }
+
+    /// Each refused transfer has its refund, and nothing else has one.
+    fn claim_owed(&mut self) {
+        let ledger = self.ledger;
+        for inbox in &ledger.inboxes {
+            for (_, entry, _) in &inbox.entries {
+                let lane = Lane { source: ledger.id, destination: entry.source };
+                for &(_, reply) in &entry.replies {
+                    self.claim(reply);
+                }
+                for refused in &entry.refusals {
+                    let Some(sent) = inbox.messages.get(refused.sequence.0 as usize) else {
+                        continue;
+                    };
+                    let owed = (sent.kind != Kind::Other).then_some((
+                        Kind::Refund,
+                        sent.from,
+                        sent.asset,
+                        sent.amount,
+                    ));
+                    let refund = refused
+                        .refund
+                        .and_then(|sequence| self.claim(MessageId { lane, sequence }));
+                    if refund.map(|it| (it.kind, it.to, it.asset, it.amount)) != owed {
+                        let name = MessageId { lane: lane.reverse(), sequence: refused.sequence };
+                        let how = || format!("{name} was refused, and its refund is {refund:?}");
+                        self.findings.add(Promise::Refunded, how);
+                    }
+                }
+            }
+        }
+    }
+
+    fn leave_nothing(self, shared: bool) {
+        let source = self.ledger.id;
+        for (destination, outbox) in self.ledger.outboxes.iter().enumerate() {
+            for (place, gist) in outbox.iter().enumerate() {
+                if self.unclaimed[destination][place] && (!shared || gist.kind == Kind::Refund) {
+                    let how = || format!("nobody asked for {source}/{destination}/{place}");
+                    self.findings.add(Promise::NothingElse, how);
+                }
+            }
+        }
+    }
+}

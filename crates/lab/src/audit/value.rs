@@ -1,0 +1,84 @@
+//! Value: each balance is what the messages make it, and each asset adds up to what genesis gave.
+
+use tidewater_proof::Sequence;
+
+use super::{Case, Findings, Gist, Kind, Ledger, Promise};
+
+/// Works every balance out from the ledger's messages, and holds each replica's against that.
+pub(super) fn check_balances(case: Case, ledger: &Ledger, findings: &mut Findings) {
+    let description = case.network.description();
+    let assets = usize::from(description.parameters.assets);
+    let funded = description.ledgers[ledger.id.index()].accounts as usize * assets;
+    let stated = || ledger.witnesses.iter().filter_map(|it| Some((it.name, it.balances.as_ref()?)));
+    let mut due = vec![i128::from(description.parameters.opening_balance); funded];
+    due.resize(stated().map(|(_, balances)| balances.len()).fold(funded, usize::max), 0);
+    let mut change = |account: u32, gist: &Gist, sign: i128| {
+        if let Some(balance) = due.get_mut(account as usize * assets + gist.asset.index()) {
+            *balance += sign * i128::from(gist.amount);
+        }
+    };
+    for gist in ledger.outboxes.iter().flatten().filter(|gist| gist.kind == Kind::Transfer) {
+        change(gist.from, gist, -1);
+    }
+    for inbox in &ledger.inboxes {
+        let outcomes = inbox.entries.iter().flat_map(|(_, entry, _)| {
+            let sequences = (entry.sequences.start.0..entry.sequences.end.0).map(Sequence);
+            sequences.map(|sequence| entry.refusal(sequence))
+        });
+        for (gist, _) in inbox.messages.iter().zip(outcomes).filter(|it| it.1.is_none()) {
+            change(gist.to, gist, 1);
+        }
+    }
+    for (name, balances) in stated() {
+        for (place, &due) in due.iter().enumerate() {
+            let held = balances.get(place).copied().unwrap_or(0);
+            if i128::from(held) != due {
+                let (account, asset) = (place / assets, place % assets);
+                let how = || {
+                    format!("on {name}, account {account} has {held} of asset {asset}, not {due}")
+                };
+                findings.add(Promise::Conserved, how);
+            }
+        }
+    }
+    if stated().next().is_none() && !case.committee_is_lost() {
+        let how = || format!("ledger/{} did not hold still for its balances", ledger.id);
+        findings.add(Promise::Readable, how);
+    }
+}
+
+/// Balances and value in flight equal genesis, but for what forged messages made or displaced,
+/// which is returned by asset.
+pub(super) fn check_conservation(case: Case, findings: &mut Findings) -> Vec<i128> {
+    let (description, holdings) = (case.network.description(), case.holdings);
+    let assets = usize::from(description.parameters.assets);
+    let (mut forged, mut total) = (vec![0; assets], vec![0; assets]);
+    let add = |sums: &mut [i128], gist: &Gist, sign: i128| {
+        if let Some(sum) = sums.get_mut(gist.asset.index()) {
+            *sum += sign * i128::from(gist.amount);
+        }
+    };
+    for lane in holdings.lanes() {
+        for (_, applied, displaced) in holdings.forged(lane) {
+            add(&mut forged, applied, 1);
+            displaced.inspect(|displaced| add(&mut forged, displaced, -1));
+        }
+        let in_flight = holdings.outbox(lane).iter().skip(holdings.inbox(lane).messages.len());
+        in_flight.for_each(|gist| add(&mut total, gist, 1));
+    }
+    for ledger in &holdings.ledgers {
+        let stated = ledger.witnesses.iter().find_map(|witness| witness.balances.as_ref());
+        let Some(balances) = stated else { return forged };
+        for (place, &balance) in balances.iter().enumerate() {
+            total[place % assets] += i128::from(balance);
+        }
+    }
+    let accounts: u64 = description.ledgers.iter().map(|ledger| ledger.accounts).sum();
+    let genesis = i128::from(accounts) * i128::from(description.parameters.opening_balance);
+    for (asset, (total, forged)) in total.iter().zip(&forged).enumerate() {
+        if *total != genesis + forged {
+            findings.add(Promise::Conserved, || format!("asset {asset} is {total}, not {genesis}"));
+        }
+    }
+    forged
+}

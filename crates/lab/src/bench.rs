@@ -1,0 +1,129 @@
+//! Plays a scenario from start to end: makes a network, loads it, hurts it, drains it, audits it.
+//!
+//! Every node is a process of the given binary on this machine. They all end when [`play`] does,
+//! also if its future is dropped. The folder is the caller's to remove.
+
+mod report;
+mod table;
+mod watch;
+
+use std::{
+    fs,
+    net::Ipv4Addr,
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use tidewater_deploy::{Host, Shape, Site, Topology};
+use tidewater_wire::NodeName;
+use tokio::task::block_in_place;
+
+pub use report::{Judged, Pulse, Report};
+
+use crate::{
+    audit::{self, Circumstances},
+    faults::Player,
+    figures::{Calendar, Latency, Timings},
+    load::{Load, Options},
+    scenario::{Action, Episode, Scenario, Size},
+    seed::Seed,
+};
+
+/// Time for the load to connect and to sign its first transactions.
+const RUN_UP: Duration = Duration::from_secs(1);
+/// The audit reads from the first block, so nothing may be pruned until it has had this long.
+const AUDIT_TIME: Duration = Duration::from_secs(3600);
+
+/// Plays `scenario` in `folder`, which must be empty, on a runtime with several threads.
+/// `say` is told how far it has come, about once a second.
+pub async fn play(
+    scenario: &Scenario,
+    seed: Seed,
+    binary: &Path,
+    folder: &Path,
+    say: &dyn Fn(&str),
+) -> Result<Report> {
+    say(&format!("seed {seed}: making keys for {} accounts", scenario.accounts));
+    let site = block_in_place(|| found(scenario, folder))?;
+    let (network, host) = (site.network(), site.local()?);
+    let episodes = scenario.episodes(seed);
+    let is_lasting_cut =
+        |it: &Episode| it.end.is_none() && matches!(it.action, Action::Partition { .. });
+    let partitioned = episodes.iter().any(is_lasting_cut);
+    let player = block_in_place(|| Player::prepare(&site, binary, episodes, seed))?;
+    say(&format!("starting {} processes", player.supervisor().pids().len()));
+    watch::readiness(network, &player).await?;
+
+    let start = Instant::now() + RUN_UP;
+    let faucet = site.faucet()?;
+    let keyring = Arc::new(move |ledger, account| faucet.key(ledger, account));
+    let load = Load::start(network, keyring, scenario, Options::new(seed), start)?;
+    player.play(start);
+    let honest = Vec::from_iter(host.nodes().into_iter().filter(|&name| player.is_honest(name)));
+    let watched = watch::run(scenario, network, &player, &honest, &load, start, say).await;
+    let (progress, lateness) = (load.progress(), load.lateness());
+    let record = load.finish().context("the load kept no record")?;
+    let uploaded_bytes = watch::uploaded_bytes(&host, &honest).await;
+
+    say("auditing");
+    let audit_began = Instant::now();
+    let alive = Vec::from_iter(honest.iter().copied().filter(|&name| player.is_up(name)));
+    let holdings = audit::survey(network, &alive, partitioned).await?;
+    let faults = player.report();
+    block_in_place(|| drop(player));
+    let circumstances = Circumstances {
+        byzantine: faults.byzantine.keys().copied().collect(),
+        evidence_expected: scenario.expects_evidence(),
+        shared: false,
+        partitioned,
+    };
+    let records = std::slice::from_ref(&record);
+    let audit = block_in_place(|| audit::judge(network, records, &holdings, &circumstances));
+    let audit_s = audit_began.elapsed().as_secs_f64();
+
+    let calendar = Calendar {
+        start_us: record.start_us,
+        measured: record.measured.clone(),
+        recoveries_us: faults.recoveries_us.clone(),
+    };
+    let timings = timings(&host, &honest, scenario.network.ledgers);
+    let report = Report {
+        seed,
+        latency: block_in_place(|| Latency::of(record.journeys(&timings), &calendar)),
+        pulse: Pulse::of(&holdings, &calendar, uploaded_bytes),
+        usage: watched.network.by_role(),
+        load: progress,
+        load_lateness: lateness,
+        load_usage: watched.load.total(),
+        start_us: record.start_us,
+        drain_s: watched.drain.as_secs_f64(),
+        audit_s,
+        audit,
+        faults,
+        violations: watched.violations,
+        ..Report::default()
+    };
+    Ok(report.judged(&scenario.expect, watched.network.total()))
+}
+
+fn found(scenario: &Scenario, folder: &Path) -> Result<Site> {
+    let Size { ledgers, replicas, validators, relayers } = scenario.network;
+    let shape = Shape { ledgers, replicas, validators, relayers, accounts: scenario.accounts };
+    let mut topology = Topology::local(shape, Ipv4Addr::LOCALHOST.into())?;
+    topology.timings = true;
+    topology.retention_s =
+        Some((scenario.length() + scenario.drain_timeout + AUDIT_TIME).as_secs());
+    Ok(tidewater_deploy::init(&topology, folder)?)
+}
+
+/// By ledger, what its honest replicas noted.
+fn timings(host: &Host, honest: &[NodeName], ledgers: u16) -> Vec<Timings> {
+    let of_ledger = |id| {
+        let own = |name: &&NodeName| matches!(name, NodeName::Replica(ledger, _) if ledger.0 == id);
+        let files = honest.iter().filter(own).map(|&name| fs::read_to_string(host.timings(name)));
+        Timings::merge(&Vec::from_iter(files.flatten()))
+    };
+    (0..ledgers).map(of_ledger).collect()
+}

@@ -1,0 +1,11 @@
+//! A run's figures, from the load's record, the replicas' timings and `/proc`.
+
+mod latency;
+mod spread;
+mod timings;
+mod usage;
+
+pub use latency::{Calendar, Journey, Latency, Second};
+pub use spread::{Spread, Times};
+pub use timings::Timings;
+pub use usage::{Meter, Usage};

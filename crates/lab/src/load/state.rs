@@ -1,0 +1,131 @@
+//! What a load's sending thread and its listener share: the counts, and the record if one is kept.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use serde::Serialize;
+use tidewater_client::{Event, Events};
+use tidewater_proof::Lane;
+use tokio::sync::mpsc;
+
+use super::{Composed, Recorder, polls::Polls};
+use crate::{figures::Times, scenario::Scenario};
+
+/// How far a load has come.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Progress {
+    /// Transactions sent, valid or not. Second copies are not counted.
+    pub transactions: u64,
+    /// Those that were accepted, rejected or turned away.
+    pub answered: u64,
+    /// Messages in the valid transactions.
+    pub messages: u64,
+    /// Messages that are final on their source.
+    pub accepted: u64,
+    /// Messages with a receipt.
+    pub applied: u64,
+    /// Those among them that the destination refused.
+    pub refused: u64,
+    /// Transactions that were sent again because a replica failed them.
+    pub resent: u64,
+    /// Extra status queries that were due.
+    pub polls: u64,
+    /// Those that were answered.
+    pub polls_answered: u64,
+    /// Whether the last transaction has left.
+    #[serde(skip)]
+    pub all_sent: bool,
+    /// How many receipts each lane owes.
+    #[serde(skip)]
+    pub awaited: BTreeMap<Lane, u64>,
+}
+
+impl Progress {
+    /// Whether every transaction has been sent and answered.
+    pub fn all_answered(&self) -> bool {
+        self.all_sent && self.answered >= self.transactions
+    }
+}
+
+impl std::fmt::Display for Progress {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{} sent, {} final, {} applied", self.messages, self.accepted, self.applied)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct State {
+    pub(super) recorder: Option<Recorder>,
+    pub(super) progress: Progress,
+    pub(super) lateness: Times,
+    pub(super) stopped: bool,
+}
+
+impl State {
+    /// The tag under which to send `composed`, unless the load was stopped.
+    pub(super) fn sending(&mut self, composed: &Composed, late: Duration) -> Option<u64> {
+        if self.stopped {
+            return None;
+        }
+        self.lateness.add(0, late.as_micros() as u64);
+        self.progress.transactions += 1;
+        self.progress.messages += composed.messages.len() as u64;
+        let count = self.progress.transactions;
+        Some(self.recorder.as_mut().map_or(count, |recorder| recorder.sending(composed)))
+    }
+
+    fn told(&mut self, event: &Event, now_us: u64) {
+        if let Some(recorder) = &mut self.recorder {
+            recorder.told(event, now_us);
+        }
+        let progress = &mut self.progress;
+        match event {
+            Event::Accepted { messages, .. } => {
+                progress.answered += 1;
+                progress.accepted += messages.len() as u64;
+                for message in messages {
+                    *progress.awaited.entry(message.lane).or_default() += 1;
+                }
+            }
+            Event::Rejected { .. } | Event::TurnedAway { .. } => progress.answered += 1,
+            Event::Receipts { lane, sequences, refusals, .. } => {
+                let count = sequences.end.0 - sequences.start.0;
+                progress.applied += count;
+                progress.refused += refusals.len() as u64;
+                let awaited = progress.awaited.entry(*lane).or_default();
+                *awaited = awaited.saturating_sub(count);
+            }
+        }
+    }
+}
+
+/// Takes in all that the session says. `start` is the first phase's, on both clocks.
+pub(super) async fn listen(
+    mut events: mpsc::Receiver<Events>,
+    state: Arc<Mutex<State>>,
+    (start, start_us): (Instant, u64),
+    mut polls: Polls,
+    scenario: Scenario,
+) {
+    while let Some(Events { at, events }) = events.recv().await {
+        let elapsed = at.saturating_duration_since(start);
+        let now_us = start_us + elapsed.as_micros() as u64;
+        let times = scenario.phase_at(elapsed).map_or(0.0, |phase| phase.traffic.polls);
+        for event in &events {
+            if let Event::Accepted { messages, .. } = event {
+                messages.iter().for_each(|&message| polls.ask(message, times));
+            }
+        }
+        // The sending thread needs the lock too, so it is never held for long.
+        for events in events.chunks(64) {
+            let mut state = state.lock();
+            events.iter().for_each(|event| state.told(event, now_us));
+            state.progress.polls = polls.asked;
+            state.progress.polls_answered = polls.answered.load(Relaxed);
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! One thing is changed in what the clients recorded, or in what the ledgers hold.
+
+use tidewater_books::Reason;
+use tidewater_lab::{
+    audit::{Gist, Holdings, Inbox, Kind, Promise::*, Ruling},
+    record::{Answer, Intent, Record, Sending},
+};
+use tidewater_proof::{Digest, Height};
+
+use crate::miniature::Miniature;
+
+fn first(record: &mut Record, intent: Intent) -> &mut Sending {
+    record.transactions.iter_mut().find(|sending| sending.intent == intent).unwrap()
+}
+
+/// What ledger 1 applied from ledger 0.
+fn inbox(holdings: &mut Holdings) -> &mut Inbox {
+    &mut holdings.ledgers[1].inboxes[0]
+}
+
+#[test]
+fn an_honest_run_with_every_kind_of_message_is_clean() {
+    let run = Miniature::played();
+    for reason in [Reason::UnknownRecipient, Reason::Trapped, Reason::OutOfFuel] {
+        assert!(run.record.messages.iter().any(|message| message.told == Some(reason)), "{reason}");
+    }
+    assert_eq!(run.broken(|_, _| ()), []);
+}
+
+#[test]
+fn a_record_survives_its_file_and_half_a_file_is_refused() {
+    let (record, file) = (Miniature::played().record, tempfile::NamedTempFile::new().unwrap());
+    record.save(file.path()).unwrap();
+    assert_eq!(Record::load(file.path()).unwrap(), record);
+    file.as_file().set_len(1000).unwrap();
+    assert!(Record::load(file.path()).is_err());
+}
+
+#[test]
+fn a_message_that_the_source_altered_is_caught() {
+    assert_eq!(Miniature::played().broken(|record, _| record.messages[5].body.0 ^= 1), [Intact]);
+}
+
+#[test]
+fn a_message_that_was_altered_on_its_way_is_caught() {
+    assert_eq!(Miniature::played().broken(|_, held| inbox(held).messages[2].body.0 ^= 1), [Intact]);
+}
+
+#[test]
+fn two_messages_that_changed_places_are_caught() {
+    assert!(
+        Miniature::played().broken(|_, held| inbox(held).messages.swap(0, 1)).contains(&Intact)
+    );
+}
+
+#[test]
+fn a_batch_that_was_numbered_out_of_order_is_caught() {
+    let broken = Miniature::played().broken(|record, _| {
+        let mut batches = record.transactions.iter().map(Sending::places).filter(|it| it.len() > 1);
+        let messages = &mut record.messages;
+        let batch =
+            batches.find(|it| messages[it.start].destination == messages[it.start + 1].destination);
+        let first = batch.unwrap().start;
+        messages.swap(first, first + 1);
+    });
+    assert_eq!(broken, [Order]);
+}
+
+#[test]
+fn a_run_of_messages_applied_twice_is_caught() {
+    let broken = Miniature::played().broken(|_, held| inbox(held).entries.extend_from_within(..1));
+    assert!(broken.contains(&ExactlyOnce));
+}
+
+#[test]
+fn a_skipped_message_is_caught() {
+    let skip = |held: &mut Holdings| inbox(held).entries[0].1.sequences.start.0 += 1;
+    assert!(Miniature::played().broken(|_, held| skip(held)).contains(&Order));
+}
+
+#[test]
+fn a_message_that_is_never_applied_is_caught_and_so_is_a_refund() {
+    assert_eq!(Miniature::played_for(1).broken(|_, _| ()), [Delivered]);
+    assert_eq!(Miniature::played_for(2).broken(|_, _| ()), [Delivered]);
+}
+
+#[test]
+fn a_message_that_the_source_never_sent_is_caught() {
+    let broken = Miniature::played().broken(|_, held| inbox(held).messages.push(Gist::of(b"x")));
+    assert_eq!(broken, [NothingElse]);
+}
+
+#[test]
+fn a_message_that_no_client_sent_is_caught_unless_the_network_is_shared() {
+    let mut run = Miniature::played();
+    run.record.transactions.remove(0);
+    assert_eq!(run.broken(|_, _| ()), [NothingElse]);
+    run.circumstances.shared = true;
+    assert_eq!(run.broken(|_, _| ()), []);
+}
+
+#[test]
+fn a_resubmission_that_was_executed_again_is_caught() {
+    let broken =
+        Miniature::played().broken(|_, held| held.ledgers[0].rulings.extend_from_within(..1));
+    assert_eq!(broken, [ExactlyOnce]);
+}
+
+#[test]
+fn a_valid_transaction_that_never_became_final_is_caught() {
+    for answer in [Answer::Nothing, Answer::TurnedAway, Answer::Rejected] {
+        let broken =
+            Miniature::played().broken(|record, _| first(record, Intent::Valid).answer = answer);
+        assert!(broken.contains(&Included));
+    }
+}
+
+#[test]
+fn an_invalid_transaction_that_a_ledger_accepted_is_caught_whatever_its_sender_was_told() {
+    for intent in [Intent::BadSignature, Intent::Overdraft, Intent::Malformed] {
+        let broken = Miniature::played().broken(|record, held| {
+            let Sending { id, source, .. } = *first(record, intent);
+            let rulings = &mut held.ledgers[source.index()].rulings;
+            rulings.retain(|ruling| ruling.id != id);
+            rulings.push(Ruling { id, height: Height(1), answer: Answer::Accepted });
+        });
+        assert_eq!(broken, [NoInvalid]);
+    }
+}
+
+#[test]
+fn an_acceptance_or_a_receipt_that_the_ledger_no_longer_has_is_caught() {
+    let run = Miniature::played();
+    assert_eq!(run.broken(|_, held| held.ledgers[2].rulings.truncate(1)), [Receipts]);
+    assert_eq!(run.broken(|record, _| first(record, Intent::Valid).height += 1), [Receipts]);
+    assert_eq!(run.broken(|record, _| record.messages[0].receipt_height += 1), [Receipts]);
+    assert_eq!(run.broken(|record, _| record.messages[0].told = Some(Reason::Expired)), [Receipts]);
+}
+
+#[test]
+fn an_outcome_that_was_not_intended_is_caught() {
+    let run = Miniature::played();
+    assert_eq!(
+        run.broken(|record, _| record.messages.iter_mut().for_each(|it| it.intended = None)),
+        [Intended]
+    );
+    assert_eq!(
+        run.broken(|record, _| record.messages[0].intended = Some(Reason::Expired)),
+        [Intended]
+    );
+}
+
+#[test]
+fn a_refund_that_is_missing_or_short_is_caught() {
+    let run = Miniature::played();
+    let withhold =
+        |inbox: &mut Inbox| inbox.entries[0].1.refusals.iter_mut().for_each(|it| it.refund = None);
+    assert!(run.broken(|_, held| withhold(inbox(held))).contains(&Refunded));
+    let broken = run.broken(|_, held| {
+        let mut sent = held.ledgers[1].outboxes[0].iter_mut();
+        sent.find(|gist| gist.kind == Kind::Refund).unwrap().amount -= 1;
+    });
+    assert!(broken.contains(&Refunded));
+}
+
+#[test]
+fn a_replica_that_differs_or_lags_is_caught() {
+    let mut run = Miniature::played();
+    let lag =
+        |_: &mut Record, held: &mut Holdings| held.ledgers[0].witnesses[3].headers.truncate(1);
+    assert_eq!(run.broken(lag), [Agreement]);
+    run.circumstances.partitioned = true;
+    assert_eq!(run.broken(lag), []);
+    assert_eq!(
+        run.broken(|_, held| held.ledgers[0].witnesses[3].headers[1] = Digest::default()),
+        [Agreement]
+    );
+}
+
+#[test]
+fn value_that_was_made_or_went_to_the_wrong_account_is_caught_on_any_replica() {
+    for (replica, taken) in [(0, 0), (0, 1), (3, 1)] {
+        let broken = Miniature::played().broken(|_, held| {
+            let balances = held.ledgers[1].witnesses[replica].balances.as_mut().unwrap();
+            balances[0] += 1;
+            balances[8] -= taken;
+        });
+        assert_eq!(broken, [Conserved]);
+    }
+}

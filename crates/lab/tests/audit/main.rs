@@ -1,0 +1,7 @@
+//! The audit passes an honest run, and catches each way of doctoring one.
+#![allow(clippy::unwrap_used)]
+
+mod beyond_tolerance;
+mod doctored_blocks;
+mod doctored_records;
+mod miniature;
