@@ -11,6 +11,7 @@ mod lanes;
 mod nodes;
 mod notices;
 mod proof;
+mod relayer;
 mod replica;
 mod send;
 mod status;
@@ -57,6 +58,8 @@ pub enum Command {
     Validator(validator::Args),
     /// Play a scenario on a network of its own, audit it, and report
     Bench(bench::Args),
+    /// Run one relayer
+    Relayer(relayer::Args),
     /// Print a script that completes these commands in your shell
     Completions(completions::Args),
 }
@@ -80,6 +83,7 @@ impl Command {
             Self::Replica(args) => replica::run(args),
             Self::Validator(args) => validator::run(args),
             Self::Bench(args) => bench::run(args, out),
+            Self::Relayer(args) => relayer::run(args),
             Self::Completions(args) => completions::run(args, out),
         }
     }

@@ -55,8 +55,15 @@ impl Report {
         };
         report.violations.extend(stage.supervisor.unbidden().iter().map(ToString::to_string));
 
+        let unfinished = stage.episodes.iter().zip(&times).filter(|(episode, times)| {
+            episode.action == Action::Rotate && times.began_us.is_some() && times.ended_us.is_none()
+        });
+        report.violations.extend(unfinished.map(|(Episode { start, .. }, _)| {
+            format!("the rotation at {start:?} has no certified handover on some ledger")
+        }));
+
         for ((name, behaviour), tally) in stage.attackers.tallies() {
-            if tally.values().all(|&count| count == 0) {
+            if tally.iter().all(|(deed, &count)| count == 0 || deed == "refused") {
                 report
                     .violations
                     .push(format!("{name} was to attack ({behaviour}) and did nothing"));

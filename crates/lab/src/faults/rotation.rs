@@ -1,37 +1,45 @@
 //! Changes of committee, made as operators make them: new keys, new processes, a quorum's approvals.
 //!
-//! A newcomer takes the seat of the validator that it replaces. One that has left cannot leave again.
+//! A newcomer takes the seat of the validator that it replaces, and one that has left cannot leave
+//! again. Those who leave keep running, to hand over and then to stand idle.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
+use futures::future::{join, join_all};
+use tidewater_committee::Config;
 use tidewater_deploy::{Host, Site};
-use tidewater_proof::Member;
-use tidewater_wire::NodeName;
+use tidewater_proof::{Committee, Epoch, Submission, Succession};
+use tidewater_wire::{Destination, Dialer, NodeName, Source, keyfile};
+use tokio::time::sleep;
 
 use super::stage::Stage;
 use crate::scenario::{Action, Episode};
 
+/// Operators approve a committee once its newcomers run, but do not wait for ever for a dead one.
+const NEWCOMERS_START: Duration = Duration::from_secs(2);
+const ASK_EVERY: Duration = Duration::from_millis(100);
+
 #[derive(Clone)]
 pub struct Rotation {
     pub start: Duration,
+    episode: usize,
     /// Who leaves, and who comes.
     swaps: Vec<(NodeName, NodeName)>,
+    /// None if all who were to leave have left before.
+    succession: Option<Succession>,
 }
 
-impl Rotation {
-    pub fn brings(&self, name: NodeName) -> bool {
-        self.swaps.iter().any(|&(_, newcomer)| newcomer == name)
-    }
-}
-
-/// Makes every newcomer's keys and configuration.
+/// Makes every newcomer's keys and configuration, and has every change approved.
 pub fn plan(site: &Site, host: &Host, episodes: &[Episode]) -> Result<Vec<Rotation>> {
-    let mut members: Vec<Member> = site.network().genesis().committee.members().to_vec();
-    let mut number = u16::try_from(members.len())?;
+    let (mut sitting, mut epoch) = (site.network().genesis().committee.clone(), Epoch(0));
+    let mut number = u16::try_from(sitting.len())?;
     let mut rotations = Vec::new();
-    for episode in episodes.iter().filter(|episode| episode.action == Action::Rotate) {
-        let mut swaps = Vec::new();
+    for (place, episode) in
+        episodes.iter().enumerate().filter(|(_, it)| it.action == Action::Rotate)
+    {
+        let (mut members, mut swaps) = (sitting.members().to_vec(), Vec::new());
         for &leaver in &episode.who {
             if let Some(seat) = members.iter_mut().find(|it| it.name == leaver.to_string()) {
                 *seat = host.add_validator(number)?;
@@ -39,7 +47,20 @@ pub fn plan(site: &Site, host: &Host, episodes: &[Episode]) -> Result<Vec<Rotati
                 number += 1;
             }
         }
-        rotations.push(Rotation { start: episode.start, swaps });
+        let mut succession = None;
+        if !swaps.is_empty() {
+            let proposal = succession.insert(Succession::new(epoch, Committee::new(members)?));
+            for (seat, member) in sitting.seats().zip(sitting.members()).take(sitting.quorum()) {
+                let config = Config::load(host.config(member.name.parse()?))?;
+                proposal.approve(
+                    site.network().id(),
+                    seat,
+                    &keyfile::read_vote_key(&config.vote_key)?,
+                );
+            }
+            (sitting, epoch) = (proposal.next.clone(), epoch.next());
+        }
+        rotations.push(Rotation { start: episode.start, episode: place, swaps, succession });
     }
     Ok(rotations)
 }
@@ -51,7 +72,62 @@ pub fn sitting(founders: &[NodeName], rotations: &[Rotation], time: Duration) ->
     founders.iter().map(|&founder| swaps().fold(founder, follow)).collect()
 }
 
-pub fn play(_: &Stage, _: &Site, rotations: &[Rotation], _: Instant) -> Result<()> {
-    ensure!(rotations.is_empty(), "the ledgers take no successions yet");
+/// Plays every rotation to its end. A ledger that is away holds up that end, but not the next start.
+pub fn play(stage: &Stage, site: &Site, rotations: &[Rotation], start: Instant) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(async {
+        let (sources, destinations) =
+            tidewater_client::stand_ins(site.network(), &Dialer::anonymous(), 0);
+        let ordering = &*destinations[site.network().genesis().ordering.index()];
+        let all = rotations.iter().map(|rotation| rotation.play(stage, start, &sources, ordering));
+        let closed = async {
+            while !stage.is_closed() {
+                sleep(ASK_EVERY).await;
+            }
+        };
+        tokio::select! { _ = join_all(all) => {}, () = closed => {} }
+    });
     Ok(())
+}
+
+impl Rotation {
+    pub fn brings(&self, name: NodeName) -> bool {
+        self.swaps.iter().any(|&(_, newcomer)| newcomer == name)
+    }
+
+    async fn play(
+        &self,
+        stage: &Stage,
+        start: Instant,
+        sources: &[Arc<dyn Source>],
+        ordering: &dyn Destination,
+    ) {
+        tokio::time::sleep_until((start + self.start).into()).await;
+        stage.began(self.episode);
+        if let Some(succession) = &self.succession {
+            let deadline = Instant::now() + NEWCOMERS_START;
+            for &(_, newcomer) in &self.swaps {
+                stage.wait_for_listener(newcomer, deadline);
+            }
+            let propose = async {
+                while !has_handed_over(&*sources[ordering.ledger().index()], succession).await {
+                    ordering.submit(Submission::Succession(succession.clone())).await;
+                    sleep(ASK_EVERY).await;
+                }
+            };
+            let follow = async |source: &Arc<dyn Source>| {
+                while !has_handed_over(&**source, succession).await {
+                    sleep(ASK_EVERY).await;
+                }
+            };
+            join(propose, join_all(sources.iter().map(follow))).await;
+        }
+        stage.released(self.episode, stage.episodes[self.episode].who.len());
+    }
+}
+
+/// Whether `source` keeps a certified handover to the proposed committee.
+async fn has_handed_over(source: &dyn Source, succession: &Succession) -> bool {
+    let handovers = source.handovers(succession.epoch).await.unwrap_or_default();
+    handovers.certified.iter().any(|handover| handover.next.digest() == succession.next.digest())
 }

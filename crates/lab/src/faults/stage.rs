@@ -94,6 +94,10 @@ impl Stage {
         {}
     }
 
+    pub fn is_closed(&self) -> bool {
+        self.record.lock().closed
+    }
+
     pub fn close(&self) {
         self.record.lock().closed = true;
         self.changed.notify_all();
