@@ -4,6 +4,7 @@
 //! ends, the nodes end with it.
 
 mod sizes;
+mod traffic;
 mod view;
 
 use std::process::ExitCode;
@@ -32,8 +33,12 @@ const SURVEY_WHILE_STARTING: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Args {
+    /// Add this many messages a second: transfers, notices and calls between the funded accounts
+    #[arg(long, value_name = "RATE", value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
+    load: Option<u32>,
+
     /// Run this host of a network that `tidewater init` made, in place of a local network
-    #[arg(long, value_name = "NAME", conflicts_with_all = ["Sizes", "fresh"])]
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["Sizes", "fresh", "load"])]
     host: Option<String>,
 
     /// Erase the local network in the folder, keys and all, and make a new one
@@ -89,6 +94,7 @@ impl Up {
         if self.args.host.is_none() {
             self.wait_for_ledgers(&surveys).await?;
         }
+        let _load = self.args.load.map(|rate| traffic::start(&self.site, rate)).transpose()?;
         self.announce()?;
         loop {
             for death in self.keeper.tend()? {

@@ -1,0 +1,31 @@
+//! `--load`: a scenario's default traffic at one rate, unrecorded, for as long as the network is up.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use tidewater_deploy::Site;
+use tidewater_lab::load::{Load, Options, unix_us};
+use tidewater_lab::scenario::Scenario;
+use tidewater_lab::seed::Seed;
+
+const A_YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
+const HEAD_START: Duration = Duration::from_secs(1);
+
+pub fn start(site: &Site, rate: u32) -> Result<Load> {
+    let ledgers = &site.network().description().ledgers;
+    let accounts: u64 = ledgers.iter().map(|ledger| ledger.accounts).sum();
+    let mut scenario: Scenario = format!(
+        "network.ledgers = {}
+         traffic.accounts = {accounts}
+         phase = [{{ name = 'up', seconds = 1, rate = {rate} }}]",
+        ledgers.len(),
+    )
+    .parse()?;
+    scenario.phases[0].length = A_YEAR;
+
+    let faucet = site.faucet()?;
+    let keyring = Arc::new(move |ledger, account| faucet.key(ledger, account));
+    let options = Options { first_nonce: unix_us(), record: false, ..Options::new(Seed::fresh()) };
+    Load::start(site.network(), keyring, &scenario, options, Instant::now() + HEAD_START)
+}
