@@ -28,6 +28,7 @@ pub struct Args {
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Role {
     Validator,
+    Relayer,
 }
 
 fn behaviour(name: &str) -> Result<Behaviour, serde::de::value::Error> {
@@ -37,6 +38,9 @@ fn behaviour(name: &str) -> Result<Behaviour, serde::de::value::Error> {
 pub fn run(args: Args, _: Output) -> anyhow::Result<ExitCode> {
     let Args { role, config, behaviour, conspiracy, tally } = args;
     match role {
+        Role::Relayer => {
+            on_one_thread(attack::relayer::run(&config, behaviour, &conspiracy, &tally))?
+        }
         Role::Validator => {
             on_one_thread(attack::validator::run(&config, behaviour, &conspiracy, &tally))?
         }

@@ -4,6 +4,7 @@
 
 mod conspiracy;
 pub mod forgery;
+pub mod relayer;
 mod tally;
 pub mod validator;
 

@@ -1,0 +1,57 @@
+//! Signs the false twin of a final checkpoint with every conspirator's key, and delivers its forged
+//! message before the next true one exists. With a quorum in the conspiracy that message is applied.
+//! Short of one, every other certificate also names honest signers, so that it must be checked.
+
+use std::time::Duration;
+
+use futures::{StreamExt, future::join_all};
+use tidewater_committee::{Roster, read_roster};
+use tidewater_proof::{Certificate, Checkpoint, Committee, Delivery, Signers, VoteKey};
+use tidewater_wire::Source;
+use tokio::time::Instant;
+
+use super::Smuggler;
+use crate::attack::{Conspiracy, forgery};
+
+/// For each source. A forgery costs one signature for each conspirator.
+const PAUSE: Duration = Duration::from_millis(250);
+
+pub(super) async fn attack(smuggler: &Smuggler, conspiracy: &Conspiracy) {
+    join_all(smuggler.sources.iter().map(|source| forge(smuggler, conspiracy, &**source))).await;
+}
+
+async fn forge(smuggler: &Smuggler, conspiracy: &Conspiracy, source: &dyn Source) {
+    let mut roster = Roster::new(smuggler.network.genesis().clone(), source.ledger());
+    let (mut checkpoints, mut due) = (source.checkpoints(false), Instant::now());
+    while let Some(finalized) = checkpoints.next().await {
+        if Instant::now() < due {
+            continue;
+        }
+        due = Instant::now() + PAUSE;
+        let truth = finalized.finality.header().checkpoint();
+        if truth.epoch > roster.epoch() {
+            roster = read_roster(roster.clone(), source).await.unwrap_or(roster);
+        }
+        let Some(committee) = roster.committee(truth.epoch) else { continue };
+        let certificate = certify(conspiracy, committee, forgery::checkpoint(&truth));
+        for destination in smuggler.network.ledgers().filter(|ledger| *ledger != truth.source) {
+            let excerpt = forgery::excerpt(&truth, destination);
+            smuggler.deliver(Delivery { certificate: certificate.clone(), excerpt });
+        }
+    }
+}
+
+fn certify(conspiracy: &Conspiracy, committee: &Committee, checkpoint: Checkpoint) -> Certificate {
+    let signed = conspiracy.certificate(&checkpoint, committee);
+    let mut certificate = signed.unwrap_or_else(|| unsigned(checkpoint, committee));
+    if certificate.signers.count() < committee.quorum() && rand::random() {
+        committee.seats().for_each(|seat| _ = certificate.signers.insert(seat));
+    }
+    certificate
+}
+
+/// A certificate that names nobody, with a stranger's signature.
+pub(super) fn unsigned(checkpoint: Checkpoint, committee: &Committee) -> Certificate {
+    let signature = VoteKey::from_seed(rand::random()).sign(&checkpoint.digest()).compact();
+    Certificate { checkpoint, signers: Signers::none(committee.len()), signature }
+}
