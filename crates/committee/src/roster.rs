@@ -1,7 +1,6 @@
 //! One source's committees, epoch by epoch.
 //!
 //! Promises that each was named by the one before it, by the source's governors, or by a final block.
-//! Assumes that a committee so named has proved possession of its keys: the source checked that.
 //! A certified handover in it is valid, but only the source can say that it holds it.
 
 use std::sync::Arc;
@@ -9,36 +8,52 @@ use std::sync::Arc;
 use tidewater_proof::{Committee, Epoch, Final, Genesis, Handover, LedgerId, PublicKey, Term};
 use tidewater_wire::{AwaitedHandover, Handovers};
 
+/// How an epoch ended.
+#[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "nearly all endings are of the large kind")]
+enum Ending {
+    Complete(Handover),
+    Awaited(AwaitedHandover),
+}
+
 /// The committees of one source, as far as they are known.
 #[derive(Clone, Debug)]
 pub struct Roster {
     genesis: Arc<Genesis>,
     source: LedgerId,
-    /// The handovers that end the first epochs.
-    certified: Vec<Handover>,
-    /// Those that end the epochs after them.
-    awaited: Vec<AwaitedHandover>,
+    /// By epoch.
+    endings: Vec<Ending>,
 }
 
 impl Roster {
     /// Knows only the founding committee.
     pub fn new(genesis: Arc<Genesis>, source: LedgerId) -> Self {
-        Self { genesis, source, certified: Vec::new(), awaited: Vec::new() }
+        Self { genesis, source, endings: Vec::new() }
     }
 
     /// Takes in whatever continues the chain, and ignores the rest.
-    pub fn update(&mut self, handovers: Handovers) {
-        let awaited = std::mem::take(&mut self.awaited);
-        for handover in handovers.certified {
-            if self.is_next(&handover) {
-                self.certified.push(handover);
+    pub fn update(&mut self, Handovers { certified, awaited }: Handovers) {
+        for index in self.settled().0 as usize.. {
+            let (epoch, known) = (Epoch(index as u64), self.endings.get(index));
+            if matches!(known, Some(Ending::Complete(_))) {
+                continue;
             }
-        }
-        for handover in awaited.into_iter().chain(handovers.awaited) {
-            let header = handover.finality.header();
-            let ends = (self.source, self.epoch(), Some(handover.next.digest()));
-            if (header.ledger, header.epoch, header.next) == ends {
-                self.awaited.push(handover);
+            let complete = certified.iter().find(|handover| self.is_ended_by(epoch, handover));
+            let awaited = awaited.iter().find(|AwaitedHandover { finality, next }| {
+                let header = finality.header();
+                (header.ledger, header.epoch, header.next)
+                    == (self.source, epoch, Some(next.digest()))
+            });
+            match (known, complete, awaited) {
+                (Some(_), Some(handover), _) => {
+                    self.endings[index] = Ending::Complete(handover.clone())
+                }
+                (Some(_), None, _) => {}
+                (None, Some(handover), _) => self.endings.push(Ending::Complete(handover.clone())),
+                (None, None, Some(handover)) => {
+                    self.endings.push(Ending::Awaited(handover.clone()))
+                }
+                (None, None, None) => return,
             }
         }
     }
@@ -50,17 +65,19 @@ impl Roster {
 
     /// The newest epoch.
     pub fn epoch(&self) -> Epoch {
-        Epoch((self.certified.len() + self.awaited.len()) as u64)
+        Epoch(self.endings.len() as u64)
     }
 
-    /// The oldest epoch that no certified handover has ended.
+    /// The oldest epoch whose votes are still needed. After a recovery, no earlier one's are.
     pub fn settled(&self) -> Epoch {
-        Epoch(self.certified.len() as u64)
+        let recovered = self.recovered().0 as usize;
+        let complete = self.endings[recovered..].iter().take_while(|it| it.complete().is_some());
+        Epoch((recovered + complete.count()) as u64)
     }
 
     /// The committee of the newest epoch.
     pub fn sitting(&self) -> &Committee {
-        self.committees().last().unwrap_or(&self.genesis.committee)
+        self.endings.last().map_or(&self.genesis.committee, Ending::next)
     }
 
     /// The committee of `epoch`.
@@ -68,63 +85,82 @@ impl Roster {
         self.committees().nth(epoch.0.try_into().ok()?)
     }
 
-    /// The committees whose votes are still needed, oldest first.
+    /// The committees whose votes may still be needed, oldest first.
     pub fn serving(&self) -> impl Iterator<Item = (Epoch, &Committee)> {
-        (0..).map(Epoch).zip(self.committees()).skip(self.certified.len())
+        (0..).map(Epoch).zip(self.committees()).skip(self.settled().0 as usize)
     }
 
-    /// The certified handovers, from genesis on.
-    pub fn handovers(&self) -> &[Handover] {
-        &self.certified
+    /// The complete handovers, oldest first.
+    pub fn handovers(&self) -> Vec<Handover> {
+        self.endings.iter().filter_map(Ending::complete).cloned().collect()
     }
 
     /// The handovers that await their certificate, oldest first.
-    pub fn awaited(&self) -> &[AwaitedHandover] {
-        &self.awaited
+    pub fn awaited(&self) -> impl Iterator<Item = &AwaitedHandover> {
+        self.endings[self.settled().0 as usize..].iter().filter_map(|ending| match ending {
+            Ending::Awaited(handover) => Some(handover),
+            Ending::Complete(_) => None,
+        })
     }
 
     /// Those of them that `key` may sign.
     pub(crate) fn owed_by(&self, key: &PublicKey) -> impl Iterator<Item = &Final> {
-        let ends = self.serving().zip(&self.awaited);
-        ends.filter(|((_, committee), _)| committee.seat_of(key).is_some())
-            .map(|(_, handover)| &handover.finality)
+        self.awaited().map(|handover| &handover.finality).filter(|block| {
+            self.committee(block.header().epoch).is_some_and(|it| it.seat_of(key).is_some())
+        })
     }
 
     pub(crate) fn has_seated(&self, key: &PublicKey) -> bool {
         self.committees().any(|committee| committee.seat_of(key).is_some())
     }
 
-    /// Whether governors ended one of these epochs.
-    pub(crate) fn recovered_during(&self, epochs: std::ops::Range<Epoch>) -> bool {
-        let ends = self.certified.iter().take(epochs.end.0 as usize).skip(epochs.start.0 as usize);
-        ends.into_iter().any(Handover::is_decreed)
+    /// The epoch that the last recovery began, or else the first.
+    pub(crate) fn recovered(&self) -> Epoch {
+        let decreed = |ending: &Ending| ending.complete().is_some_and(Handover::is_decreed);
+        Epoch(self.endings.iter().rposition(decreed).map_or(0, |index| index as u64 + 1))
     }
 
     /// A committee checks its proofs of possession on first use, once for all its clones.
     pub(crate) fn share_committees_with(&mut self, other: &Self) {
-        let certified = self.certified.iter_mut().map(|handover| &mut handover.next);
-        for ours in certified.chain(self.awaited.iter_mut().map(|handover| &mut handover.next)) {
-            if let Some(theirs) = other.committees().find(|it| it.members() == ours.members()) {
-                *ours = theirs.clone();
+        for ending in &mut self.endings {
+            let (Ending::Complete(Handover { next, .. })
+            | Ending::Awaited(AwaitedHandover { next, .. })) = ending;
+            if let Some(theirs) = other.committees().find(|it| it.members() == next.members()) {
+                *next = theirs.clone();
             }
         }
     }
 
     fn committees(&self) -> impl Iterator<Item = &Committee> {
-        let certified = self.certified.iter().map(|handover| &handover.next);
-        let awaited = self.awaited.iter().map(|handover| &handover.next);
-        [&self.genesis.committee].into_iter().chain(certified).chain(awaited)
+        [&self.genesis.committee].into_iter().chain(self.endings.iter().map(Ending::next))
     }
 
-    fn is_next(&self, handover: &Handover) -> bool {
+    fn is_ended_by(&self, epoch: Epoch, handover: &Handover) -> bool {
         let last = handover.checkpoint();
-        let ends = (self.genesis.network, self.source, self.epoch(), Some(handover.next.digest()));
+        let ends = (self.genesis.network, self.source, epoch, Some(handover.next.digest()));
         (last.network, last.source, last.epoch, last.next) == ends
             && match handover.certificate() {
-                Some(certificate) => certificate.verify(self.sitting()).is_ok(),
+                Some(certificate) => {
+                    self.committee(epoch).is_some_and(|it| certificate.verify(it).is_ok())
+                }
                 None => {
                     Term::first(&self.genesis, self.source).recover(handover, &self.genesis).is_ok()
                 }
             }
+    }
+}
+
+impl Ending {
+    fn next(&self) -> &Committee {
+        let (Self::Complete(Handover { next, .. }) | Self::Awaited(AwaitedHandover { next, .. })) =
+            self;
+        next
+    }
+
+    fn complete(&self) -> Option<&Handover> {
+        match self {
+            Self::Complete(handover) => Some(handover),
+            Self::Awaited(_) => None,
+        }
     }
 }

@@ -60,8 +60,9 @@ impl Signer {
         }
         let checkpoint = header.checkpoint();
         // Governors may have chosen the other branch of a fork. Even so, no height is signed twice.
-        let overruled =
-            |old: &Checkpoint| old.height < height && roster.recovered_during(old.epoch..epoch);
+        let overruled = |old: &Checkpoint| {
+            old.height < height && (old.epoch.next()..=epoch).contains(&roster.recovered())
+        };
         if !pledges.newest().is_some_and(overruled) {
             pledges.permit(&checkpoint, lineage)?;
         }

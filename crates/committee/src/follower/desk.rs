@@ -72,7 +72,7 @@ impl Desk {
         let pause = if pace == Pace::Paced { BEAT } else { Duration::ZERO };
         self.on_roster(self.roster.clone()).await;
         loop {
-            let awaits = !self.roster.awaited().is_empty();
+            let awaits = self.roster.awaited().next().is_some();
             let interval = if self.hinted {
                 HINTED
             } else if awaits {
@@ -135,7 +135,7 @@ impl Desk {
                 .into_iter()
                 .for_each(|(from, it)| self.on_vote(from, it));
         }
-        for header in self.roster.awaited().iter().map(|awaited| awaited.finality.header()) {
+        for header in self.roster.awaited().map(|awaited| awaited.finality.header()) {
             if !self.handovers.contains_key(&header.epoch) {
                 self.links.ask(source, header.height);
             }

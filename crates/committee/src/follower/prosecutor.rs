@@ -51,7 +51,7 @@ impl Prosecutor {
                 Some(other) => other,
                 None => final_at(&*source, checkpoint.height).await?,
             };
-            let find = move || Evidence::find(&genesis, one, other, roster.handovers(), &[]);
+            let find = move || Evidence::find(&genesis, one, other, &roster.handovers(), &[]);
             tokio::task::spawn_blocking(find).await.ok()?
         };
         match search.await {

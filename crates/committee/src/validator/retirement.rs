@@ -10,7 +10,7 @@ use tidewater_proof::{LedgerId, Submission};
 use tidewater_wire::Relayed;
 
 use super::{Config, Node};
-use crate::durable_file;
+use crate::{Roster, durable_file};
 
 const POLL: Duration = Duration::from_secs(1);
 
@@ -52,7 +52,7 @@ pub(super) async fn await_and_erase(node: &Node, config: &Config) -> io::Result<
 
 /// One replica can show a handover that its ledger does not hold. "Redundant" takes an honest one.
 async fn sources_confirm(node: &Node) -> bool {
-    let handovers = |source: LedgerId| node.voter.with_roster(source, |it| it.handovers().to_vec());
+    let handovers = |source: LedgerId| node.voter.with_roster(source, Roster::handovers);
     for source in &node.destinations {
         for handover in handovers(source.ledger()).unwrap_or_default() {
             if source.submit(Submission::Handover(handover)).await != Relayed::Redundant {

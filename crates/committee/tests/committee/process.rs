@@ -103,7 +103,9 @@ impl Site {
         )
     }
 
-    fn send(&self) -> Checkpoint {
+    /// Adds so many blocks to the source, and returns the last one's checkpoint.
+    fn send(&self, blocks: usize) -> Checkpoint {
+        (1..blocks).for_each(|_| drop(self.send(1)));
         self.ledgers[0].grow(|history| history.send("a"))
     }
 
@@ -145,10 +147,10 @@ async fn a_needed_validator_returns_to_an_idle_source_with_its_disk_or_without()
     let site = Site::new();
     let mut follower = site.follow();
     let [_, _, mut needed] = site.start([0, 1, 2]);
-    await_certificate(&mut follower, &site.send()).await;
+    await_certificate(&mut follower, &site.send(1)).await;
     for disk_is_lost in [false, true] {
         stop(needed).await;
-        let tip = (0..100).map(|_| site.send()).last().unwrap();
+        let tip = site.send(100);
         if disk_is_lost {
             std::fs::remove_dir_all(site.config(2).data).unwrap();
         }
@@ -160,7 +162,7 @@ async fn a_needed_validator_returns_to_an_idle_source_with_its_disk_or_without()
 #[tokio::test]
 async fn validators_stuck_at_different_heights_line_up_when_asked() {
     let site = Site::new();
-    let tip = (0..5).map(|_| site.send()).last().unwrap();
+    let tip = site.send(5);
     let _stuck = [1, 2, 3].map(|number| site.start_on(number, site.sources(Some(number.into()))));
     await_certificate(&mut site.follow(), &tip).await;
 }
@@ -174,7 +176,7 @@ async fn a_validator_out_of_turn_serves_certificates_when_those_in_turn_are_dead
     for in_turn in founders.into_iter().take(2) {
         stop(in_turn).await;
     }
-    let tip = site.send();
+    let tip = site.send(1);
     let client = site.client(4);
     let mut certificates = resume(move || {
         let mut client = client.clone();
@@ -192,11 +194,11 @@ async fn a_validator_out_of_turn_serves_certificates_when_those_in_turn_are_dead
 #[tokio::test]
 async fn the_whole_committee_is_replaced_in_two_steps_with_no_relayer_and_erases_its_keys() {
     let site = Site::new();
-    site.send();
+    site.send(1);
     let _newcomers = site.start([4, 5, 6, 7]);
     site.hand_over(2..6);
     site.hand_over(4..8);
-    let tip = site.send();
+    let tip = site.send(1);
     let [_, _, last] = site.start([1, 2, 3]);
 
     let certified = await_certificate(&mut site.follow(), &tip).await;
@@ -220,7 +222,7 @@ async fn a_vote_against_finality_becomes_evidence_that_outlives_a_restart_and_re
     let site = Site::new();
     let fork = Ledger::new(site.ledgers[0].history.borrow().clone());
     fork.grow(|history| history.send("false"));
-    site.send();
+    site.send(1);
     let _liar = site.start_on(3, vec![Arc::new(fork), Arc::new(site.ledgers[1].clone())]);
     let [collector, other, _] = site.start([0, 1, 2]);
     let has_evidence = async |number| {

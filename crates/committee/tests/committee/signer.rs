@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tidewater_committee::*;
 use tidewater_proof::*;
+use tidewater_wire::{AwaitedHandover, Handovers};
 
 use crate::{
     journal::{Core, Disk},
@@ -178,9 +179,28 @@ fn a_validator_retires_only_when_the_last_source_has_certified_its_handover() {
         for (certificate, retired) in [(by(0..2), false), (by(0..3), is_last)] {
             let mut roster = Roster::new(genesis.clone(), source);
             let certified = vec![Handover::certified(certificate, next.clone())];
-            roster.update(tidewater_wire::Handovers { certified, awaited: Vec::new() });
+            roster.update(Handovers { certified, awaited: Vec::new() });
             core.signer.on_roster(roster);
             assert_eq!(core.signer.is_retired(), retired);
         }
     }
+}
+
+#[test]
+fn a_recovery_frees_a_validator_from_a_losing_fork_and_from_a_handover_that_nobody_certified() {
+    let (history, mut core, _) = start();
+    let mut losing = history.clone();
+    for _ in 0..2 {
+        core.signer.on_final(&losing.send("lost"), Lineage::Pruned).unwrap();
+    }
+    let mut source = testing::Testnet::new(4, 2).source(SOURCE);
+    let next = source.hand_over(&committee(1..5)).next;
+    let awaited = vec![AwaitedHandover { finality: history.finalize(source.header.clone()), next }];
+    let certified = vec![source.recover(&committee(1..3))];
+    let mut roster = history.roster();
+    roster.update(Handovers { certified, awaited });
+
+    assert!(core.signer.on_roster(roster).is_empty());
+    source.send(DESTINATION, b"won");
+    core.signer.on_final(&history.finalize(source.cut()), NO_PROOFS).unwrap();
 }
