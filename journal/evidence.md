@@ -37,3 +37,8 @@ different checkpoint at its height.
 `validator/6`, and have it sign twice. The evidence is valid, and would print an honest operator's name. So genesis
 decides the names of its keys, and any other key with such a name is shown with a suffix. That does not protect the
 name of a member who joined later, so the key is always reported too.
+
+**The tests were weaker than they looked.** With 68 of them passing, we deleted or loosened six checks by hand, and
+four of those changes passed too: the same committee, a decree's finality proof, a handover's certificate, and `f`
+against `f + 1`. Fuzzing had not noticed, since it cannot sign. A second round of eight found five more gaps (and one
+change that made no difference). Each gap now has a case of its own. No tool has tried every such change.

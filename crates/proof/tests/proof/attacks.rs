@@ -2,6 +2,7 @@
 //! Each is refused for a specific reason and leaves the light client as it was.
 
 mod keys;
+mod quorum;
 
 use std::sync::LazyLock;
 
@@ -61,24 +62,6 @@ fn the_honest_delivery_is_applied() {
     let target = Target::new();
     let applied = Outcome::Applied(target.honest.excerpt.run.clone());
     assert_eq!(target.verdict(&target.honest_bytes()), Ok(applied));
-}
-
-#[test]
-fn wormhole_outsiders_cannot_bring_their_own_committee() {
-    let mut target = Target::new();
-    let outsiders = committee(100..140);
-    let theirs = changed(&target.checkpoint, |c| c.committee = outsiders.digest());
-    target.refuses("WrongCommittee", |d| d.certificate = certify(&theirs, &outsiders));
-    target.refuses("BadSignature", |d| d.certificate = certify(&target.checkpoint, &outsiders));
-
-    // Nor does it help if a careless caller verifies the certificate against them.
-    let certificate = certify(&theirs, &outsiders);
-    let certified = certificate.verify(&outsiders).unwrap();
-    let proven = Delivery { certificate, ..target.honest }.prove().unwrap();
-    assert!(matches!(
-        target.client.admit(&proven, &certified),
-        Err(Refusal::WrongCommittee { .. })
-    ));
 }
 
 #[test]
@@ -161,35 +144,6 @@ fn hyperbridge_hashes_and_leaves_are_counted_exactly() {
 }
 
 #[test]
-fn ronin_nothing_less_than_a_quorum_will_do() {
-    let target = Target::new();
-    let short = certify_by(&target.checkpoint, &NET.genesis.committee, 0..26);
-    assert_eq!(
-        short.verify(&NET.genesis.committee),
-        Err(Refusal::TooFewSigners { found: 26, needed: 27 })
-    );
-    target.refuses("TooFewSigners", |d| d.certificate.signers = Signers::none(40));
-    assert_eq!(Committee::new(vec![]), Err(Refusal::CommitteeSize { found: 0 }));
-    assert_eq!(Committee::from_bytes(0u32.to_bytes()), Err(Malformed::Invalid("committee")));
-    assert!((1..=MAX_MEMBERS).all(|n| 2 * quorum(n) - n > faults(n) && 3 * faults(n) < n));
-}
-
-#[test]
-fn ronin_a_mistaken_genesis_makes_no_quorum_of_zero() {
-    let genesis = changed(&NET.genesis, |genesis| {
-        genesis.ledgers[0].governor_quorum = 0;
-        genesis.ledgers[0].replicas.clear();
-    });
-    assert_eq!(genesis.check(), Err(Refusal::UnsoundLedger { ledger: LedgerId(0) }));
-    let unsigned = testing::finalize_by(&Target::new().source.header, []);
-    assert_eq!(unsigned.verify(&genesis), Err(Refusal::TooFewSigners { found: 0, needed: 1 }));
-    let recovery = changed(&NET.recovery(LedgerId(0), Epoch(0), &committee(0..4)), |r| {
-        r.approvals.truncate(1)
-    });
-    assert_eq!(recovery.verify(&genesis), Err(Refusal::TooFewSigners { found: 1, needed: 2 }));
-}
-
-#[test]
 fn bitcoin_an_inner_node_is_not_a_leaf() {
     let (a, b, c) = (leaf_hash(b"a"), leaf_hash(b"b"), leaf_hash(b"c"));
     assert_ne!(leaf_hash(&[a.0, b.0].concat()), node_hash(&a, &b));
@@ -237,19 +191,6 @@ fn a_delivery_cannot_be_replayed_elsewhere() {
 }
 
 #[test]
-fn a_valid_certificate_vouches_for_no_other_root_at_its_height() {
-    let mut target = Target::new();
-    let mut fork = forge(&NET.source(LANE.source), 3);
-    let false_checkpoint = fork.cut().checkpoint();
-    let certificate = changed(&target.honest.certificate, |c| c.checkpoint = false_checkpoint);
-    assert_ne!(certificate.id(), target.honest.certificate.id());
-
-    let certified = target.honest.certificate.verify(&NET.genesis.committee).unwrap();
-    let proven = Delivery { certificate, excerpt: fork.excerpt(TO, 0..3, 3) }.prove().unwrap();
-    assert_eq!(target.client.admit(&proven, &certified), Err(Refusal::WrongCheckpoint));
-}
-
-#[test]
 fn a_front_runner_with_one_message_wastes_nothing_of_a_full_delivery() {
     let Target { mut client, source, checkpoint, honest } = Target::new();
     let certified = honest.certificate.verify(&NET.genesis.committee).unwrap();
@@ -261,17 +202,12 @@ fn a_front_runner_with_one_message_wastes_nothing_of_a_full_delivery() {
 }
 
 #[test]
-fn no_minority_can_change_the_committee() {
-    let (network, sitting) = (NET.genesis.network, &NET.genesis.committee);
-    let approved = NET.succession(Epoch(0), sitting, &committee(1..5));
-    assert_eq!(approved.verify(network, sitting), Ok(()));
-    let refusal = |change: fn(&mut Succession)| {
-        name(&changed(&approved, change).verify(network, sitting).unwrap_err())
-    };
-    assert_eq!(refusal(|s| s.approvals.truncate(26)), "TooFewSigners");
-    assert_eq!(refusal(|s| s.approvals[1] = s.approvals[0]), "SignersOutOfOrder");
-    assert_eq!(refusal(|s| s.approvals[26].0 = Seat(40)), "NoSuchSeat");
-    assert_eq!(refusal(|s| s.epoch = Epoch(1)), "BadSignature");
-    assert_eq!(refusal(|s| s.next = committee(2..6)), "BadSignature");
-    assert_eq!(approved.verify(NetworkId::default(), sitting), Err(Refusal::BadSignature));
+fn a_verified_delivery_is_admitted_on_its_own_lane_only() {
+    let honest = Target::new().honest;
+    let certified = honest.certificate.verify(&NET.genesis.committee).unwrap();
+    let mut other = LightClient::new(&NET.genesis, Lane { destination: LedgerId(2), ..LANE });
+    assert_eq!(
+        other.admit(&honest.prove().unwrap(), &certified),
+        Err(Refusal::WrongLane { found: LANE })
+    );
 }

@@ -186,6 +186,16 @@ fn evidence_freezes_only_its_own_source_and_only_against_more_than_f() {
     assert!(!LightClient::new(&NET.genesis, Lane { source: LedgerId(2), ..LANE }).freeze(&many));
 }
 
+#[test]
+fn exactly_f_culprits_freeze_nothing() {
+    let net = Testnet::new(4, 2);
+    let one = source(&net, 1).cut().checkpoint();
+    let other = changed(&one, |checkpoint| checkpoint.block = Digest::default());
+    let [a, b] = [one, other].map(|checkpoint| vote(&checkpoint, &net.genesis.committee, 0));
+    let (_, conviction) = Evidence::find(&net.genesis, a, b, &[], &[]).unwrap();
+    assert_eq!((conviction.guilty().len(), conviction.freezes()), (faults(4), false));
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
 

@@ -118,3 +118,15 @@ fn one_bad_signature_in_a_batch_spoils_only_itself() {
     batch[3].2 = batch[1].2;
     assert_eq!(verify_batch(&batch), [true, true, true, false, true]);
 }
+
+#[test]
+fn nobody_can_install_a_committee_without_possession() {
+    let Target { mut client, mut source, .. } = Target::new();
+    let unproved =
+        unchecked_committee(&[changed(&member(0), |m| m.possession = member(1).possession)]);
+    let (genesis, refused) = (&NET.genesis, Err(Refusal::NoPossession { seat: Seat(0) }));
+    assert_eq!(client.follow(&source.hand_over(&unproved)), refused);
+    assert_eq!(NET.recovery(LedgerId(0), Epoch(0), &unproved).verify(genesis), refused);
+    let succession = NET.succession(Epoch(0), &genesis.committee, &unproved);
+    assert_eq!(succession.verify(genesis.network, &genesis.committee), refused);
+}

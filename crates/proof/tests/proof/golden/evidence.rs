@@ -164,5 +164,32 @@ fn evidence_keeps_its_bytes_and_verdicts() {
     let stale =
         changed(&accuse(rightly, finalize(&abandoned), SameHeight), |e| e.handovers.push(decree));
     cases.refused("a recovered committee against the abandoned branch", "NoClash", &stale);
+    let rival = changed(&false_1, |header| header.committee = rescuers.digest());
+    cases.refused(
+        "finality for another committee of that epoch",
+        "NoClash",
+        &accuse(low(&true_1), finalize(&rival), SameHeight),
+    );
+    cases.refused(
+        "replicas, the first short of a quorum",
+        "TooFewSigners",
+        &accuse(finalize_by(&true_1, 0..2), finalize(&false_1), SameHeight),
+    );
+    cases.refused(
+        "replicas, the second short of a quorum",
+        "TooFewSigners",
+        &accuse(finalize(&true_1), finalize_by(&false_1, 0..2), SameHeight),
+    );
+    cases.refused(
+        "a divergence from another second checkpoint",
+        "NoClash",
+        &changed(&diverge, |e| e.second = high(&false_2).into()),
+    );
+    let abroad = changed(&true_1, |header| header.network = elsewhere.network);
+    cases.refused(
+        "a lie on another network",
+        "WrongNetwork",
+        &accuse(low(&abroad), high(&elsewhere), SameHeight),
+    );
     pin("evidence.json", cases.cases.into());
 }

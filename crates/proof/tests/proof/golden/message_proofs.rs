@@ -173,5 +173,32 @@ fn message_proofs_keep_their_bytes_and_verdicts() {
         "BadSignature",
         &approved(|approvals| approvals[1].1 = approvals[0].1),
     );
+
+    let mut unfinished = decree.clone();
+    if let Authority::Decreed { finality, .. } = &mut unfinished.how {
+        finality.signatures.truncate(2);
+    }
+    cases.refused(
+        "a decree that is not final",
+        "TooFewSigners",
+        &proof(&[&unfinished], &after_decree),
+    );
+    let handed =
+        |certificate| proof(&[&Handover::certified(certificate, first.next.clone())], &after_first);
+    cases.refused(
+        "a handover short of a quorum",
+        "TooFewSigners",
+        &handed(certify_by(&first.checkpoint(), founders, 0..4)),
+    );
+    cases.refused(
+        "a handover signed by outsiders",
+        "BadSignature",
+        &handed(certify(&first.checkpoint(), &outsiders)),
+    );
+    cases.refused(
+        "an ordinary checkpoint as a handover",
+        "NotAHandover",
+        &handed(good.certificate.clone()),
+    );
     pin("message_proofs.json", cases.cases.into());
 }
