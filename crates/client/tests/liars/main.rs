@@ -1,0 +1,128 @@
+//! The client against real sockets and real books, with one bad replica in each ledger.
+
+mod chain;
+mod replica;
+mod world;
+
+use std::time::Duration;
+
+use futures::{StreamExt, future::join_all};
+use replica::Conduct::{self, Censor, Dead, Forger, Honest, Mute};
+use tidewater_books::{AccountId, Entry, Item, Reason};
+use tidewater_client::{Client, Error, Event, MessageStatus, Session, SessionOptions, stand_ins};
+use tidewater_proof::{Height, LedgerId, Sequence};
+use tidewater_wire::{Dialer, Unanswered, pb::Declined};
+use world::{ACCOUNTS, World};
+
+async fn whatever_one_replica_does(claim: impl AsyncFn(World)) {
+    let check = async |conduct: Conduct| {
+        let held =
+            tokio::time::timeout(Duration::from_secs(60), claim(World::start(conduct))).await;
+        assert!(held.is_ok(), "it never ended beside a replica that is {conduct:?}");
+    };
+    join_all([Honest, Dead, Mute, Censor, Forger].map(check)).await;
+}
+
+#[tokio::test]
+async fn a_session_learns_each_acceptance_and_each_receipt_once() {
+    whatever_one_replica_does(async |world| {
+        let options = SessionOptions::default();
+        let (session, mut events) = Session::start(&world.network, &Dialer::anonymous(), options);
+        for tag in 0..40 {
+            let to = if tag == 5 { u64::MAX } else { 0 };
+            session.submit(world.transfer(tag % ACCOUNTS, tag, to, 1), tag).unwrap();
+        }
+        let (mut accepted, mut applied, mut refused) = (Vec::new(), Vec::new(), Vec::new());
+        while applied.len() < 40 {
+            for event in events.recv().await.unwrap().events {
+                match event {
+                    Event::Accepted { tag, messages, .. } => {
+                        accepted.push((tag, messages[0].sequence))
+                    }
+                    Event::Receipts { sequences, refusals, .. } => {
+                        applied.extend(sequences.start.0..sequences.end.0);
+                        refused.extend(refusals);
+                    }
+                    other => panic!("{other:?}"),
+                }
+            }
+            if accepted.len() == 40 && applied.is_empty() {
+                world.deliver();
+            }
+        }
+        accepted.sort();
+        assert!(accepted.iter().map(|(tag, _)| *tag).eq(0..40));
+        assert_eq!(applied, Vec::from_iter(0..40));
+        assert_eq!(refused, [(accepted[5].1, Reason::UnknownRecipient)]);
+        assert_eq!(session.pending(), 0);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn sending_again_gives_the_same_answer_and_pays_once() {
+    whatever_one_replica_does(async |world| {
+        let client = Client::new(&world.network, &Dialer::anonymous());
+        let balance = async || client.account(LedgerId(0), AccountId(0)).await.unwrap().balances[0];
+        let before = balance().await;
+        client.send(world.transfer(1, 0, 0, 1)).await.unwrap();
+        let first = client.send(world.transfer(0, 0, 0, 5)).await.unwrap();
+        world.chains[0].finalize(Vec::new());
+        assert_eq!(client.send(world.transfer(0, 0, 0, 5)).await.unwrap(), first);
+        assert_eq!(balance().await, before - 5);
+
+        let id = first.messages[0];
+        assert!(matches!(client.status(id).await, Ok(MessageStatus::Pending { .. })));
+        world.deliver();
+        let Entry::Applied(applied) = client.receipt(id).await.unwrap().entry else { panic!() };
+        assert!(applied.sequences.contains(&id.sequence));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn what_cannot_take_effect_ends_with_its_reason() {
+    whatever_one_replica_does(async |world| {
+        let client = Client::new(&world.network, &Dialer::anonymous());
+        let overdraft = client.send(world.transfer(0, 0, 0, u64::MAX)).await;
+        assert!(matches!(overdraft, Err(Error::Rejected(_))), "{overdraft:?}");
+        let rival = client.send(world.transfer(0, 0, 0, 1)).await;
+        assert!(matches!(rival, Err(Error::TurnedAway(Declined::NonceUsed, _))), "{rival:?}");
+        let nobody = client.send(world.transfer(400, 0, 0, 1)).await;
+        assert!(matches!(nobody, Err(Error::TurnedAway(Declined::Invalid, _))), "{nobody:?}");
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_source_yields_only_what_is_final() {
+    whatever_one_replica_does(async |world| {
+        let (sources, _) = stand_ins(&world.network, &Dialer::anonymous(), 0);
+        let (source, chain) = (&sources[0], &world.chains[0]);
+        let mut checkpoints = source.checkpoints(false);
+        for nonce in 0..10 {
+            chain.finalize(vec![Item::Transaction(world.transfer(0, nonce, 0, 1))]);
+            assert_eq!(*checkpoints.next().await.unwrap().finality.proof(), chain.tip());
+        }
+        let tip = chain.tip();
+        assert_eq!(*source.final_at(tip.header.height).await.unwrap().proof(), tip);
+        assert_eq!(source.final_at(Height(99)).await, Err(Unanswered::NotYet));
+        let read = source.read(LedgerId(1), Sequence(2)..Sequence(6), tip.header.outbound[1], 4096);
+        assert_eq!(read.await.unwrap().run, chain.run(2, 6));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn blocks_are_followed_without_a_gap() {
+    whatever_one_replica_does(async |world| {
+        for nonce in 0..10 {
+            world.chains[0].finalize(vec![Item::Transaction(world.transfer(0, nonce, 0, 1))]);
+        }
+        let client = Client::new(&world.network, &Dialer::anonymous());
+        let blocks = client.blocks(LedgerId(0), Some(Height(1))).unwrap().take(11);
+        let seen = blocks.map(|block| (block.finality.proof().clone(), block.entries));
+        assert_eq!(seen.collect::<Vec<_>>().await, *world.chains[0].history.borrow());
+    })
+    .await;
+}

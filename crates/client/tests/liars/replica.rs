@@ -1,0 +1,190 @@
+//! A replica's API over a [`Chain`], honest or not.
+
+use std::{future::pending, sync::Arc};
+
+use bytes::Bytes;
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use tidewater_books::{AccountId, Entry, Item, Receipt, Transaction, TurnedAway, Verdict};
+use tidewater_proof::{Decode, Digest, Encode, Excerpt, Finality, Height, Sequence};
+use tidewater_wire::{
+    async_trait,
+    pb::{self, Declined, ledger_server::Ledger, lookup_request::Subject},
+    tonic::{Request, Response, Status, Streaming},
+};
+
+use crate::chain::{Chain, Record};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Conduct {
+    Honest,
+    /// Refuses connections.
+    Dead,
+    /// Takes calls, and answers none.
+    Mute,
+    /// Drops what is submitted to it.
+    Censor,
+    /// Refuses what is submitted to it, and alters all that it serves.
+    Forger,
+}
+
+#[derive(Clone)]
+pub struct Replica(pub Arc<Chain>, pub Conduct);
+
+type Reply<T> = Result<Response<T>, Status>;
+type Replies<T> = BoxStream<'static, Result<T, Status>>;
+
+impl Replica {
+    async fn reply<T>(&self, reply: T) -> Reply<T> {
+        if self.1 == Conduct::Mute { pending().await } else { Ok(Response::new(reply)) }
+    }
+
+    fn finality(&self, finality: &Finality) -> Bytes {
+        let mut finality = finality.clone();
+        finality.header.time_ms += u64::from(self.1 == Conduct::Forger);
+        finality.to_bytes()
+    }
+
+    fn records(&self, from: u64) -> BoxStream<'static, Record> {
+        let history = self.0.history.subscribe();
+        let from = if from == 0 { history.borrow().len() } else { from as usize };
+        let records = stream::unfold((history, from - 1), |(mut history, index)| async move {
+            let record = history.wait_for(|all| all.len() > index).await.ok()?[index].clone();
+            Some((record, (history, index + 1)))
+        });
+        records.boxed()
+    }
+
+    fn admit(&self, bytes: &Bytes) -> Result<Item, Declined> {
+        let transaction = Transaction::from_bytes(bytes.clone()).or(Err(Declined::Malformed))?;
+        let books = self.0.books.lock();
+        transaction.verify(books.header().network).or(Err(Declined::BadSignature))?;
+        match books.admits(&transaction) {
+            Ok(()) if self.1 != Conduct::Forger => Ok(Item::Transaction(transaction)),
+            Err(TurnedAway::NonceUsed { .. }) => Err(Declined::NonceUsed),
+            _ => Err(Declined::Invalid),
+        }
+    }
+
+    fn take(&self, batch: pb::Transactions) -> pb::Declines {
+        let (mut items, mut declines) = (Vec::new(), Vec::new());
+        for bytes in batch.transactions.iter().filter(|_| self.1 != Conduct::Censor) {
+            match self.admit(bytes) {
+                Ok(item) => items.push(item),
+                Err(reason) => {
+                    let id = Digest::of(bytes).to_bytes();
+                    declines.push(pb::Decline { id, reason: reason.into(), detail: String::new() });
+                }
+            }
+        }
+        self.0.finalize(items);
+        pb::Declines { declines }
+    }
+
+    fn find(&self, subject: &Subject) -> pb::LookupReply {
+        let is_it = |entry: &Entry| match (subject, entry) {
+            _ if self.1 == Conduct::Forger => true,
+            (Subject::Nonce(wanted), Entry::Transaction { account, nonce, .. }) => {
+                (wanted.account, wanted.nonce) == (account.0, *nonce)
+            }
+            (Subject::Inbound(wanted), Entry::Applied(applied)) => {
+                applied.sequences.contains(&Sequence(wanted.sequence))
+            }
+            _ => false,
+        };
+        let found = self.0.history.borrow().iter().find_map(|(finality, entries)| {
+            Receipt::build(finality, entries, entries.iter().position(is_it)?)
+        });
+        let Some(Receipt { finality, index, entry, path }) = found else {
+            return pb::LookupReply { finality: self.0.tip().to_bytes(), ..Default::default() };
+        };
+        let (finality, entry, path) = (finality.to_bytes(), entry.to_bytes(), path.to_bytes());
+        let held = pb::Held::Here.into();
+        pb::LookupReply { held, finality, entry, index, path, certificate: Bytes::new() }
+    }
+}
+
+/// Implements the calls that are given, and refuses those that are only named.
+macro_rules! serving {
+    ({ $($served:item)* } $($call:ident($request:ty) -> $reply:ty;)*) => {
+        #[async_trait]
+        impl Ledger for Replica {
+            type SubmitStream = Replies<pb::Declines>;
+            type FollowStream = Replies<pb::FinalBlock>;
+            type CheckpointsStream = Replies<pb::FinalCheckpoint>;
+            type RelayStream = Replies<pb::RelayVerdict>;
+            type InboundStream = Replies<pb::InboundUpdate>;
+            $($served)*
+            $(async fn $call(&self, _: Request<$request>) -> Reply<$reply> {
+                Err(Status::unimplemented(stringify!($call)))
+            })*
+        }
+    };
+}
+
+serving! {{
+    async fn submit(&self, batches: Request<Streaming<pb::Transactions>>) -> Reply<Self::SubmitStream> {
+        let this = self.clone();
+        self.reply(batches.into_inner().map_ok(move |batch| this.take(batch)).boxed()).await
+    }
+
+    async fn follow(&self, request: Request<pb::FollowRequest>) -> Reply<Self::FollowStream> {
+        let forges = self.1 == Conduct::Forger;
+        let blocks = self.records(request.get_ref().from_height).map(move |(finality, mut entries)| {
+            if let (true, Some(Entry::Transaction { verdict, .. })) = (forges, entries.first_mut()) {
+                *verdict = Verdict::Opened(AccountId(0));
+            }
+            let entries = entries.iter().map(Encode::to_bytes).collect();
+            Ok(pb::FinalBlock { finality: finality.to_bytes(), entries, block: Bytes::new() })
+        });
+        self.reply(blocks.boxed()).await
+    }
+
+    async fn checkpoints(&self, _: Request<pb::CheckpointsRequest>) -> Reply<Self::CheckpointsStream> {
+        let (this, is_checkpoint) = (self.clone(), |record: &Record| record.0.header.is_checkpoint);
+        let newest = self.0.history.borrow().iter().rposition(is_checkpoint).unwrap_or(0);
+        let records = self.records(newest as u64 + 1).filter(move |r| std::future::ready(is_checkpoint(r)));
+        let checkpoints = records.map(move |(finality, _)| {
+            let (height, finality) = (finality.header.height.0, this.finality(&finality));
+            Ok(pb::FinalCheckpoint { height, finality, ..Default::default() })
+        });
+        self.reply(checkpoints.boxed()).await
+    }
+
+    async fn final_at(&self, request: Request<pb::FinalAtRequest>) -> Reply<pb::FinalAtReply> {
+        let record = self.0.history.borrow().get(request.get_ref().height as usize - 1).cloned();
+        let finality = self.finality(&record.ok_or(Status::out_of_range("not yet"))?.0);
+        self.reply(pb::FinalAtReply { finality }).await
+    }
+
+    async fn read(&self, request: Request<pb::ReadRequest>) -> Reply<pb::ReadReply> {
+        let span = request.get_ref().sequences.unwrap_or_default();
+        let run = self.0.run(span.start + u64::from(self.1 == Conduct::Forger), span.end);
+        let excerpt = Excerpt::build(&self.0.tree(), run, request.get_ref().size);
+        self.reply(pb::ReadReply { excerpt: excerpt.expect("held").to_bytes() }).await
+    }
+
+    async fn lookup(&self, request: Request<pb::LookupRequest>) -> Reply<pb::LookupReply> {
+        self.reply(self.find(request.get_ref().subject.as_ref().expect("a subject"))).await
+    }
+
+    async fn account(&self, request: Request<pb::AccountRequest>) -> Reply<pb::AccountReply> {
+        let found = self.0.books.lock().account(AccountId(request.get_ref().account));
+        let mut balances = found.expect("an account").balances;
+        balances[0] += u64::from(self.1 == Conduct::Forger);
+        let Height(height) = self.0.tip().header.height;
+        self.reply(pb::AccountReply { height, exists: true, balances, ..Default::default() }).await
+    }
+}
+    contract(pb::ContractRequest) -> pb::ContractReply;
+    notices(pb::NoticesRequest) -> pb::NoticesReply;
+    status(pb::StatusRequest) -> pb::StatusReply;
+    consistency(pb::ConsistencyRequest) -> pb::ConsistencyReply;
+    handovers(pb::HandoversRequest) -> pb::HandoversReply;
+    relay(Streaming<pb::RelayRequest>) -> Self::RelayStream;
+    inbound(pb::InboundRequest) -> Self::InboundStream;
+    claim(pb::ClaimRequest) -> pb::ClaimReply;
+    evidence(pb::EvidenceRequest) -> pb::EvidenceReply;
+}

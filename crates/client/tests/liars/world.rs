@@ -1,0 +1,98 @@
+//! Two ledgers on loopback. Replica 0 of each has a given conduct, and the other three are honest.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewater_books::{AccountId, Action, Asset, Order, Payload, Transaction};
+use tidewater_proof::{Delivery, Digest, Excerpt, LedgerId, SigningKey, Submission, testing};
+use tidewater_wire::{
+    Description, LedgerInfo, Limits, Network, Parameters, ReplicaInfo, listen,
+    pb::ledger_server::LedgerServer, serve, tonic::service::Routes,
+};
+use tokio::{net::TcpListener, task::JoinSet};
+
+use crate::{
+    chain::Chain,
+    replica::{Conduct, Replica},
+};
+
+pub const ACCOUNTS: u64 = 8;
+
+pub struct World {
+    pub network: Network,
+    pub chains: [Arc<Chain>; 2],
+    _servers: JoinSet<()>,
+}
+
+fn owner() -> SigningKey {
+    SigningKey::from_seed([7; 32])
+}
+
+fn describe(ledger: LedgerId, listeners: &[TcpListener], conduct: Conduct) -> LedgerInfo {
+    let replica = |(index, listener): (u16, &TcpListener)| ReplicaInfo {
+        identity: testing::replica_key(ledger, index).verifying_key(),
+        address: match (index, conduct) {
+            (0, Conduct::Dead) => "127.0.0.1:1".into(),
+            _ => listener.local_addr().expect("an address").to_string(),
+        },
+    };
+    LedgerInfo {
+        accounts: ACCOUNTS,
+        keys_digest: Digest::default(),
+        governors: (0..2).map(|i| testing::governor_key(ledger, i).verifying_key()).collect(),
+        governor_quorum: 2,
+        replicas: (0..).zip(listeners).map(replica).collect(),
+    }
+}
+
+impl World {
+    pub fn start(conduct: Conduct) -> Self {
+        let port = |_| listen(([127, 0, 0, 1], 0).into()).expect("a free port");
+        let ledgers = [0, 1].map(|ledger| (LedgerId(ledger), [0; 4].map(port)));
+        let description = Description {
+            ordering: LedgerId(0),
+            parameters: Parameters::default(),
+            ledgers: ledgers.iter().map(|(id, ports)| describe(*id, ports, conduct)).collect(),
+            validators: (0..4).map(testing::member).collect(),
+        };
+        let network = Network::new(description).expect("a valid network");
+        let keys = Bytes::from(owner().verifying_key().0.repeat(ACCOUNTS as usize));
+        let mut servers = JoinSet::new();
+        let chains = ledgers.map(|(ledger, listeners)| {
+            let chain = Chain::new(network.genesis(), ledger, keys.clone());
+            for (index, listener) in (0..).zip(listeners) {
+                let replica =
+                    Replica(chain.clone(), if index == 0 { conduct } else { Conduct::Honest });
+                servers.spawn(async move {
+                    let key = testing::replica_key(ledger, index);
+                    let routes = Routes::new(LedgerServer::new(replica));
+                    serve(listener, &key, routes, Limits::default(), |_| false).await;
+                });
+            }
+            chain
+        });
+        Self { network, chains, _servers: servers }
+    }
+
+    /// From an account of ledger 0 to account `to` of ledger 1.
+    pub fn transfer(&self, from: u64, nonce: u64, to: u64, amount: u64) -> Transaction {
+        let payload = Payload::Transfer { asset: Asset(0), amount, memo: Bytes::new() };
+        let order =
+            Order { destination: LedgerId(1), to: AccountId(to), expires_ms: None, payload };
+        let action = Action::Send(vec![order]);
+        Transaction::sign(self.network.id(), LedgerId(0), AccountId(from), nonce, action, &owner())
+            .expect("a small transaction")
+    }
+
+    /// Carries all that ledger 0 has sent to ledger 1.
+    pub fn deliver(&self) {
+        let [source, destination] = &self.chains;
+        let checkpoint = source.tip().header.checkpoint();
+        let size = checkpoint.outbound[1].size;
+        let delivery = Delivery {
+            certificate: testing::certify(&checkpoint, &self.network.genesis().committee),
+            excerpt: Excerpt::build(&source.tree(), source.run(0, size), size).expect("held"),
+        };
+        destination.finalize(vec![Submission::Delivery(delivery).into()]);
+    }
+}
