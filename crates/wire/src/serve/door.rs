@@ -27,13 +27,15 @@ pub enum Room {
 pub enum Flow {
     In,
     Out,
+    /// Nowhere: a call's buffer stays as large as its largest message until the call ends.
+    Kept,
 }
 
 struct Guest {
     room: Room,
     origin: IpAddr,
     /// By [`Flow`].
-    held: [usize; 2],
+    held: [usize; 3],
     /// The turn since which it has held more than its share without a break.
     heavy_since: Option<u64>,
     revoked: CancellationToken,
@@ -150,7 +152,7 @@ impl Door {
         register.turn += 1;
         let (number, room) = (register.turn, Room::Handshakes);
         let guest =
-            Guest { room, origin, held: [0; 2], heavy_since: None, revoked: revoked.clone() };
+            Guest { room, origin, held: [0; 3], heavy_since: None, revoked: revoked.clone() };
         register.insert(number, guest);
         Arc::new(Pass { door: self.clone(), number, revoked })
     }

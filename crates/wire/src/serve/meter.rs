@@ -116,16 +116,17 @@ pub struct MeteredBody<B> {
     pass: Arc<Pass>,
     /// Only a request has them.
     boundaries: Option<Boundaries>,
+    largest: usize,
 }
 
 impl<B> MeteredBody<B> {
     pub fn request(body: B, pass: Arc<Pass>) -> Self {
         pass.release(Flow::In, CALL_HEADERS);
-        Self { body, pass, boundaries: Some(Boundaries::default()) }
+        Self { body, pass, boundaries: Some(Boundaries::default()), largest: 0 }
     }
 
     pub fn reply(body: B, pass: Arc<Pass>) -> Self {
-        Self { body, pass, boundaries: None }
+        Self { body, pass, boundaries: None, largest: 0 }
     }
 }
 
@@ -137,12 +138,16 @@ impl<B: Body<Data = Bytes> + Unpin> Body for MeteredBody<B> {
         self: Pin<&mut Self>,
         cx: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, B::Error>>> {
-        let Self { body, pass, boundaries } = self.get_mut();
+        let Self { body, pass, boundaries, largest } = self.get_mut();
         let frame = ready!(Pin::new(body).poll_frame(cx));
         if let Some(data) = frame.as_ref().and_then(|frame| frame.as_ref().ok()?.data_ref()) {
+            let whole = boundaries.as_mut().map_or(data.len(), |ends| ends.completed_by(data));
             match boundaries {
-                Some(ends) => pass.release(Flow::In, FRAME_HEADER + ends.completed_by(data)),
-                None => pass.charge(Flow::Out, data.len()),
+                Some(_) => pass.release(Flow::In, FRAME_HEADER + whole),
+                None => pass.charge(Flow::Out, whole),
+            }
+            if whole > *largest {
+                pass.charge(Flow::Kept, whole - std::mem::replace(largest, whole));
             }
         }
         Poll::Ready(frame)
@@ -159,6 +164,7 @@ impl<B: Body<Data = Bytes> + Unpin> Body for MeteredBody<B> {
 
 impl<B> Drop for MeteredBody<B> {
     fn drop(&mut self) {
+        self.pass.release(Flow::Kept, self.largest);
         if let Some(unfinished) = &self.boundaries {
             self.pass.release(Flow::In, unfinished.seen);
         }

@@ -4,7 +4,8 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use http_body::Frame;
 use http_body_util::{BodyExt, StreamBody};
-use tidewater_wire::{Dialer, Limits, Ration, tonic::body::Body};
+use prost::Message;
+use tidewater_wire::{Dialer, Limits, Ration, pb, tonic::body::Body};
 use tokio::{io::AsyncReadExt, net::TcpStream, task::JoinSet, time::timeout};
 use tower_service::Service;
 
@@ -17,9 +18,15 @@ const TIGHT: Limits = Limits {
     streams: 4,
 };
 
-/// Begins a message of 8 MiB, sends `bytes` of it, and returns when it is thrown out.
-async fn squat(receiver: &Receiver, bytes: usize) -> impl Future<Output = ()> + use<> {
-    let start = Bytes::from([&[0, 0, 0x80, 0, 0][..], &vec![0; bytes]].concat());
+/// The first `sent` bytes of a frame of `size` bytes.
+fn part_of_a_frame(size: usize, sent: usize) -> Bytes {
+    let message = pb::Frame { payload: vec![0; size].into() }.encode_to_vec();
+    let prefix = u32::try_from(message.len()).expect("a small frame").to_be_bytes();
+    [0].into_iter().chain(prefix).chain(message.into_iter().take(sent)).collect()
+}
+
+/// Sends `start` and then nothing. What it returns ends when the squatter is thrown out.
+async fn squat(receiver: &Receiver, start: Bytes) -> impl Future<Output = ()> + use<> {
     let frames = stream::iter([Ok::<_, Infallible>(Frame::data(start))]).chain(stream::pending());
     let request = http::Request::post("/tidewater.v1.Peer/Carry")
         .header("content-type", "application/grpc")
@@ -58,7 +65,7 @@ async fn a_full_house_of_strangers_makes_room_for_a_newcomer() {
     let mut receiver = Receiver::start(TIGHT, false);
     let mut squatters = JoinSet::new();
     for _ in 0..40 {
-        squatters.spawn(squat(&receiver, 0).await);
+        squatters.spawn(squat(&receiver, part_of_a_frame(500_000, 0)).await);
     }
     thrown_out(&mut squatters, 40 - TIGHT.strangers.connections).await;
     let mesh = receiver.sender(&Dialer::new(&key(1)));
@@ -68,15 +75,25 @@ async fn a_full_house_of_strangers_makes_room_for_a_newcomer() {
 #[tokio::test]
 async fn half_sent_messages_cost_their_senders_the_connection_and_nobody_else() {
     let mut receiver = Receiver::start(TIGHT, false);
-    let honest = squat(&receiver, 100).await;
+    let honest = squat(&receiver, part_of_a_frame(500_000, 100)).await;
     let mut bystander = JoinSet::new();
     bystander.spawn(honest);
     let mut squatters = JoinSet::new();
     for _ in 0..5 {
-        squatters.spawn(squat(&receiver, 400_000).await);
+        squatters.spawn(squat(&receiver, part_of_a_frame(500_000, 400_000)).await);
     }
     thrown_out(&mut squatters, 3).await;
     let mesh = receiver.sender(&Dialer::new(&key(1)));
     receiver.hears(&mesh, "let in").await;
     assert!(bystander.try_join_next().is_none());
+}
+
+#[tokio::test]
+async fn the_buffers_that_whole_messages_leave_behind_are_rationed_too() {
+    let receiver = Receiver::start(TIGHT, false);
+    let mut squatters = JoinSet::new();
+    for _ in 0..5 {
+        squatters.spawn(squat(&receiver, part_of_a_frame(400_000, usize::MAX)).await);
+    }
+    thrown_out(&mut squatters, 3).await;
 }
