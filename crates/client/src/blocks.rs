@@ -10,7 +10,8 @@ use tidewater_wire::pb;
 
 use crate::{
     follow::{Feed, Opening, follow},
-    replicas::{Miss, Replicas, Stub},
+    miss::Miss,
+    replicas::{Replicas, Stub},
 };
 
 /// All that a final block did.

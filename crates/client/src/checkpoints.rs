@@ -9,7 +9,8 @@ use tidewater_wire::{Finalized, pb};
 
 use crate::{
     follow::{Feed, Opening, follow},
-    replicas::{Miss, Replicas, Stub},
+    miss::Miss,
+    replicas::{Replicas, Stub},
 };
 
 pub fn checkpoints(replicas: Arc<Replicas>, with_excerpts: bool) -> BoxStream<'static, Finalized> {

@@ -16,7 +16,8 @@ use crate::{
     blocks::blocks,
     checkpoints::checkpoints,
     lookup::{inbound, look_up},
-    replicas::{Miss, Replicas, Route},
+    miss::Miss,
+    replicas::{Replicas, Route},
     stand_in::StandIn,
 };
 

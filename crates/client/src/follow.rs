@@ -20,7 +20,10 @@ use tidewater_wire::{
 };
 use tokio::time::{Instant, sleep_until};
 
-use crate::replicas::{Miss, Replicas, Stub};
+use crate::{
+    miss::Miss,
+    replicas::{Replicas, Stub},
+};
 
 /// How far a replica may trail the fastest.
 const LAG: Duration = Duration::from_secs(1);

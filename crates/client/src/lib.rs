@@ -31,6 +31,7 @@ mod client;
 mod error;
 mod follow;
 mod lookup;
+mod miss;
 mod reads;
 mod replicas;
 mod session;

@@ -8,7 +8,10 @@ use tidewater_wire::{
     pb::{self, lookup_request::Subject},
 };
 
-use crate::replicas::{Miss, Replicas, Route, Stub};
+use crate::{
+    miss::Miss,
+    replicas::{Replicas, Route, Stub},
+};
 
 /// What a message's destination can prove about it.
 #[derive(Clone, Debug, PartialEq, Eq)]

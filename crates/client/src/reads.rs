@@ -19,7 +19,8 @@ use crate::{
     Client, Error,
     checkpoints::checkpoints,
     client::RETRY,
-    replicas::{DEADLINE, Miss, Stub},
+    miss::Miss,
+    replicas::{DEADLINE, Stub},
     stand_in::inbound::inbound,
 };
 

@@ -12,15 +12,13 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use tidewater_proof::{
-    Final, Finality, Genesis, Height, LedgerId, Malformed, Refusal, faults, quorum,
-};
+use tidewater_proof::{Final, Finality, Genesis, Height, LedgerId, faults, quorum};
 use tidewater_wire::{
-    Channel, Dialer, MAX_FRAME, Network, Unanswered,
-    pb::ledger_client::LedgerClient,
-    tonic::{Code, Status},
+    Channel, Dialer, MAX_FRAME, Network, Unanswered, pb::ledger_client::LedgerClient,
 };
 use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use crate::miss::Miss;
 
 pub const DEADLINE: Duration = Duration::from_secs(5);
 /// How long a replica that failed, lied or was overtaken goes to the back of the line.
@@ -29,52 +27,6 @@ const LEAST_HEDGE: Duration = Duration::from_millis(100);
 const GREATEST_HEDGE: Duration = Duration::from_secs(1);
 
 pub type Stub = LedgerClient<Channel>;
-
-/// Why one replica's reply is no answer.
-#[derive(Debug)]
-pub enum Miss {
-    NotYet,
-    Pruned,
-    Failed(String),
-}
-
-impl Miss {
-    pub fn unless(holds: bool, lie: &str) -> Result<(), Self> {
-        holds.then_some(()).ok_or_else(|| Self::Failed(lie.to_owned()))
-    }
-}
-
-impl From<Status> for Miss {
-    fn from(status: Status) -> Self {
-        match status.code() {
-            Code::OutOfRange => Self::NotYet,
-            Code::NotFound => Self::Pruned,
-            _ => Self::Failed(status.message().to_owned()),
-        }
-    }
-}
-
-impl From<Unanswered> for Miss {
-    fn from(unanswered: Unanswered) -> Self {
-        match unanswered {
-            Unanswered::NotYet => Self::NotYet,
-            Unanswered::Pruned => Self::Pruned,
-            Unanswered::Unavailable(why) => Self::Failed(why),
-        }
-    }
-}
-
-impl From<Malformed> for Miss {
-    fn from(error: Malformed) -> Self {
-        Self::Failed(format!("a malformed reply: {error}"))
-    }
-}
-
-impl From<Refusal> for Miss {
-    fn from(error: Refusal) -> Self {
-        Self::Failed(format!("a false reply: {error}"))
-    }
-}
 
 /// Which replica is asked first, and over which connection.
 #[derive(Clone, Copy)]

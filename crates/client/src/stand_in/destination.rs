@@ -13,7 +13,8 @@ use tidewater_wire::{Destination, Inbound, Relayed, Reliance, Unanswered, async_
 use super::{StandIn, inbound::inbound, uplinks::Uplinks};
 use crate::{
     blocks::{FinalBlock, blocks},
-    replicas::{Miss, Route, Stub},
+    miss::Miss,
+    replicas::{Route, Stub},
 };
 
 /// The most evidence that is taken from one replica, in pieces and in bytes.

@@ -18,7 +18,8 @@ use tidewater_wire::{AwaitedHandover, Finalized, Handovers, Source, Unanswered, 
 use super::StandIn;
 use crate::{
     checkpoints::checkpoints,
-    replicas::{Miss, Route, Stub},
+    miss::Miss,
+    replicas::{Route, Stub},
 };
 
 #[async_trait]
