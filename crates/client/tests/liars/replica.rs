@@ -178,6 +178,7 @@ serving! {{
         self.reply(pb::AccountReply { height, exists: true, balances, ..Default::default() }).await
     }
 }
+    balances(pb::BalancesRequest) -> pb::BalancesReply;
     contract(pb::ContractRequest) -> pb::ContractReply;
     notices(pb::NoticesRequest) -> pb::NoticesReply;
     status(pb::StatusRequest) -> pb::StatusReply;
