@@ -1,0 +1,99 @@
+//! What a user types, against a small network of real processes.
+
+mod rig;
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
+use rig::{Desk, OPENING, PATIENTLY, SMALL};
+use serde_json::{Value, json};
+
+fn send(desk: &Desk, what: &str) -> Value {
+    desk.run(&format!("send {what} --wait {PATIENTLY}"))
+}
+
+#[test]
+fn a_transfer_arrives_once_is_refunded_if_refused_and_can_be_proven_offline() {
+    let desk = Desk::new();
+    let up = desk.up(SMALL);
+    let pay = "transfer --from 0/1 --to 1/2 --amount 250 --memo rent --nonce 7";
+    let paid = send(&desk, pay);
+    assert_eq!((&paid["message"], &paid["stage"]), (&json!("0/1/0"), &json!("applied")));
+    assert_eq!(send(&desk, pay), paid);
+    desk.awaits("balance 1/2", "/balances/0", OPENING + 250);
+    desk.awaits("status 0/1/0", "/acknowledged", true);
+
+    let astray = format!("send transfer --from 0/1 --to 1/999 --amount 5 --wait {PATIENTLY}");
+    let (succeeded, refused) = desk.attempt(&astray);
+    assert!(!succeeded && refused["receipt"]["refund"] == "1/0/0", "{refused}");
+    desk.awaits("status 0/1/1", "/stage", "refunded");
+    desk.awaits("balance 0/1", "/balances/0", OPENING - 250);
+    desk.awaits("lanes", "/lanes/0/applied", 2);
+
+    desk.run("proof 0/1/0 --out rent.proof");
+    drop(up);
+    let contents = &desk.run("verify rent.proof")["contents"];
+    assert_eq!((&contents["amount"], &contents["text"]), (&json!(250), &json!("rent")));
+
+    let mut proof = fs::read(desk.path("rent.proof")).unwrap();
+    let memo = proof.windows(4).position(|bytes| bytes == b"rent").unwrap();
+    proof[memo] = b'b';
+    fs::write(desk.path("bent.proof"), proof).unwrap();
+    desk.refuses("verify bent.proof", "proves nothing");
+    desk.refuses("balance 0/1", "tidewater up");
+}
+
+#[test]
+fn a_new_account_deploys_a_contract_whose_answer_arrives_as_a_notice() {
+    let desk = Desk::new();
+    let _up = desk.up(SMALL);
+    let key = desk.run("keys new mine.key")["public_key"].as_str().unwrap().to_owned();
+    assert_eq!(desk.run(&format!("keys open {key} --from 1/0 {PATIENTLY}"))["account"], "1/101");
+    desk.awaits("balance 1/101", "/key", key);
+    fs::write(desk.path("netting.wat"), tidewater_books::netting::SOURCE).unwrap();
+    let deploy = format!("deploy netting.wat --from 1/101 --key mine.key {PATIENTLY}");
+    assert_eq!(desk.run(&deploy)["contract"], "1/102");
+
+    send(&desk, "notice --from 1/101 --key mine.key --to 0/3 --text hello");
+    let mut follower =
+        desk.command("notices 0/3 --follow --json").stdout(Stdio::piped()).spawn().unwrap();
+    send(&desk, "call --from 0/3 --to 1/102 --hex 0100000000000000fa");
+    assert_eq!(send(&desk, "call --from 0/3 --to 1/102 --hex 02")["receipt"]["reply"], "1/0/1");
+
+    let lines = BufReader::new(follower.stdout.take().unwrap()).lines().take(2);
+    let followed: Vec<Value> =
+        lines.map(|line| serde_json::from_str(&line.unwrap()).unwrap()).collect();
+    follower.kill().unwrap();
+    follower.wait().unwrap();
+    assert_eq!(followed[0]["text"], "hello");
+    assert!(followed[1]["hex"].as_str().unwrap().ends_with("fa"));
+    desk.awaits("notices 0/3", "/notices", followed);
+}
+
+#[test]
+fn bad_input_gets_a_clear_error_and_costs_nothing() {
+    let desk = Desk::new();
+    desk.refuses("lanes", "tidewater up");
+    let _up = desk.up(SMALL);
+    desk.run("keys new stranger.key");
+    fs::write(desk.path("large"), vec![0; 1 << 16]).unwrap();
+    for (line, words) in [
+        ("transfer --to 1/0 --amount 1000000000001", "holds only"),
+        ("transfer --to 1/0 --amount 1 --asset 99", "no asset 99"),
+        ("transfer --to 1/0 --amount 1 --key stranger.key", "does not sign for"),
+        ("transfer --to 2/0 --amount 1", "no ledger 2"),
+        ("transfer --to 0/1 --amount 1", "between ledgers"),
+        ("notice --to 1/0 --file large", "at most"),
+        ("call --to 1/100 --hex xyz", "not hexadecimal"),
+    ] {
+        desk.refuses(&format!("send {line} --from 0/0 {PATIENTLY}"), words);
+    }
+    desk.refuses("deploy large --from 0/0", "cannot be deployed");
+    desk.refuses("status 0/1/0", "no message 0/1/0");
+    desk.refuses("balance 0/999", "no account 999");
+    desk.refuses("verify large", "not a proof");
+    desk.refuses("keys new stranger.key", "exists");
+    desk.refuses("nodes stop validator/4", "does not run here");
+    desk.awaits("balance 0/0", "/balances/0", OPENING);
+}
