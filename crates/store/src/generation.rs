@@ -7,7 +7,7 @@ use tidewater_proof::{Frontier, Header, Height, Lane, LedgerId};
 
 use crate::history::History;
 use crate::outbox::{self, LaneLog, Mark};
-use crate::snapshots::{Manifest, Snapshots};
+use crate::snapshots::{Manifest, Pace, Snapshots};
 use crate::volume::{LASTING, Volume};
 use crate::{Error, Held, Options, Result};
 
@@ -80,7 +80,7 @@ impl Generation {
             return Err(Error::OutOfOrder { height, missing: "its replay" });
         }
         let manifest = Manifest::new(height, header.digest(), acknowledged, books);
-        self.snapshots.save(&manifest, books, &self.sync_lanes()?)
+        self.snapshots.save(&manifest, books, &self.sync_lanes()?, Pace::Leisurely)
     }
 
     /// History goes once it is older than both the horizon and the older snapshot. A message goes

@@ -17,8 +17,8 @@ pub const DRAFT: &str = ".draft";
 /// A buffer that grew beyond this is not kept for the next write.
 const KEPT_BUFFER: usize = 256 << 10;
 
-/// A few milliseconds of the disk's time.
-const BURDEN: u64 = 1 << 20;
+/// About a millisecond of the disk's time.
+const BURDEN: u64 = 256 << 10;
 
 pub struct Log {
     pub frames: Frames,

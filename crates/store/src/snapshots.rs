@@ -3,6 +3,8 @@
 //! A file is the manifest, the chunks, and the lanes' marks, a frame each. The manifest and the
 //! chunks are the same on every honest replica. The marks are this one's own.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use parking_lot::RwLock;
 use tidewater_proof::{Digest, Height, MAX_LEDGERS, canonical};
@@ -16,7 +18,19 @@ use crate::volume::{Kind, Volume};
 /// A peer that is fetching the older one has until the next is saved.
 pub const KEPT: usize = 2;
 
-const CHUNK_BYTES: usize = 1 << 20;
+const CHUNK_BYTES: usize = 256 << 10;
+
+/// All replicas on a machine save at about the same moment. Pausing after each chunk leaves room
+/// for their blocks, and the limit on the sum ends each save long before the next is due.
+const PAUSE: Duration = Duration::from_millis(80);
+const ALL_PAUSES: Duration = Duration::from_secs(6);
+
+/// Whether anyone is waiting for a snapshot to be saved.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Pace {
+    Hurried,
+    Leisurely,
+}
 
 /// All that must be believed about a snapshot. Its chunks and its lanes then prove themselves.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,7 +43,7 @@ pub struct Manifest {
     pub acknowledged: Vec<u64>,
     /// Its length in bytes.
     pub length: u64,
-    /// The digest of each mebibyte.
+    /// The digest of each 256 KiB.
     pub chunks: Vec<Digest>,
 }
 
@@ -105,7 +119,13 @@ impl Snapshots {
     }
 
     /// Saves a snapshot newer than any other. The lanes have been synced up to their marks.
-    pub fn save(&self, manifest: &Manifest, books: &[u8], marks: &[Mark]) -> Result<()> {
+    pub fn save(
+        &self,
+        manifest: &Manifest,
+        books: &[u8],
+        marks: &[Mark],
+        pace: Pace,
+    ) -> Result<()> {
         self.volume.sync()?;
         let name = self.volume.name(Kind::Snapshot, &[manifest.height.0]);
         let mut log = Log::draft(&self.volume, &name)?;
@@ -113,6 +133,9 @@ impl Snapshots {
         for chunk in books.chunks(CHUNK_BYTES) {
             log.push_with(|payload| payload.extend_from_slice(chunk));
             log.sync_if_burdened()?;
+            if pace == Pace::Leisurely && chunk.len() == CHUNK_BYTES {
+                self.volume.pause(PAUSE.min(ALL_PAUSES.div_f64(manifest.chunks.len() as f64)));
+            }
         }
         log.push(&marks);
         log.sync()?;

@@ -165,7 +165,7 @@ impl Store {
     }
 
     /// Saves the books as they were at a committed height, and forgets all but two snapshots.
-    /// Slow, and meant for a background thread.
+    /// It takes seconds on purpose, and is meant for a background thread.
     pub fn save_snapshot(&self, height: Height, books: Bytes) -> Result<()> {
         let _background = self.background.lock();
         self.current().save_snapshot(height, &books)

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
 
 use crate::frame::Frames;
 use crate::{Disk, Error, Result};
@@ -107,6 +108,10 @@ impl Volume {
 
     pub fn sync(&self) -> Result<()> {
         self.change("the folder", |disk| disk.sync())
+    }
+
+    pub fn pause(&self, time: Duration) {
+        self.shared.disk.pause(time);
     }
 
     /// Every write goes through here.

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 
@@ -181,6 +182,8 @@ impl Disk for MemoryDisk {
         state.durable_names = state.names.clone();
         Ok(())
     }
+
+    fn pause(&self, _: Duration) {}
 
     fn salt(&self) -> u64 {
         Dice(self.operations()).next()

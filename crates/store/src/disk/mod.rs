@@ -8,6 +8,7 @@ mod memory;
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 pub use folder::Folder;
 pub use memory::{Fault, MemoryDisk};
@@ -26,6 +27,8 @@ pub trait Disk: Send + Sync {
     fn remove(&self, name: &str) -> io::Result<()>;
     /// Makes the names durable.
     fn sync(&self) -> io::Result<()>;
+    /// Leaves the disk to others for about so long, between the pieces of a large write.
+    fn pause(&self, time: Duration);
     /// A number that no stranger can guess.
     fn salt(&self) -> u64;
 }

@@ -12,7 +12,7 @@ use super::sources::Sources;
 use super::{Manifest, Peers, Request, Response};
 use crate::history::{Fetched, History};
 use crate::outbox::{self, LaneLog, Mark};
-use crate::snapshots::Snapshots;
+use crate::snapshots::{Pace, Snapshots};
 use crate::volume::Volume;
 use crate::{Result, Store};
 
@@ -47,7 +47,7 @@ pub async fn restore(
         }
     }
     History::write_segment(&volume, &[tip])?;
-    Snapshots::open(volume.clone())?.save(&manifest, &books, &marks)?;
+    Snapshots::open(volume.clone())?.save(&manifest, &books, &marks, Pace::Hurried)?;
     store.install(volume)
 }
 
