@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use tidewater_books::{AccountId, Applied, Block, Entry};
-use tidewater_proof::{Digest, Epoch, Height, LedgerId, NetworkId, Sequence};
+use tidewater_proof::{Digest, Epoch, Frontier, Height, Lane, LedgerId, NetworkId};
+use tidewater_proof::{MAX_BODY, RunBuilder, Sequence};
 use tidewater_store::{Error, Folder, Held, MemoryDisk, Options, Store};
 
 use crate::audit::audit;
@@ -182,4 +183,25 @@ fn after_a_recovery_moves_a_cursor_back_the_last_application_is_the_one_found() 
             assert_eq!(store.find_applied(PARTNER, Sequence(sequence as u64)).unwrap(), expected);
         }
     }
+}
+
+#[test]
+fn a_backlog_larger_than_the_memory_for_it_is_proven_across_disk_and_memory() {
+    let (_, store) = played(0);
+    let (lane, mut tree) = (Lane { source: LedgerId(0), destination: STUCK }, Frontier::new());
+    let mut executed = step(1).executed.clone();
+    let mut run = RunBuilder::new(lane, Sequence(0));
+    (0..700_usize).for_each(|n| _ = run.push(&vec![n as u8; n * 97 % MAX_BODY]));
+    let run = run.finish();
+    run.leaf_hashes().for_each(|leaf| tree.append(leaf));
+    (executed.sent, executed.header.outbound[STUCK.index()]) = (vec![run], tree.head());
+    store.keep_block(&step(1).block).and(store.commit(&executed)).unwrap();
+
+    let mut next = Sequence(0);
+    while let Held::Here(excerpt) = store.excerpt(STUCK, next..Sequence(700), 700, 3 << 20).unwrap()
+    {
+        assert_eq!((excerpt.run.first(), excerpt.verify(&tree.head())), (next, Ok(())));
+        next = excerpt.run.end();
+    }
+    assert_eq!(next, Sequence(700));
 }

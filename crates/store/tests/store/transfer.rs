@@ -1,5 +1,6 @@
 //! A replica with an empty or old disk recovers from peers that have pruned, and may lie.
 
+use bytes::Bytes;
 use futures::executor::block_on;
 use tidewater_proof::Height;
 use tidewater_store::transfer::{Request, Response, backfill, restore, serve};
@@ -133,4 +134,17 @@ fn sealed_blocks_are_served_upwards_and_absurd_requests_are_answered() {
         ask(Request::Chunk { height: Height(50), index: u32::MAX }),
         Response::Pruned
     ));
+}
+
+#[test]
+fn a_snapshot_of_many_chunks_is_read_and_transferred_whole() {
+    for length in [0, 512 << 10, (512 << 10) + 1] {
+        let ((disk, store), (_, empty)) = (played(5), played(0));
+        let books: Bytes = (0..length).map(|n: u32| (n % 251) as u8).collect();
+        store.save_snapshot(Height(5), books.clone()).unwrap();
+        disk.crash(0);
+        let store = start(&disk).unwrap();
+        block_on(restore(&empty, &Three::new(&store, [Honest; 3]), &GENESIS, 0)).unwrap();
+        assert!(empty.latest_snapshot().unwrap() == Some((Height(5), books)));
+    }
 }
