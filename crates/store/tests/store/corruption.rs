@@ -45,6 +45,18 @@ fn damage_before_a_later_write_is_not_taken_for_a_torn_tail() {
 }
 
 #[test]
+fn nor_is_damage_in_the_middle_of_the_newest_file() {
+    let ((unsettled, store), (committed, _)) = (played(0), played(3));
+    (1..=3).for_each(|height| store.keep_block(&step(height).block).unwrap());
+    for (disk, kind) in [(unsettled, "blocks"), (committed, "history")] {
+        let name = disk.list().unwrap().into_iter().rfind(|name| name.starts_with(kind)).unwrap();
+        let middle = disk.contents(&name).unwrap().len() * 2 / 5;
+        disk.damage(&name, |bytes| bytes[middle] ^= 1);
+        assert!(start(&disk).is_err_and(|error| error.is_corruption()), "{name}");
+    }
+}
+
+#[test]
 fn no_missing_or_shortened_file_changes_an_answer() {
     let disk = pruned(34);
     for name in disk.list().unwrap() {

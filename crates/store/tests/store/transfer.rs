@@ -53,6 +53,14 @@ fn one_peers_word_is_not_enough_and_no_store_goes_backwards() {
 }
 
 #[test]
+fn peers_that_only_nibble_are_given_up_on() {
+    let (veteran, (_, store)) = (veteran(), played(0));
+    let peers = Three::new(&veteran, [Nibbler; 3]);
+    assert_eq!(recover(&store, &peers).unwrap(), None);
+    assert!(peers.asked.get() < 10);
+}
+
+#[test]
 fn peers_a_snapshot_apart_agree_on_the_one_they_share() {
     let (behind, ahead, (_, store)) = (veteran(), played(HEIGHTS).1, played(0));
     let peers = [(&behind, Honest), (&ahead, Honest), (&ahead, Silent)];
