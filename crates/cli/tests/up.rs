@@ -111,7 +111,8 @@ fn a_node_refuses_the_data_of_another_network() {
     let host = ".tidewater/hosts/local";
     fs::remove_dir_all(second.path(host).join("data")).unwrap();
     fs::rename(first.path(host).join("data"), second.path(host).join("data")).unwrap();
-    second.refuses(&format!("replica --config {host}/ledger-0-0.toml"), "holds ledger 0 of network");
+    second
+        .refuses(&format!("replica --config {host}/ledger-0-0.toml"), "holds ledger 0 of network");
     second.refuses(&format!("validator --config {host}/validator-0.toml"), "another network");
     second.refuses("up", "died");
 }

@@ -7,6 +7,7 @@
 mod bulletin;
 mod config;
 mod dossier;
+mod growth;
 mod retirement;
 mod service;
 mod turns;

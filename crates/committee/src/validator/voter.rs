@@ -15,7 +15,7 @@ use tokio::{
     time::sleep,
 };
 
-use super::bulletin::Bulletin;
+use super::{bulletin::Bulletin, growth};
 use crate::{Declined, Journal, JournalFile, Lineage, Roster, Signer, read_roster};
 
 const RETRY: Duration = Duration::from_millis(50);
@@ -67,7 +67,7 @@ impl Voter {
     pub async fn watch(&self, genesis: &Genesis, source: &dyn Source, caught_up: impl Fn(Height)) {
         let (reached, mut epochs) = watch::channel(Epoch(0));
         let voting = async {
-            let mut checkpoints = source.checkpoints(false);
+            let mut checkpoints = growth::checkpoints(source);
             let mut next = checkpoints.next().await;
             while let Some(Finalized { finality, growth, .. }) = next.take() {
                 let proofs = genesis.ledger_ids().zip(growth.unwrap_or_default()).collect();
