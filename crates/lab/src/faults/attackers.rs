@@ -11,7 +11,8 @@ use std::time::Duration;
 use anyhow::Result;
 use parking_lot::Mutex;
 use serde::Serialize;
-use tidewater_deploy::{Host, Launch};
+use tidewater_committee::Config;
+use tidewater_deploy::{Host, Launch, role};
 use tidewater_wire::NodeName;
 
 use crate::scenario::{Behaviour, Episode};
@@ -36,11 +37,33 @@ struct Members {
 }
 
 impl Attackers {
-    pub fn new(host: Host, binary: &Path) -> Result<Self> {
+    pub fn new(host: Host, binary: &Path, episodes: &[Episode]) -> Result<Self> {
         let folder = host.folder().join("attackers");
         fs::create_dir_all(&folder)?;
         let (convened, launched) = Default::default();
-        Ok(Self { host, binary: binary.to_owned(), folder, convened, launched })
+        let attackers = Self { host, binary: binary.to_owned(), folder, convened, launched };
+        let traitors: BTreeSet<_> =
+            episodes.iter().flat_map(Episode::attackers).map(|it| it.0).collect();
+        traitors.into_iter().try_for_each(|name| attackers.hoard_key(name))?;
+        Ok(attackers)
+    }
+
+    /// An honest validator erases its key when it retires. One that will turn has kept a copy.
+    fn hoard_key(&self, name: NodeName) -> Result<()> {
+        if let NodeName::Validator(_) = name {
+            let honest = Config::load(self.host.config(name))?;
+            let vote_key = self.config(name).with_extension("key");
+            fs::copy(&honest.vote_key, &vote_key)?;
+            fs::write(self.config(name), toml::to_string(&Config { vote_key, ..honest })?)?;
+        }
+        Ok(())
+    }
+
+    fn config(&self, name: NodeName) -> PathBuf {
+        match name {
+            NodeName::Validator(number) => self.folder.join(format!("validator-{number}.toml")),
+            _ => self.host.config(name),
+        }
     }
 
     /// Writes down who conspires at `time`, unless a later moment was written already.
@@ -49,11 +72,9 @@ impl Attackers {
         if *convened >= Some(time) {
             return Ok(());
         }
-        let configs = |role| {
+        let configs = |kind| {
             let all = episodes.iter().filter(|it| it.covers(time)).flat_map(Episode::attackers);
-            all.filter(|(node, _)| tidewater_deploy::role(*node) == role)
-                .map(|(node, _)| self.host.config(node))
-                .collect()
+            all.filter(|(node, _)| role(*node) == kind).map(|(node, _)| self.config(node)).collect()
         };
         let members = Members { validators: configs("validator"), relayers: configs("relayer") };
         let draft = self.conspiracy().with_extension("draft");
@@ -66,18 +87,20 @@ impl Attackers {
     /// How to start `name` as an attacker, with its honest self's configuration and keys.
     pub fn launch(&self, name: NodeName, behaviour: Behaviour) -> Launch {
         let mut launched = self.launched.lock();
-        let mut launch = self.host.launch(name, &self.binary);
-        launch.args.insert(0, "attack".into());
-        launch.args.extend([
+        let args = vec![
+            "attack".into(),
+            role(name).into(),
+            "--config".into(),
+            self.config(name).into(),
             "--behaviour".into(),
             behaviour.to_string().into(),
             "--conspiracy".into(),
             self.conspiracy().into(),
             "--tally".into(),
             self.tally_file(launched.len()).into(),
-        ]);
+        ];
         launched.push((name, behaviour));
-        launch
+        Launch { program: self.binary.clone(), args, log: self.host.log(name) }
     }
 
     /// What each node has done under each behaviour.

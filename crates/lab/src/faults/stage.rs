@@ -58,7 +58,7 @@ impl Stage {
         });
         Ok(Self {
             supervisor: Arc::new(Supervisor::new()?),
-            attackers: Attackers::new(host.clone(), binary)?,
+            attackers: Attackers::new(host.clone(), binary, &episodes)?,
             binary: binary.into(),
             changed: Condvar::new(),
             host,
