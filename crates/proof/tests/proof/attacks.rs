@@ -7,9 +7,7 @@ mod quorum;
 use std::sync::LazyLock;
 
 use tidewater_proof::testing::fuzz::{FORGED, LANE};
-use tidewater_proof::testing::{
-    self, Outcome, TestSource, Testnet, certify, certify_by, committee,
-};
+use tidewater_proof::testing::{self, Outcome, TestSource, Testnet};
 use tidewater_proof::*;
 
 use crate::world::{TO, changed, forge, name, source};
