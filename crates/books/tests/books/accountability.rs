@@ -1,0 +1,85 @@
+use tidewater_books::*;
+use tidewater_proof::testing::{adoption, committee, finalize, vote};
+use tidewater_proof::*;
+
+use crate::network::*;
+use crate::rotation::rotate;
+
+fn accuse(first: impl Into<Attestation>, second: impl Into<Attestation>) -> Submission {
+    let (first, second) = (first.into(), second.into());
+    Submission::Evidence(Evidence { first, second, clash: Clash::SameHeight, handovers: vec![] })
+}
+
+/// A's governors install `next`. Returns the handover for others to adopt.
+fn recover(net: &mut Network, ledger: LedgerId, next: &Committee) -> Handover {
+    let recovery = net.keys.recovery(ledger, net.of(ledger).trust().epoch(), next);
+    let header = net.execute(ledger, Submission::Recovery(recovery)).header;
+    assert!(net.execute(ledger, Submission::Finality(finalize(&header))).header.is_checkpoint);
+    net.of(ledger).trust().endings().last().and_then(Ending::handover).expect("it is complete")
+}
+
+#[test]
+fn a_fork_freezes_a_lane_until_governors_resume_it_and_cannot_freeze_it_again() {
+    let mut net = Network::new();
+    net.send(A, [transfer(B, BOB, 1)]);
+    let forged = net.forge(&[transfer(B, ALICE, 500).body(ALICE).to_bytes()]);
+    let evidence = accuse(net.certificate(A), forged.certificate.clone());
+    net.execute(B, Submission::Delivery(forged));
+    assert_eq!(net.execute(B, evidence.clone()).entries.last(), Some(&Entry::Frozen { source: A }));
+
+    net.send(A, [transfer(B, BOB, 2)]);
+    assert_eq!(net.carry(A, B).entries, []);
+    net.send(C, [transfer(B, BOB, 4)]);
+    assert_eq!(reasons(&net.carry(C, B)), []);
+
+    let decree = recover(&mut net, A, &committee(4..8));
+    assert!(net.wants(B, &Submission::Handover(decree.clone())).is_err());
+    let adopted = Submission::Adoption(adoption(B, &decree, Some(Sequence(0))));
+    net.execute(B, adopted.clone());
+    net.carry(A, B);
+    assert_eq!([net.wants(B, &evidence), net.wants(B, &adopted)], [Ok(false), Ok(false)]);
+    assert_eq!((net.balance(B, BOB), net.in_flight()), (OPENING + 7, -500));
+}
+
+#[test]
+fn one_governor_can_recover_nothing() {
+    let mut net = Network::new();
+    let mut recovery = net.keys.recovery(A, Epoch(0), &committee(4..8));
+    assert!(net.wants(B, &Submission::Recovery(recovery.clone())).is_err());
+    recovery.approvals.pop();
+    assert_eq!(net.execute(A, Submission::Recovery(recovery)).header.next, None);
+}
+
+#[test]
+fn a_committee_that_was_thrown_out_cannot_return_through_the_ordering_ledger() {
+    let mut net = Network::new();
+    recover(&mut net, B, &committee(4..8));
+    let handover = rotate(&mut net, &committee(0..3));
+    net.execute(B, handover);
+    assert_eq!(net.of(B).trust().committee(), &committee(4..8));
+    assert!(!net.of(B).is_dirty());
+}
+
+#[test]
+fn a_serial_equivocator_is_recorded_once_and_freezes_nothing() {
+    let mut net = Network::new();
+    for _ in 0..3 {
+        let truth = net.send(A, [transfer(B, BOB, 1)]).header.checkpoint();
+        let lie = Checkpoint { block: Digest::default(), ..truth.clone() };
+        let [first, second] = [truth, lie].map(|checkpoint| vote(&checkpoint, &committee(0..4), 3));
+        net.execute(B, accuse(first, second));
+    }
+    assert_eq!(net.of(B).trust().evidence().len(), 1);
+    assert_eq!(reasons(&net.carry(A, B)), []);
+}
+
+#[test]
+fn once_a_source_is_known_to_have_forked_its_finality_convicts_no_validator() {
+    let mut net = Network::new();
+    let header = net.send(A, [transfer(B, BOB, 1)]).header;
+    let branch = Header { time_ms: 5, ..header.clone() };
+    let unjust = accuse(net.certificate(A), finalize(&branch));
+    assert_eq!(net.wants(B, &unjust), Ok(true));
+    net.execute(B, accuse(finalize(&header), finalize(&branch)));
+    assert_eq!(net.wants(B, &unjust), Ok(false));
+}

@@ -1,0 +1,166 @@
+use tidewater_books::*;
+use tidewater_proof::*;
+
+use crate::network::*;
+
+const IMPORTS: &str = r#"
+    (import "tidewater" "caller_account" (func $caller_account (result i64)))
+    (import "tidewater" "set" (func $set (param i32 i32 i32 i32)))
+    (import "tidewater" "reply" (func $reply (param i32 i32)))
+    (import "tidewater" "call" (func $call (param i32 i64 i32 i32)))"#;
+
+/// Deploys a contract whose handler is `body`.
+fn deploy(net: &mut Network, ledger: LedgerId, body: &str) -> AccountId {
+    let source = format!(
+        r#"(module {IMPORTS} (memory (export "memory") 1) (func $handle (export "handle") {body}))"#
+    );
+    let executed =
+        net.act(ledger, Action::Deploy { code: assemble(source.as_bytes()).expect("valid") });
+    let Verdict::Deployed(contract) = verdict(&executed) else { panic!("{executed:?}") };
+    *contract
+}
+
+fn stored(net: &Network, contract: AccountId, key: &[u8]) -> Option<Bytes> {
+    net.of(B).contract(contract)?.get(key).cloned()
+}
+
+#[test]
+fn the_netting_contract_adds_up_each_ledgers_debts_and_reports_them() {
+    let mut net = Network::new();
+    let ask = |input| call(B, NETTING, netting::FUEL, input);
+    net.send(C, [ask(netting::declare(1, b""))]);
+    net.carry(C, B);
+    let inputs = [
+        netting::declare(300, &[7; MAX_DATA - 9]),
+        netting::declare(u64::MAX, b""),
+        netting::declare(4, b""),
+    ];
+    net.send(A, inputs.into_iter().chain([Bytes::new(), netting::report()]).map(ask));
+    let executed = net.carry(A, B);
+    assert_eq!(reasons(&executed), [Reason::Trapped, Reason::Trapped]);
+
+    let (_, reply) = executed.sent[0].iter().next().unwrap();
+    assert_eq!(Body::parse(reply).unwrap().content.data(), (A, 2u64, 304u64).to_bytes());
+    let reply = applied(&executed).reply(Sequence(4)).unwrap();
+    assert_eq!(net.carry(B, A).notices, [(ALICE, reply)]);
+}
+
+#[test]
+fn a_contract_learns_who_called_from_the_ledger() {
+    let mut net = Network::new();
+    let contract = deploy(
+        &mut net,
+        B,
+        "(i64.store (i32.const 0) (call $caller_account)) (call $set (i32.const 0) (i32.const 0) (i32.const 0) (i32.const 1))",
+    );
+    net.execute(A, net.sign(A, BOB, 0, Action::Send(vec![call(B, contract, 5000, "I am Alice")])));
+    net.carry(A, B);
+    assert_eq!(stored(&net, contract, b"").unwrap(), [BOB.0 as u8][..]);
+}
+
+#[test]
+fn a_call_that_fails_leaves_no_write_and_no_reply() {
+    let effects = "(call $set (i32.const 0) (i32.const 0) (i32.const 0) (i32.const 1)) (call $reply (i32.const 0) (i32.const 1))";
+    for (ending, reason) in [
+        ("unreachable", Reason::Trapped),
+        ("(loop (br 0))", Reason::OutOfFuel),
+        ("(call $reply (i32.const 0) (i32.const 1))", Reason::Trapped),
+        ("(call $set (i32.const -1) (i32.const 2) (i32.const 0) (i32.const 1))", Reason::Trapped),
+        ("(call $set (i32.const 0) (i32.const 1) (i32.const 0) (i32.const -1))", Reason::Trapped),
+        (
+            "(if (i32.lt_s (memory.grow (i32.const 32)) (i32.const 0)) (then unreachable))",
+            Reason::Trapped,
+        ),
+    ] {
+        let mut net = Network::new();
+        let contract = deploy(&mut net, B, &format!("{effects} {ending}"));
+        net.send(A, [call(B, contract, MAX_FUEL, "")]);
+        assert_eq!(reasons(&net.carry(A, B)), [reason], "{ending}");
+        assert_eq!((stored(&net, contract, b""), net.sent(B, A)), (None, 0));
+    }
+}
+
+#[test]
+fn a_call_needs_a_contract_fuel_and_a_bottom_to_its_stack() {
+    let mut net = Network::new();
+    let bottomless = deploy(&mut net, B, "(call $handle)");
+    net.send(
+        A,
+        [
+            call(B, BOB, 5000, ""),
+            call(B, NETTING, 1, netting::report()),
+            call(B, bottomless, MAX_FUEL, ""),
+        ],
+    );
+    assert_eq!(
+        reasons(&net.carry(A, B)),
+        [Reason::WrongRecipient, Reason::OutOfFuel, Reason::Trapped]
+    );
+}
+
+#[test]
+fn a_hoarder_fills_its_own_storage_and_no_more() {
+    let mut net = Network::new();
+    let hoard = "(local $n i32) (loop
+        (i32.store (i32.const 0) (local.tee $n (i32.add (local.get $n) (i32.const 1))))
+        (call $set (i32.const 0) (i32.const 4) (i32.const 0) (i32.const 16384)) (br 0))";
+    let contract = deploy(&mut net, B, hoard);
+    net.send(A, [call(B, contract, MAX_FUEL, "")]);
+    assert_eq!(reasons(&net.carry(A, B)), [Reason::Trapped]);
+}
+
+#[test]
+fn two_contracts_cannot_answer_each_other_for_ever() {
+    let mut net = Network::new();
+    let echo = deploy(&mut net, A, "(call $reply (i32.const 0) (i32.const 0))");
+    let pester = deploy(
+        &mut net,
+        B,
+        &format!("(call $call (i32.const 0) (i64.const {echo}) (i32.const 0) (i32.const 0))"),
+    );
+    net.send(A, [call(B, pester, 5000, "")]);
+    for _ in 0..MAX_HOPS / 2 {
+        assert_eq!([reasons(&net.carry(A, B)), reasons(&net.carry(B, A))], [[], []]);
+    }
+    let last = net.carry(A, B);
+    assert_eq!((reasons(&last), last.sent), (vec![Reason::Trapped], vec![]));
+}
+
+#[test]
+fn a_fuel_burner_holds_up_its_own_lane_for_a_block_and_no_other() {
+    let mut net = Network::new();
+    let burner = deploy(
+        &mut net,
+        B,
+        "(loop (memory.fill (i32.const 0) (i32.const 0) (i32.const 4096)) (br 0))",
+    );
+    net.send(A, vec![call(B, burner, MAX_FUEL, ""); 110]);
+    net.send(C, [call(B, NETTING, netting::FUEL, netting::report())]);
+    net.execute_block(
+        B,
+        true,
+        vec![net.delivery(A, B, 0..110).into(), net.delivery(C, B, 0..1).into()],
+    );
+    assert!((100..110).contains(&net.cursor(A, B)));
+    assert_eq!(net.cursor(C, B), 1);
+    assert_eq!(applied(&net.carry(A, B)).sequences.end, Sequence(110));
+}
+
+#[test]
+fn code_that_breaks_the_rules_is_not_deployed() {
+    let handle = r#"(func $handle (export "handle"))"#;
+    for source in [
+        format!("(module {handle})"),
+        r#"(module (memory (export "memory") 1))"#.to_owned(),
+        format!(r#"(module (memory (export "memory") 33) {handle})"#),
+        format!(r#"(module (memory (export "memory") 1) (table 9999 funcref) {handle})"#),
+        format!(r#"(module (memory (export "memory") 1) {handle} (start $handle))"#),
+        format!(
+            r#"(module (import "tidewater" "set_committee" (func)) (memory (export "memory") 1) {handle})"#
+        ),
+    ] {
+        let code = wat::parse_str(&source).unwrap().into();
+        let executed = Network::new().act(A, Action::Deploy { code });
+        assert_eq!(verdict(&executed), &Verdict::Rejected(Rejection::InvalidContract), "{source}");
+    }
+}

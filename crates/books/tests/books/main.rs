@@ -1,0 +1,10 @@
+//! The books of three ledgers, with real signatures, certificates and proofs between them.
+
+mod accountability;
+mod contracts;
+mod formats;
+mod lanes;
+mod network;
+mod rotation;
+mod snapshots;
+mod transactions;
