@@ -2,13 +2,14 @@
 //! either has its effect, or is refused with a reason and its value sent back.
 //! Trusts no field of a body, not even a certified one.
 
-use tidewater_proof::{Delivery, MessageId, Run, Sequence};
+use tidewater_proof::{Bodies, Delivery, MessageId, Run, Sequence};
 
 use super::Execution;
 use crate::{AccountId, Applied, Asset, Body, Content, Entry, Reason, Refused, Verifier};
 
 /// Once one source's calls have burned this much in a block, its other messages wait for the next.
 const LANE_FUEL: u64 = 100_000_000;
+const LOOK_AHEAD: usize = 64;
 
 impl Execution<'_> {
     pub(super) fn deliver(&mut self, delivery: &Delivery, verifier: &mut impl Verifier) {
@@ -24,7 +25,12 @@ impl Execution<'_> {
             refusals: Vec::new(),
             replies: Vec::new(),
         };
-        for (sequence, bytes) in run.skip_to(first).iter() {
+        let fresh = run.skip_to(first);
+        let mut ahead = fresh.iter();
+        for (count, (sequence, bytes)) in fresh.iter().enumerate() {
+            if count % LOOK_AHEAD == 0 {
+                self.fetch_balances(&mut ahead);
+            }
             if self.fuel[lane.source.index()] >= LANE_FUEL {
                 break;
             }
@@ -46,6 +52,22 @@ impl Execution<'_> {
             self.trust.advance(applied.sequences.end, &proven, &certified);
             self.effects.entries.push(Entry::Applied(applied));
         }
+    }
+
+    /// Reads the balances that the next messages will change, and changes nothing. In so short a
+    /// loop the cache misses overlap, where applying would wait for each in turn.
+    fn fetch_balances(&self, ahead: &mut Bodies) {
+        let mut wanted = [(AccountId(0), Asset(0)); LOOK_AHEAD];
+        for (place, (_, bytes)) in wanted.iter_mut().zip(ahead) {
+            if let Some(Body { to, content: Content::Transfer { asset, .. }, .. }) =
+                Body::parse(bytes)
+            {
+                *place = (to, asset);
+            }
+        }
+        let balances =
+            wanted.into_iter().filter_map(|(to, asset)| self.accounts.balance(to, asset));
+        std::hint::black_box(balances.fold(0, u64::wrapping_add));
     }
 
     /// Gives a message its effect, and returns the message that a contract sent in turn.
