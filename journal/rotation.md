@@ -1,0 +1,54 @@
+# Changing the committee without stopping
+
+The rules are in `docs/protocol.md`. This is how a validator lives by them. The options below were reasoned about;
+what was run is said at the end.
+
+## The problem
+
+Each source hands over at its own height, a handover's certificate can be made only by the outgoing committee, and
+that committee is about to erase its keys. Meanwhile a validator's habit is to jump to the tip. Any validator may
+also restart with an empty disk halfway through, and a newcomer is in no file that it was given.
+
+## A validator is told nothing
+
+Its configuration has no seat, number or epoch. A header names its committee by digest; when the digest is unknown,
+the validator reads the source's handovers and looks for its own key. So a founder, a newcomer and a validator with an
+empty disk are one case. A newcomer can be started at any time before its first epoch, and idles until then.
+
+## The handover comes first
+
+A validator that sits in both committees could jump past the handover, and then its vote there would be missing when 13
+are silent. Signing it afterwards would need the journal to judge a height below its window. Instead the signer
+refuses a later height while it owes a handover. Handovers are kept apart from the window, are never dropped from a
+batch, and are sent to each new listener with the newest vote.
+
+## Who makes the certificate
+
+Relayers do, from the vote streams, as for any checkpoint. But a relayer owes nobody anything, and the outgoing
+validators cannot leave without it. So they collect too, two more seats every 500 ms, and submit it to the source
+themselves until the source has it.
+
+## When the key goes
+
+Seeing a valid certified handover is not enough: one lying replica can show a certificate that its ledger never
+recorded, and after the keys are erased it could withhold it for good. A validator submits each handover again and
+waits for "redundant" from more replicas than may lie. It also waits until every source has caught up, since one that
+lags may yet adopt a committee that seats it. Then it writes a marker, overwrites and removes the key, and stays up,
+so that a supervisor does not restart it in a loop.
+
+## Wrong guesses
+
+- The first roster was a list of certified handovers followed by a list of awaited ones. But a committee that governors throw out may
+  well have refused to certify its last handover, and the roster stopped there for ever. Each epoch now has its own ending, and
+  a recovery settles all before it.
+- The first signer required every checkpoint to extend the newest one signed, for ever. After a recovery from a fork, that silences whoever
+  signed the losing branch. A recovery now frees it from the lanes, though it still signs no height twice.
+- It also required applied counts never to fall. Adopting a recovery can move one back.
+- A committee checks its 40 proofs of possession on first use, about 50 ms, and each source's copy did so again. Reading handovers moved off
+  the voting thread, and equal committees are shared between sources.
+
+## What was run
+
+`crates/committee/tests` replaces a whole committee in two steps with no relayer, and restarts a retired validator. On real
+processes, seven validators at 500 messages a second went through two rotations, a newcomer's lost disk and two
+attackers with a clean audit, and the five leavers erased their keys within a few seconds.
