@@ -3,7 +3,11 @@
 //! Promises that a vote counts only for the seat whose identity sent it. Whatever it must ask of the
 //! source runs as an errand beside the votes, so a slow source delays no certificate.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::StreamExt;
 use tidewater_proof::{Attestation, Certified, Epoch, Genesis, Handover, VerifyingKey, Vote};
@@ -23,7 +27,7 @@ use crate::{Collector, Outcome, PATIENCE, Roster, read_roster};
 
 /// How often the source is asked for handovers when nothing hints at one.
 const ROUTINE: Duration = Duration::from_secs(2);
-/// How often at most, since any validator can hint.
+/// How often while more validators hint at one than may lie.
 const HINTED: Duration = Duration::from_millis(100);
 
 pub(super) struct Desk {
@@ -38,7 +42,8 @@ pub(super) struct Desk {
     early: BTreeMap<VerifyingKey, Vote>,
     /// Certificates of handovers that the source may lack.
     handovers: BTreeMap<Epoch, Certified>,
-    hinted: bool,
+    /// Who has voted as if the newest known epoch were over.
+    hints: BTreeSet<VerifyingKey>,
     errands: JoinSet<()>,
 }
 
@@ -60,20 +65,20 @@ impl Desk {
             collectors: BTreeMap::new(),
             early: BTreeMap::new(),
             handovers: BTreeMap::new(),
-            hinted: true,
+            hints: BTreeSet::new(),
             errands: JoinSet::new(),
         }
     }
 
     pub async fn run(mut self, mut inbox: mpsc::Receiver<Arrival>, pace: Pace) {
         let start = Instant::now();
-        let (mut reading, mut read_at, mut polled_at) = (JoinSet::new(), start, start);
+        let (mut reading, mut read_at, mut polled_at) = (JoinSet::new(), start - ROUTINE, start);
         let (mut arrivals, mut unpolled) = (Vec::new(), false);
         let pause = if pace == Pace::Paced { BEAT } else { Duration::ZERO };
         self.on_roster(self.roster.clone()).await;
         loop {
             let awaits = self.roster.awaited().next().is_some();
-            let interval = if self.hinted {
+            let interval = if self.hints.len() > self.roster.sitting().faults() {
                 HINTED
             } else if awaits {
                 PATIENCE
@@ -97,7 +102,7 @@ impl Desk {
             if reading.is_empty() && read_at + interval <= now {
                 let (source, roster) = (self.source.clone(), self.roster.clone());
                 reading.spawn(async move { read_roster(roster, &*source).await });
-                (read_at, self.hinted) = (now, false);
+                read_at = now;
             }
             unpolled = now < polled_at + pause;
             if !unpolled {
@@ -109,7 +114,9 @@ impl Desk {
 
     fn on_vote(&mut self, from: VerifyingKey, vote: Vote) {
         let (epoch, known) = (vote.checkpoint.epoch, self.roster.epoch());
-        self.hinted |= epoch > known || epoch == known && vote.checkpoint.next.is_some();
+        if epoch > known || epoch == known && vote.checkpoint.next.is_some() {
+            self.hints.insert(from);
+        }
         if let Some(collector) = self.collectors.get_mut(&epoch) {
             let member = self.roster.committee(epoch).and_then(|it| it.member(vote.seat));
             if member.is_some_and(|member| member.identity == from) {
@@ -131,6 +138,7 @@ impl Desk {
         }
         self.links.need(source, self.roster.serving().flat_map(|(_, it)| it.members()));
         if self.roster.epoch() > known {
+            self.hints.clear();
             std::mem::take(&mut self.early)
                 .into_iter()
                 .for_each(|(from, it)| self.on_vote(from, it));

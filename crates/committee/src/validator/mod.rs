@@ -126,7 +126,11 @@ pub async fn run(
         tokio::try_join!(
             async { node.voter.publish(journal).await.map_err(Error::file(&journal_path)) },
             async { turns::take_turns(node.clone(), dialer).await.map_err(Error::file(&evidence)) },
-            async { retirement::await_and_erase(&node, &config).await.map_err(Error::file(data)) },
+            async {
+                retirement::await_and_erase(&node, &config)
+                    .await
+                    .map_err(Error::file(&config.vote_key))
+            },
             async {
                 let Some(listener) = metrics_listener else { return Ok(()) };
                 metrics.clone().serve(listener).await.map_err(Error::Listen)

@@ -14,9 +14,9 @@ use crate::{Roster, durable_file};
 
 const POLL: Duration = Duration::from_secs(1);
 
-/// Tells a restart that the key is missing on purpose.
+/// Tells a restart that the key is missing on purpose. It lies beside the key, and so outlives a lost disk.
 fn marker(config: &Config) -> PathBuf {
-    config.data.join("retired")
+    config.vote_key.with_added_extension("retired")
 }
 
 /// Whether the validator retired before this start. Finishes the erasure if a crash cut it short.

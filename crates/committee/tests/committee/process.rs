@@ -211,6 +211,7 @@ async fn the_whole_committee_is_replaced_in_two_steps_with_no_relayer_and_erases
     assert!((4..8).all(|number| site.config(number).vote_key.exists()));
 
     stop(last).await;
+    std::fs::remove_dir_all(site.config(3).data).unwrap();
     let _again = site.start([3]);
     let status = async || site.client(3).status(pb::ValidatorStatusRequest {}).await;
     until(async || status().await.is_ok_and(|status| status.get_ref().retired)).await;
