@@ -55,6 +55,9 @@ impl Roster {
                 }
                 (None, None, None) => return,
             }
+            if let Some(outgoing) = self.committee(epoch) {
+                self.endings[index].next().inherit_possession(outgoing);
+            }
         }
     }
 

@@ -75,7 +75,7 @@ struct Seated {
     digest: Digest,
     /// Possession costs a pairing a member. It is checked at first need and not when decoding,
     /// so that a stranger's bytes cannot demand that work.
-    possession_checked: AtomicBool,
+    possessed: Vec<AtomicBool>,
 }
 
 impl Committee {
@@ -102,19 +102,35 @@ impl Committee {
             (&member.name, member.key, member.possession, member.identity).encode(&mut bytes);
         }
         let digest = Digest::tagged("tidewater/committee/1", &bytes);
-        Ok(Self(Arc::new(Seated { members, digest, possession_checked: AtomicBool::new(false) })))
+        let possessed = members.iter().map(|_| AtomicBool::new(false)).collect();
+        Ok(Self(Arc::new(Seated { members, digest, possessed })))
     }
 
     /// Checks every proof of possession, once in this value's life.
     pub fn check_possession(&self) -> Result<(), Refusal> {
-        if !self.0.possession_checked.load(Ordering::Relaxed) {
-            let mut seated = self.seats().zip(self.members());
-            if let Some((seat, _)) = seated.find(|(_, m)| !m.key.is_possessed(&m.possession)) {
-                return Err(Refusal::NoPossession { seat });
+        for (seat, (member, checked)) in self.seats().zip(self.checks()) {
+            if !checked.load(Ordering::Relaxed) {
+                if !member.key.is_possessed(&member.possession) {
+                    return Err(Refusal::NoPossession { seat });
+                }
+                checked.store(true, Ordering::Relaxed);
             }
-            self.0.possession_checked.store(true, Ordering::Relaxed);
         }
         Ok(())
+    }
+
+    /// Spares this committee the proofs of possession that `other` has already checked.
+    pub fn inherit_possession(&self, other: &Self) {
+        let proven = other.checks().filter(|(_, checked)| checked.load(Ordering::Relaxed));
+        let proven: BTreeSet<_> =
+            proven.map(|(member, _)| (member.key, member.possession)).collect();
+        for (member, checked) in self.checks() {
+            checked.fetch_or(proven.contains(&(member.key, member.possession)), Ordering::Relaxed);
+        }
+    }
+
+    fn checks(&self) -> impl Iterator<Item = (&Member, &AtomicBool)> {
+        self.members().iter().zip(&self.0.possessed)
     }
 
     /// Checks that `signature` is the sum of the signatures of `seats` over `digest`.

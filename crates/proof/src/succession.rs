@@ -54,6 +54,7 @@ impl Succession {
             self.approvals.iter().map(|(seat, _)| *seat),
             &sum,
         )?;
+        self.next.inherit_possession(sitting);
         self.next.check_possession()
     }
 }

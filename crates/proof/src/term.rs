@@ -127,6 +127,7 @@ impl Term {
         if last.next != Some(next.digest()) || last.epoch.next() == last.epoch {
             return Err(Refusal::NotAHandover);
         }
+        next.inherit_possession(&self.committee);
         next.check_possession()?;
         let (epoch, committee) = (last.epoch.next(), next.clone());
         Ok(Self { epoch, committee, began: Some(last.height), recovered, ..*self })
