@@ -1,0 +1,44 @@
+# The load, the figures and the audit
+
+**The problem.** `tidewater bench` is the judge of every other decision, so it must not flatter. It has to send up to 200,000
+signed transactions a second on time, remember 13 million messages, and check each against the ledgers in a minute or two.
+
+## The load
+
+The schedule is a pure function of the scenario and the seed. A pool signs it half a second ahead, and one thread sends each
+transaction when it is due. A message's clock starts at its scheduled time, so a load that falls behind counts against the run.
+
+- *One Poisson process for each signing thread* (reasoned about only) needs no queue. But then a seed means something else on a machine
+  with other cores, and a hot account's nonces depend on a race.
+- *Signing everything beforehand* (reasoned about only) takes the load's cost out of the run, and 3 GB for `outage.toml`. It also cannot
+  go on for ever, which `up --load` must.
+
+The rule earned its keep in the first full-size run (`84da4fc`, `promise.toml`), on a machine that compilers had taken (load average 229; the
+network got 3.7 cores). From final to applied, p99 was 12 s. From the scheduled time it was 122 s, and the report said why: the load
+itself had run 118 s late. A clock started at the actual send would have hidden nine tenths of that.
+
+## The record
+
+A transaction and a message take 32 bytes each. A body is remembered by 8 bytes of its SHA-256, which is enough against bugs. Against
+forgers the audit relies on the proofs, which it checks in full. The record's room is reserved at the start, since copying a
+vector of 400 MB would show up as latency.
+
+## The audit
+
+It has two halves. The survey does the I/O and the cryptography, and boils each lane down to 32 bytes a message at either end. The judge
+is a pure function of that and the record. So the tests play a whole run in memory, with the real load and the real books, and doctor
+one thing at a time.
+
+- *Replaying the blocks through the books* (reasoned about only) would be less code, but it would repeat any bug in the books and agree
+  with itself. The audit works each balance out from the messages instead, and compares it with every replica's.
+- That needed one new call, `Balances`. Asking for 2 million accounts one by one, on four replicas each, would have been most of the audit.
+- A lane is read at both ends: the source's outbox under its final header, and the deliveries in the destination's blocks under their
+  certificates. Reading only the deliveries would do while the committee is sound. After a forgery it could not say what was displaced.
+- Only one replica of a ledger is asked for whole blocks. The others give every finality proof and entry, since a header binds the rest.
+- The faults that never end are not healed first. Healing would let the audit read more replicas, and would also deliver what the run had failed to.
+
+## What the figures take on trust
+
+Final and applied times come from files that the honest replicas write. They note a block as final when the engine decides it, which is
+before its finality proof exists, so the relay's share errs upwards. So do the percentiles, by a thousandth at most.
+The end-to-end figure needs none of this: it uses the load's clock alone.
