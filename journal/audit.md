@@ -5,7 +5,7 @@ signed transactions a second on time, remember 13 million messages, and check ea
 
 ## The load
 
-The schedule is a pure function of the scenario and the seed. A pool signs it half a second ahead, and one thread sends each
+The schedule is a pure function of the scenario and the seed. A pool signs it most of a second ahead, and one thread sends each
 transaction when it is due. A message's clock starts at its scheduled time, so a load that falls behind counts against the run.
 
 - *One Poisson process for each signing thread* (reasoned about only) needs no queue. But then a seed means something else on a machine
@@ -16,6 +16,10 @@ transaction when it is due. A message's clock starts at its scheduled time, so a
 The rule earned its keep in the first full-size run (`84da4fc`, `promise.toml`), on a machine that compilers had taken (load average 229; the
 network got 3.7 cores). From final to applied, p99 was 12 s. From the scheduled time it was 122 s, and the report said why: the load
 itself had run 118 s late. A clock started at the actual send would have hidden nine tenths of that.
+
+It also showed a wrong guess. Two signers split each 20 ms of the schedule and waited for each other, which is ample on an idle machine. On a
+crowded one, whichever the system had put aside stopped both: a second run, with 9 cores for the network, was still 9 s late. Now each slice is
+a job of its own, and there are more threads than the work needs.
 
 ## The record
 

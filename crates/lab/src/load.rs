@@ -39,8 +39,8 @@ use crate::{
 };
 use state::{State, listen};
 
-/// One thread signs about this many transactions a second, with time to spare.
-const SIGNED_BY_A_THREAD: f64 = 12_000.0;
+/// A thread signs this many transactions a second even when it gets only a fifth of a core.
+const SIGNED_BY_A_THREAD: f64 = 5_000.0;
 /// A recorded load stays open through an outage of its source, at the price of memory.
 const RECORDED_BACKLOG: usize = 20_000_000;
 
@@ -123,11 +123,11 @@ impl Load {
         let composer = Composer::new(network, keyring, scenario, &options);
         let signers = rayon::ThreadPoolBuilder::new().num_threads(signers(scenario, options.share));
         let signers = signers.thread_name(|_| "load-signer".into()).build()?;
-        signers.spawn(move || pace::sign(schedule, &composer, &slices_in));
+        let plan = move || pace::sign(schedule, Arc::new(composer), &signers, &slices_in);
+        thread::Builder::new().name("load-planner".into()).spawn(plan)?;
         thread::Builder::new().name("load-sender".into()).spawn(move || {
             pace::send(slices, start, &session, &state);
             state.lock().progress.all_sent = true;
-            drop(signers);
         })?;
         Ok(load)
     }
