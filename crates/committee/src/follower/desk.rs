@@ -72,43 +72,44 @@ impl Desk {
 
     pub async fn run(mut self, mut inbox: mpsc::Receiver<Arrival>, pace: Pace) {
         let start = Instant::now();
-        let (mut reading, mut read_at, mut polled_at) = (JoinSet::new(), start - ROUTINE, start);
-        let (mut arrivals, mut unpolled) = (Vec::new(), false);
         let pause = if pace == Pace::Paced { BEAT } else { Duration::ZERO };
+        let (mut arrivals, mut polled_at, mut poll_at) = (Vec::new(), start, None);
+        let (mut reading, mut read_at) = (JoinSet::new(), start - ROUTINE);
         self.on_roster(self.roster.clone()).await;
         loop {
-            let awaits = self.roster.awaited().next().is_some();
-            let interval = if self.hints.len() > self.roster.sitting().faults() {
-                HINTED
-            } else if awaits {
-                PATIENCE
-            } else {
-                ROUTINE
-            };
-            let deadline = self.collectors.values().filter_map(Collector::deadline).min();
-            let poll_at =
-                if unpolled { Some(polled_at + pause) } else { deadline.map(|it| start + it) };
-            let wake_at = [poll_at, reading.is_empty().then_some(read_at + interval)];
             tokio::select! {
                 1.. = inbox.recv_many(&mut arrivals, 256) => {
                     arrivals.drain(..).for_each(|(from, vote)| self.on_vote(from, vote));
                 }
+                () = sleep_until(poll_at.unwrap_or(start)), if poll_at.is_some() => {}
+                () = sleep_until(read_at + self.reading_interval()), if reading.is_empty() => {
+                    let (source, roster) = (self.source.clone(), self.roster.clone());
+                    reading.spawn(async move { read_roster(roster, &*source).await });
+                    read_at = Instant::now();
+                }
                 Some(read) = reading.join_next() => if let Ok(Ok(roster)) = read {
                     self.on_roster(roster).await;
                 },
-                () = sleep_until(wake_at.into_iter().flatten().min().unwrap_or(read_at + 10 * ROUTINE)) => {}
             }
             let now = Instant::now();
-            if reading.is_empty() && read_at + interval <= now {
-                let (source, roster) = (self.source.clone(), self.roster.clone());
-                reading.spawn(async move { read_roster(roster, &*source).await });
-                read_at = now;
+            if now < polled_at + pause {
+                poll_at = Some(polled_at + pause);
+                continue;
             }
-            unpolled = now < polled_at + pause;
-            if !unpolled {
-                self.poll(now - start, pace).await;
-                polled_at = now;
-            }
+            self.poll(now - start, pace).await;
+            let deadline = self.collectors.values().filter_map(Collector::deadline).min();
+            (polled_at, poll_at) = (now, deadline.map(|deadline| start + deadline));
+        }
+    }
+
+    /// How often to ask the source for handovers.
+    fn reading_interval(&self) -> Duration {
+        if self.hints.len() > self.roster.sitting().faults() {
+            HINTED
+        } else if self.roster.awaited().next().is_some() {
+            PATIENCE
+        } else {
+            ROUTINE
         }
     }
 
