@@ -107,7 +107,10 @@ impl Route {
             self.start_again(cursor);
         }
         self.sent = self.sent.max(cursor);
-        errands.extend(self.go_on(&head).map(|excerpt| self.delivery(&certified, excerpt)));
+        // What follows a rescue that moved nothing would be lost as well.
+        if rescue.is_some() || !self.hedge.is_stuck_at(cursor) {
+            errands.extend(self.go_on(&head).map(|excerpt| self.delivery(&certified, excerpt)));
+        }
         if let Some(rescue) = rescue.filter(|_| self.draining) {
             self.sent = rescue.end;
             self.backlog.want(rescue);

@@ -148,6 +148,19 @@ fn a_destination_that_is_down_gets_only_probes() {
 }
 
 #[test]
+fn live_traffic_is_not_poured_into_a_destination_that_is_down() {
+    let mut stage = Stage::new(1);
+    stage.mood = Mood::Down;
+    for _ in 0..100 {
+        stage.publish(100);
+        stage.run(10 * STEP);
+    }
+    assert!(stage.uploads.len() < 20);
+    stage.mood = Mood::Honest;
+    assert!(stage.drain() < SECOND / 4);
+}
+
+#[test]
 fn hoarded_claims_cost_a_hedge() {
     let mut stage = Stage::new(1);
     stage.publish(100_000);
