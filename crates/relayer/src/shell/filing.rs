@@ -7,14 +7,14 @@ use std::{
     time::Duration,
 };
 
-use tidewater_committee::Roster;
-use tidewater_proof::{Decode, Evidence, LedgerId, Submission};
+use futures::{StreamExt, stream::FuturesUnordered};
+use tidewater_proof::{Conviction, Decode, Evidence, LedgerId, Submission};
 use tidewater_wire::{
     Contact, Destination, Dialer, Relayed,
     pb::{EvidenceRequest, validator_client::ValidatorClient},
 };
 use tokio::{
-    sync::{Notify, mpsc, watch},
+    sync::{Notify, mpsc},
     task::{JoinSet, spawn_blocking},
     time::{sleep, timeout},
 };
@@ -37,31 +37,44 @@ pub(super) async fn file(
     context: Arc<Context>,
     mut arrivals: mpsc::Receiver<Evidence>,
 ) -> Result<(), Error> {
-    let (mut dossier, mut judged, mut offers) =
-        (Dossier::default(), BTreeSet::new(), JoinSet::new());
+    let (mut dossier, mut judged) = (Dossier::default(), BTreeSet::new());
+    // A piece that freezes must not wait for the syncs of those before it.
+    let (mut offers, mut writes) = (JoinSet::new(), FuturesUnordered::new());
     let mut kept = context.folder.evidence()?;
-    while let Some(evidence) = if kept.is_empty() { arrivals.recv().await } else { kept.pop() } {
+    loop {
+        let next = async { if kept.is_empty() { arrivals.recv().await } else { kept.pop() } };
+        let evidence = tokio::select! {
+            Some(written) = writes.next() => {
+                let () = written?;
+                continue;
+            }
+            evidence = next => evidence.ok_or(Error::Ended)?,
+        };
         if judged.len() >= REMEMBERED {
             judged.clear();
         }
-        if !judged.insert(evidence.id()) {
-            continue;
+        if judged.insert(evidence.id())
+            && let Some(conviction) = judge(&context, evidence.clone()).await
+            && dossier.file(&evidence, &conviction)
+        {
+            for destination in &context.destinations {
+                offers.spawn(offer(destination.clone(), evidence.clone(), conviction.freezes()));
+            }
+            writes.push(keep(&context, evidence, conviction));
         }
-        let (genesis, piece) = (context.genesis.clone(), evidence.clone());
-        let Ok(Ok(conviction)) = spawn_blocking(move || piece.verify(&genesis)).await else {
-            continue;
-        };
-        if !dossier.file(&evidence, &conviction) {
-            continue;
-        }
-        for destination in &context.destinations {
-            offers.spawn(offer(destination.clone(), evidence.clone(), conviction.freezes()));
-        }
-        context.folder.keep(&evidence).await?;
-        context.meters.evidence.inc();
-        let (source, guilty) = (conviction.source(), conviction.guilty().len());
-        tracing::warn!(%source, guilty, id = %evidence.id(), "evidence: {}", conviction.clash());
     }
+}
+
+async fn judge(context: &Context, evidence: Evidence) -> Option<Conviction> {
+    let genesis = context.genesis.clone();
+    spawn_blocking(move || evidence.verify(&genesis)).await.ok()?.ok()
+}
+
+async fn keep(context: &Context, evidence: Evidence, conviction: Conviction) -> Result<(), Error> {
+    context.folder.keep(&evidence).await?;
+    context.meters.evidence.inc();
+    let (source, guilty) = (conviction.source(), conviction.guilty().len());
+    tracing::warn!(%source, guilty, id = %evidence.id(), "evidence: {}", conviction.clash());
     Ok(())
 }
 
@@ -86,14 +99,10 @@ pub(super) async fn visit_ledger(context: &Context, ledger: LedgerId, froze: &No
 }
 
 /// Visits the sitting validators in turn, each over a connection that lasts only for the visit.
-pub(super) async fn visit_validators(
-    context: &Context,
-    dialer: &Dialer,
-    roster: watch::Receiver<Roster>,
-) {
+pub(super) async fn visit_validators(context: Arc<Context>, dialer: Dialer) {
     let mut taken = BTreeMap::new();
     loop {
-        let committee = roster.borrow().sitting().clone();
+        let committee = context.sitting();
         for member in committee.members() {
             sleep(BETWEEN_VALIDATOR_VISITS).await;
             let skip = taken.entry(member.identity).or_insert(0);

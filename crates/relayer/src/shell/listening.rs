@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::{FutureExt, StreamExt, future::join, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tidewater_committee::{Finding, Pace, Roster, follow, read_roster};
 use tidewater_proof::{Epoch, LedgerId, Submission};
 use tidewater_wire::{Dialer, Inbound};
@@ -28,7 +28,13 @@ pub(super) async fn to_committee(context: Arc<Context>, dialer: Dialer) {
             finding = follower.next() => finding,
         };
         match finding {
-            Some(Finding::Certified(it)) => context.tell_both(News::Certified(it)).await,
+            Some(Finding::Certified(it)) => {
+                let checkpoint = it.checkpoint();
+                context.progress[checkpoint.source.index()]
+                    .collected
+                    .send_replace(checkpoint.height);
+                context.tell_both(News::Certified(it)).await;
+            }
             Some(Finding::Handover(handover)) => {
                 context.tell_both(News::Handover(Box::new(handover.clone()))).await;
                 let source = context.destination(handover.source());
@@ -42,27 +48,22 @@ pub(super) async fn to_committee(context: Arc<Context>, dialer: Dialer) {
     }
 }
 
-pub(super) async fn to_source(context: Arc<Context>, ledger: LedgerId, dialer: Dialer) {
+pub(super) async fn to_source(context: Arc<Context>, ledger: LedgerId) {
     let (shown, epochs) = watch::channel(Epoch(0));
-    let roster = watch::Sender::new(Roster::new(context.genesis.clone(), ledger));
+    let progress = &context.progress[ledger.index()];
     let checkpoints = async {
         let mut checkpoints = context.source(ledger).checkpoints(true);
         while let Some(finalized) = checkpoints.next().await {
             let header = finalized.finality.header();
+            progress.finalized.send_replace(header.height);
             let epoch = if header.next.is_some() { header.epoch.next() } else { header.epoch };
             shown.send_if_modified(|known| std::mem::replace(known, epoch) != epoch);
             context.tell_both(News::Finalized(finalized)).await;
         }
     };
-    let validators = async {
-        // Any one source's roster leads to the validators, whose evidence is about all sources.
-        if ledger == context.genesis.ordering {
-            filing::visit_validators(&context, &dialer, roster.subscribe()).await;
-        }
-    };
     tokio::select! {
         () = checkpoints => {}
-        _ = join(follow_handovers(&context, &roster, epochs), validators) => {}
+        () = follow_handovers(&context, &progress.roster, epochs) => {}
     }
 }
 

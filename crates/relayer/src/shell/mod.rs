@@ -1,6 +1,7 @@
 //! A relayer's process: tasks that listen to the network, and one each for the courier, the watch and
 //! the evidence. Nothing that the watch or the evidence does can hold up the courier.
 
+mod borrowing;
 mod carrying;
 mod config;
 mod filing;
@@ -16,9 +17,15 @@ pub use config::{Config, Error};
 use folder::Folder;
 use futures::FutureExt;
 use meters::Meters;
-use tidewater_proof::{Certificate, Certified, Evidence, Genesis, Handover, Height, LedgerId};
+use tidewater_committee::Roster;
+use tidewater_proof::{
+    Certificate, Certified, Committee, Evidence, Genesis, Handover, Height, LedgerId,
+};
 use tidewater_wire::{Destination, Finalized, InboundLane, Network, Source, listen};
-use tokio::{sync::mpsc, task::JoinSet};
+use tokio::{
+    sync::{mpsc, watch},
+    task::JoinSet,
+};
 
 /// Something that the courier or the watch should know.
 #[derive(Clone)]
@@ -30,11 +37,21 @@ enum News {
     Accepted { certificate: Box<Certificate>, destination: LedgerId, height: Height },
 }
 
+/// How far one source has come.
+struct Progress {
+    roster: watch::Sender<Roster>,
+    /// The height of its newest checkpoint.
+    finalized: watch::Sender<Height>,
+    /// The height of the newest certificate that this relayer made from votes.
+    collected: watch::Sender<Height>,
+}
+
 /// What all tasks share.
 struct Context {
     genesis: Arc<Genesis>,
     sources: Vec<Arc<dyn Source>>,
     destinations: Vec<Arc<dyn Destination>>,
+    progress: Vec<Progress>,
     folder: Folder,
     meters: Meters,
     courier: mpsc::Sender<News>,
@@ -50,6 +67,11 @@ impl Context {
 
     fn destination(&self, ledger: LedgerId) -> &Arc<dyn Destination> {
         &self.destinations[ledger.index()]
+    }
+
+    /// The newest committee of the ledger that orders them.
+    fn sitting(&self) -> Committee {
+        self.progress[self.genesis.ordering.index()].roster.borrow().sitting().clone()
     }
 
     /// A watch that has fallen behind misses this, and asks the source for what it needs.
@@ -72,11 +94,26 @@ pub async fn run(
     assert!(sources.iter().map(|source| source.ledger()).eq(genesis.ledger_ids()));
     assert!(destinations.iter().map(|destination| destination.ledger()).eq(genesis.ledger_ids()));
     let (folder, meters) = (Folder::open(&config.data)?, Meters::new());
+    let progress = |source| Progress {
+        roster: watch::Sender::new(Roster::new(genesis.clone(), source)),
+        finalized: watch::Sender::default(),
+        collected: watch::Sender::default(),
+    };
+    let progress = genesis.ledger_ids().map(progress).collect();
     let (courier, for_courier) = mpsc::channel(1024);
     let (watch, for_watch) = mpsc::channel(2048);
     let (evidence, for_filing) = mpsc::channel(64);
-    let context =
-        Context { genesis, sources, destinations, folder, meters, courier, watch, evidence };
+    let context = Context {
+        genesis,
+        sources,
+        destinations,
+        progress,
+        folder,
+        meters,
+        courier,
+        watch,
+        evidence,
+    };
     let context = Arc::new(context);
 
     let mut tasks = JoinSet::new();
@@ -88,8 +125,10 @@ pub async fn run(
     tasks.spawn(watching::watch(context.clone(), for_watch).map(Ok));
     tasks.spawn(filing::file(context.clone(), for_filing));
     tasks.spawn(listening::to_committee(context.clone(), config.dialer()).map(Ok));
+    tasks.spawn(borrowing::borrow(context.clone(), config.dialer()).map(Ok));
+    tasks.spawn(filing::visit_validators(context.clone(), config.dialer()).map(Ok));
     for ledger in context.genesis.ledger_ids() {
-        tasks.spawn(listening::to_source(context.clone(), ledger, config.dialer()).map(Ok));
+        tasks.spawn(listening::to_source(context.clone(), ledger).map(Ok));
         tasks.spawn(listening::to_destination(context.clone(), ledger));
     }
     tracing::info!(network = %context.genesis.network, "relaying");
