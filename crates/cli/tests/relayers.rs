@@ -1,0 +1,56 @@
+//! Honest and Byzantine relayers, as real processes on small networks.
+#![allow(clippy::unwrap_used)]
+
+use std::process::Command;
+
+use serde_json::Value;
+
+fn play(scenario: &str) {
+    let under = tempfile::tempdir().unwrap();
+    let file = under.path().join("scenario.toml");
+    std::fs::write(&file, scenario).unwrap();
+    let mut bench = Command::new(env!("CARGO_BIN_EXE_tidewater"));
+    let output = bench.args(["bench", "--json", "--under"]).arg(under.path()).arg(file).output();
+    let report: Value = serde_json::from_slice(&output.unwrap().stdout).unwrap();
+    assert!(report["passed"] == true, "{report:#}");
+}
+
+#[test]
+fn one_honest_relayer_delivers_everything_past_nine_attackers() {
+    play(
+        "network = { ledgers = 2, validators = 4, relayers = 10 }
+        traffic.accounts = 100
+        phase = [{ seconds = 8, rate = 100 }]
+        expect.evidence = 0
+        [[fault]]
+        at = 0
+        do = 'byzantine'
+        who = ['relayer/0..8']
+        behaviour = ['replay', 'reorder', 'skip', 'tamper', 'misroute', 'forge', 'nibble', 'stall', 'flood']",
+    );
+}
+
+#[test]
+fn a_relayer_that_cannot_reach_a_quorum_borrows_the_committees_certificates() {
+    play(
+        "network = { ledgers = 2, validators = 7, relayers = 1 }
+        traffic.accounts = 100
+        phase = [{ seconds = 3, rate = 100 }]
+        fault = [{ at = 0, do = 'partition', who = ['relayer/0'], from = ['validator/0..4'] }]",
+    );
+}
+
+/// The validators publish no false vote, so the forgery shows only in the destinations' old blocks.
+#[test]
+fn a_forgery_that_was_accepted_while_no_relayer_watched_is_found_afterwards() {
+    play(
+        "network = { ledgers = 3, validators = 4, relayers = 1 }
+        traffic = { accounts = 99, from = [0], to = [1] }
+        phase = [{ seconds = 14, rate = 50 }]
+        fault = [
+            { at = 1, seconds = 5, do = 'byzantine', who = ['validator/0..2'], behaviour = ['silent'] },
+            { at = 1, seconds = 5, do = 'byzantine', who = ['relayer/0'], behaviour = ['forge'] },
+        ]
+        expect.evidence = 1",
+    );
+}
