@@ -20,12 +20,22 @@ const MAX_BYTES_IN_FLIGHT: usize = 24 * 1024 * 1024;
 const REST_WHEN_BEATEN: Duration = Duration::from_millis(25);
 const REST_WHEN_UNANSWERED: Duration = Duration::from_millis(100);
 
+/// How long an upload without a verdict counts as a sign that the destination is busy.
+const VERDICT_WITHIN: Duration = Duration::from_secs(2);
+
+/// A chunk that is being read, or was uploaded.
+#[derive(Debug, Default)]
+struct Flight {
+    bytes: usize,
+    unanswered_since: Option<Duration>,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Backlog {
     /// What is still to be read: each range's end, by its start.
     wanted: BTreeMap<Sequence, Sequence>,
-    /// The bytes of each upload, by the cursor that will have passed it.
-    in_flight: BTreeMap<Sequence, usize>,
+    /// By the cursor that will have passed each.
+    in_flight: BTreeMap<Sequence, Flight>,
     open_reads: usize,
     open_claims: usize,
     last_claim_granted: bool,
@@ -41,10 +51,18 @@ impl Backlog {
         }
     }
 
-    /// Gives up on whatever was granted or uploaded.
+    /// Gives up on what was granted and not yet read.
     pub fn abandon(&mut self) {
         self.wanted.clear();
+        self.in_flight.retain(|_, flight| flight.bytes > 0);
+    }
+
+    pub fn count_as_lost(&mut self) {
         self.in_flight.clear();
+    }
+
+    pub fn on_verdict(&mut self, end: Sequence) {
+        self.in_flight.entry(end).and_modify(|flight| flight.unanswered_since = None);
     }
 
     pub fn on_cursor(&mut self, cursor: Sequence) {
@@ -54,7 +72,9 @@ impl Backlog {
 
     /// Whether to make one more claim now, which then counts as open.
     pub fn next_claim(&mut self, now: Duration) -> bool {
+        let sent_at = self.in_flight.values().filter_map(|flight| flight.unanswered_since);
         let due = self.claim_at <= now
+            && sent_at.filter(|since| now < *since + VERDICT_WITHIN).count() < DEPTH
             && (self.last_claim_granted || self.open_claims == 0)
             && self.open_claims + self.open_reads < DEPTH
             && self.wanted.is_empty()
@@ -70,6 +90,10 @@ impl Backlog {
         self.claim_at = match grant {
             Grant::Unanswered => now + REST_WHEN_UNANSWERED,
             Grant::Nothing => now + REST_WHEN_BEATEN,
+            // An overdue chunk is granted again to its own carrier too.
+            Grant::Chunk(chunk) if self.in_flight.contains_key(&chunk.end) => {
+                now + REST_WHEN_BEATEN
+            }
             Grant::Chunk(chunk) => {
                 let chunk = chunk.start.max(unsent.start)..chunk.end.min(unsent.end);
                 self.last_claim_granted = !chunk.is_empty();
@@ -91,6 +115,7 @@ impl Backlog {
         self.wanted.pop_first();
         let chunk = first_of(start.max(cursor)..end, CHUNK);
         self.want(chunk.end..end);
+        self.in_flight.entry(chunk.end).or_default();
         self.open_reads += 1;
         Some(chunk)
     }
@@ -100,13 +125,17 @@ impl Backlog {
         self.open_reads = self.open_reads.saturating_sub(1);
         self.want(run.map_or(asked.start, Run::end)..asked.end);
         match run {
-            Some(run) => *self.in_flight.entry(run.end()).or_default() += run.packed().len(),
+            Some(run) => {
+                let flight = self.in_flight.entry(run.end()).or_default();
+                flight.bytes += run.packed().len();
+                flight.unanswered_since = Some(now);
+            }
             None => self.read_at = now + REST_WHEN_UNANSWERED,
         }
     }
 
     fn has_room(&self) -> bool {
-        self.in_flight.values().sum::<usize>() < MAX_BYTES_IN_FLIGHT
+        self.in_flight.values().map(|flight| flight.bytes).sum::<usize>() < MAX_BYTES_IN_FLIGHT
     }
 }
 

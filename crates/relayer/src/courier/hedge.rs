@@ -24,6 +24,8 @@ struct Rescue {
     at: Duration,
     cursor: Sequence,
     messages: u64,
+    /// Whether the destination lacked what it brought.
+    was_needed: bool,
 }
 
 #[derive(Debug, Default)]
@@ -36,8 +38,8 @@ pub(super) struct Hedge {
 impl Hedge {
     /// The part of `awaited` to carry now whoever has claimed it, if the hedge has run out.
     ///
-    /// Rescues that work and are needed again grow fourfold: the destination is up, so its grants
-    /// must be bad. One that moved nothing stays small.
+    /// After a rescue that was needed the next is four times as large, since the grants must be bad.
+    /// To a destination that is down, or only slow, they stay small.
     pub fn rescue(
         &mut self,
         now: Duration,
@@ -51,11 +53,17 @@ impl Hedge {
         if now < since + if draining || self.is_stuck_at(cursor) { PATIENT } else { LIVE } {
             return None;
         }
-        let worked = self.last.filter(|last| last.cursor < cursor && now < last.at + MEMORY);
+        let worked = self.last.filter(|last| last.was_needed && now < last.at + MEMORY);
         let messages = worked.map_or(STRIDE, |last| MAX_RESCUE.min(last.messages * 4));
-        self.last = Some(Rescue { at: now, cursor, messages });
+        self.last = Some(Rescue { at: now, cursor, messages, was_needed: false });
         self.goal = fresh;
         Some(first_of(awaited, messages))
+    }
+
+    /// The destination took `sequences` as new. Says whether that shows the last rescue was needed.
+    pub fn on_taken(&mut self, sequences: &Range<Sequence>) -> bool {
+        let rescue = self.last.as_mut().filter(|last| sequences.contains(&last.cursor));
+        rescue.is_some_and(|rescue| !std::mem::replace(&mut rescue.was_needed, true))
     }
 
     /// Whether a rescue has been tried at this very cursor.

@@ -12,14 +12,16 @@ mod lobby;
 mod recent;
 mod route;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 pub use errand::{CHUNK_BYTES, Errand, Grant, Reading};
 use herald::Herald;
 use lobby::Lobby;
 use route::Route;
-use tidewater_proof::{Certified, Epoch, Excerpt, Genesis, Handover, Lane, LedgerId, Submission};
-use tidewater_wire::{Finalized, InboundLane};
+use tidewater_proof::{
+    Certified, Epoch, Excerpt, Genesis, Handover, Lane, LedgerId, Sequence, Submission,
+};
+use tidewater_wire::{Finalized, InboundLane, Relayed};
 
 /// The longest that [`Courier::poll`] should go uncalled. Only hedges and retries depend on it.
 pub const TICK: Duration = Duration::from_millis(25);
@@ -91,6 +93,13 @@ impl Courier {
     pub fn on_claim(&mut self, now: Duration, lane: Lane, grant: Grant) {
         if let Some(route) = self.route(lane) {
             route.on_claim(now, grant);
+        }
+    }
+
+    /// What the destination said to a delivery. Without verdicts a backlog moves, but more slowly.
+    pub fn on_verdict(&mut self, lane: Lane, sequences: &Range<Sequence>, verdict: &Relayed) {
+        if let Some(route) = self.route(lane) {
+            route.on_verdict(sequences, verdict);
         }
     }
 

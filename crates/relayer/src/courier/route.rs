@@ -2,12 +2,12 @@
 //!
 //! Promises to upload what a certificate covers as soon as it has both, going on from what it sent
 //! last without waiting for the cursor, and to start again from the cursor if that does not follow.
-//! Assumes that the destination holds a delivery that comes a little early. Never waits for a verdict.
+//! Assumes that the destination holds a delivery that comes a little early. No live delivery waits for a verdict.
 
 use std::{ops::Range, time::Duration};
 
 use tidewater_proof::{Certified, Delivery, Excerpt, Lane, Sequence, Submission, TreeHead};
-use tidewater_wire::InboundLane;
+use tidewater_wire::{InboundLane, Relayed};
 
 use super::{Errand, Grant, Reading, backlog::Backlog, hedge::Hedge, recent::Recent};
 
@@ -71,6 +71,7 @@ impl Route {
         // Uploads that crossed a handover or a freeze were refused, and an outage lost them.
         if back_from_outage || (before.epoch, before.frozen) != (standing.epoch, standing.frozen) {
             self.start_again(standing.cursor);
+            self.backlog.count_as_lost();
             self.hedge = Hedge::default();
         }
         if standing.acknowledged > before.acknowledged {
@@ -81,6 +82,13 @@ impl Route {
 
     pub fn on_claim(&mut self, now: Duration, grant: Grant) {
         self.backlog.on_claim(now, grant, self.sent..self.awaited().end);
+    }
+
+    pub fn on_verdict(&mut self, sequences: &Range<Sequence>, verdict: &Relayed) {
+        self.backlog.on_verdict(sequences.end);
+        if *verdict == Relayed::Taken && self.hedge.on_taken(sequences) {
+            self.backlog.count_as_lost();
+        }
     }
 
     pub fn on_read(

@@ -1,10 +1,10 @@
 //! Runs the [`Courier`]: tells it the news, and does its errands.
 //! Takes in all that is ready before it polls, and never waits for an errand.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use tidewater_proof::{Excerpt, Lane};
+use tidewater_proof::{Excerpt, Lane, LedgerId, Sequence, Submission};
 use tidewater_wire::{Destination, Relayed};
 use tokio::{
     sync::mpsc,
@@ -30,7 +30,10 @@ pub(super) async fn carry(context: Arc<Context>, mut news: mpsc::Receiver<News>)
     loop {
         tokio::select! {
             biased;
-            Some(()) = uploads.next() => continue,
+            Some(answered) = uploads.next() => {
+                let (Some((lane, sequences)), verdict) = answered else { continue };
+                courier.on_verdict(lane, &sequences, &verdict);
+            }
             Some(Ok(answer)) = calls.join_next() => match answer {
                 Answer::Read(reading, excerpt) => courier.on_read(started.elapsed(), reading, excerpt),
                 Answer::Claim(lane, grant) => courier.on_claim(started.elapsed(), lane, grant),
@@ -55,13 +58,7 @@ pub(super) async fn carry(context: Arc<Context>, mut news: mpsc::Receiver<News>)
             match errand {
                 Errand::Submit(ledger, submission) => {
                     meters.count(&submission);
-                    let destination = context.destination(ledger);
-                    uploads.push(async move {
-                        if let Relayed::Refused(reason) = destination.submit(*submission).await {
-                            meters.refused.inc();
-                            tracing::debug!(%ledger, reason, "an upload was refused");
-                        }
-                    });
+                    uploads.push(upload(&context, ledger, *submission));
                 }
                 Errand::Read(reading) => drop(calls.spawn(read(context.clone(), reading))),
                 Errand::Claim { lane, size } => {
@@ -70,6 +67,24 @@ pub(super) async fn carry(context: Arc<Context>, mut news: mpsc::Receiver<News>)
             }
         }
     }
+}
+
+/// The verdict, and the messages that it is about, if any.
+async fn upload(
+    context: &Context,
+    ledger: LedgerId,
+    submission: Submission,
+) -> (Option<(Lane, Range<Sequence>)>, Relayed) {
+    let messages = match &submission {
+        Submission::Delivery(delivery) => Some((delivery.lane(), delivery.range())),
+        _ => None,
+    };
+    let verdict = context.destination(ledger).submit(submission).await;
+    if let Relayed::Refused(reason) = &verdict {
+        context.meters.refused.inc();
+        tracing::debug!(%ledger, reason, "an upload was refused");
+    }
+    (messages, verdict)
 }
 
 async fn read(context: Arc<Context>, reading: Reading) -> Answer {

@@ -121,6 +121,16 @@ fn eight_couriers_share_a_backlog() {
 }
 
 #[test]
+fn a_slow_destination_is_not_buried_in_second_uploads() {
+    let mut stage = Stage::new(8);
+    stage.mood = Mood::Slow;
+    stage.publish(100_000);
+    stage.run(10 * SECOND);
+    let probes = 8 * 10 * 2048;
+    assert!(stage.uploaded_messages() <= 100_000 + probes, "{}", stage.uploaded_messages());
+}
+
+#[test]
 fn a_distant_courier_overtakes_the_traffic_and_goes_live_again() {
     let mut stage = Stage::new(1);
     stage.latency = Duration::from_millis(110);

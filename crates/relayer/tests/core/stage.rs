@@ -8,18 +8,20 @@ use tidewater_proof::{
     *,
 };
 use tidewater_relayer::{Courier, Errand, Grant, Reading};
-use tidewater_wire::{Finalized, InboundLane};
+use tidewater_wire::{Finalized, InboundLane, Relayed};
 
 pub const LANE: Lane = Lane { source: LedgerId(0), destination: LedgerId(1) };
 pub const STEP: Duration = Duration::from_millis(5);
 const CHUNK: u64 = 4096;
 const WINDOW: u64 = 32 * CHUNK;
-const OVERDUE: Duration = Duration::from_millis(800);
+const OVERDUE: Duration = Duration::from_millis(400);
+const SLOW_BLOCK: Duration = Duration::from_millis(1200);
 
 enum Event {
     Arrives(usize, Errand),
     Read(usize, Reading, Excerpt),
     Grant(usize, Grant),
+    Verdict(usize, Range<Sequence>, Relayed),
     Standing(InboundLane),
 }
 
@@ -29,6 +31,8 @@ pub enum Mood {
     Down,
     /// Takes uploads, and tells every claimer that there is nothing to carry.
     Stingy,
+    /// Applies only one held delivery in each `SLOW_BLOCK`.
+    Slow,
 }
 
 pub struct Stage {
@@ -127,6 +131,9 @@ impl Stage {
             self.now += STEP;
             let due: Vec<_> = self.events.extract_if(.., |(at, _)| *at <= self.now).collect();
             due.into_iter().for_each(|(_, event)| self.play(event));
+            if self.now.as_millis().is_multiple_of(SLOW_BLOCK.as_millis()) {
+                self.apply(1);
+            }
             self.report();
             self.poll();
         }
@@ -169,9 +176,9 @@ impl Stage {
                 let proven = delivery.prove().unwrap();
                 self.held.extend(certified.map(|certified| (proven, certified)));
                 self.held.sort_by_key(|(proven, _)| proven.run().first());
-                self.held.retain(|(proven, certified)| {
-                    matches!(self.client.admit(proven, certified), Ok(Admission::Gap { .. }))
-                });
+                if self.mood != Mood::Slow {
+                    self.apply(usize::MAX);
+                }
             }
             Submission::Acknowledgement(certificate) => {
                 let certified = certify(&self.client, &certificate).unwrap();
@@ -182,6 +189,21 @@ impl Stage {
         }
     }
 
+    fn apply(&mut self, mut deliveries: usize) {
+        self.held.retain(|(proven, certified)| {
+            let admission = (deliveries > 0).then(|| self.client.admit(proven, certified));
+            deliveries -= usize::from(matches!(admission, Some(Ok(Admission::Fresh(_)))));
+            matches!(admission, None | Some(Ok(Admission::Gap { .. })))
+        });
+    }
+
+    fn verdict(&self, range: &Range<Sequence>) -> Relayed {
+        let first = range.start.max(self.client.cursor());
+        let mut runs = self.held.iter().map(|(proven, _)| proven.run());
+        let is_held = runs.any(|run| run.first() <= first && range.end <= run.end());
+        if is_held || range.end <= first { Relayed::Redundant } else { Relayed::Taken }
+    }
+
     pub fn grant(&mut self, size: u64) -> Grant {
         let cursor = self.client.cursor().0;
         let starts = (cursor / CHUNK * CHUNK..size.min(cursor + WINDOW)).step_by(CHUNK as usize);
@@ -190,7 +212,7 @@ impl Stage {
         match (self.mood, starts.into_iter().find(|start| is_free(*start) && !is_held(*start))) {
             (Mood::Down, _) => Grant::Unanswered,
             (Mood::Stingy, _) | (_, None) => Grant::Nothing,
-            (Mood::Honest, Some(start)) => {
+            (Mood::Honest | Mood::Slow, Some(start)) => {
                 self.claimed.entry(start).or_insert(self.now);
                 Grant::Chunk(Sequence(start.max(cursor))..Sequence(size.min(start + CHUNK)))
             }
@@ -200,7 +222,18 @@ impl Stage {
     fn play(&mut self, event: Event) {
         let answer = match event {
             Event::Arrives(_, Errand::Submit(..)) if self.mood == Mood::Down => return,
-            Event::Arrives(_, Errand::Submit(_, submission)) => return self.take(*submission),
+            Event::Arrives(from, Errand::Submit(_, submission)) => {
+                let Submission::Delivery(delivery) = &*submission else {
+                    return self.take(*submission);
+                };
+                let verdict =
+                    Event::Verdict(from, delivery.range(), self.verdict(&delivery.range()));
+                self.take(*submission);
+                verdict
+            }
+            Event::Verdict(to, range, verdict) => {
+                return self.couriers[to].on_verdict(LANE, &range, &verdict);
+            }
             Event::Arrives(from, Errand::Claim { size, .. }) => {
                 Event::Grant(from, self.grant(size))
             }
