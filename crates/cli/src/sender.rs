@@ -6,7 +6,7 @@
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use tidewater_books::Action;
 use tidewater_client::{Accepted, Client};
 use tidewater_deploy::Site;
@@ -49,7 +49,8 @@ impl Sender {
         check_ledger(site.network(), ledger)?;
         let key = match &self.key {
             Some(file) => keyfile::read_signing_key(file)?,
-            None => faucet_key(site, self.from).context("name the account's key with --key")?,
+            None => faucet_key(site, self.from)
+                .map_err(|why| anyhow!("{why}. Name the account's key with --key"))?,
         };
         let mut wallet = client.wallet(ledger, account, key).await?;
         let nonce = self.nonce.unwrap_or(SystemTime::UNIX_EPOCH.elapsed()?.as_micros().try_into()?);
@@ -71,6 +72,6 @@ impl Sender {
 /// The key of a genesis account.
 pub fn faucet_key(site: &Site, Address { ledger, account }: Address) -> Result<SigningKey> {
     let funded = site.network().ledger(ledger).map_or(0, |info| info.accounts);
-    anyhow::ensure!(account.0 < funded, "the faucet has keys only for accounts below {funded}");
+    ensure!(account.0 < funded, "the faucet has keys only for accounts below {funded}");
     Ok(site.faucet()?.key(ledger, account.0))
 }

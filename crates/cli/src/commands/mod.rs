@@ -56,10 +56,10 @@ pub enum Command {
     Replica(replica::Args),
     /// Run one validator
     Validator(validator::Args),
-    /// Play a scenario on a network of its own, audit it, and report
-    Bench(bench::Args),
     /// Run one relayer
     Relayer(relayer::Args),
+    /// Play a scenario on a network of its own, audit it, and report
+    Bench(bench::Args),
     /// Print a script that completes these commands in your shell
     Completions(completions::Args),
 }

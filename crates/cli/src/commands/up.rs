@@ -14,6 +14,7 @@ use anyhow::{Result, bail};
 use serde_json::json;
 use tidewater_client::Client;
 use tidewater_deploy::{Keeper, Site};
+use tidewater_proof::LedgerId;
 use tidewater_wire::{Dialer, Network};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
@@ -133,12 +134,15 @@ impl Up {
             self.began.elapsed().as_secs_f64(),
             logs.display(),
         );
+        let contract = network.ledger(LedgerId(1)).map_or(0, |ledger| ledger.accounts);
+        let call = format!("send call --from 0/0 --to 1/{contract} --hex 02 --wait");
         let tips: &[_] = match self.args.host {
             Some(_) => &["nodes", "lanes"],
             None => &[
                 "send transfer --from 0/0 --to 1/0 --amount 100 --wait",
                 "balance 1/0",
-                "lanes",
+                &call,
+                "notices 0/0",
                 "nodes stop validator/0",
             ],
         };
