@@ -69,10 +69,11 @@ impl Channel {
 }
 
 async fn open(route: &Route) -> Result<SendRequest<Body>, tonic::codegen::StdError> {
+    let window = route.window.unwrap_or(WINDOW);
     let (sender, connection) = Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())
-        .initial_connection_window_size(2 * WINDOW)
-        .initial_stream_window_size(WINDOW)
+        .initial_connection_window_size(window.saturating_mul(2))
+        .initial_stream_window_size(window)
         .max_frame_size(FRAME)
         .keep_alive_interval(QUIET)
         .keep_alive_timeout(20 * SILENCE)

@@ -39,6 +39,7 @@ pub struct Proxy {
 pub struct Dialer {
     credentials: Option<Arc<SingleCertAndKey>>,
     proxy: Option<Proxy>,
+    window: Option<u32>,
 }
 
 impl Dialer {
@@ -49,12 +50,17 @@ impl Dialer {
 
     /// Calls as the holder of `identity`.
     pub fn new(identity: &SigningKey) -> Self {
-        Self { credentials: Some(tls::credentials(identity)), proxy: None }
+        Self { credentials: Some(tls::credentials(identity)), ..Self::default() }
     }
 
     /// Calls through a proxy, if there is one.
     pub fn through(self, proxy: Option<Proxy>) -> Self {
         Self { proxy, ..self }
+    }
+
+    /// Lets a node send only so many bytes ahead of their reader, in place of enough for any link.
+    pub fn with_window(self, bytes: u32) -> Self {
+        Self { window: Some(bytes), ..self }
     }
 
     /// A channel with a connection of its own, which is opened when first used.
@@ -64,6 +70,7 @@ impl Dialer {
         };
         Channel::new(Route {
             contact: contact.clone(),
+            window: self.window,
             proxy: self.proxy.as_ref().filter(serves).map(|proxy| proxy.address.clone()),
             tls: Arc::new(tls::client(self.credentials.clone(), contact.identity)).into(),
         })
@@ -73,6 +80,7 @@ impl Dialer {
 /// The way to one node.
 pub(crate) struct Route {
     pub contact: Contact,
+    pub window: Option<u32>,
     proxy: Option<String>,
     tls: TlsConnector,
 }

@@ -95,8 +95,9 @@ async fn listen(
     asks: broadcast::Receiver<pb::SignRequest>,
 ) {
     let largest_frame = FRAME_ITEMS * (512 + 48 * routes.ledgers);
-    let client =
-        ValidatorClient::new(dialer.channel(&contact)).max_decoding_message_size(largest_frame);
+    // What a throttled stream has sent ahead waits in our memory.
+    let channel = dialer.with_window((4 * largest_frame) as u32).channel(&contact);
+    let client = ValidatorClient::new(channel).max_decoding_message_size(largest_frame);
     let request = pb::VotesRequest { paced: routes.pace == Pace::Paced };
     let subscriber = client.clone();
     let streamed = resume(move || {
