@@ -176,7 +176,9 @@ impl Replica {
 
     /// The outcome, if it can be told without any cryptography.
     fn look_up(&self, submission: &Submission) -> Option<Relayed> {
-        let Submission::Delivery(delivery) = submission else { return None };
+        let Submission::Delivery(delivery) = submission else {
+            return self.node.pool.lock().holds_twin_of(submission).then_some(Relayed::Taken);
+        };
         let found = delivery.lane();
         let is_ours = found.destination == self.node.ledger && found.source != self.node.ledger;
         match self.node.pool.lock().lane(found.source).filter(|_| is_ours) {

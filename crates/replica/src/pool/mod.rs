@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use tidewater_books::{Block, Item};
-use tidewater_proof::{Digest, Header, Height, LedgerId, Proven, Sequence, Submission};
+use tidewater_proof::{Checkpoint, Digest, Header, Height, LedgerId, Proven, Sequence, Submission};
 
 pub use lane::{Lane, Room};
 pub use transactions::{Origin, Transactions};
@@ -73,13 +73,21 @@ impl Pool {
             }
             return true;
         }
+        let is_held = self.holds_twin_of(&submission);
         let item = Item::from(submission);
-        let is_held = self.rare.iter().any(|held| held.id() == item.id());
+        let is_held = is_held || self.rare.iter().any(|held| held.id() == item.id());
         let has_room = self.rare.len() < MAX_RARE;
         if !is_held && has_room {
             self.rare.push(item);
         }
         is_held || has_room
+    }
+
+    /// Whether this is a handover that waits already. Every collector makes its own certificate for
+    /// one, and a block with dozens of them takes longer to decode than a view lasts.
+    pub fn holds_twin_of(&self, submission: &Submission) -> bool {
+        let ending = ending_of(submission);
+        ending.is_some() && self.rare.iter().any(|held| ending_in(held) == ending)
     }
 
     /// The items of a block that follows `pending`, the blocks not yet executed, oldest first.
@@ -150,4 +158,15 @@ impl Pool {
             lane.advance(Sequence(cursor), |id| submissions.contains(id));
         }
     }
+}
+
+/// The checkpoint at which a handover ends its epoch.
+fn ending_of(submission: &Submission) -> Option<Checkpoint> {
+    let Submission::Handover(handover) = submission else { return None };
+    Some(handover.checkpoint())
+}
+
+fn ending_in(item: &Item) -> Option<Checkpoint> {
+    let Item::Submission(submission) = item else { return None };
+    ending_of(submission)
 }
