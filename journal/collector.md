@@ -44,7 +44,7 @@ batches five times a second and certify only the highest. Deliveries do not wait
 "More after a timeout" is done differently from the first design. A standby that watches the collectors must
 verify what they serve, or it can be lulled. Instead any validator collects while somebody reads its certificates, so
 the timeout is the reader's: it asks another. Only for a handover, where the source is the judge, do two more seats
-join in every 500 ms. The price: when both seats in turn are dead and nobody asks, the committee makes no certificates
+join in every two seconds. The price: when both seats in turn are dead and nobody asks, the committee makes no certificates
 of its own; and a stranger can make every validator collect, at that slow pace.
 
 ## Lining up

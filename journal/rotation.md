@@ -25,7 +25,7 @@ batch, and are sent to each new listener with the newest vote.
 ## Who makes the certificate
 
 Relayers do, from the vote streams, as for any checkpoint. But a relayer owes nobody anything, and the outgoing
-validators cannot leave without it. So they collect too, two more seats every 500 ms, and submit it to the source
+validators cannot leave without it. So they collect too, two more seats every two seconds, and submit it to the source
 themselves until the source has it.
 
 ## When the key goes

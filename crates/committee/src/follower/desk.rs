@@ -107,7 +107,7 @@ impl Desk {
         if self.hints.len() > self.roster.sitting().faults() {
             HINTED
         } else if self.roster.awaited().next().is_some() {
-            PATIENCE
+            2 * PATIENCE
         } else {
             ROUTINE
         }

@@ -20,7 +20,8 @@ use crate::{Finding, Follower, Pace, Signer, follow, follower::BEAT};
 /// A turn's length, in heights of the ordering ledger: a minute or two, since a turn costs a connection to each member.
 const TURN: u64 = 4096;
 const AT_A_TIME: usize = 2;
-const TIMEOUT: Duration = Duration::from_millis(500);
+/// Long enough for a handover to become final: each collector that joins costs a crowded network more.
+const TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How many timeouts must pass before `seat` collects.
 fn rank(seat: Seat, seats: usize, height: Height) -> u32 {
