@@ -52,3 +52,10 @@ so that a supervisor does not restart it in a loop.
 `crates/committee/tests` replaces a whole committee in two steps with no relayer, and restarts a retired validator. On real
 processes, seven validators at 500 messages a second went through two rotations, a newcomer's lost disk and two
 attackers with a clean audit, and the five leavers erased their keys within a few seconds.
+
+With 40 validators it went differently. Replacing 13 at only 300 messages a second stopped two ledgers from finalizing
+for 6.4 s, and the slowest message took 7.3 s (a second run: about 3 s). Small committees had never shown it. The replicas' profile was
+nearly all BLS. Every collector's certificate for a handover has other signers, so the pool took each as new; each copy carries 40 keys to decode and
+13 proofs of possession to check; and the slower the ledger got, the more seats timed out and sent theirs. The pool now holds one copy of a handover,
+the timeout went from 500 ms to 2 s, and a collector repeats itself half as often. The same scenario then had a slowest message of 0.66 s,
+in one run. The three changes were not measured apart, and the machine's load average was above 100 throughout.
