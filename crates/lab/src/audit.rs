@@ -27,6 +27,7 @@ use tidewater_wire::{Network, NodeName};
 pub use examine::{Examined, Examiner};
 pub use findings::{Findings, Promise, Violation};
 pub use holdings::{Carried, Gist, Holdings, Inbox, Kind, Ledger, Ruling, Witness};
+pub use replica::replica_names;
 pub use survey::{standings, survey};
 
 use crate::record::Record;

@@ -83,11 +83,8 @@ pub async fn play(
     let audit = block_in_place(|| audit::judge(network, records, &holdings, &circumstances));
     let audit_s = audit_began.elapsed().as_secs_f64();
 
-    let calendar = Calendar {
-        start_us: record.start_us,
-        measured: record.measured.clone(),
-        recoveries_us: faults.recoveries_us.clone(),
-    };
+    let calendar =
+        Calendar { recoveries_us: faults.recoveries_us.clone(), ..Calendar::of(records) };
     let timings = timings(&host, &honest, scenario.network.ledgers);
     let report = Report {
         seed,

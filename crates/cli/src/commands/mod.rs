@@ -1,6 +1,7 @@
 //! The commands, one to a file. Each has its `Args` and a `run`.
 
 mod attack;
+mod audit;
 mod balance;
 mod bench;
 mod completions;
@@ -8,6 +9,7 @@ mod deploy;
 mod init;
 mod keys;
 mod lanes;
+mod load;
 mod nodes;
 mod notices;
 mod proof;
@@ -60,6 +62,10 @@ pub enum Command {
     Relayer(relayer::Args),
     /// Play a scenario on a network of its own, audit it, and report
     Bench(bench::Args),
+    /// Play a scenario's traffic against a running network
+    Load(load::Args),
+    /// Check what a load was told against what the ledgers hold
+    Audit(audit::Args),
     /// Print a script that completes these commands in your shell
     Completions(completions::Args),
 }
@@ -82,8 +88,10 @@ impl Command {
             Self::Init(args) => init::run(args, out),
             Self::Replica(args) => replica::run(args),
             Self::Validator(args) => validator::run(args),
-            Self::Bench(args) => bench::run(args, out),
             Self::Relayer(args) => relayer::run(args),
+            Self::Bench(args) => bench::run(args, out),
+            Self::Load(args) => load::run(args, out),
+            Self::Audit(args) => audit::run(args, out),
             Self::Completions(args) => completions::run(args, out),
         }
     }

@@ -18,6 +18,13 @@ const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_secs(30);
 const READ_BYTES: u32 = 2 << 20;
 
+/// Every replica of every ledger.
+pub fn replica_names(network: &Network) -> Vec<NodeName> {
+    let of =
+        |ledger| (0..).zip(network.replicas(ledger)).map(move |it| NodeName::Replica(ledger, it.0));
+    network.ledgers().flat_map(of).collect()
+}
+
 #[derive(Clone)]
 pub(super) struct Replica {
     pub(super) name: NodeName,

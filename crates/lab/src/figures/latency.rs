@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 use super::{Spread, Times};
+use crate::record::Record;
 
 const SECOND_US: u64 = 1_000_000;
 
@@ -75,6 +76,21 @@ struct SecondSums {
 }
 
 impl Calendar {
+    /// The calendar of loads that ran together, or one after another. It knows of no fault.
+    pub fn of(records: &[Record]) -> Self {
+        let mut measured = Vec::from_iter(records.iter().flat_map(|it| it.measured.clone()));
+        measured.sort_by_key(|phase| phase.start);
+        measured.dedup_by(|later, earlier| {
+            let overlaps = later.start <= earlier.end;
+            if overlaps {
+                earlier.end = earlier.end.max(later.end);
+            }
+            overlaps
+        });
+        let start_us = records.iter().map(|record| record.start_us).min().unwrap_or(0);
+        Self { start_us, measured, recoveries_us: Vec::new() }
+    }
+
     /// How long the measured phases last together.
     pub fn measured_s(&self) -> f64 {
         self.measured.iter().map(|phase| (phase.end - phase.start) as f64 / 1e6).sum()
