@@ -14,7 +14,8 @@ fn two_shares_of_a_load_pass_the_audit_together_and_neither_is_the_whole() {
         traffic = { accounts = 200, refused = 0.1, invalid = 0.1 }
         phase = [{ seconds = 2, rate = 100 }]";
     fs::write(desk.path("light.toml"), scenario).unwrap();
-    let play = |share| desk.run(&format!("load light.toml --share {share} --of 2 --record {share}"));
+    let play =
+        |share| desk.run(&format!("load light.toml --share {share} --of 2 --record {share}"));
     thread::scope(|scope| {
         scope.spawn(|| play(0));
         play(1);

@@ -63,6 +63,8 @@ pub(super) struct State {
     pub(super) progress: Progress,
     pub(super) lateness: Times,
     pub(super) stopped: bool,
+    /// For each phase that is over, the first tag beyond it.
+    pub(super) phase_ends: Vec<u64>,
 }
 
 impl State {
@@ -72,10 +74,11 @@ impl State {
             return None;
         }
         self.lateness.add(0, late.as_micros() as u64);
+        let tag = self.progress.transactions;
+        self.phase_ends.resize(composed.draft.phase, tag);
         self.progress.transactions += 1;
         self.progress.messages += composed.messages.len() as u64;
-        let count = self.progress.transactions;
-        Some(self.recorder.as_mut().map_or(count, |recorder| recorder.sending(composed)))
+        Some(self.recorder.as_mut().map_or(tag, |recorder| recorder.sending(composed)))
     }
 
     fn told(&mut self, event: &Event, now_us: u64) {
@@ -112,12 +115,12 @@ pub(super) async fn listen(
     scenario: Scenario,
 ) {
     while let Some(Events { at, events }) = events.recv().await {
-        let elapsed = at.saturating_duration_since(start);
-        let now_us = start_us + elapsed.as_micros() as u64;
-        let times = scenario.phase_at(elapsed).map_or(0.0, |phase| phase.traffic.polls);
+        let now_us = start_us + at.saturating_duration_since(start).as_micros() as u64;
+        let phase_ends = state.lock().phase_ends.clone();
         for event in &events {
-            if let Event::Accepted { messages, .. } = event {
-                messages.iter().for_each(|&message| polls.ask(message, times));
+            if let Event::Accepted { tag, messages, .. } = event {
+                let phase = &scenario.phases[phase_ends.partition_point(|end| end <= tag)];
+                messages.iter().for_each(|&message| polls.ask(message, phase.traffic.polls));
             }
         }
         // The sending thread needs the lock too, so it is never held for long.
