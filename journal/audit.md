@@ -46,3 +46,14 @@ one thing at a time.
 Final and applied times come from files that the honest replicas write. They note a block as final when the engine decides it, which is
 before its finality proof exists, so the relay's share errs upwards. So do the percentiles, by a thousandth at most.
 The end-to-end figure needs none of this: it uses the load's clock alone.
+
+## What it costs
+
+Single runs at `81a3076` or just after, on a 32-core machine that others kept at a load average above 100.
+
+| | measured |
+| --- | --- |
+| the load at 20,000 a second (`promise.toml`) | 0.9 cores and 0.3 GB; 52 ms late at p99 |
+| the load at 200,000 a second for 5 s, against ledgers that were down | 5.0 cores; it kept the rate, but was 472 ms late at p99. Reading receipts at that rate was not measured |
+| the audit of 1.0 million messages on 24 replicas (`promise.toml`) | 3.6 s |
+| the audit of 4.9 million messages in batches of 5,000 (`bulk-files.toml`) | 7.6 s |
