@@ -39,7 +39,7 @@ use rand_core::CryptoRng;
 
 pub use api::{Api, service};
 pub use door::{Declined, Relayed, Standing};
-pub use engine::Channel;
+pub use engine::{Channel, Seats};
 pub use failure::Failure;
 pub use peers::Links;
 pub use process::{Config, Front, run, run_with};

@@ -29,6 +29,7 @@ pub struct Args {
 enum Role {
     Validator,
     Relayer,
+    Replica,
 }
 
 fn behaviour(name: &str) -> Result<Behaviour, serde::de::value::Error> {
@@ -41,6 +42,7 @@ pub fn run(args: Args, _: Output) -> anyhow::Result<ExitCode> {
         Role::Relayer => {
             on_one_thread(attack::relayer::run(&config, behaviour, &conspiracy, &tally))?
         }
+        Role::Replica => attack::replica::run(&config, behaviour, &tally)?,
         Role::Validator => {
             on_one_thread(attack::validator::run(&config, behaviour, &conspiracy, &tally))?
         }

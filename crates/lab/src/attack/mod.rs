@@ -5,6 +5,7 @@
 mod conspiracy;
 pub mod forgery;
 pub mod relayer;
+pub mod replica;
 mod tally;
 pub mod validator;
 

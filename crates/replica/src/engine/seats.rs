@@ -63,7 +63,8 @@ impl Seats {
         Some(Self { keys: keys.into(), scheme })
     }
 
-    pub(super) fn scheme(&self) -> &Scheme {
+    /// What signs and checks the engine's votes.
+    pub fn scheme(&self) -> &Scheme {
         &self.scheme
     }
 
@@ -75,7 +76,7 @@ impl Seats {
         (0..).zip(self.keys.iter()).find_map(|(replica, known)| (known == key).then_some(replica))
     }
 
-    /// The decision in a message of [`super::Channel::Certificates`], if it is a true one.
+    /// The decision in a message of [`Certificates`](crate::Channel::Certificates), if it is a true one.
     pub fn read_decision(&self, rng: &mut impl CryptoRng, message: Bytes) -> Option<Decision> {
         match Certificate::decode_cfg(message, &self.scheme.certificate_codec_config()).ok()? {
             Certificate::Finalization(proof) => {
@@ -85,7 +86,7 @@ impl Seats {
         }
     }
 
-    /// The view that a message of [`super::Channel::Votes`] claims.
+    /// The view that a message of [`Votes`](crate::Channel::Votes) claims.
     pub fn claimed_view(message: Bytes) -> Option<View> {
         Vote::<Scheme, sha256::Digest>::decode(message).ok().map(|vote| vote.view().get())
     }

@@ -1,0 +1,43 @@
+//! Byzantine ledger replicas, as real processes on small networks.
+#![allow(clippy::unwrap_used)]
+
+use std::process::Command;
+
+use serde_json::Value;
+
+/// Replica 0 of both ledgers misbehaves throughout. Meanwhile another of ledger 0 loses its disk.
+/// The run passes only if the audit is clean and each attacker did something.
+fn play_beside_a_wiped_replica(behaviour: &str) {
+    let under = tempfile::tempdir().unwrap();
+    let file = under.path().join("scenario.toml");
+    let scenario = format!(
+        "network = {{ ledgers = 2, validators = 4, relayers = 1 }}
+        traffic = {{ accounts = 100, refused = 0.05, invalid = 0.05, polls = 0.2 }}
+        phase = [{{ seconds = 10, rate = 100 }}]
+        fault = [
+            {{ at = 0, do = 'byzantine', who = ['ledger/0..1/0'], behaviour = ['{behaviour}'] }},
+            {{ at = 4, seconds = 1, do = 'kill', who = ['ledger/0/1'], disk = 'empty' }},
+        ]
+        expect.evidence = 0"
+    );
+    std::fs::write(&file, scenario).unwrap();
+    let mut bench = Command::new(env!("CARGO_BIN_EXE_tidewater"));
+    let output = bench.args(["bench", "--json", "--under"]).arg(under.path()).arg(file).output();
+    let report: Value = serde_json::from_slice(&output.unwrap().stdout).unwrap();
+    assert!(report["passed"] == true, "{report:#}");
+}
+
+#[test]
+fn a_leader_with_two_proposals_cannot_fork_its_ledger() {
+    play_beside_a_wiped_replica("equivocate");
+}
+
+#[test]
+fn a_lying_replica_misleads_no_client_validator_relayer_or_peer() {
+    play_beside_a_wiped_replica("lie");
+}
+
+#[test]
+fn a_censor_keeps_nothing_out_of_its_ledger() {
+    play_beside_a_wiped_replica("censor");
+}

@@ -1,0 +1,109 @@
+//! A replica's public service with a liar or a censor at the window.
+
+use futures::{StreamExt, TryStreamExt, stream::BoxStream};
+use tidewater_replica::{Api, Replica};
+use tidewater_wire::pb::ledger_server::{Ledger, LedgerServer};
+use tidewater_wire::tonic::{Request, Response, Status, Streaming, service::Routes};
+use tidewater_wire::{MAX_MESSAGE, async_trait, pb};
+
+use super::censor::Censor;
+use super::lie::{Falsify, Liar};
+
+pub type Frames<T> = BoxStream<'static, Result<T, Status>>;
+type Reply<T> = Result<Response<T>, Status>;
+
+#[derive(Clone)]
+pub enum Clerk {
+    Liar(Liar),
+    Censor(Censor),
+}
+
+impl Clerk {
+    pub fn serving(self, replica: Replica) -> Routes {
+        let booth = Booth { api: Api::start(replica), clerk: self };
+        Routes::new(LedgerServer::new(booth).max_decoding_message_size(MAX_MESSAGE))
+    }
+
+    fn says<T: Falsify>(&self, mut truth: T) -> T {
+        if let Self::Liar(liar) = self {
+            liar.retell(&mut truth);
+        }
+        truth
+    }
+
+    fn streams<T: Falsify + Send + 'static>(&self, truths: Reply<Frames<T>>) -> Reply<Frames<T>> {
+        let clerk = self.clone();
+        Ok(truths?.map(|truths| truths.map_ok(move |truth| clerk.says(truth)).boxed()))
+    }
+}
+
+struct Booth {
+    api: Api,
+    clerk: Clerk,
+}
+
+macro_rules! retold {
+    (calls { $($call:ident($question:ty) -> $answer:ty;)+ }
+     streams { $($stream:ident($request:ty) -> $frame:ty;)+ }) => {
+        #[async_trait]
+        impl Ledger for Booth {
+            type SubmitStream = Frames<pb::Declines>;
+            type FollowStream = Frames<pb::FinalBlock>;
+            type CheckpointsStream = Frames<pb::FinalCheckpoint>;
+            type RelayStream = Frames<pb::RelayVerdict>;
+            type InboundStream = Frames<pb::InboundUpdate>;
+
+            async fn submit(
+                &self,
+                request: Request<Streaming<pb::Transactions>>,
+            ) -> Reply<Self::SubmitStream> {
+                Ok(Response::new(match &self.clerk {
+                    Clerk::Censor(censor) => censor.swallow_transactions(request.into_inner()),
+                    Clerk::Liar(liar) => liar.decline_all(request.into_inner()),
+                }))
+            }
+
+            async fn relay(
+                &self,
+                request: Request<Streaming<pb::RelayRequest>>,
+            ) -> Reply<Self::RelayStream> {
+                match &self.clerk {
+                    Clerk::Censor(censor) => {
+                        Ok(Response::new(censor.swallow_submissions(request.into_inner())))
+                    }
+                    Clerk::Liar(_) => self.clerk.streams(self.api.relay(request).await),
+                }
+            }
+
+            $(async fn $call(&self, request: Request<$question>) -> Reply<$answer> {
+                Ok(self.api.$call(request).await?.map(|truth| self.clerk.says(truth)))
+            })+
+
+            $(async fn $stream(&self, request: Request<$request>) -> Reply<Frames<$frame>> {
+                self.clerk.streams(self.api.$stream(request).await)
+            })+
+        }
+    };
+}
+
+retold! {
+    calls {
+        lookup(pb::LookupRequest) -> pb::LookupReply;
+        account(pb::AccountRequest) -> pb::AccountReply;
+        balances(pb::BalancesRequest) -> pb::BalancesReply;
+        contract(pb::ContractRequest) -> pb::ContractReply;
+        notices(pb::NoticesRequest) -> pb::NoticesReply;
+        status(pb::StatusRequest) -> pb::StatusReply;
+        final_at(pb::FinalAtRequest) -> pb::FinalAtReply;
+        consistency(pb::ConsistencyRequest) -> pb::ConsistencyReply;
+        read(pb::ReadRequest) -> pb::ReadReply;
+        handovers(pb::HandoversRequest) -> pb::HandoversReply;
+        claim(pb::ClaimRequest) -> pb::ClaimReply;
+        evidence(pb::EvidenceRequest) -> pb::EvidenceReply;
+    }
+    streams {
+        follow(pb::FollowRequest) -> pb::FinalBlock;
+        checkpoints(pb::CheckpointsRequest) -> pb::FinalCheckpoint;
+        inbound(pb::InboundRequest) -> pb::InboundUpdate;
+    }
+}

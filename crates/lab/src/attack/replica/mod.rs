@@ -1,0 +1,35 @@
+//! Byzantine ledger replicas. Each is a whole honest replica, with its key and its disk, behind a
+//! front that changes what it says to its peers or to the world.
+
+mod booth;
+mod censor;
+mod equivocate;
+mod lie;
+
+use std::path::Path;
+
+use anyhow::{Result, bail};
+use censor::Censor;
+use equivocate::Equivocator;
+use lie::Liar;
+use tidewater_replica::{Config, run_with};
+use tidewater_wire::{Network, keyfile};
+
+use super::Tally;
+use crate::scenario::Behaviour;
+
+/// Takes the place of the replica that `config` describes, until it fails.
+pub fn run(config: &Path, behaviour: Behaviour, tally: &Path) -> Result<()> {
+    let (config, tally) = (Config::load(config)?, Tally::start(tally));
+    let (network, key) = (Network::load(&config.network)?, keyfile::read_signing_key(&config.key)?);
+    let genesis = network.genesis();
+    let failure = match behaviour {
+        Behaviour::Equivocate => {
+            run_with(&config, &Equivocator::new(genesis, config.ledger, &key, tally)?)
+        }
+        Behaviour::Lie => run_with(&config, &Liar::new(key, tally)),
+        Behaviour::Censor => run_with(&config, &Censor(tally)),
+        other => bail!("a replica cannot behave as `{other}`"),
+    };
+    Err(failure.into())
+}
