@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_books::Block;
-use tidewater_proof::{Decode, Height};
+use tidewater_proof::{Decode, Digest, Height};
 use tidewater_store::transfer;
 use tokio::sync::{Semaphore, mpsc};
 
@@ -64,9 +64,7 @@ impl Router {
             }
             Frame::Gossip(transactions) => self.node.on_gossip(transactions, Origin::Peer(peer)),
             Frame::Block(block) => self.on_block(peer, Arc::unwrap_or_clone(block)),
-            Frame::Wanted(digest) => {
-                let _ = self.orderer.try_send(Arrival::Wanted(peer, digest));
-            }
+            Frame::Wanted(digest) => self.send_block(peer, digest),
             Frame::Signature { height, signature, again } => {
                 if again && height <= self.node.sealed_height() {
                     self.send_proof(peer, height);
@@ -105,6 +103,17 @@ impl Router {
             Err(refusal) => tracing::debug!(peer, %refusal, "a peer sent a false block"),
         };
         if is_heavy { self.chore(peer, offer) } else { offer(&self.node) }
+    }
+
+    /// The orderer forgets a block once it is executed. But until a quorum has executed it there is
+    /// no finality proof to catch up by, so those whom its leader left out must get it from here.
+    fn send_block(&self, peer: u16, digest: Digest) {
+        let orderer = self.orderer.clone();
+        self.chore(peer, move |node| match node.store.block(&digest) {
+            Ok(Some(block)) => node.peers.send([peer], &Frame::Block(block.into())),
+            Ok(None) => drop(orderer.try_send(Arrival::Wanted(peer, digest))),
+            Err(error) => node.fail(error),
+        });
     }
 
     fn send_proof(&self, peer: u16, height: Height) {
