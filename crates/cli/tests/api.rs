@@ -141,7 +141,7 @@ fn a_ledger_brings_a_handovers_finality_back_into_its_books_unasked() {
     let _up = desk.up(SMALL);
     let (network, mut client) = connect(&desk, &runtime);
     let (genesis, ledger) = (network.genesis(), LedgerId(0));
-    let faucet = Site::open(&desk.path(".tidewater")).unwrap().faucet().unwrap();
+    let faucet = Site::open(desk.path(".tidewater")).unwrap().faucet().unwrap();
     let mut recovery = Recovery::new(ledger, Epoch(0), genesis.committee.clone());
     for index in 0..genesis.ledgers[0].governor_quorum {
         recovery.approve(genesis.network, index, &faucet.governor(ledger, index));

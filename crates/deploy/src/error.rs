@@ -29,7 +29,7 @@ pub enum Error {
     #[error("there is no network in {}: start one with `tidewater up`, or name its folder with --dir", .0.display())]
     NoNetwork(PathBuf),
 
-    #[error("{} is not empty: choose another folder, or remove this one if its keys and data may be lost", .0.display())]
+    #[error("{} holds a network already: choose another folder, or remove this one if its keys and data may be lost", .0.display())]
     Occupied(PathBuf),
 
     #[error("{} holds no folder for the host `{name}`: copy hosts/{name} there from where `tidewater init` ran", folder.display())]
