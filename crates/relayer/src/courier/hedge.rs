@@ -10,11 +10,13 @@ use super::backlog::first_of;
 
 /// Above an upload, a block and the report of it, on links of 110 ms each way.
 const LIVE: Duration = Duration::from_millis(400);
-/// For a backlog, where the destination's own hedge on claims should act first, and for a
-/// destination that the last rescue did not move.
+/// For a backlog, where the destination's own hedge on claims should act first, for a destination
+/// that says it holds the next message, and for one that the last rescue did not move.
 const PATIENT: Duration = Duration::from_secs(1);
-/// How many messages the cursor must pass within a hedge, and how many a first rescue carries.
+/// How many messages the cursor must pass within a hedge.
 const STRIDE: u64 = 2048;
+/// How many messages a rescue carries until one has been needed.
+const PROBE: u64 = 32;
 const MAX_RESCUE: u64 = 256 * STRIDE;
 /// A rescue says nothing about the next one after this long.
 const MEMORY: Duration = Duration::from_secs(4);
@@ -38,23 +40,24 @@ pub(super) struct Hedge {
 impl Hedge {
     /// The part of `awaited` to carry now whoever has claimed it, if the hedge has run out.
     ///
-    /// After a rescue that was needed the next is four times as large, since the grants must be bad.
+    /// After a rescue that was needed the next is much larger, since the grants must be bad.
     /// To a destination that is down, or only slow, they stay small.
     pub fn rescue(
         &mut self,
         now: Duration,
         awaited: Range<Sequence>,
-        draining: bool,
+        patient: bool,
     ) -> Option<Range<Sequence>> {
         let cursor = awaited.start;
         let fresh = (!awaited.is_empty()).then(|| (first_of(awaited.clone(), STRIDE).end, now));
         self.goal = self.goal.filter(|(goal, _)| cursor < *goal).or(fresh);
         let (_, since) = self.goal?;
-        if now < since + if draining || self.is_stuck_at(cursor) { PATIENT } else { LIVE } {
+        if now < since + if patient || self.is_stuck_at(cursor) { PATIENT } else { LIVE } {
             return None;
         }
         let worked = self.last.filter(|last| last.was_needed && now < last.at + MEMORY);
-        let messages = worked.map_or(STRIDE, |last| MAX_RESCUE.min(last.messages * 4));
+        let messages =
+            worked.map_or(PROBE, |last| (last.messages * 4).clamp(4 * STRIDE, MAX_RESCUE));
         self.last = Some(Rescue { at: now, cursor, messages, was_needed: false });
         self.goal = fresh;
         Some(first_of(awaited, messages))

@@ -23,6 +23,8 @@ pub(super) struct Route {
     standing: Option<InboundLane>,
     /// All before it is applied, uploaded, or about to be read.
     sent: Sequence,
+    /// The destination has said that it holds all before it.
+    held: Sequence,
     /// Whether the messages after `sent` are shared out by claims.
     draining: bool,
     acknowledge_at: Option<Duration>,
@@ -38,6 +40,7 @@ impl Route {
             certified: None,
             standing: None,
             sent: Sequence(0),
+            held: Sequence(0),
             draining: false,
             acknowledge_at: None,
             recent: Recent::default(),
@@ -86,6 +89,10 @@ impl Route {
 
     pub fn on_verdict(&mut self, sequences: &Range<Sequence>, verdict: &Relayed) {
         self.backlog.on_verdict(sequences.end);
+        let adjoins = sequences.start <= self.held.max(self.awaited().start);
+        if adjoins && matches!(verdict, Relayed::Taken | Relayed::Redundant) {
+            self.held = self.held.max(sequences.end);
+        }
         if *verdict == Relayed::Taken && self.hedge.on_taken(sequences) {
             self.backlog.count_as_lost();
         }
@@ -110,7 +117,7 @@ impl Route {
         let admitted = self.certified.clone().filter(|(certified, _)| self.admits(certified));
         let Some((certified, head)) = admitted else { return };
 
-        let rescue = self.hedge.rescue(now, self.awaited(), self.draining);
+        let rescue = self.hedge.rescue(now, self.awaited(), self.draining || cursor < self.held);
         if rescue.is_some() {
             self.start_again(cursor);
         }
@@ -135,7 +142,7 @@ impl Route {
     }
 
     fn start_again(&mut self, cursor: Sequence) {
-        self.sent = cursor;
+        (self.sent, self.held) = (cursor, cursor);
         self.backlog.abandon();
     }
 

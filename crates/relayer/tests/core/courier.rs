@@ -126,7 +126,7 @@ fn a_slow_destination_is_not_buried_in_second_uploads() {
     stage.mood = Mood::Slow;
     stage.publish(100_000);
     stage.run(10 * SECOND);
-    let probes = 8 * 10 * 2048;
+    let probes = 8 * 10 * 32;
     assert!(stage.uploaded_messages() <= 100_000 + probes, "{}", stage.uploaded_messages());
 }
 
@@ -152,7 +152,7 @@ fn a_destination_that_is_down_gets_only_probes() {
     stage.mood = Mood::Down;
     stage.publish(BACKLOG);
     stage.run(20 * SECOND);
-    assert!(stage.uploaded_messages() <= 20 * 2048);
+    assert!(stage.uploaded_messages() <= 20 * 32);
     stage.mood = Mood::Honest;
     assert!(stage.drain() < SECOND);
 }
