@@ -41,11 +41,14 @@ validator's identity, so one piece of code (`follower/`) serves relayers and the
 Two seats collect at a time, in turns of 4,096 heights, since a turn costs 40 handshakes. They take votes in
 batches five times a second and certify only the highest. Deliveries do not wait for them.
 
-"More after a timeout" is done differently from the first design. A standby that watches the collectors must
-verify what they serve, or it can be lulled. Instead any validator collects while somebody reads its certificates, so
-the timeout is the reader's: it asks another. Only for a handover, where the source is the judge, do two more seats
-join in every two seconds. The price: when both seats in turn are dead and nobody asks, the committee makes no certificates
-of its own; and a stranger can make every validator collect, at that slow pace.
+Two more seats join in after each two seconds in which nobody before them served a valid, fresh certificate, until
+14 have: one of those is honest. A standby costs one signature check in that time, or one for each collector that answers at once.
+
+The first version had no standbys. Any validator collected while somebody read its certificates, which left the timeout to the
+reader and looked simpler. The `flood` attacker then read everybody's. All 27 honest validators collected, each paid for
+the garbage senders, each found its own evidence and each asked everybody to line up: with 13 attackers of all kinds, at 300
+messages a second, the median from final to applied was 1.2 s. A stranger must not choose who works. With standbys the same scenario's median was 68 ms, though the
+machine's load average had also fallen, from about 130 to 60, and each is one run.
 
 ## Lining up
 

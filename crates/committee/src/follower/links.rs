@@ -94,7 +94,7 @@ async fn listen(
     routes: Arc<Routes>,
     asks: broadcast::Receiver<pb::SignRequest>,
 ) {
-    let largest_frame = FRAME_ITEMS * (512 + 48 * routes.ledgers);
+    let largest_frame = super::largest_frame(routes.ledgers);
     // What a throttled stream has sent ahead waits in our memory.
     let channel = dialer.with_window((4 * largest_frame) as u32).channel(&contact);
     let client = ValidatorClient::new(channel).max_decoding_message_size(largest_frame);

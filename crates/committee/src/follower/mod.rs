@@ -22,6 +22,11 @@ pub(crate) const BEAT: Duration = Duration::from_millis(200);
 /// The most votes or certificates in one frame.
 pub(crate) const FRAME_ITEMS: usize = 128;
 
+/// The most bytes in one frame, in a network of so many ledgers.
+pub(crate) fn largest_frame(ledgers: usize) -> usize {
+    FRAME_ITEMS * (512 + 48 * ledgers)
+}
+
 /// Whether a follower spends CPU to save time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pace {

@@ -95,10 +95,6 @@ impl Bulletin {
         self.board.borrow().newest.get(&source).map(|(height, _)| *height)
     }
 
-    pub fn has_readers(&self) -> bool {
-        !self.connections.lock().is_empty()
-    }
-
     /// Frames of items, unless `connection` is reading already.
     pub fn read(
         &self,

@@ -10,6 +10,7 @@ mod dossier;
 mod growth;
 mod retirement;
 mod service;
+mod standby;
 mod turns;
 mod voter;
 
@@ -35,7 +36,7 @@ use tidewater_wire::{
     serve,
     tonic::service::Routes,
 };
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use voter::Voter;
 
 use crate::{Journal, JournalError, JournalFile, Signer, journal_length};
@@ -122,10 +123,15 @@ pub async fn run(
     let routes = Routes::new(service.max_decoding_message_size(LARGEST_REQUEST));
     let member = node.clone();
     let serving = serve(listener, &identity, routes, limits(), move |it| member.is_member(it));
+    let missed = watch::Sender::new(0);
     let failure = async {
         tokio::try_join!(
             async { node.voter.publish(journal).await.map_err(Error::file(&journal_path)) },
-            async { turns::take_turns(node.clone(), dialer).await.map_err(Error::file(&evidence)) },
+            async {
+                turns::take_turns(node.clone(), &dialer, missed.subscribe())
+                    .await
+                    .map_err(Error::file(&evidence))
+            },
             async {
                 retirement::await_and_erase(&node, &config)
                     .await
@@ -141,6 +147,7 @@ pub async fn run(
         tokio::join!(
             serving,
             node.watch_sources(&metrics),
+            standby::stand_by(&node, &dialer, &missed),
             node.dossier.pass_on(&node.destinations)
         )
     };

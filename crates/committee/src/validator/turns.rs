@@ -1,15 +1,15 @@
 //! When a validator collects, and what it does with what it finds.
 //!
-//! Two seats collect at a time, for a turn of many heights. Any other joins in while somebody reads its
-//! certificates, so a reader whose collector is mute only has to ask another. While a handover awaits
-//! its certificate, two more seats join in after each timeout.
+//! Two seats collect at a time, for a turn of many heights. Two more join in after each timeout in which
+//! none before them serves a certificate, or a handover's certificate has not reached its source.
 //! Nothing depends on validators agreeing whose turn it is: a certificate proves itself.
 
 use std::{io, sync::Arc, time::Duration};
 
-use tidewater_proof::{Encode, Height, LedgerId, Seat, Submission};
+use tidewater_proof::{Encode, Height, LedgerId, Member, Seat, Submission};
 use tidewater_wire::Dialer;
 use tokio::{
+    sync::watch,
     task::JoinSet,
     time::{Instant, MissedTickBehavior, interval},
 };
@@ -21,7 +21,7 @@ use crate::{Finding, Follower, Pace, Signer, follow, follower::BEAT};
 const TURN: u64 = 4096;
 const AT_A_TIME: usize = 2;
 /// Long enough for a handover to become final: each collector that joins costs a crowded network more.
-const TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How many timeouts must pass before `seat` collects.
 fn rank(seat: Seat, seats: usize, height: Height) -> u32 {
@@ -35,8 +35,22 @@ fn rank_for(signer: &Signer, source: LedgerId, height: Height) -> Option<u32> {
     Some(rank(committee.seat_of(&signer.public_key())?, committee.len(), height))
 }
 
+/// Whom this validator stands by for. Nobody, if so many are ahead of it that one must be honest.
+pub(super) fn ahead_of(signer: &Signer, ordering: LedgerId) -> Option<Vec<Member>> {
+    let height = signer.newest(ordering).map(|newest| newest.height).unwrap_or_default();
+    let own = rank_for(signer, ordering, height)?;
+    let (_, committee) = signer.roster(ordering)?.serving().next()?;
+    let ahead = committee.seats().filter(|&seat| rank(seat, committee.len(), height) < own);
+    let ahead: Vec<_> = ahead.filter_map(|seat| committee.member(seat).cloned()).collect();
+    (ahead.len() <= committee.faults()).then_some(ahead)
+}
+
 /// Collects whenever it should, until the disk fails.
-pub(super) async fn take_turns(node: Arc<Node>, dialer: Dialer) -> io::Result<()> {
+pub(super) async fn take_turns(
+    node: Arc<Node>,
+    dialer: &Dialer,
+    missed: watch::Receiver<u32>,
+) -> io::Result<()> {
     let mut clock = interval(BEAT);
     clock.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut follower: Option<Follower> = None;
@@ -46,7 +60,7 @@ pub(super) async fn take_turns(node: Arc<Node>, dialer: Dialer) -> io::Result<()
         let finding = async { follower.as_mut()?.next().await };
         tokio::select! {
             _ = clock.tick() => {
-                if !is_due(&node, &mut settled_at) {
+                if !is_due(&node, *missed.borrow(), &mut settled_at) {
                     follower = None;
                 } else if follower.is_none() {
                     let (genesis, sources) = (node.genesis.clone(), node.sources.clone());
@@ -73,7 +87,7 @@ pub(super) async fn take_turns(node: Arc<Node>, dialer: Dialer) -> io::Result<()
 }
 
 /// Whether to collect now. Notes in `settled_at` when no handover last awaited its certificate.
-fn is_due(node: &Node, settled_at: &mut Instant) -> bool {
+fn is_due(node: &Node, missed: u32, settled_at: &mut Instant) -> bool {
     let ordering = node.genesis.ordering;
     let due = node.voter.with_signer(|signer| {
         let height = signer.newest(ordering).map(|newest| newest.height).unwrap_or_default();
@@ -85,9 +99,9 @@ fn is_due(node: &Node, settled_at: &mut Instant) -> bool {
             *settled_at = Instant::now();
         }
         let ranks = awaiting.chain([ordering]).filter_map(|it| rank_for(signer, it, height));
-        Some(TIMEOUT * ranks.min()? <= settled_at.elapsed())
+        Some(TIMEOUT * ranks.min()? <= settled_at.elapsed().max(TIMEOUT * missed))
     });
-    due == Some(true) || node.certificates.has_readers()
+    due == Some(true)
 }
 
 #[cfg(test)]

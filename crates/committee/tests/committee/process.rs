@@ -177,7 +177,7 @@ async fn a_validator_out_of_turn_serves_certificates_when_those_in_turn_are_dead
         stop(in_turn).await;
     }
     let tip = site.send(1);
-    let client = site.client(4);
+    let client = site.client(2);
     let mut certificates = resume(move || {
         let mut client = client.clone();
         async move { client.certificates(pb::CertificatesRequest {}).await }

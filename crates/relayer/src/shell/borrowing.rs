@@ -1,37 +1,36 @@
 //! Takes certificates from validators' own collectors while this relayer's makes none, as when it
 //! cannot reach a quorum. They come a few times a second, so this is slower than collecting.
-//! Believes no lender: each certificate is verified, and a lender is soon changed.
+//! Listens to every member, since only a few collect at a time. Believes none: each certificate is verified.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use tidewater_proof::{Certificate, Decode, Member};
+use tidewater_proof::{Certificate, Decode};
 use tidewater_wire::{
-    Contact, Dialer,
+    Channel, Contact, Dialer,
     pb::{CertificatesRequest, validator_client::ValidatorClient},
 };
 use tokio::{
     task::spawn_blocking,
-    time::{Instant, sleep, sleep_until, timeout},
+    time::{sleep, timeout},
 };
 
 use super::{Context, News};
 
-/// How long a final checkpoint may lack a certificate, and a lender may be silent.
+/// How long a final checkpoint may lack a certificate, and how long a bad lender is shunned.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// The longest that one lender is heard, since it may be serving some sources and not others.
-const TENURE: Duration = Duration::from_secs(4);
-/// They start evenly spread over the seats, so that no one block of seats holds them all.
-const LENDERS: usize = 3;
 
 pub(super) async fn borrow(context: Arc<Context>, dialer: Dialer) {
     loop {
         if is_starved(&context).await {
             tracing::info!("too few votes arrive: asking validators for their certificates");
-            let lenders = (0..LENDERS).map(|place| hear_in_turn(&context, &dialer, place));
+            let committee = context.sitting();
+            let channels =
+                committee.members().iter().map(|it| dialer.channel(&Contact::of_member(it)));
+            let lenders = channels.map(|lender| keep_hearing(&context, lender));
             tokio::select! {
                 _ = join_all(lenders) => {}
-                () = async { while is_starved(&context).await {} } => {}
+                () = async { while is_starved(&context).await && context.sitting() == committee {} } => {}
             }
         }
     }
@@ -44,25 +43,21 @@ async fn is_starved(context: &Context) -> bool {
     context.progress.iter().zip(finalized).any(|(it, then)| *it.collected.borrow() < then)
 }
 
-async fn hear_in_turn(context: &Context, dialer: &Dialer, place: usize) {
-    for turn in 0.. {
-        let committee = context.sitting();
-        let lender =
-            &committee.members()[(turn + place * committee.len() / LENDERS) % committee.len()];
-        let earliest_next = Instant::now() + PATIENCE / 10;
-        timeout(TENURE, hear(context, dialer, lender)).await.ok();
-        sleep_until(earliest_next).await;
+async fn keep_hearing(context: &Context, lender: Channel) {
+    loop {
+        hear(context, lender.clone()).await;
+        sleep(PATIENCE).await;
     }
 }
 
-/// Ends when the lender falls silent, repeats itself or lies.
-async fn hear(context: &Context, dialer: &Dialer, lender: &Member) -> Option<()> {
-    let mut validator = ValidatorClient::new(dialer.channel(&Contact::of_member(lender)));
+/// Ends when the lender repeats itself or lies.
+async fn hear(context: &Context, lender: Channel) -> Option<()> {
+    let mut validator = ValidatorClient::new(lender);
     let opening = timeout(PATIENCE, validator.certificates(CertificatesRequest {}));
     let mut batches = opening.await.ok()?.ok()?.into_inner();
     let mut heard = BTreeMap::new();
     loop {
-        let batch = timeout(PATIENCE, batches.message()).await.ok()?.ok()??;
+        let batch = batches.message().await.ok()??;
         (!batch.certificates.is_empty()).then_some(())?;
         for bytes in batch.certificates {
             let certificate = Certificate::from_bytes(bytes).ok()?;

@@ -52,7 +52,7 @@ fn variant(vote: &Vote, index: u64) -> Vote {
     Vote { checkpoint, ..*vote }
 }
 
-/// Makes `member` collect out of turn, and asks it to sign heights that it must look up first.
+/// Holds a stream of `member` open unread, and asks it to sign heights that it must look up first.
 async fn pester(impostor: &Impostor, member: &Member, newest: &watch::Sender<Option<Vote>>) {
     let mut client = ValidatorClient::new(impostor.dialer.channel(&Contact::of_member(member)));
     let mut certificates = None;
