@@ -170,7 +170,10 @@ fn check_fit(network: &Network, scenario: &Scenario, share: Share) -> anyhow::Re
     let funded = ledgers.iter().map(|ledger| ledger.accounts).min().unwrap_or(0);
     ensure!(funded >= accounts, "the scenario needs {accounts} accounts a ledger, not {funded}");
     ensure!(share.index < share.of, "shares are numbered from 0 to one less than their count");
-    ensure!(accounts >= u64::from(share.of), "each share needs an account of its own on each ledger");
+    ensure!(
+        accounts >= u64::from(share.of),
+        "each share needs an account of its own on each ledger"
+    );
     for Phase { name, traffic, .. } in &scenario.phases {
         let fitting = compose::batch(traffic);
         if fitting < traffic.batch {

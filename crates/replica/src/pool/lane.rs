@@ -18,6 +18,9 @@ const MAX_HELD: usize = 256;
 const MAX_BYTES: usize = 48 << 20;
 /// How long a claimed chunk is left to its first claimant.
 const HEDGE: Duration = Duration::from_millis(400);
+/// Only so many chunks from the cursor on are ever granted twice. A later one delays nothing yet,
+/// and its claimant may only be slow.
+const URGENT: u64 = 6;
 
 /// Whether a delivery is worth checking. Decided before any cryptography.
 #[derive(Debug, PartialEq, Eq)]
@@ -134,7 +137,10 @@ impl Lane {
             .take(if is_crowded { 1 } else { usize::MAX })
             .filter_map(|(chunk, range)| match self.claims.get(&chunk) {
                 None => Some((0, chunk, range)),
-                Some(&(since, grants)) => (now >= since + HEDGE).then_some((grants, chunk, range)),
+                Some(&(since, grants)) => {
+                    let is_urgent = chunk < self.cursor.0 / CHUNK + URGENT;
+                    (is_urgent && now >= since + HEDGE).then_some((grants, chunk, range))
+                }
             })
             .min_by_key(|(grants, chunk, _)| (*grants, *chunk))?;
         let (_, grants) = self.claims.entry(chunk).or_insert((now, 0));
