@@ -28,6 +28,8 @@ const POLL: Duration = Duration::from_millis(200);
 const STATUS_PATIENCE: Duration = Duration::from_secs(2);
 const TRANSFER_PATIENCE: Duration = Duration::from_secs(2);
 const TEND: Duration = Duration::from_secs(1);
+/// How much longer everything is kept while governors may need it to repair a forged lane.
+const DISPUTE_MS: u64 = 24 * 60 * 60 * 1000;
 /// Further behind a snapshot than this, fetching it is quicker than executing the blocks.
 const FAR_BEHIND: u64 = 1000;
 
@@ -165,7 +167,9 @@ pub async fn tend(context: impl Runtime, node: Arc<Node>) -> Result<(), Failure>
         context.sleep(TEND).await;
         // The earlier of two clocks, so that one which has leapt ahead prunes nothing too soon.
         let now_ms = node.peers.time_ms(&context).min(node.executed.borrow().time_ms);
-        node.store.prune(now_ms)?;
+        let long_ago_ms = now_ms.saturating_sub(DISPUTE_MS);
+        let is_disputed = node.books.read().trust().is_disputed_since(long_ago_ms);
+        node.store.prune(if is_disputed { long_ago_ms } else { now_ms })?;
         if node.is_voting() {
             let asker = Asker { clock: &context, peers: &node.peers };
             transfer::backfill(&node.store, &asker, node.genesis(), node.peers.me(), now_ms)

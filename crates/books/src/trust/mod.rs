@@ -72,6 +72,14 @@ impl Trust {
         &self.docket.evidence
     }
 
+    /// Whether governors may still need old messages: a lane to or from here is frozen, or this
+    /// ledger replaced its committee at `time_ms` or later, and others may have yet to adopt that.
+    pub fn is_disputed_since(&self, time_ms: u64) -> bool {
+        self.clients.iter().any(LightClient::is_frozen)
+            || self.tenure.is_disgraced
+            || self.tenure.last_decree().is_some_and(|decree| decree.time_ms >= time_ms)
+    }
+
     /// Whether `submission` would change anything if it came first in the next block.
     pub fn wants(
         &self,
@@ -185,10 +193,11 @@ impl Trust {
         }
         let source = conviction.source();
         let froze = self.client(source).is_ok_and(|client| client.freeze(&conviction));
-        let filed = self.docket.file(evidence, &conviction, froze);
+        let disgraced = source == self.charter.ledger && self.tenure.disgrace(&conviction);
+        let filed = self.docket.file(evidence, &conviction, froze || disgraced);
         entries.extend(filed.then(|| Entry::Convicted { source, evidence: evidence.id() }));
         entries.extend(froze.then_some(Entry::Frozen { source }));
-        Ok(filed || froze)
+        Ok(filed || froze || disgraced)
     }
 
     fn client(&mut self, source: LedgerId) -> Result<&mut LightClient, Refusal> {

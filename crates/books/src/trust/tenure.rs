@@ -2,8 +2,8 @@
 //! epoch. Each ending is kept for ever with what proves it, since that cannot be made again.
 
 use tidewater_proof::{
-    Authority, Certificate, Committee, Epoch, Finality, Genesis, Handover, Header, Recovery,
-    Refusal, Signature, Succession, canonical,
+    Authority, Certificate, Committee, Conviction, Epoch, Finality, Genesis, Handover, Header,
+    Recovery, Refusal, Signature, Succession, canonical,
 };
 
 use crate::Verifier;
@@ -50,9 +50,11 @@ pub(super) struct Tenure {
     considered: u64,
     /// What the block in hand has decided.
     chosen: Option<(Committee, Option<Decree>)>,
+    /// Whether evidence has frozen this ledger's outbound lanes since its last decree.
+    pub is_disgraced: bool,
 }
 
-canonical!(struct Tenure { endings, considered, chosen });
+canonical!(struct Tenure { endings, considered, chosen, is_disgraced });
 
 impl Tenure {
     pub fn epoch(&self) -> Epoch {
@@ -62,6 +64,16 @@ impl Tenure {
     /// The committee of `epoch`, which has begun.
     pub fn committee<'a>(&'a self, epoch: Epoch, genesis: &'a Genesis) -> &'a Committee {
         self.endings[..epoch.0 as usize].last().map_or(&genesis.committee, |ending| &ending.next)
+    }
+
+    pub fn last_decree(&self) -> Option<&Header> {
+        self.endings.iter().rfind(|ending| ending.decree.is_some()).map(|ending| &ending.header)
+    }
+
+    /// Takes note of a conviction about this ledger, and says whether it is the first to freeze.
+    pub fn disgrace(&mut self, conviction: &Conviction) -> bool {
+        let is_current = conviction.recovered() >= self.last_decree().map(|decree| decree.height);
+        conviction.freezes() && is_current && !std::mem::replace(&mut self.is_disgraced, true)
     }
 
     pub fn succeed(&mut self, succession: &Succession, genesis: &Genesis) -> Result<(), Refusal> {
@@ -112,6 +124,7 @@ impl Tenure {
     /// Begins the next epoch, if [`close`](Self::close) made `header` a handover.
     pub fn record(&mut self, header: &Header) {
         if let Some((next, decree)) = self.chosen.take() {
+            self.is_disgraced &= decree.is_none();
             let header = header.clone();
             self.endings.push(Ending { header, next, finality: None, certificate: None, decree });
         }
