@@ -40,6 +40,16 @@ canonical!(enum Submission {
 });
 
 impl Submission {
+    /// The certificate that it asks a ledger to believe, if any.
+    pub fn certificate(&self) -> Option<&Certificate> {
+        match self {
+            Self::Delivery(delivery) => Some(&delivery.certificate),
+            Self::Acknowledgement(certificate) => Some(certificate),
+            Self::Handover(handover) => handover.certificate(),
+            _ => None,
+        }
+    }
+
     /// A digest of everything but a delivery's bodies: see [`Delivery::id`].
     pub fn id(&self) -> Digest {
         match self {

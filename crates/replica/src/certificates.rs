@@ -9,13 +9,19 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use tidewater_proof::{Certificate, Certified, Committee, Digest, Encode, Refusal};
 
+use crate::witness::Witness;
+
 const REMEMBERED: usize = 2048;
 
 type Key = (Digest, Digest);
 type Verdict = Arc<OnceLock<Result<Certified, Refusal>>>;
 
 #[derive(Default)]
-pub struct Certificates(Mutex<Recent>);
+pub struct Certificates {
+    recent: Mutex<Recent>,
+    /// Sees each certificate that verifies, wherever it was met.
+    pub witness: Witness,
+}
 
 #[derive(Default)]
 struct Recent {
@@ -30,8 +36,9 @@ impl Certificates {
         committee: &Committee,
     ) -> Result<Certified, Refusal> {
         let key = (Digest::of(&certificate.to_bytes()), committee.digest());
-        let verdict = self.0.lock().entry(key);
-        verdict.get_or_init(|| certificate.verify(committee)).clone()
+        let verdict = self.recent.lock().entry(key);
+        let verify = || certificate.verify(committee).inspect(|it| self.witness.see(it, committee));
+        verdict.get_or_init(verify).clone()
     }
 }
 

@@ -142,12 +142,18 @@ impl Replica {
 
     /// Takes a submission for a coming block. `standing` belongs to the connection that brought it.
     pub async fn relay(&self, submission: Submission, standing: &mut Standing) -> Relayed {
-        if let Some(known) = self.look_up(&submission) {
+        let witness = &self.node.certificates.witness;
+        let suspects = submission.certificate().and_then(|it| witness.suspects(&it.checkpoint));
+        if let (Some(known), None) = (self.look_up(&submission), &suspects) {
             return known;
         }
         let _turn = self.turns.wait(*standing).await;
         let replica = self.clone();
         let outcome = self.node.workers.run(move || {
+            // However stale or untimely its cargo, a certificate that contradicts another is checked.
+            if let Some((certificate, committee)) = submission.certificate().zip(suspects) {
+                replica.node.certificates.verify(certificate, &committee)?;
+            }
             let known = replica.look_up(&submission);
             known.map_or_else(|| take(&replica.node, submission), Ok)
         });

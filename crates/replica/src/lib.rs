@@ -30,6 +30,7 @@ mod process;
 mod replica;
 mod router;
 mod seal;
+mod witness;
 mod workers;
 
 use std::time::UNIX_EPOCH;

@@ -118,6 +118,8 @@ impl Replica {
         context.child("gossip").spawn(|_| gossip);
         let endings = crate::endings::keep_finality(node.clone());
         context.child("endings").spawn(|_| endings);
+        let testimony = crate::witness::testify(node.clone());
+        context.child("witness").spawn(|_| testimony);
         let life = context.child("life").spawn(|context| live(context, node, seats, inbox));
         let failure = async move {
             tokio::select! {

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use futures::StreamExt;
-use tidewater_proof::{Height, LedgerId, Submission};
+use tidewater_proof::{Height, LedgerId};
 use tidewater_wire::{Reliance, Source, Unanswered};
 use tokio::{
     sync::watch,
@@ -104,13 +104,7 @@ async fn is_borne_out(context: &Context, destination: LedgerId, reliance: Relian
 
 async fn show(context: &Context, destination: LedgerId, height: Height) -> Result<(), Unanswered> {
     for submission in context.destination(destination).submissions(height).await? {
-        let certificate = match submission {
-            Submission::Delivery(delivery) => Some(delivery.certificate),
-            Submission::Acknowledgement(certificate) => Some(certificate),
-            Submission::Handover(handover) => handover.certificate().cloned(),
-            _ => None,
-        };
-        if let Some(certificate) = certificate.map(Box::new) {
+        if let Some(certificate) = submission.certificate().cloned().map(Box::new) {
             context.watch.send(News::Accepted { certificate, destination, height }).await.ok();
         }
     }
