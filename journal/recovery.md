@@ -20,6 +20,23 @@ from, and freezes only a client that has adopted no later one.
 **The messages that forgeries displaced.** Forged messages use up sequence numbers. If the cursor stays, the true
 messages with those numbers are trimmed as already applied, and if the forger ran a million ahead, so are the next
 million. Moving it back automatically would need the client to know which were forged, and it cannot. So the
-adoption says where to resume, and the destination's governors sign that. It can only move back, so nothing is
-skipped. The cost is that "once" now rests on their choice, that a sequence number can have two receipts, and that
-the source must still hold the displaced messages, which the destination's own count had told it to forget.
+adoption says which, and the destination's governors sign that. The cursor can only move back, so nothing is skipped.
+
+**A wrong first answer: one place to resume.** At first an adoption named only the first forged number, and everything
+from there was applied again. Writing the operator's report showed what that costs. A light client does not compare one
+certificate with the last, so after a forgery the true deliveries go on until the freeze: true and forged messages
+alternate, and every true transfer among them would have been minted twice. Resuming after the last true message
+mints nothing twice, but loses the earlier displaced ones, whose value was burned. So an adoption lists the displaced
+runs, and the cursor passes over what lies between. It lists the displaced ones and not the settled ones, so that a
+message applied between the governors' look and their signatures is left alone. The cost: a displaced message is
+applied after its successors, a number can have two receipts, and the search for a receipt must look behind a recovery.
+
+**The forgery tells the source to forget.** The destination's count includes the forged messages, so it acknowledges
+true ones that it never applied, and ten minutes later the source prunes them: sooner than governors meet. Lowering the
+acknowledged count would break snapshots, whose readers fetch from that count on. Instead a replica keeps everything a
+day longer while a lane to or from its ledger is frozen, and for a day after its own decree.
+
+**A replica as a witness.** A replica answers a stale delivery before any cryptography, and the true delivery of a
+displaced message is stale by definition, so the second half of a conflict was thrown away unread. Verifying every stale
+certificate would give floods a pairing each. Comparing its checkpoint with its two neighbours among those already
+verified needs no cryptography, and only one that clashes is checked, at the usual penalty if it is false.

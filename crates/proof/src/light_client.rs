@@ -33,11 +33,15 @@ pub struct LightClient {
     outgoing: Option<Term>,
     handovers: Vec<Handover>,
     cursor: Sequence,
+    /// What was truly applied before a recovery moved the cursor back. The next to pass is last.
+    settled: Vec<Range<Sequence>>,
     acknowledged: u64,
     frozen: bool,
 }
 
-canonical!(struct LightClient { lane, term, outgoing, handovers, cursor, acknowledged, frozen });
+canonical!(struct LightClient {
+    lane, term, outgoing, handovers, cursor, settled, acknowledged, frozen
+});
 
 impl LightClient {
     /// The client that `lane.destination` keeps for `lane.source`, at genesis.
@@ -48,6 +52,7 @@ impl LightClient {
             outgoing: None,
             handovers: Vec::new(),
             cursor: Sequence(0),
+            settled: Vec::new(),
             acknowledged: 0,
             frozen: false,
         }
@@ -98,7 +103,8 @@ impl LightClient {
         if range.start > self.cursor {
             Admission::Gap { awaited: self.cursor }
         } else if range.end > self.cursor {
-            Admission::Fresh(self.cursor..range.end)
+            let limit = self.settled.last().map_or(range.end, |settled| settled.start);
+            Admission::Fresh(self.cursor..range.end.min(limit))
         } else {
             Admission::AlreadyApplied
         }
@@ -138,7 +144,8 @@ impl LightClient {
         self.committee_for(certified.checkpoint())?;
         let admission = self.place(run.first()..run.end().min(end));
         if let Admission::Fresh(fresh) = &admission {
-            self.cursor = fresh.end;
+            let passed = self.settled.pop_if(|settled| settled.start == fresh.end);
+            self.cursor = passed.map_or(fresh.end, |settled| settled.end);
         }
         Ok(admission)
     }
@@ -192,12 +199,22 @@ impl LightClient {
         }
         adoption.verify(genesis)?;
         let term = self.term.recover(&adoption.handover, genesis)?;
-        let resume = adoption.resume.unwrap_or(self.cursor);
-        if resume > self.cursor {
-            return Err(Refusal::CannotResume { found: resume, limit: self.cursor });
-        }
+        self.reopen(&adoption.displaced)?;
         self.handovers.push(adoption.handover.clone());
-        (self.term, self.outgoing, self.cursor, self.frozen) = (term, None, resume, false);
+        (self.term, self.outgoing, self.frozen) = (term, None, false);
+        Ok(())
+    }
+
+    /// Moves the cursor back to the first of `displaced`, and notes what lies between them.
+    fn reopen(&mut self, displaced: &[Range<Sequence>]) -> Result<(), Refusal> {
+        let bounds = displaced.iter().flat_map(|run| [run.start, run.end]);
+        if !bounds.clone().is_sorted_by(|a, b| a < b) || bounds.max() > Some(self.cursor) {
+            return Err(Refusal::CannotReopen { cursor: self.cursor });
+        }
+        for run in displaced.iter().rev() {
+            self.settled.extend(Some(run.end..self.cursor).filter(|settled| !settled.is_empty()));
+            self.cursor = run.start;
+        }
         Ok(())
     }
 

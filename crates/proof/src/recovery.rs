@@ -3,6 +3,7 @@
 //! Governors are trusted to judge. It takes several, never one, and needs no freeze beforehand.
 
 use alloc::vec::Vec;
+use core::ops::Range;
 
 use crate::genesis::verify_quorum;
 use crate::{
@@ -57,24 +58,24 @@ pub struct Adoption {
     pub destination: LedgerId,
     /// The source's decreed handover.
     pub handover: Handover,
-    /// Where to move the cursor back to: the first forged message, so that the true messages that
-    /// forgeries displaced are applied after all. `None` leaves the cursor where it is.
-    pub resume: Option<Sequence>,
+    /// The numbers that forgeries took, ascending. The true messages with those numbers are then
+    /// applied after all, and no other is applied again.
+    pub displaced: Vec<Range<Sequence>>,
     /// The destination's governors' indices, ascending, and their signatures.
     pub approvals: Vec<(u16, Signature)>,
 }
 
-canonical!(struct Adoption { destination, handover, resume, approvals <= MAX_MEMBERS });
+canonical!(struct Adoption { destination, handover, displaced, approvals <= MAX_MEMBERS });
 
 impl Adoption {
     /// An order that nobody has approved yet.
-    pub fn new(destination: LedgerId, handover: Handover, resume: Option<Sequence>) -> Self {
-        Self { destination, handover, resume, approvals: Vec::new() }
+    pub fn new(destination: LedgerId, handover: Handover, displaced: Vec<Range<Sequence>>) -> Self {
+        Self { destination, handover, displaced, approvals: Vec::new() }
     }
 
     /// What a governor signs. The handover's checkpoint names the network and the new committee.
     pub fn digest(&self) -> Digest {
-        let order = (self.destination, self.handover.checkpoint().digest(), self.resume);
+        let order = (self.destination, self.handover.checkpoint().digest(), &self.displaced);
         Digest::tagged("tidewater/adoption/1", &order.to_bytes())
     }
 

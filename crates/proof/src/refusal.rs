@@ -68,8 +68,8 @@ pub enum Refusal {
     NotAdopted,
     #[error("only a recovery can be adopted")]
     NotARecovery,
-    #[error("the lane cannot resume at {found}, which is past {limit}")]
-    CannotResume { found: Sequence, limit: Sequence },
+    #[error("displaced messages must be in ascending runs, apart, and before number {cursor}")]
+    CannotReopen { cursor: Sequence },
     #[error("it acknowledges {found} messages, and {sent} were sent")]
     NeverSent { found: u64, sent: u64 },
     #[error("the lanes from ledger {ledger} are frozen")]

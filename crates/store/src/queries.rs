@@ -102,6 +102,17 @@ impl Store {
         self.ask(|view| view.find_applied(source, sequence))
     }
 
+    /// The height that applied an inbound message which the cursor only passed over at `passed`,
+    /// on its way back from a recovery.
+    pub fn find_applied_earlier(
+        &self,
+        source: LedgerId,
+        sequence: Sequence,
+        passed: Height,
+    ) -> Result<Held<Height>> {
+        self.ask(|view| view.find_applied_earlier(source, sequence, passed))
+    }
+
     /// The height that put a message in an outbound lane.
     pub fn find_sent(&self, destination: LedgerId, sequence: Sequence) -> Result<Held<Height>> {
         self.ask(|view| view.find_sent(destination, sequence))

@@ -2,7 +2,9 @@
 //! either has its effect, or is refused with a reason and its value sent back.
 //! Trusts no field of a body, not even a certified one.
 
-use tidewater_proof::{Bodies, Delivery, MessageId, Run, Sequence};
+use std::ops::Range;
+
+use tidewater_proof::{Admission, Bodies, Delivery, MessageId, Run, Sequence};
 
 use super::Execution;
 use crate::{AccountId, Applied, Asset, Body, Content, Entry, Reason, Refused, Verifier};
@@ -16,7 +18,10 @@ impl Execution<'_> {
         let Ok(Some((proven, certified))) = self.trust.check(delivery, verifier) else { return };
         let (run, checkpoint) = (proven.run(), certified.checkpoint());
         let lane = run.lane();
-        let first = self.trust.light_clients()[lane.source.index()].cursor();
+        let client = &self.trust.light_clients()[lane.source.index()];
+        let Admission::Fresh(Range { start: first, end }) = client.place(run.range()) else {
+            return;
+        };
         let mut applied = Applied {
             source: lane.source,
             sequences: first..first,
@@ -31,7 +36,7 @@ impl Execution<'_> {
             if count % LOOK_AHEAD == 0 {
                 self.fetch_balances(&mut ahead);
             }
-            if self.fuel[lane.source.index()] >= LANE_FUEL {
+            if sequence == end || self.fuel[lane.source.index()] >= LANE_FUEL {
                 break;
             }
             let (id, body) = (MessageId { lane, sequence }, Body::parse(bytes));

@@ -34,11 +34,43 @@ fn a_fork_freezes_a_lane_until_governors_resume_it_and_cannot_freeze_it_again() 
 
     let decree = recover(&mut net, A, &committee(4..8));
     assert!(net.wants(B, &Submission::Handover(decree.clone())).is_err());
-    let adopted = Submission::Adoption(adoption(B, &decree, Some(Sequence(0))));
+    let adopted = Submission::Adoption(adoption(B, &decree, Some(0..1)));
     net.execute(B, adopted.clone());
     net.carry(A, B);
     assert_eq!([net.wants(B, &evidence), net.wants(B, &adopted)], [Ok(false), Ok(false)]);
     assert_eq!((net.balance(B, BOB), net.in_flight()), (OPENING + 7, -500));
+}
+
+#[test]
+fn a_recovery_applies_the_displaced_messages_and_no_true_one_twice() {
+    let mut net = Network::new();
+    let forged = net.forge(&[transfer(B, ALICE, 500).body(ALICE).to_bytes()]);
+    net.execute(B, Submission::Delivery(forged));
+    net.send(A, [transfer(B, BOB, 1), transfer(B, BOB, 10)]);
+    net.carry(A, B);
+    assert_eq!(net.balance(B, BOB), OPENING + 10);
+
+    let decree = recover(&mut net, A, &committee(4..8));
+    net.execute(B, Submission::Adoption(adoption(B, &decree, Some(0..1))));
+    net.send(A, [transfer(B, BOB, 100)]);
+    assert_eq!(net.carry(A, B).header.applied[A.index()], 2);
+    net.carry(A, B);
+    assert_eq!((net.balance(B, BOB), net.in_flight()), (OPENING + 111, -500));
+}
+
+#[test]
+fn a_source_knows_that_its_past_is_disputed_until_after_its_recovery() {
+    let mut net = Network::new();
+    net.send(A, [transfer(B, BOB, 1)]);
+    let forged = net.forge(&[transfer(B, ALICE, 500).body(ALICE).to_bytes()]);
+    let evidence = accuse(net.certificate(A), forged.certificate);
+    assert!(!net.of(A).trust().is_disputed_since(0));
+    net.execute(A, evidence.clone());
+    assert!(net.of(A).trust().is_disputed_since(u64::MAX));
+
+    recover(&mut net, A, &committee(4..8));
+    net.execute(A, evidence);
+    assert_eq!([0, u64::MAX].map(|ms| net.of(A).trust().is_disputed_since(ms)), [true, false]);
 }
 
 #[test]

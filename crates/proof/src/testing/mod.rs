@@ -104,8 +104,13 @@ pub fn finalize_by(header: &Header, replicas: impl IntoIterator<Item = u16>) -> 
 }
 
 /// An adoption that two of the destination's governors approved.
-pub fn adoption(destination: LedgerId, handover: &Handover, resume: Option<Sequence>) -> Adoption {
-    let mut adoption = Adoption::new(destination, handover.clone(), resume);
+pub fn adoption(
+    destination: LedgerId,
+    handover: &Handover,
+    displaced: impl IntoIterator<Item = core::ops::Range<u64>>,
+) -> Adoption {
+    let displaced = displaced.into_iter().map(|run| Sequence(run.start)..Sequence(run.end));
+    let mut adoption = Adoption::new(destination, handover.clone(), displaced.collect());
     (0..2).for_each(|index| adoption.approve(index, &governor_key(destination, index)));
     adoption
 }

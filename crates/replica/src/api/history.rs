@@ -130,7 +130,16 @@ impl Parts {
             Subject::Transaction(id) => store.find_transaction_id(&id),
             Subject::Message(source, sequence) => store.find_applied(source, sequence),
         })?;
-        height.and_then(|height| self.page(height))?.and_then(|page| {
+        let mut page = height.and_then(|height| self.page(height))?;
+        while let (Subject::Message(source, sequence), Held::Here(passed)) = (subject, &page)
+            && !passed.entries.iter().any(|entry| subject.is_in(entry))
+        {
+            let passed = passed.finality.header.height;
+            let height =
+                self.stored(|store| store.find_applied_earlier(source, sequence, passed))?;
+            page = height.and_then(|height| self.page(height))?;
+        }
+        page.and_then(|page| {
             let index = page.entries.iter().rposition(|entry| subject.is_in(entry));
             let receipt = index.and_then(|index| {
                 Receipt::from_tree(&page.finality, &page.entries, &page.tree, index)

@@ -83,6 +83,28 @@ impl View {
         Ok(self.unless_inherited(found))
     }
 
+    /// Like [`Self::find_applied`], as things stood before the last handover followed by `height`.
+    pub fn find_applied_earlier(
+        &self,
+        source: LedgerId,
+        sequence: Sequence,
+        height: Height,
+    ) -> Result<Held<Height>> {
+        let followed = Key::followed(source, Height(0))..=Key::followed(source, height);
+        for segment in self.segments.iter().rev() {
+            if let Some(&last) = segment.search(followed.clone(), usize::MAX)?.last() {
+                let then = Self { committed: Height(last - 1), ..self.clone() };
+                let is_held = last > self.oldest().0;
+                return if is_held {
+                    then.find_applied(source, sequence)
+                } else {
+                    Ok(Held::Pruned)
+                };
+            }
+        }
+        Ok(Held::Pruned)
+    }
+
     pub fn find_sent(&self, to: LedgerId, sequence: Sequence) -> Result<Held<Height>> {
         let past = |at: &Header| at.outbound.get(to.index()).is_some_and(|n| n.size > sequence.0);
         let found = self.crossing(self.oldest(), past)?;

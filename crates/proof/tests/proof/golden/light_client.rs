@@ -147,7 +147,7 @@ fn recovery(net: &Testnet) -> Vec<Value> {
 
     let decree = source.recover(&committee(10..14));
     let adopt = |adoption| Submission::Adoption(adoption);
-    let good = adoption(TO, &decree, Some(Sequence(2)));
+    let good = adoption(TO, &decree, [0..1, 2..4]);
     story.refused("a decree that nobody adopted", "Frozen", &Submission::Handover(decree.clone()));
     story.refused(
         "one governor",
@@ -163,23 +163,22 @@ fn recovery(net: &Testnet) -> Vec<Value> {
         &adopt(adoption(LedgerId(2), &decree, None)),
     );
     story.refused(
-        "another place to resume",
+        "other displaced messages",
         "BadSignature",
-        &adopt(changed(&good, |a| a.resume = None)),
+        &adopt(changed(&good, |a| a.displaced.clear())),
     );
-    story.refused(
-        "skipping a message",
-        "CannotResume",
-        &adopt(adoption(TO, &decree, Some(Sequence(5)))),
-    );
+    story.refused("skipping a message", "CannotReopen", &adopt(adoption(TO, &decree, Some(2..5))));
+    story.refused("runs out of order", "CannotReopen", &adopt(adoption(TO, &decree, [2..4, 0..1])));
     story.refused("no decree", "NotARecovery", &adopt(adoption(TO, &usurpations[0], None)));
     let thawed = story.valid("the adoption", &adopt(good.clone()));
     assert_eq!(
         (&thawed["frozen"], &thawed["epoch"], &thawed["cursor"]),
-        (&json!(false), &json!(1), &json!(2))
+        (&json!(false), &json!(1), &json!(0))
     );
 
     let resumed = source.cut().checkpoint();
+    let all = Submission::Delivery(source.delivery(&resumed, TO, 0..5));
+    assert_eq!(story.valid("a displaced message, but not the settled one", &all)["cursor"], 2);
     assert_eq!(
         story.valid(
             "the displaced messages",
