@@ -89,6 +89,10 @@ impl Destination for StandIn {
                 (header.height, header.block) == (height, block.digest()),
                 "another block",
             )?;
+            // A block's digest covers its deliveries' bodies only through their proofs.
+            for delivery in block.items.iter().filter_map(Item::delivery) {
+                delivery.excerpt.verify_under(&delivery.certificate.checkpoint)?;
+            }
             let submissions = block.items.into_iter().filter_map(|item| match item {
                 Item::Submission(submission) => Some(Submission::clone(&submission)),
                 Item::Transaction(_) => None,

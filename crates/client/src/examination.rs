@@ -1,0 +1,176 @@
+//! Compares what a destination applied with what its sources sent, for the governors who must
+//! repair a forged lane.
+//!
+//! Rests on finality proofs alone, and on no certificate: the committee is the suspect.
+//! Cannot see what either ledger has pruned, and says how much that is.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, future::ready};
+use tidewater_books::{Applied, Entry, Refused};
+use tidewater_proof::{Height, Lane, LedgerId, Sequence, Submission, TreeHead};
+use tidewater_wire::{Destination, Source, Unanswered};
+
+use crate::{Client, Error, FinalBlock, stand_in::StandIn};
+
+const AT_ONCE: usize = 32;
+const READ_BYTES: usize = 4 << 20;
+
+/// A number under which a destination applied something that its source did not send.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Difference {
+    /// The destination's block that applied the forgery.
+    pub height: Height,
+    /// The forgery's body.
+    pub forged: Bytes,
+    /// Why the forgery had no effect there, if it had none. Its refund is forged value too.
+    pub refusal: Option<Refused>,
+    /// The body of the true message with that number, if the source has sent one.
+    pub displaced: Option<Bytes>,
+}
+
+/// What became of one lane.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Examination {
+    /// The lane.
+    pub lane: Lane,
+    /// How many messages the destination has applied.
+    pub applied: u64,
+    /// How many of them were compared with the source's. The rest are older than a retention.
+    pub compared: u64,
+    /// Those that differ.
+    pub differences: BTreeMap<Sequence, Difference>,
+}
+
+impl Examination {
+    /// The numbers that differ, as an [`Adoption`](tidewater_proof::Adoption) lists them.
+    pub fn displaced(&self) -> Vec<Range<Sequence>> {
+        let numbers = Vec::from_iter(self.differences.keys().copied());
+        let runs = numbers.chunk_by(|a, b| a.next() == *b);
+        runs.map(|run| run[0]..run[run.len() - 1].next()).collect()
+    }
+
+    /// Takes in one entry. Of a number that was applied twice, the last time counts.
+    fn add(&mut self, finding: Finding, seen: &mut Sequence) {
+        let Finding { sequences, differences, is_compared } = finding;
+        self.differences.extract_if(sequences.clone(), |_, _| true).for_each(drop);
+        let is_applied = |sequence: &Sequence| sequence.0 < self.applied;
+        self.differences.extend(differences.into_iter().filter(|(number, _)| is_applied(number)));
+        let unseen = sequences.start.max(*seen).0..sequences.end.0.min(self.applied);
+        self.compared += if is_compared { unseen.end.saturating_sub(unseen.start) } else { 0 };
+        *seen = sequences.end.max(*seen);
+    }
+}
+
+/// What one entry comes to.
+struct Finding {
+    sequences: Range<Sequence>,
+    differences: Vec<(Sequence, Difference)>,
+    is_compared: bool,
+}
+
+struct Ends {
+    source: StandIn,
+    destination: StandIn,
+    /// The lane as the source has it now.
+    truth: TreeHead,
+}
+
+impl Client {
+    /// Compares every message of `lane` that its destination still remembers with the source's.
+    pub async fn examine(&self, lane: Lane) -> Result<Examination, Error> {
+        let tip = self.tip(lane.destination).await?.header().clone();
+        let truth = self.tip(lane.source).await?.header().outbound[lane.destination.index()];
+        let stand_in = |ledger| self.ledger(ledger).cloned().map(StandIn::new);
+        let (source, destination) = (stand_in(lane.source)?, stand_in(lane.destination)?);
+        let ends = &Ends { source, destination, truth };
+
+        let oldest = self.oldest_block(lane.destination, tip.height).await?;
+        let (length, mut last) = ((tip.height.0 + 1 - oldest.0) as usize, Height(0));
+        let blocks = self.blocks(lane.destination, Some(oldest))?.take(length);
+        let entries = blocks.flat_map(|FinalBlock { finality, entries }| {
+            last = finality.header().height;
+            futures::stream::iter(std::iter::repeat(last).zip(entries))
+        });
+        let ours = entries.filter_map(|(height, entry)| match entry {
+            Entry::Applied(it) if it.source == lane.source => ready(Some(ends.judge(height, it))),
+            _ => ready(None),
+        });
+        let applied = tip.applied[lane.source.index()];
+        let mut examination =
+            Examination { lane, applied, compared: 0, differences: BTreeMap::new() };
+        let mut seen = Sequence(0);
+        let add = |finding| ready(Ok(examination.add(finding, &mut seen)));
+        ours.buffered(AT_ONCE).try_for_each(add).await?;
+        if last == tip.height { Ok(examination) } else { Err(Unanswered::Pruned.into()) }
+    }
+
+    async fn oldest_block(&self, ledger: LedgerId, tip: Height) -> Result<Height, Error> {
+        let (mut pruned, mut held, mut probe) = (0, tip.0, 1);
+        while pruned + 1 < held {
+            match self.blocks(ledger, Some(Height(probe)))?.next().await {
+                Some(_) => held = probe,
+                None => pruned = probe,
+            }
+            probe = pruned.midpoint(held);
+        }
+        Ok(Height(held))
+    }
+}
+
+impl Ends {
+    /// Bodies are fetched only for what came under a head that the source does not bear out.
+    async fn judge(&self, height: Height, applied: Applied) -> Result<Finding, Unanswered> {
+        let to = Source::ledger(&self.destination);
+        let sequences = applied.sequences.clone();
+        let mut finding = Finding { sequences, differences: Vec::new(), is_compared: true };
+        let claimed = self.source.final_at(applied.certified).await;
+        if claimed.is_ok_and(|block| block.header().outbound[to.index()] == applied.head) {
+            return Ok(finding);
+        }
+        let mut sent = match self.sent(to, applied.sequences.clone()).await {
+            Err(Unanswered::Pruned) => return Ok(Finding { is_compared: false, ..finding }),
+            sent => sent?.into_iter(),
+        };
+        let submissions = self.destination.submissions(height).await?;
+        let run = submissions.iter().find_map(|submission| {
+            let Submission::Delivery(delivery) = submission else { return None };
+            let (range, head) = (delivery.range(), delivery.certificate.checkpoint.lane(to));
+            let covers =
+                range.start <= applied.sequences.start && applied.sequences.end <= range.end;
+            let is_lane = delivery.lane() == Lane { source: applied.source, destination: to };
+            (covers && is_lane && head == Some(&applied.head)).then_some(&delivery.excerpt.run)
+        });
+        let run =
+            run.ok_or_else(|| Unanswered::Unavailable("a block lacks its delivery".into()))?;
+        for (sequence, body) in run.iter().filter(|(it, _)| applied.sequences.contains(it)) {
+            let displaced = sent.next();
+            if displaced.as_deref() != Some(body) {
+                let (forged, refusal) =
+                    (Bytes::copy_from_slice(body), applied.refusal(sequence).copied());
+                finding
+                    .differences
+                    .push((sequence, Difference { height, forged, refusal, displaced }));
+            }
+        }
+        Ok(finding)
+    }
+
+    /// The bodies of as many of `sequences` as the source has sent.
+    async fn sent(
+        &self,
+        to: LedgerId,
+        sequences: Range<Sequence>,
+    ) -> Result<Vec<Bytes>, Unanswered> {
+        let mut wanted = sequences.start..sequences.end.min(Sequence(self.truth.size));
+        let mut bodies = Vec::new();
+        while !wanted.is_empty() {
+            let run = self.source.read(to, wanted.clone(), self.truth, READ_BYTES).await?.run;
+            bodies.extend(run.iter().map(|(_, body)| Bytes::copy_from_slice(body)));
+            wanted.start = run.end();
+        }
+        Ok(bodies)
+    }
+}
