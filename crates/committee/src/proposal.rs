@@ -90,10 +90,13 @@ impl Proposal {
     }
 
     /// Adds the approval of the member of `sitting` who holds `key`, and returns its seat.
+    /// Drops the approvals that are invalid, so that no one member can spoil the others'.
     pub fn approve(&mut self, sitting: &Committee, key: &VoteKey) -> Result<Seat, ProposalError> {
         let seat = sitting.seat_of(&key.public_key()).ok_or(ProposalError::NotAMember)?;
         let mut succession = self.unverified()?;
         succession.next.check_possession()?;
+        let digest = succession.digest(self.network);
+        succession.approvals.retain(|(seat, it)| sitting.verify(&digest, [*seat], it).is_ok());
         succession.approve(self.network, seat, key);
         let approvals = succession.approvals.iter();
         self.approvals =
