@@ -4,10 +4,13 @@
 //! the command did what was asked. No protocol logic lives here.
 
 mod address;
+mod change;
+mod charge;
 mod commands;
 mod contents;
 mod fate;
 mod lanes;
+mod ledgers;
 mod online;
 mod output;
 mod place;

@@ -131,10 +131,14 @@ impl Host {
 
     /// Makes the keys and configuration of a validator that is not in genesis, on a free local port.
     pub fn add_validator(&self, number: u16) -> Result<Member> {
+        self.add_validator_at(number, &Placement::free(Ipv4Addr::LOCALHOST.into(), 1)?[0])
+    }
+
+    /// Makes the keys and configuration of a validator that is not in genesis.
+    pub fn add_validator_at(&self, number: u16, place: &Placement) -> Result<Member> {
         let name = NodeName::Validator(number);
-        let place = Placement::free(Ipv4Addr::LOCALHOST.into(), 1)?.remove(0);
         let keys = PublicKeys::make(&self.folder, [name])?;
-        files::write(&self.config(name), config::text(name, &place, ReplicaSettings::default()))?;
+        files::write(&self.config(name), config::text(name, place, ReplicaSettings::default()))?;
         keys.member(name, &place.address)
     }
 

@@ -85,6 +85,14 @@ impl Site {
         if is_host { Ok(Host::at(self.folder.clone())) } else { self.local() }
     }
 
+    /// This folder's own host. One that holds only the description becomes a host, named `local`.
+    pub fn own_host_or_new(&self) -> Result<Host> {
+        if [HOST_LABEL, HOSTS_FOLDER].iter().all(|name| !self.folder.join(name).exists()) {
+            crate::files::write(&self.folder.join(HOST_LABEL), LOCAL)?;
+        }
+        self.own_host()
+    }
+
     /// Removes a local network that is not running: its keys, its data, and nothing else.
     pub fn erase(self) -> Result<()> {
         if self.local()?.is_occupied() {

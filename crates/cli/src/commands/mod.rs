@@ -4,8 +4,10 @@ mod attack;
 mod audit;
 mod balance;
 mod bench;
+mod committee;
 mod completions;
 mod deploy;
+mod evidence;
 mod init;
 mod keys;
 mod lanes;
@@ -13,6 +15,7 @@ mod load;
 mod nodes;
 mod notices;
 mod proof;
+mod recovery;
 mod relayer;
 mod replica;
 mod send;
@@ -52,6 +55,12 @@ pub enum Command {
     Keys(keys::Args),
     /// List, stop and start the nodes that `up` runs
     Nodes(nodes::Args),
+    /// Show the committee, and change its members
+    Committee(committee::Args),
+    /// List, export and check the evidence against validators and replicas
+    Evidence(evidence::Args),
+    /// Replace a committee that has lied, and thaw its lanes, as a ledger's governors
+    Recovery(recovery::Args),
     /// Make a network for several machines from a topology file
     Init(init::Args),
     /// Run one replica of a ledger
@@ -85,6 +94,9 @@ impl Command {
             Self::Verify(args) => verify::run(args, out),
             Self::Keys(args) => keys::run(args, out),
             Self::Nodes(args) => nodes::run(args, out),
+            Self::Committee(args) => committee::run(args, out),
+            Self::Evidence(args) => evidence::run(args, out),
+            Self::Recovery(args) => recovery::run(args, out),
             Self::Init(args) => init::run(args, out),
             Self::Replica(args) => replica::run(args),
             Self::Validator(args) => validator::run(args),

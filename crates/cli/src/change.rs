@@ -1,0 +1,90 @@
+//! A change of the committee's members: how it is asked for, and how it is shown to those who sign.
+
+use std::fmt;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+use tidewater_deploy::Names;
+use tidewater_proof::{Committee, Member};
+
+use crate::table::Table;
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = true)]
+pub struct Wish {
+    /// Who leaves, like validator/7 or validator/0..12; a..b includes both ends
+    #[arg(long, value_name = "NAMES", num_args = 1..)]
+    remove: Vec<Names>,
+
+    /// Who joins: the files that `tidewater committee candidate` wrote
+    #[arg(long, value_name = "FILE", num_args = 1..)]
+    add: Vec<PathBuf>,
+}
+
+impl Wish {
+    /// Newcomers take the leavers' seats first, so that the others keep theirs.
+    pub fn applied_to(&self, sitting: &Committee) -> Result<Committee> {
+        let leavers =
+            Vec::from_iter(self.remove.iter().flat_map(|it| &it.0).map(ToString::to_string));
+        for name in &leavers {
+            let sits = sitting.members().iter().any(|member| member.name == *name);
+            ensure!(sits, "{name} has no seat: `tidewater committee show` lists those who have");
+        }
+        let read = |file: &PathBuf| -> Result<Member> {
+            let parse = || anyhow::Ok(toml::from_str(&std::fs::read_to_string(file)?)?);
+            parse().with_context(|| format!("cannot read a candidate from {}", file.display()))
+        };
+        let mut newcomers = self.add.iter().map(read).collect::<Result<Vec<_>>>()?.into_iter();
+        let seat = |member: &Member| match leavers.contains(&member.name) {
+            true => newcomers.next(),
+            false => Some(member.clone()),
+        };
+        let mut members = Vec::from_iter(sitting.members().iter().filter_map(seat));
+        members.extend(newcomers);
+        Committee::new(members).context("that would be no committee")
+    }
+}
+
+/// All that differs between two committees. A member with another key or address leaves and joins.
+#[derive(Serialize)]
+pub struct Change {
+    leave: Vec<Member>,
+    join: Vec<Member>,
+    members: usize,
+    quorum: usize,
+    #[serde(skip)]
+    faults: [usize; 2],
+}
+
+impl Change {
+    pub fn between(old: &Committee, new: &Committee) -> Self {
+        let only_in = |one: &Committee, other: &Committee| {
+            one.members().iter().filter(|it| !other.members().contains(it)).cloned().collect()
+        };
+        Self {
+            leave: only_in(old, new),
+            join: only_in(new, old),
+            members: new.len(),
+            quorum: new.quorum(),
+            faults: [old.faults(), new.faults()],
+        }
+    }
+}
+
+impl fmt::Display for Change {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { leave, join, members, quorum, faults: [before, after] } = self;
+        let mut table = Table::new(["", "name", "address", "key"]).left_aligned();
+        for (verb, members) in [("leaves", leave), ("joins", join)] {
+            for Member { name, address, key, .. } in members {
+                table.row([verb, name, address, &key.to_string()]);
+            }
+        }
+        write!(f, "{table}\nThat makes {members} members, of whom {quorum} must sign")?;
+        match before == after {
+            true => write!(f, " and {after} may be faulty."),
+            false => write!(f, " and {after} may be faulty, where {before} may be now."),
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! `tidewater recovery`: the governors' way out when a committee has gone bad.
+//!
+//! Each ledger's governors act twice: they decree a new committee for their own ledger, and adopt
+//! the other ledgers' decrees. Each signs alone, and the signature that makes a quorum hands the
+//! order in. Nothing here asks the old committee for anything.
+
+mod adopt;
+mod plan;
+mod report;
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use tidewater_client::Client;
+use tidewater_proof::{Committee, Genesis, Lane, LedgerId, Recovery, Submission};
+
+use self::plan::{Governor, Plan};
+use self::report::Report;
+use super::evidence::Record;
+use crate::change::{Change, Wish};
+use crate::ledgers::{Ledgers, Patience, listed};
+use crate::online::with_client;
+use crate::output::Output;
+use crate::place::{Place, check_ledger};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    task: Task,
+
+    #[command(flatten)]
+    place: Place,
+}
+
+#[derive(clap::Subcommand)]
+enum Task {
+    /// Show which messages a ledger applied that their source never sent, and what they were worth
+    Examine {
+        /// The ledger that may have been deceived
+        ledger: u16,
+    },
+    /// Write a plan that names a new committee
+    Propose {
+        /// The file to make
+        plan: PathBuf,
+        #[command(flatten)]
+        wish: Wish,
+    },
+    /// As a governor, sign that the plan's committee answers for your ledger from now on
+    Decree(Signing),
+    /// As a governor, sign that your ledger accepts the others' decrees, and thaws their lanes
+    Adopt(Signing),
+}
+
+#[derive(clap::Args)]
+struct Signing {
+    /// The plan, to which the signature is added
+    plan: PathBuf,
+    /// The governor's key, which says which ledger this is about
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// Which ledger, if the key governs several
+    #[arg(long)]
+    ledger: Option<u16>,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+impl Signing {
+    fn open(&self, genesis: &Genesis) -> Result<(Plan, Governor)> {
+        let governor = Governor::load(&self.key, self.ledger.map(LedgerId), genesis)?;
+        Ok((Plan::load(&self.plan, genesis)?, governor))
+    }
+}
+
+pub fn run(Args { task, place }: Args, out: Output) -> Result<ExitCode> {
+    with_client(&place, async |site, client| {
+        let ledgers = &Ledgers::of(site.network());
+        match task {
+            Task::Examine { ledger } => {
+                check_ledger(site.network(), LedgerId(ledger))?;
+                examine(LedgerId(ledger), ledgers, client, out).await
+            }
+            Task::Propose { plan, wish } => propose(&plan, &wish, ledgers, &place, out).await,
+            Task::Decree(signing) => decree(&signing, ledgers, &place, out).await,
+            Task::Adopt(signing) => adopt::all(&signing, ledgers, client, out).await,
+        }
+    })?;
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn examine(
+    destination: LedgerId,
+    ledgers: &Ledgers,
+    client: &Client,
+    out: Output,
+) -> Result<()> {
+    let mut reports = Vec::new();
+    for source in ledgers.genesis.ledger_ids().filter(|source| *source != destination) {
+        reports.push(Report::of(&client.examine(Lane { source, destination }).await?));
+    }
+    let text = Vec::from_iter(reports.iter().map(Report::to_string)).join("\n");
+    out.result(&json!({ "lanes": reports }), text)
+}
+
+async fn propose(
+    file: &Path,
+    wish: &Wish,
+    ledgers: &Ledgers,
+    place: &Place,
+    out: Output,
+) -> Result<()> {
+    ensure!(!file.exists(), "{} exists: name a new file", file.display());
+    let roster = ledgers.roster(ledgers.genesis.ordering).await?;
+    let next = wish.applied_to(roster.sitting())?;
+    check_innocence(&next, ledgers).await?;
+    Plan::new(ledgers.genesis.network, &next).save(file)?;
+    let change = Change::between(roster.sitting(), &next);
+    let decree = place.suggest(&format!("recovery decree {} --key GOVERNOR_KEY", file.display()));
+    let text =
+        format!("{change}\nEvery ledger's governors now sign, one after another:\n  {decree}");
+    out.result(&json!({ "file": file, "change": change }), text)
+}
+
+async fn check_innocence(committee: &Committee, ledgers: &Ledgers) -> Result<()> {
+    let record = Record::read(ledgers).await?;
+    let culprits = || record.charges.iter().flat_map(|charge| &charge.validators);
+    let guilty =
+        committee.members().iter().filter(|it| culprits().any(|named| named.key == it.key));
+    let guilty = listed(guilty.map(|member| &member.name));
+    ensure!(guilty.is_empty(), "evidence names {guilty}: a recovery must `--remove` them");
+    Ok(())
+}
+
+async fn decree(signing: &Signing, ledgers: &Ledgers, place: &Place, out: Output) -> Result<()> {
+    let (file, genesis) = (&signing.plan, &ledgers.genesis);
+    let (mut plan, governor) = signing.open(genesis)?;
+    let (ledger, next) = (governor.ledger, plan.committee()?);
+    let roster = ledgers.roster(ledger).await?;
+    let mut text = String::new();
+    if plan.decree_in(&roster).is_none() {
+        text = format!("{}\n", Change::between(roster.sitting(), &next));
+        let mut recovery = Recovery::new(ledger, roster.epoch(), next.clone());
+        recovery.approvals = plan.sign(&governor, recovery.digest(genesis.network));
+        plan.save(file)?;
+        let (signed, needed) = (recovery.approvals.len(), governor.quorum);
+        if signed < needed {
+            text += &format!(
+                "Ledger {ledger}'s decree has {signed} of the {needed} signatures that it needs. Pass {} on to another of its governors.",
+                file.display()
+            );
+            let result =
+                json!({ "ledger": ledger, "signed": signed, "needed": needed, "in_effect": false });
+            return out.result(&result, text);
+        }
+        let order = Submission::Recovery(recovery);
+        let seated = ledgers.end_epoch(ledger, roster.epoch(), order, signing.patience).await?;
+        ensure!(
+            seated == next,
+            "ledger {ledger}'s committee changed meanwhile: its governors must sign again"
+        );
+    }
+    let adopt = place.suggest(&format!("recovery adopt {} --key GOVERNOR_KEY", file.display()));
+    text += &format!(
+        "The plan's committee answers for ledger {ledger}. Its messages wait until each other ledger's governors have adopted that:\n  {adopt}"
+    );
+    out.result(&json!({ "ledger": ledger, "in_effect": true }), text)
+}
