@@ -1,0 +1,28 @@
+//! Evidence, freezing, recovery and rotation, through the commands that an operator would type.
+#![allow(clippy::unwrap_used)]
+
+mod recovery;
+#[path = "../rig/mod.rs"]
+mod rig;
+mod rotation;
+mod traitors;
+
+use rig::{Desk, PATIENTLY};
+use serde_json::Value;
+
+const THREE_LEDGERS: &str = "--ledgers 3 --validators 4 --relayers 1 --accounts 300";
+
+fn vote_key(number: u16) -> String {
+    format!(".tidewater/hosts/local/keys/validator-{number}.vote.key")
+}
+
+/// Pays account 5 of another ledger from account 5 of this one.
+fn pay(desk: &Desk, from: u16, to: u16, amount: u64, flags: &str) -> Value {
+    let line = format!("send transfer --from {from}/5 --to {to}/5 --amount {amount} {flags}");
+    desk.run(&format!("{line} {PATIENTLY}"))
+}
+
+/// The `key` of each item in `list`.
+fn each<'a>(list: &'a Value, key: &str) -> Vec<&'a Value> {
+    list.as_array().unwrap().iter().map(|item| &item[key]).collect()
+}

@@ -1,0 +1,122 @@
+use serde_json::json;
+use tidewater_proof::{Checkpoint, Decode, Evidence, Submission};
+use tidewater_wire::Relayed;
+
+use crate::rig::{Desk, OPENING, PATIENTLY};
+use crate::traitors::Traitors;
+use crate::{THREE_LEDGERS, each, pay};
+
+/// In what `lanes` prints: the lanes from ledger 0.
+const FROZEN: [&str; 2] = ["/lanes/0/frozen", "/lanes/1/frozen"];
+
+fn sign(desk: &Desk, what: &str, ledger: u16, governor: u16) -> bool {
+    let key = format!(".tidewater/faucet/governor-{ledger}-{governor}.key");
+    desk.run(&format!("recovery {what} plan.toml --key {key} {PATIENTLY}"))["in_effect"] == true
+}
+
+/// Ledger 1 applies a true message, a forgery in place of the second, and the true third.
+fn fork(desk: &Desk, traitors: &Traitors) {
+    pay(desk, 0, 1, 1, "--wait");
+    desk.run("nodes stop relayer/0");
+    let before = traitors.truth();
+    pay(desk, 0, 1, 10, "");
+    traitors
+        .show(&traitors.forged_delivery(&Checkpoint { height: traitors.truth().height, ..before }));
+    desk.awaits("lanes", "/lanes/0/applied", 2);
+    pay(desk, 0, 1, 100, "");
+    traitors.show(&traitors.true_delivery(&traitors.truth()));
+    desk.awaits("lanes", "/lanes/0/applied", 3);
+    desk.run("nodes start relayer/0");
+}
+
+#[test]
+fn a_fork_freezes_its_source_and_governors_bring_every_true_message_home_once() {
+    let desk = &Desk::new();
+    let up = desk.up(THREE_LEDGERS);
+    let traitors = &Traitors::of(desk);
+    fork(desk, traitors);
+    FROZEN.iter().for_each(|lane| desk.awaits("lanes", lane, true));
+    pay(desk, 0, 1, 1000, "");
+    pay(desk, 2, 1, 10_000, "--wait");
+
+    let listed = desk.run("evidence list");
+    let id = listed["evidence"][0]["id"].as_str().unwrap();
+    desk.run(&format!("evidence export {id:.8} --out fork.evidence"));
+    drop(up);
+    let verified = desk.run("evidence verify fork.evidence --network .tidewater/network.toml");
+    let guilty = each(&verified["evidence"][0]["validators"], "name");
+    assert_eq!(guilty, ["validator/0", "validator/1", "validator/2"]);
+    let mut bytes = std::fs::read(desk.path("fork.evidence")).unwrap();
+    let evidence = Evidence::from_bytes(bytes.clone().into()).unwrap();
+    bytes[50] ^= 1;
+    std::fs::write(desk.path("doctored.evidence"), bytes).unwrap();
+    desk.refuses("evidence verify doctored.evidence", "doctored.evidence");
+
+    let _up = desk.up("");
+    FROZEN.iter().for_each(|lane| desk.awaits("lanes", lane, true));
+    assert!(each(&desk.run("evidence list")["evidence"], "id").contains(&&json!(id)));
+    let examined = desk.run("recovery examine 1");
+    let [forged, sound] = [0, 1].map(|lane| &examined["lanes"][lane]);
+    assert_eq!([&forged["applied"], &forged["compared"], &sound["compared"]], [3, 3, 1]);
+    assert_eq!(each(&forged["differences"], "forged")[0]["message"], "0/1/1");
+    assert_eq!(forged["worth"], json!({ "0": { "forged": "1000000", "displaced": "10" } }));
+    assert_eq!(sound["differences"], json!([]));
+
+    (4..7).for_each(|number| _ = desk.run(&format!("committee candidate validator/{number}")));
+    let add = "--add validator-4.member validator-5.member validator-6.member";
+    desk.refuses(
+        &format!("recovery propose plan.toml {add} --remove validator/0..1"),
+        "validator/2",
+    );
+    desk.run(&format!("recovery propose plan.toml {add} --remove validator/0..2"));
+    assert!(!sign(desk, "adopt", 1, 0), "there is no decree to adopt yet");
+    for step in ["decree", "adopt"] {
+        for ledger in 0..3 {
+            let in_effect = [2, 2, 0, 1].map(|governor| sign(desk, step, ledger, governor));
+            assert_eq!(in_effect, [false, false, true, true], "{step} on ledger {ledger}");
+        }
+    }
+
+    assert_eq!(traitors.show(&Submission::Evidence(evidence)), Relayed::Redundant);
+    let relapse =
+        traitors.forged_delivery(&Checkpoint { epoch: Default::default(), ..traitors.truth() });
+    desk.awaits("lanes", "/lanes/0/applied", 4);
+    assert!(matches!(traitors.show(&relapse), Relayed::Refused(_)));
+    pay(desk, 0, 1, 100_000, "--wait");
+    assert_eq!(desk.run("balance 1/5")["balances"][0], OPENING + 111_111);
+    assert_eq!(desk.run("balance 1/0")["balances"][0], OPENING + 1_000_000);
+    for number in 0..5 {
+        assert_eq!(desk.run(&format!("status 0/1/{number}"))["stage"], "applied");
+    }
+    assert_eq!(desk.run("recovery examine 1")["lanes"][0]["differences"], json!([]));
+    for (from, to) in [(0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
+        pay(desk, from, to, 1, "--wait");
+    }
+    desk.awaits("committee show", "/settled", true);
+}
+
+#[test]
+fn a_replica_that_is_shown_both_sides_freezes_the_lane_with_no_relayer_to_tell_it() {
+    let desk = &Desk::new();
+    let _up = desk.up(THREE_LEDGERS);
+    let traitors = Traitors::of(desk);
+    traitors.show(&traitors.one_equivocates(&traitors.truth()));
+    desk.awaits("evidence list", "/evidence/0/validators/0/name", "validator/0");
+    pay(desk, 0, 1, 1, "--wait");
+
+    desk.run("nodes stop relayer/0");
+    pay(desk, 0, 1, 10, "");
+    let truth = traitors.truth();
+    traitors.show(&traitors.true_delivery(&truth));
+    desk.awaits("lanes", "/lanes/0/applied", 2);
+    // Its message is already applied, so nothing but its certificate is worth a look.
+    let mut earlier = truth.clone();
+    earlier.outbound[1].size = 1;
+    traitors.show(&traitors.forged_delivery(&earlier));
+    desk.awaits("lanes", FROZEN[0], true);
+    desk.awaits("evidence list", "/evidence/1/kind", "two certificates");
+
+    desk.run("nodes start relayer/0");
+    desk.awaits("lanes", FROZEN[1], true);
+    desk.awaits("evidence list", "/evidence/1/held_by", json!([0, 1, 2]));
+}

@@ -1,0 +1,75 @@
+//! Validators 0, 1 and 2, a quorum of four, who have copied their keys and carry their own messages.
+
+use std::sync::Arc;
+
+use tidewater_client::{Client, stand_ins};
+use tidewater_lab::attack::forgery;
+use tidewater_proof::*;
+use tidewater_wire::{Destination, Dialer, Network, Relayed, Source, keyfile};
+use tokio::runtime::Runtime;
+
+use crate::rig::{Desk, eventually};
+use crate::vote_key;
+
+pub struct Traitors {
+    network: Network,
+    keys: [VoteKey; 3],
+    sources: Vec<Arc<dyn Source>>,
+    destinations: Vec<Arc<dyn Destination>>,
+    runtime: Runtime,
+}
+
+impl Traitors {
+    pub fn of(desk: &Desk) -> Self {
+        let network = Network::load(desk.path(".tidewater/network.toml")).unwrap();
+        let keys = [0, 1, 2].map(|it| keyfile::read_vote_key(&desk.path(vote_key(it))).unwrap());
+        let runtime = Runtime::new().unwrap();
+        let (sources, destinations) =
+            runtime.block_on(async { stand_ins(&network, &Dialer::anonymous(), 0) });
+        Self { network, keys, sources, destinations, runtime }
+    }
+
+    /// Ledger 0 as it stands.
+    pub fn truth(&self) -> Checkpoint {
+        let tip = async { Client::new(&self.network, &Dialer::anonymous()).tip(LedgerId(0)).await };
+        self.runtime.block_on(tip).unwrap().header().checkpoint()
+    }
+
+    /// A million from nowhere for account 1/0, as the message after the last of `truth`.
+    pub fn forged_delivery(&self, truth: &Checkpoint) -> Submission {
+        self.delivery(&forgery::checkpoint(truth), forgery::excerpt(truth, LedgerId(1)))
+    }
+
+    /// The last message to ledger 1 under `truth`.
+    pub fn true_delivery(&self, truth: &Checkpoint) -> Submission {
+        let head = truth.outbound[1];
+        let last = Sequence(head.size - 1)..Sequence(head.size);
+        let excerpt = self.runtime.block_on(self.sources[0].read(LedgerId(1), last, head, 0));
+        self.delivery(truth, excerpt.unwrap())
+    }
+
+    /// Evidence against validator 0 alone.
+    pub fn one_equivocates(&self, truth: &Checkpoint) -> Submission {
+        let [a, b] = [truth.clone(), forgery::checkpoint(truth)]
+            .map(|checkpoint| Vote::sign(checkpoint, Seat(0), &self.keys[0]));
+        Submission::Evidence(Evidence::find(self.network.genesis(), a, b, &[], &[]).unwrap().0)
+    }
+
+    fn delivery(&self, checkpoint: &Checkpoint, excerpt: Excerpt) -> Submission {
+        let signatures = self.keys.each_ref().map(|key| key.sign(&checkpoint.digest()));
+        let (votes, committee) =
+            ((0..).map(Seat).zip(&signatures), &self.network.genesis().committee);
+        let certificate = Certificate::aggregate(checkpoint.clone(), committee, votes);
+        Submission::Delivery(Delivery { certificate: certificate.unwrap(), excerpt })
+    }
+
+    /// Hands `submission` to ledger 1 until that has the last word, and returns it.
+    pub fn show(&self, submission: &Submission) -> Relayed {
+        let mut verdict = Relayed::TryLater;
+        eventually(|| {
+            verdict = self.runtime.block_on(self.destinations[1].submit(submission.clone()));
+            matches!(verdict, Relayed::Redundant | Relayed::Refused(_))
+        });
+        verdict
+    }
+}
