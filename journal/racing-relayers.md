@@ -12,7 +12,9 @@ the later copies before any hashing. Their ids differ when they summed different
 replicas compare ranges and not ids. A checkpoint that got no certificate costs nothing: a range that ends where its
 tree does is proven by the frontier at its start, so held excerpts are joined by copying.
 
-A relayer that cannot reach a quorum borrows certificates from three validators at a time, after a second without one.
+A relayer that cannot reach a quorum borrows the committee's certificates, after a second without one. When readers
+stopped being able to summon a collector, the test of a relayer cut off from five of seven validators failed: both collectors were
+among the five. Now a validator that is asked passes the collectors' certificates on, which costs it a check for each and no votes.
 
 **Backlogs: the destination deals.** It grants chunks of a window past the cursor, and grants a chunk again when it is
 overdue. Fixed shares need to know who is honest, and random delays make a lone relayer slow; neither was built. Behind

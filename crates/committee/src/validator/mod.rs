@@ -8,6 +8,7 @@ mod bulletin;
 mod config;
 mod dossier;
 mod growth;
+mod passing;
 mod retirement;
 mod service;
 mod standby;
@@ -83,6 +84,8 @@ struct Node {
     destinations: Vec<Arc<dyn Destination>>,
     voter: Voter,
     certificates: Bulletin,
+    /// Each reader who wants the collectors' certificates passed on holds a receiver.
+    second_hand: watch::Sender<()>,
     dossier: Dossier,
     /// For each source, one place for a request to sign.
     signing: Vec<Arc<Semaphore>>,
@@ -110,6 +113,7 @@ pub async fn run(
         signing: sources.iter().map(|_| Arc::new(Semaphore::new(1))).collect(),
         voter: Voter::new(signer),
         certificates: Bulletin::new(),
+        second_hand: watch::Sender::new(()),
         genesis,
         sources,
         destinations,
@@ -147,6 +151,7 @@ pub async fn run(
         tokio::join!(
             serving,
             node.watch_sources(&metrics),
+            passing::pass_on(&node, &dialer),
             standby::stand_by(&node, &dialer, &missed),
             node.dossier.pass_on(&node.destinations)
         )

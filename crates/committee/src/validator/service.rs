@@ -47,9 +47,12 @@ impl Validator for Service {
     ) -> Reply<Self::CertificatesStream> {
         let frames = self.0.certificates.read(connection(&request), Pace::Live);
         let frames = frames.ok_or_else(one_stream)?;
-        Ok(Response::new(
-            frames.map(|certificates| Ok(pb::CertificateBatch { certificates })).boxed(),
-        ))
+        let wish = request.get_ref().second_hand.then(|| self.0.second_hand.subscribe());
+        let batches = frames.map(move |certificates| {
+            let _lasts_as_long_as_the_stream = &wish;
+            Ok(pb::CertificateBatch { certificates })
+        });
+        Ok(Response::new(batches.boxed()))
     }
 
     async fn sign(&self, request: Request<pb::SignRequest>) -> Reply<pb::VoteBatch> {

@@ -52,7 +52,7 @@ pub(super) async fn stand_by(node: &Node, dialer: &Dialer, missed: &watch::Sende
 async fn serves(node: &Node, channel: Channel, source: LedgerId, height: Height) -> Option<()> {
     let mut client =
         ValidatorClient::new(channel).max_decoding_message_size(largest_frame(node.sources.len()));
-    let stream = client.certificates(pb::CertificatesRequest {}).await;
+    let stream = client.certificates(pb::CertificatesRequest::default()).await;
     // Far more than an honest collector sends in one timeout.
     let mut frames = stream.ok()?.into_inner().take(64 * node.sources.len());
     loop {

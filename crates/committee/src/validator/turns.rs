@@ -45,6 +45,17 @@ pub(super) fn ahead_of(signer: &Signer, ordering: LedgerId) -> Option<Vec<Member
     (ahead.len() <= committee.faults()).then_some(ahead)
 }
 
+/// The other seats that are first to collect: more than may be faulty.
+pub(super) fn first_in_line(signer: &Signer, ordering: LedgerId) -> Option<Vec<Member>> {
+    let height = signer.newest(ordering).map(|newest| newest.height).unwrap_or_default();
+    let (_, committee) = signer.roster(ordering)?.serving().next()?;
+    let is_early = |&seat: &Seat| {
+        rank(seat, committee.len(), height) as usize * AT_A_TIME <= committee.faults()
+    };
+    let members = committee.seats().filter(is_early).filter_map(|seat| committee.member(seat));
+    Some(members.filter(|member| member.key != signer.public_key()).cloned().collect())
+}
+
 /// Collects whenever it should, until the disk fails.
 pub(super) async fn take_turns(
     node: Arc<Node>,

@@ -180,7 +180,7 @@ async fn a_validator_out_of_turn_serves_certificates_when_those_in_turn_are_dead
     let client = site.client(2);
     let mut certificates = resume(move || {
         let mut client = client.clone();
-        async move { client.certificates(pb::CertificatesRequest {}).await }
+        async move { client.certificates(pb::CertificatesRequest::default()).await }
     });
     until(async || {
         let event = futures::StreamExt::next(&mut certificates).await;

@@ -1,11 +1,12 @@
 //! Takes certificates from validators' own collectors while this relayer's makes none, as when it
 //! cannot reach a quorum. They come a few times a second, so this is slower than collecting.
-//! Listens to every member, since only a few collect at a time. Believes none: each certificate is verified.
+//! Listens to every member, since only a few collect at a time. If those are out of reach, it asks the
+//! others to pass theirs on. Believes none: each certificate is verified.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use tidewater_proof::{Certificate, Decode};
+use tidewater_proof::{Certificate, Decode, Height};
 use tidewater_wire::{
     Channel, Contact, Dialer,
     pb::{CertificatesRequest, validator_client::ValidatorClient},
@@ -15,7 +16,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{Context, News};
+use super::{Context, News, Progress};
 
 /// How long a final checkpoint may lack a certificate, and how long a bad lender is shunned.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -25,35 +26,50 @@ pub(super) async fn borrow(context: Arc<Context>, dialer: Dialer) {
         if is_starved(&context).await {
             tracing::info!("too few votes arrive: asking validators for their certificates");
             let committee = context.sitting();
-            let channels =
-                committee.members().iter().map(|it| dialer.channel(&Contact::of_member(it)));
-            let lenders = channels.map(|lender| keep_hearing(&context, lender));
+            let dial = |member| dialer.channel(&Contact::of_member(member));
+            let lenders: Vec<_> = committee.members().iter().map(dial).collect();
+            let hear_all = |second_hand| {
+                let request = CertificatesRequest { second_hand };
+                let context = &*context;
+                join_all(lenders.iter().map(move |lender| keep_hearing(context, lender, request)))
+            };
+            let hearing = async {
+                tokio::select! {
+                    _ = hear_all(false) => {}
+                    () = async { while !lags(&context, |it| *it.borrowed.borrow()).await {} } => {}
+                }
+                hear_all(true).await
+            };
             tokio::select! {
-                _ = join_all(lenders) => {}
+                _ = hearing => {}
                 () = async { while is_starved(&context).await && context.sitting() == committee {} } => {}
             }
         }
     }
 }
 
-/// Whether some checkpoint that is final now is still without our own certificate after a while.
 async fn is_starved(context: &Context) -> bool {
-    let finalized: Vec<_> = context.progress.iter().map(|it| *it.finalized.borrow()).collect();
-    sleep(PATIENCE).await;
-    context.progress.iter().zip(finalized).any(|(it, then)| *it.collected.borrow() < then)
+    lags(context, |it| *it.collected.borrow()).await
 }
 
-async fn keep_hearing(context: &Context, lender: Channel) {
+/// Whether some checkpoint that is final now is still above what is `certified` after a while.
+async fn lags(context: &Context, certified: fn(&Progress) -> Height) -> bool {
+    let finalized: Vec<_> = context.progress.iter().map(|it| *it.finalized.borrow()).collect();
+    sleep(PATIENCE).await;
+    context.progress.iter().zip(finalized).any(|(it, then)| certified(it) < then)
+}
+
+async fn keep_hearing(context: &Context, lender: &Channel, request: CertificatesRequest) {
     loop {
-        hear(context, lender.clone()).await;
+        hear(context, lender.clone(), request).await;
         sleep(PATIENCE).await;
     }
 }
 
 /// Ends when the lender repeats itself or lies.
-async fn hear(context: &Context, lender: Channel) -> Option<()> {
+async fn hear(context: &Context, lender: Channel, request: CertificatesRequest) -> Option<()> {
     let mut validator = ValidatorClient::new(lender);
-    let opening = timeout(PATIENCE, validator.certificates(CertificatesRequest {}));
+    let opening = timeout(PATIENCE, validator.certificates(request));
     let mut batches = opening.await.ok()?.ok()?.into_inner();
     let mut heard = BTreeMap::new();
     loop {
@@ -65,11 +81,15 @@ async fn hear(context: &Context, lender: Channel) -> Option<()> {
             let height = Some(certificate.checkpoint.height);
             (std::mem::replace(heard.entry((source, epoch)).or_default(), height) < height)
                 .then_some(())?;
-            let roster = &context.progress.get(source.index())?.roster;
+            let Progress { roster, borrowed, .. } = context.progress.get(source.index())?;
+            if Some(*borrowed.borrow()) >= height {
+                continue;
+            }
             let committee = roster.borrow().committee(epoch)?.clone();
             let certified =
                 spawn_blocking(move || certificate.verify(&committee)).await.ok()?.ok()?;
             (certified.checkpoint().network == context.genesis.network).then_some(())?;
+            borrowed.send_modify(|newest| *newest = certified.checkpoint().height.max(*newest));
             context.tell_both(News::Certified(certified)).await;
         }
     }

@@ -44,6 +44,8 @@ struct Progress {
     finalized: watch::Sender<Height>,
     /// The height of the newest certificate that this relayer made from votes.
     collected: watch::Sender<Height>,
+    /// The height of the newest certificate that a validator lent it.
+    borrowed: watch::Sender<Height>,
 }
 
 /// What all tasks share.
@@ -98,6 +100,7 @@ pub async fn run(
         roster: watch::Sender::new(Roster::new(genesis.clone(), source)),
         finalized: watch::Sender::default(),
         collected: watch::Sender::default(),
+        borrowed: watch::Sender::default(),
     };
     let progress = genesis.ledger_ids().map(progress).collect();
     let (courier, for_courier) = mpsc::channel(1024);

@@ -59,7 +59,8 @@ async fn pester(impostor: &Impostor, member: &Member, newest: &watch::Sender<Opt
     loop {
         sleep(CALL_PAUSE).await;
         if certificates.is_none() {
-            certificates = client.certificates(pb::CertificatesRequest {}).await.ok();
+            certificates =
+                client.certificates(pb::CertificatesRequest { second_hand: true }).await.ok();
         }
         let tip =
             newest.borrow().as_ref().map(|vote| (vote.checkpoint.source, vote.checkpoint.height));
