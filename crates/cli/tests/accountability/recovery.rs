@@ -1,13 +1,14 @@
 use serde_json::json;
-use tidewater_proof::{Checkpoint, Decode, Evidence, Submission};
+use tidewater_proof::{Checkpoint, Decode, Epoch, Evidence, Height, Submission};
 use tidewater_wire::Relayed;
 
 use crate::rig::{Desk, OPENING, PATIENTLY};
 use crate::traitors::Traitors;
-use crate::{THREE_LEDGERS, each, pay};
+use crate::{THREE_LEDGERS, each, pay, vote_key};
 
 /// In what `lanes` prints: the lanes from ledger 0.
 const FROZEN: [&str; 2] = ["/lanes/0/frozen", "/lanes/1/frozen"];
+const FAR: Height = Height(1 << 40);
 
 fn sign(desk: &Desk, what: &str, ledger: u16, governor: u16) -> bool {
     let key = format!(".tidewater/faucet/governor-{ledger}-{governor}.key");
@@ -29,6 +30,24 @@ fn fork(desk: &Desk, traitors: &Traitors) {
     desk.run("nodes start relayer/0");
 }
 
+/// Replaces the traitors. It takes two governors each time, and one who signs twice is one.
+fn recover(desk: &Desk) {
+    (4..7).for_each(|number| _ = desk.run(&format!("committee candidate validator/{number}")));
+    let add = "--add validator-4.member validator-5.member validator-6.member";
+    desk.refuses(
+        &format!("recovery propose plan.toml {add} --remove validator/0"),
+        "evidence names",
+    );
+    desk.run(&format!("recovery propose plan.toml {add} --remove validator/0..2"));
+    assert!(!sign(desk, "adopt", 1, 0), "there is no decree to adopt yet");
+    for step in ["decree", "adopt"] {
+        for ledger in 0..3 {
+            let in_effect = [2, 2, 0, 1].map(|governor| sign(desk, step, ledger, governor));
+            assert_eq!(in_effect, [false, false, true, true], "{step} on ledger {ledger}");
+        }
+    }
+}
+
 #[test]
 fn a_fork_freezes_its_source_and_governors_bring_every_true_message_home_once() {
     let desk = &Desk::new();
@@ -45,7 +64,8 @@ fn a_fork_freezes_its_source_and_governors_bring_every_true_message_home_once() 
     drop(up);
     let verified = desk.run("evidence verify fork.evidence --network .tidewater/network.toml");
     let guilty = each(&verified["evidence"][0]["validators"], "name");
-    assert_eq!(guilty, ["validator/0", "validator/1", "validator/2"]);
+    // A traitor need not have signed the true certificate as well.
+    assert!(guilty.len() >= 2 && !guilty.contains(&&json!("validator/3")), "{guilty:?}");
     let mut bytes = std::fs::read(desk.path("fork.evidence")).unwrap();
     let evidence = Evidence::from_bytes(bytes.clone().into()).unwrap();
     bytes[50] ^= 1;
@@ -62,24 +82,9 @@ fn a_fork_freezes_its_source_and_governors_bring_every_true_message_home_once() 
     assert_eq!(forged["worth"], json!({ "0": { "forged": "1000000", "displaced": "10" } }));
     assert_eq!(sound["differences"], json!([]));
 
-    (4..7).for_each(|number| _ = desk.run(&format!("committee candidate validator/{number}")));
-    let add = "--add validator-4.member validator-5.member validator-6.member";
-    desk.refuses(
-        &format!("recovery propose plan.toml {add} --remove validator/0..1"),
-        "validator/2",
-    );
-    desk.run(&format!("recovery propose plan.toml {add} --remove validator/0..2"));
-    assert!(!sign(desk, "adopt", 1, 0), "there is no decree to adopt yet");
-    for step in ["decree", "adopt"] {
-        for ledger in 0..3 {
-            let in_effect = [2, 2, 0, 1].map(|governor| sign(desk, step, ledger, governor));
-            assert_eq!(in_effect, [false, false, true, true], "{step} on ledger {ledger}");
-        }
-    }
-
+    recover(desk);
     assert_eq!(traitors.show(&Submission::Evidence(evidence)), Relayed::Redundant);
-    let relapse =
-        traitors.forged_delivery(&Checkpoint { epoch: Default::default(), ..traitors.truth() });
+    let relapse = traitors.forged_delivery(&Checkpoint { epoch: Epoch(0), ..traitors.truth() });
     desk.awaits("lanes", "/lanes/0/applied", 4);
     assert!(matches!(traitors.show(&relapse), Relayed::Refused(_)));
     pay(desk, 0, 1, 100_000, "--wait");
@@ -119,4 +124,43 @@ fn a_replica_that_is_shown_both_sides_freezes_the_lane_with_no_relayer_to_tell_i
     desk.run("nodes start relayer/0");
     desk.awaits("lanes", FROZEN[1], true);
     desk.awaits("evidence list", "/evidence/1/held_by", json!([0, 1, 2]));
+}
+
+#[test]
+fn a_forgery_at_a_height_that_no_honest_certificate_has_is_found() {
+    let desk = &Desk::new();
+    let _up = desk.up(THREE_LEDGERS);
+    let traitors = Traitors::of(desk);
+    pay(desk, 0, 1, 1, "--wait");
+    traitors.show(&traitors.forged_delivery(&Checkpoint { height: FAR, ..traitors.truth() }));
+    desk.awaits("lanes", "/lanes/0/applied", 2);
+    pay(desk, 0, 1, 10, "");
+    FROZEN.iter().for_each(|lane| desk.awaits("lanes", lane, true));
+}
+
+#[test]
+fn a_lane_that_was_led_away_by_forged_handovers_is_recovered_and_rotates_again() {
+    let desk = &Desk::new();
+    let _up = desk.up(THREE_LEDGERS);
+    let traitors = Traitors::of(desk);
+    pay(desk, 0, 1, 1, "--wait");
+    let truth = traitors.truth();
+    let invented =
+        |epoch| Checkpoint { epoch: Epoch(epoch), height: Height(FAR.0 + epoch), ..truth.clone() };
+    (0..3).for_each(|epoch| _ = traitors.show(&traitors.usurpation(&invented(epoch))));
+    traitors.show(&traitors.forged_delivery(&invented(3)));
+    desk.awaits("lanes", "/lanes/0/applied", 2);
+    pay(desk, 0, 1, 10, "");
+    FROZEN.iter().for_each(|lane| desk.awaits("lanes", lane, true));
+
+    recover(desk);
+    desk.run("committee candidate validator/7");
+    desk.run("committee propose next.toml --remove validator/3 --add validator-7.member");
+    let keys = [4, 5, 6].map(vote_key).join(" ");
+    desk.run(&format!("committee approve next.toml {PATIENTLY} --key {keys}"));
+    desk.awaits("committee show", "/settled", true);
+    pay(desk, 0, 1, 100, "--wait");
+    assert_eq!(desk.run("balance 1/5")["balances"][0], OPENING + 111);
+    desk.run("proof 0/1/2 --out last.proof");
+    assert_eq!(desk.run("verify last.proof")["epoch"], 2);
 }

@@ -55,12 +55,22 @@ impl Traitors {
         Submission::Evidence(Evidence::find(self.network.genesis(), a, b, &[], &[]).unwrap().0)
     }
 
+    /// Hands over from `last` to themselves, in a block that ledger 0 never made.
+    pub fn usurpation(&self, last: &Checkpoint) -> Submission {
+        let next = self.network.genesis().committee.clone();
+        let last = Checkpoint { next: Some(next.digest()), ..last.clone() };
+        Submission::Handover(Handover::certified(self.certify(&last), next))
+    }
+
     fn delivery(&self, checkpoint: &Checkpoint, excerpt: Excerpt) -> Submission {
+        Submission::Delivery(Delivery { certificate: self.certify(checkpoint), excerpt })
+    }
+
+    fn certify(&self, checkpoint: &Checkpoint) -> Certificate {
         let signatures = self.keys.each_ref().map(|key| key.sign(&checkpoint.digest()));
         let (votes, committee) =
             ((0..).map(Seat).zip(&signatures), &self.network.genesis().committee);
-        let certificate = Certificate::aggregate(checkpoint.clone(), committee, votes);
-        Submission::Delivery(Delivery { certificate: certificate.unwrap(), excerpt })
+        Certificate::aggregate(checkpoint.clone(), committee, votes).unwrap()
     }
 
     /// Hands `submission` to ledger 1 until that has the last word, and returns it.
