@@ -11,7 +11,6 @@ use tidewater_proof::{Committee, Member};
 use crate::table::Table;
 
 #[derive(clap::Args)]
-#[group(required = true, multiple = true)]
 pub struct Wish {
     /// Who leaves, like validator/7 or validator/0..12; a..b includes both ends
     #[arg(long, value_name = "NAMES", num_args = 1..)]

@@ -3,9 +3,10 @@
 use std::fmt;
 
 use serde::Serialize;
+use tidewater_committee::Roster;
 use tidewater_proof::{
-    Attestation, Conviction, Culprit, Digest, Epoch, Evidence, Genesis, Height, LedgerId, Refusal,
-    VerifyingKey,
+    Attestation, Conviction, Culprit, Digest, Epoch, Evidence, Genesis, Handover, Height, LedgerId,
+    Refusal, VerifyingKey,
 };
 use tidewater_wire::NodeName;
 
@@ -55,6 +56,12 @@ impl Charge {
             void: false,
             conviction,
         })
+    }
+
+    /// Whether the source's governors have replaced the committee since.
+    pub fn is_overtaken(&self, roster: &Roster) -> bool {
+        let last = roster.handovers().into_iter().rfind(Handover::is_decreed);
+        self.conviction.recovered() < last.map(|decree| decree.height())
     }
 
     /// Clears those whom a charge names only by assuming what another disproves.

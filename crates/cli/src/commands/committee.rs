@@ -74,6 +74,8 @@ pub fn run(Args { task, place }: Args, out: Output) -> Result<ExitCode> {
                 ensure!(!file.exists(), "{} exists: name a new file", file.display());
                 let roster = roster.await?;
                 let next = wish.applied_to(roster.sitting())?;
+                let changes = next.members() != roster.sitting().members();
+                ensure!(changes, "that changes nothing: say whom to --remove, or to --add");
                 let proposal = Proposal::new(ledgers.genesis.network, roster.epoch(), &next);
                 proposal.save(&file)?;
                 pending(&proposal, &file, &roster, &place, out)

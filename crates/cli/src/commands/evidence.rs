@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail};
+use futures::future::{join, join_all};
 use serde_json::json;
 use tidewater_proof::{Decode, Encode, Evidence, LedgerId};
 use tidewater_wire::Network;
@@ -82,23 +83,31 @@ impl Record {
 }
 
 pub fn run(Args { task, place }: Args, out: Output) -> Result<ExitCode> {
-    let record =
-        || with_client(&place, async |site, _| Record::read(&Ledgers::of(site.network())).await);
     match task {
-        Task::List => list(&record()?, &place, out),
-        Task::Export { id, out: file } => export(&record()?, &id, file, &place, out),
+        Task::List => with_client(&place, async |site, _| {
+            list(&Ledgers::of(site.network()), &place, out).await
+        }),
+        Task::Export { id, out: file } => with_client(&place, async |site, _| {
+            export(&Record::read(&Ledgers::of(site.network())).await?, &id, file, &place, out)
+        }),
         Task::Verify { files, network: Some(file) } => verify(&files, &Network::load(file)?, out),
         Task::Verify { files, network: None } => verify(&files, place.site()?.network(), out),
     }?;
     Ok(ExitCode::SUCCESS)
 }
 
-fn list(record: &Record, place: &Place, out: Output) -> Result<()> {
+async fn list(ledgers: &Ledgers, place: &Place, out: Output) -> Result<()> {
+    let rosters =
+        ledgers.genesis.ledger_ids().map(async |ledger| ledgers.roster(ledger).await.ok());
+    let (record, rosters) = join(Record::read(ledgers), join_all(rosters)).await;
+    let record = record?;
     let heading = ["id", "ledger", "epoch", "height", "between", "guilty", "effect", "held by"];
     let (mut table, mut rows) = (Table::new(heading).left_aligned(), Vec::new());
     for (charge, holders) in record.charges.iter().zip(&record.holders) {
+        let is_overtaken = rosters[charge.source.index()].iter().any(|it| charge.is_overtaken(it));
         let effect = match charge {
             Charge { void: true, .. } => "void",
+            Charge { freezes: true, .. } if is_overtaken => "recovered",
             Charge { freezes: true, .. } => "freezes",
             _ => "recorded",
         };
@@ -112,7 +121,7 @@ fn list(record: &Record, place: &Place, out: Output) -> Result<()> {
             listed(holders),
         ]));
         let mut row = serde_json::to_value(charge)?;
-        row["held_by"] = json!(holders);
+        (row["effect"], row["held_by"]) = (json!(effect), json!(holders));
         rows.push(row);
     }
     let mut text = match record.charges.first() {

@@ -41,7 +41,7 @@ enum Task {
         /// The ledger that may have been deceived
         ledger: u16,
     },
-    /// Write a plan that names a new committee
+    /// Write a plan that names a new committee: the ordering ledger's, with these changes
     Propose {
         /// The file to make
         plan: PathBuf,

@@ -84,6 +84,7 @@ fn a_fork_freezes_its_source_and_governors_bring_every_true_message_home_once() 
 
     recover(desk);
     assert_eq!(traitors.show(&Submission::Evidence(evidence)), Relayed::Redundant);
+    assert_eq!(desk.run("evidence list")["evidence"][0]["effect"], "recovered");
     let relapse = traitors.forged_delivery(&Checkpoint { epoch: Epoch(0), ..traitors.truth() });
     desk.awaits("lanes", "/lanes/0/applied", 4);
     assert!(matches!(traitors.show(&relapse), Relayed::Refused(_)));
