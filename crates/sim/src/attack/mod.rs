@@ -1,0 +1,7 @@
+//! Those who lie on purpose, with real keys. Twins need no code: they are honest nodes, twice.
+
+mod forger;
+mod traitor;
+
+pub use forger::Forger;
+pub use traitor::Traitor;

@@ -1,0 +1,71 @@
+//! A replica that, as leader, slips the forger's deliveries into its blocks, past every door and pool.
+//! Nothing but execution then stands between them and the books.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use commonware_codec::{DecodeExt, Encode as _};
+use commonware_consensus::simplex::scheme::ed25519::Scheme;
+use commonware_consensus::simplex::types::{Notarize, Vote};
+use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
+use commonware_cryptography::sha256;
+use commonware_utils::ordered::Set;
+use parking_lot::Mutex;
+use tidewater_books::{Block, Item};
+use tidewater_proof::testing::replica_key;
+use tidewater_proof::{Digest, Encode, LedgerId};
+use tidewater_replica::Channel;
+use tidewater_replica::frame::Frame;
+
+use crate::world::{NETWORK, World};
+
+pub struct Traitor {
+    ledger: LedgerId,
+    scheme: Scheme,
+    /// What the peers are shown in place of each block that the replica itself made.
+    swapped: Mutex<BTreeMap<Digest, Arc<Block>>>,
+}
+
+impl Traitor {
+    pub fn new(ledger: LedgerId, index: u16) -> Self {
+        let scheme = scheme(ledger, index).expect("the test network's keys are sound");
+        Self { ledger, scheme, swapped: Mutex::default() }
+    }
+
+    /// The frame to send instead, if any.
+    pub fn alter(&self, world: &World, frame: Frame) -> Option<Bytes> {
+        let mut swapped = self.swapped.lock();
+        let altered = match frame {
+            Frame::Block(block) => {
+                let stuffed = swapped.entry(block.digest()).or_insert_with(|| {
+                    let contraband =
+                        std::mem::take(&mut world.contraband.lock()[self.ledger.index()]);
+                    let items = contraband.into_iter().map(Item::from).chain(block.items.clone());
+                    Arc::new(Block { items: items.collect(), ..Block::clone(&block) })
+                });
+                Frame::Block(stuffed.clone())
+            }
+            Frame::Engine(Channel::Votes, vote) => {
+                let vote = Vote::<Scheme, sha256::Digest>::decode(vote).ok()?;
+                let Vote::Notarize(Notarize { mut proposal, .. }) = vote else { return None };
+                proposal.payload.0 = swapped.get(&Digest(proposal.payload.0))?.digest().0;
+                let vote = Vote::Notarize(Notarize::sign(&self.scheme, proposal)?);
+                Frame::Engine(Channel::Votes, vote.encode())
+            }
+            _ => return None,
+        };
+        Some(altered.to_bytes())
+    }
+}
+
+/// Signs as the replica's engine does.
+fn scheme(ledger: LedgerId, index: u16) -> Option<Scheme> {
+    let genesis = &NETWORK.genesis;
+    let keys = genesis.ledgers[ledger.index()].replicas.iter();
+    let keys = keys.map(|key| PublicKey::decode(Bytes::copy_from_slice(&key.0)).ok());
+    let participants = Set::try_from(keys.collect::<Option<Vec<_>>>()?).ok()?;
+    let secret = PrivateKey::decode(Bytes::copy_from_slice(&replica_key(ledger, index).seed()));
+    let namespace = [b"tidewater/engine", &genesis.network.0.0[..], &ledger.0.to_be_bytes()];
+    Scheme::signer(&namespace.concat(), participants, secret.ok()?)
+}

@@ -1,0 +1,39 @@
+//! Plays ranges of seeds on every core, and says which failed.
+
+use std::ops::Range;
+use std::process::ExitCode;
+
+use clap::Parser;
+use rayon::prelude::*;
+use tidewater_sim::{Story, Tally, run};
+use tracing_subscriber::EnvFilter;
+
+/// Runs Tidewater's deterministic simulation. RUST_LOG=info tells a seed's story.
+#[derive(Parser)]
+struct Arguments {
+    /// Seeds, such as 17 or 0..1000.
+    #[arg(required = true, value_parser = seeds)]
+    seeds: Vec<Range<u64>>,
+}
+
+fn seeds(text: &str) -> anyhow::Result<Range<u64>> {
+    Ok(match text.split_once("..") {
+        Some((first, end)) => first.parse()?..end.parse()?,
+        None => text.parse().map(|seed: u64| seed..seed.saturating_add(1))?,
+    })
+}
+
+fn main() -> ExitCode {
+    let seeds = Vec::from_iter(Arguments::parse().seeds.into_iter().flatten());
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("off"));
+    tracing_subscriber::fmt().without_time().with_env_filter(filter).init();
+
+    let play = |&seed: &u64| {
+        let failed = |error: &_| println!("seed {seed} ({:?}) failed: {error:#}", Story::of(seed));
+        run(seed).inspect_err(failed).ok().map(|report| report.tally)
+    };
+    let passed: Vec<Tally> = seeds.par_iter().with_max_len(1).filter_map(play).collect();
+    let count = passed.len();
+    println!("{}{count} of {} seeds passed", passed.into_iter().sum::<Tally>(), seeds.len());
+    if count == seeds.len() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

@@ -1,0 +1,140 @@
+//! Questions to a ledger, put to one replica after another as the client library does.
+//! A replica answers only once it has caught up, and only about what is sealed.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_books::Item;
+use tidewater_committee::Roster;
+use tidewater_proof::{
+    ConsistencyProof, Excerpt, Final, Header, Height, Lane, LedgerId, Sequence, Submission,
+    TreeHead, faults,
+};
+use tidewater_replica::Replica;
+use tidewater_store::Held;
+use tidewater_wire::{AwaitedHandover, Handovers, Unanswered};
+
+use crate::net::Name;
+use crate::world::World;
+
+/// How long one replica's answer is awaited before the next is asked.
+const HEDGE: Duration = Duration::from_millis(100);
+
+type Answer<T> = Result<T, Unanswered>;
+
+#[derive(Clone)]
+pub struct Caller {
+    pub world: Arc<World>,
+    pub me: Name,
+}
+
+impl Caller {
+    /// `question` is shown a replica and the header at its tip.
+    pub async fn ask<T>(
+        &self,
+        ledger: LedgerId,
+        question: impl Fn(&Replica, &Header) -> tidewater_store::Result<Held<T>>,
+    ) -> Answer<T> {
+        let Self { world, me } = self;
+        let replicas = Vec::from_iter(world.replicas.lock().keys().copied());
+        let mut pruned = 0;
+        for name in world.dice.shuffled(replicas.into_iter().filter(|it| it.is_replica_of(ledger)))
+        {
+            let journey = |from, to| world.net.lock().journey(&world.dice, from, to);
+            let ways = journey(*me, name).zip(journey(name, *me));
+            let Some((there, back)) = ways.filter(|(there, back)| *there + *back < 5 * HEDGE)
+            else {
+                world.sleep(HEDGE).await;
+                continue;
+            };
+            world.sleep(there).await;
+            let replica = world.replicas.lock().get(&name).cloned();
+            let tip = replica.as_ref().and_then(|replica| replica.tip().borrow().clone());
+            let answer = replica.zip(tip).map(|(it, tip)| question(&it, tip.finality.header()));
+            world.sleep(back).await;
+            match answer {
+                Some(Ok(Held::Here(answer))) => return Ok(answer),
+                Some(Ok(Held::Pruned)) => pruned += 1,
+                Some(Err(error)) if error.is_corruption() => world.judge(|_| Err(error.into())),
+                _ => {}
+            }
+        }
+        Err(if pruned > faults(4) { Unanswered::Pruned } else { Unanswered::NotYet })
+    }
+
+    pub async fn final_at(&self, ledger: LedgerId, height: Height) -> Answer<Final> {
+        let read = |replica: &Replica, tip: &Header| {
+            let books = replica.books();
+            let ending = books.trust().endings().iter().find(|it| it.header.height == height);
+            match ending.and_then(|ending| ending.finality.clone()) {
+                _ if height > tip.height => Ok(Held::NotYet),
+                Some(finality) => Ok(Held::Here(finality)),
+                None => replica.store().finality(height),
+            }
+        };
+        let finality = self.ask(ledger, read).await?;
+        finality.verify(&self.world.genesis).map_err(|it| Unanswered::Unavailable(it.to_string()))
+    }
+
+    pub async fn consistency(&self, lane: Lane, old: u64, new: u64) -> Answer<ConsistencyProof> {
+        self.ask(lane.source, |replica, tip| match is_sealed(tip, lane, new) {
+            true => replica.store().consistency(lane.destination, old, new),
+            false => Ok(Held::NotYet),
+        })
+        .await
+    }
+
+    /// Often fewer messages than were asked for, as if they were large.
+    pub async fn read(
+        &self,
+        lane: Lane,
+        range: Range<Sequence>,
+        head: TreeHead,
+    ) -> Option<Excerpt> {
+        let bytes = self.world.dice.one_of([1000, 100_000, 100_000]);
+        let read = |replica: &Replica, tip: &Header| match is_sealed(tip, lane, head.size) {
+            true => replica.store().excerpt(lane.destination, range.clone(), head.size, bytes),
+            false => Ok(Held::NotYet),
+        };
+        self.ask(lane.source, read).await.ok().filter(|excerpt| excerpt.verify(&head).is_ok())
+    }
+
+    pub async fn submissions(&self, ledger: LedgerId, height: Height) -> Answer<Vec<Submission>> {
+        let block = self.ask(ledger, |replica, _| replica.store().block_at(height)).await?;
+        let submissions = block.items.into_iter().filter_map(|item| match item {
+            Item::Submission(submission) => Some(*submission),
+            Item::Transaction(_) => None,
+        });
+        Ok(submissions.collect())
+    }
+
+    /// `roster`, continued by the handovers that its source has now.
+    pub async fn read_roster(&self, mut roster: Roster) -> Answer<Roster> {
+        let read = |replica: &Replica, tip: &Header| {
+            let (mut handovers, books) = (Handovers::default(), replica.books());
+            if books.header().height > tip.height {
+                return Ok(Held::NotYet);
+            }
+            for ending in books.trust().endings() {
+                let stored = replica.store().finality(ending.header.height)?.here();
+                let finality = ending.finality.clone().or(stored);
+                match (ending.handover(), finality.map(|it| it.verify(&self.world.genesis))) {
+                    (Some(handover), _) => handovers.certified.push(handover),
+                    (None, Some(Ok(finality))) => {
+                        let next = ending.next.clone();
+                        handovers.awaited.push(AwaitedHandover { finality, next });
+                    }
+                    (None, _) => {}
+                }
+            }
+            Ok(Held::Here(handovers))
+        };
+        roster.update(self.ask(roster.source(), read).await?);
+        Ok(roster)
+    }
+}
+
+fn is_sealed(tip: &Header, lane: Lane, size: u64) -> bool {
+    size <= tip.outbound[lane.destination.index()].size
+}

@@ -1,0 +1,265 @@
+//! A relayer: the product's collectors, courier, watches and dossier. It keeps nothing over a restart.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use tidewater_committee::{Outcome, Roster};
+use tidewater_proof::{
+    Attestation, Conviction, Epoch, Evidence, Excerpt, Final, Handover, Height, Lane, LedgerId,
+    Submission, Vote,
+};
+use tidewater_relayer::{Courier, Dossier, Errand, Exhibits, Grant, Inquiry, Reading, TICK, Watch};
+use tidewater_store::Held;
+use tidewater_wire::{Finalized, Unanswered};
+
+use super::desk::Desk;
+use super::{Caller, REPEAT};
+use crate::net::{Letter, Mailbox, Name};
+use crate::world::{LEDGERS, other};
+
+enum Answer {
+    Read(Reading, Option<Excerpt>),
+    Claim(Lane, Grant),
+    Roster(Roster),
+    Exhibits(Box<Inquiry>, Exhibits),
+    Dissent(Box<Vote>, Final),
+}
+
+/// What a relayer knows of one ledger.
+struct Followed {
+    desk: Desk,
+    watch: Watch,
+    checkpoint: Height,
+    /// The epoch that its headers have shown.
+    epoch: Epoch,
+    inbound: Height,
+    /// Whether it has frozen the lane from the other ledger.
+    has_frozen: bool,
+}
+
+struct Relayer {
+    caller: Caller,
+    courier: Courier,
+    ledgers: [Followed; 2],
+    dossier: Dossier,
+    calls: FuturesUnordered<BoxFuture<'static, Option<Answer>>>,
+}
+
+pub async fn live(caller: Caller, mut mailbox: Mailbox) -> Result<()> {
+    let (world, genesis) = (caller.world.clone(), caller.world.genesis.clone());
+    let ledgers = LEDGERS.map(|ledger| Followed {
+        desk: Desk::new(&genesis, Roster::new(genesis.clone(), ledger)),
+        watch: Watch::new(genesis.clone()),
+        checkpoint: Height(0),
+        epoch: Epoch(0),
+        inbound: Height(0),
+        has_frozen: false,
+    });
+    let (courier, dossier, calls) =
+        (Courier::new(&genesis), Dossier::default(), Default::default());
+    let mut relayer = Relayer { caller, courier, ledgers, dossier, calls };
+    let (mut letters, mut repeat_at) = (Vec::new(), world.now());
+    loop {
+        tokio::select! {
+            biased;
+            Some(answer) = relayer.calls.next() => answer.into_iter().for_each(|it| relayer.on_answer(it)),
+            _ = mailbox.recv_many(&mut letters, 4096) => {}
+            () = world.sleep(TICK) => {}
+        }
+        letters.drain(..).for_each(|(from, letter)| relayer.on_letter(from, letter));
+        if repeat_at <= world.now() {
+            repeat_at = world.now() + REPEAT;
+            LEDGERS.into_iter().for_each(|source| relayer.repeat(source));
+        }
+        LEDGERS.into_iter().for_each(|source| relayer.collect_and_watch(source));
+        relayer.courier.poll(world.now()).into_iter().for_each(|errand| relayer.run(errand));
+    }
+}
+
+impl Relayer {
+    fn on_letter(&mut self, from: Name, letter: Arc<Letter>) {
+        let (now, genesis) = (self.caller.world.now(), &self.caller.world.genesis);
+        match (&*letter, from) {
+            (Letter::Votes(votes), Name::Validator { number, .. }) => {
+                for vote in votes {
+                    self.ledgers[vote.checkpoint.source.index()].desk.on_vote(number, vote);
+                }
+            }
+            (Letter::Checkpoint(finality, excerpts), _) => {
+                let (header, source) =
+                    (&finality.header, &mut self.ledgers[finality.header.ledger.index()]);
+                let is_news = header.height > source.checkpoint;
+                let Some(Ok(finality)) = is_news.then(|| finality.verify(genesis)) else { return };
+                source.checkpoint = header.height;
+                source.epoch =
+                    if header.next.is_some() { header.epoch.next() } else { header.epoch };
+                let finalized = Finalized { finality, growth: None, excerpts: excerpts.clone() };
+                source.watch.on_finalized(&finalized);
+                self.courier.on_finalized(now, finalized);
+            }
+            (Letter::Inbound(height, lanes, certificates), Name::Replica { ledger, .. }) => {
+                let destination = &mut self.ledgers[ledger.index()];
+                if *height > destination.inbound {
+                    let lane = lanes[other(ledger).index()];
+                    (destination.inbound, destination.has_frozen) = (*height, lane.frozen);
+                    self.courier.on_inbound(ledger, lane);
+                }
+                for (height, certificate) in certificates {
+                    let watch = &mut self.ledgers[certificate.checkpoint.source.index()].watch;
+                    watch.on_accepted(now, certificate.clone(), ledger, *height);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn on_answer(&mut self, answer: Answer) {
+        let (now, genesis) = (self.caller.world.now(), &self.caller.world.genesis);
+        match answer {
+            Answer::Read(reading, excerpt) => self.courier.on_read(now, reading, excerpt),
+            Answer::Claim(lane, grant) => self.courier.on_claim(now, lane, grant),
+            Answer::Roster(roster) => {
+                let (desk, handovers) =
+                    (&mut self.ledgers[roster.source().index()].desk, roster.handovers());
+                if (roster.epoch(), roster.settled()) > (desk.roster.epoch(), desk.roster.settled())
+                {
+                    desk.on_roster(genesis, roster);
+                    handovers.into_iter().for_each(|handover| self.on_handover(handover));
+                }
+            }
+            Answer::Exhibits(inquiry, exhibits) => {
+                let source = inquiry.suspect.checkpoint().source;
+                self.ledgers[source.index()].watch.on_exhibits(now, &inquiry, exhibits);
+            }
+            Answer::Dissent(vote, finality) => self.accuse((*vote).into(), (&finality).into()),
+        }
+    }
+
+    fn on_handover(&mut self, handover: Handover) {
+        self.ledgers[handover.source().index()].watch.on_handover(handover.clone());
+        self.courier.on_handover(handover);
+    }
+
+    /// Presses on with what is unfinished: a source's handovers, and freezing its lane.
+    fn repeat(&mut self, source: LedgerId) {
+        let (Caller { world, me }, followed) = (self.caller.clone(), &self.ledgers[source.index()]);
+        let roster = followed.desk.roster.clone();
+        if roster.settled() < followed.epoch {
+            self.call(async |caller| caller.read_roster(roster).await.ok().map(Answer::Roster));
+        }
+        for awaited in followed.desk.awaited() {
+            match awaited {
+                Err(height) => world.post(me, Name::is_validator, Letter::Sign(source, height)),
+                Ok(handover) => {
+                    self.on_handover(handover.clone());
+                    world.submit(me, source, Submission::Handover(handover));
+                }
+            }
+        }
+        let mut pieces = self.dossier.pieces().iter();
+        let freezing = pieces.rfind(|(_, it)| it.freezes() && it.source() == source);
+        if let Some((evidence, _)) =
+            freezing.filter(|_| !self.ledgers[other(source).index()].has_frozen)
+        {
+            world.submit(me, other(source), Submission::Evidence(evidence.clone()));
+        }
+    }
+
+    fn collect_and_watch(&mut self, source: LedgerId) {
+        let (Caller { world, me }, now) = (self.caller.clone(), self.caller.world.now());
+        for outcome in self.ledgers[source.index()].desk.poll(now) {
+            let followed = &mut self.ledgers[source.index()];
+            match outcome {
+                Outcome::Certified(certified) => {
+                    world.note("certificates", (me, source, certified.checkpoint().height));
+                    followed.watch.on_certified(now, certified.clone());
+                    self.courier.on_certified(now, certified);
+                }
+                Outcome::Fork(one, other) => self.accuse((&one).into(), (&other).into()),
+                Outcome::Equivocation(one, other) => self.accuse(one.into(), other.into()),
+                Outcome::Dissent(vote) => self.call(async move |caller| {
+                    let finality = caller.final_at(source, vote.checkpoint.height).await.ok()?;
+                    Some(Answer::Dissent(vote.into(), finality))
+                }),
+                Outcome::Stalled => {
+                    world.post(me, Name::is_validator, Letter::Sign(source, followed.checkpoint));
+                }
+            }
+        }
+        for inquiry in self.ledgers[source.index()].watch.poll(now) {
+            self.call(async |caller| Some(inquire(caller, inquiry).await));
+        }
+        for found in self.ledgers[source.index()].watch.take_evidence() {
+            self.file(found);
+        }
+    }
+
+    fn run(&mut self, errand: Errand) {
+        let Caller { world, me } = &self.caller;
+        match errand {
+            Errand::Submit(ledger, submission) => world.submit(*me, ledger, *submission),
+            Errand::Read(reading) => self.call(async |caller| {
+                let excerpt =
+                    caller.read(reading.lane, reading.sequences.clone(), reading.head).await;
+                Some(Answer::Read(reading, excerpt))
+            }),
+            Errand::Claim { lane, size } => self.call(async move |caller| {
+                caller.world.tally.lock().add("claims on a backlog", 1);
+                let grant = caller
+                    .ask(lane.destination, |it, _| Ok(Held::Here(it.claim(lane.source, size))));
+                let grant = grant.await.map(|chunk| chunk.map_or(Grant::Nothing, Grant::Chunk));
+                Some(Answer::Claim(lane, grant.unwrap_or(Grant::Unanswered)))
+            }),
+        }
+    }
+
+    fn accuse(&mut self, one: Attestation, other: Attestation) {
+        let handovers = self.ledgers[one.checkpoint().source.index()].desk.roster.handovers();
+        if let Some(found) = Evidence::find(&self.caller.world.genesis, one, other, &handovers, &[])
+        {
+            self.file(found);
+        }
+    }
+
+    fn file(&mut self, (evidence, conviction): (Evidence, Conviction)) {
+        let Caller { world, me } = &self.caller;
+        if self.dossier.file(&evidence, &conviction) {
+            world.note("pieces of evidence", (me, conviction.clash(), conviction.guilty().len()));
+            world.judge(|referee| referee.on_evidence(&evidence));
+            world.submit(*me, other(conviction.source()), Submission::Evidence(evidence));
+        }
+    }
+
+    fn call<F: Future<Output = Option<Answer>> + Send + 'static>(
+        &self,
+        call: impl FnOnce(Caller) -> F,
+    ) {
+        self.calls.push(call(self.caller.clone()).boxed());
+    }
+}
+
+async fn inquire(caller: Caller, inquiry: Inquiry) -> Answer {
+    let claimed = inquiry.suspect.checkpoint();
+    let finality = caller.final_at(claimed.source, claimed.height).await;
+    let pruned = finality == Err(Unanswered::Pruned);
+    let mut exhibits = Exhibits { pruned, finality: finality.ok(), ..Exhibits::default() };
+    for (destination, sequences, head) in inquiry.reads.clone() {
+        let lane = Lane { source: claimed.source, destination };
+        exhibits.read.extend(caller.read(lane, sequences, head).await);
+    }
+    if let Some((destination, height)) = inquiry.accepted
+        && let Ok(submissions) = caller.submissions(destination, height).await
+    {
+        let under_suspect = submissions.into_iter().find_map(|submission| match submission {
+            Submission::Delivery(it) if it.excerpt.verify_under(claimed).is_ok() => {
+                Some(it.excerpt)
+            }
+            _ => None,
+        });
+        exhibits.accepted = Some(under_suspect.into_iter().collect());
+    }
+    Answer::Exhibits(inquiry.into(), exhibits)
+}

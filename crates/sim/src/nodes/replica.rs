@@ -1,0 +1,112 @@
+//! A whole replica, engine and store included. The referee overhears what it tells its peers.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::Result;
+use bytes::Bytes;
+use commonware_runtime::deterministic::Context;
+use commonware_runtime::{Spawner, Supervisor};
+use tidewater_proof::testing::replica_key;
+use tidewater_proof::{Decode, LedgerId};
+use tidewater_replica::frame::Frame;
+use tidewater_replica::{Channel, Links, Replica, Setup, Standing};
+use tidewater_store::Store;
+use tidewater_wire::Class;
+use tokio::sync::mpsc;
+
+use super::{Caller, front};
+use crate::attack::Traitor;
+use crate::drive::{Drive, DriveId};
+use crate::net::{Letter, Mailbox, Name};
+use crate::referee::Voter;
+
+pub async fn live(
+    context: Context,
+    caller: Caller,
+    seat @ (ledger, index): (LedgerId, u16),
+    drive: Drive,
+    mut mailbox: Mailbox,
+) -> Result<()> {
+    let Caller { world, me } = caller.clone();
+    let store = Store::open(Arc::new(drive.disk.clone()), world.rules.store(ledger))?;
+    world.judge(|referee| referee.on_store_opened(me, drive.id, store.committed()));
+    let wires = Wires {
+        caller: caller.clone(),
+        seat,
+        drive: drive.id,
+        started: world.now(),
+        first_vote: OnceLock::new(),
+        traitor: world.rules.traitors.contains(&seat).then(|| Traitor::new(ledger, index)),
+    };
+    let (inlet, inbox) = mpsc::channel(1024);
+    let setup = Setup {
+        charter: world.rules.charter(ledger),
+        key: replica_key(ledger, index),
+        store,
+        journal: drive.journal(),
+        links: Arc::new(wires),
+        inbox,
+        timings: Box::new(|_, _, _| {}),
+    };
+    let (replica, failure) = Replica::start(context.child("replica"), setup)?;
+    world.replicas.lock().insert(me, replica.clone());
+
+    let receiving = async {
+        while let Some((from, letter)) = mailbox.recv().await {
+            if let (Letter::Frame(frame), Name::Replica { index, .. }) = (&*letter, from) {
+                _ = inlet.try_send((index, frame.clone()));
+            } else {
+                let replica = replica.clone();
+                context.child("door").spawn(|_| knock(replica, letter));
+            }
+        }
+    };
+    let failure = tokio::select! {
+        biased;
+        failure = failure => Err(failure.into()),
+        () = receiving => Ok(()),
+        () = front::publish(&caller, &replica) => Ok(()),
+    };
+    world.replicas.lock().remove(&me);
+    failure
+}
+
+async fn knock(replica: Replica, letter: Arc<Letter>) {
+    match &*letter {
+        _ if replica.tip().borrow().is_none() => {}
+        Letter::Transaction(it) => drop(replica.submit(vec![it.clone()]).await),
+        Letter::Submission(it) => drop(replica.relay(it.clone(), &mut Standing::default()).await),
+        _ => {}
+    }
+}
+
+struct Wires {
+    caller: Caller,
+    seat: (LedgerId, u16),
+    drive: DriveId,
+    started: Duration,
+    first_vote: OnceLock<Duration>,
+    traitor: Option<Traitor>,
+}
+
+impl Links for Wires {
+    fn send(&self, peer: u16, _: Class, mut bytes: Bytes) {
+        let Self { caller: Caller { world, me }, seat, drive, .. } = self;
+        match (Frame::from_bytes(bytes.clone()), &self.traitor) {
+            (Err(malformed), _) => world.judge(|_| Err(malformed.into())),
+            (Ok(frame), Some(traitor)) => bytes = traitor.alter(world, frame).unwrap_or(bytes),
+            (Ok(Frame::Engine(Channel::Votes, vote)), None) => {
+                let waited = *self.first_vote.get_or_init(|| world.now()) - self.started;
+                let voter = Voter { seat: *seat, drive: *drive, waited };
+                world.judge(|referee| referee.engines.on_vote(voter, vote));
+            }
+            (Ok(Frame::Signature { height, .. }), None) => {
+                world.referee.lock().on_header_signed(*drive, height);
+            }
+            _ => {}
+        }
+        let is_peer = |to| matches!(to, Name::Replica { ledger, index, .. } if (ledger, index) == (seat.0, peer));
+        world.post(*me, is_peer, Letter::Frame(bytes));
+    }
+}

@@ -1,0 +1,146 @@
+//! Sees all that any node signs, shows or finds on its disk, and objects when a promise breaks.
+//!
+//! Its numbers are the promises' own, and never taken from the product. No node can see it.
+
+mod chain;
+mod engines;
+mod votes;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, ensure};
+use tidewater_proof::{
+    Checkpoint, Committee, Conviction, Digest, Epoch, Evidence, Header, Height, LedgerId, Vote,
+};
+use tidewater_store::Store;
+
+use chain::Chain;
+use engines::Engines;
+pub use engines::Voter;
+use votes::Votes;
+
+use crate::drive::DriveId;
+use crate::net::Name;
+use crate::world::{LEDGERS, NETWORK, Rules, SUCCESSORS, other};
+
+pub const QUORUM: usize = 27;
+
+/// The committee that answers for a true checkpoint.
+pub fn committee_of(checkpoint: &Checkpoint) -> &'static Committee {
+    if checkpoint.epoch == Epoch(0) { &NETWORK.genesis.committee } else { &SUCCESSORS }
+}
+
+pub struct Referee {
+    pub chains: [Chain; 2],
+    pub engines: Engines,
+    pub votes: Votes,
+    pub corrupt: BTreeSet<String>,
+    /// What the relayers' evidence proves.
+    pub convictions: Vec<Conviction>,
+    /// The ledger that a story has forked. From then on there is no one truth to hold lanes to.
+    pub forked: Option<LedgerId>,
+    finals: BTreeMap<(LedgerId, Height), BTreeSet<Digest>>,
+    /// The highest header that a replica signed with each disk.
+    signed: BTreeMap<DriveId, Height>,
+}
+
+impl Referee {
+    pub fn new(rules: &Rules) -> Self {
+        Self {
+            chains: LEDGERS.map(|ledger| Chain::new(rules.charter(ledger))),
+            engines: Engines::default(),
+            votes: Votes::default(),
+            corrupt: rules.corrupt.iter().map(|number| format!("validator/{number}")).collect(),
+            convictions: Vec::new(),
+            forked: None,
+            finals: BTreeMap::new(),
+            signed: BTreeMap::new(),
+        }
+    }
+
+    /// A ledger has one final header at each height.
+    pub fn on_final(&mut self, header @ &Header { ledger, height, .. }: &Header) -> Result<()> {
+        let finals = self.finals.entry((ledger, height)).or_default();
+        finals.insert(header.digest());
+        ensure!(
+            finals.len() == 1 || self.forked == Some(ledger),
+            "ledger {ledger} forked at height {height}"
+        );
+        Ok(())
+    }
+
+    /// Audits all the blocks up to a replica's tip that it has, and that no other has shown yet.
+    pub fn on_tip(&mut self, tip: &Header, store: &Store) -> Result<()> {
+        self.on_final(tip)?;
+        while self.forked.is_none() {
+            let chain = &self.chains[tip.ledger.index()];
+            let height = chain.header().height.next();
+            let (Ok(block), Ok(header)) = (store.block_at(height), store.header(height)) else {
+                break;
+            };
+            let stored = block.here().zip(header.here()).filter(|_| height <= tip.height);
+            let Some((block, header)) = stored else { break };
+            self.on_final(&header)?;
+            let [chain, source] = self
+                .chains
+                .get_disjoint_mut([tip.ledger, other(tip.ledger)].map(LedgerId::index))?;
+            // The source's blocks come first, unless this one relies on what never was final.
+            let is_final = |it: &Checkpoint| is_final(&self.finals, it);
+            if source.is_behind(&block, is_final) {
+                break;
+            }
+            chain.extend(&block, &header, source, |it| self.votes.check(it, is_final))?;
+        }
+        Ok(())
+    }
+
+    /// An honest validator signs only what is final, and one thing at a height.
+    pub fn on_vote(&mut self, number: u16, drive: DriveId, vote: &Vote) -> Result<()> {
+        let Checkpoint { source, height, .. } = vote.checkpoint;
+        self.votes.record(drive, vote);
+        if !self.corrupt.contains(&format!("validator/{number}")) {
+            let is_final = is_final(&self.finals, &vote.checkpoint);
+            ensure!(is_final, "validator {number} signed what is not final, at {source}/{height}");
+            ensure!(
+                self.votes.is_sole(vote),
+                "validator {number} signed twice at {source}/{height}"
+            );
+        }
+        Ok(())
+    }
+
+    pub fn on_header_signed(&mut self, drive: DriveId, height: Height) {
+        let signed = self.signed.entry(drive).or_default();
+        *signed = height.max(*signed);
+    }
+
+    /// What a replica has signed for is on its disk after any crash.
+    pub fn on_store_opened(&self, name: Name, drive: DriveId, committed: Height) -> Result<()> {
+        let signed = self.signed.get(&drive).copied().unwrap_or_default();
+        ensure!(
+            committed >= signed,
+            "{name:?} signed for block {signed}, and has lost it in a crash"
+        );
+        Ok(())
+    }
+
+    /// Evidence verifies, and names no honest validator, unless it says that it assumes no fork and there is one.
+    pub fn on_evidence(&mut self, evidence: &Evidence) -> Result<()> {
+        let conviction = evidence.verify(&NETWORK.genesis)?;
+        if !(conviction.assumes_no_fork() && self.forked == Some(conviction.source())) {
+            let innocent = conviction.guilty().iter().find(|it| !self.corrupt.contains(&it.name));
+            ensure!(innocent.is_none(), "evidence names an honest validator: {innocent:?}");
+            self.convictions.push(conviction);
+        }
+        Ok(())
+    }
+}
+
+fn is_final(
+    finals: &BTreeMap<(LedgerId, Height), BTreeSet<Digest>>,
+    checkpoint: &Checkpoint,
+) -> bool {
+    finals
+        .get(&(checkpoint.source, checkpoint.height))
+        .is_some_and(|it| it.contains(&checkpoint.block))
+}

@@ -1,0 +1,200 @@
+//! Two of a source's four replicas are twins, and fork it. Some validators are twins too and sign
+//! both branches; the others are split evenly, and each branch has a relayer and a client.
+//!
+//! With 14 twins the relayers must name exactly those, and freeze the lane. With 13 the honest then
+//! change sides, and still no pair of conflicting certificates can be made of all the votes ever cast.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use anyhow::{Context as _, Result, ensure};
+use commonware_runtime::deterministic::Context;
+use tidewater_proof::testing::vote_key;
+use tidewater_proof::{Certificate, Checkpoint, Epoch, LedgerId, TreeHead};
+
+use super::assemble;
+use crate::dice::Dice;
+use crate::net::{Name, Side, Weather};
+use crate::nodes::client;
+use crate::referee::{QUORUM, committee_of};
+use crate::stage::{FOR_GOOD, Stage};
+use crate::world::{COMING, LEAVING, Rules, STAYING, World};
+
+const SOURCE: LedgerId = LedgerId(0);
+const DESTINATION: LedgerId = LedgerId(1);
+const SIDES: [Side; 2] = [Side::Left, Side::Right];
+const LIMIT: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Handover {
+    Never,
+    BeforeTheFork,
+    OnOneBranch(u16),
+    OnBothBranches,
+}
+
+pub async fn play(context: Context, dice: Dice, twins: usize) -> Result<Stage> {
+    use Handover::{BeforeTheFork, Never, OnBothBranches, OnOneBranch};
+    let handover =
+        dice.one_of([Never, Never, BeforeTheFork, OnOneBranch(0), OnOneBranch(1), OnBothBranches]);
+    let rules = Rules {
+        snapshot_blocks: 20,
+        lane_limit: 1 << 20,
+        retention_ms: 60_000,
+        segment_bytes: 16 << 10,
+        corrupt: dice.shuffled(STAYING).into_iter().take(twins).collect(),
+        traitors: [(SOURCE, 0), (SOURCE, 1)].into(),
+    };
+    let mut stage = Stage::new(context, dice, rules);
+    let world = stage.world.clone();
+    let (lost, jitter_ms) = (world.dice.one_of([0, 2]), world.dice.one_of([0, 10, 30]));
+    world.net.lock().weather = Weather { lost, repeated: 5, late: 0, jitter_ms };
+    assemble(&mut stage, handover != Never);
+    send(&stage, 0);
+    if handover == BeforeTheFork {
+        stage.spawn(|world| client::rotate(world, Name::Client(0)));
+    }
+    let epoch = Epoch((handover == BeforeTheFork).into());
+    stage.reach(LIMIT, |stage| is_quiet(&stage.world, epoch)).await?;
+    let trunk = world.referee.lock().chains[SOURCE.index()].header().outbound[DESTINATION.index()];
+
+    split(&mut stage).await?;
+    world.note(if twins > 13 { "forks with 14 twins" } else { "forks with 13 twins" }, handover);
+    for client in 0..2 {
+        send(&stage, client);
+        if handover == OnOneBranch(client) || handover == OnBothBranches {
+            stage.wait(world.dice.ms(0..400)).await?;
+            stage.spawn(|world| client::rotate(world, Name::Client(client)));
+        }
+    }
+    if twins > 13 {
+        stage.reach(LIMIT, |stage| is_convicted(&stage.world)).await?;
+        return Ok(stage);
+    }
+
+    let epoch = Epoch(matches!(handover, BeforeTheFork | OnOneBranch(0) | OnBothBranches).into());
+    let has_left_the_trunk = |it: &Checkpoint| it.epoch == epoch && head(it) != trunk;
+    let is_certified = |stage: &Stage| {
+        let cast = &stage.world.referee.lock().votes.cast;
+        let certified =
+            cast.iter().find(|(it, votes)| has_left_the_trunk(it) && votes.len() >= QUORUM);
+        certified.map(drop).context("the larger side has certified nothing")
+    };
+    stage.reach(LIMIT, is_certified).await?;
+    for _ in 0..2 {
+        change_sides(&mut stage);
+        (0..2).for_each(|client| send(&stage, client));
+        stage.wait(Duration::from_millis(1200)).await?;
+    }
+    check_one_branch_is_certified(&world, trunk)?;
+    Ok(stage)
+}
+
+fn head(checkpoint: &Checkpoint) -> TreeHead {
+    let head = checkpoint.lane(DESTINATION).filter(|_| checkpoint.source == SOURCE);
+    head.copied().unwrap_or(TreeHead::empty())
+}
+
+fn send(stage: &Stage, client: u16) {
+    let transfers = stage.world.dice.within(1..6);
+    stage.spawn(|world| client::pay(world, Name::Client(client), SOURCE, transfers));
+}
+
+/// Nothing is on its way, so the first message of each branch will differ from the other's.
+fn is_quiet(world: &World, epoch: Epoch) -> Result<()> {
+    let [source, destination] = &world.referee.lock().chains;
+    ensure!(
+        source.pending.is_empty() && source.sent.len() as u64 == destination.applied,
+        "nothing arrives"
+    );
+    ensure!(destination.books.light_clients()[SOURCE.index()].epoch() == epoch, "no handover");
+    Ok(())
+}
+
+async fn split(stage: &mut Stage) -> Result<()> {
+    let world = stage.world.clone();
+    let replica = |index, twin| Name::Replica { ledger: SOURCE, index, twin };
+    let validator = |number, twin| Name::Validator { number, twin };
+    let twins = [0, 1].map(|index| [false, true].map(|twin| replica(index, twin)));
+    let corrupt =
+        world.rules.corrupt.iter().map(|&it| [false, true].map(|twin| validator(it, twin)));
+    let twins = Vec::from_iter(twins.into_iter().chain(corrupt));
+    let honest = STAYING.chain(LEAVING).filter(|number| !world.rules.corrupt.contains(number));
+    let honest = world.dice.shuffled(honest).into_iter().map(|number| validator(number, false));
+
+    let mut sides: BTreeMap<Name, Side> = honest.zip(SIDES.into_iter().cycle()).collect();
+    for (leaving, coming) in LEAVING.zip(COMING) {
+        sides.insert(validator(coming, false), sides[&validator(leaving, false)]);
+    }
+    let pairs =
+        [[2, 3].map(|it| replica(it, false)), [0, 1].map(Name::Relayer), [0, 1].map(Name::Client)];
+    sides.extend(twins.iter().chain(&pairs).flat_map(|pair| pair.iter().copied().zip(SIDES)));
+
+    twins.iter().for_each(|[original, _]| stage.stop(*original, FOR_GOOD));
+    stage.wait(Duration::from_millis(20)).await?;
+    world.net.lock().sides = sides;
+    world.referee.lock().forked = Some(SOURCE);
+    for [original, twin] in twins {
+        stage.add_twin(twin, original).await?;
+        stage.revive(original);
+    }
+    Ok(())
+}
+
+/// Each honest validator may cross over, and may lose its power on the way, but not its disk.
+fn change_sides(stage: &mut Stage) {
+    let world = stage.world.clone();
+    for name in stage.names() {
+        if matches!(name, Name::Validator { number, .. } if !world.rules.corrupt.contains(&number))
+        {
+            world.net.lock().sides.insert(name, world.dice.one_of(SIDES));
+            if world.dice.percent(50) {
+                stage.stop(name, world.dice.ms(0..200));
+            }
+        }
+    }
+}
+
+fn is_convicted(world: &World) -> Result<()> {
+    let referee = world.referee.lock();
+    let conviction = referee.convictions.iter().find(|conviction| conviction.freezes());
+    let guilty = conviction.context("no relayer has evidence from two certificates")?.guilty();
+    let named = BTreeSet::from_iter(guilty.iter().map(|culprit| culprit.name.clone()));
+    ensure!(named == referee.corrupt, "the evidence names {named:?}");
+    for (name, replica) in world.replicas.lock().iter().filter(|it| it.0.is_replica_of(DESTINATION))
+    {
+        let tip = replica.tip().borrow().clone();
+        ensure!(
+            tip.is_some_and(|tip| tip.inbound[SOURCE.index()].frozen),
+            "{name:?} has not frozen"
+        );
+    }
+    Ok(())
+}
+
+/// Adds the twins' signatures to every checkpoint that anybody signed, and sees which then verify.
+fn check_one_branch_is_certified(world: &World, trunk: TreeHead) -> Result<()> {
+    let referee = world.referee.lock();
+    let mut certified = Vec::new();
+    for (checkpoint, votes) in referee.votes.cast.iter().filter(|(it, _)| it.source == SOURCE) {
+        let (committee, mut votes) = (committee_of(checkpoint), votes.clone());
+        for key in world.rules.corrupt.iter().map(|&number| vote_key(number)) {
+            let seat = committee.seat_of(&key.public_key()).context("a twin has no seat")?;
+            votes.entry(seat).or_insert_with(|| key.sign(&checkpoint.digest()));
+        }
+        let votes = votes.iter().map(|(seat, signature)| (*seat, signature));
+        let certificate = Certificate::aggregate(checkpoint.clone(), committee, votes)?;
+        certified.extend(certificate.verify(committee).is_ok().then_some(checkpoint));
+    }
+    let heights = BTreeSet::from_iter(certified.iter().map(|checkpoint| checkpoint.height));
+    ensure!(heights.len() == certified.len(), "two certificates formed for one height");
+
+    let left =
+        world.replicas.lock()[&Name::Replica { ledger: SOURCE, index: 2, twin: false }].clone();
+    for checkpoint in certified.into_iter().filter(|checkpoint| head(checkpoint) != trunk) {
+        let header = left.store().header(checkpoint.height)?.here();
+        let is_left = header.is_none_or(|header| header.checkpoint() == *checkpoint);
+        ensure!(is_left, "two certificates formed, one for each branch");
+    }
+    Ok(())
+}

@@ -1,0 +1,34 @@
+//! How often each thing happened: a fault that is never played proves nothing.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::iter::Sum;
+
+/// Counts of events, by name.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Tally(BTreeMap<&'static str, u64>);
+
+impl Tally {
+    /// How often `event` happened.
+    pub fn of(&self, event: &str) -> u64 {
+        self.0.get(event).copied().unwrap_or(0)
+    }
+
+    pub(crate) fn add(&mut self, event: &'static str, times: u64) {
+        *self.0.entry(event).or_default() += times;
+    }
+}
+
+impl Sum for Tally {
+    fn sum<I: Iterator<Item = Self>>(tallies: I) -> Self {
+        let mut all = Self::default();
+        tallies.flat_map(|tally| tally.0).for_each(|(event, times)| all.add(event, times));
+        all
+    }
+}
+
+impl fmt::Display for Tally {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.iter().try_for_each(|(event, times)| writeln!(f, "{times:>12}  {event}"))
+    }
+}

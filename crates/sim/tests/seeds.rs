@@ -1,0 +1,51 @@
+//! A few seeds of each story. `.ci/run` plays a few hundred, and plants bugs.
+
+use rayon::prelude::*;
+use tidewater_sim::{Story, Tally, run};
+
+fn pass(seeds: impl IntoIterator<Item = u64>) -> Tally {
+    let play = |seed| run(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}")).tally;
+    Vec::from_iter(seeds).into_par_iter().map(play).collect::<Vec<_>>().into_iter().sum()
+}
+
+fn seeds_of(story: Story, count: usize) -> impl Iterator<Item = u64> {
+    (0..).filter(move |seed| Story::of(*seed) == story).take(count)
+}
+
+#[test]
+fn a_seed_replays_exactly_and_no_two_are_alike() {
+    let [once, again] = [(); 2].map(|()| (5..10).into_par_iter().map(|seed| run(seed).unwrap()));
+    let (once, again): (Vec<_>, Vec<_>) = (once.collect(), again.collect());
+    assert_eq!(once, again);
+    assert!(once.windows(2).all(|pair| pair[0].fingerprint != pair[1].fingerprint));
+}
+
+#[test]
+fn after_any_storm_27_validators_and_one_relayer_deliver_everything() {
+    let tally = pass(seeds_of(Story::Storm, 16));
+    for event in [
+        "partitions",
+        "crashes",
+        "crashes inside a write or a sync",
+        "empty disks",
+        "stale disks",
+        "rotations",
+        "attacks: a skip",
+        "attacks: one vote short",
+        "deliveries that a block held in vain",
+        "messages applied",
+    ] {
+        assert!(tally.of(event) > 0, "there were no {event}");
+    }
+}
+
+#[test]
+fn fourteen_twins_fork_a_lane_and_exactly_they_are_named() {
+    assert!(pass(seeds_of(Story::Fork { twins: 14 }, 6)).of("rotations") > 0);
+}
+
+#[test]
+fn thirteen_twins_cannot_fork_a_lane() {
+    let tally = pass(seeds_of(Story::Fork { twins: 13 }, 6));
+    assert!(tally.of("rotations") > 0 && tally.of("refusals to sign the other branch") > 0);
+}
