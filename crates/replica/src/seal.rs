@@ -59,7 +59,8 @@ impl<R: Runtime> Sealer<R> {
             tokio::select! {
                 biased;
                 () = self.context.sleep_until(repeat_at), if !self.waiting.is_empty() => {
-                    self.waiting.iter().take(16).for_each(|durable| self.sign(durable, true));
+                    let asked = self.waiting.iter().take(16).chain(self.waiting.iter().skip(16).last());
+                    asked.for_each(|durable| self.sign(durable, true));
                     repeat_at = self.context.current() + REPEAT;
                 }
                 input = inputs.recv() => {
@@ -126,6 +127,9 @@ impl<R: Runtime> Sealer<R> {
     fn seal(&mut self) -> Result<(), Failure> {
         while let Some(mut durable) = self.waiting.pop_front() {
             let Some(finality) = durable.proof.take().or_else(|| self.assemble(&durable)) else {
+                if self.is_bygone(&durable) {
+                    continue;
+                }
                 self.waiting.push_front(durable);
                 break;
             };
@@ -138,6 +142,14 @@ impl<R: Runtime> Sealer<R> {
             }
         }
         Ok(())
+    }
+
+    /// Whether to do without a block's proof, which the peers may have pruned: it is older than the
+    /// retention, and a later block's proof shows that it is final.
+    fn is_bygone(&self, durable: &Durable) -> bool {
+        let horizon_ms = self.node.store.horizon_ms(self.node.peers.time_ms(&self.context));
+        durable.executed.header.time_ms <= horizon_ms
+            && self.waiting.iter().any(|later| later.proof.is_some())
     }
 
     /// Verifies a quorum's signatures at once, and only if that fails looks for the bad ones.

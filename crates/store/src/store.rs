@@ -179,9 +179,14 @@ impl Store {
         let current = self.current();
         current.sync_lanes()?;
         current.history.file_indexes()?;
-        current.prune(now_ms.saturating_sub(self.options.retention_ms))?;
+        current.prune(self.horizon_ms(now_ms))?;
         self.blocks.prune(current.history.view().oldest())?;
         std::iter::from_fn(|| replaced.pop()).take(2).try_for_each(|name| self.root.remove(&name))
+    }
+
+    /// Blocks from this time or before have outlived the retention.
+    pub fn horizon_ms(&self, now_ms: u64) -> u64 {
+        now_ms.saturating_sub(self.options.retention_ms)
     }
 
     pub(crate) fn current(&self) -> Arc<Generation> {
