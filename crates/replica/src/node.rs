@@ -151,6 +151,8 @@ impl Node {
     pub fn on_restored(&self, height: Height) {
         let mut progress = self.progress.lock();
         (progress.sealed, progress.newest) = (height, None);
+        // Our greeting may be in a block that we leapt over, and the peers carry each only once.
+        progress.greeting = progress.greeting.map(|ours| ours.wrapping_add(1));
         self.tip.send_replace(None);
         self.stirred.notify_one();
     }
