@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context as _, Result, ensure};
 use commonware_runtime::deterministic::Context;
 use tidewater_proof::testing::vote_key;
-use tidewater_proof::{Certificate, Checkpoint, Epoch, LedgerId, TreeHead};
+use tidewater_proof::{Certificate, Checkpoint, Epoch, LedgerId};
 
 use super::assemble;
 use crate::dice::Dice;
@@ -56,7 +56,7 @@ pub async fn play(context: Context, dice: Dice, twins: usize) -> Result<Stage> {
     }
     let epoch = Epoch((handover == BeforeTheFork).into());
     stage.reach(LIMIT, |stage| is_quiet(&stage.world, epoch)).await?;
-    let trunk = world.referee.lock().chains[SOURCE.index()].header().outbound[DESTINATION.index()];
+    let trunk = world.referee.lock().chains[SOURCE.index()].header().checkpoint();
 
     split(&mut stage).await?;
     world.note(if twins > 13 { "forks with 14 twins" } else { "forks with 13 twins" }, handover);
@@ -72,8 +72,9 @@ pub async fn play(context: Context, dice: Dice, twins: usize) -> Result<Stage> {
         return Ok(stage);
     }
 
-    let epoch = Epoch(matches!(handover, BeforeTheFork | OnOneBranch(0) | OnBothBranches).into());
-    let has_left_the_trunk = |it: &Checkpoint| it.epoch == epoch && head(it) != trunk;
+    let has_left_the_trunk = |it: &Checkpoint| {
+        (it.source, it.epoch) == (SOURCE, epoch) && (size(it) > size(&trunk) || it.next.is_some())
+    };
     let is_certified = |stage: &Stage| {
         let cast = &stage.world.referee.lock().votes.cast;
         let certified =
@@ -86,13 +87,12 @@ pub async fn play(context: Context, dice: Dice, twins: usize) -> Result<Stage> {
         (0..2).for_each(|client| send(&stage, client));
         stage.wait(Duration::from_millis(1200)).await?;
     }
-    check_one_branch_is_certified(&world, trunk)?;
+    check_one_branch_is_certified(&world, &trunk)?;
     Ok(stage)
 }
 
-fn head(checkpoint: &Checkpoint) -> TreeHead {
-    let head = checkpoint.lane(DESTINATION).filter(|_| checkpoint.source == SOURCE);
-    head.copied().unwrap_or(TreeHead::empty())
+fn size(checkpoint: &Checkpoint) -> u64 {
+    checkpoint.outbound[DESTINATION.index()].size
 }
 
 fn send(stage: &Stage, client: u16) {
@@ -124,7 +124,11 @@ async fn split(stage: &mut Stage) -> Result<()> {
 
     let mut sides: BTreeMap<Name, Side> = honest.zip(SIDES.into_iter().cycle()).collect();
     for (leaving, coming) in LEAVING.zip(COMING) {
-        sides.insert(validator(coming, false), sides[&validator(leaving, false)]);
+        // Only an even split needs each newcomer where its predecessor was.
+        let is_even = world.rules.corrupt.len() > 13;
+        let side =
+            if is_even { sides[&validator(leaving, false)] } else { world.dice.one_of(SIDES) };
+        sides.insert(validator(coming, false), side);
     }
     let pairs =
         [[2, 3].map(|it| replica(it, false)), [0, 1].map(Name::Relayer), [0, 1].map(Name::Client)];
@@ -173,7 +177,7 @@ fn is_convicted(world: &World) -> Result<()> {
 }
 
 /// Adds the twins' signatures to every checkpoint that anybody signed, and sees which then verify.
-fn check_one_branch_is_certified(world: &World, trunk: TreeHead) -> Result<()> {
+fn check_one_branch_is_certified(world: &World, trunk: &Checkpoint) -> Result<()> {
     let referee = world.referee.lock();
     let mut certified = Vec::new();
     for (checkpoint, votes) in referee.votes.cast.iter().filter(|(it, _)| it.source == SOURCE) {
@@ -189,12 +193,17 @@ fn check_one_branch_is_certified(world: &World, trunk: TreeHead) -> Result<()> {
     let heights = BTreeSet::from_iter(certified.iter().map(|checkpoint| checkpoint.height));
     ensure!(heights.len() == certified.len(), "two certificates formed for one height");
 
-    let left =
-        world.replicas.lock()[&Name::Replica { ledger: SOURCE, index: 2, twin: false }].clone();
-    for checkpoint in certified.into_iter().filter(|checkpoint| head(checkpoint) != trunk) {
-        let header = left.store().header(checkpoint.height)?.here();
-        let is_left = header.is_none_or(|header| header.checkpoint() == *checkpoint);
-        ensure!(is_left, "two certificates formed, one for each branch");
-    }
+    let has_a_certificate = |index| {
+        let replica =
+            world.replicas.lock()[&Name::Replica { ledger: SOURCE, index, twin: false }].clone();
+        let header = |height| replica.store().header(height).ok()?.here();
+        let is_on_branch =
+            |it: &Checkpoint| header(it.height).is_some_and(|h| h.digest() == it.block);
+        certified.iter().any(|it| size(it) > size(trunk) && is_on_branch(it))
+    };
+    ensure!(
+        ![2, 3].into_iter().all(has_a_certificate),
+        "two certificates formed, one for each branch"
+    );
     Ok(())
 }
