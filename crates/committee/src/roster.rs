@@ -106,7 +106,12 @@ impl Roster {
         })
     }
 
-    /// Those of them that `key` may sign.
+    /// The handover that ended `epoch`, once it is complete.
+    pub(crate) fn handover(&self, epoch: Epoch) -> Option<&Handover> {
+        self.endings.get(usize::try_from(epoch.0).ok()?)?.complete()
+    }
+
+    /// Those awaited handovers that `key` may sign.
     pub(crate) fn owed_by(&self, key: &PublicKey) -> impl Iterator<Item = &Final> {
         self.awaited().map(|handover| &handover.finality).filter(|block| {
             self.committee(block.header().epoch).is_some_and(|it| it.seat_of(key).is_some())

@@ -8,7 +8,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tidewater_proof::{
-    Checkpoint, Digest, Encode, Final, Genesis, Height, LedgerId, PublicKey, Seat, Vote, VoteKey,
+    Checkpoint, Digest, Encode, Epoch, Final, Genesis, Height, LedgerId, PublicKey, Seat, Vote,
+    VoteKey,
 };
 
 use crate::{Declined, Durable, Journal, Lineage, Medium, Pledges, Roster};
@@ -57,6 +58,17 @@ impl Signer {
         let mut owed = roster.owed_by(&self.public).map(|handover| handover.header().height);
         if let Some(handover) = owed.find(|&owed| Some(owed) > signed && owed < height) {
             return Err(Declined::HandoverFirst(handover));
+        }
+        // A newcomer has signed nothing that ties it to the branch which the old committee chose, so
+        // on a forked source it could complete a quorum for the other. The certified handover does.
+        if let Some(previous) = epoch.0.checked_sub(1).map(Epoch)
+            && roster.committee(previous).is_some_and(|it| it.seat_of(&self.public).is_none())
+            && pledges.newest().is_none_or(|newest| newest.epoch < epoch)
+        {
+            let handover = roster.handover(previous).ok_or(Declined::UnknownCommittee(epoch))?;
+            if signed < Some(handover.height()) {
+                pledges.insert(handover.checkpoint());
+            }
         }
         let checkpoint = header.checkpoint();
         // Governors may have chosen the other branch of a fork. Even so, no height is signed twice.

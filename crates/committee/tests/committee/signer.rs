@@ -110,6 +110,31 @@ fn an_empty_disk_signs_the_handover_that_it_owes_and_then_the_tip_from_its_new_s
 }
 
 #[test]
+fn a_newcomer_signs_only_what_continues_the_certified_handover() {
+    let (mut chosen, _, _) = start();
+    let mut core = Core::start(&chosen.genesis, 4, &Disk::new());
+    let mut other = chosen.clone();
+    chosen.send("a");
+    let last = chosen.hand_over(committee(1..5));
+    other.send("b");
+    let rival = other.hand_over(committee(1..5));
+    let (next, forked) = (chosen.send("c"), other.send("c"));
+
+    let mut roster = other.roster();
+    core.signer.on_roster(roster.clone());
+    assert_eq!(core.signer.on_final(&forked, NO_PROOFS), Err(Declined::UnknownCommittee(Epoch(1))));
+
+    let certificate = testing::certify(&last.header().checkpoint(), &chosen.genesis.committee);
+    let certified = vec![Handover::certified(certificate, committee(1..5))];
+    roster.update(Handovers { certified, awaited: Vec::new() });
+    core.signer.on_roster(roster);
+    let declined = core.signer.on_final(&forked, Lineage::Proven(&other.proofs(&rival, &forked)));
+    assert!(matches!(declined, Err(Declined::Unproven(_))));
+    core.signer.on_final(&next, Lineage::Proven(&chosen.proofs(&last, &next))).unwrap();
+    assert_eq!(heights(core.flush()), [3]);
+}
+
+#[test]
 fn a_handover_is_never_skipped_or_forgotten() {
     let (mut history, mut core, disk) = start();
     let handover = history.hand_over(committee(1..5));
