@@ -14,6 +14,9 @@ struct Arguments {
     /// Seeds, such as 17 or 0..1000.
     #[arg(required = true, value_parser = seeds)]
     seeds: Vec<Range<u64>>,
+    /// Stop at the first seed that fails.
+    #[arg(long)]
+    fail_fast: bool,
 }
 
 fn seeds(text: &str) -> anyhow::Result<Range<u64>> {
@@ -24,7 +27,8 @@ fn seeds(text: &str) -> anyhow::Result<Range<u64>> {
 }
 
 fn main() -> ExitCode {
-    let seeds = Vec::from_iter(Arguments::parse().seeds.into_iter().flatten());
+    let Arguments { seeds, fail_fast } = Arguments::parse();
+    let seeds = Vec::from_iter(seeds.into_iter().flatten());
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("off"));
     tracing_subscriber::fmt().without_time().with_env_filter(filter).init();
 
@@ -32,7 +36,9 @@ fn main() -> ExitCode {
         let failed = |error: &_| println!("seed {seed} ({:?}) failed: {error:#}", Story::of(seed));
         run(seed).inspect_err(failed).ok().map(|report| report.tally)
     };
-    let passed: Vec<Tally> = seeds.par_iter().with_max_len(1).filter_map(play).collect();
+    let outcomes = seeds.iter().par_bridge().map(play);
+    let passed: Vec<Tally> =
+        outcomes.take_any_while(|it| it.is_some() || !fail_fast).flatten().collect();
     let count = passed.len();
     println!("{}{count} of {} seeds passed", passed.into_iter().sum::<Tally>(), seeds.len());
     if count == seeds.len() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
