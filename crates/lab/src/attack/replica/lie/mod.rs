@@ -30,7 +30,7 @@ pub trait Falsify {
 
 #[derive(Clone)]
 pub struct Liar {
-    key: SigningKey,
+    key: Arc<SigningKey>,
     tally: Tally,
 }
 
@@ -46,7 +46,7 @@ impl Front for Liar {
 
 impl Liar {
     pub fn new(key: SigningKey, tally: Tally) -> Self {
-        Self { key, tally }
+        Self { key: Arc::new(key), tally }
     }
 
     pub fn retell(&self, truth: &mut impl Falsify) {
