@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, future::ready};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, future::ready, stream};
 use tidewater_books::{Applied, Entry, Refused};
 use tidewater_proof::{Height, Lane, LedgerId, Sequence, Submission, TreeHead};
 use tidewater_wire::{Destination, Source, Unanswered};
@@ -42,9 +42,15 @@ pub struct Examination {
     pub compared: u64,
     /// Those that differ.
     pub differences: BTreeMap<Sequence, Difference>,
+    /// The end of the greatest run that has been counted.
+    seen: Sequence,
 }
 
 impl Examination {
+    fn new(lane: Lane, applied: u64) -> Self {
+        Self { lane, applied, compared: 0, differences: BTreeMap::new(), seen: Sequence(0) }
+    }
+
     /// The numbers that differ, as an [`Adoption`](tidewater_proof::Adoption) lists them.
     pub fn displaced(&self) -> Vec<Range<Sequence>> {
         let numbers = Vec::from_iter(self.differences.keys().copied());
@@ -53,14 +59,14 @@ impl Examination {
     }
 
     /// Takes in one entry. Of a number that was applied twice, the last time counts.
-    fn add(&mut self, finding: Finding, seen: &mut Sequence) {
+    fn add(&mut self, finding: Finding) {
         let Finding { sequences, differences, is_compared } = finding;
         self.differences.extract_if(sequences.clone(), |_, _| true).for_each(drop);
         let is_applied = |sequence: &Sequence| sequence.0 < self.applied;
         self.differences.extend(differences.into_iter().filter(|(number, _)| is_applied(number)));
-        let unseen = sequences.start.max(*seen).0..sequences.end.0.min(self.applied);
+        let unseen = sequences.start.max(self.seen).0..sequences.end.0.min(self.applied);
         self.compared += if is_compared { unseen.end.saturating_sub(unseen.start) } else { 0 };
-        *seen = sequences.end.max(*seen);
+        self.seen = sequences.end.max(self.seen);
     }
 }
 
@@ -79,32 +85,45 @@ struct Ends {
 }
 
 impl Client {
-    /// Compares every message of `lane` that its destination still remembers with the source's.
-    pub async fn examine(&self, lane: Lane) -> Result<Examination, Error> {
-        let tip = self.tip(lane.destination).await?.header().clone();
-        let truth = self.tip(lane.source).await?.header().outbound[lane.destination.index()];
-        let stand_in = |ledger| self.ledger(ledger).cloned().map(StandIn::new);
-        let (source, destination) = (stand_in(lane.source)?, stand_in(lane.destination)?);
-        let ends = &Ends { source, destination, truth };
+    /// Compares every message from `sources` that `destination` still remembers with what was sent.
+    /// It reads each of the destination's blocks once, however many sources there are.
+    pub async fn examine(
+        &self,
+        destination: LedgerId,
+        sources: &[LedgerId],
+    ) -> Result<Vec<Examination>, Error> {
+        let tip = self.tip(destination).await?.header().clone();
+        let (mut ends, mut examinations) = (Vec::new(), Vec::new());
+        for &source in sources {
+            let stand_in = |ledger| self.ledger(ledger).cloned().map(StandIn::new);
+            let truth = self.tip(source).await?.header().outbound[destination.index()];
+            ends.push(Ends {
+                source: stand_in(source)?,
+                destination: stand_in(destination)?,
+                truth,
+            });
+            examinations
+                .push(Examination::new(Lane { source, destination }, tip.applied[source.index()]));
+        }
 
-        let oldest = self.oldest_block(lane.destination, tip.height).await?;
+        let oldest = self.oldest_block(destination, tip.height).await?;
         let (length, mut last) = ((tip.height.0 + 1 - oldest.0) as usize, Height(0));
-        let blocks = self.blocks(lane.destination, Some(oldest))?.take(length);
-        let entries = blocks.flat_map(|FinalBlock { finality, entries }| {
+        let blocks = self.blocks(destination, Some(oldest))?.take(length);
+        let findings = blocks.flat_map(|FinalBlock { finality, entries }| {
             last = finality.header().height;
-            futures::stream::iter(std::iter::repeat(last).zip(entries))
+            let (height, ends) = (last, &ends);
+            stream::iter(entries.into_iter().filter_map(move |entry| {
+                let Entry::Applied(applied) = entry else { return None };
+                let lane = sources.iter().position(|source| *source == applied.source)?;
+                Some(ends[lane].judge(height, applied).map_ok(move |finding| (lane, finding)))
+            }))
         });
-        let ours = entries.filter_map(|(height, entry)| match entry {
-            Entry::Applied(it) if it.source == lane.source => ready(Some(ends.judge(height, it))),
-            _ => ready(None),
-        });
-        let applied = tip.applied[lane.source.index()];
-        let mut examination =
-            Examination { lane, applied, compared: 0, differences: BTreeMap::new() };
-        let mut seen = Sequence(0);
-        let add = |finding| ready(Ok(examination.add(finding, &mut seen)));
-        ours.buffered(AT_ONCE).try_for_each(add).await?;
-        if last == tip.height { Ok(examination) } else { Err(Unanswered::Pruned.into()) }
+        let add = |(lane, finding): (usize, _)| {
+            examinations[lane].add(finding);
+            ready(Ok(()))
+        };
+        findings.buffered(AT_ONCE).try_for_each(add).await?;
+        if last == tip.height { Ok(examinations) } else { Err(Unanswered::Pruned.into()) }
     }
 
     async fn oldest_block(&self, ledger: LedgerId, tip: Height) -> Result<Height, Error> {

@@ -14,7 +14,7 @@ use std::process::ExitCode;
 use anyhow::{Result, ensure};
 use serde_json::json;
 use tidewater_client::Client;
-use tidewater_proof::{Committee, Genesis, Lane, LedgerId, Recovery, Submission};
+use tidewater_proof::{Committee, Genesis, LedgerId, Recovery, Submission};
 
 use self::plan::{Governor, Plan};
 use self::report::Report;
@@ -97,10 +97,9 @@ async fn examine(
     client: &Client,
     out: Output,
 ) -> Result<()> {
-    let mut reports = Vec::new();
-    for source in ledgers.genesis.ledger_ids().filter(|source| *source != destination) {
-        reports.push(Report::of(&client.examine(Lane { source, destination }).await?));
-    }
+    let sources = Vec::from_iter(ledgers.genesis.ledger_ids().filter(|id| *id != destination));
+    let examinations = client.examine(destination, &sources).await?;
+    let reports = Vec::from_iter(examinations.iter().map(Report::of));
     let text = Vec::from_iter(reports.iter().map(Report::to_string)).join("\n");
     out.result(&json!({ "lanes": reports }), text)
 }

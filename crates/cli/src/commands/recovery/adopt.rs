@@ -13,7 +13,7 @@ use tidewater_proof::{Adoption, Lane, Submission};
 use tidewater_wire::Relayed;
 
 use super::Signing;
-use super::plan::{Governor, Plan};
+use super::plan::Plan;
 use super::report::Report;
 use crate::ledgers::Ledgers;
 use crate::output::Output;
@@ -37,48 +37,53 @@ enum Stage {
 
 pub async fn all(signing: &Signing, ledgers: &Ledgers, client: &Client, out: Output) -> Result<()> {
     let (mut plan, governor) = signing.open(&ledgers.genesis)?;
-    let mut outcomes = Vec::new();
-    for source in ledgers.genesis.ledger_ids().filter(|source| *source != governor.ledger) {
-        let lane = Lane { source, destination: governor.ledger };
-        outcomes.push(one(lane, &mut plan, &governor, signing, ledgers, client).await?);
+    let destination = governor.ledger;
+    let (mut outcomes, mut open) = (Vec::new(), Vec::new());
+    for source in ledgers.genesis.ledger_ids().filter(|source| *source != destination) {
+        let lane = Lane { source, destination };
+        match to_adopt(lane, &plan, ledgers).await {
+            Ok(adoption) => open.push(adoption),
+            Err(stage) => outcomes.push(Outcome { lane, stage, report: None }),
+        }
     }
+    let sources = Vec::from_iter(open.iter().map(|adoption| adoption.handover.source()));
+    let examinations =
+        if open.is_empty() { Vec::new() } else { client.examine(destination, &sources).await? };
+    for (mut adoption, examination) in open.into_iter().zip(examinations) {
+        adoption.displaced = examination.displaced();
+        adoption.approvals = plan.sign(&governor, adoption.digest());
+        plan.save(&signing.plan)?;
+        let (signed, needed) = (adoption.approvals.len(), governor.quorum);
+        let stage = if signed < needed {
+            Stage::Signed { signed, needed }
+        } else {
+            ledgers.insist(destination, Submission::Adoption(adoption), signing.patience).await?;
+            Stage::Adopted
+        };
+        outcomes.push(Outcome {
+            lane: examination.lane,
+            stage,
+            report: Some(Report::of(&examination)),
+        });
+    }
+    outcomes.sort_by_key(|outcome| outcome.lane);
     let text = Vec::from_iter(outcomes.iter().map(Outcome::to_string)).join("\n");
     let in_effect = outcomes.iter().all(|outcome| matches!(outcome.stage, Stage::Adopted));
     out.result(&json!({ "lanes": outcomes, "in_effect": in_effect }), text)
 }
 
-async fn one(
-    lane: Lane,
-    plan: &mut Plan,
-    governor: &Governor,
-    signing: &Signing,
-    ledgers: &Ledgers,
-    client: &Client,
-) -> Result<Outcome> {
-    let unsigned = |stage| Ok(Outcome { lane, stage, report: None });
-    let mut adoption = match ledgers.roster(lane.source).await.map(|it| plan.decree_in(&it)) {
-        Err(error) => return unsigned(Stage::Unanswered { why: error.to_string() }),
-        Ok(None) => return unsigned(Stage::Undecreed),
-        Ok(Some(decree)) => Adoption::new(lane.destination, decree, Vec::new()),
-    };
+/// The unsigned adoption that `lane` awaits, or why there is nothing to sign.
+async fn to_adopt(lane: Lane, plan: &Plan, ledgers: &Ledgers) -> Result<Adoption, Stage> {
+    let roster = ledgers.roster(lane.source).await;
+    let roster = roster.map_err(|error| Stage::Unanswered { why: error.to_string() })?;
+    let decree = plan.decree_in(&roster).ok_or(Stage::Undecreed)?;
+    let adoption = Adoption::new(lane.destination, decree, Vec::new());
     // The lane's epoch may be a forger's choice. But a ledger that has adopted a decree says so
     // before it looks for signatures.
-    let question = Submission::Adoption(adoption.clone());
-    if ledgers.submit(lane.destination, question).await == Relayed::Redundant {
-        return unsigned(Stage::Adopted);
+    match ledgers.submit(lane.destination, Submission::Adoption(adoption.clone())).await {
+        Relayed::Redundant => Err(Stage::Adopted),
+        _ => Ok(adoption),
     }
-    let examination = client.examine(lane).await?;
-    adoption.displaced = examination.displaced();
-    adoption.approvals = plan.sign(governor, adoption.digest());
-    plan.save(&signing.plan)?;
-    let (signed, needed) = (adoption.approvals.len(), governor.quorum);
-    let stage = if signed < needed {
-        Stage::Signed { signed, needed }
-    } else {
-        ledgers.insist(lane.destination, Submission::Adoption(adoption), signing.patience).await?;
-        Stage::Adopted
-    };
-    Ok(Outcome { lane, stage, report: Some(Report::of(&examination)) })
 }
 
 impl fmt::Display for Outcome {

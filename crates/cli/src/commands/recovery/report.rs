@@ -49,7 +49,7 @@ fn as_text<S: serde::Serializer>(amount: &u128, serializer: S) -> Result<S::Ok, 
 }
 
 impl Report {
-    pub fn of(&Examination { lane, applied, compared, ref differences }: &Examination) -> Self {
+    pub fn of(&Examination { lane, applied, compared, ref differences, .. }: &Examination) -> Self {
         let (mut rows, mut worth) = (Vec::new(), BTreeMap::<_, Worth>::new());
         for (&sequence, Difference { height, forged, refusal, displaced }) in differences {
             let made_value = refusal.is_none_or(|refusal| refusal.refund.is_some());
