@@ -31,6 +31,8 @@ pub struct Findings {
     pub greeted: Option<View>,
     /// The newest decision.
     pub decided: View,
+    /// The view of the newest block that we executed. Peers that have just started know no decision.
+    pub executed: View,
     /// The newest view in our journal.
     pub journalled: Option<View>,
     /// The newest view in which a peer saw us vote.
@@ -58,15 +60,16 @@ impl Findings {
         if self.greeted.is_some_and(|view| view <= self.decided) {
             return Verdict::Vote;
         }
+        let past = self.decided.max(self.executed);
         let has_lost_votes =
-            self.seen_voting > self.journalled || (self.journalled.is_none() && self.decided > 0);
-        let is_current = self.journalled.unwrap_or(0) >= self.decided;
+            self.seen_voting > self.journalled || (self.journalled.is_none() && past > 0);
+        let is_current = self.journalled.unwrap_or(0) >= past;
         match (self.is_level, has_lost_votes) {
             (true, false) if (self.is_needed && is_current) || self.stalled >= PATIENCE => {
                 Verdict::Vote
             }
             (true, true) if self.stalled >= PATIENCE_IN_DOUBT => {
-                Verdict::VoteInDoubtThrough(self.seen_voting.unwrap_or(0).max(self.decided) + 1)
+                Verdict::VoteInDoubtThrough(self.seen_voting.unwrap_or(0).max(past) + 1)
             }
             _ => Verdict::Wait,
         }
@@ -103,6 +106,7 @@ pub async fn run(
         }
         findings.decided = node.decisions.borrow().as_ref().map_or(0, Decision::view);
         findings.greeted = node.greeted_in();
+        findings.executed = node.progress.lock().executed_in;
         survey(&node, &statuses, &mut findings);
         if findings.decided != progress.1 || !findings.is_level {
             progress = (context.current(), findings.decided);

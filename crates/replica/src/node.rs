@@ -56,6 +56,8 @@ pub struct Progress {
     /// Our greeting, until we vote. See [`crate::join`].
     pub greeting: Option<u64>,
     pub greeted_in: Option<View>,
+    /// The view of the newest executed block, or at least its height.
+    pub executed_in: View,
     /// The peers' greetings that no executed block carries yet.
     pub greetings: BTreeMap<u16, (u64, bool)>,
 }
@@ -129,6 +131,7 @@ impl Node {
         if progress.greeting.is_some_and(|ours| block.greetings.contains(&ours)) {
             progress.greeted_in.get_or_insert(block.view);
         }
+        progress.executed_in = block.view;
         for (greeting, is_final) in progress.greetings.values_mut() {
             *is_final |= block.greetings.contains(greeting);
         }
@@ -151,6 +154,7 @@ impl Node {
     pub fn on_restored(&self, height: Height) {
         let mut progress = self.progress.lock();
         (progress.sealed, progress.newest) = (height, None);
+        progress.executed_in = progress.executed_in.max(height.0);
         // Our greeting may be in a block that we leapt over, and the peers carry each only once.
         progress.greeting = progress.greeting.map(|ours| ours.wrapping_add(1));
         self.tip.send_replace(None);

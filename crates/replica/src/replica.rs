@@ -107,6 +107,7 @@ impl Replica {
             stirred: Notify::new(),
             progress: Mutex::new(Progress {
                 sealed: header.height,
+                executed_in: header.height.0,
                 greeting,
                 ..Progress::default()
             }),
