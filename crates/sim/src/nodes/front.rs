@@ -28,6 +28,8 @@ pub async fn publish(Caller { world, me }: &Caller, replica: &Replica) {
         }
         let Some(tip) = replica.tip().borrow().clone() else { continue };
         world.judge(|referee| referee.on_tip(tip.finality.header(), replica.store()));
+        let evidence = replica.books().trust().evidence().to_vec();
+        world.judge(|referee| evidence.iter().try_for_each(|it| referee.on_evidence(it)));
         let is_repeat = repeat_at <= world.now();
         if is_repeat {
             repeat_at = world.now() + REPEAT;

@@ -35,10 +35,11 @@ pub struct Referee {
     pub engines: Engines,
     pub votes: Votes,
     pub corrupt: BTreeSet<String>,
-    /// What the relayers' evidence proves.
+    /// What the evidence of relayers and ledgers proves.
     pub convictions: Vec<Conviction>,
     /// The ledger that a story has forked. From then on there is no one truth to hold lanes to.
     pub forked: Option<LedgerId>,
+    evidence: BTreeSet<Digest>,
     finals: BTreeMap<(LedgerId, Height), BTreeSet<Digest>>,
     /// The highest header that a replica signed with each disk.
     signed: BTreeMap<DriveId, Height>,
@@ -53,6 +54,7 @@ impl Referee {
             corrupt: rules.corrupt.iter().map(|number| format!("validator/{number}")).collect(),
             convictions: Vec::new(),
             forked: None,
+            evidence: BTreeSet::new(),
             finals: BTreeMap::new(),
             signed: BTreeMap::new(),
         }
@@ -126,6 +128,9 @@ impl Referee {
 
     /// Evidence verifies, and names no honest validator, unless it says that it assumes no fork and there is one.
     pub fn on_evidence(&mut self, evidence: &Evidence) -> Result<()> {
+        if !self.evidence.insert(evidence.id()) {
+            return Ok(());
+        }
         let conviction = evidence.verify(&NETWORK.genesis)?;
         if !(conviction.assumes_no_fork() && self.forked == Some(conviction.source())) {
             let innocent = conviction.guilty().iter().find(|it| !self.corrupt.contains(&it.name));

@@ -1,7 +1,7 @@
 //! Two of a source's four replicas are twins, and fork it. Some validators are twins too and sign
 //! both branches; the others are split evenly, and each branch has a relayer and a client.
 //!
-//! With 14 twins the relayers must name exactly those, and freeze the lane. With 13 the honest then
+//! With 14 twins evidence must name exactly those, and freeze the lane. With 13 the honest then
 //! change sides, and still no pair of conflicting certificates can be made of all the votes ever cast.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -161,8 +161,9 @@ fn change_sides(stage: &mut Stage) {
 
 fn is_convicted(world: &World) -> Result<()> {
     let referee = world.referee.lock();
+    // Whatever else freezes names these too: the referee allows no others, and 14 are needed.
     let conviction = referee.convictions.iter().find(|conviction| conviction.freezes());
-    let guilty = conviction.context("no relayer has evidence from two certificates")?.guilty();
+    let guilty = conviction.context("nobody has evidence from two certificates")?.guilty();
     let named = BTreeSet::from_iter(guilty.iter().map(|culprit| culprit.name.clone()));
     ensure!(named == referee.corrupt, "the evidence names {named:?}");
     for (name, replica) in world.replicas.lock().iter().filter(|it| it.0.is_replica_of(DESTINATION))
