@@ -31,6 +31,7 @@ pub async fn live(
     let Caller { world, me } = caller.clone();
     let store = Store::open(Arc::new(drive.disk.clone()), world.rules.store(ledger))?;
     world.judge(|referee| referee.on_store_opened(me, drive.id, store.committed()));
+    world.referee.lock().engines.on_start(seat);
     let wires = Wires {
         caller: caller.clone(),
         seat,
