@@ -49,7 +49,11 @@ fn deliver(client: &mut LightClient, delivery: Delivery) -> Result<Outcome, Refu
         Admission::Fresh(fresh) => {
             let proven = delivery.prove()?;
             client.admit(&proven, &certified(client, &proven.delivery().certificate)?)?;
-            Ok(Outcome::Applied(proven.run().skip_to(fresh.start)))
+            let mut applied = RunBuilder::new(client.lane(), fresh.start);
+            for (_, body) in proven.run().iter().filter(|(sequence, _)| fresh.contains(sequence)) {
+                applied.push(body);
+            }
+            Ok(Outcome::Applied(applied.finish()))
         }
     }
 }

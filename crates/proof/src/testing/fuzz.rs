@@ -1,6 +1,7 @@
 //! The bodies of the fuzz targets, which ordinary tests also run. Each panics if a promise breaks.
 //! They play in the network of the golden vectors, whose bytes are the seeds.
 
+use alloc::collections::BTreeSet;
 use alloc::format;
 
 use super::{Outcome, Testnet, submit};
@@ -41,23 +42,30 @@ pub fn decoders(data: &[u8]) {
 }
 
 /// A light client fed a series of byte strings applies only certified messages, each once and in
-/// order, and a refusal leaves it as it was.
+/// order, and a refusal leaves it as it was. It skips nothing, and repeats only what governors reopen.
 pub fn light_client(genesis: &Genesis, data: &[u8]) {
     let mut reader = Reader::new(Bytes::copy_from_slice(data));
     let mut client = LightClient::new(genesis, LANE);
+    let mut applied = BTreeSet::new();
     while let Ok(submission) = reader.read::<Bytes>() {
         let before = client.clone();
-        match submit(&mut client, genesis, SENT, submission) {
+        match submit(&mut client, genesis, SENT, submission.clone()) {
             Ok(Outcome::Applied(run)) => {
                 assert!(!before.is_frozen());
-                assert_eq!((run.lane(), run.range()), (LANE, before.cursor()..client.cursor()));
+                assert_eq!((run.lane(), run.first()), (LANE, before.cursor()));
+                assert!(run.iter().all(|(sequence, _)| applied.insert(sequence)));
                 assert!(run.iter().all(|(sequence, b)| b == body(sequence.0) || b == FORGED));
             }
             Ok(Outcome::Accepted) => {
                 assert!(client.cursor() <= before.cursor() && client.acknowledged() <= SENT);
+                if let Ok(Submission::Adoption(it)) = Submission::from_bytes(submission) {
+                    applied.retain(|number| it.displaced.iter().all(|run| !run.contains(number)));
+                }
             }
             _ => assert_eq!(client, before),
         }
+        let first_missing = (0..).map(Sequence).find(|number| !applied.contains(number));
+        assert_eq!(Some(client.cursor()), first_missing);
     }
 }
 
