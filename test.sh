@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs every test, after installing what a fresh machine lacks. Arguments go to `cargo test`.
+# Runs every test, after installing what a fresh machine lacks. Arguments go to `cargo test`, and leave out Python.
 set -euo pipefail
 cd "$(dirname "$0")"
 
@@ -20,3 +20,7 @@ if ! command -v cc >/dev/null; then
 fi
 
 cargo test --workspace --all-features --locked "$@"
+
+if [ $# = 0 ]; then
+  clients/python/test.sh
+fi

@@ -1,0 +1,89 @@
+"""Sections 2 and 7: messages, bound to their lane and numbers by a certified checkpoint.
+
+A message proof needs only genesis. It trusts each committee of its chain, and knows nothing of
+freezes.
+"""
+
+from dataclasses import dataclass
+from functools import cached_property
+
+from .checkpoint import Certificate
+from .encoding import U16, U64, U64_MAX, Reader, Rest, encode
+from .genesis import Genesis
+from .handover import Chain, Term
+from .refusal import require
+from .tree import RangeProof, leaf
+
+LONGEST_BODY = 65_536
+
+
+@dataclass(frozen=True)
+class MessageId:
+    source: U16
+    destination: U16
+    sequence: U64
+
+    @staticmethod
+    def parse(text: str) -> "MessageId":
+        return MessageId(*map(int, text.split("/")))
+
+    def __str__(self) -> str:
+        return f"{self.source}/{self.destination}/{self.sequence}"
+
+
+@dataclass(frozen=True)
+class Message:
+    id: MessageId
+    body: Rest
+
+    def leaf(self) -> bytes:
+        return leaf(encode(self))
+
+
+@dataclass(frozen=True)
+class Run:
+    source: U16
+    destination: U16
+    first: U64
+    packed: bytes
+
+    def __post_init__(self) -> None:
+        require(self.first + len(self.messages) <= U64_MAX, "Malformed", "a run past the end")
+
+    @cached_property
+    def messages(self) -> list[Message]:
+        reader, messages = Reader(self.packed), list[Message]()
+        while reader.remaining:
+            body = reader.read(bytes)
+            require(len(body) <= LONGEST_BODY, "Malformed", f"a body of {len(body)} bytes")
+            sequence = self.first + len(messages)
+            messages.append(Message(MessageId(self.source, self.destination, sequence), body))
+        return messages
+
+
+@dataclass(frozen=True)
+class Delivery:
+    certificate: Certificate
+    run: Run
+    proof: RangeProof
+
+    def verify_range(self) -> None:
+        """That the run is in the checkpoint. The certificate is for the caller to verify."""
+        checkpoint, run = self.certificate.checkpoint, self.run
+        known = run.source == checkpoint.source and run.destination < len(checkpoint.outbound)
+        require(known, "WrongLane", f"{run.source}/{run.destination}")
+        leaves = [message.leaf() for message in run.messages]
+        self.proof.verify(checkpoint.outbound[run.destination], run.first, leaves)
+
+
+@dataclass(frozen=True)
+class MessageProof:
+    handovers: Chain
+    delivery: Delivery
+
+    def verify(self, genesis: Genesis) -> Message:
+        run = self.delivery.run
+        require(len(run.messages) == 1, "Malformed", f"{len(run.messages)} messages")
+        self.delivery.verify_range()
+        Term.reached(genesis, run.source, self.handovers).verify(self.delivery.certificate)
+        return run.messages[0]

@@ -1,0 +1,117 @@
+"""Section 8: two attestations that cannot both be honest, and whom they name.
+
+Needs only genesis. Evidence that pairs a finality proof with validators' signatures assumes that
+the source has not forked.
+"""
+
+from dataclasses import dataclass
+
+from .checkpoint import Certificate, Checkpoint, Vote
+from .encoding import U16, U64, Digest
+from .finality import Finality
+from .genesis import Genesis, faulty
+from .handover import NEVER, Chain, Term
+from .refusal import Refusal, require
+from .tree import Consistency, TreeHead, verify_consistency
+
+
+@dataclass(frozen=True)
+class SameHeight:
+    def holds(self, a: Checkpoint, b: Checkpoint) -> bool:
+        return a.height == b.height and a != b
+
+
+@dataclass(frozen=True)
+class PastHandover:
+    def holds(self, a: Checkpoint, b: Checkpoint) -> bool:
+        return a.height < b.height and a.next is not None and a.epoch == b.epoch
+
+
+def _comparable(a: Checkpoint, b: Checkpoint, lane: int) -> bool:
+    return a.height < b.height and lane < min(len(a.outbound), len(b.outbound))
+
+
+@dataclass(frozen=True)
+class LaneShrank:
+    destination: U16
+
+    def holds(self, a: Checkpoint, b: Checkpoint) -> bool:
+        lane = self.destination
+        return _comparable(a, b, lane) and a.outbound[lane].size > b.outbound[lane].size
+
+
+@dataclass(frozen=True)
+class Prefix:
+    root: Digest
+    proof: Consistency
+
+
+@dataclass(frozen=True)
+class LanesDiverge:
+    destination: U16
+    size: U64
+    first: Prefix
+    second: Prefix
+
+    def holds(self, a: Checkpoint, b: Checkpoint) -> bool:
+        if not _comparable(a, b, self.destination) or self.first.root == self.second.root:
+            return False
+        try:
+            for prefix, checkpoint in (self.first, a), (self.second, b):
+                lane = checkpoint.outbound[self.destination]
+                verify_consistency(TreeHead(self.size, prefix.root), lane, prefix.proof)
+        except Refusal:
+            return False
+        return True
+
+
+@dataclass(frozen=True)
+class Conviction:
+    """What valid evidence proves: against validators, or else against the source's replicas."""
+
+    source: int
+    seats: tuple[int, ...] = ()
+    names: tuple[str, ...] = ()
+    replicas: tuple[int, ...] = ()
+    freezes: bool = False
+    recovered: int = NEVER
+
+
+@dataclass(frozen=True)
+class Evidence:
+    first: Vote | Certificate | Finality
+    second: Vote | Certificate | Finality
+    clash: SameHeight | PastHandover | LaneShrank | LanesDiverge
+    handovers: Chain
+
+    def verify(self, genesis: Genesis) -> Conviction:
+        a, b = self.first.checkpoint, self.second.checkpoint
+        genesis.verify_network(a.network)
+        require((a.network, a.source) == (b.network, b.source), "NoClash", "two sources")
+        require(self.clash.holds(a, b), "NoClash", type(self.clash).__name__)
+
+        if isinstance(self.first, Finality) and isinstance(self.second, Finality):
+            require(not self.handovers, "Malformed", "replicas have no handovers")
+            replicas = self.first.verify(genesis) & self.second.verify(genesis)
+            return Conviction(a.source, replicas=tuple(sorted(replicas)))
+
+        require((a.epoch, a.committee) == (b.epoch, b.committee), "NoClash", "two committees")
+        term = Term.reached(genesis, a.source, self.handovers)
+        require(term.epoch == a.epoch, "Malformed", f"a chain to epoch {term.epoch}")
+        seats = tuple(sorted(_bound(self.first, term) & _bound(self.second, term)))
+        require(len(seats) > 0, "NoCulprit", "nobody signed both")
+        return Conviction(
+            a.source,
+            seats=seats,
+            names=tuple(genesis.name_of(term.committee.members[seat]) for seat in seats),
+            freezes=len(seats) > faulty(len(term.committee)),
+            recovered=term.recovered,
+        )
+
+
+def _bound(attestation: Vote | Certificate | Finality, term: Term) -> set[int]:
+    """The seats that may not contradict it."""
+    if isinstance(attestation, Finality):
+        attestation.verify(term.genesis)
+        return set(range(len(term.committee)))
+    return attestation.verify(term.committee)

@@ -1,0 +1,96 @@
+"""Section 3: committees, and the genesis that is the root of all trust.
+
+A `Committee` that exists is well formed. Genesis is taken on faith: whoever chooses your copy
+can deceive you.
+"""
+
+import re
+from dataclasses import dataclass
+from typing import Annotated
+
+from . import bls
+from .bls import BlsCompact, BlsKey
+from .ed25519 import Approvals, EdKey, approvers
+from .encoding import U16, U32, AtMost, Digest, encode, tagged
+from .refusal import require
+
+
+def faulty(signers: int) -> int:
+    return (signers - 1) // 3
+
+
+def quorum(signers: int) -> int:
+    return signers - faulty(signers)
+
+
+@dataclass(frozen=True)
+class Member:
+    name: str
+    key: BlsKey
+    possession: BlsCompact
+    identity: EdKey
+    address: str
+
+    def __post_init__(self) -> None:
+        require(bool(re.fullmatch("[ -~]{1,64}", self.name)), "Malformed", "a member's name")
+        require(bool(re.fullmatch("[ -~]{0,255}", self.address)), "Malformed", "an address")
+        require(bls.is_key(self.key), "Malformed", f"the key of {self.name}")
+
+
+@dataclass(frozen=True)
+class Committee:
+    members: Annotated[tuple[Member, ...], AtMost(1024)]
+
+    def __post_init__(self) -> None:
+        names = {member.name for member in self.members}
+        keys = {bls.unsigned(member.key) for member in self.members}
+        require(0 < len(self) == len(names) == len(keys), "Malformed", "no member, or one twice")
+
+    def __len__(self) -> int:
+        return len(self.members)
+
+    def digest(self) -> bytes:
+        members = (encode(m.name) + m.key + m.possession + m.identity for m in self.members)
+        return tagged("tidewater/committee/1", encode(len(self), U32), *members)
+
+    def verify_possession(self) -> None:
+        for member in self.members:
+            require(bls.is_possessed(member.key, member.possession), "NoPossession", member.name)
+
+    def verify_signed(self, seats: set[int], digest: bytes, signature: bytes) -> None:
+        require(all(seat < len(self) for seat in seats), "NoSuchSeat", sorted(seats))
+        self.verify_possession()
+        bls.verify([self.members[seat].key for seat in sorted(seats)], digest, signature)
+
+
+@dataclass(frozen=True)
+class LedgerKeys:
+    replicas: Annotated[tuple[EdKey, ...], AtMost()]
+    governors: Annotated[tuple[EdKey, ...], AtMost()]
+    governor_quorum: U16
+
+    def verify_governed(self, approvals: Approvals, digest: bytes) -> None:
+        approvers(approvals, max(2, self.governor_quorum), self.governors, digest)
+
+
+@dataclass(frozen=True)
+class Genesis:
+    network: Digest
+    committee: Committee
+    ledgers: Annotated[tuple[LedgerKeys, ...], AtMost(1024)]
+    ordering: U16
+
+    def ledger(self, ledger: int) -> LedgerKeys:
+        require(ledger < len(self.ledgers), "UnknownLedger", ledger)
+        return self.ledgers[ledger]
+
+    def verify_network(self, network: bytes) -> None:
+        require(network == self.network, "WrongNetwork", network.hex())
+
+    def name_of(self, member: Member) -> str:
+        """A name that a forged handover cannot have borrowed from a founder."""
+        founders = {founder.key: founder.name for founder in self.committee.members}
+        if member.key in founders:
+            return founders[member.key]
+        borrowed = member.name in founders.values()
+        return f"{member.name}#{member.key.hex()[:8]}" if borrowed else member.name

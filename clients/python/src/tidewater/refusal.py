@@ -1,0 +1,14 @@
+"""Bad input is a refusal, under the name that docs/protocol.md gives it."""
+
+
+class Refusal(Exception):
+    """Some bytes do not prove what they claim. `reason` is a name such as `WrongRoot`."""
+
+    def __init__(self, reason: str, detail: object) -> None:
+        super().__init__(f"{reason}: {detail}")
+        self.reason = reason
+
+
+def require(holds: bool, reason: str, detail: object) -> None:
+    if not holds:
+        raise Refusal(reason, detail)

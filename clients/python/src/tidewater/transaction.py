@@ -1,0 +1,83 @@
+"""What an account asks of its ledger, signed as docs/ledger.md says.
+
+A nonce works once, so a `Transaction` is safe to send any number of times. The limits on sizes
+and fuel are the ledger's to enforce.
+"""
+
+from dataclasses import dataclass, replace
+from typing import Annotated
+
+from .ed25519 import EdKey, EdSignature
+from .encoding import U16, U32, U64, AtMost, Digest, encode, sha256, tagged
+from .keys import Key
+
+
+@dataclass(frozen=True)
+class Transfer:
+    asset: U16
+    amount: U64
+    memo: bytes = b""
+
+
+@dataclass(frozen=True)
+class Notice:
+    text: bytes
+
+
+@dataclass(frozen=True)
+class Call:
+    fuel: U32
+    input: bytes
+
+
+@dataclass(frozen=True)
+class Order:
+    destination: U16
+    to: U64
+    expires_ms: U64 | None
+    payload: Transfer | Notice | Call
+
+
+@dataclass(frozen=True)
+class Send:
+    orders: Annotated[tuple[Order, ...], AtMost(65_536)]
+
+
+@dataclass(frozen=True)
+class Deploy:
+    code: bytes
+
+
+@dataclass(frozen=True)
+class Open:
+    key: EdKey
+
+
+Action = Send | Deploy | Open
+
+
+@dataclass(frozen=True)
+class Transaction:
+    ledger: U16
+    account: U64
+    nonce: U64
+    key: EdKey
+    action: Action
+    signature: EdSignature
+
+    def id(self) -> bytes:
+        return sha256(encode(self))
+
+
+@dataclass(frozen=True)
+class Account:
+    """An account whose key we hold."""
+
+    ledger: int
+    number: int
+    key: Key
+
+    def sign(self, network: Digest, nonce: int, action: Action) -> Transaction:
+        blank = Transaction(self.ledger, self.number, nonce, self.key.public, action, bytes(64))
+        digest = tagged("tidewater/transaction/1", network, encode(blank)[:-64])
+        return replace(blank, signature=self.key.sign(digest))

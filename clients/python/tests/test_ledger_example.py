@@ -1,0 +1,31 @@
+"""The worked example of docs/ledger.md, read from the document itself."""
+
+import re
+from pathlib import Path
+
+from tidewater import Account, Key, Message, MessageId, Order, Transfer, body, decode, encode
+from tidewater.encoding import Reader
+from tidewater.receipt import REASONS, Accepted, Entry, Executed, LaneSpan
+from tidewater.transaction import Send
+from tidewater.tree import Span
+
+EXAMPLE = (Path(__file__).parents[3] / "docs/ledger.md").read_text().split("## An example")[1]
+NETWORK = bytes.fromhex(re.findall("`([0-9a-f]{64})`", EXAMPLE)[0])
+TRANSACTION, BODY, SENT, APPLIED = (
+    bytes.fromhex(part.strip("\n")[14:]) for part in EXAMPLE.split("```")[1].split("\n\n")
+)
+
+
+def test_we_sign_the_very_bytes_of_the_example() -> None:
+    rent = Send((Order(1, 9, None, Transfer(0, 250, b"rent")),))
+    transaction = Account(0, 1, Key(b"\1" * 32)).sign(NETWORK, 7, rent)
+    assert encode(transaction) == TRANSACTION
+    accepted = Accepted((LaneSpan(1, Span(0, 1)),))
+    assert Reader(SENT).read(Entry) == Executed(1, 7, transaction.id(), accepted)
+
+
+def test_the_example_is_refused_and_refunded() -> None:
+    assert decode(body.Body, BODY) == body.Body(1, 9, None, body.Transfer(0, 250, b"rent"))
+    applied = Reader(APPLIED).read(Entry)
+    assert applied.head.root == Message(MessageId(0, 1, 0), BODY).leaf()
+    assert [(REASONS[r.reason], r.refund) for r in applied.refusals] == [("UnknownRecipient", 0)]

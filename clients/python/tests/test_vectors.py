@@ -1,0 +1,144 @@
+"""The golden vectors: the same verdict as the reference on every case, and for the same reason."""
+
+import json
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from tidewater import (
+    Evidence,
+    Finality,
+    Genesis,
+    LightClient,
+    Message,
+    MessageId,
+    MessageProof,
+    Refusal,
+    decode,
+    encode,
+)
+from tidewater.checkpoint import Certificate
+from tidewater.delivery import Delivery
+from tidewater.handover import Handover
+from tidewater.light_client import Adoption
+from tidewater.tree import RangeProof, TreeHead, verify_consistency
+
+VECTORS = Path(__file__).parents[3] / "vectors"
+
+
+def vectors(name: str) -> Any:
+    return json.loads((VECTORS / f"{name}.json").read_text())
+
+
+def each_case_of(name: str) -> pytest.MarkDecorator:
+    return pytest.mark.parametrize("case", vectors(name), ids=lambda case: case["about"])
+
+
+def digests(texts: list[str]) -> tuple[bytes, ...]:
+    return tuple(map(bytes.fromhex, texts))
+
+
+def agree(case: Any, verify: Callable[[bytes], object]) -> None:
+    found: dict[str, object]
+    try:
+        found = {"valid": verify(bytes.fromhex(case["bytes"]))}
+    except Refusal as refusal:
+        found = {"refused": refusal.reason}
+    assert found == {key: case[key] for key in ("valid", "refused") if key in case}, case["about"]
+
+
+GENESIS = decode(Genesis, bytes.fromhex(vectors("genesis")["bytes"]))
+
+
+def test_genesis_has_the_stated_fields_and_digest() -> None:
+    stated = vectors("genesis")
+    assert encode(GENESIS).hex() == stated["bytes"]
+    assert GENESIS.committee.digest().hex() == stated["committee_digest"]
+    assert GENESIS.network.hex() == stated["fields"]["network"]
+    for ours, theirs in zip(GENESIS.ledgers, stated["fields"]["ledgers"], strict=True):
+        assert ours.replicas == digests(theirs["replicas"])
+        assert ours.governors == digests(theirs["governors"])
+
+
+def test_tree_proofs_hold_for_their_own_heads_only() -> None:
+    tree = vectors("tree")
+    messages = [
+        Message(MessageId.parse(m["id"]), bytes.fromhex(m["body"])) for m in tree["messages"]
+    ]
+    leaves = [message.leaf() for message in messages]
+    assert [leaf.hex() for leaf in leaves] == [m["leaf"] for m in tree["messages"]]
+    heads = [TreeHead(head["size"], bytes.fromhex(head["root"])) for head in tree["heads"]]
+    for head in heads[1:]:
+        RangeProof((), ()).verify(head, 0, leaves[: head.size])
+    for case in tree["ranges"]:
+        proof = RangeProof(digests(case["left"]), digests(case["right"]))
+        proof.verify(heads[case["size"]], case["start"], leaves[case["start"] : case["end"]])
+    for case in tree["consistency"]:
+        old, new, hashes = heads[case["old"]], heads[case["new"]], digests(case["proof"])
+        verify_consistency(old, new, hashes)
+        with pytest.raises(Refusal):
+            verify_consistency(TreeHead(old.size, bytes(32)), new, hashes)
+
+
+@each_case_of("finality")
+def test_finality_proofs_get_the_references_verdict(case: Any) -> None:
+    def verify(data: bytes) -> object:
+        finality = decode(Finality, data)
+        finality.verify(GENESIS)
+        return {
+            "header_digest": finality.header.digest().hex(),
+            "checkpoint": encode(finality.checkpoint).hex(),
+            "checkpoint_digest": finality.checkpoint.digest().hex(),
+        }
+
+    agree(case, verify)
+
+
+@each_case_of("message_proofs")
+def test_message_proofs_get_the_references_verdict(case: Any) -> None:
+    def verify(data: bytes) -> object:
+        proof = decode(MessageProof, data)
+        message = proof.verify(GENESIS)
+        height = proof.delivery.certificate.checkpoint.height
+        return {"id": str(message.id), "body": message.body.hex(), "height": height}
+
+    agree(case, verify)
+
+
+@each_case_of("evidence")
+def test_evidence_names_whom_the_reference_names(case: Any) -> None:
+    def verify(data: bytes) -> object:
+        found = decode(Evidence, data).verify(GENESIS)
+        guilty = {key: list(getattr(found, key)) for key in ("seats", "names", "replicas")}
+        return {"freezes": found.freezes, **guilty}
+
+    agree(case, verify)
+
+
+def submit(client: LightClient, sent: int, submission: bytes) -> object:
+    tag, data, outcome = submission[0], submission[1:], "Accepted"
+    if tag == 0:
+        delivery = decode(Delivery, data)
+        idle = "Gap" if delivery.run.first > client.cursor else "AlreadyApplied"
+        outcome = "Applied" if client.deliver(delivery) else idle
+    elif tag == 1:
+        client.acknowledge(decode(Certificate, data), sent)
+    elif tag == 2:
+        client.follow(decode(Handover, data))
+    elif tag == 3:
+        client.hear(decode(Evidence, data))
+    else:
+        assert tag == 6
+        client.adopt(decode(Adoption, data))
+    state = {key: getattr(client, key) for key in ("cursor", "acknowledged", "frozen")}
+    return {"outcome": outcome, "epoch": client.term.epoch, **state}
+
+
+@each_case_of("light_client")
+def test_a_light_client_goes_through_the_references_states(case: Any) -> None:
+    client = LightClient(GENESIS, *map(int, case["lane"].split("/")))
+    for step in case["steps"]:
+        agree(step, partial(submit, client, case["sent"]))
