@@ -141,6 +141,7 @@ impl Stage {
         let end = self.world.now() + limit;
         while let Err(objection) = goal(self) {
             if self.world.now() >= end {
+                self.world.log_standing();
                 return Err(objection.context(format!("after waiting for {limit:?}")));
             }
             self.wait(5 * LOOK).await?;

@@ -10,7 +10,7 @@ use commonware_runtime::deterministic::Context;
 use parking_lot::Mutex;
 use tidewater_books::Charter;
 use tidewater_proof::testing::{Testnet, committee};
-use tidewater_proof::{Committee, Genesis, LedgerId, SigningKey, Submission};
+use tidewater_proof::{Checkpoint, Committee, Genesis, LedgerId, SigningKey, Submission};
 use tidewater_replica::Replica;
 use tidewater_store::Options;
 
@@ -124,6 +124,25 @@ impl World {
     pub fn judge(&self, show: impl FnOnce(&mut Referee) -> Result<()>) {
         if let Err(error) = show(&mut self.referee.lock()) {
             self.broken.lock().get_or_insert(error.context(format!("at {:?}", self.now())));
+        }
+    }
+
+    /// Tells how far each replica has come, and how many votes the last checkpoints have.
+    pub fn log_standing(&self) {
+        for (name, replica) in &*self.replicas.lock() {
+            let (store, tip) =
+                (replica.store(), replica.tip().borrow().as_ref().map(|it| it.block.height));
+            let (held, unsealed) = (store.oldest().0..=store.committed().0, store.first_unsealed());
+            tracing::info!(?name, ?tip, ?held, %unsealed, snapshot = ?store.snapshot_height());
+        }
+        for source in LEDGERS {
+            let cast = &self.referee.lock().votes.cast;
+            for (checkpoint, votes) in
+                cast.iter().filter(|(it, _)| it.source == source).rev().take(3)
+            {
+                let Checkpoint { height, epoch, applied, .. } = checkpoint;
+                tracing::info!(%source, %height, %epoch, ?applied, votes = votes.len());
+            }
         }
     }
 
