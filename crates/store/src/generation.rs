@@ -79,6 +79,8 @@ impl Generation {
         if self.lanes.iter().zip(&header.outbound).any(|(lane, head)| lane.size() < head.size) {
             return Err(Error::OutOfOrder { height, missing: "its replay" });
         }
+        // Replay begins after the snapshot, so a seal that was lost before it would never be made again.
+        self.history.sync()?;
         let manifest = Manifest::new(height, header.digest(), acknowledged, books);
         self.snapshots.save(&manifest, books, &self.sync_lanes()?, Pace::Leisurely)
     }

@@ -157,7 +157,7 @@ impl Store {
     }
 
     /// Adds a committed height's finality proof, which the caller has verified. It is durable with
-    /// the next commit; until then a crash may move [`Self::first_unsealed`] back.
+    /// the next commit or snapshot; until then a crash may move [`Self::first_unsealed`] back.
     pub fn seal(&self, finality: &Finality) -> Result<()> {
         let _committing = self.committing.lock();
         self.root.healthy()?;

@@ -129,6 +129,11 @@ impl History {
         self.pass_seals()
     }
 
+    /// Makes the seals since the last commit durable.
+    pub fn sync(&self) -> Result<()> {
+        self.active.lock().as_mut().map_or(Ok(()), |active| active.log.sync())
+    }
+
     /// Moves `first_unsealed` over the heights that are sealed or pruned.
     fn pass_seals(&self) -> Result<()> {
         let reached = self.volume.read(|| {

@@ -40,6 +40,9 @@ impl Promised {
         let store = start(disk).unwrap();
         assert!(store.committed().0 >= self.committed);
         assert!(store.latest_snapshot().unwrap().map(|(height, _)| height) >= self.snapshot);
+        if let Some(height) = store.snapshot_height() {
+            assert!(store.finality(height).unwrap().here().is_some());
+        }
         if self.kept > store.committed().0 {
             assert!(store.unsettled_blocks().unwrap().contains(&step(self.kept).block));
         }
