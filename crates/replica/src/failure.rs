@@ -22,6 +22,8 @@ pub enum Failure {
     Listen(SocketAddr, io::Error),
     #[error("cannot use {}: {}", .0.display(), .1)]
     File(PathBuf, io::Error),
+    #[error("cannot start threads: {0}")]
+    Threads(io::Error),
     #[error(transparent)]
     Store(#[from] tidewater_store::Error),
     #[error("the snapshot on disk cannot be read: {0}")]

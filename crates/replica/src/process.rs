@@ -9,7 +9,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use commonware_runtime::Runner;
 use serde::{Deserialize, Serialize};
 use tidewater_books::Charter;
 use tidewater_proof::{LedgerId, SigningKey};
@@ -17,7 +16,11 @@ use tidewater_store::{Disk, Folder, Options, Store};
 use tidewater_wire::tonic::service::Routes;
 use tidewater_wire::{Class, Dialer, Limits, Mesh, Metrics, Network, Proxy, keyfile};
 
-use crate::{Failure, Links, Replica, Runtime, Setup, Timings};
+use crate::host::{Host, Journal};
+use crate::{Failure, Links, Replica, Setup, Timings};
+
+/// For sockets and the engine. Signatures, hashes and the disk have threads of their own.
+const THREADS: usize = 2;
 
 /// A replica's TOML file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -124,11 +127,12 @@ impl<'a> Process<'a> {
     fn run(&self, front: &impl Front) -> Failure {
         let mut is_repaired = false;
         loop {
-            let runtime = commonware_runtime::tokio::Config::new()
-                .with_worker_threads(2)
-                .with_storage_directory(self.config.data.join("engine"));
-            let runner = commonware_runtime::tokio::Runner::new(runtime);
-            let Err(failure) = runner.start(|context| self.serve(context, front));
+            let mut builder = tokio::runtime::Builder::new_multi_thread();
+            // Dropping the runtime waits for every thread, so nothing is still writing after it.
+            let Err(failure) = match builder.worker_threads(THREADS).enable_all().build() {
+                Ok(runtime) => runtime.block_on(self.serve(front)),
+                Err(error) => return Failure::Threads(error),
+            };
             if !failure.is_damage() || std::mem::replace(&mut is_repaired, true) {
                 return failure;
             }
@@ -139,11 +143,7 @@ impl<'a> Process<'a> {
         }
     }
 
-    async fn serve(
-        &self,
-        context: impl Runtime,
-        front: &impl Front,
-    ) -> Result<std::convert::Infallible, Failure> {
+    async fn serve(&self, front: &impl Front) -> Result<std::convert::Infallible, Failure> {
         let Self { config, network, charter, key, disk } = self;
         let contacts = network.replica_contacts(config.ledger);
         let me = contacts.iter().position(|contact| contact.identity == key.verifying_key());
@@ -154,6 +154,8 @@ impl<'a> Process<'a> {
         let mut options = Options::new(network.id(), config.ledger, network.ledgers().len() as u16);
         options.retention_ms = config.retention_s.saturating_mul(1000);
         let store = Store::open(disk.clone(), options)?;
+        let votes = config.data.join("engine");
+        let journal = Journal::open(&Folder::open(&votes)?).map_err(|e| Failure::File(votes, e))?;
         let dialer = Dialer::new(key).through(config.proxy.clone());
         let (mesh, inbox, peer_service) = Mesh::start(&dialer, contacts, me);
         let (charter, links, timings) = (charter.clone(), front.links(mesh), timings(config)?);
@@ -166,7 +168,7 @@ impl<'a> Process<'a> {
             inbox,
             timings,
         };
-        let (replica, failure) = Replica::start(context.child("replica"), setup)?;
+        let (replica, failure) = Replica::start(Host::new(journal), setup)?;
 
         if let Some(listener) = watched {
             let metrics = Metrics::new();
