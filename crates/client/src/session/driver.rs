@@ -19,7 +19,7 @@ use tidewater_proof::{Digest, MessageId};
 use tidewater_wire::{Resumed, SendQueue, Unanswered, pb, resume};
 use tokio::{
     sync::mpsc,
-    time::{MissedTickBehavior, interval},
+    time::{MissedTickBehavior, interval, sleep_until},
 };
 
 use super::{
@@ -27,6 +27,8 @@ use super::{
 };
 use crate::{FinalBlock, MessageStatus, blocks::blocks, replicas::Replicas};
 
+/// After sending, what comes next is gathered for this long: a frame costs more than a transaction.
+const LINGER: Duration = Duration::from_millis(3);
 const TICK: Duration = Duration::from_millis(25);
 /// Sending waits this long at most for the first block, so that no outcome passes unseen.
 const WARM_UP: Duration = Duration::from_secs(1);
@@ -85,7 +87,9 @@ impl Driver {
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut commands, mut warm_at) = (Vec::new(), Instant::now() + WARM_UP);
+        let mut flush_at = Instant::now();
         loop {
+            let is_lingering = Instant::now() < flush_at;
             // Blocks come before ticks: if we were slow ourselves, nothing is late until they are read.
             tokio::select! {
                 biased;
@@ -95,7 +99,8 @@ impl Driver {
                 }
                 _ = ticks.tick() => self.on_tick(),
                 Some(found) = self.lookups.next() => self.report(found).await,
-                _ = inbox.recv_many(&mut commands, 4096) => if commands.is_empty() {
+                () = sleep_until(flush_at.into()), if is_lingering => {}
+                _ = inbox.recv_many(&mut commands, 4096), if !is_lingering => if commands.is_empty() {
                     return;
                 },
                 Some((replica, event)) = links.next() => match event {
@@ -108,8 +113,8 @@ impl Driver {
                 },
             }
             commands.drain(..).for_each(|command| self.on_command(command));
-            if warm_at <= Instant::now() {
-                self.flush();
+            if warm_at <= Instant::now() && flush_at <= Instant::now() && self.flush() {
+                flush_at = Instant::now() + LINGER;
             }
         }
     }
@@ -128,9 +133,12 @@ impl Driver {
         }
     }
 
-    fn flush(&mut self) {
+    /// Sends what can be sent, and says whether there was anything.
+    fn flush(&mut self) -> bool {
+        let mut has_sent = false;
         let (now, mut batches) = (Instant::now(), vec![(Vec::new(), 0); self.queues.len()]);
         while let Some((replica, bytes)) = self.dispatch.next(now) {
+            has_sent = true;
             let batch = &mut batches[replica];
             batch.1 += bytes.len();
             batch.0.push(bytes);
@@ -140,6 +148,7 @@ impl Driver {
         }
         batches.into_iter().enumerate().for_each(|(replica, batch)| self.enqueue(replica, batch));
         self.counts.resent.store(self.dispatch.resent, Relaxed);
+        has_sent
     }
 
     fn enqueue(&self, replica: usize, (transactions, size): (Vec<Bytes>, usize)) {

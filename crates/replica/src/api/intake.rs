@@ -5,11 +5,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use tidewater_books::{Transaction, TurnedAway};
 use tidewater_proof::{Decode, Digest, Encode, Malformed, Submission};
 use tidewater_wire::pb;
 use tidewater_wire::tonic::{Status, Streaming};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::task::unconstrained;
 use tokio_stream::wrappers::ReceiverStream;
 
 use super::desk::Desk;
@@ -69,6 +71,25 @@ fn parse(batch: Vec<Bytes>) -> (Vec<Transaction>, Vec<pb::Decline>) {
     (transactions, declines)
 }
 
+/// Adds the batches that have already arrived, so that a stream which falls behind gets cheaper
+/// to serve and catches up.
+fn with_those_ready(
+    first: pb::Transactions,
+    batches: &mut Streaming<pb::Transactions>,
+) -> Answer<Vec<Bytes>> {
+    let size = |batch: &[Bytes]| batch.iter().map(|bytes| bytes.len() + size_of::<Bytes>()).sum();
+    let mut all = first.transactions;
+    let mut bytes: usize = size(&all);
+    while bytes < 4 * INLINE
+        && let Some(ready) = unconstrained(batches.message()).now_or_never()
+        && let Some(next) = ready?
+    {
+        bytes += size(&next.transactions).max(1);
+        all.extend(next.transactions);
+    }
+    Ok(all)
+}
+
 impl Parts {
     pub(super) fn submit(
         self: Arc<Self>,
@@ -82,7 +103,8 @@ impl Parts {
             while let Ok(slot) = answers.reserve().await
                 && let Some(batch) = batches.message().await.transpose()
             {
-                match async { self.take_batch(&visitor, batch?.transactions).await }.await {
+                let batch = batch.and_then(|first| with_those_ready(first, &mut batches));
+                match async { self.take_batch(&visitor, batch?).await }.await {
                     Ok(declines) if declines.is_empty() => {}
                     Ok(declines) => slot.send(Ok(pb::Declines { declines })),
                     Err(status) => return slot.send(Err(status)),
