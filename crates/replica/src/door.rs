@@ -15,13 +15,13 @@ use crate::Replica;
 use crate::candidate::Cached;
 use crate::frame::Frame;
 use crate::node::Node;
+use crate::order::pace;
 use crate::pool::{Origin, Room};
 
 /// So few signatures are checked sooner than another thread wakes.
 const INLINE: usize = 12;
 /// What a connection waits after handing in something false.
 const PENALTY: Duration = Duration::from_millis(100);
-const GOSSIP_PAUSE: Duration = Duration::from_millis(3);
 
 /// Why a transaction was not taken.
 #[derive(Debug)]
@@ -135,7 +135,7 @@ impl Replica {
         }
         if !taken.is_empty() {
             let _ = self.gossip.try_send(taken);
-            self.node.stirred.notify_one();
+            self.node.fed.notify_one();
         }
         declined
     }
@@ -237,6 +237,7 @@ pub async fn gossip(node: std::sync::Arc<Node>, mut taken: mpsc::Receiver<Vec<Tr
             transactions.extend(more);
         }
         node.peers.broadcast(&Frame::Gossip(transactions));
-        node.workers.sleep(GOSSIP_PAUSE).await;
+        let now_ms = node.time_ms();
+        node.workers.sleep(Duration::from_millis(pace::gossip_ms(now_ms) - now_ms)).await;
     }
 }

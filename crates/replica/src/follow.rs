@@ -166,7 +166,7 @@ pub async fn tend(context: impl Runtime, node: Arc<Node>) -> Result<(), Failure>
     loop {
         context.sleep(TEND).await;
         // The earlier of two clocks, so that one which has leapt ahead prunes nothing too soon.
-        let now_ms = node.peers.time_ms(&context).min(node.executed.borrow().time_ms);
+        let now_ms = node.time_ms().min(node.executed.borrow().time_ms);
         let long_ago_ms = now_ms.saturating_sub(DISPUTE_MS);
         let is_disputed = node.books.read().trust().is_disputed_since(long_ago_ms);
         node.store.prune(if is_disputed { long_ago_ms } else { now_ms })?;

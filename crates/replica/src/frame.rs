@@ -9,6 +9,7 @@ use tidewater_store::transfer;
 use tidewater_wire::Class;
 
 use crate::engine::Channel;
+pub use crate::outline::Outline;
 
 /// One message on a link.
 #[derive(Debug)]
@@ -19,6 +20,8 @@ pub enum Frame {
     Gossip(Vec<Transaction>),
     /// A proposal, or the answer to [`Frame::Wanted`].
     Block(Arc<Block>),
+    /// A proposal that leaves out what the receiver should have, and the whole block's digest.
+    Outline(Digest, Box<Outline>),
     /// Asks for a block.
     Wanted(Digest),
     /// The sender has a block on its disk, and signs the header.
@@ -85,13 +88,17 @@ canonical!(enum Frame {
     5 => Proof(proof),
     6 => Ask(number, question),
     7 => Answer(number, answer),
+    8 => Outline(digest, outline),
 });
 
 impl Frame {
     /// Which of the two links to a peer carries this frame.
     pub fn class(&self) -> Class {
         match self {
-            Self::Gossip(_) | Self::Block(_) | Self::Answer(_, Answer::Transfer(_)) => Class::Bulk,
+            Self::Gossip(_)
+            | Self::Block(_)
+            | Self::Outline(..)
+            | Self::Answer(_, Answer::Transfer(_)) => Class::Bulk,
             _ => Class::Urgent,
         }
     }

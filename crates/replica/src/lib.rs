@@ -25,6 +25,7 @@ mod join;
 mod metrics;
 mod node;
 mod order;
+mod outline;
 mod peers;
 mod pool;
 mod process;

@@ -44,6 +44,8 @@ pub struct Node {
     pub sealed: broadcast::Sender<Arc<Sealed>>,
     /// Tells the orderer that something which it may be waiting for has happened.
     pub stirred: Notify,
+    /// Tells it of a new transaction, which only an idle leader cares to know.
+    pub fed: Notify,
     pub progress: Mutex<Progress>,
     pub failures: mpsc::Sender<Failure>,
 }
@@ -65,6 +67,11 @@ pub struct Progress {
 impl Node {
     pub fn genesis(&self) -> &Genesis {
         &self.charter.genesis
+    }
+
+    /// The ledger's time, in Unix milliseconds.
+    pub fn time_ms(&self) -> u64 {
+        (self.workers.now().as_millis() as u64).saturating_add_signed(self.peers.ahead_ms())
     }
 
     /// Stops the replica.
@@ -123,7 +130,7 @@ impl Node {
         for transaction in transactions {
             pool.transactions.insert(transaction, origin);
         }
-        self.stirred.notify_one();
+        self.fed.notify_one();
     }
 
     pub fn on_executed(&self, link: Link, block: &Block) {

@@ -16,6 +16,9 @@ use tokio::sync::oneshot;
 
 use crate::frame::{Answer, Frame, Question, Status};
 
+/// Clocks that seem closer than this differ by how they were read.
+const NOISE_MS: u64 = 20;
+
 /// The way out to the ledger's other replicas: real sockets, or a simulation's.
 pub trait Links: Send + Sync + 'static {
     /// Sends a frame or loses it. Never blocks.
@@ -128,13 +131,13 @@ impl Peers {
         values.into_iter().rev().nth(self.faults())
     }
 
-    /// The ledger's time in Unix milliseconds: the median of its replicas' clocks, so that a replica
-    /// whose own is wrong still makes and accepts the same blocks as the others.
-    pub fn time_ms(&self, clock: &impl Clock) -> u64 {
+    /// How far the ledger's time is ahead of our clock. It is the median of the replicas' clocks, so
+    /// that a replica whose own is wrong still makes and accepts the same blocks as the others.
+    pub fn ahead_ms(&self) -> i64 {
         let mut ahead: Vec<i64> = self.memory.lock().heard.values().map(|h| h.ahead_ms).collect();
         ahead.push(0);
         ahead.sort_unstable();
         let median = if ahead.len() > 2 * self.faults() { ahead[ahead.len() / 2] } else { 0 };
-        (crate::unix_us(clock) / 1000).saturating_add_signed(median)
+        if median.unsigned_abs() > NOISE_MS { median } else { 0 }
     }
 }

@@ -105,6 +105,7 @@ impl Replica {
             tip: watch::Sender::new(None),
             sealed: broadcast::Sender::new(32),
             stirred: Notify::new(),
+            fed: Notify::new(),
             progress: Mutex::new(Progress {
                 sealed: header.height,
                 executed_in: header.height.0,

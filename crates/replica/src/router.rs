@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_books::Block;
@@ -14,7 +15,7 @@ use tokio::sync::{Semaphore, mpsc};
 
 use crate::candidate::Candidate;
 use crate::engine::{Channel, Decision, Seats, View};
-use crate::frame::{Answer, Frame, Question, Status};
+use crate::frame::{Answer, Frame, Outline, Question, Status};
 use crate::node::Node;
 use crate::order::Arrival;
 use crate::pool::Origin;
@@ -22,6 +23,8 @@ use crate::seal;
 
 /// How many threads one peer may keep busy.
 const CHORES: usize = 6;
+const FILL_PAUSE: Duration = Duration::from_millis(2);
+const FILL_TRIES: usize = 20;
 
 pub struct Router {
     node: Arc<Node>,
@@ -64,6 +67,7 @@ impl Router {
             }
             Frame::Gossip(transactions) => self.node.on_gossip(transactions, Origin::Peer(peer)),
             Frame::Block(block) => self.on_block(peer, Arc::unwrap_or_clone(block)),
+            Frame::Outline(digest, outline) => self.on_outline(peer, digest, *outline),
             Frame::Wanted(digest) => self.send_block(peer, digest),
             Frame::Signature { height, signature, again } => {
                 if again && height <= self.node.sealed_height() {
@@ -98,10 +102,7 @@ impl Router {
 
     fn on_block(&self, peer: u16, block: Block) {
         let (orderer, is_heavy) = (self.orderer.clone(), Candidate::is_heavy(&block));
-        let offer = move |node: &Node| match Candidate::new(node, block) {
-            Ok(candidate) => drop(orderer.try_send(Arrival::Offered(peer, Arc::new(candidate)))),
-            Err(refusal) => tracing::debug!(peer, %refusal, "a peer sent a false block"),
-        };
+        let offer = move |node: &Node| offer(node, &orderer, peer, block);
         if is_heavy { self.chore(peer, offer) } else { offer(&self.node) }
     }
 
@@ -113,6 +114,24 @@ impl Router {
             Ok(Some(block)) => node.peers.send([peer], &Frame::Block(block.into())),
             Ok(None) => drop(orderer.try_send(Arrival::Wanted(peer, digest))),
             Err(error) => node.fail(error),
+        });
+    }
+
+    /// The messages are most often here, or a moment away. If not, the leader sends the whole block.
+    fn on_outline(&self, peer: u16, digest: Digest, outline: Outline) {
+        let Ok(turn) = self.chores[&peer].clone().try_acquire_owned() else { return };
+        let (node, orderer) = (self.node.clone(), self.orderer.clone());
+        self.node.workers.spawn(async move {
+            let _turn = turn;
+            for _ in 0..FILL_TRIES {
+                let block = outline.fill(&node.pool.lock());
+                if let Some(block) = block {
+                    let workers = node.workers.clone();
+                    return workers.run(move || offer(&node, &orderer, peer, block)).await;
+                }
+                node.workers.sleep(FILL_PAUSE).await;
+            }
+            node.peers.send([peer], &Frame::Wanted(digest));
         });
     }
 
@@ -148,5 +167,12 @@ impl Router {
                 drop(turn);
             });
         }
+    }
+}
+
+fn offer(node: &Node, orderer: &mpsc::Sender<Arrival>, peer: u16, block: Block) {
+    match Candidate::new(node, block) {
+        Ok(candidate) => drop(orderer.try_send(Arrival::Offered(peer, Arc::new(candidate)))),
+        Err(refusal) => tracing::debug!(peer, %refusal, "a peer sent a false block"),
     }
 }

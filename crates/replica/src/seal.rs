@@ -147,7 +147,7 @@ impl<R: Runtime> Sealer<R> {
     /// Whether to do without a block's proof, which the peers may have pruned: it is older than the
     /// retention, and a later block's proof shows that it is final.
     fn is_bygone(&self, durable: &Durable) -> bool {
-        let horizon_ms = self.node.store.horizon_ms(self.node.peers.time_ms(&self.context));
+        let horizon_ms = self.node.store.horizon_ms(self.node.time_ms());
         durable.executed.header.time_ms <= horizon_ms
             && self.waiting.iter().any(|later| later.proof.is_some())
     }

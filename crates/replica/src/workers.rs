@@ -14,6 +14,7 @@ const MAX_THREADS: usize = 8;
 /// The runtime without its type, so that [`crate::Replica`] need not be generic.
 trait Host: Send + Sync {
     fn start(&self, work: Box<dyn FnOnce() + Send>);
+    fn launch(&self, task: BoxFuture<'static, ()>);
     fn pause(&self, duration: Duration) -> BoxFuture<'static, ()>;
     fn now_us(&self) -> u64;
 }
@@ -21,6 +22,10 @@ trait Host: Send + Sync {
 impl<R: Runtime> Host for R {
     fn start(&self, work: Box<dyn FnOnce() + Send>) {
         self.child("worker").shared(true).spawn(|_| async { work() });
+    }
+
+    fn launch(&self, task: BoxFuture<'static, ()>) {
+        self.child("task").spawn(|_| task);
     }
 
     fn pause(&self, duration: Duration) -> BoxFuture<'static, ()> {
@@ -53,6 +58,11 @@ impl Workers {
             Ok(value) => value,
             Err(_) => std::future::pending().await,
         }
+    }
+
+    /// Starts a task that never blocks. The caller bounds how many there are.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.0.launch(task.boxed());
     }
 
     pub async fn sleep(&self, duration: Duration) {

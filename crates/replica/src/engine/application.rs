@@ -27,8 +27,8 @@ pub enum Request {
 pub struct Proposal(oneshot::Sender<sha256::Digest>);
 
 impl Proposal {
-    pub fn send(self, block: Digest) {
-        let _ = self.0.send(sha256::Digest(block.0));
+    pub fn send(self, block: Digest) -> Result<(), Digest> {
+        self.0.send(sha256::Digest(block.0)).map_err(|_| block)
     }
 
     pub fn is_closed(&self) -> bool {

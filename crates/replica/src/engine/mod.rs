@@ -20,7 +20,7 @@ use commonware_runtime::{Handle, Storage};
 use commonware_utils::{NZDuration, NZUsize};
 use tidewater_proof::Digest;
 
-pub use application::{Application, Proposal, Request};
+pub use application::{Application, Request};
 pub use channels::{Channel, Inlets};
 pub use seats::{Decision, Seats};
 

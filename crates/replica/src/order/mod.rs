@@ -5,24 +5,26 @@
 //! casts none at all. Fetches a missing block from the peers, but leaves a long way to
 //! [`crate::follow`].
 
-mod pace;
+mod draft;
+pub mod pace;
 mod tree;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_books::{Block, Item};
+use tidewater_books::Item;
 use tidewater_proof::{Digest, Final, Height};
 use tokio::sync::mpsc;
 
+use draft::{Draft, Turn, draft};
 pub use tree::Link;
 use tree::{Branch, Missing, Tree};
 
 use crate::candidate::Candidate;
-use crate::engine::{Proposal, Request, View};
+use crate::engine::{Request, View};
 use crate::execute::Job;
-use crate::frame::Frame;
+use crate::frame::{Frame, Outline};
 use crate::node::Node;
 use crate::pool::limit;
 use crate::{Runtime, unix_us};
@@ -32,8 +34,8 @@ pub const MAX_LAG: u64 = 8;
 /// How far a block's time may be ahead of the ledger's.
 const MAX_SKEW_MS: u64 = 1000;
 /// A missing block is most often on its way, so it is asked for only after this long.
-const FETCH_MS: u64 = 30;
-const TICK_MS: u64 = 20;
+const FETCH_MS: u64 = 100;
+const TICK_MS: u64 = 200;
 
 /// A block from the network.
 pub enum Arrival {
@@ -61,6 +63,9 @@ pub struct Orderer<R> {
     fetches: BTreeMap<Digest, (u64, usize)>,
     missing: BTreeSet<Digest>,
     wake_ms: u64,
+    turn: Turn,
+    /// It is our turn, and any transaction would get a block at once.
+    is_idle: bool,
 }
 
 impl<R: Runtime> Orderer<R> {
@@ -80,6 +85,8 @@ impl<R: Runtime> Orderer<R> {
             fetches: BTreeMap::new(),
             missing: BTreeSet::new(),
             wake_ms: 0,
+            turn: Turn::default(),
+            is_idle: false,
         }
     }
 
@@ -102,6 +109,7 @@ impl<R: Runtime> Orderer<R> {
                 Some(request) = requests.recv() => self.requests.push(request),
                 Some(arrival) = arrivals.recv(), if self.jobs.capacity() > 0 => self.on_arrival(arrival),
                 () = node.stirred.notified() => {}
+                () = node.fed.notified(), if self.is_idle => {}
                 () = self.context.sleep(pause) => {}
             }
         }
@@ -123,8 +131,8 @@ impl<R: Runtime> Orderer<R> {
 
     /// Does all that can be done now, and says in how many milliseconds to look again.
     fn step(&mut self) -> u64 {
-        let now_ms = self.node.peers.time_ms(&self.context);
-        self.wake_ms = now_ms + 10 * TICK_MS;
+        let now_ms = self.node.time_ms();
+        (self.wake_ms, self.is_idle) = (now_ms + TICK_MS, false);
         self.follow_executor();
         self.follow_engine();
         for request in std::mem::take(&mut self.requests) {
@@ -213,10 +221,10 @@ impl<R: Runtime> Orderer<R> {
                 None
             }
             _ if is_behind => Some(request),
-            Request::Propose { view, parent, reply } => {
-                let reply = self.propose(view, parent, reply, now_ms)?;
-                Some(Request::Propose { view, parent, reply })
-            }
+            Request::Propose { view, parent, reply } => match self.propose(view, parent, now_ms) {
+                Some(block) => reply.send(block).ok().and(None),
+                None => Some(Request::Propose { view, parent, reply }),
+            },
             Request::Verify { view, parent, block, reply } => {
                 match self.verify(view, parent, block, now_ms) {
                     Some(verdict) => reply.send(verdict).ok().and(None),
@@ -230,38 +238,25 @@ impl<R: Runtime> Orderer<R> {
         }
     }
 
-    fn propose(
-        &mut self,
-        view: View,
-        parent: Digest,
-        reply: Proposal,
-        now_ms: u64,
-    ) -> Option<Proposal> {
-        let Some(branch) = self.branch(parent) else { return Some(reply) };
-        let earliest = pace::due_ms(branch.end.time_ms.min(now_ms), true);
-        if now_ms < earliest && branch.end.time_ms <= now_ms {
-            self.wake_ms = self.wake_ms.min(earliest);
-            return Some(reply);
+    fn propose(&mut self, view: View, parent: Digest, now_ms: u64) -> Option<Digest> {
+        if self.turn.view != view {
+            self.turn = Turn { view, since_ms: now_ms, loaded_ms: None };
         }
-        let items = {
-            let pool = self.node.pool.lock();
-            let pending = branch.blocks.iter().filter(|c| c.block.height > pool.executed());
-            pool.select(&pending.map(|c| c.block.clone()).collect::<Vec<_>>(), true)
+        let branch = self.branch(parent)?;
+        let block = match draft(&self.node, &branch, &mut self.turn, now_ms) {
+            Draft::Ready(block) => block,
+            Draft::NotBefore { due_ms, is_idle } => {
+                (self.wake_ms, self.is_idle) = (self.wake_ms.min(due_ms), is_idle);
+                return None;
+            }
         };
-        let greetings = self.node.greetings();
-        let has_work = !items.is_empty() || !greetings.is_empty();
-        let due = pace::due_ms(branch.end.time_ms, has_work);
-        if now_ms < due && branch.end.time_ms <= now_ms {
-            self.wake_ms = self.wake_ms.min(due);
-            return Some(reply);
-        }
-        let (height, time_ms) = (Height(branch.end.height.0 + 1), now_ms.max(branch.end.time_ms));
-        let block = Block { parent, height, view, time_ms, cut: true, greetings, items };
         let candidate = Arc::new(Candidate::new(&self.node, block).ok()?);
-        self.node.peers.broadcast(&Frame::Block(candidate.block.clone()));
+        self.node.peers.broadcast(&match Outline::of(&candidate.block) {
+            Some(outline) => Frame::Outline(candidate.digest, outline.into()),
+            None => Frame::Block(candidate.block.clone()),
+        });
         self.begin(&candidate);
-        reply.send(candidate.digest);
-        None
+        Some(candidate.digest)
     }
 
     /// Whether a block may be voted for, once that can be told.
@@ -304,7 +299,7 @@ impl<R: Runtime> Orderer<R> {
             if now_ms >= *due_ms {
                 let peer = self.node.peers.others().cycle().nth(*asked % 64);
                 self.node.peers.send(peer, &Frame::Wanted(digest));
-                (*due_ms, *asked) = (now_ms + FETCH_MS, *asked + 1);
+                (*due_ms, *asked) = (now_ms + FETCH_MS * (1 + *asked as u64).min(4), *asked + 1);
             }
             self.wake_ms = self.wake_ms.min(*due_ms);
         }

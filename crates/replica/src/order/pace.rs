@@ -1,13 +1,55 @@
 //! When a leader proposes, and whether its block cuts a checkpoint.
 //!
+//! A block is cheap, and a checkpoint is not: every validator signs it. So deliveries get a block at
+//! once, while checkpoints keep to a beat, at most one in each. On a quiet ledger a beat has nearly
+//! always passed, and nothing waits. On busy ledgers all cut at the same instant, so a validator
+//! journals and sends all its votes together. See journal/pace.md.
+//!
 //! This is the leader's choice alone: no replica refuses a block for its pace.
 
-/// Between blocks, while there is anything to put in them.
-const INTERVAL_MS: u64 = 50;
+/// The least time from one checkpoint to the next, on average.
+const BEAT_MS: u64 = 50;
+/// How long a delivery waits for those of other lanes that are expected in the same beat.
+const GAP_MS: u64 = 12;
 /// An idle ledger still makes blocks, or its followers would take the leader for dead.
 const IDLE_MS: u64 = 200;
 
-/// The earliest time for a block, given its parent's time and whether it has anything to do.
-pub fn due_ms(parent_ms: u64, has_work: bool) -> u64 {
-    parent_ms + if has_work { INTERVAL_MS } else { IDLE_MS }
+/// The most pressing thing that the next block would do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Work {
+    Nothing,
+    /// Send messages or acknowledgements, which are of no use before a checkpoint covers them.
+    Outbound,
+    /// Apply what has been here since this time, while more is expected.
+    Partial {
+        since_ms: u64,
+    },
+    /// Apply all that was expected.
+    Inbound,
+}
+
+/// The earliest time for a block whose parent was made at `parent_ms`.
+pub fn due_ms(parent_ms: u64, work: Work) -> u64 {
+    let next_beat_ms = (parent_ms + 1).next_multiple_of(BEAT_MS);
+    match work {
+        Work::Nothing => parent_ms + IDLE_MS,
+        Work::Outbound => next_beat_ms,
+        Work::Partial { since_ms } => next_beat_ms.min(since_ms + GAP_MS),
+        Work::Inbound => next_beat_ms.min(parent_ms + 2),
+    }
+}
+
+/// Whether a lane that last moved at `moved_ms` is likely to move in this beat.
+pub fn is_expected(moved_ms: u64, now_ms: u64) -> bool {
+    now_ms < moved_ms + 2 * BEAT_MS
+}
+
+/// When to pass transactions on next: now and then, and just in time for each beat's block.
+pub fn gossip_ms(now_ms: u64) -> u64 {
+    (now_ms + 3).next_multiple_of(BEAT_MS / 2) - 2
+}
+
+/// The first block of each beat cuts.
+pub fn cuts(parent_ms: u64, time_ms: u64) -> bool {
+    time_ms >= due_ms(parent_ms, Work::Outbound)
 }

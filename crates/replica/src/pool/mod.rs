@@ -7,10 +7,13 @@ mod lane;
 mod transactions;
 
 use std::collections::{BTreeMap, HashSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use tidewater_books::{Block, Item};
-use tidewater_proof::{Checkpoint, Digest, Header, Height, LedgerId, Proven, Sequence, Submission};
+use tidewater_proof::{
+    Checkpoint, Digest, Header, Height, LedgerId, Proven, Run, Sequence, Submission,
+};
 
 pub use lane::{Lane, Room};
 pub use transactions::{Origin, Transactions};
@@ -31,8 +34,11 @@ const MAX_RARE: usize = 32;
 
 pub struct Pool {
     executed: Height,
+    is_uncut: bool,
     pub transactions: Transactions,
     lanes: Vec<Lane>,
+    /// The time of the block in which each lane last moved.
+    moved_ms: Vec<u64>,
     /// Handovers, evidence and the like, in the order in which they came.
     rare: Vec<Item>,
     acknowledgements: BTreeMap<LedgerId, (Height, Item)>,
@@ -43,8 +49,10 @@ impl Pool {
     pub fn new(header: &Header) -> Self {
         Self {
             executed: header.height,
+            is_uncut: !header.is_checkpoint,
             transactions: Transactions::default(),
             lanes: header.applied.iter().map(|&cursor| Lane::new(Sequence(cursor))).collect(),
+            moved_ms: vec![0; header.applied.len()],
             rare: Vec::new(),
             acknowledgements: BTreeMap::new(),
         }
@@ -90,15 +98,17 @@ impl Pool {
         ending.is_some() && self.rare.iter().any(|held| ending_in(held) == ending)
     }
 
-    /// The items of a block that follows `pending`, the blocks not yet executed, oldest first.
-    pub fn select(&self, pending: &[Arc<Block>], with_transactions: bool) -> Vec<Item> {
+    /// Whether the last executed block left its changes for a later checkpoint.
+    pub fn is_uncut(&self) -> bool {
+        self.is_uncut
+    }
+
+    /// The submissions of a block that follows `pending`, the blocks not yet executed, oldest first.
+    pub fn select_submissions(&self, pending: &[Arc<Block>]) -> Vec<Item> {
         let pending_items = || pending.iter().flat_map(|block| &block.items);
-        let taken: HashSet<Digest> = pending_items()
-            .filter(|item| with_transactions || matches!(item, Item::Submission(_)))
-            .map(Item::id)
-            .collect();
         let acknowledgements = self.acknowledgements.values().map(|(_, item)| item);
-        let others = self.rare.iter().chain(acknowledgements).filter(|i| !taken.contains(&i.id()));
+        let waiting = self.rare.iter().chain(acknowledgements);
+        let others = waiting.filter(|&item| pending_items().all(|taken| taken != item));
         let mut items: Vec<Item> = others.take(limit::SUBMISSIONS / 2).cloned().collect();
 
         let mut cursors: Vec<Sequence> = self.lanes.iter().map(Lane::cursor).collect();
@@ -112,12 +122,29 @@ impl Pool {
             }
         }
         self.select_deliveries(cursors, &mut items);
-
-        if with_transactions {
-            let chosen = self.transactions.select(&taken, limit::ITEMS - items.len());
-            items.extend(chosen.map(Item::Transaction));
-        }
         items
+    }
+
+    /// Whether a block of these submissions would be small, and lack a lane that `is_expected`
+    /// judges, by when it last moved, to be about to deliver.
+    pub fn expects_more(&self, items: &[Item], is_expected: impl Fn(u64) -> bool) -> bool {
+        let runs = || items.iter().filter_map(Item::delivery).map(|delivery| &delivery.excerpt.run);
+        let is_missing = |source| runs().all(|run| run.lane().source.index() != source);
+        runs().map(|run| run.packed().len()).sum::<usize>() < limit::DELIVERY_BYTES / 16
+            && (0..).zip(&self.moved_ms).any(|(source, &ms)| is_expected(ms) && is_missing(source))
+    }
+
+    /// The messages of a lane, if one waiting delivery has them all.
+    pub fn run(&self, source: LedgerId, range: &Range<Sequence>) -> Option<Run> {
+        let run = self.lanes.get(source.index())?.next(range.start)?.run();
+        (run.end() >= range.end).then(|| run.skip_to(range.start).split_at(range.end).0)
+    }
+
+    /// Fills the rest of such a block with transactions.
+    pub fn select_transactions(&self, pending: &[Arc<Block>], items: &mut Vec<Item>) {
+        let taken = pending.iter().flat_map(|block| &block.items).map(Item::id).collect();
+        let chosen = self.transactions.select(&taken, limit::ITEMS - items.len());
+        items.extend(chosen.map(Item::Transaction));
     }
 
     /// Lanes take turns, so that one lane's backlog does not hold up another's live traffic.
@@ -144,7 +171,7 @@ impl Pool {
 
     /// Drops what an executed block held, and what it overtook.
     pub fn on_executed(&mut self, block: &Block, header: &Header) {
-        self.executed = header.height;
+        (self.executed, self.is_uncut) = (header.height, !block.cut);
         let mut submissions = HashSet::new();
         for item in &block.items {
             match item {
@@ -154,7 +181,12 @@ impl Pool {
         }
         self.rare.retain(|item| !submissions.contains(&item.id()));
         self.acknowledgements.retain(|_, (_, item)| !submissions.contains(&item.id()));
-        for (lane, &cursor) in self.lanes.iter_mut().zip(&header.applied) {
+        for ((lane, moved_ms), &cursor) in
+            self.lanes.iter_mut().zip(&mut self.moved_ms).zip(&header.applied)
+        {
+            if lane.cursor().0 != cursor {
+                *moved_ms = header.time_ms;
+            }
             lane.advance(Sequence(cursor), |id| submissions.contains(id));
         }
     }

@@ -1,5 +1,7 @@
 //! One ledger, put through what its replicas promise to survive. A test that hangs fails.
 
+#![allow(clippy::unwrap_used, reason = "a test may panic anywhere")]
+
 mod rig;
 
 use rig::{HERE, THERE, play};

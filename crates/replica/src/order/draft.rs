@@ -1,0 +1,70 @@
+//! Makes a leader's block from the pool, when the [`pace`] allows.
+
+use std::sync::Arc;
+
+use tidewater_books::Block;
+
+use super::pace::{self, Work};
+use super::tree::Branch;
+use crate::engine::View;
+use crate::node::Node;
+
+/// A view in which we lead, and when it began.
+#[derive(Clone, Copy, Default)]
+pub struct Turn {
+    pub view: View,
+    pub since_ms: u64,
+    /// When there first was a submission to propose.
+    pub loaded_ms: Option<u64>,
+}
+
+pub enum Draft {
+    Ready(Block),
+    /// Nothing is due yet. If the ledger is idle, a transaction would change that.
+    NotBefore {
+        due_ms: u64,
+        is_idle: bool,
+    },
+}
+
+pub fn draft(node: &Node, branch: &Branch, turn: &mut Turn, now_ms: u64) -> Draft {
+    let (parent, greetings) = (branch.end, node.greetings());
+    let pool = node.pool.lock();
+    let pending = branch.blocks.iter().filter(|candidate| candidate.block.height > pool.executed());
+    let pending: Vec<Arc<Block>> = pending.map(|candidate| candidate.block.clone()).collect();
+
+    // A parent from the future must not make us miss our turn.
+    let parent_ms = parent.time_ms.min(turn.since_ms);
+    let wait_for = |work| {
+        let due_ms = pace::due_ms(parent_ms, work);
+        let is_idle = work == Work::Nothing;
+        (now_ms < due_ms).then_some(Draft::NotBefore { due_ms, is_idle })
+    };
+    let mut items = pool.select_submissions(&pending);
+    let is_urgent = !items.is_empty() || !greetings.is_empty();
+    let work = if !is_urgent {
+        Work::Outbound
+    } else if pool.expects_more(&items, |moved_ms| pace::is_expected(moved_ms, now_ms)) {
+        Work::Partial { since_ms: *turn.loaded_ms.get_or_insert(now_ms) }
+    } else {
+        Work::Inbound
+    };
+    if let Some(wait) = wait_for(work) {
+        return wait;
+    }
+    pool.select_transactions(&pending, &mut items);
+    let is_uncut = match pending.last() {
+        Some(newest) => !newest.cut,
+        None => pool.is_uncut(),
+    };
+    if !is_urgent
+        && items.is_empty()
+        && !is_uncut
+        && let Some(wait) = wait_for(Work::Nothing)
+    {
+        return wait;
+    }
+    let (view, time_ms) = (turn.view, now_ms.max(parent.time_ms));
+    let (height, cut) = (parent.height.next(), pace::cuts(parent_ms, now_ms));
+    Draft::Ready(Block { parent: parent.digest, height, view, time_ms, cut, greetings, items })
+}
