@@ -6,13 +6,14 @@ use std::{slice, sync::Arc, time::Duration};
 use futures::{StreamExt, stream::BoxStream};
 use tidewater_books::{AccountId, Receipt, Transaction, Verdict};
 use tidewater_proof::{
-    Certificate, Decode, Delivery, Epoch, Final, Height, LedgerId, MessageId, MessageProof,
+    Certificate, Decode, Delivery, Digest, Epoch, Final, Height, LedgerId, MessageId, MessageProof,
     SigningKey,
 };
 use tidewater_wire::{Dialer, Network, Source, Unanswered};
+use tokio::sync::mpsc::Receiver;
 
 use crate::{
-    Error, Event, FinalBlock, MessageStatus, Session, SessionOptions, Wallet,
+    Error, Event, Events, FinalBlock, MessageStatus, Session, SessionOptions, Wallet,
     blocks::blocks,
     checkpoints::checkpoints,
     lookup::{inbound, look_up},
@@ -66,11 +67,16 @@ impl Client {
         Ok(Wallet { network, ledger, account, key, nonce: found.next_nonce })
     }
 
+    /// A session for one ledger's transactions, over this client's connections.
+    /// It reports no receipts, and remembers what it sent until it is dropped.
+    pub fn session(&self, ledger: LedgerId) -> Result<(Session, Receiver<Events>), Error> {
+        Ok(Session::among(slice::from_ref(self.ledger(ledger)?), SessionOptions::default()))
+    }
+
     /// Sends a transaction, to one replica after another, until it is final or turned away.
     /// Sending the same one again is always safe, and gives the same answer.
     pub async fn send(&self, transaction: Transaction) -> Result<Accepted, Error> {
-        let ledger = slice::from_ref(self.ledger(transaction.ledger())?);
-        let (session, mut events) = Session::among(ledger, SessionOptions::default());
+        let (session, mut events) = self.session(transaction.ledger())?;
         let failed = |why: String| Error::from(Unanswered::Unavailable(why));
         session.submit(transaction, 0).map_err(|busy| failed(busy.to_string()))?;
         match events.recv().await.and_then(|batch| batch.events.into_iter().next()) {
@@ -93,6 +99,12 @@ impl Client {
         nonce: u64,
     ) -> Result<Receipt, Error> {
         Ok(self.ledger(ledger)?.find_nonce(account, nonce).await?)
+    }
+
+    /// The verified receipt of the transaction with this id. Once a ledger has pruned anything, it
+    /// cannot tell an unknown id from a pruned one.
+    pub async fn transaction_by_id(&self, ledger: LedgerId, id: Digest) -> Result<Receipt, Error> {
+        Ok(self.ledger(ledger)?.find_id(id).await?)
     }
 
     /// What the destination can prove about a message now.

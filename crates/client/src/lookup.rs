@@ -2,7 +2,7 @@
 //! An entry that is found is certain. That none is found holds only as of some final block.
 
 use tidewater_books::{AccountId, Entry, Receipt};
-use tidewater_proof::{Decode, Finality, Height, MessageId};
+use tidewater_proof::{Decode, Digest, Encode, Finality, Height, MessageId};
 use tidewater_wire::{
     Unanswered,
     pb::{self, lookup_request::Subject},
@@ -35,6 +35,18 @@ impl Replicas {
             let receipt = self.receipt_in(look_up(stub, subject, false).await?)?;
             let is_it = matches!(receipt.entry, Entry::Transaction { account: a, nonce: n, .. }
                 if (a, n) == (account, nonce));
+            Miss::unless(is_it, "another transaction's receipt").map(|()| receipt)
+        };
+        self.ask(Route::Spread, question).await
+    }
+
+    /// The verified receipt of the transaction with this id.
+    pub async fn find_id(&self, id: Digest) -> Result<Receipt, Unanswered> {
+        let question = |stub| async move {
+            let subject = Subject::TransactionId(id.to_bytes());
+            let receipt = self.receipt_in(look_up(stub, subject, false).await?)?;
+            let is_it =
+                matches!(receipt.entry, Entry::Transaction { id: found, .. } if found == id);
             Miss::unless(is_it, "another transaction's receipt").map(|()| receipt)
         };
         self.ask(Route::Spread, question).await
