@@ -9,6 +9,7 @@ mod charge;
 mod commands;
 mod contents;
 mod fate;
+mod gateway;
 mod lanes;
 mod ledgers;
 mod online;

@@ -89,7 +89,8 @@ impl Metrics {
         }
     }
 
-    fn exposition(&self) -> Result<impl IntoResponse + use<>, StatusCode> {
+    /// The answer to `GET /metrics`.
+    pub fn exposition(&self) -> Result<impl IntoResponse + use<>, StatusCode> {
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &self.registry.lock())
             .map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?;

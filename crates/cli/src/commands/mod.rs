@@ -8,6 +8,8 @@ mod committee;
 mod completions;
 mod deploy;
 mod evidence;
+mod explorer;
+mod health;
 mod init;
 mod keys;
 mod lanes;
@@ -39,6 +41,10 @@ pub enum Command {
     Send(send::Args),
     /// Show how far a message has come, and what it waits for
     Status(status::Args),
+    /// Show how many more validators the network can lose, and whatever is wrong
+    Health(health::Args),
+    /// Serve the explorer and the HTTP API for any network
+    Explorer(explorer::Args),
     /// Show what an account holds
     Balance(balance::Args),
     /// List or follow the notices that an account received
@@ -86,6 +92,8 @@ impl Command {
             Self::Up(args) => up::run(args, out),
             Self::Send(args) => send::run(args, out),
             Self::Status(args) => status::run(args, out),
+            Self::Health(args) => health::run(args, out),
+            Self::Explorer(args) => explorer::run(args, out),
             Self::Balance(args) => balance::run(args, out),
             Self::Notices(args) => notices::run(args, out),
             Self::Lanes(args) => lanes::run(args, out),

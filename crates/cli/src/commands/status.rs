@@ -1,20 +1,17 @@
 //! `tidewater status`: how far a message has come, and what it waits for.
-//!
-//! An outcome rests on a verified receipt. That there is none holds only as of a recent final block.
 
 use std::process::ExitCode;
 
 use anyhow::{Result, bail};
-use indicatif::HumanCount;
-use serde::Serialize;
-use tidewater_client::{Client, MessageStatus};
-use tidewater_proof::{Lane, MessageId};
-use tidewater_wire::InboundLane;
+use tidewater_client::Error;
+use tidewater_explorer::{Observer, Status};
+use tidewater_proof::MessageId;
+use tidewater_wire::Unanswered;
 
-use crate::fate::Fate;
 use crate::online::with_client;
 use crate::output::Output;
 use crate::place::{Place, check_message};
+use crate::table::Table;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -25,89 +22,43 @@ pub struct Args {
     place: Place,
 }
 
-#[derive(Serialize)]
-struct Status {
-    message: MessageId,
-    /// `final`, `applied`, `refused`, `refunded`, or `pruned`: settled, and past the retention.
-    stage: &'static str,
-    waiting_for: Option<String>,
-    receipt: Option<Fate>,
-    /// Whether the source knows that it is settled.
-    acknowledged: bool,
-}
-
 pub fn run(Args { message, place }: Args, out: Output) -> Result<ExitCode> {
-    with_client(&place, async |site, client| {
+    with_client(&place, async |site, _| {
         check_message(site.network(), message)?;
-        let status = Status::of(message, client).await?;
-        out.result(&status, &status)?;
+        let status = match Observer::new(site.network()).status(message).await {
+            Err(Error::Unanswered(Unanswered::NotYet)) => bail!(
+                "there is no message {message} yet: `tidewater lanes` shows how many each lane has"
+            ),
+            status => status?,
+        };
+        out.result(&status, in_words(&status))?;
         Ok(ExitCode::SUCCESS)
     })
 }
 
-impl Status {
-    async fn of(message: MessageId, client: &Client) -> Result<Self> {
-        let (found, reverse) =
-            tokio::join!(client.status(message), inbound(message.lane.reverse(), client));
-        let acknowledged = reverse.is_some_and(|lane| lane.acknowledged > message.sequence.0);
-        let mut status =
-            Self { message, stage: "final", waiting_for: None, receipt: None, acknowledged };
-        match found {
-            Ok(MessageStatus::Applied(receipt)) => {
-                let fate = Fate::of(message, &receipt)?;
-                let returned = fate
-                    .refund
-                    .zip(reverse)
-                    .is_some_and(|(refund, lane)| lane.cursor > refund.sequence);
-                status.stage = if returned { "refunded" } else { fate.stage() };
-                status.receipt = Some(fate);
-            }
-            Ok(MessageStatus::Pruned) => status.stage = "pruned",
-            _ if !client.is_sent(message).await? => {
-                bail!(
-                    "there is no message {message} yet: `tidewater lanes` shows how many each lane has"
-                )
-            }
-            Ok(MessageStatus::Pending { .. }) => {
-                status.waiting_for = Some(obstacle(message, inbound(message.lane, client).await))
-            }
-            Err(_) => status.waiting_for = Some(obstacle(message, None)),
-        }
-        Ok(status)
+fn in_words(status: &Status) -> String {
+    let word = |stage| format!("{stage:?}").to_lowercase();
+    let mut steps = Table::new(["stage", "ledger", "height", "time (UTC)"]).left_aligned();
+    for step in &status.timeline {
+        let height = step.height.map(|height| height.to_string()).unwrap_or_default();
+        let time = step.time_ms.map(time_of_day).unwrap_or_default();
+        steps.row([word(step.stage), step.ledger.to_string(), height, time]);
     }
+    let (message, stage) = (status.message, word(status.stage));
+    let mut lines = vec![format!("Message {message} is {stage}.")];
+    lines.extend(status.waiting.iter().map(|it| format!("It waits: {}.", it.reason)));
+    if let Some(receipt) = &status.receipt {
+        if let Some(refusal) = receipt.refusal(message.sequence) {
+            lines.push(format!("It had no effect: {}.", refusal.reason));
+            lines.extend(refusal.refund.map(|id| format!("Its value returns as message {id}.")));
+        }
+        let replies = receipt.replies.iter().filter(|it| it.sequence == message.sequence.0);
+        lines.extend(replies.map(|it| format!("The contract answered with message {}.", it.reply)));
+    }
+    format!("{}\n\n{steps}", lines.join("\n"))
 }
 
-async fn inbound(lane: Lane, client: &Client) -> Option<InboundLane> {
-    client.inbound(lane.destination).await.ok()?.into_iter().find(|it| it.source == lane.source)
-}
-
-fn obstacle(message: MessageId, lane: Option<InboundLane>) -> String {
-    match lane {
-        None => format!("ledger {}, which does not answer", message.lane.destination),
-        Some(lane) if lane.frozen => "a recovery: evidence has frozen its lane".into(),
-        Some(lane) if lane.cursor < message.sequence => {
-            format!(
-                "the {} ahead of it on its lane",
-                HumanCount(message.sequence.0 - lane.cursor.0)
-            )
-        }
-        Some(_) => "a quorum of validators to certify it, and a relayer to deliver it".into(),
-    }
-}
-
-impl std::fmt::Display for Status {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let (message, source) = (self.message, self.message.lane.source);
-        writeln!(f, "Message {message} is {}.", self.stage)?;
-        match (&self.receipt, &self.waiting_for) {
-            (Some(fate), _) => writeln!(f, "{fate}"),
-            (_, Some(obstacle)) => writeln!(f, "It waits for {obstacle}."),
-            _ => writeln!(f, "It was applied or refused so long ago that its receipt is gone."),
-        }?;
-        if self.acknowledged {
-            writeln!(f, "Ledger {source} has the acknowledgement.")
-        } else {
-            Ok(())
-        }
-    }
+fn time_of_day(time_ms: u64) -> String {
+    let (seconds, ms) = (time_ms / 1000, time_ms % 1000);
+    format!("{:02}:{:02}:{:02}.{ms:03}", seconds / 3600 % 24, seconds / 60 % 60, seconds % 60)
 }

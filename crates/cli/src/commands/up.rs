@@ -21,6 +21,7 @@ use tokio::sync::watch;
 
 use self::sizes::Sizes;
 use self::view::View;
+use crate::gateway::Gateway;
 use crate::lanes::Survey;
 use crate::output::Output;
 use crate::place::Place;
@@ -45,6 +46,9 @@ pub struct Args {
     /// Erase the local network in the folder, keys and all, and make a new one
     #[arg(long)]
     fresh: bool,
+
+    #[command(flatten)]
+    gateway: Gateway,
 
     #[command(flatten)]
     place: Place,
@@ -90,13 +94,16 @@ struct Up {
 impl Up {
     /// Returns only if it fails.
     async fn keep(&mut self) -> Result<()> {
+        let (listener, url) = self.args.gateway.listen().await?;
+        let faucet = self.args.host.is_none().then(|| self.site.faucet()).transpose()?;
+        tokio::spawn(tidewater_explorer::serve(listener, self.site.network().clone(), faucet));
         let mut surveys = survey(self.site.network().clone());
         // One host of many cannot wait for the ledgers: the other hosts may start much later.
         if self.args.host.is_none() {
             self.wait_for_ledgers(&surveys).await?;
         }
         let _load = self.args.load.map(|rate| traffic::start(&self.site, rate)).transpose()?;
-        self.announce()?;
+        self.announce(&url)?;
         loop {
             for death in self.keeper.tend()? {
                 self.view.died(&death);
@@ -125,11 +132,12 @@ impl Up {
         }
     }
 
-    fn announce(&self) -> Result<()> {
+    fn announce(&self, url: &str) -> Result<()> {
         let (network, host, pids) = (self.site.network(), self.keeper.host(), self.keeper.pids());
         let (id, logs) = (network.id(), host.folder().join("logs"));
         let mut text = format!(
-            "Network {id:.16} is up: {} nodes here, after {:.1} s. Their logs are in {}\n\n",
+            "Network {id:.16} is up: {} nodes here, after {:.1} s. Their logs are in {}\n\
+             The explorer and the HTTP API are at {url}\n\n",
             pids.len(),
             self.began.elapsed().as_secs_f64(),
             logs.display(),
@@ -144,13 +152,13 @@ impl Up {
                 &call,
                 "notices 0/0",
                 "nodes stop validator/0",
+                "health",
             ],
         };
         text += "In another terminal, try:\n";
         text.extend(tips.iter().map(|tip| format!("  {}\n", self.args.place.suggest(tip))));
         text += "Ctrl-C stops every node.";
-        let result =
-            json!({ "network": id, "dir": self.site.folder(), "logs": logs, "pids": pids });
+        let result = json!({ "network": id, "dir": self.site.folder(), "logs": logs, "pids": pids, "http": url });
         self.view.aside(|| self.out.result(&result, text))
     }
 }

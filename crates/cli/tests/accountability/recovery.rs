@@ -60,6 +60,7 @@ fn a_fork_freezes_its_source_and_governors_bring_every_true_message_home_once() 
 
     let listed = desk.run("evidence list");
     let id = listed["evidence"][0]["id"].as_str().unwrap();
+    desk.awaits("status 0/1/3", "/waiting/cause", "frozen");
     desk.run(&format!("evidence export {id:.8} --out fork.evidence"));
     drop(up);
     let verified = desk.run("evidence verify fork.evidence --network .tidewater/network.toml");

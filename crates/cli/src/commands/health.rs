@@ -1,0 +1,74 @@
+//! `tidewater health`: how many more validators the network can lose, and whatever is wrong.
+//!
+//! It fails if some lane cannot move, so that a script can act on it.
+
+use std::process::ExitCode;
+
+use anyhow::{Result, ensure};
+use tidewater_explorer::{Health, Observer};
+
+use crate::ledgers::listed;
+use crate::online::{IS_IT_UP, with_client};
+use crate::output::Output;
+use crate::place::Place;
+
+/// Messages are promised to be applied within this long.
+const LATE_MS: u64 = 10_000;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    place: Place,
+}
+
+pub fn run(Args { place }: Args, out: Output) -> Result<ExitCode> {
+    with_client(&place, async |site, _| {
+        let health = Observer::new(site.network()).health().await;
+        ensure!(
+            health.ledgers.iter().any(|it| it.height.is_some()),
+            "no ledger answers. {IS_IT_UP}"
+        );
+        let (notes, troubles) = (committee(&health), troubles(&health));
+        let is_well = health.margin >= 0 && troubles.is_empty();
+        let verdict = is_well.then(|| "Every ledger makes blocks, and no lane is late.".to_owned());
+        let lines = Vec::from_iter(notes.into_iter().chain(troubles).chain(verdict));
+        out.result(&*health, lines.join("\n"))?;
+        Ok(if is_well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    })
+}
+
+fn committee(Health { validators, quorum, margin, .. }: &Health) -> Vec<String> {
+    let (voting, all) = (validators.iter().filter(|it| it.voting).count(), validators.len());
+    let outlook = match margin {
+        1.. => format!("the network can lose {margin} more"),
+        0 => "the network can lose no more".to_owned(),
+        _ => format!("every lane stands still until {} more can", -margin),
+    };
+    let silent = validators.iter().filter(|it| it.lag_ms.is_none()).map(|it| &it.name);
+    let behind = validators
+        .iter()
+        .filter(|it| !it.voting)
+        .filter_map(|it| Some(format!("{} ({} s)", it.name, it.lag_ms? / 1000)));
+    let count = format!("{voting} of {all} validators are voting, and {quorum} must: {outlook}.");
+    let lists = [line("Silent", listed(silent)), line("Behind", listed(behind))];
+    [count].into_iter().chain(lists.into_iter().flatten()).collect()
+}
+
+fn troubles(Health { ledgers, lanes, .. }: &Health) -> Vec<String> {
+    let down = ledgers.iter().filter(|it| !it.live).map(|it| it.ledger);
+    let frozen = lanes.iter().filter(|it| it.frozen);
+    let late = lanes.iter().filter_map(|it| {
+        let waited = it.oldest_ms.filter(|waited| *waited > LATE_MS)?;
+        Some(format!("{}/{} ({} s)", it.source, it.destination, waited / 1000))
+    });
+    let lines = [
+        line("Ledgers that are unreachable or make no blocks", listed(down)),
+        line("Frozen lanes", listed(frozen.map(|it| format!("{}/{}", it.source, it.destination)))),
+        line("Late lanes", listed(late)),
+    ];
+    lines.into_iter().flatten().collect()
+}
+
+fn line(heading: &str, list: String) -> Option<String> {
+    (!list.is_empty()).then(|| format!("{heading}: {list}."))
+}

@@ -1,0 +1,69 @@
+//! Just enough HTTP. Version 1.0 has no chunks, so a body is whatever follows the head.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
+
+use serde_json::Value;
+
+use crate::rig::Up;
+
+pub struct Gateway(String);
+
+pub struct Response {
+    pub status: u16,
+    pub head: String,
+    body: BufReader<TcpStream>,
+}
+
+impl Gateway {
+    pub fn of(up: &Up) -> Self {
+        Self(up.ready["http"].as_str().expect("a URL").trim_start_matches("http://").to_owned())
+    }
+
+    /// `request` is a method and a path. Each of `headers` ends its line.
+    pub fn send(&self, request: &str, headers: &str, body: &str) -> Response {
+        let mut socket = TcpStream::connect(&self.0).expect("the gateway listens");
+        let length = body.len();
+        write!(socket, "{request} HTTP/1.0\r\n{headers}Content-Length: {length}\r\n\r\n{body}")
+            .expect("the gateway reads");
+        let (mut body, mut head) = (BufReader::new(socket), String::new());
+        while body.read_line(&mut head).expect("a head") > "\r\n".len() {}
+        Response { status: head[9..12].parse().expect("a status"), head, body }
+    }
+
+    pub fn get(&self, path: &str) -> Response {
+        self.send(&format!("GET {path}"), "", "")
+    }
+
+    pub fn post(&self, path: &str, body: &Value) -> Response {
+        let headers = "Host: localhost\r\nContent-Type: application/json\r\n";
+        self.send(&format!("POST {path}"), headers, &body.to_string())
+    }
+}
+
+impl Response {
+    pub fn json(self) -> Value {
+        serde_json::from_reader(self.body).expect("JSON")
+    }
+
+    #[track_caller]
+    pub fn ok(self) -> Value {
+        let (status, body) = (self.status, self.json());
+        assert_eq!(status, 200, "{body}");
+        body
+    }
+
+    #[track_caller]
+    pub fn is_problem(self, status: u16, kind: &str) {
+        assert!(self.head.contains("application/problem+json"), "{}", self.head);
+        let (found, problem) = (self.status, self.json());
+        assert_eq!((found, &problem["status"]), (status, &status.into()), "{problem}");
+        assert_eq!(problem["type"], format!("/problems/{kind}"));
+    }
+
+    /// The data of each server-sent event.
+    pub fn events(self) -> impl Iterator<Item = Value> {
+        let lines = self.body.lines().map_while(Result::ok);
+        lines.filter_map(|line| serde_json::from_str(line.strip_prefix("data: ")?).ok())
+    }
+}

@@ -1,0 +1,76 @@
+//! Where requests hand in their transactions.
+//!
+//! Those that wait on one ledger share a session, since each session follows all of its blocks.
+//! A session ends with the last request that waits on it, so an idle gateway follows nothing.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+};
+
+use parking_lot::Mutex;
+use tidewater_books::Transaction;
+use tidewater_client::{Client, Error, Event, Events, Session};
+use tidewater_proof::LedgerId;
+use tokio::sync::{mpsc, oneshot};
+
+use super::problem::{Answer, Problem};
+
+/// A session takes no more than this, which bounds what it holds for requests that have left.
+const TRANSACTIONS_A_SHIFT: usize = 1024;
+
+#[derive(Default)]
+pub struct Counter(Mutex<BTreeMap<LedgerId, Weak<Shift>>>);
+
+type Verdict = Result<(), Error>;
+
+struct Shift {
+    session: Session,
+    /// By tag.
+    waiting: Mutex<Vec<Option<oneshot::Sender<Verdict>>>>,
+}
+
+impl Counter {
+    /// Waits until `transaction` is final, whatever its outcome, or is turned away.
+    pub async fn hand_in(&self, client: &Client, transaction: Transaction) -> Answer<()> {
+        let shift = self.shift(client, transaction.ledger())?;
+        let (tell, verdict) = oneshot::channel();
+        let tag = {
+            let mut waiting = shift.waiting.lock();
+            waiting.push(Some(tell));
+            waiting.len() - 1
+        };
+        shift.session.submit(transaction, tag as u64).map_err(|_| Problem::full())?;
+        Ok(verdict.await.map_err(|_| Problem::full())??)
+    }
+
+    fn shift(&self, client: &Client, ledger: LedgerId) -> Result<Arc<Shift>, Error> {
+        let mut shifts = self.0.lock();
+        let current = shifts.get(&ledger).and_then(Weak::upgrade);
+        if let Some(shift) = current.filter(|it| it.waiting.lock().len() < TRANSACTIONS_A_SHIFT) {
+            return Ok(shift);
+        }
+        let (session, events) = client.session(ledger)?;
+        let shift = Arc::new(Shift { session, waiting: Mutex::default() });
+        tokio::spawn(announce(events, Arc::downgrade(&shift)));
+        shifts.insert(ledger, Arc::downgrade(&shift));
+        Ok(shift)
+    }
+}
+
+async fn announce(mut events: mpsc::Receiver<Events>, shift: Weak<Shift>) {
+    while let Some((batch, shift)) = events.recv().await.zip(shift.upgrade()) {
+        for event in batch.events {
+            let (tag, verdict) = match event {
+                Event::Accepted { tag, .. } | Event::Rejected { tag, .. } => (tag, Ok(())),
+                Event::TurnedAway { tag, reason, detail, .. } => {
+                    (tag, Err(Error::TurnedAway(reason, detail)))
+                }
+                Event::Receipts { .. } => continue,
+            };
+            if let Some(tell) = shift.waiting.lock().get_mut(tag as usize).and_then(Option::take) {
+                tell.send(verdict).ok();
+            }
+        }
+    }
+}

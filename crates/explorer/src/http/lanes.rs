@@ -1,0 +1,111 @@
+//! Routes about a lane: what was sent on it, and the stream of its receipts.
+//!
+//! A stream's only state is its cursor, so it resumes on any gateway, and a slow reader holds nothing
+//! up. It does not go back if governors recover the lane to an earlier number.
+
+use axum::{
+    Json,
+    extract::State,
+    http::HeaderMap,
+    response::{
+        IntoResponse,
+        sse::{Event, KeepAlive, Sse},
+    },
+};
+use futures::stream;
+use serde::{Deserialize, Serialize};
+use tidewater_proof::{MessageId, Sequence};
+use utoipa::{IntoParams, ToSchema};
+
+use super::{
+    Shared,
+    input::{LanePath, Path, Query},
+    page::{Page, Paging},
+    problem::{Answer, Kind, Problem},
+};
+use crate::{MessageBody, observer::applied};
+
+const PAGE_BYTES: usize = 256 << 10;
+
+/// A message that is final on its source.
+#[derive(Serialize, ToSchema)]
+pub struct Sent {
+    message: String,
+    /// Null for bytes that no ledger can read.
+    body: Option<MessageBody>,
+}
+
+/// A lane's messages, in order. This list's cursor is a sequence number, so it can start anywhere.
+#[utoipa::path(
+    get,
+    path = "/v1/lanes/{source}/{destination}/messages",
+    params(LanePath, Paging),
+    responses((status = OK, body = Page<Sent>))
+)]
+pub async fn messages(
+    State(gateway): Shared,
+    Path(path): Path<LanePath>,
+    Query(paging): Query<Paging>,
+) -> Answer<Json<Page<Sent>>> {
+    let lane = path.on(&gateway.observer.network)?;
+    let first = paging.after(|text| text.parse().ok())?.map_or(Sequence(0), Sequence::next);
+    let tip = gateway.observer.client.tip(lane.source).await?;
+    let head = tip.header().outbound.get(lane.destination.index()).copied();
+    let Some(head) = head.filter(|head| head.size > first.0) else {
+        return paging.page(std::iter::empty()).map(Json);
+    };
+    let wanted = first..Sequence(first.0.saturating_add(paging.limit()? as u64).min(head.size));
+    let source = &gateway.observer.ends(lane)?.0.source;
+    let run = source.read(lane.destination, wanted, head, PAGE_BYTES).await?.run;
+    let items = run.iter().map(|(sequence, bytes)| {
+        let message = MessageId { lane, sequence }.to_string();
+        (sequence.to_string(), Sent { message, body: MessageBody::parse(lane, bytes) })
+    });
+    paging.page(items).map(Json)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Start {
+    /// The first sequence number wanted. By default, the next to be applied.
+    from: Option<u64>,
+}
+
+/// A lane's receipts as server-sent events, in order and without a gap.
+///
+/// Each `receipt` event holds a `MessageReceipt`, and its id is the cursor to resume from. A `problem`
+/// event ends the stream.
+#[utoipa::path(
+    get,
+    path = "/v1/lanes/{source}/{destination}/receipts",
+    params(LanePath, Start, ("Last-Event-ID" = Option<u64>, Header, description = "Overrides `from`")),
+    responses((status = OK, content_type = "text/event-stream"))
+)]
+pub async fn receipts(
+    State(gateway): Shared,
+    Path(path): Path<LanePath>,
+    Query(Start { from }): Query<Start>,
+    headers: HeaderMap,
+) -> Answer<impl IntoResponse> {
+    let lane = path.on(&gateway.observer.network)?;
+    let resumed = headers.get("last-event-id").map(|id| {
+        let cursor = id.to_str().ok().and_then(|text| text.parse().ok());
+        cursor.ok_or_else(|| Kind::Malformed.because("`Last-Event-ID` is not a sequence number"))
+    });
+    let first = match resumed.transpose()?.or(from) {
+        Some(first) => first,
+        None => applied(&*gateway.observer.tip(lane.destination).await?, lane.source),
+    };
+    let place = gateway.streams.clone().try_acquire_owned().map_err(|_| Problem::full())?;
+    let events = stream::unfold(Some((gateway, place, first)), move |state| async move {
+        let (gateway, place, next) = state?;
+        Some(match gateway.await_receipt(MessageId { lane, sequence: Sequence(next) }).await {
+            Ok(receipt) => {
+                let event = Event::default().event("receipt").id(receipt.end.to_string());
+                (event.json_data(&receipt), Some((gateway, place, receipt.end)))
+            }
+            Err(problem) => (Event::default().event("problem").json_data(problem), None),
+        })
+    });
+    Ok(Sse::new(events).keep_alive(KeepAlive::default()))
+}

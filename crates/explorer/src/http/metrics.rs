@@ -1,0 +1,63 @@
+//! What no single node can know, for Prometheus: each lane's backlog and age, each validator's lag,
+//! and the margin to the quorum. It is read at each scrape, and what is unknown has no series.
+
+use std::sync::Arc;
+
+use axum::{Router, extract::State, http::StatusCode, response::IntoResponse, routing::get};
+use tidewater_wire::{Gauge, Metrics};
+
+use super::{Gateway, Shared};
+use crate::Health;
+
+pub fn routes() -> Router<Arc<Gateway>> {
+    Router::new()
+        .route("/healthz", get("ok\n"))
+        .route("/readyz", get(readiness))
+        .route("/metrics", get(exposition))
+}
+
+async fn readiness(State(gateway): Shared) -> (StatusCode, &'static str) {
+    match gateway.observer.health().await.ledgers.iter().any(|ledger| ledger.live) {
+        true => (StatusCode::OK, "ready\n"),
+        false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
+    }
+}
+
+async fn exposition(State(gateway): Shared) -> impl IntoResponse {
+    measure(&*gateway.observer.health().await).exposition()
+}
+
+fn measure(health: &Health) -> Metrics {
+    let metrics = Metrics::new();
+    metrics.gauge("quorum_margin", "How many more validators can be lost").set(health.margin);
+    let count = |name, help| metrics.labelled::<Gauge>(name, help);
+    let seconds =
+        |name, help| metrics.labelled::<Gauge<f64, std::sync::atomic::AtomicU64>>(name, help);
+
+    let live = count("ledger_live", "Whether the ledger answers and makes blocks");
+    for ledger in &health.ledgers {
+        live.get_or_create(&vec![("ledger", ledger.ledger.to_string())]).set(ledger.live.into());
+    }
+
+    let waiting = count("lane_waiting", "Messages that are final and not applied");
+    let oldest = seconds("lane_oldest_seconds", "How long the oldest of them has waited");
+    for lane in &health.lanes {
+        let Some(backlog) = lane.backlog else { continue };
+        let ends = [("source", lane.source), ("destination", lane.destination)];
+        let labels = ends.map(|(end, ledger)| (end, ledger.to_string())).to_vec();
+        waiting.get_or_create(&labels).set(backlog as i64);
+        oldest.get_or_create(&labels).set(lane.oldest_ms.unwrap_or_default() as f64 / 1000.0);
+    }
+
+    let voting = count("validator_voting", "Whether the validator answers and keeps up");
+    let lag =
+        seconds("validator_lag_seconds", "The age of the oldest block that it has yet to sign");
+    for (seat, validator) in health.validators.iter().enumerate() {
+        let labels = vec![("seat", seat.to_string())];
+        voting.get_or_create(&labels).set(validator.voting.into());
+        if let Some(lag_ms) = validator.lag_ms {
+            lag.get_or_create(&labels).set(lag_ms as f64 / 1000.0);
+        }
+    }
+    metrics
+}

@@ -1,0 +1,124 @@
+//! The HTTP gateway: the API of `docs/http.md`, the explorer's files, and the network's metrics.
+//!
+//! It bounds the requests and streams in progress, and how long and how large each may be. It speaks
+//! no TLS and does not ration connections, so in public it belongs behind a reverse proxy.
+
+mod accounts;
+mod counter;
+mod faucet;
+mod input;
+mod lanes;
+mod messages;
+mod metrics;
+mod network;
+mod page;
+mod problem;
+mod transactions;
+mod web;
+
+use std::{io, sync::Arc, time::Duration};
+
+use axum::{
+    Json,
+    extract::{DefaultBodyLimit, Request, State},
+    middleware::{Next, from_fn_with_state},
+    response::Response,
+    routing::get,
+    serve::ListenerExt,
+};
+use tidewater_books::MAX_TRANSACTION;
+use tidewater_deploy::Faucet;
+use tidewater_wire::Network;
+use tokio::{net::TcpListener, sync::Semaphore, time::timeout};
+use utoipa::OpenApi;
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use self::{
+    counter::Counter,
+    faucet::Tap,
+    problem::{Answer, Kind, Problem},
+};
+use crate::Observer;
+
+const REQUESTS: usize = 256;
+const STREAMS: usize = 256;
+const DEADLINE: Duration = Duration::from_secs(35);
+/// The largest transaction, in hex, with room for the JSON around it.
+const LARGEST_BODY: usize = 2 * MAX_TRANSACTION + 1024;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "Tidewater",
+        description = "Bytes are hex, times are Unix milliseconds, and ranges are half-open. Each \
+                       outcome carries its proof, so a client need not trust this gateway."
+    ),
+    components(schemas(Problem))
+)]
+struct Description;
+
+struct Gateway {
+    observer: Observer,
+    counter: Counter,
+    tap: Option<Tap>,
+    requests: Semaphore,
+    streams: Arc<Semaphore>,
+}
+
+type Shared = State<Arc<Gateway>>;
+
+/// Serves `network` until it is dropped. A `faucet` is offered only on a loopback address.
+pub async fn serve(
+    listener: TcpListener,
+    network: Network,
+    faucet: Option<Faucet>,
+) -> io::Result<()> {
+    let is_private = listener.local_addr()?.ip().is_loopback();
+    let gateway = Arc::new(Gateway {
+        observer: Observer::new(&network),
+        counter: Counter::default(),
+        tap: faucet.filter(|_| is_private).map(Tap::new),
+        requests: Semaphore::new(REQUESTS),
+        streams: Arc::new(Semaphore::new(STREAMS)),
+    });
+    let (api, mut description) = api().split_for_parts();
+    problem::describe(&mut description);
+    let routes = api
+        .route("/openapi.json", get(Json(description)))
+        .merge(metrics::routes())
+        .merge(web::routes())
+        .fallback(async || Kind::NotFound.because("no such route: see /openapi.json"))
+        .method_not_allowed_fallback(async || Kind::Method.because("see /openapi.json"))
+        .layer(DefaultBodyLimit::max(LARGEST_BODY))
+        .layer(from_fn_with_state(gateway.clone(), admit));
+    let listener = listener.tap_io(|connection| _ = connection.set_nodelay(true));
+    axum::serve(listener, routes.with_state(gateway)).await
+}
+
+fn api() -> OpenApiRouter<Arc<Gateway>> {
+    OpenApiRouter::with_openapi(Description::openapi())
+        .routes(routes!(network::network))
+        .routes(routes!(network::health))
+        .routes(routes!(network::history))
+        .routes(routes!(network::evidence))
+        .routes(routes!(transactions::submit))
+        .routes(routes!(transactions::transaction_by_id))
+        .routes(routes!(transactions::transaction_by_nonce))
+        .routes(routes!(accounts::account))
+        .routes(routes!(accounts::notices))
+        .routes(routes!(accounts::storage))
+        .routes(routes!(messages::status))
+        .routes(routes!(messages::receipt))
+        .routes(routes!(messages::proof))
+        .routes(routes!(messages::proof_file))
+        .routes(routes!(lanes::messages))
+        .routes(routes!(lanes::receipts))
+        .routes(routes!(faucet::open_account))
+        .routes(routes!(faucet::transfer))
+}
+
+async fn admit(State(gateway): Shared, request: Request, next: Next) -> Answer<Response> {
+    let _place = gateway.requests.try_acquire().map_err(|_| Problem::full())?;
+    let response = timeout(DEADLINE, next.run(request)).await;
+    response.map_err(|_| Kind::Unavailable.because("the network has not answered in time"))
+}

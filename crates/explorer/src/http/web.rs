@@ -1,0 +1,24 @@
+//! The explorer's files, from inside the binary. The browser is told to run nothing but these.
+
+use axum::{Router, routing::get};
+
+const POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; \
+                      frame-ancestors 'none'; require-trusted-types-for 'script'";
+const SCRIPT: &str = "text/javascript";
+
+const FILES: &[(&str, &str, &str)] = &[
+    ("/", "text/html; charset=utf-8", include_str!("../../web/index.html")),
+    ("/main.js", SCRIPT, include_str!("../../web/main.js")),
+];
+
+pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
+    FILES.iter().fold(Router::new(), |routes, &(path, media_type, content)| {
+        let headers = [
+            ("content-type", media_type),
+            ("content-security-policy", POLICY),
+            ("x-content-type-options", "nosniff"),
+            ("cache-control", "no-cache"),
+        ];
+        routes.route(path, get((headers, content)))
+    })
+}

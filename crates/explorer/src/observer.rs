@@ -1,0 +1,126 @@
+//! The connections, and the little that is remembered, behind every answer about a network.
+//! What a ledger says is verified, or agreed by f + 1 replicas. A silent one is never guessed at.
+
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use futures::future::try_join;
+use tidewater_client::{Client, Error, stand_ins};
+use tidewater_committee::{Roster, read_roster};
+use tidewater_proof::{Header, Lane, LedgerId};
+use tidewater_wire::{Destination, Dialer, InboundLane, Network};
+use tokio::{sync::Mutex, time::timeout};
+
+use crate::{Health, chain::Chain, charges::Charge, history::History, recent::Recent, roll::Roll};
+
+/// How long a ledger may take to say where it stands.
+pub const PATIENCE: Duration = Duration::from_secs(2);
+const TIP_LASTS: Duration = Duration::from_millis(40);
+const HEALTH_LASTS: Duration = Duration::from_millis(800);
+const CHARGES_LAST: Duration = Duration::from_secs(2);
+
+/// Looks at a network when asked to. It holds no key.
+pub struct Observer {
+    pub(crate) network: Network,
+    pub(crate) client: Client,
+    pub(crate) ledgers: Vec<Ledger>,
+    pub(crate) roll: Roll,
+    pub(crate) health: Recent<Arc<Health>>,
+    pub(crate) charges: Recent<Result<Arc<[Charge]>, Error>>,
+    pub(crate) history: History,
+}
+
+pub struct Ledger {
+    pub chain: Chain,
+    pub destination: Arc<dyn Destination>,
+    tip: Recent<Result<Arc<Header>, Error>>,
+    roster: Mutex<Roster>,
+}
+
+/// Where a ledger stands.
+pub struct Standing {
+    pub tip: Arc<Header>,
+    inbound: Vec<InboundLane>,
+}
+
+impl Standing {
+    pub fn inbound(&self, source: LedgerId) -> Option<&InboundLane> {
+        self.inbound.iter().find(|lane| lane.source == source)
+    }
+}
+
+impl Observer {
+    /// Nothing is dialled until it is needed.
+    pub fn new(network: &Network) -> Self {
+        let dialer = Dialer::anonymous();
+        let (sources, destinations) = stand_ins(network, &dialer, rand::random());
+        let ledger = |((source, destination), id)| Ledger {
+            chain: Chain::new(source),
+            destination,
+            tip: Recent::lasting(TIP_LASTS),
+            roster: Mutex::new(Roster::new(network.genesis().clone(), id)),
+        };
+        Self {
+            network: network.clone(),
+            client: Client::new(network, &dialer),
+            ledgers: sources
+                .into_iter()
+                .zip(destinations)
+                .zip(network.ledgers())
+                .map(ledger)
+                .collect(),
+            roll: Roll::new(dialer),
+            health: Recent::lasting(HEALTH_LASTS),
+            charges: Recent::lasting(CHARGES_LAST),
+            history: History::default(),
+        }
+    }
+
+    pub(crate) fn ledger(&self, ledger: LedgerId) -> Result<&Ledger, Error> {
+        self.ledgers.get(ledger.index()).ok_or(Error::UnknownLedger(ledger))
+    }
+
+    /// The chains at a lane's source and at its destination.
+    pub(crate) fn ends(&self, lane: Lane) -> Result<(&Chain, &Chain), Error> {
+        Ok((&self.ledger(lane.source)?.chain, &self.ledger(lane.destination)?.chain))
+    }
+
+    pub(crate) async fn tip(&self, ledger: LedgerId) -> Result<Arc<Header>, Error> {
+        let fetch = async { Ok(Arc::new(self.client.tip(ledger).await?.header().clone())) };
+        self.ledger(ledger)?.tip.or(fetch).await
+    }
+
+    pub(crate) async fn standing(&self, ledger: LedgerId) -> Option<Standing> {
+        let both = try_join(self.tip(ledger), self.client.inbound(ledger));
+        let (tip, inbound) = timeout(PATIENCE, both).await.ok()?.ok()?;
+        Some(Standing { tip, inbound })
+    }
+
+    /// A ledger's committees, read again only if its `tip` shows that they have changed.
+    pub(crate) async fn roster(&self, ledger: LedgerId, tip: Option<&Header>) -> Roster {
+        let ledger = &self.ledgers[ledger.index()];
+        let mut roster = ledger.roster.lock().await;
+        if tip.is_some_and(|tip| tip.epoch != roster.settled())
+            && let Ok(newer) = read_roster(roster.clone(), &*ledger.chain.source).await
+        {
+            *roster = newer;
+        }
+        roster.clone()
+    }
+}
+
+/// How many messages a block's ledger has sent to `destination`.
+pub fn sent(header: &Header, destination: LedgerId) -> u64 {
+    header.outbound.get(destination.index()).map_or(0, |head| head.size)
+}
+
+/// How many messages a block's ledger has applied from `source`.
+pub fn applied(header: &Header, source: LedgerId) -> u64 {
+    header.applied.get(source.index()).copied().unwrap_or_default()
+}
+
+pub fn now_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
+}

@@ -1,0 +1,154 @@
+//! Receipts as JSON. Each carries its canonical bytes, so its reader need believe nothing else in it.
+
+use serde::Serialize;
+use tidewater_books::{Entry, Receipt, Refused, Verdict};
+use tidewater_proof::{Encode, Lane, MessageId, Sequence};
+use utoipa::ToSchema;
+
+/// Consecutive messages that one block applied. All that are not among the refusals succeeded.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct MessageReceipt {
+    /// The ledger that sent them.
+    pub source: u16,
+    /// The ledger that applied them.
+    pub destination: u16,
+    /// The first one's number.
+    pub start: u64,
+    /// The number after the last one's.
+    pub end: u64,
+    /// The destination's block.
+    pub height: u64,
+    /// That block's time.
+    pub time_ms: u64,
+    /// Those that had no effect.
+    pub refusals: Vec<Refusal>,
+    /// The calls that their contracts answered.
+    pub replies: Vec<Reply>,
+    /// The `Receipt` that proves all this, in hex.
+    pub receipt: String,
+}
+
+/// A message that took its number and had no effect.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct Refusal {
+    /// Its number.
+    pub sequence: u64,
+    /// Why.
+    pub reason: String,
+    /// For a transfer, the message that returns its value.
+    #[schema(value_type = Option<String>)]
+    pub refund: Option<MessageId>,
+}
+
+/// A call that made its contract send a message.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct Reply {
+    /// The call's number.
+    pub sequence: u64,
+    /// The message.
+    #[schema(value_type = String)]
+    pub reply: MessageId,
+}
+
+impl MessageReceipt {
+    /// None if the receipt is of something else.
+    pub(crate) fn of(receipt: &Receipt) -> Option<Self> {
+        let (Entry::Applied(applied), header) = (&receipt.entry, &receipt.finality.header) else {
+            return None;
+        };
+        let lane = Lane { source: header.ledger, destination: applied.source };
+        let refusal = |refused: &Refused| Refusal {
+            sequence: refused.sequence.0,
+            reason: refused.reason.to_string(),
+            refund: refused.refund.map(|sequence| MessageId { lane, sequence }),
+        };
+        let reply = |&(call, reply): &(Sequence, MessageId)| Reply { sequence: call.0, reply };
+        Some(Self {
+            source: applied.source.0,
+            destination: header.ledger.0,
+            start: applied.sequences.start.0,
+            end: applied.sequences.end.0,
+            height: header.height.0,
+            time_ms: header.time_ms,
+            refusals: applied.refusals.iter().map(refusal).collect(),
+            replies: applied.replies.iter().map(reply).collect(),
+            receipt: hex::encode(receipt.to_bytes()),
+        })
+    }
+
+    /// Why message `sequence` was refused, if it was.
+    pub fn refusal(&self, sequence: Sequence) -> Option<&Refusal> {
+        self.refusals.iter().find(|refusal| refusal.sequence == sequence.0)
+    }
+}
+
+/// A transaction that is final.
+#[derive(Serialize, ToSchema)]
+pub struct TransactionReceipt {
+    id: String,
+    ledger: u16,
+    account: u64,
+    nonce: u64,
+    height: u64,
+    time_ms: u64,
+    outcome: Outcome,
+    /// The numbers that its messages got.
+    pub spans: Vec<Span>,
+    /// The number of the contract or account that it made.
+    pub created: Option<u64>,
+    /// Why it was rejected.
+    pub reason: Option<String>,
+    /// The `Receipt` that proves all this, in hex.
+    receipt: String,
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum Outcome {
+    Accepted,
+    Deployed,
+    Opened,
+    Rejected,
+}
+
+/// The numbers from `start` up to `end`, which go to the orders for one destination in turn.
+#[derive(Serialize, ToSchema)]
+pub struct Span {
+    destination: u16,
+    pub start: u64,
+    end: u64,
+}
+
+impl TransactionReceipt {
+    /// None if the receipt is of something else.
+    pub fn of(receipt: &Receipt) -> Option<Self> {
+        let Entry::Transaction { account, nonce, id, verdict } = &receipt.entry else {
+            return None;
+        };
+        let (outcome, spans, created, reason) = match verdict {
+            Verdict::Accepted(spans) => (Outcome::Accepted, &spans[..], None, None),
+            Verdict::Deployed(contract) => (Outcome::Deployed, &[][..], Some(contract.0), None),
+            Verdict::Opened(account) => (Outcome::Opened, &[][..], Some(account.0), None),
+            Verdict::Rejected(why) => (Outcome::Rejected, &[][..], None, Some(why.to_string())),
+        };
+        let spans = spans.iter().map(|span| Span {
+            destination: span.destination.0,
+            start: span.sequences.start.0,
+            end: span.sequences.end.0,
+        });
+        let header = &receipt.finality.header;
+        Some(Self {
+            id: id.to_string(),
+            ledger: header.ledger.0,
+            account: account.0,
+            nonce: *nonce,
+            height: header.height.0,
+            time_ms: header.time_ms,
+            outcome,
+            spans: spans.collect(),
+            created,
+            reason,
+            receipt: hex::encode(receipt.to_bytes()),
+        })
+    }
+}

@@ -1,0 +1,86 @@
+//! The roll call: how far each validator says that it has signed.
+//! That is its own word, so a liar can look healthy. Only a certificate is checked.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tidewater_committee::Roster;
+use tidewater_proof::{Certificate, Committee, Decode, Height, LedgerId, Member};
+use tidewater_wire::{
+    Channel, Contact, Dialer,
+    pb::{self, validator_client::ValidatorClient},
+};
+use tokio::time::timeout;
+
+const PATIENCE: Duration = Duration::from_secs(1);
+/// More than two committees' worth, which rotations would otherwise add to for ever.
+const CHANNELS: usize = 1024;
+
+pub struct Roll {
+    dialer: Dialer,
+    channels: Mutex<BTreeMap<([u8; 32], String), Channel>>,
+}
+
+/// What one validator said.
+pub struct Answer(pb::ValidatorStatus);
+
+impl Answer {
+    pub fn signed(&self, source: LedgerId) -> Height {
+        Height(self.0.sources.get(source.index()).map_or(0, |it| it.signed))
+    }
+
+    pub fn certified(&self, source: LedgerId) -> Height {
+        Height(self.0.sources.get(source.index()).map_or(0, |it| it.certified))
+    }
+}
+
+impl Roll {
+    pub fn new(dialer: Dialer) -> Self {
+        Self { dialer, channels: Mutex::default() }
+    }
+
+    /// By seat; none for a member that is silent, or has retired.
+    pub async fn call(&self, committee: &Committee) -> Vec<Option<Answer>> {
+        join_all(committee.members().iter().map(|member| self.ask(member))).await
+    }
+
+    async fn ask(&self, member: &Member) -> Option<Answer> {
+        let mut stub = self.stub(member);
+        let status = timeout(PATIENCE, stub.status(pb::ValidatorStatusRequest {})).await;
+        Some(Answer(status.ok()?.ok()?.into_inner())).filter(|answer| !answer.0.retired)
+    }
+
+    /// Whether `member` can show a valid certificate of the roster's source, at `height` or above.
+    pub async fn shows_certificate(
+        &self,
+        member: &Member,
+        roster: &Roster,
+        height: Height,
+    ) -> bool {
+        let mut stub = self.stub(member);
+        let newest = async {
+            let request = pb::CertificatesRequest { second_hand: false };
+            stub.certificates(request).await?.into_inner().message().await
+        };
+        let Ok(Ok(Some(batch))) = timeout(PATIENCE, newest).await else { return false };
+        let found =
+            batch.certificates.into_iter().flat_map(Certificate::from_bytes).find(|it| {
+                it.checkpoint.source == roster.source() && it.checkpoint.height >= height
+            });
+        found.is_some_and(|certificate| {
+            let committee = roster.committee(certificate.checkpoint.epoch);
+            committee.is_some_and(|committee| certificate.verify(committee).is_ok())
+        })
+    }
+
+    fn stub(&self, member: &Member) -> ValidatorClient<Channel> {
+        let mut channels = self.channels.lock();
+        if channels.len() == CHANNELS {
+            channels.clear();
+        }
+        let channel = channels.entry((member.identity.0, member.address.clone()));
+        let dial = || self.dialer.channel(&Contact::of_member(member));
+        ValidatorClient::new(channel.or_insert_with(dial).clone())
+    }
+}

@@ -1,0 +1,150 @@
+//! Why a message waits: of all that could hold it up, the one thing to mend first.
+//! This decides from what was seen, and sees nothing itself. Relayers are known only by their work.
+
+use indicatif::HumanCount;
+use serde::Serialize;
+use tidewater_proof::MessageId;
+use utoipa::ToSchema;
+
+use crate::{LaneHealth, health::STALE_MS};
+
+/// What holds a message up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    /// Evidence has frozen its lane.
+    Frozen,
+    /// Its destination is unreachable, or makes no blocks.
+    Destination,
+    /// Its source is unreachable, so that nobody can read it.
+    Source,
+    /// Too few validators have voted for it.
+    Quorum,
+    /// Its lane is moving, and others are ahead of it.
+    Backlog,
+    /// It could be delivered, and is not.
+    Relayer,
+    /// Nothing: it is on its way.
+    InFlight,
+}
+
+/// Why a message waits.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct Waiting {
+    /// For a program.
+    pub cause: Cause,
+    /// For a person.
+    pub reason: String,
+}
+
+/// The votes for a message that has no certificate.
+pub struct Shortfall {
+    pub votes: usize,
+    pub quorum: usize,
+    pub missing: Vec<String>,
+}
+
+/// What was seen of a message that is not applied.
+#[derive(Default)]
+pub struct Signs {
+    pub lane: LaneHealth,
+    /// The age of the destination's newest block, if it answers.
+    pub block_age_ms: Option<u64>,
+    /// The id of the evidence that froze the lane.
+    pub evidence: Option<String>,
+    pub shortfall: Option<Shortfall>,
+}
+
+impl Signs {
+    pub fn explain(&self, message: MessageId) -> Waiting {
+        let (cause, reason) = self.obstacle(message).unwrap_or_else(|| self.queue(message));
+        Waiting { cause, reason }
+    }
+
+    fn obstacle(&self, MessageId { lane, .. }: MessageId) -> Option<(Cause, String)> {
+        let (source, destination) = (lane.source, lane.destination);
+        if self.lane.frozen {
+            let id = self.evidence.as_ref().map_or(String::new(), |id| format!(" {id:.16}"));
+            let reason = format!("frozen by evidence{id}, until the governors recover the lane");
+            return Some((Cause::Frozen, reason));
+        }
+        let Some(age_ms) = self.block_age_ms else {
+            let reason = format!("destination unreachable: ledger {destination} does not answer");
+            return Some((Cause::Destination, reason));
+        };
+        if age_ms >= STALE_MS {
+            let reason = format!("ledger {destination} has made no block for {} s", age_ms / 1000);
+            return Some((Cause::Destination, reason));
+        }
+        if self.lane.sent.is_none() {
+            let reason = format!("source unreachable: ledger {source} does not answer");
+            return Some((Cause::Source, reason));
+        }
+        let Shortfall { votes, quorum, missing } = self.shortfall.as_ref()?;
+        Some((Cause::Quorum, format!("{votes} of {quorum} votes, missing {}", missing.join(", "))))
+    }
+
+    fn queue(&self, message: MessageId) -> (Cause, String) {
+        let ahead = message.sequence.0.saturating_sub(self.lane.applied.unwrap_or_default());
+        let (rate, oldest_ms) = (self.lane.rate.unwrap_or(0.0), self.lane.oldest_ms.unwrap_or(0));
+        let seconds = ahead as f64 / rate;
+        if rate > 0.0 && seconds >= 1.0 {
+            (Cause::Backlog, format!("behind {} others, about {seconds:.0} s", roughly(ahead)))
+        } else if rate == 0.0 && oldest_ms >= STALE_MS {
+            let waited = oldest_ms / 1000;
+            (Cause::Relayer, format!("no relayer is delivering: the lane has waited {waited} s"))
+        } else {
+            (Cause::InFlight, "on its way: nothing holds it up".into())
+        }
+    }
+}
+
+fn roughly(count: u64) -> String {
+    match count {
+        0..1_000_000 => HumanCount(count).to_string(),
+        _ => format!("{:.1} million", count as f64 / 1e6),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn flowing() -> Signs {
+        let lane = LaneHealth {
+            sent: Some(4_000_000),
+            applied: Some(100),
+            rate: Some(500_000.0),
+            oldest_ms: Some(600_000),
+            ..Default::default()
+        };
+        Signs { lane, block_age_ms: Some(50), ..Default::default() }
+    }
+
+    fn explain(signs: &Signs) -> Waiting {
+        signs.explain("0/1/3100100".parse().unwrap())
+    }
+
+    #[test]
+    fn a_backlog_is_told_with_its_length_and_its_time() {
+        assert_eq!(explain(&flowing()).reason, "behind 3.1 million others, about 6 s");
+        assert_eq!(flowing().explain("0/1/101".parse().unwrap()).cause, Cause::InFlight);
+    }
+
+    #[test]
+    fn each_graver_obstacle_hides_the_lesser_ones() {
+        let mut signs = flowing();
+        let mut worsen = |cause, change: fn(&mut Signs)| {
+            change(&mut signs);
+            assert_eq!(explain(&signs).cause, cause);
+        };
+        worsen(Cause::Relayer, |it| it.lane.rate = Some(0.0));
+        worsen(Cause::Quorum, |it| {
+            it.shortfall = Some(Shortfall { votes: 26, quorum: 27, missing: Vec::new() })
+        });
+        worsen(Cause::Source, |it| it.lane.sent = None);
+        worsen(Cause::Destination, |it| it.block_age_ms = Some(STALE_MS));
+        worsen(Cause::Destination, |it| it.block_age_ms = None);
+        worsen(Cause::Frozen, |it| it.lane.frozen = true);
+    }
+}
