@@ -43,6 +43,7 @@ impl Name {
 }
 
 /// What the product's streams and one-way calls carry.
+#[expect(clippy::large_enum_variant, reason = "a letter is stored once, and shared")]
 pub enum Letter {
     /// From a replica to its peer.
     Frame(Bytes),

@@ -77,7 +77,7 @@ async fn knock(replica: Replica, letter: Arc<Letter>) {
     match &*letter {
         _ if replica.tip().borrow().is_none() => {}
         Letter::Transaction(it) => drop(replica.submit(vec![it.clone()]).await),
-        Letter::Submission(it) => drop(replica.relay(it.clone(), &mut Standing::default()).await),
+        Letter::Submission(it) => _ = replica.relay(it.clone(), &mut Standing::default()).await,
         _ => {}
     }
 }
@@ -107,7 +107,7 @@ impl Links for Wires {
             }
             _ => {}
         }
-        let is_peer = |to| matches!(to, Name::Replica { ledger, index, .. } if (ledger, index) == (seat.0, peer));
-        world.post(*me, is_peer, Letter::Frame(bytes));
+        let twins = [false, true].map(|twin| Name::Replica { ledger: seat.0, index: peer, twin });
+        world.post(*me, |to| twins.contains(&to), Letter::Frame(bytes));
     }
 }

@@ -126,7 +126,7 @@ impl Referee {
         Ok(())
     }
 
-    /// Evidence verifies, and names no honest validator, unless it says that it assumes no fork and there is one.
+    /// Evidence verifies and names no honest validator, unless it assumes away a fork that is real.
     pub fn on_evidence(&mut self, evidence: &Evidence) -> Result<()> {
         if !self.evidence.insert(evidence.id()) {
             return Ok(());
