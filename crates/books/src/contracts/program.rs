@@ -43,6 +43,8 @@ impl Program {
         }
         // An engine never frees code, so each program has its own and a refused one leaves nothing.
         let engine = Engine::new(&rules());
+        // All of it first: wasmi's translator otherwise meets an operator before its validator does.
+        Module::validate(&engine, code).map_err(invalid)?;
         let module = Module::new(&engine, code).map_err(invalid)?;
         let memory = module.get_export("memory").and_then(|export| export.memory().copied());
         let pages = memory.ok_or_else(|| invalid("it exports no `memory`"))?.minimum();

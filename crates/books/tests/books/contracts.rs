@@ -164,3 +164,10 @@ fn code_that_breaks_the_rules_is_not_deployed() {
         assert_eq!(verdict(&executed), &Verdict::Rejected(Rejection::InvalidContract), "{source}");
     }
 }
+
+#[test]
+fn code_that_goes_on_after_the_end_of_its_function_is_refused() {
+    let one_function = b"\0asm\x01\0\0\0\x01\x04\x01\x60\0\0\x03\x02\x01\0";
+    let end_then_a_constant = b"\x0a\x07\x01\x05\0\x0b\x41\0\x0b";
+    assert!(assemble(&[one_function.as_slice(), end_then_a_constant].concat()).is_err());
+}
