@@ -23,4 +23,5 @@ cargo test --workspace --all-features --locked "$@"
 
 if [ $# = 0 ]; then
   clients/python/test.sh
+  checker/run "${TIDEWATER_BIN:-${CARGO_TARGET_DIR:-target}/debug/tidewater}"
 fi

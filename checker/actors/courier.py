@@ -1,0 +1,92 @@
+"""A malicious relayer, who holds the vote keys of the first few validators and tries each trick on each lane."""
+
+import asyncio
+import itertools
+import random
+import sys
+from pathlib import Path
+
+from .. import forgery, genesis
+from ..api import Link
+from ..formats import delivery_submission, read
+from ..record import Recorder
+from ..trust import quorum
+
+# These may be taken, and then must do no harm. All other tricks must be turned away.
+VALID = ("nibble", "replay", "gap", "quorum")
+
+
+async def offer(peer, record, trick, certificate, excerpt):
+    """Uses a new connection, lest the replica stop listening to a known liar."""
+    async with Link(peer, record) as link:
+        reply = await link.ask("Relay", submission=delivery_submission(certificate, excerpt))
+    record("trick", trick, peer.name, reply and reply.relayed)
+    return reply and reply.relayed
+
+
+async def cursor_at(link, source):
+    status = await link.ask("Status", patience=0.5)
+    return status and next(lane.cursor for lane in status.inbound if lane.source == source)
+
+
+async def tricks(link, true, destination, cursor, keys, network):
+    """Pairs of a certificate and an excerpt, by name."""
+    seats, size = len(network.committee), true.checkpoint.outbound[destination].size
+
+    async def excerpt(start, end, lane=destination):
+        under = true.checkpoint.outbound[lane].size
+        if 0 <= start < min(end, under):
+            span = dict(start=start, end=min(end, under))
+            reply = await link.ask("Read", 0.5, destination=lane, sequences=span, size=under, max_bytes=1 << 16)
+            return reply and read("excerpt", reply.excerpt)
+
+    false, invented = forgery.invent(true.checkpoint, destination, cursor, 2000)
+    repeated = list(itertools.islice(itertools.cycle(keys), quorum(seats)))
+    awaited = await excerpt(cursor, size)
+    elsewhere = random.choice([n for n in range(len(network.ledgers)) if n not in (destination, false.source)])
+    stray = await excerpt(cursor, cursor + 100, elsewhere)
+    return {
+        "too few signers": (forgery.certify(false, keys, len(keys), seats), invented),
+        "padded bitmap": (forgery.certify(false, keys, quorum(seats), seats), invented),
+        "repeated signers": (forgery.certify(false, repeated, quorum(seats), seats), invented),
+        "grafted signature": (true._replace(checkpoint=false), invented),
+        "invented messages": (true, invented),
+        "uncertified truth": (forgery.certify(true.checkpoint, keys, len(keys), seats), awaited),
+        "tamper": (true, awaited and awaited._replace(packed=awaited.packed[:-1] + bytes([awaited.packed[-1] ^ 1]))),
+        "renumber": (true, awaited and awaited._replace(first=cursor - 1) if cursor else None),
+        "misroute": (true, stray),
+        "readdress": (true, stray and stray._replace(destination=destination)),
+        "gap": (true, await excerpt(cursor + 2, size)),
+        "replay": (true, await excerpt(cursor - 5, cursor + 1)),
+        "nibble": (true, await excerpt(cursor, cursor + 1)),
+    }
+
+
+async def gather_certificates(link, newest):
+    def note(reply):
+        for certificate in (read("certificate", data) for data in reply.certificates):
+            known = newest.setdefault(certificate.checkpoint.source, certificate)
+            newest[known.checkpoint.source] = max(known, certificate, key=lambda c: c.checkpoint.height)
+
+    while True:
+        await link.listen("Certificates", note, patience=3, second_hand=True)
+        link.close()
+
+
+async def main(folder, stolen):
+    network, record = genesis.load(folder / "record/network.toml"), Recorder(folder, "courier")
+    keys, newest = [forgery.stolen_key(folder, seat) for seat in range(stolen)], {}
+    links = [[Link(p, record) for p in genesis.replicas(network, n)] for n in range(len(network.ledgers))]
+    async with asyncio.TaskGroup() as tasks:
+        for member in network.committee[stolen:][:3]:
+            tasks.create_task(gather_certificates(Link(network.peers[member.name.decode()], record), newest))
+        while await asyncio.sleep(0.2, True):
+            source, destination = random.sample(range(len(links)), 2)
+            target = random.choice(links[destination])
+            if source in newest and (cursor := await cursor_at(target, source)) is not None:
+                made = await tricks(random.choice(links[source]), newest[source], destination, cursor, keys, network)
+                await asyncio.gather(*(offer(target.peer, record, t, *pair) for t, pair in made.items() if pair[1]))
+
+
+if __name__ == "__main__":
+    asyncio.run(main(Path(sys.argv[1]), int(sys.argv[2])))

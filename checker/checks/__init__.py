@@ -1,0 +1,54 @@
+"""Each check is a function of a history and a tally, named for the claim that it tests."""
+
+from . import accountability, books, durability, lanes, liveness
+
+CHECKS = [
+    lanes.only_certified_final_messages_are_applied,
+    lanes.lanes_apply_once_and_in_order,
+    durability.receipts_prove_what_the_ledger_keeps,
+    liveness.messages_arrive_within_ten_seconds,
+    accountability.conflicting_certificates_name_the_guilty,
+    durability.each_ledger_has_one_final_chain,
+    durability.replicas_never_go_back,
+    lanes.invalid_deliveries_are_never_taken,
+    accountability.honest_validators_sign_only_what_is_final,
+    accountability.evidence_is_valid_and_spares_the_honest,
+    accountability.only_a_convicted_source_is_frozen,
+    accountability.committees_change_by_handover,
+    books.transactions_count_once_and_only_if_signed,
+    books.messages_arrive_as_sent_and_refusals_are_refunded,
+    books.accounts_and_contracts_hold_what_they_were_sent,
+    books.value_is_conserved,
+    liveness.nothing_is_left_behind,
+    liveness.the_full_load_is_carried,
+    lanes.a_message_proof_needs_only_genesis,
+    liveness.an_operators_commands_work_at_the_first_try,
+]
+
+
+class Tally:
+    """What one check found in one record."""
+
+    def __init__(self):
+        self.compared, self.violations, self.figures = 0, [], ""
+
+    def expect(self, condition, *complaint):
+        self.compared += 1
+        if not condition:
+            self.violations.append(" ".join(map(str, complaint)))
+        return bool(condition)
+
+    def verify(self, what, rule, *arguments):
+        """Applies a rule from `trust`, and gives its result if it holds."""
+        self.compared += 1
+        try:
+            return rule(*arguments)
+        except (ValueError, RuntimeError) as error:
+            self.violations.append(f"{what}: {error}")
+
+
+def tally(check, history):
+    found = Tally()
+    if history.chains or check is liveness.nothing_is_left_behind:
+        check(history, found)
+    return found

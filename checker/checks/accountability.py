@@ -1,0 +1,68 @@
+"""Who signed what, who is blamed for it, and what follows."""
+
+from .. import trust
+from ..formats import Adoption, Applied, Certificate, Frozen, checkpoint_of, read
+
+
+def conflicting_certificates_name_the_guilty(history, tally):
+    """The checker only hands in a delivery. The network has to find the conflict, and make the evidence."""
+    seats = len(history.genesis.committee)
+    needed, evidence = 2 * trust.quorum(seats) - seats, history.evidence()
+    for source in sorted({read("checkpoint", forged).source for forged in history.forged}):
+        for ledger in history.ledgers:
+            about = [e for held, e in evidence if held == ledger and checkpoint_of(e.first).source == source]
+            named = max(
+                (len(tally.verify("evidence", trust.guilty, e, history.genesis) or ()) for e in about), default=0
+            )
+            tally.expect(named >= needed, f"ledger {ledger} names", named, "for the forgery of source", source)
+        pairs = any(isinstance(e.first, Certificate) and isinstance(e.second, Certificate) for e in about)
+        tally.figures += f"source {source}: {named} named, by {'two certificates' if pairs else 'a finality proof'}. "
+
+
+def evidence_is_valid_and_spares_the_honest(history, tally):
+    named = set()
+    for ledger, evidence in history.evidence():
+        guilty = tally.verify(f"evidence on ledger {ledger}", trust.guilty, evidence, history.genesis) or set()
+        tally.expect(guilty <= history.stolen, "evidence on ledger", ledger, "names an honest key")
+        named |= guilty
+    if history.stolen:
+        tally.figures = f"{len(named)} of {len(history.stolen)} stolen keys named"
+
+
+def honest_validators_sign_only_what_is_final(history, tally):
+    """Final checkpoints of one chain cannot clash. The votes' signatures are not checked: TLS says who sent them."""
+    for node, data in history.votes:
+        if node not in history.impostors:
+            checkpoint = read("vote", data).checkpoint
+            final = history.header(checkpoint.source, checkpoint.height)
+            if final or "done" in history.scenes:
+                honest = final and final.cut and checkpoint_of(final) == checkpoint
+                tally.expect(honest, node, f"signed a false checkpoint {checkpoint.source}@{checkpoint.height}")
+
+
+def only_a_convicted_source_is_frozen(history, tally):
+    convicted = {read("checkpoint", forged).source for forged in history.forged}
+    for ledger, chain in history.chains.items():
+        frozen, ever = set(), set()
+        for block in chain:
+            adopted = [item.handover for item in block.submissions if isinstance(item, Adoption)]
+            frozen -= {checkpoint_of(handover.proof).source for handover in adopted}
+            for entry in block.entries:
+                if isinstance(entry, Frozen):
+                    justified = entry.source in convicted - ever
+                    tally.expect(justified, "ledger", ledger, "froze source", entry.source, "without cause")
+                    frozen.add(entry.source), ever.add(entry.source)
+                elif isinstance(entry, Applied):
+                    tally.expect(entry.source not in frozen, "ledger", ledger, "applied from frozen", entry.source)
+        tally.expect(ever >= convicted - {ledger}, "ledger", ledger, "froze only", ever, "of", convicted)
+
+
+def committees_change_by_handover(history, tally):
+    left = {name.encode() for _, names in history.notes["rotated"] for name in names}
+    for ledger, chain in history.handovers().items():
+        if term := tally.verify(f"the handovers of ledger {ledger}", trust.follow, chain, ledger, history.genesis):
+            (epoch, committee), tip = term, history.tip(ledger)
+            seated = (tip.epoch, tip.committee) == (epoch, trust.committee_digest(committee))
+            tally.expect(seated, "ledger", ledger, "has a committee that its handovers do not lead to")
+            stayed = left & {member.name for member in committee}
+            tally.expect(epoch == len(history.notes["rotated"]) and not stayed, "ledger", ledger, "is in epoch", epoch)

@@ -1,0 +1,90 @@
+"""What destinations apply: every message of every lane, the background load's too."""
+
+from .. import trust
+from ..actors.courier import VALID
+from ..api import REFUSED, TAKEN
+from ..formats import ACCEPTED, Applied, Frozen, Outcome, bodies, checkpoint_of, read
+
+
+def only_certified_final_messages_are_applied(history, tally):
+    committees = [history.genesis.committee, *(h.next for chain in history.handovers().values() for h in chain)]
+    committees = {trust.committee_digest(committee): committee for committee in committees}
+    for (source, destination), arrivals in history.arrivals.items():
+        for arrival in arrivals:
+            entry, _, delivery = arrival
+            run = f"{source}/{destination}/{entry.start}..{entry.end}"
+            if not tally.expect(delivery, run, "was applied with no delivery in its block"):
+                continue
+            checkpoint, excerpt = delivery.certificate.checkpoint, delivery.excerpt
+            final = history.header(source, checkpoint.height)
+            truthful = final and final.cut and checkpoint == checkpoint_of(final)
+            tally.expect(truthful or history.is_forged(arrival), run, "came under a checkpoint that is not final")
+            if checkpoint.committee in committees or history.at_rest("Handovers"):
+                committee = committees.get(checkpoint.committee, ())
+                tally.verify(f"the certificate of {run}", trust.check_signers, delivery.certificate, committee)
+            head = checkpoint.outbound[destination]
+            tally.expect((excerpt.destination, entry.head) == (destination, head), run, "is another lane's")
+            tally.verify(run, trust.check_range, trust.leaves_of(excerpt), excerpt.first, head, *excerpt[-2:])
+    runs = [(a.entry.end - a.entry.start, history.is_forged(a)) for runs in history.arrivals.values() for a in runs]
+    forged = sum(count for count, is_forged in runs if is_forged)
+    tally.figures = f"{sum(count for count, _ in runs):,} messages" + f", {forged:,} forged by a quorum" * bool(forged)
+
+
+def lanes_apply_once_and_in_order(history, tally):
+    for source in history.ledgers:
+        numbers_are_dealt_in_order(history, tally, source)
+    for source, destination in history.lanes:
+        forged = {id(arrival.entry) for arrival in history.arrivals[source, destination] if history.is_forged(arrival)}
+        top, displaced, thawed = 0, [], False
+        for block in history.chains[destination]:
+            for entry in block.entries:
+                thawed |= isinstance(entry, Frozen) and entry.source == source
+                if not isinstance(entry, Applied) or entry.source != source:
+                    continue
+                # The one exception to order: after a recovery, what forgeries displaced comes first.
+                due = range(entry.start, entry.end)
+                owed = displaced[: len(due)] if thawed else []
+                awaited = owed + list(range(top, top + len(due) - len(owed)))
+                tally.expect(list(due) == awaited, f"lane {source}/{destination} applied", due, "awaiting", awaited[:1])
+                displaced = displaced[len(owed) :] + (list(due) if id(entry) in forged else [])
+                top = max(top, entry.end)
+            header = block.finality.header
+            if not (thawed and displaced):
+                tally.expect(header.applied[source] == top, f"header {destination}@{header.height} miscounts {source}")
+
+
+def numbers_are_dealt_in_order(history, tally, source):
+    """A block's orders, refunds and replies take exactly the numbers by which its lanes grew."""
+    sizes = [0] * len(history.ledgers)
+    for block in history.chains[source]:
+        spans, header = [], block.finality.header
+        for entry in block.entries:
+            if isinstance(entry, Outcome) and entry.verdict == ACCEPTED:
+                spans += entry.detail
+            elif isinstance(entry, Applied):
+                spans += [(entry.source, refund, refund + 1) for *_, refund in entry.refusals if refund is not None]
+                spans += [(destination, number, number + 1) for *_, destination, number in entry.replies]
+        for destination, start, end in sorted(spans):
+            tally.expect(start == sizes[destination], f"lane {source}/{destination} dealt", start, "out of turn")
+            sizes[destination] = end
+        grown = [head.size for head in header.outbound]
+        tally.expect(sizes == grown, f"header {source}@{header.height} has lanes of", grown, "and not", sizes)
+        sizes = grown
+
+
+def invalid_deliveries_are_never_taken(history, tally):
+    offers = [(trick, node, verdict) for _, trick, node, verdict in history.notes["trick"] if trick not in VALID]
+    for trick, node, verdict in offers:
+        tally.expect(verdict != TAKEN, node, "took a delivery with the trick:", trick)
+    if offers:
+        taken = sum(verdict == TAKEN for _, trick, _, verdict in history.notes["trick"] if trick in VALID)
+        refused = {trick for trick, _, verdict in offers if verdict == REFUSED}
+        tally.figures = f"{len(offers):,} offers, {len(refused)} kinds refused outright; {taken} valid ones taken"
+
+
+def a_message_proof_needs_only_genesis(history, tally):
+    for _, name, data in history.notes["proof"]:
+        chain, (certificate, excerpt) = read("message_proof", data)
+        _, body = history.arrival(*name)
+        tally.expect(excerpt[:3] == name and [*bodies(excerpt)] == [body], "the proof of", name, "is another's")
+        tally.verify(f"the proof of {name}", trust.check_message, chain, certificate, excerpt, history.genesis)

@@ -1,0 +1,59 @@
+"""What can be made with stolen vote keys."""
+
+import os
+from struct import pack
+
+from blspy import PopSchemeMPL, PrivateKey
+
+from .formats import NOTICE, Certificate, Excerpt, Head, Order, blob, body_bytes, checkpoint_bytes, tagged
+from .genesis import secret
+from .trust import FIELD, leaves_of, walk
+
+
+def stolen_key(folder, seat):
+    return PrivateKey.from_bytes(secret(folder / f"net/hosts/local/keys/validator-{seat}.vote.key"))
+
+
+def sign(key, checkpoint):
+    return PopSchemeMPL.sign(key, tagged("checkpoint", checkpoint_bytes(checkpoint)))
+
+
+def certify(checkpoint, keys, claimed, seats):
+    """A certificate that `keys` signed, whose bitmap shows the first `claimed` of the `seats`."""
+    signature = PopSchemeMPL.aggregate([sign(key, checkpoint) for key in keys])
+    return Certificate(checkpoint, ((1 << claimed) - 1).to_bytes((seats + 7) // 8, "little"), bytes(signature))
+
+
+def any_hashes(used):
+    while True:
+        used.append(os.urandom(32))
+        yield used[-1]
+
+
+def invent(checkpoint, destination, first, count):
+    """A checkpoint like the true one, and under it `count` notices that nobody sent."""
+    body = body_bytes(0, Order(destination, 0, None, NOTICE, None, 0, b"forged"))
+    excerpt = Excerpt(checkpoint.source, destination, first, blob(body) * count, [], [])
+    outbound, size = list(checkpoint.outbound), max(first + count, checkpoint.outbound[destination].size)
+    root = walk(leaves_of(excerpt), first, size, any_hashes(excerpt.left), any_hashes(excerpt.right))
+    outbound[destination] = Head(size, root)
+    return checkpoint._replace(outbound=tuple(outbound)), excerpt
+
+
+def vote_bytes(key, seat, checkpoint):
+    return checkpoint_bytes(checkpoint) + pack(">H", seat) + decompress(bytes(sign(key, checkpoint)))
+
+
+def decompress(compact):
+    """Solves y² = x³ + 4 + 4i, since a vote carries its point in full and blspy gives only the short form."""
+    p = FIELD
+    x1, x0 = int.from_bytes(compact[:48], "big") % (1 << 381), int.from_bytes(compact[48:], "big")
+    real, imaginary = (x0**3 - 3 * x0 * x1**2 + 4) % p, (3 * x0**2 * x1 - x1**3 + 4) % p
+    norm = pow(real**2 + imaginary**2, (p + 1) // 4, p)
+    for square in ((real + norm) * (p + 1) // 2 % p, (real - norm) * (p + 1) // 2 % p):
+        if (y0 := pow(square, (p + 1) // 4, p)) ** 2 % p == square:
+            break
+    y1 = imaginary * pow(2 * y0, -1, p) % p
+    if (2 * y1 > p) != bool(compact[0] & 0x20):
+        y0, y1 = p - y0, p - y1
+    return b"".join(part.to_bytes(48, "big") for part in (x1, x0, y1, y0))

@@ -1,0 +1,255 @@
+"""The bytes of docs/protocol.md and docs/ledger.md. Reads and writes them, and believes none."""
+
+from collections import namedtuple
+from hashlib import sha256
+from struct import pack
+
+Head = namedtuple("Head", "size root")
+Header = namedtuple(
+    "Header", "network ledger height parent time_ms block entries epoch committee next outbound applied cut digest"
+)
+Finality = namedtuple("Finality", "header approvals")
+Checkpoint = namedtuple("Checkpoint", "network source height block epoch committee outbound applied next")
+Vote = namedtuple("Vote", "checkpoint seat signature")
+Certificate = namedtuple("Certificate", "checkpoint bitmap signature")
+Excerpt = namedtuple("Excerpt", "source destination first packed left right")
+Delivery = namedtuple("Delivery", "certificate excerpt")
+Member = namedtuple("Member", "name key possession identity address")
+Handover = namedtuple("Handover", "proof approvals next")
+Adoption = namedtuple("Adoption", "destination handover displaced approvals")
+Evidence = namedtuple("Evidence", "first second clash details chain")
+Order = namedtuple("Order", "destination to expires_ms kind asset amount data")
+Transaction = namedtuple("Transaction", "ledger account nonce key orders signature")
+Outcome = namedtuple("Outcome", "account nonce id verdict detail")
+Applied = namedtuple("Applied", "source start end certified head refusals replies")
+Frozen = namedtuple("Frozen", "source")
+
+TRANSFER, NOTICE, CALL, REFUND = range(4)
+ACCEPTED, DEPLOYED, OPENED, REJECTED = range(4)
+
+
+def digest(data):
+    return sha256(data).digest()
+
+
+def tagged(name, data):
+    tag = f"tidewater/{name}/1".encode()
+    return digest(bytes([len(tag)]) + tag + data)
+
+
+class Reader:
+    """One method for each type of the documents."""
+
+    def __init__(self, data):
+        self.data, self.at = data, 0
+
+    def take(self, count):
+        start, self.at = self.at, self.at + count
+        if self.at > len(self.data):
+            raise ValueError("bytes are missing")
+        return self.data[start : self.at]
+
+    def number(self, width):
+        return int.from_bytes(self.take(width), "big")
+
+    def u8(self):
+        return self.number(1)
+
+    def u16(self):
+        return self.number(2)
+
+    def u64(self):
+        return self.number(8)
+
+    def hash(self):
+        return self.take(32)
+
+    def blob(self):
+        return self.take(self.number(4))
+
+    def many(self, item):
+        return tuple(item() for _ in range(self.number(4)))
+
+    def choice(self, *alternatives):
+        tag = self.u8()
+        if tag >= len(alternatives):
+            raise ValueError(f"unknown tag {tag}")
+        return alternatives[tag]()
+
+    def maybe(self, item):
+        return self.choice(lambda: None, item)
+
+    def head(self):
+        return Head(self.u64(), self.hash())
+
+    def approvals(self, width=64):
+        return self.many(lambda: (self.u16(), self.take(width)))
+
+    def finality(self):
+        start = self.at
+        fields = (self.hash(), self.u16(), self.u64(), self.hash(), self.u64(), self.hash(), self.head(), self.u64())
+        fields += (self.hash(), self.maybe(self.hash), self.many(self.head), self.many(self.u64), self.u8())
+        return Finality(Header(*fields, tagged("header", self.data[start : self.at])), self.approvals())
+
+    def checkpoint(self):
+        fields = (self.hash(), self.u16(), self.u64(), self.hash(), self.u64(), self.hash())
+        return Checkpoint(*fields, self.many(self.head), self.many(self.u64), self.maybe(self.hash))
+
+    def vote(self):
+        return Vote(self.checkpoint(), self.u16(), self.take(192))
+
+    def certificate(self):
+        return Certificate(self.checkpoint(), self.blob(), self.take(96))
+
+    def path(self):
+        return self.many(self.hash), self.many(self.hash)
+
+    def excerpt(self):
+        return Excerpt(self.u16(), self.u16(), self.u64(), self.blob(), *self.path())
+
+    def delivery(self):
+        return Delivery(self.certificate(), self.excerpt())
+
+    def message_proof(self):
+        return self.many(self.handover), self.delivery()
+
+    def committee(self):
+        return self.many(lambda: Member(self.blob(), self.take(48), self.take(96), self.hash(), self.blob()))
+
+    def handover(self):
+        how = self.choice(lambda: (self.certificate(), None), lambda: (self.finality(), self.approvals()))
+        return Handover(*how, self.committee())
+
+    def evidence(self):
+        first, second = (self.choice(self.vote, self.certificate, self.finality) for _ in range(2))
+
+        def diverge():
+            return "diverge", (self.u16(), self.u64(), [(self.hash(), self.many(self.hash)) for _ in range(2)])
+
+        clash = self.choice(lambda: ("height", None), lambda: ("past", None), lambda: ("shrank", self.u16()), diverge)
+        return Evidence(first, second, *clash, self.many(self.handover))
+
+    def submission(self):
+        return self.choice(
+            self.delivery,
+            self.certificate,
+            self.handover,
+            self.evidence,
+            lambda: (self.u64(), self.committee(), self.approvals(192)),
+            lambda: (self.u16(), self.u64(), self.committee(), self.approvals()),
+            lambda: Adoption(self.u16(), self.handover(), self.many(self.span), self.approvals()),
+            self.finality,
+        )
+
+    def span(self):
+        return self.u64(), self.u64()
+
+    def order(self):
+        start = self.u16(), self.u64(), self.maybe(self.u64)
+        kind = self.u8()
+        asset = self.u16() if kind == TRANSFER else None
+        amount = self.number({TRANSFER: 8, NOTICE: 0, CALL: 4}[kind])  # a call's amount is its fuel
+        return Order(*start, kind, asset, amount, self.blob())
+
+    def transaction(self):
+        start = self.u16(), self.u64(), self.u64(), self.hash()
+        orders = self.choice(lambda: self.many(self.order), self.blob, self.hash)
+        return Transaction(*start, orders if isinstance(orders, tuple) else (), self.take(64))
+
+    def submissions_of_block(self):
+        self.take(32 + 8 + 8 + 8 + 1), self.many(self.u64)
+        items = self.many(lambda: self.choice(self.transaction, self.submission))
+        return [item for item in items if not isinstance(item, Transaction)]
+
+    def entry(self):
+        return self.choice(
+            self.outcome,
+            self.applied,
+            lambda: (self.u64(), self.hash()),
+            lambda: (self.u16(), self.u64()),
+            lambda: (self.u16(), self.hash()),
+            lambda: Frozen(self.u16()),
+        )
+
+    def outcome(self):
+        start = self.u64(), self.u64(), self.hash(), self.u8()
+        if start[3] == ACCEPTED:
+            return Outcome(*start, self.many(lambda: (self.u16(), *self.span())))
+        return Outcome(*start, self.take(len(self.data) - self.at) if start[3] == REJECTED else self.u64())
+
+    def applied(self):
+        start = self.u16(), self.u64(), self.u64(), self.u64(), self.head()
+        refusals = self.many(lambda: (self.u64(), self.u8(), self.maybe(self.u64)))
+        return Applied(*start, refusals, self.many(lambda: (self.u64(), self.u16(), self.u16(), self.u64())))
+
+
+def read(kind, data):
+    reader = Reader(data)
+    value = getattr(reader, kind)()
+    if reader.at != len(data):
+        raise ValueError(f"bytes trail a {kind}")
+    return value
+
+
+def bodies(excerpt):
+    reader = Reader(excerpt.packed)
+    while reader.at < len(excerpt.packed):
+        yield reader.blob()
+
+
+def checkpoint_of(proof):
+    h = proof[0] if not isinstance(proof, Header) else proof
+    if isinstance(h, Checkpoint):
+        return h
+    return Checkpoint(h.network, h.ledger, h.height, h.digest, h.epoch, h.committee, h.outbound, h.applied, h.next)
+
+
+def blob(data):
+    return pack(">I", len(data)) + data
+
+
+def listed(items):
+    items = list(items)
+    return pack(">I", len(items)) + b"".join(items)
+
+
+def optional(data):
+    return b"\0" if data is None else b"\1" + data
+
+
+def lanes_bytes(c):
+    return listed(pack(">Q32s", *head) for head in c.outbound) + listed(pack(">Q", count) for count in c.applied)
+
+
+def checkpoint_bytes(c):
+    return pack(">32sHQ32sQ32s", *c[:6]) + lanes_bytes(c) + optional(c.next)
+
+
+def header_bytes(h):
+    fixed = pack(">32sHQ32sQ32sQ32sQ32s", *h[:6], *h.entries, h.epoch, h.committee)
+    return fixed + optional(h.next) + lanes_bytes(h) + bytes([h.cut])
+
+
+def delivery_submission(certificate, e):
+    signed = checkpoint_bytes(certificate.checkpoint) + blob(certificate.bitmap) + certificate.signature
+    return b"\0" + signed + pack(">HHQ", *e[:3]) + blob(e.packed) + listed(e.left) + listed(e.right)
+
+
+def addressed(order):
+    expiry = optional(None if order.expires_ms is None else pack(">Q", order.expires_ms))
+    return pack(">Q", order.to) + expiry + bytes([order.kind])
+
+
+def numbers(order):
+    if order.kind == TRANSFER:
+        return pack(">HQ", order.asset, order.amount)
+    return pack(">I", order.amount) if order.kind == CALL else b""
+
+
+def order_bytes(order):
+    return pack(">H", order.destination) + addressed(order) + numbers(order) + blob(order.data)
+
+
+def body_bytes(sender, order):
+    hops = b"\4" if order.kind == CALL else b""
+    return pack(">Q", sender) + addressed(order) + numbers(order) + hops + order.data

@@ -1,0 +1,35 @@
+"""What `network.toml` says. It is the only thing that the checker takes on faith."""
+
+import tomllib
+from collections import namedtuple
+
+from .formats import Member
+
+Genesis = namedtuple("Genesis", "network committee ledgers assets opening_balance peers")
+Ledger = namedtuple("Ledger", "replicas governors governor_quorum accounts")
+Peer = namedtuple("Peer", "name address identity")
+
+
+def load(path, network=None):
+    """The file does not spell out the network's id, so that comes from the first final header."""
+    file, unhex = tomllib.loads(path.read_text()), bytes.fromhex
+    peers = [Peer(v["name"], v["address"], unhex(v["identity"])) for v in file["validators"]]
+    committee = tuple(
+        Member(peer.name.encode(), unhex(v["key"]), unhex(v["possession"]), peer.identity, peer.address.encode())
+        for peer, v in zip(peers, file["validators"])
+    )
+    ledgers = []
+    for number, ledger in enumerate(file["ledgers"]):
+        keys = [unhex(replica["identity"]) for replica in ledger["replicas"]]
+        peers += [Peer(f"ledger/{number}/{i}", r["address"], keys[i]) for i, r in enumerate(ledger["replicas"])]
+        ledgers.append(Ledger(keys, [*map(unhex, ledger["governors"])], ledger["governor_quorum"], ledger["accounts"]))
+    rules = file["parameters"]
+    return Genesis(network, committee, ledgers, rules["assets"], rules["opening_balance"], {p.name: p for p in peers})
+
+
+def replicas(genesis, ledger):
+    return [peer for name, peer in genesis.peers.items() if name.startswith(f"ledger/{ledger}/")]
+
+
+def secret(path):
+    return bytes.fromhex(path.read_text().split()[1])

@@ -1,0 +1,132 @@
+"""A record, decoded and sorted by subject. Nothing here is verified: that is for the checks."""
+
+from bisect import bisect_right
+from collections import defaultdict, namedtuple
+
+from . import genesis, record
+from .api import METHODS, pb
+from .formats import (
+    ACCEPTED,
+    Applied,
+    Delivery,
+    Outcome,
+    bodies,
+    checkpoint_bytes,
+    digest,
+    read,
+)  # fmt: skip
+
+Block = namedtuple("Block", "finality leaves entries submissions")
+Answer = namedtuple("Answer", "time node ledger request reply")
+Arrival = namedtuple("Arrival", "entry block delivery")
+Message = namedtuple("Message", "source sender sequence order")
+
+
+class History:
+    def __init__(self, folder):
+        self.notes, self.answers = defaultdict(list), defaultdict(list)
+        self.chains, self.sent, self.announced, self.votes = defaultdict(list), {}, [], []
+        for time, kind, *fields in record.events(folder):
+            if handler := getattr(self, f"on_{kind}", None):
+                handler(time, *fields)
+            else:
+                self.notes[kind].append((time, *fields))
+        self.announced.sort(key=lambda announcement: announcement[0])
+        first = next((chain[0].finality.header.network for chain in self.chains.values()), None)
+        self.genesis = genesis.load(folder / "record/network.toml", first)
+        self.ledgers = range(len(self.genesis.ledgers))
+        self.lanes = [(source, to) for source in self.ledgers for to in self.ledgers if source != to]
+        self.scenes = {scene: time for time, scene, _ in self.notes["scene"]}
+        self.stolen = {key for _, keys in self.notes["stolen"] for key in keys}
+        self.forged = {checkpoint for _, checkpoint in self.notes["forged"]}
+        self.impostors = {name for _, names in self.notes["impostors"] for name in names}
+        self.accounts = {(ledger, account) for _, ledger, accounts, _ in self.notes["moved in"] for account in accounts}
+        self.contracts = {ledger: contract for _, ledger, _, contract in self.notes["moved in"]}
+        self.index()
+
+    def on_block(self, _time, node, data):
+        reply = pb.FinalBlock.FromString(data)
+        leaves, entries = [digest(b"\0" + e) for e in reply.entries], [read("entry", e) for e in reply.entries]
+        block = Block(read("finality", reply.finality), leaves, entries, read("submissions_of_block", reply.block))
+        self.chains[ledger_of(node)].append(block)
+
+    def on_announced(self, time, node, finality):
+        self.announced.append((time, node, read("finality", finality)))
+
+    def on_votes(self, _time, node, votes):
+        self.votes += [(node, vote) for vote in votes]
+
+    def on_sent(self, _time, _node, method, request):
+        if method == "Submit":
+            self.sent |= {digest(data): data for data in pb.Transactions.FromString(request).transactions}
+
+    def on_heard(self, time, node, method, request, reply):
+        _, asked, answered = METHODS[f"Ledger/{method}"]
+        answer = Answer(time, node, ledger_of(node), asked.FromString(request), answered.FromString(reply))
+        self.answers[method].append(answer)
+
+    def index(self):
+        """Finds, for each lane, its runs of applied messages; and the messages that our own transactions became."""
+        self.arrivals, self.outcomes, self.messages = defaultdict(list), [], []
+        for ledger, chain in self.chains.items():
+            for block in chain:
+                for entry in block.entries:
+                    if isinstance(entry, Applied):
+                        self.arrivals[entry.source, ledger].append(Arrival(entry, block, carrier(entry, block)))
+                    elif isinstance(entry, Outcome) and entry.id in self.sent:
+                        self.outcomes.append((ledger, entry))
+        for ledger, outcome in self.outcomes:
+            orders = read("transaction", self.sent[outcome.id]).orders
+            for destination, start, _ in outcome.detail if outcome.verdict == ACCEPTED else ():
+                along = [order for order in orders if order.destination == destination]
+                self.messages += [Message(ledger, outcome.account, n, order) for n, order in enumerate(along, start)]
+        self.genuine = {
+            lane: sorted((a for a in self.arrivals[lane] if not self.is_forged(a)), key=lambda a: a.entry.start)
+            for lane in self.lanes
+        }
+
+    def is_forged(self, arrival):
+        """Whether it came under a checkpoint for which the checker itself used a quorum's keys."""
+        return bool(arrival.delivery) and checkpoint_bytes(arrival.delivery.certificate.checkpoint) in self.forged
+
+    def header(self, ledger, height):
+        chain = self.chains[ledger]
+        if 0 < height <= len(chain):
+            return chain[height - 1].finality.header
+        # A play that is cut short may leave a block announced and not yet fetched.
+        return next((f.header for *_, f in reversed(self.announced) if f.header[1:3] == (ledger, height)), None)
+
+    def tip(self, ledger):
+        return self.chains[ledger][-1].finality.header
+
+    def arrival(self, source, destination, sequence):
+        """The run in which the true message with this number was applied, and its body."""
+        runs = self.genuine[source, destination]
+        run = runs[bisect_right(runs, sequence, key=lambda a: a.entry.start) - 1] if runs else None
+        if not run or not run.delivery or not run.entry.start <= sequence < run.entry.end:
+            return None, None
+        return run, list(bodies(run.delivery.excerpt))[sequence - run.delivery.excerpt.first]
+
+    def at_rest(self, method):
+        """The answers that were given once all traffic had ended."""
+        return [answer for answer in self.answers[method] if answer.time > self.scenes.get("taking stock", 1e99)]
+
+    def handovers(self):
+        return {a.ledger: [read("handover", data) for data in a.reply.certified] for a in self.at_rest("Handovers")}
+
+    def evidence(self):
+        return [(a.ledger, read("evidence", data)) for a in self.at_rest("Evidence") for data in a.reply.evidence]
+
+
+def ledger_of(node):
+    return int(node.split("/")[1])
+
+
+def carrier(entry, block):
+    """The delivery in a block from which an entry's messages came."""
+    for delivery in (item for item in block.submissions if isinstance(item, Delivery)):
+        checkpoint, excerpt = delivery.certificate.checkpoint, delivery.excerpt
+        named = (excerpt.source, checkpoint.height) == (entry.source, entry.certified)
+        if named and entry.head in checkpoint.outbound and excerpt.first <= entry.start:
+            if entry.end <= excerpt.first + sum(1 for _ in bodies(excerpt)):
+                return delivery

@@ -1,0 +1,144 @@
+"""A network on loopback whose processes are ours to kill, pause, cut off and wipe. None outlives the checker."""
+
+import asyncio
+import ctypes
+import random
+import re
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+
+from . import genesis
+from .api import ROOT
+from .record import Recorder
+
+PR_SET_PDEATHSIG = 1
+PORTS = 1000
+
+
+def die_with_parent(prctl=ctypes.CDLL(None).prctl):
+    prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+
+
+def free_ports():
+    """A run of ports below those that the kernel hands out."""
+    while True:
+        first = random.randrange(2000, 31000)
+        try:
+            for port in range(first, first + PORTS):
+                socket.create_server(("127.0.0.1", port)).close()
+            return first
+        except OSError:
+            continue
+
+
+def stem(name):
+    return name.replace("/", "-")
+
+
+class Network:
+    def __init__(self, binary, folder, size):
+        self.binary, self.folder, self.size = binary, folder, size
+        self.host, self.processes, self.id = folder / "net/hosts/local", {}, None
+        for part in ("record", "logs"):
+            (folder / part).mkdir(parents=True)
+        self.record = Recorder(folder, "operator")
+        self.replicas = [f"ledger/{ledger}/{index}" for ledger in range(size.ledgers) for index in range(4)]
+        self.validators = [f"validator/{seat}" for seat in range(size.validators)]
+        self.relayers = [f"relayer/{index}" for index in range(3)]
+
+    async def create(self):
+        first, nodes = free_ports(), self.replicas + self.validators + self.relayers
+        self.ports = iter(range(first + 2 * len(nodes), first + PORTS, 2))
+        host = f'name = "local"\naddress = "127.0.0.1"\nfirst_port = {first}\nnodes = {nodes}'
+        (self.folder / "topology.toml").write_text(f"accounts = {self.size.accounts}\n[[host]]\n{host}\n")
+        await self.command("init", self.folder / "topology.toml")
+        shutil.copy(self.folder / "net/network.toml", self.folder / "record/network.toml")
+        self.genesis = genesis.load(self.folder / "record/network.toml")
+
+    def spawn(self, name, *command):
+        with open(self.folder / f"logs/{stem(name)}.log", "ab") as log:
+            self.processes[name] = subprocess.Popen(
+                [*map(str, command)], cwd=ROOT, stdout=log, stderr=log, preexec_fn=die_with_parent
+            )
+
+    def actor(self, name, module, *arguments):
+        self.spawn(name, sys.executable, "-m", f"checker.actors.{module}", *arguments)
+
+    async def command(self, *arguments):
+        """Any failure is a violation. The command is repeated only so that the play can go on to show more."""
+        line = [*map(str, arguments), "--json", "--dir", str(self.folder / "net")]
+        pipes = dict(stdout=subprocess.PIPE, stderr=subprocess.PIPE, preexec_fn=die_with_parent)
+        for _ in range(5):
+            process = await asyncio.create_subprocess_exec(self.binary, *line, **pipes)
+            out, log = await process.communicate()
+            self.record("command", line, process.returncode, out, log)
+            if not process.returncode:
+                return out
+            await asyncio.sleep(1)
+        raise RuntimeError(f"`tidewater {' '.join(line[:2])}` kept failing")
+
+    def lay_cable(self, name):
+        """Routes all of a node's traffic, in and out, through a process that can be paused."""
+        config, routes = self.host / f"{stem(name)}.toml", []
+        settings, description = config.read_text(), (self.host / "network.toml").read_text()
+        for peer in self.genesis.peers.values():
+            public, private = peer.address.split(":")[1], next(self.ports)
+            if peer.name == name:
+                settings = settings.replace(f':{public}"', f':{private}"')
+                routes.append(f"{public}={private}")
+            else:
+                description = description.replace(f':{public}"', f':{private}"')
+                routes.append(f"{private}={public}")
+        config.write_text(re.sub('network = ".*"', f'network = "cabled-{config.name}"', settings))
+        (self.host / f"cabled-{config.name}").write_text(description)
+        self.actor(f"cable/{name}", "cable", *routes)
+
+    def start(self, *names):
+        self.record("fault", "start", names)
+        for name in names:
+            role = name.split("/")[0].replace("ledger", "replica")
+            self.spawn(name, self.binary, role, "--config", next(self.folder.glob(f"net/**/{stem(name)}.toml")))
+
+    def signal(self, number, names):
+        self.record("fault", number.name, names)
+        for name in names:
+            self.processes[name].send_signal(number)
+
+    def kill(self, *names):
+        self.note_deaths()
+        self.signal(signal.SIGKILL, names)
+        for name in names:
+            self.processes.pop(name).wait()
+
+    def pause(self, *names):
+        self.signal(signal.SIGSTOP, names)
+
+    def resume(self, *names):
+        self.signal(signal.SIGCONT, names)
+
+    def wipe(self, name):
+        self.kill(name)
+        self.record("fault", "wipe", (name,))
+        shutil.rmtree(self.host / "data" / stem(name))
+
+    def note_deaths(self):
+        for name, process in self.processes.items():
+            if process.poll() is not None:
+                self.record("died", name, process.returncode)
+
+    async def enlist(self, count):
+        """Makes and starts new validators, and returns the files that propose them."""
+        names = [f"validator/{len(self.validators) + n}" for n in range(count)]
+        self.validators += names
+        files = [self.folder / f"{stem(name)}.member" for name in names]
+        await asyncio.gather(
+            *(
+                self.command("committee", "candidate", name, "--address", f"127.0.0.1:{next(self.ports)}", "-o", file)
+                for name, file in zip(names, files)
+            )
+        )
+        self.start(*names)
+        return files

@@ -1,0 +1,183 @@
+"""What is done to a network under load: three plays. Times are in beats, which last a second at full size."""
+
+import asyncio
+from collections import namedtuple
+from contextlib import contextmanager
+
+from . import forgery
+from .actors.courier import cursor_at, offer
+from .formats import checkpoint_bytes, read
+from .trust import quorum, tolerated
+
+Size = namedtuple("Size", "ledgers validators accounts load errands beat deadline timed")
+FULL = Size(ledgers=6, validators=40, accounts=2_000_000, load=20_000, errands=25, beat=1, deadline=115, timed=True)
+SMALL = Size(ledgers=3, validators=7, accounts=3_000, load=200, errands=15, beat=0.3, deadline=300, timed=False)
+
+
+class Play:
+    def __init__(self, network, customers):
+        self.network, self.customers, self.size = network, customers, network.size
+        self.faulty = network.validators[: tolerated(self.size.validators)]
+        self.last = network.validators[-1]
+
+    def cabled(self):
+        return []
+
+    async def beats(self, count):
+        await asyncio.sleep(count * self.size.beat)
+
+    async def lasting(self, count, do, undo, *names):
+        do(*names)
+        await self.beats(count)
+        undo(*names)
+
+    async def cut_off(self, count, *names):
+        await self.lasting(count, self.network.pause, self.network.resume, *(f"cable/{name}" for name in names))
+
+    @contextmanager
+    def excusing(self, sources=None, destinations=None):
+        """The promise of ten seconds does not apply to these lanes meanwhile, and their clocks stand still."""
+        began = asyncio.get_running_loop().time()
+        try:
+            yield
+        finally:
+            self.network.record("excused", began, sources, destinations)
+
+    def steal(self, seats):
+        self.network.record("stolen", [member.key for member in self.network.genesis.committee[:seats]])
+
+
+class Liars(Play):
+    """All that is tolerated, at once: f lying validators, one honest relayer, and one bad replica in each ledger."""
+
+    def cabled(self):
+        return ["ledger/0/1"]
+
+    async def run(self):
+        net = self.network
+        self.steal(len(self.faulty))
+        net.kill(*self.faulty, "ledger/2/3", "relayer/1", "relayer/2")
+        net.record("impostors", [*self.faulty, "ledger/2/3"])
+        net.actor("impostor", "impostor", net.folder, *self.faulty, "ledger/2/3")
+        net.actor("courier", "courier", net.folder, len(self.faulty))
+        others = [f"ledger/{ledger}/1" for ledger in range(3, self.size.ledgers)]
+        await self.beats(8)
+        await self.lasting(5, net.kill, net.start, "ledger/0/1", "ledger/1/1", *others)
+        await self.beats(4)
+        await asyncio.gather(
+            self.cut_off(7, "ledger/0/1"), self.lasting(7, net.pause, net.resume, "ledger/1/1", *others)
+        )
+        await self.beats(3)
+        await self.lasting(2, net.wipe, net.start, "ledger/1/1")
+        await self.beats(6)
+        with self.excusing():
+            # With no honest relayer to beat it, the courier's tricks reach the cursor.
+            await self.lasting(5 / self.size.beat, net.kill, net.start, "relayer/0")
+        await self.beats(10)
+        net.kill("impostor", "courier")
+        net.start("ledger/2/3")
+
+
+class Outage(Play):
+    """More than is tolerated: a partition, a rotation while a ledger is down, and a crash of every process."""
+
+    def cabled(self):
+        return [self.last]
+
+    async def run(self):
+        net = self.network
+        net.kill(*self.faulty)
+        await self.beats(3)
+        with self.excusing():
+            await self.cut_off(5, self.last)
+        await self.beats(4)
+        with self.excusing():
+            await self.lasting(1, net.wipe, net.start, self.last)
+        await self.beats(4)
+        net.start(*self.faulty)
+        down = [name for name in net.replicas if name.startswith("ledger/1/")]
+        with self.excusing(sources=[1]), self.excusing(destinations=[1]):
+            await asyncio.gather(self.lasting(15, net.kill, net.start, *down), self.rotate())
+        await self.beats(12)
+        with self.excusing():
+            await self.lasting(1, net.kill, net.start, *net.replicas, *net.validators, *net.relayers)
+        await self.beats(12)
+        keys = [net.host / f"keys/{name.replace('/', '-')}.vote.key" for name in self.faulty]
+        while any(key.exists() for key in keys):
+            await self.beats(1)
+        net.record("retired", self.faulty)
+
+    async def rotate(self):
+        net, proposal = self.network, self.network.folder / "next.toml"
+        newcomers = await net.enlist(len(self.faulty))
+        await net.command("committee", "propose", proposal, "--remove", *self.faulty, "--add", *newcomers)
+        seats = range(len(self.faulty), self.size.validators)
+        keys = [net.host / f"keys/validator-{seat}.vote.key" for seat in seats]
+        await net.command("committee", "approve", proposal, "--key", *keys)
+        net.record("rotated", self.faulty)
+
+
+class Fork(Play):
+    """A quorum's keys certify a second checkpoint for source 0, and a false future for source 1. Governors recover."""
+
+    async def run(self):
+        net, traitors = self.network, quorum(self.size.validators)
+        self.steal(traitors)
+        keys = [forgery.stolen_key(net.folder, seat) for seat in range(traitors)]
+        await self.beats(8)
+        with self.excusing(sources=[0, 1]):
+            await self.forge(keys, 0, 1, ahead=0)
+            with self.excusing():
+                # The honest relayers would else expose this forgery before it was applied.
+                net.pause(*net.relayers)
+                await self.forge(keys, 1, 2, ahead=20)
+                net.resume(*net.relayers)
+            for ledger in self.customers.ledgers:
+                while not await self.frozen(ledger) >= {0, 1} - {ledger}:
+                    await self.beats(0.5)
+            await self.beats(5)
+            with self.excusing():
+                await self.recover(net.validators[:traitors])
+        await self.beats(8)
+
+    async def frozen(self, ledger):
+        return {lane.source for lane in (await self.customers.insist(ledger, "Status")).inbound if lane.frozen}
+
+    async def forge(self, keys, source, destination, ahead):
+        links, record = self.customers.links[destination], self.network.record
+        while source not in await self.frozen(destination):
+            if not (cursor := await cursor_at(links[0], source)):
+                continue
+            latest = dict(inbound=dict(ledger=source, sequence=cursor - 1), with_certificate=True)
+            if not (reply := await links[0].ask("Lookup", **latest)) or not reply.certificate:
+                continue
+            true = read("certificate", reply.certificate).checkpoint
+            longer = tuple(head._replace(size=head.size + 1000 * ahead) for head in true.outbound)
+            later, count = true._replace(height=true.height + ahead, outbound=longer), self.size.load // 20 + 50
+            false, excerpt = forgery.invent(later, destination, cursor, count)
+            certificate = forgery.certify(false, keys, len(keys), self.size.validators)
+            record("forged", checkpoint_bytes(false))
+            await asyncio.gather(*(offer(link.peer, record, "quorum", certificate, excerpt) for link in links))
+            await asyncio.sleep(0.5)
+            if ahead and (await cursor_at(links[0], source) or 0) >= cursor + count:
+                return
+
+    async def recover(self, traitors):
+        net, plan = self.network, self.network.folder / "plan.toml"
+        net.kill(*traitors)
+        await net.command("recovery", "propose", plan, "--remove", *traitors, "--add", *await net.enlist(len(traitors)))
+        net.record("rotated", traitors)
+
+        async def govern(step, ledger):
+            copy = plan.with_name(f"plan-{ledger}.toml")
+            if not copy.exists():
+                copy.write_text(plan.read_text())
+            for governor in range(2):
+                key = net.folder / f"net/faucet/governor-{ledger}-{governor}.key"
+                await net.command("recovery", step, copy, "--key", key)
+
+        for step in ("decree", "adopt"):
+            await asyncio.gather(*(govern(step, ledger) for ledger in self.customers.ledgers))
+
+
+PLAYS = {"liars": Liars, "outage": Outage, "fork": Fork}

@@ -1,0 +1,67 @@
+"""Runs one play: starts a network and its load, lets the faults happen, waits for rest, and takes stock."""
+
+import asyncio
+import os
+
+from .actors.customers import Customers
+from .network import Network
+
+
+async def perform(play, binary, folder, size, seed):
+    """Leaves a record in `folder`, which says where the play was stuck if it did not end."""
+    network, scene = Network(binary, folder, size), None
+    network.record("began", size.timed, size.load)
+    try:
+        async with asyncio.timeout(size.deadline):
+            async for scene in scenes(play, network, seed):
+                network.record("scene", scene, os.getloadavg()[0])
+    except (TimeoutError, RuntimeError) as error:
+        network.record("stuck", f"while {scene}: {str(error) or f'not done within {size.deadline} s'}")
+    finally:
+        network.kill(*network.processes)
+
+
+async def scenes(play, network, seed):
+    yield "starting"
+    await network.create()
+    customers, size = Customers(network, seed), network.size
+    play = play(network, customers)
+    for name in play.cabled():
+        network.lay_cable(name)
+    network.start(*network.replicas, *network.validators, *network.relayers)
+    for subject in (*customers.ledgers, "votes"):
+        network.actor(f"watcher/{subject}", "watcher", network.folder, subject)
+    network.id = (await asyncio.gather(*map(customers.header, customers.ledgers)))[0].network
+    await asyncio.gather(*map(customers.move_in, customers.ledgers))
+
+    async def lanes():
+        headers = await asyncio.gather(*map(customers.header, customers.ledgers))
+        return [(h.outbound[to.ledger].size, to.applied[h.ledger]) for h in headers for to in headers if to is not h]
+
+    shape = (
+        f"[network]\nledgers = {size.ledgers}\nvalidators = {size.validators}\n[traffic]\naccounts = {size.accounts}"
+    )
+    scenario = network.folder / "load.toml"
+    scenario.write_text(f'about = "Load."\n{shape}\n[[phase]]\nname = "all"\nseconds = 300\nrate = {size.load}\n')
+    network.spawn("load", network.binary, "load", scenario, "--seed", seed, "--dir", network.folder / "net")
+    while sum(sent for sent, _ in await lanes()) < size.load / 2:
+        await asyncio.sleep(0.2)
+
+    yield "playing"
+    trade = asyncio.create_task(customers.trade(size.errands))
+    await play.run()
+
+    yield "draining"
+    trade.cancel()
+    network.kill("load")
+    await asyncio.gather(*customers.errands)
+    before = None
+    while (now := await lanes()) != before or any(sent != applied for sent, applied in now):
+        before = await asyncio.sleep(2, now)
+
+    yield "taking stock"
+    await asyncio.gather(*map(customers.take_stock, customers.ledgers))
+    await asyncio.sleep(2)  # for the watchers to finish
+    for link in sum(customers.links, []):
+        link.close()
+    yield "done"

@@ -1,0 +1,204 @@
+"""The rules of docs/protocol.md for trees, finality, certificates, handovers and evidence.
+
+Whatever breaks a rule raises ValueError. Ed25519 is libsodium's, which is stricter than ZIP-215.
+"""
+
+from functools import cache
+from struct import pack
+
+from blspy import G1Element, G2Element, PopSchemeMPL
+from nacl.exceptions import CryptoError
+from nacl.signing import VerifyKey
+
+from .formats import Certificate, Finality, Vote, blob, bodies, checkpoint_bytes, checkpoint_of, digest, listed, tagged
+
+FIELD = 0x1A0111EA397FE69A4B1BA7B6434BACD764774B84F38512BF6730D2A0F6B0F6241EABFFFEB153FFFFB9FEFFFFFFFFAAAB
+
+
+def require(condition, complaint):
+    if not condition:
+        raise ValueError(complaint)
+
+
+def tolerated(signers):
+    return (signers - 1) // 3
+
+
+def quorum(signers):
+    return signers - tolerated(signers)
+
+
+def walk(leaves, start, size, left, right):
+    """The root of a tree of `size` with `leaves` from `start` on. The iterators give the hashes around them."""
+    end = start + len(leaves)
+
+    def root(a, b):
+        if b <= start or a >= end:
+            return next(left if b <= start else right, b"missing")
+        if b - a == 1:
+            return leaves[a - start]
+        middle = a + (1 << (b - a - 1).bit_length() - 1)
+        return digest(b"\1" + root(a, middle) + root(middle, b))
+
+    return root(0, size) if size else digest(b"")
+
+
+def check_range(leaves, start, head, left, right):
+    require(0 < len(leaves) <= head.size - start, "the range is outside the tree")
+    left, right = iter(left), iter(right)
+    require(walk(leaves, start, head.size, left, right) == head.root, "the range proof gives another root")
+    require(not [*left, *right], "the range proof is too long")
+
+
+def leaves_of(excerpt):
+    lane = b"\0" + pack(">HH", excerpt.source, excerpt.destination)
+    return [digest(lane + pack(">Q", number) + body) for number, body in enumerate(bodies(excerpt), excerpt.first)]
+
+
+def check_prefix(size, root, head, proof):
+    """RFC 9162's consistency proof, unfolded from the way that it is made."""
+    require(size <= head.size, "the prefix is longer than the lane")
+    if size == 0:
+        return require(not proof and root == digest(b""), "that is not the empty prefix")
+    proof = list(proof)
+
+    def roots(old, new, leftmost):
+        if old == new and leftmost:
+            return root, root
+        require(proof, "the consistency proof is too short")
+        other = proof.pop()
+        if old == new:
+            return other, other
+        half = 1 << (new - 1).bit_length() - 1
+        if old <= half:
+            before, after = roots(old, half, leftmost)
+            return before, digest(b"\1" + after + other)
+        return tuple(digest(b"\1" + other + part) for part in roots(old - half, new - half, False))
+
+    require(roots(size, head.size, True) == (root, head.root) and not proof, "the consistency proof is wrong")
+
+
+@cache
+def signed_by(key, message, signature):
+    try:
+        return bool(VerifyKey(key).verify(message, signature))
+    except CryptoError:
+        return False
+
+
+def check_approvals(approvals, keys, needed, message):
+    indices = [index for index, _ in approvals]
+    require(indices == sorted(set(indices)) and len(indices) >= needed, f"signers {indices} are not {needed} distinct")
+    for index, signature in approvals:
+        require(index < len(keys) and signed_by(keys[index], message, signature), f"signature {index} is bad")
+    return set(indices)
+
+
+def check_finality(finality, genesis):
+    header = finality.header
+    require(header.network == genesis.network and header.ledger < len(genesis.ledgers), "another network's header")
+    keys = genesis.ledgers[header.ledger].replicas
+    return check_approvals(finality.approvals, keys, quorum(len(keys)), header.digest)
+
+
+@cache
+def committee_digest(committee):
+    return tagged("committee", listed(blob(m.name) + m.key + m.possession + m.identity for m in committee))
+
+
+point = cache(G1Element.from_bytes)
+
+
+@cache
+def check_committee(committee):
+    require(len({member.key for member in committee}) == len(committee), "a key has two seats")
+    for member in committee:
+        require(PopSchemeMPL.pop_verify(point(member.key), G2Element.from_bytes(member.possession)), "no possession")
+
+
+def compress(full):
+    imaginary, real = int.from_bytes(full[96:144], "big"), int.from_bytes(full[144:], "big")
+    return bytes([full[0] | 0x80 | 0x20 * (2 * (imaginary or real) > FIELD)]) + full[1:96]
+
+
+@cache
+def check_signers(proof, committee):
+    """The seats that signed a vote or a certificate."""
+    require(proof.checkpoint.committee == committee_digest(committee), "another committee's checkpoint")
+    check_committee(committee)
+    if isinstance(proof, Vote):
+        seats, signature = [proof.seat], compress(proof.signature)
+    else:
+        require(len(proof.bitmap) == (len(committee) + 7) // 8, "the bitmap has the wrong length")
+        seats = [seat for seat in range(8 * len(proof.bitmap)) if proof.bitmap[seat // 8] >> seat % 8 & 1]
+        require(len(seats) >= quorum(len(committee)), f"{len(seats)} signers are too few")
+        signature = proof.signature
+    require(seats[-1] < len(committee), "no such seat")
+    keys = [point(committee[seat].key) for seat in seats]
+    message = tagged("checkpoint", checkpoint_bytes(proof.checkpoint))
+    require(PopSchemeMPL.fast_aggregate_verify(keys, message, G2Element.from_bytes(signature)), "a bad signature")
+    return frozenset(seats)
+
+
+def follow(chain, source, genesis):
+    """The epoch and committee that a source's handovers lead to."""
+    epoch, committee, began = 0, genesis.committee, -1
+    require(all(isinstance(handover.proof, Certificate) for handover in chain[1:]), "a decree in mid-chain")
+    for handover in chain:
+        last = checkpoint_of(handover.proof)
+        require((last.network, last.source) == (genesis.network, source), "another source's handover")
+        if isinstance(handover.proof, Certificate):
+            require(last.epoch == epoch and last.height > began, "a handover out of turn")
+            check_signers(handover.proof, committee)
+        else:
+            check_finality(handover.proof, genesis)
+            members = listed(blob(m.name) + m.key + m.possession + m.identity + blob(m.address) for m in handover.next)
+            decree = tagged("recovery", last.network + pack(">HQ", source, last.epoch) + members)
+            ledger = genesis.ledgers[source]
+            check_approvals(handover.approvals, ledger.governors, max(2, ledger.governor_quorum), decree)
+        require(last.next == committee_digest(handover.next), "the handover names another committee")
+        check_committee(handover.next)
+        epoch, committee, began = last.epoch + 1, handover.next, last.height
+    return epoch, committee
+
+
+def check_message(chain, certificate, excerpt, genesis):
+    checkpoint, (epoch, committee) = certificate.checkpoint, follow(chain, excerpt.source, genesis)
+    require(checkpoint[:2] == (genesis.network, excerpt.source) and checkpoint.epoch == epoch, "another term's")
+    require(not chain or checkpoint.height > checkpoint_of(chain[-1].proof).height, "before the handover")
+    check_signers(certificate, committee)
+    head = checkpoint.outbound[excerpt.destination]
+    check_range(leaves_of(excerpt), excerpt.first, head, excerpt.left, excerpt.right)
+
+
+def check_clash(evidence, a, b):
+    if evidence.clash == "height":
+        return require(a.height == b.height and a != b, "no clash")
+    require(a.height < b.height, "no clash")
+    if evidence.clash == "past":
+        return require(a.next and a.epoch == b.epoch, "no clash")
+    lane = evidence.details if evidence.clash == "shrank" else evidence.details[0]
+    require(lane < min(len(a.outbound), len(b.outbound)), "no such lane")
+    if evidence.clash == "shrank":
+        return require(a.outbound[lane].size > b.outbound[lane].size, "no clash")
+    _, size, prefixes = evidence.details
+    require(prefixes[0][0] != prefixes[1][0], "no clash")
+    for checkpoint, (root, proof) in zip((a, b), prefixes):
+        check_prefix(size, root, checkpoint.outbound[lane], proof)
+
+
+def guilty(evidence, genesis):
+    """The keys that evidence convicts: validators' or, for two finality proofs, replicas'."""
+    both = evidence.first, evidence.second
+    a, b = map(checkpoint_of, both)
+    require(a.network == b.network == genesis.network and a.source == b.source, "no clash")
+    check_clash(evidence, a, b)
+    replicas = [check_finality(proof, genesis) for proof in both if isinstance(proof, Finality)]
+    if len(replicas) == 2:
+        require(not evidence.chain, "a needless chain")
+        return {genesis.ledgers[a.source].replicas[index] for index in set.intersection(*replicas)}
+    epoch, committee = follow(evidence.chain, a.source, genesis)
+    require(a.epoch == b.epoch == epoch and a.committee == b.committee, "not one committee")
+    seats = frozenset.intersection(*(check_signers(p, committee) for p in both if not isinstance(p, Finality)))
+    require(seats, "no culprit")
+    return {committee[seat].key for seat in seats}
