@@ -14,3 +14,4 @@
 | When a whole ledger restarted, no replica could show a decision yet, so an empty or stale journal passed for current and its replica contradicted old votes | the simulation: seeds 522 and 746 | the journal is also held against the newest executed block |
 | A snapshot was synced and the finality proof of its block was not. A power cut across the ledger then lost that proof on every replica that had the snapshot, as replay starts after it; one that was a block behind waited for ever, and two halted the ledger | the simulation: 15 of 12,800 seeds, none of them among the first 1,200 | a snapshot syncs the seals first |
 | A contract with code after its function's last `end` tripped an assertion in wasmi's translator, which sees each operator before the validator does. Anybody could have stopped a ledger that was built with debug assertions; a release build has no such assertion | the `books` fuzz target, in its first two minutes | a module is validated whole before it is translated |
+| A client hung for good on its seventeenth transaction to a ledger. Each sending opened a stream, whose request body outlived it inside the connection, and a replica allows sixteen | the HTTP fuzzer, and the Python client's tests | a queue that is dropped ends its stream |

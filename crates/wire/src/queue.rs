@@ -13,6 +13,10 @@ const OVERHEAD: usize = 64;
 /// A lossy queue that outlives the connections which drain it.
 pub struct SendQueue<T> {
     budget: usize,
+    shared: Arc<Shared<T>>,
+}
+
+struct Shared<T> {
     state: Mutex<State<T>>,
     changed: Notify,
 }
@@ -36,40 +40,52 @@ impl<T: Send + 'static> SendQueue<T> {
     /// A queue that holds `budget` bytes, or one item of any size.
     pub fn new(budget: usize) -> Arc<Self> {
         let state = Mutex::new(State { items: VecDeque::new(), bytes: 0, reader: 0 });
-        Arc::new(Self { budget, state, changed: Notify::new() })
+        Arc::new(Self { budget, shared: Arc::new(Shared { state, changed: Notify::new() }) })
     }
 
     /// Queues an item of `size` bytes.
     pub fn push(&self, item: T, size: usize) {
         let size = size + OVERHEAD;
-        let mut state = self.state.lock();
+        let mut state = self.shared.state.lock();
         while state.bytes + size > self.budget && state.pop().is_some() {}
         state.items.push_back((item, size));
         state.bytes += size;
         drop(state);
-        self.changed.notify_waiters();
+        self.shared.changed.notify_waiters();
     }
 
     /// Forgets all that waits.
     pub fn clear(&self) {
-        let mut state = self.state.lock();
+        let mut state = self.shared.state.lock();
         while state.pop().is_some() {}
     }
 
     /// The items as they come. This ends the stream that the last call returned, so that a dead
     /// connection takes nothing from its successor.
-    pub fn drain(self: &Arc<Self>) -> impl Stream<Item = T> + Send + Unpin + use<T> {
-        let reader = {
-            let mut state = self.state.lock();
-            state.reader += 1;
-            state.reader
-        };
-        self.changed.notify_waiters();
-        futures::stream::unfold(self.clone(), move |queue| async move {
+    pub fn drain(&self) -> impl Stream<Item = T> + Send + Unpin + use<T> {
+        let reader = self.shared.dismiss_reader();
+        futures::stream::unfold(self.shared.clone(), move |queue| async move {
             queue.next(reader).await.map(|item| (item, queue))
         })
         .fuse()
         .boxed()
+    }
+}
+
+/// The connection owns the stream, and would keep its call open for as long as it lasts itself.
+impl<T> Drop for SendQueue<T> {
+    fn drop(&mut self) {
+        self.shared.dismiss_reader();
+    }
+}
+
+impl<T> Shared<T> {
+    /// Returns the number of the next.
+    fn dismiss_reader(&self) -> u64 {
+        let mut state = self.state.lock();
+        state.reader += 1;
+        self.changed.notify_waiters();
+        state.reader
     }
 
     async fn next(&self, reader: u64) -> Option<T> {

@@ -82,8 +82,9 @@ fn pages_and_streams_resume_where_they_left_off() {
     };
     send(0..40);
     follow("", 0, 40);
-    send(40..45);
-    follow("Last-Event-ID: 40\r\n", 40, 45);
+    // One by one, and more of them than a replica allows streams: each must give its own back.
+    (40..60).for_each(|nonce| send(nonce..nonce + 1));
+    follow("Last-Event-ID: 40\r\n", 40, 60);
 
     for list in ["/v1/lanes/0/1/messages", "/v1/ledgers/1/accounts/9/notices"] {
         let (mut seen, mut after) = (Vec::new(), String::new());
@@ -91,9 +92,9 @@ fn pages_and_streams_resume_where_they_left_off() {
             let page = gateway.get(&format!("{list}?limit=7{after}")).ok();
             seen.extend(page["items"].as_array().unwrap().iter().map(|it| it["message"].clone()));
             after = format!("&after={}", page["next"].as_str().unwrap());
-            seen.len() >= 45 && page["items"] == json!([])
+            seen.len() >= 60 && page["items"] == json!([])
         });
-        assert_eq!(seen, Vec::from_iter((0..45).map(|number| format!("0/1/{number}"))));
+        assert_eq!(seen, Vec::from_iter((0..60).map(|number| format!("0/1/{number}"))));
     }
 }
 
