@@ -8,7 +8,18 @@ const SCRIPT: &str = "text/javascript";
 
 const FILES: &[(&str, &str, &str)] = &[
     ("/", "text/html; charset=utf-8", include_str!("../../web/index.html")),
+    ("/icon.svg", "image/svg+xml", include_str!("../../web/icon.svg")),
+    ("/style.css", "text/css", include_str!("../../web/style.css")),
+    ("/api.js", SCRIPT, include_str!("../../web/api.js")),
+    ("/chart.js", SCRIPT, include_str!("../../web/chart.js")),
+    ("/dom.js", SCRIPT, include_str!("../../web/dom.js")),
+    ("/format.js", SCRIPT, include_str!("../../web/format.js")),
     ("/main.js", SCRIPT, include_str!("../../web/main.js")),
+    ("/map.js", SCRIPT, include_str!("../../web/map.js")),
+    ("/message.js", SCRIPT, include_str!("../../web/message.js")),
+    ("/overview.js", SCRIPT, include_str!("../../web/overview.js")),
+    ("/records.js", SCRIPT, include_str!("../../web/records.js")),
+    ("/send.js", SCRIPT, include_str!("../../web/send.js")),
 ];
 
 pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {

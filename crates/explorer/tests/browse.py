@@ -1,0 +1,99 @@
+"""Uses the explorer in headless Chromium, as a person would.
+
+usage: browse.py TIDEWATER URL [FOLDER FOR SCREENSHOTS]
+The network in $TIDEWATER_DIR must be a local one with 4 validators.
+"""
+
+import re
+import shutil
+import subprocess
+import sys
+
+from playwright.sync_api import expect, sync_playwright
+
+HOSTILE = '<img src=x onerror="document.title=1"><script>document.title=1</script>\u202e'
+binary, url, *screenshots = sys.argv[1:]
+expect.set_options(timeout=180_000)
+
+
+def tidewater(*words):
+    subprocess.run([binary, *words], check=True, stdout=subprocess.DEVNULL)
+
+
+def sees(page, text, shot=None):
+    expect(page.locator("main")).to_contain_text(text)
+    if shot and screenshots:
+        page.screenshot(path=f"{screenshots[0]}/{shot}.png", full_page=True)
+
+
+def search(page, query):
+    page.get_by_role("searchbox").fill(query)
+    page.keyboard.press("Enter")
+
+
+def send(page, **fields):
+    page.get_by_role("link", name="Send").click()
+    for name, value in fields.items():
+        page.fill(f"input[name={name}]", value)
+    sees(page, "Send a transfer", "send")
+    page.get_by_role("button", name="Send").click()
+
+
+def a_hostile_memo_stays_text_and_its_proof_verifies(page):
+    send(page, memo=HOSTILE)
+    sees(page, "took effect on ledger 1", "applied")
+    sees(page, HOSTILE[:-1] + r"\u{202e}")
+    expect(page.locator("main img, main script")).to_have_count(0)
+    with page.expect_download() as download:
+        page.get_by_role("link", name="Download the proof").click()
+    tidewater("verify", download.value.path())
+    page.get_by_role("link", name="0 → 1").click()
+    sees(page, "<img src=x", "lane")
+
+
+def one_box_finds_accounts_transactions_and_messages(page):
+    send(page, amount="18446744073709551615")
+    sees(page, "the account holds only", "transaction")
+    transaction = page.url.rsplit("/", 1)[1]
+    for query, text in [
+        ("1/7", "1,000,000,000,000"),
+        (transaction, "rejected"),
+        ("0/1/0", "transfer"),
+        ("0/1/99999", "there is no message"),
+        ("<b>", "Nothing found"),
+    ]:
+        search(page, query)
+        sees(page, text)
+    page.get_by_role("link", name="Evidence").click()
+    sees(page, "Nothing on record")
+
+
+def a_stuck_message_says_why_and_moves_on_by_itself(page):
+    tidewater("nodes", "stop", "validator/0..1")
+    send(page, to="1/99999999")
+    sees(page, "2 of 3 votes, missing validator/0, validator/1", "stuck")
+    page.get_by_role("link", name="Network").click()
+    sees(page, re.compile("Only 2 validators are voting.*See why"), "halted")
+    page.locator(".banner a").click()
+    tidewater("nodes", "start", "validator/0..1")
+    sees(page, "its value is back on ledger 0", "refunded")
+
+
+with sync_playwright() as playwright:
+    page = playwright.chromium.launch(executable_path=shutil.which("chromium")).new_page()
+    page.set_default_timeout(180_000)
+    complaints = []
+    page.on("pageerror", complaints.append)
+    page.on("console", lambda it: "status of 404" in it.text or complaints.append(it.text))
+    page.on("request", lambda it: it.url.startswith(url) or complaints.append(it.url))
+    page.goto(url)
+    sees(page, "4 of 4 vote")
+    claims = [
+        a_hostile_memo_stays_text_and_its_proof_verifies,
+        one_box_finds_accounts_transactions_and_messages,
+        a_stuck_message_says_why_and_moves_on_by_itself,
+    ]
+    for claim in claims:
+        claim(page)
+        assert not complaints and page.title() == "Tidewater", (claim.__name__, complaints)
+    print(f"{len(claims)} passed, 0 failed")

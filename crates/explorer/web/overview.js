@@ -1,0 +1,75 @@
+// The front page: whether all is well, and if not, where it is not.
+
+import { ask } from "./api.js";
+import { chart } from "./chart.js";
+import { banner, card, html, messageLink, quiet } from "./dom.js";
+import { compact, count, duration } from "./format.js";
+import { grid, ring, tone } from "./map.js";
+
+const SAMPLES = 600;
+let history = [];
+
+export async function overview() {
+  const health = await ask("health");
+  const known = history;
+  history = [...known, ...(await ask(`history?since_ms=${known.at(-1)?.time_ms ?? 0}`))].slice(-SAMPLES);
+  return [
+    troubles(health),
+    figures(health, history.at(-1) ?? {}),
+    card("Lanes", "applied a second, then how many wait and the age of the oldest", html("div", { class: "map" }, ring(health), grid(health))),
+    html(
+      "div",
+      { class: "pair" },
+      card("Throughput", "messages applied a second", chart("Throughput", history, ["rate"], compact)),
+      card("Latency", "block to block: the median lane, and the slowest", chart("Latency", history, ["median_ms", "slowest_ms"], duration)),
+    ),
+    committee(health),
+  ];
+}
+
+function troubles({ ledgers, lanes, margin, quorum }) {
+  const [worst] = lanes.filter((lane) => lane.applied != null && lane.backlog && tone(lane) === "bad").sort((a, b) => b.oldest_ms - a.oldest_ms);
+  const lines = [
+    margin < 0 && `Only ${quorum + margin} validators are voting, and ${quorum} must. Every lane stands still, and nothing is lost.`,
+    ...ledgers.filter((it) => !it.live).map((it) => `Ledger ${it.ledger} is unreachable or makes no blocks.`),
+    lanes.some((lane) => lane.frozen) && "Evidence has frozen some lanes.",
+    worst && ["See why ", messageLink(`${worst.source}/${worst.destination}/${worst.applied}`), " waits."],
+  ].filter(Boolean);
+  return html("div", {}, lines.length > 0 && banner("bad", lines.map((line) => [line, " "])));
+}
+
+function figures({ lanes, margin, quorum, validators }, { rate, backlog, median_ms, slowest_ms }) {
+  const figure = (title, value, note, tone = "") =>
+    html("div", { class: `card figure ${tone}` }, quiet(title), html("b", {}, value), quiet(note));
+  const applied = lanes.reduce((sum, lane) => sum + (lane.applied ?? 0), 0);
+  const oldest = Math.max(0, ...lanes.map((lane) => lane.oldest_ms ?? 0));
+  const voting = `${quorum + margin} of ${validators.length} vote, and ${quorum} must`;
+  return html(
+    "div",
+    { class: "figures" },
+    figure("Messages a second", count(rate), `${count(applied)} applied in all`),
+    figure("Latency", duration(median_ms), slowest_ms == null ? "no recent message" : `${duration(slowest_ms)} on the slowest lane`),
+    figure("Waiting", count(backlog), backlog ? `the oldest for ${duration(oldest)}` : "every lane is clear", tone({ oldest_ms: oldest })),
+    figure("Validators to spare", margin, voting, margin > 0 ? "good" : margin === 0 ? "warn" : "bad"),
+  );
+}
+
+function committee({ validators, quorum, margin, epoch }) {
+  const pip = (_, place) => {
+    const state = place >= quorum + margin ? (place < quorum ? "bad" : "idle") : "good";
+    return html("i", { class: `${state} ${place === quorum - 1 ? "quorum" : ""}` });
+  };
+  const seat = ({ name, lag_ms, voting }) =>
+    html(
+      "div",
+      { class: `tile ${voting ? "good" : lag_ms == null ? "bad" : "warn"}`, title: name },
+      html("b", {}, name.replace(/^validator\//, "")),
+      html("small", {}, lag_ms == null ? "silent" : duration(lag_ms)),
+    );
+  return card(
+    "Validators",
+    `epoch ${epoch}: how far each lags behind the ledgers, by its own account`,
+    html("div", { class: "votes" }, validators.map(pip)),
+    html("div", { class: "seats" }, validators.map(seat)),
+  );
+}

@@ -1,0 +1,83 @@
+// The pages of a lane, an account, a transaction, and the evidence.
+
+import { ask } from "./api.js";
+import { accountLink, badge, card, download, facts, heading, html, link, messageLink, table } from "./dom.js";
+import { count, duration, moment } from "./format.js";
+import { untrusted } from "./message.js";
+
+const ROWS = 20;
+
+export async function lane(_, source, destination) {
+  const health = (await ask("health")).lanes.find((it) => it.source == source && it.destination == destination);
+  const after = health?.sent > ROWS ? `&after=${health.sent - ROWS - 1}` : "";
+  const { items } = await ask(`lanes/${source}/${destination}/messages?limit=${ROWS}${after}`);
+  const row = ({ message, body }) => [
+    messageLink(message),
+    body ? [body.kind, accountLink(source, body.from), accountLink(destination, body.to), count(body.amount), untrusted(body.data, 48)] : "unreadable",
+  ];
+  const standing = facts({
+    Sent: count(health.sent),
+    Applied: `${count(health.applied)}, now ${count(health.rate)} a second`,
+    Waiting: [count(health.backlog), health.backlog > 0 && `, the oldest for ${duration(health.oldest_ms)}`],
+    "Next to be applied": health.backlog && health.applied != null ? messageLink(`${source}/${destination}/${health.applied}`) : null,
+  });
+  const titles = ["Message", "Kind", "From", "To", "Amount", "Data"];
+  return [
+    heading("Lane", `${source} → ${destination}`, health.frozen && badge("bad", "frozen")),
+    card("Standing", "", standing),
+    card("Newest messages", "", table(titles, items.reverse().map((it) => row(it).flat()), "Nothing has been sent.")),
+  ];
+}
+
+export async function account(_, ledger, number, after) {
+  const path = `ledgers/${ledger}/accounts/${number}`;
+  const paging = `limit=${ROWS}${after ? `&after=${after}` : ""}`;
+  const [found, { items, next }] = await Promise.all([ask(path), ask(`${path}/notices?${paging}`)]);
+  const balances = Object.fromEntries(found.balances.map((balance, asset) => [`Asset ${asset}`, count(balance)]));
+  const row = (it) => [messageLink(it.message), accountLink(it.message.split("/")[0], it.from), untrusted(it.data, 120)];
+  return [
+    heading(found.key ? "Account" : "Contract", `${ledger}/${number}`),
+    card("Holdings", "", facts({ ...balances, Key: found.key && html("code", {}, found.key), "Next nonce": String(found.next_nonce) })),
+    card(
+      "Notices",
+      "oldest first",
+      table(["Message", "From", "Text"], items.map(row), "No notices."),
+      items.length === ROWS && html("p", {}, link(`account/${ledger}/${number}/${next}`, "Later notices")),
+    ),
+  ];
+}
+
+export async function transaction(_, id) {
+  const it = await ask(`transactions/${id}`);
+  const span = ({ destination, start, end }) => {
+    const name = (sequence) => messageLink(`${it.ledger}/${destination}/${sequence}`);
+    return html("div", {}, name(start), end - start > 1 && [" to ", name(end - 1)]);
+  };
+  const outcome = facts({
+    Id: html("code", {}, it.id),
+    Account: accountLink(it.ledger, it.account),
+    Nonce: String(it.nonce),
+    Final: `at height ${count(it.height)}, ${moment(it.time_ms)}`,
+    Messages: it.spans.length ? it.spans.map(span) : null,
+    Created: it.created && accountLink(it.ledger, it.created),
+    Reason: it.reason,
+  });
+  return [
+    heading("Transaction", id.slice(0, 12), badge(it.reason ? "bad" : "good", it.outcome)),
+    card("Outcome", "", outcome, download("Download the receipt", `${id.slice(0, 12)}.receipt`, it.receipt)),
+  ];
+}
+
+export async function evidence(_, after) {
+  const { items, next } = await ask(`evidence?limit=${ROWS}${after ? `&after=${after}` : ""}`);
+  const piece = ({ id, source, height, clash, guilty, freezes, evidence }) =>
+    card(
+      id.slice(0, 16),
+      freezes && badge("bad", "enough to freeze"),
+      facts({ About: `ledger ${source}, at height ${count(height)}`, Shows: clash, [`Guilty (${guilty.length})`]: guilty.join(", ") }),
+      html("p", {}, "Check it offline, with ", html("code", {}, `tidewater evidence verify ${id.slice(0, 16)}.evidence`)),
+      download("Download the evidence", `${id.slice(0, 16)}.evidence`, evidence),
+    );
+  const none = card("Nothing on record", "", html("p", {}, "When a validator or a replica signs two things that cannot both be true, the proof appears here."));
+  return [heading("", "Evidence"), items.length ? items.map(piece) : none, items.length === ROWS && link(`evidence/${next}`, "More")];
+}
