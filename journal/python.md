@@ -12,6 +12,12 @@ found by trying the binary, and the documents now say them:
 - The flag bits of an uncompressed BLS signature; a list with no limit; the refusal for a bad consistency proof in evidence.
 - The formats of key, proof and evidence files; what `refund` and `call` number; the vectors' `outcome` values.
 
+One gap is left: no document says how the network id follows from `network.toml`. So this client takes an encoded
+`Genesis`, from a gateway that its user runs, and cannot start from that file.
+
+Its tests also found a bug: a gateway hung for good on a ledger's seventeenth transaction (fixed in 2b0c4d5). The first
+guess, the handover just before it, was wrong; a plain loop of sends showed the count.
+
 **Ed25519.** The plan was PyNaCl's `verify`. It accepts 0 of ZIP-215's 196 small-order cases, so one faulty replica could
 make finality proofs that ledgers accept and this client refuses. A pure Python curve was only considered. libsodium's point
 addition takes any encoding, and three doublings clear the cofactor, after which its multiplication works: 196 of 196, and

@@ -1,0 +1,123 @@
+"""The HTTP of docs/http.md: asks again until it is answered, and bounds what it reads.
+
+Assumes that every request is safe to repeat. Verifies nothing, and nothing here is believed.
+"""
+
+import json
+import time
+from collections.abc import Iterator
+from typing import Any
+
+import httpx
+
+from .refusal import Refusal, require
+
+LONGEST_ANSWER = 64 << 20
+PAUSE_S = 0.25
+SILENCE_S = 40.0
+"""Longer than a gateway holds any request."""
+
+
+class Problem(Exception):
+    """An error in the gateway's words. `kind` is the end of its type, such as `not-found`."""
+
+    def __init__(self, answer: dict[str, Any]) -> None:
+        self.kind = str(answer.get("type")).removeprefix("/problems/")
+        super().__init__(f"{self.kind}: {answer.get('detail')}")
+
+
+class Passing(Exception):
+    """A failure that asking again may cure."""
+
+
+def hexadecimal(answer: Any, field: str) -> bytes:
+    try:
+        return bytes.fromhex(answer[field])
+    except (KeyError, TypeError, ValueError) as error:
+        raise Refusal("Malformed", f"the gateway's {field}") from error
+
+
+def _object(text: bytes) -> dict[str, Any]:
+    try:
+        answer = json.loads(text)
+    except (ValueError, RecursionError) as error:
+        raise Refusal("Malformed", f"the gateway said {text[:80]!r}") from error
+    require(isinstance(answer, dict), "Malformed", f"the gateway said {text[:80]!r}")
+    return dict(answer)
+
+
+def _error(text: bytes) -> Exception:
+    problem = Problem(_object(text))
+    return Passing(problem) if problem.kind in ("not-yet", "unavailable") else problem
+
+
+def _body(response: httpx.Response) -> bytes:
+    body = bytearray()
+    for chunk in response.iter_raw():
+        body += chunk
+        require(len(body) <= LONGEST_ANSWER, "Malformed", "an endless answer")
+    return bytes(body)
+
+
+def _expect_success(response: httpx.Response) -> None:
+    if response.status_code in (502, 503, 504):
+        raise Passing(_body(response)[:400].decode(errors="replace"))
+    if not response.is_success:
+        raise _error(_body(response))
+
+
+def _lines(response: httpx.Response) -> Iterator[bytes]:
+    unfinished = b""
+    for chunk in response.iter_raw():
+        *lines, unfinished = (unfinished + chunk).split(b"\n")
+        require(len(unfinished) <= LONGEST_ANSWER, "Malformed", "an endless line")
+        yield from (line.removesuffix(b"\r") for line in lines)
+
+
+class Gateway:
+    def __init__(self, url: str, patience_s: float) -> None:
+        self._patience_s = patience_s
+        # A compressed answer could grow past any bound before we saw it.
+        self._http = httpx.Client(base_url=url, headers={"Accept-Encoding": "identity"})
+
+    def close(self) -> None:
+        self._http.close()
+
+    def ask(self, path: str, post: object = None, **query: str | int) -> dict[str, Any]:
+        method = "GET" if post is None else "POST"
+        deadline, cause = time.monotonic() + self._patience_s, None
+        while (left_s := deadline - time.monotonic()) > 0:
+            try:
+                with self._http.stream(
+                    method, path, json=post, params=query, timeout=min(left_s, SILENCE_S)
+                ) as response:
+                    _expect_success(response)
+                    return _object(_body(response))
+            except (httpx.TransportError, Passing) as error:
+                cause = error
+                time.sleep(PAUSE_S)
+        raise TimeoutError(f"no answer to {path} in {self._patience_s} s: {cause}") from cause
+
+    def pages(self, path: str) -> Iterator[Any]:
+        page = self.ask(path)
+        while page["items"]:
+            yield from page["items"]
+            page = self.ask(path, after=page["next"])
+
+    def events(self, path: str, **query: int) -> Iterator[dict[str, Any]]:
+        """The events of one connection. It ends quietly if the caller should make another."""
+        try:
+            with self._http.stream("GET", path, params=query, timeout=SILENCE_S) as response:
+                _expect_success(response)
+                event = b""
+                for line in _lines(response):
+                    field, _, value = line.partition(b":")
+                    if field == b"event":
+                        event = value.strip()
+                    elif field == b"data" and event == b"problem":
+                        raise _error(value)
+                    elif field == b"data":
+                        yield _object(value)
+        except (httpx.TransportError, Passing):
+            pass
+        time.sleep(PAUSE_S)

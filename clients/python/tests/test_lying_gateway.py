@@ -1,0 +1,162 @@
+"""Mallory runs the gateway. She has every true answer, and serves what she likes."""
+
+import json
+from collections.abc import Iterator
+from dataclasses import replace
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from itertools import islice
+from threading import Thread
+from typing import Any
+
+import httpx
+import pytest
+from conftest import Network
+
+from tidewater import (
+    Account,
+    Client,
+    MessageId,
+    Notice,
+    Receipt,
+    Refusal,
+    Transfer,
+    Undecided,
+    decode,
+    encode,
+)
+from tidewater.receipt import Applied
+
+
+class Mallory(HTTPServer):
+    def __init__(self) -> None:
+        super().__init__(("127.0.0.1", 0), Lie)
+        self.answers: list[tuple[int, str]] = []
+        self.asked: list[tuple[str, bytes]] = []
+
+    def says(self, answer: object, status: int = 200) -> None:
+        self.answers.append((status, json.dumps(answer)))
+
+    def streams(self, *answers: object) -> None:
+        events = (f"event: receipt\ndata: {json.dumps(answer)}\n\n" for answer in answers)
+        self.answers.append((200, "".join(events)))
+
+
+class Lie(BaseHTTPRequestHandler):
+    server: Mallory
+
+    def do_GET(self) -> None:
+        request = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        self.server.asked.append((self.path, request))
+        status, text = self.server.answers.pop(0)
+        self.send_response(status)
+        self.end_headers()
+        self.wfile.write(text.encode())
+
+    do_POST = do_GET
+
+
+@pytest.fixture
+def mallory() -> Iterator[Mallory]:
+    with Mallory() as server:
+        Thread(target=server.serve_forever, args=[0.02]).start()
+        yield server
+        server.shutdown()
+
+
+@pytest.fixture
+def victim(mallory: Mallory, client: Client) -> Iterator[Client]:
+    with Client(f"http://127.0.0.1:{mallory.server_port}", client.genesis) as victim:
+        yield victim
+
+
+@pytest.fixture(scope="module")
+def refused(client: Client, alice: Account) -> list[MessageId]:
+    """Three refused messages in a row, each with a receipt of its own."""
+    return [client.wait(client.send(alice, 1, 10**9, Transfer(0, 1))).message for _ in range(3)]
+
+
+def truth(network: Network, path: str) -> Any:
+    return httpx.get(f"{network.url}/v1/{path}", timeout=60).raise_for_status().json()
+
+
+@pytest.fixture(scope="module")
+def receipts(network: Network, refused: list[MessageId]) -> list[Any]:
+    return [truth(network, f"messages/{message}/receipt?wait_ms=30000") for message in refused]
+
+
+def test_the_json_beside_a_receipt_is_ignored(
+    mallory: Mallory, victim: Client, refused: list[MessageId], receipts: list[Any]
+) -> None:
+    mallory.says(receipts[0] | {"refusals": []})
+    assert victim.wait(refused[0]).refused == "UnknownRecipient"
+
+
+def test_a_refusal_cannot_be_cut_from_a_receipt(
+    mallory: Mallory, victim: Client, refused: list[MessageId], receipts: list[Any]
+) -> None:
+    receipt = decode(Receipt, bytes.fromhex(receipts[0]["receipt"]))
+    assert isinstance(receipt.entry, Applied)
+    forged = replace(receipt, entry=replace(receipt.entry, refusals=()))
+    mallory.says({"receipt": encode(forged).hex()})
+    with pytest.raises(Refusal, match="WrongRoot"):
+        victim.wait(refused[0])
+
+
+def test_no_byte_of_a_receipt_can_be_changed(client: Client, receipts: list[Any]) -> None:
+    true = bytes.fromhex(receipts[0]["receipt"])
+    for at in range(len(true)):
+        with pytest.raises(Refusal):
+            decode(Receipt, true[:at] + bytes([true[at] ^ 1]) + true[at + 1 :]).verify(
+                client.genesis, 1
+            )
+
+
+def test_one_messages_receipt_does_not_serve_for_another(
+    mallory: Mallory, victim: Client, refused: list[MessageId], receipts: list[Any]
+) -> None:
+    for other in refused[1], replace(refused[0], source=2), replace(refused[0], destination=0):
+        mallory.says(receipts[0])
+        with pytest.raises(Refusal, match="WrongEntry|WrongLedger"):
+            victim.wait(other)
+
+
+def test_one_messages_proof_does_not_serve_for_another(
+    network: Network, mallory: Mallory, victim: Client, refused: list[MessageId]
+) -> None:
+    mallory.says(truth(network, f"messages/{refused[0]}/proof"))
+    with pytest.raises(Refusal, match="WrongMessage"):
+        victim.read(refused[1])
+
+
+def test_a_retry_sends_the_same_bytes_and_an_old_receipt_settles_nothing(
+    network: Network, client: Client, alice: Account, mallory: Mallory, victim: Client
+) -> None:
+    sent = network.command("send notice --from 0/1 --to 1/2 --text old")
+    mallory.says({"type": "/problems/unavailable"}, 503)
+    mallory.says(truth(network, f"transactions/{sent['transaction']}"))
+    with pytest.raises(Undecided, match="WrongEntry") as raised:
+        victim.send(alice, 1, 2, Notice(b"new"))
+    first, second = mallory.asked
+    assert first == second and encode(raised.value.transaction).hex().encode() in first[1]
+    client.submit(raised.value.transaction)
+
+
+def test_a_stream_cannot_skip_or_repeat_a_message(
+    mallory: Mallory, victim: Client, refused: list[MessageId], receipts: list[Any]
+) -> None:
+    for second in receipts[2], receipts[0]:
+        mallory.streams(receipts[0], second)
+        outcomes = victim.follow(0, 1, refused[0].sequence)
+        assert next(outcomes).message == refused[0]
+        with pytest.raises(Refusal, match="WrongEntry"):
+            next(outcomes)
+
+
+def test_a_broken_stream_resumes_where_it_was(
+    mallory: Mallory, victim: Client, refused: list[MessageId], receipts: list[Any]
+) -> None:
+    mallory.streams(receipts[0])
+    mallory.says({"type": "/problems/unavailable"}, 503)
+    mallory.streams(*receipts[1:])
+    assert [o.message for o in islice(victim.follow(0, 1, refused[0].sequence), 3)] == refused
+    assert mallory.asked[-1][0].endswith(f"?from={refused[1].sequence}")

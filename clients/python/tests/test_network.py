@@ -1,0 +1,145 @@
+"""The client and the verifier against a running network."""
+
+import subprocess
+import sys
+from itertools import islice
+from pathlib import Path
+
+import pytest
+from conftest import Network
+
+from tidewater import (
+    Account,
+    Call,
+    Client,
+    Key,
+    MessageId,
+    MessageProof,
+    Notice,
+    NotSent,
+    Order,
+    Transfer,
+    Undecided,
+    body,
+    decode,
+    encode,
+)
+from tidewater.receipt import Accepted, Deployed, Opened, Overdraft, Rejected
+from tidewater.transaction import Deploy, Open, Send
+
+HERE = Path(__file__).parents[1]
+EXAMPLE_CONTRACT = 10
+
+
+def test_the_readmes_example_runs(network: Network) -> None:
+    example = HERE / "example.py"
+    assert example.read_text() in (HERE / "README.md").read_text()
+    command = [sys.executable, "-u", str(example), network.url]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as python:
+        assert python.stdout
+        outcome, contents, followed = islice(python.stdout, 3)
+        python.terminate()
+    assert "refused=None" in outcome and "amount=250" in contents and "applied" in followed
+
+
+def test_a_transaction_sent_twice_pays_once(client: Client, alice: Account) -> None:
+    transaction = client.sign(alice, Send((Order(1, 2, None, Transfer(1, 70)),)))
+    before = client.reported_balances(1, 2)[1]
+    verdict = client.submit(transaction)
+    assert isinstance(verdict, Accepted) and client.submit(transaction) == verdict
+    later = client.send(alice, 1, 2, Notice(b"behind any second payment"))
+    assert later.sequence == verdict.spans[0].sequences.end
+    assert client.wait(later).refused is None
+    assert client.reported_balances(1, 2)[1] == before + 70
+    assert client.reported_status(later)["stage"] == "applied"
+
+
+def test_a_gateway_keeps_taking_transactions(client: Client, alice: Account) -> None:
+    sent = [client.send(alice, 1, 2, Notice(b"")).sequence for _ in range(40)]
+    assert sent == list(range(sent[0], sent[0] + 40))
+
+
+def test_a_transfer_to_nobody_comes_back(client: Client, alice: Account) -> None:
+    outcome = client.wait(client.send(alice, 1, 10**9, Transfer(0, 5)))
+    assert outcome.refused == "UnknownRecipient" and outcome.refund
+    assert client.wait(outcome.refund).refused is None
+    assert client.read(outcome.refund).content == body.Refund(outcome.message.sequence, 0, 5)
+
+
+def test_a_contract_replies(client: Client, alice: Account) -> None:
+    outcome = client.wait(client.send(alice, 1, EXAMPLE_CONTRACT, Call(1_000_000, b"\2")))
+    assert outcome.reply
+    reply = client.read(outcome.reply).content
+    assert isinstance(reply, body.Reply) and reply.of == outcome.message.sequence
+
+
+def test_an_overdraft_is_provably_not_sent(client: Client, alice: Account) -> None:
+    with pytest.raises(NotSent) as raised:
+        client.send(alice, 1, 2, Transfer(3, 2**63))
+    assert raised.value.verdict == Rejected(Overdraft(3, client.reported_balances(0, 1)[3]))
+
+
+def test_a_strangers_key_is_turned_away_without_proof(client: Client) -> None:
+    with pytest.raises(Undecided, match="turned-away"):
+        client.send(Account(0, 1, Key.generate()), 1, 2, Transfer(0, 1))
+
+
+def test_a_contract_is_deployed(client: Client, alice: Account) -> None:
+    sections = "010401600000 03020100 0503010001 071302066d656d6f727902000668616e646c650000"
+    idle = bytes.fromhex(f"0061736d01000000 {sections} 0a040102000b")
+    assert isinstance(client.submit(client.sign(alice, Deploy(idle))), Deployed)
+
+
+def test_a_key_made_here_works_in_the_command_line(
+    network: Network, client: Client, alice: Account
+) -> None:
+    key = Key.generate()
+    key.save(network.folder / "new.key")
+    with pytest.raises(FileExistsError):
+        Key.generate().save(network.folder / "new.key")
+    opened = client.submit(client.sign(alice, Open(key.public)))
+    assert isinstance(opened, Opened)
+    sent = network.command(
+        f"send notice --from 0/{opened.account} --key new.key --to 1/2 --text hi"
+    )
+    assert client.wait(MessageId.parse(sent["message"])).refused is None
+
+
+def test_following_gives_each_outcome_once_from_the_middle_of_a_receipt(
+    client: Client, alice: Account
+) -> None:
+    orders = tuple(Order(1, 2, 1 if n == 7 else None, Notice(b"")) for n in range(20))
+    verdict = client.submit(client.sign(alice, Send(orders)))
+    assert isinstance(verdict, Accepted)
+    first = verdict.spans[0].sequences.start
+    client.send(alice, 1, 2, Notice(b"in a later block"))
+    found = [
+        (o.message.sequence - first, o.refused) for o in islice(client.follow(0, 1, first + 5), 16)
+    ]
+    assert found == [(n, "Expired" if n == 7 else None) for n in range(5, 21)]
+
+
+def test_an_honest_network_has_no_convictions(client: Client) -> None:
+    assert list(client.convictions()) == []
+
+
+def test_both_verifiers_accept_a_proof_that_crosses_a_handover(
+    network: Network, client: Client, alice: Account
+) -> None:
+    network.command("committee propose next.toml --remove validator/4")
+    for seat in range(4):
+        network.command(
+            f"committee approve next.toml --key hosts/local/keys/validator-{seat}.vote.key"
+        )
+    message = client.send(alice, 1, 2, Notice(b"after the handover"))
+    client.wait(message)
+
+    network.command(f"proof {message} --out theirs.proof")
+    proof = decode(MessageProof, (network.folder / "theirs.proof").read_bytes())
+    assert len(proof.handovers) == 1
+    assert decode(body.Body, proof.verify(client.genesis).body).content == body.Notice(
+        b"after the handover"
+    )
+
+    (network.folder / "ours.proof").write_bytes(encode(client.proof(message)))
+    assert network.command("verify ours.proof")["network"] == client.genesis.network.hex()
