@@ -230,9 +230,18 @@ def header_bytes(h):
     return fixed + optional(h.next) + lanes_bytes(h) + bytes([h.cut])
 
 
+def certificate_bytes(certificate):
+    return checkpoint_bytes(certificate.checkpoint) + blob(certificate.bitmap) + certificate.signature
+
+
 def delivery_submission(certificate, e):
-    signed = checkpoint_bytes(certificate.checkpoint) + blob(certificate.bitmap) + certificate.signature
-    return b"\0" + signed + pack(">HHQ", *e[:3]) + blob(e.packed) + listed(e.left) + listed(e.right)
+    excerpt = pack(">HHQ", *e[:3]) + blob(e.packed) + listed(e.left) + listed(e.right)
+    return b"\0" + certificate_bytes(certificate) + excerpt
+
+
+def same_height_submission(first, second):
+    """Evidence against the committee of genesis."""
+    return b"\3\1" + certificate_bytes(first) + b"\1" + certificate_bytes(second) + b"\0" + listed([])
 
 
 def addressed(order):

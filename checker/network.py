@@ -124,6 +124,14 @@ class Network:
         self.record("fault", "wipe", (name,))
         shutil.rmtree(self.host / "data" / stem(name))
 
+    def back_up(self, name):
+        self.kill(name)
+        shutil.copytree(self.host / "data" / stem(name), self.host / "data/backup")
+
+    def restore(self, name):
+        self.wipe(name)
+        (self.host / "data/backup").rename(self.host / "data" / stem(name))
+
     def note_deaths(self):
         for name, process in self.processes.items():
             if process.poll() is not None:

@@ -6,8 +6,8 @@ from contextlib import contextmanager
 
 from . import forgery
 from .actors.courier import cursor_at, offer
-from .formats import checkpoint_bytes, read
-from .trust import quorum, tolerated
+from .formats import checkpoint_bytes, checkpoint_of, read, same_height_submission
+from .trust import committee_digest, quorum, tolerated
 
 Size = namedtuple("Size", "ledgers validators accounts load errands beat deadline timed")
 FULL = Size(ledgers=6, validators=40, accounts=2_000_000, load=20_000, errands=25, beat=1, deadline=115, timed=True)
@@ -62,13 +62,18 @@ class Liars(Play):
         net.actor("courier", "courier", net.folder, len(self.faulty))
         others = [f"ledger/{ledger}/1" for ledger in range(3, self.size.ledgers)]
         await self.beats(8)
-        await self.lasting(5, net.kill, net.start, "ledger/0/1", "ledger/1/1", *others)
+        await asyncio.gather(
+            self.lasting(5, net.back_up, net.start, "ledger/0/1"),
+            self.lasting(5, net.kill, net.start, "ledger/1/1", *others),
+        )
         await self.beats(4)
         await asyncio.gather(
             self.cut_off(7, "ledger/0/1"), self.lasting(7, net.pause, net.resume, "ledger/1/1", *others)
         )
         await self.beats(3)
-        await self.lasting(2, net.wipe, net.start, "ledger/1/1")
+        await asyncio.gather(
+            self.lasting(2, net.restore, net.start, "ledger/0/1"), self.lasting(2, net.wipe, net.start, "ledger/1/1")
+        )
         await self.beats(6)
         with self.excusing():
             # With no honest relayer to beat it, the courier's tricks reach the cursor.
@@ -138,6 +143,7 @@ class Fork(Play):
             await self.beats(5)
             with self.excusing():
                 await self.recover(net.validators[:traitors])
+        await self.haunt(keys, source=2, destination=0)
         await self.beats(8)
 
     async def frozen(self, ledger):
@@ -161,6 +167,19 @@ class Fork(Play):
             await asyncio.sleep(0.5)
             if ahead and (await cursor_at(links[0], source) or 0) >= cursor + count:
                 return
+
+    async def haunt(self, keys, source, destination):
+        """The replaced committee tries to deliver, in its own epoch and in the new one, and to freeze a lane anew."""
+        present, seats = checkpoint_of(await self.customers.header(source)), self.size.validators
+        past = present._replace(epoch=0, committee=committee_digest(self.network.genesis.committee))
+        for link in self.customers.links[destination]:
+            for checkpoint in (past, past._replace(epoch=present.epoch), present):
+                cursor = await cursor_at(link, source) or 0
+                false, excerpt = forgery.invent(checkpoint, destination, cursor, self.size.load // 4 + 50)
+                certificate = forgery.certify(false, keys, len(keys), seats)
+                await offer(link.peer, self.network.record, "replaced committee", certificate, excerpt)
+            twins = (forgery.certify(c, keys, len(keys), seats) for c in (past, past._replace(block=bytes(32))))
+            await link.ask("Relay", submission=same_height_submission(*twins))
 
     async def recover(self, traitors):
         net, plan = self.network, self.network.folder / "plan.toml"

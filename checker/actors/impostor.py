@@ -22,7 +22,7 @@ from grpclib.server import Server
 
 from .. import forgery, genesis
 from ..api import METHODS, Link, pb
-from ..formats import blob, checkpoint_bytes, checkpoint_of, header_bytes, listed, read, tagged
+from ..formats import certificate_bytes, checkpoint_bytes, checkpoint_of, header_bytes, listed, read, tagged
 from ..record import Recorder
 from ..trust import quorum
 
@@ -87,9 +87,9 @@ async def main(folder, names):
             header = read("finality", reply.finality).header
             true, destination = checkpoint_of(header), (header.ledger + 1) % len(network.ledgers)
             false, _ = forgery.invent(true, destination, true.outbound[destination].size, 1)
-            _, bitmap, signature = forgery.certify(false, keys, quorum(seats), seats)
+            padded = certificate_bytes(forgery.certify(false, keys, quorum(seats), seats))
             for validator in validators:
-                validator.as_validator(true, false, checkpoint_bytes(false) + blob(bitmap) + signature)
+                validator.as_validator(true, false, padded)
             for replica in replicas:
                 if replica.peer.name.startswith(f"ledger/{header.ledger}/"):
                     replica.as_replica(header, false)

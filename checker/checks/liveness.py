@@ -33,7 +33,7 @@ def excuses(history, source, destination):
 
 
 def waits(history):
-    """Triples of a wait with excuses, the same without, and how many messages waited so long."""
+    """A wait with excuses, the same without, how many messages waited so long, and since when."""
     final = [times(history, ledger, 1) for ledger in history.ledgers]
     stored = [times(history, ledger, 2) for ledger in history.ledgers]
     for source, destination in history.lanes:
@@ -47,7 +47,7 @@ def waits(history):
                 height = bisect_right(sizes, start)
                 began, count = final[source][height], min(end, sizes[height]) - start
                 wait = inf if applied == inf else max(0, applied - began)
-                yield wait - sum(max(0, min(b, applied) - max(a, began)) for a, b in excused), wait, count
+                yield wait - sum(max(0, min(b, applied) - max(a, began)) for a, b in excused), wait, count, began
                 start += count
 
 
@@ -61,11 +61,11 @@ def percentile(weighted, share):
 
 def messages_arrive_within_ten_seconds(history, tally):
     measured = list(waits(history))
-    median, p99, worst = (percentile([(w, count) for w, _, count in measured], share) for share in (0.5, 0.99, 1))
-    unexcused = percentile([(wait, count) for _, wait, count in measured], 0.99)
-    tally.figures = (
-        f"p50 {median:.2f} s, p99 {p99:.2f} s, worst {worst:.1f} s; clock never stopped, p99 {unexcused:.1f} s"
-    )
+    median, p99, worst = (percentile([(w, count) for w, _, count, _ in measured], share) for share in (0.5, 0.99, 1))
+    unexcused = percentile([(wait, count) for _, wait, count, _ in measured], 0.99)
+    second = max(measured)[-1] - history.scenes.get("playing", 0) if measured else 0
+    tally.figures = f"p50 {median:.2f} s, p99 {p99:.2f} s, worst {worst:.1f} s in second {second:.0f}"
+    tally.figures += f"; with no stops, p99 {unexcused:.1f} s"
     _, timed, _ = history.notes["began"][0]
     tally.expect(p99 <= LIMIT_S or not timed, f"the 99th percentile is {p99:.1f} s")
 
