@@ -110,6 +110,7 @@ impl Encode for PublicKey {
 
 impl Decode for PublicKey {
     fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+        reader.allow_key()?;
         let bytes: [u8; 48] = reader.read()?;
         let point = min_pk::PublicKey::key_validate(&bytes);
         point.map(|point| Self { point, bytes }).map_err(|_| Malformed::Invalid("BLS key"))

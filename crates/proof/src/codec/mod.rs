@@ -27,6 +27,9 @@ pub enum Malformed {
     /// A choice has no alternative with this number.
     #[error("unknown tag {0}")]
     UnknownTag(u8),
+    /// It holds more BLS keys than the reader has time for.
+    #[error("too many keys")]
+    TooManyKeys,
     /// The named value breaks one of its own rules.
     #[error("invalid {0}")]
     Invalid(&'static str),
@@ -52,7 +55,13 @@ pub trait Decode: Sized {
 
     /// Reads one value that fills `bytes` exactly.
     fn from_bytes(bytes: Bytes) -> Result<Self, Malformed> {
-        let mut reader = Reader::new(bytes);
+        Self::with_keys_up_to(usize::MAX, bytes)
+    }
+
+    /// The same, but gives up after so many BLS keys. Each takes as long to check as 50 KB to hash,
+    /// and nothing else is slow to decode.
+    fn with_keys_up_to(keys: usize, bytes: Bytes) -> Result<Self, Malformed> {
+        let mut reader = Reader { keys, ..Reader::new(bytes) };
         let value = Self::decode(&mut reader)?;
         reader.finish().map(|()| value)
     }
@@ -63,12 +72,18 @@ pub trait Decode: Sized {
 pub struct Reader {
     bytes: Bytes,
     position: usize,
+    /// How many more BLS keys may be read.
+    keys: usize,
 }
 
 impl Reader {
     /// Starts at the first byte.
     pub fn new(bytes: Bytes) -> Self {
-        Self { bytes, position: 0 }
+        Self { bytes, position: 0, keys: usize::MAX }
+    }
+
+    pub(crate) fn allow_key(&mut self) -> Result<(), Malformed> {
+        self.keys.checked_sub(1).map(|left| self.keys = left).ok_or(Malformed::TooManyKeys)
     }
 
     /// How many bytes have been read.

@@ -68,3 +68,10 @@ proptest! {
         prop_assert_eq!(id.leaf_hash(&body), leaf_hash(&[&id.to_bytes()[..], &body].concat()));
     }
 }
+
+#[test]
+fn a_reader_checks_no_more_keys_than_it_has_time_for() {
+    let bytes = vec![testing::committee(0..4); 2].to_bytes();
+    assert!(Vec::<Committee>::with_keys_up_to(8, bytes.clone()).is_ok());
+    assert_eq!(Vec::<Committee>::with_keys_up_to(7, bytes), Err(Malformed::TooManyKeys));
+}
