@@ -139,6 +139,12 @@ impl Network {
         if description.parameters.assets == 0 {
             return Err(NetworkError::Invalid("there must be an asset".into()));
         }
+        let accounts: u128 = description.ledgers.iter().map(|it| u128::from(it.accounts)).sum();
+        if accounts.saturating_mul(description.parameters.opening_balance.into()) > u64::MAX.into()
+        {
+            let why = "all of an asset must fit in one balance, or a refund could be lost";
+            return Err(NetworkError::Invalid(format!("{why}: lower `opening_balance`")));
+        }
         let invalid = |refusal: Refusal| NetworkError::Invalid(refusal.to_string());
         let committee = Committee::new(description.validators.clone()).map_err(invalid)?;
         let genesis = Genesis {

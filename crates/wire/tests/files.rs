@@ -80,3 +80,11 @@ fn a_name_reads_back_as_it_is_written() {
         assert!(text.parse::<NodeName>().is_err());
     }
 }
+
+#[test]
+fn no_network_has_more_of_an_asset_than_one_balance_can_hold() {
+    let mut description = description();
+    description.ledgers[0].accounts = 2;
+    description.parameters.opening_balance = 1 << 63;
+    assert!(matches!(Network::new(description), Err(NetworkError::Invalid(_))));
+}
