@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_books::Block;
-use tidewater_proof::{Decode, Digest, Height};
+use tidewater_proof::{Decode, Digest, Height, Malformed};
 use tidewater_store::transfer;
 use tokio::sync::{Semaphore, mpsc};
 
@@ -18,13 +18,15 @@ use crate::engine::{Channel, Decision, Seats, View};
 use crate::frame::{Answer, Frame, Outline, Question, Status};
 use crate::node::Node;
 use crate::order::Arrival;
-use crate::pool::Origin;
+use crate::pool::{Origin, limit};
 use crate::seal;
 
 /// How many threads one peer may keep busy.
 const CHORES: usize = 6;
 const FILL_PAUSE: Duration = Duration::from_millis(2);
 const FILL_TRIES: usize = 20;
+
+type Decoded = Result<Frame, Malformed>;
 
 pub struct Router {
     node: Arc<Node>,
@@ -46,13 +48,39 @@ impl Router {
     }
 
     pub async fn run(mut self, mut inbox: mpsc::Receiver<(u16, Bytes)>) {
-        while let Some((peer, bytes)) = inbox.recv().await {
-            match Frame::from_bytes(bytes) {
-                Ok(frame) if self.chores.contains_key(&peer) => self.route(peer, frame),
-                Ok(_) => {}
+        let (decoded, mut slow) = mpsc::channel(CHORES);
+        loop {
+            let (peer, frame) = tokio::select! {
+                biased;
+                Some(arrival) = slow.recv() => arrival,
+                arrival = inbox.recv() => {
+                    let Some((peer, bytes)) = arrival else { return };
+                    let Some(frame) = self.decode(peer, bytes, &decoded) else { continue };
+                    (peer, frame)
+                }
+            };
+            match frame {
+                Ok(frame) => self.route(peer, frame),
                 Err(error) => tracing::debug!(peer, %error, "a peer sent a malformed frame"),
             }
         }
+    }
+
+    /// Keys are slow to decode, so a frame that has any comes `later`, and holds up no other.
+    fn decode(
+        &self,
+        peer: u16,
+        bytes: Bytes,
+        later: &mpsc::Sender<(u16, Decoded)>,
+    ) -> Option<Decoded> {
+        self.chores.get(&peer)?;
+        let quick = Frame::with_keys_up_to(0, bytes.clone());
+        if !matches!(quick, Err(Malformed::TooManyKeys)) {
+            return Some(quick);
+        }
+        let later = later.clone();
+        self.chore(peer, move |_| drop(later.try_send((peer, Frame::from_bytes(bytes)))));
+        None
     }
 
     fn route(&mut self, peer: u16, frame: Frame) {
@@ -171,6 +199,9 @@ impl Router {
 }
 
 fn offer(node: &Node, orderer: &mpsc::Sender<Arrival>, peer: u16, block: Block) {
+    if !limit::fits(&block) {
+        return tracing::debug!(peer, "a peer sent a block that is too large");
+    }
     match Candidate::new(node, block) {
         Ok(candidate) => drop(orderer.try_send(Arrival::Offered(peer, Arc::new(candidate)))),
         Err(refusal) => tracing::debug!(peer, %refusal, "a peer sent a false block"),

@@ -10,12 +10,14 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_proof::{
-    Certified, Checkpoint, Clash, Committee, Digest, Epoch, Evidence, Height, LedgerId, Submission,
+    Certified, Checkpoint, Clash, Committee, Digest, Encode, Epoch, Evidence, Height, LedgerId,
+    Submission,
 };
 use tokio::sync::Notify;
 
 use crate::candidate::Cached;
 use crate::node::Node;
+use crate::pool::limit;
 
 const REMEMBERED: usize = 4096;
 const OFFER_AGAIN: Duration = Duration::from_millis(200);
@@ -106,7 +108,8 @@ fn accuse(node: &Node, a: &Certified, b: &Certified) -> Option<Evidence> {
     let trust = node.books.read().trust().clone();
     let handovers = trust.light_client(a.checkpoint().source)?.handovers();
     let (evidence, _) = Evidence::find(node.genesis(), a, b, handovers, &[])?;
-    let wanted =
-        trust.wants(&Submission::Evidence(evidence.clone()), &mut Cached(&node.certificates));
-    (wanted == Ok(true)).then_some(evidence)
+    let submission = Submission::Evidence(evidence.clone());
+    let fits = submission.to_bytes().len() <= limit::RARE_SIZE;
+    (fits && trust.wants(&submission, &mut Cached(&node.certificates)) == Ok(true))
+        .then_some(evidence)
 }

@@ -13,7 +13,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_books::Item;
 use tidewater_proof::{Digest, Final, Height};
 use tokio::sync::mpsc;
 
@@ -266,10 +265,7 @@ impl<R: Runtime> Orderer<R> {
             return None;
         };
         let block = &candidate.block;
-        let submissions = block.items.iter().filter(|item| matches!(item, Item::Submission(_)));
-        let fits = block.items.len() <= limit::ITEMS
-            && submissions.count() <= limit::SUBMISSIONS
-            && block.greetings.len() <= self.node.peers.others().count();
+        let fits = limit::fits(block) && block.greetings.len() <= self.node.peers.others().count();
         if !(fits && block.view == view && self.branch(parent)?.end.is_parent_of(block)) {
             return Some(false);
         }

@@ -4,6 +4,7 @@
 //! An item leaves when a block that holds it has been executed, or when it is of no more use.
 
 mod lane;
+pub mod limit;
 mod transactions;
 
 use std::collections::{BTreeMap, HashSet};
@@ -17,20 +18,6 @@ use tidewater_proof::{
 
 pub use lane::{Lane, Room};
 pub use transactions::{Origin, Transactions};
-
-/// What one block may hold. A replica does not vote for a larger one.
-pub mod limit {
-    /// Transactions and submissions together.
-    pub const ITEMS: usize = 8192;
-    /// Submissions: each may cost a signature check of a millisecond or more.
-    pub const SUBMISSIONS: usize = 96;
-    /// Bytes of transactions, which the first may exceed.
-    pub const TRANSACTION_BYTES: usize = 4 << 20;
-    /// Bytes of delivered messages, which each lane's first delivery may exceed.
-    pub const DELIVERY_BYTES: usize = 12 << 20;
-}
-
-const MAX_RARE: usize = 32;
 
 pub struct Pool {
     executed: Height,
@@ -84,7 +71,7 @@ impl Pool {
         let is_held = self.holds_twin_of(&submission);
         let item = Item::from(submission);
         let is_held = is_held || self.rare.iter().any(|held| held.id() == item.id());
-        let has_room = self.rare.len() < MAX_RARE;
+        let has_room = self.rare.len() < limit::RARE;
         if !is_held && has_room {
             self.rare.push(item);
         }
@@ -107,8 +94,9 @@ impl Pool {
     pub fn select_submissions(&self, pending: &[Arc<Block>]) -> Vec<Item> {
         let pending_items = || pending.iter().flat_map(|block| &block.items);
         let acknowledgements = self.acknowledgements.values().map(|(_, item)| item);
-        let waiting = self.rare.iter().chain(acknowledgements);
-        let others = waiting.filter(|&item| pending_items().all(|taken| taken != item));
+        let is_free = |item: &&Item| pending_items().all(|taken| taken != *item);
+        let rare = limit::rare_prefix(self.rare.iter().filter(is_free));
+        let others = rare.chain(acknowledgements.filter(is_free));
         let mut items: Vec<Item> = others.take(limit::SUBMISSIONS / 2).cloned().collect();
 
         let mut cursors: Vec<Sequence> = self.lanes.iter().map(Lane::cursor).collect();
