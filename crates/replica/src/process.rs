@@ -155,7 +155,8 @@ impl<'a> Process<'a> {
         options.retention_ms = config.retention_s.saturating_mul(1000);
         let store = Store::open(disk.clone(), options)?;
         let votes = config.data.join("engine");
-        let journal = Journal::open(&Folder::open(&votes)?).map_err(|e| Failure::File(votes, e))?;
+        let journal =
+            Journal::open(&Folder::open(&votes)?).map_err(|e| Failure::File(votes.clone(), e))?;
         let dialer = Dialer::new(key).through(config.proxy.clone());
         let (mesh, inbox, peer_service) = Mesh::start(&dialer, contacts, me);
         let (charter, links, timings) = (charter.clone(), front.links(mesh), timings(config)?);
@@ -168,7 +169,7 @@ impl<'a> Process<'a> {
             inbox,
             timings,
         };
-        let (replica, failure) = Replica::start(Host::new(journal), setup)?;
+        let (replica, failure) = Replica::start(Host::new(journal.clone()), setup)?;
 
         if let Some(listener) = watched {
             let metrics = Metrics::new();
@@ -180,7 +181,10 @@ impl<'a> Process<'a> {
             let (routes, known) = (routes.add_service(peer_service), move |k: &_| network.knows(k));
             tidewater_wire::serve(listener, &key, routes, Limits::default(), known).await;
         });
-        Err(failure.await)
+        Err(tokio::select! {
+            failure = failure => failure,
+            cause = journal.failure() => Failure::File(votes, cause),
+        })
     }
 }
 

@@ -13,6 +13,7 @@ use commonware_runtime::{Error, Handle, IoBufMut, IoBufs, IoBufsMut, ReadOptions
 use parking_lot::Mutex;
 use tidewater_proof::{Decode, Encode};
 use tidewater_store::Disk;
+use tokio::sync::watch;
 
 use super::log::Log;
 
@@ -31,6 +32,7 @@ struct Blobs {
 pub struct Journal {
     blobs: Arc<Mutex<Blobs>>,
     log: Arc<Mutex<Log>>,
+    failure: watch::Sender<Option<Arc<io::Error>>>,
 }
 
 impl Journal {
@@ -46,10 +48,18 @@ impl Journal {
                 None => blobs.contents.remove(&key),
             };
         }
-        let journal = Self { blobs: Arc::new(Mutex::new(blobs)), log: Arc::new(Mutex::new(log)) };
+        let (blobs, log) = (Arc::new(Mutex::new(blobs)), Arc::new(Mutex::new(log)));
+        let journal = Self { blobs, log, failure: watch::Sender::default() };
         // What a killed process wrote may be readable and yet not durable.
         journal.sync()?;
         Ok(journal)
+    }
+
+    /// Waits for a sync to fail. The engine would panic at that, so it is left waiting instead.
+    pub async fn failure(&self) -> io::Error {
+        let mut failure = self.failure.subscribe();
+        let cause = failure.wait_for(Option::is_some).await.ok().and_then(|cause| cause.clone());
+        cause.map_or_else(|| io::ErrorKind::Other.into(), io::Error::other)
     }
 
     pub fn blob(&self, partition: &str, name: &[u8]) -> (Blob, u64) {
@@ -71,6 +81,10 @@ impl Journal {
 
     fn sync(&self) -> io::Result<()> {
         let mut log = self.log.lock();
+        // A later record would lack the changes of the one that failed.
+        if let Some(cause) = self.failure.borrow().clone() {
+            return Err(io::Error::other(cause));
+        }
         let record = {
             let Blobs { contents, changed } = &mut *self.blobs.lock();
             let mut keys = std::mem::take(changed);
@@ -80,7 +94,10 @@ impl Journal {
             let content = |key: &Key| contents.get(key).map(|bytes| Bytes::copy_from_slice(bytes));
             keys.iter().map(|key| (key.clone(), content(key))).collect::<Changes>().to_bytes()
         };
-        log.append(&record)
+        log.append(&record).map_err(Arc::new).map_err(|cause| {
+            self.failure.send_replace(Some(cause.clone()));
+            io::Error::other(cause)
+        })
     }
 }
 
@@ -141,7 +158,12 @@ impl commonware_runtime::Blob for Blob {
     async fn start_sync(&self) -> Handle<()> {
         let journal = self.journal.clone();
         let synced = tokio::task::spawn_blocking(move || journal.sync());
-        Handle::from_future(async { Ok(synced.await.map_err(|_| Error::Closed)??) })
+        Handle::from_future(async {
+            match synced.await {
+                Ok(Ok(())) => Ok(()),
+                _ => std::future::pending().await,
+            }
+        })
     }
 }
 

@@ -1,0 +1,92 @@
+//! A replica whose disk is damaged or full, as a real process. Afterwards the ledger must get by on it.
+#![allow(clippy::unwrap_used)]
+
+mod rig;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use rig::{Desk, OPENING, PATIENTLY, SMALL, Up};
+use tidewater_deploy::{Host, Site};
+use tidewater_wire::NodeName;
+
+const VICTIM: &str = "ledger/0/0";
+
+fn victim() -> NodeName {
+    VICTIM.parse().unwrap()
+}
+
+fn pay(desk: &Desk) {
+    desk.run(&format!("send transfer --from 0/1 --to 1/1 --amount 1 --wait {PATIENTLY}"));
+}
+
+/// A network that has carried three payments, with the victim stopped.
+fn prepare(desk: &Desk) -> (Up, Host) {
+    let up = desk.up(SMALL);
+    (0..3).for_each(|_| pay(desk));
+    desk.run(&format!("nodes stop {VICTIM}"));
+    (up, Site::open(desk.path(".tidewater")).unwrap().local().unwrap())
+}
+
+/// Starts the victim and then stops another, so that nothing is final without the victim's vote.
+fn rely_on_the_victim(desk: &Desk) {
+    desk.run(&format!("nodes start {VICTIM}"));
+    pay(desk);
+    desk.run("nodes stop ledger/0/1");
+    pay(desk);
+    desk.awaits("balance 0/1", "/balances/0", OPENING - 5);
+    desk.awaits("balance 1/1", "/balances/0", OPENING + 5);
+}
+
+fn files(folder: &Path) -> impl Iterator<Item = PathBuf> {
+    fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path())
+}
+
+/// Flips a bit in every 500 bytes of each file, from the `first` on.
+fn damage(folder: &Path, first: usize) {
+    for file in files(folder) {
+        let mut bytes = fs::read(&file).unwrap();
+        bytes.iter_mut().skip(first).step_by(500).for_each(|byte| *byte ^= 1);
+        fs::write(file, bytes).unwrap();
+    }
+}
+
+#[test]
+fn a_corrupt_store_is_set_aside_and_taken_from_the_peers() {
+    let desk = Desk::new();
+    let (_up, host) = prepare(&desk);
+    damage(&host.data(victim()).join("store"), 20);
+    rely_on_the_victim(&desk);
+    assert!(fs::read_to_string(host.log(victim())).unwrap().contains("is corrupt"));
+}
+
+#[test]
+fn a_corrupt_journal_of_votes_is_treated_as_a_lost_one() {
+    // From the start, so that nothing is left, and from further on, so that it is an older one.
+    for first in [20, 20_000] {
+        let desk = Desk::new();
+        let (_up, host) = prepare(&desk);
+        damage(&host.data(victim()).join("engine"), first);
+        rely_on_the_victim(&desk);
+    }
+}
+
+#[test]
+fn a_replica_that_cannot_write_stops_says_why_and_returns_when_there_is_room() {
+    let desk = Desk::new();
+    let (_up, host) = prepare(&desk);
+    // A limit on the size of files is the full disk that needs no privileges.
+    for blocks in [1, 1024] {
+        let script =
+            format!("trap '' XFSZ; ulimit -f {blocks}; exec \"$0\" replica --config \"$1\"");
+        let mut replica = Command::new("sh");
+        replica.args(["-c", &script, env!("CARGO_BIN_EXE_tidewater")]).arg(host.config(victim()));
+        let ended = replica.output().unwrap();
+        let said = String::from_utf8_lossy(&ended.stderr);
+        let last = said.lines().last().unwrap_or_default();
+        assert!(ended.status.code() == Some(1) && last.contains("File too large"), "{said}");
+        assert!(!said.contains("panicked"), "{said}");
+    }
+    rely_on_the_victim(&desk);
+}
