@@ -139,7 +139,7 @@ impl Roster {
         }
     }
 
-    fn committees(&self) -> impl Iterator<Item = &Committee> {
+    pub(crate) fn committees(&self) -> impl Iterator<Item = &Committee> {
         [&self.genesis.committee].into_iter().chain(self.endings.iter().map(Ending::next))
     }
 

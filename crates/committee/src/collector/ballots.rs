@@ -15,7 +15,8 @@ pub(super) type Ballot = (Height, Digest);
 
 #[derive(Debug, Default)]
 pub(super) struct Ballots {
-    votes: BTreeMap<Ballot, BTreeMap<Seat, Vote>>,
+    /// Boxed, since a map takes room for eleven, and a flooder's ballots hold one each.
+    votes: BTreeMap<Ballot, BTreeMap<Seat, Box<Vote>>>,
     /// The ballots that each seat voted in, oldest arrival first.
     shelves: BTreeMap<Seat, VecDeque<Ballot>>,
 }
@@ -28,7 +29,7 @@ impl Ballots {
         if self.vote(ballot, seat).is_some() || self.cast_by(seat, ballot.0).count() >= 2 {
             return None;
         }
-        self.votes.entry(ballot).or_default().insert(seat, vote);
+        self.votes.entry(ballot).or_default().insert(seat, Box::new(vote));
         let shelf = self.shelves.entry(seat).or_default();
         shelf.push_back(ballot);
         if let Some(&oldest) = shelf.front().filter(|_| shelf.len() > SHELF) {
@@ -50,11 +51,11 @@ impl Ballots {
     }
 
     pub fn vote(&self, ballot: Ballot, seat: Seat) -> Option<&Vote> {
-        self.votes.get(&ballot)?.get(&seat)
+        self.votes.get(&ballot)?.get(&seat).map(Box::as_ref)
     }
 
     pub fn votes(&self, ballot: Ballot) -> impl Iterator<Item = &Vote> {
-        self.votes.get(&ballot).into_iter().flat_map(BTreeMap::values)
+        self.votes.get(&ballot).into_iter().flat_map(BTreeMap::values).map(Box::as_ref)
     }
 
     pub fn size(&self, ballot: Ballot) -> usize {

@@ -137,7 +137,7 @@ impl Desk {
             let collector = || Collector::new(&self.genesis, source, epoch, committee.clone());
             self.collectors.entry(epoch).or_insert_with(collector);
         }
-        self.links.need(source, self.roster.serving().flat_map(|(_, it)| it.members()));
+        self.links.need(&self.roster);
         if self.roster.epoch() > known {
             self.hints.clear();
             std::mem::take(&mut self.early)

@@ -240,3 +240,41 @@ async fn a_vote_against_finality_becomes_evidence_that_outlives_a_restart_and_re
     let conviction = site.ledgers[1].evidence.lock()[0].verify(&site.genesis).unwrap();
     assert!(conviction.guilty().iter().map(|culprit| culprit.seat).eq([Seat(3)]));
 }
+
+#[tokio::test]
+async fn a_stranger_who_asks_for_certificates_makes_no_validator_collect() {
+    let site = Site::new();
+    let _all = site.start([0, 1, 2, 3]);
+    let mut streams = Vec::new();
+    until(async || {
+        streams.extend(site.client(3).certificates(pb::CertificatesRequest::default()).await);
+        !streams.is_empty()
+    })
+    .await;
+    let certified = async |number| {
+        let status = site.client(number).status(pb::ValidatorStatusRequest {}).await;
+        status.map_or(0, |status| status.get_ref().sources[0].certified)
+    };
+    for _ in 0..3 {
+        let tip = site.send(1);
+        until(async || certified(0).await == tip.height.0).await;
+    }
+    assert_eq!(certified(3).await, 0);
+}
+
+/// The ordering ledger has moved on, so only the other still needs validators 4 to 7.
+#[tokio::test]
+async fn a_relayer_that_alters_a_handovers_addresses_hides_no_validator() {
+    let site = Site::new();
+    let [ordering, other] = &site.ledgers;
+    let committee = |members: &[Member]| Committee::new(members.to_vec()).unwrap();
+    let hidden =
+        site.members[4..].iter().map(|it| Member { address: "127.0.0.1:1".into(), ..it.clone() });
+    let _all = site.start([0, 1, 2, 3, 4, 5, 6, 7]);
+    ordering.grow(|history| history.hand_over(committee(&site.members[4..])));
+    ordering.grow(|history| history.hand_over(committee(&site.members[..4])));
+    until(async || ordering.handovers.lock().len() == 2).await;
+    let mut follower = site.follow();
+    other.grow(|history| history.hand_over(committee(&hidden.collect::<Vec<_>>())));
+    await_certificate(&mut follower, &other.grow(|history| history.send("a"))).await;
+}
