@@ -51,6 +51,15 @@ pub enum Entry {
         /// The ledger from which nothing more is applied.
         source: LedgerId,
     },
+    /// A certificate said that more of the lane to `source` has been applied, so that may be pruned.
+    Acknowledged {
+        /// The ledger that is said to have applied them.
+        source: LedgerId,
+        /// The height of its checkpoint.
+        certified: Height,
+        /// How many messages, in all.
+        count: u64,
+    },
 }
 
 canonical!(enum Entry {
@@ -60,6 +69,7 @@ canonical!(enum Entry {
     3 => Followed { source, epoch },
     4 => Convicted { source, evidence },
     5 => Frozen { source },
+    6 => Acknowledged { source, certified, count },
 });
 
 /// How a transaction ended.

@@ -1,8 +1,10 @@
 //! The stand-in ledger behind the two interfaces that validators and relayers know ledgers by.
 
 mod destination;
+mod hearsay;
 pub mod inbound;
 mod source;
+mod testimony;
 mod uplinks;
 
 use std::{
@@ -34,11 +36,11 @@ pub(crate) struct StandIn {
     replicas: Arc<Replicas>,
     uplinks: OnceLock<Uplinks>,
     /// The digests of evidence that has been verified, so that asking again is cheap.
-    sound: Mutex<HashSet<Digest>>,
+    sound: Arc<Mutex<HashSet<Digest>>>,
 }
 
 impl StandIn {
     pub fn new(replicas: Arc<Replicas>) -> Self {
-        Self { replicas, uplinks: OnceLock::new(), sound: Mutex::default() }
+        Self { replicas, uplinks: OnceLock::new(), sound: Arc::default() }
     }
 }

@@ -40,6 +40,12 @@ impl Certificates {
         let verify = || certificate.verify(committee).inspect(|it| self.witness.see(it, committee));
         verdict.get_or_init(verify).clone()
     }
+
+    /// Whether it verified lately, against the committee that it names. No cryptography.
+    pub fn has_verified(&self, certificate: &Certificate) -> bool {
+        let key = (Digest::of(&certificate.to_bytes()), certificate.checkpoint.committee);
+        self.recent.lock().verdicts.get(&key).and_then(|it| it.get()).is_some_and(Result::is_ok)
+    }
 }
 
 impl Recent {
@@ -53,5 +59,25 @@ impl Recent {
             self.order.push_back(key);
         }
         self.verdicts.entry(key).or_default().clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_proof::LedgerId;
+    use tidewater_proof::testing::{Testnet, certify};
+
+    use super::*;
+
+    #[test]
+    fn after_a_valid_certificate_another_root_at_its_height_is_verified_afresh() {
+        let (network, cache) = (Testnet::new(4, 2), Certificates::default());
+        let committee = &network.genesis.committee;
+        let valid = certify(&network.source(LedgerId(0)).cut().checkpoint(), committee);
+        let mut false_root = valid.clone();
+        false_root.checkpoint.outbound[1].root = Digest::of(b"another");
+        assert!(cache.verify(&valid, committee).is_ok());
+        assert_eq!(cache.verify(&false_root, committee), Err(Refusal::BadSignature));
+        assert!(cache.has_verified(&valid) && !cache.has_verified(&false_root));
     }
 }

@@ -5,11 +5,12 @@
 //! brought something true. Does not promise that what it takes will be in a block.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_books::{Transaction, TurnedAway};
 use tidewater_proof::{Delivery, LedgerId, Refusal, Sequence, Submission};
-use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use crate::Replica;
 use crate::candidate::Cached;
@@ -64,29 +65,36 @@ pub enum Standing {
     Caught,
 }
 
-/// The threads that checking may take.
+/// The threads that checking may take. A turn goes with its work, so hanging up frees none.
 pub struct Turns {
-    transactions: Semaphore,
-    proven: Semaphore,
-    strangers: Semaphore,
-    caught: Semaphore,
+    transactions: Arc<Semaphore>,
+    proven: Arc<Semaphore>,
+    strangers: Arc<Semaphore>,
+    caught: Arc<Semaphore>,
 }
 
 impl Default for Turns {
     fn default() -> Self {
-        let [transactions, proven, strangers, caught] = [4, 8, 1, 1].map(Semaphore::new);
+        let [transactions, proven, strangers, caught] =
+            [4, 8, 1, 1].map(Semaphore::new).map(Arc::new);
         Self { transactions, proven, strangers, caught }
     }
 }
 
 impl Turns {
-    async fn wait(&self, standing: Standing) -> Option<SemaphorePermit<'_>> {
+    async fn wait(
+        &self,
+        standing: Standing,
+        submission: &Submission,
+    ) -> Option<OwnedSemaphorePermit> {
+        // Evidence that is on record costs as much each time, and anybody can replay it.
+        let is_evidence = matches!(submission, Submission::Evidence(_));
         let queue = match standing {
-            Standing::Stranger => &self.strangers,
-            Standing::Proven => &self.proven,
+            Standing::Proven if !is_evidence => &self.proven,
+            Standing::Proven | Standing::Stranger => &self.strangers,
             Standing::Caught => &self.caught,
         };
-        queue.acquire().await.ok()
+        queue.clone().acquire_owned().await.ok()
     }
 }
 
@@ -117,8 +125,8 @@ impl Replica {
         let (verdicts, admitted) = if is_few {
             verify()
         } else {
-            let _turn = self.turns.transactions.acquire().await;
-            self.node.workers.run(verify).await
+            let turn = self.turns.transactions.clone().acquire_owned().await;
+            self.node.workers.run(move || (verify(), turn).0).await
         };
         let mut taken = Vec::new();
         let mut pool = self.node.pool.lock();
@@ -147,9 +155,10 @@ impl Replica {
         if let (Some(known), None) = (self.look_up(&submission), &suspects) {
             return known;
         }
-        let _turn = self.turns.wait(*standing).await;
+        let turn = self.turns.wait(*standing, &submission).await;
         let replica = self.clone();
         let outcome = self.node.workers.run(move || {
+            let _turn = turn;
             // However stale or untimely its cargo, a certificate that contradicts another is checked.
             if let Some((certificate, committee)) = submission.certificate().zip(suspects) {
                 replica.node.certificates.verify(certificate, &committee)?;
@@ -166,7 +175,6 @@ impl Replica {
                 }
             }
             Relayed::Refused(refusal) if !refusal.is_untimely() => {
-                drop(_turn);
                 *standing = Standing::Caught;
                 self.node.workers.sleep(PENALTY).await;
             }
@@ -218,15 +226,16 @@ fn take(node: &Node, submission: Submission) -> Result<Relayed, Refusal> {
 
 fn take_delivery(node: &Node, delivery: Delivery) -> Result<Relayed, Refusal> {
     let committee = node.committee_for(&delivery.certificate.checkpoint)?;
+    // First, since a false certificate could demand the hashing of millions of empty messages.
+    node.certificates.verify(&delivery.certificate, &committee)?;
     let proven = delivery.prove()?;
-    node.certificates.verify(&proven.delivery().certificate, &committee)?;
     let found = proven.delivery().lane();
     let mut pool = node.pool.lock();
     Ok(outcome(pool.lane(found.source).ok_or(Refusal::WrongLane { found })?.hold(proven)))
 }
 
 /// Passes clients' transactions on to the peers, a few milliseconds' worth in each frame.
-pub async fn gossip(node: std::sync::Arc<Node>, mut taken: mpsc::Receiver<Vec<Transaction>>) {
+pub async fn gossip(node: Arc<Node>, mut taken: mpsc::Receiver<Vec<Transaction>>) {
     while let Some(mut transactions) = taken.recv().await {
         let size = |batch: &[Transaction]| batch.iter().map(|t| t.bytes().len()).sum::<usize>();
         let mut bytes = size(&transactions);

@@ -62,6 +62,15 @@ pub enum Reliance {
         /// The lane's head in that checkpoint.
         head: TreeHead,
     },
+    /// It believed that so many of its own messages have been applied, and may prune them.
+    Count {
+        /// The ledger that is said to have applied them.
+        source: LedgerId,
+        /// The height of its checkpoint.
+        certified: Height,
+        /// The count in that checkpoint.
+        count: u64,
+    },
     /// It followed a handover.
     Handover,
 }

@@ -6,6 +6,7 @@
 //! - Answering: [`serve()`], within [`Limits`]; [`Metrics`] for the operator.
 
 mod channel;
+mod codec;
 mod destination;
 mod dialer;
 pub mod keyfile;
@@ -23,6 +24,7 @@ mod tls;
 
 pub use async_trait::async_trait;
 pub use channel::Channel;
+pub use codec::MAX_ITEMS;
 pub use destination::{Destination, Inbound, InboundLane, Relayed, Reliance};
 pub use dialer::{Dialer, Proxy};
 pub use mesh::{Class, MAX_FRAME, Mesh, MeshInlet};
@@ -31,6 +33,6 @@ pub use name::{BadName, Contact, NodeName};
 pub use network::{Description, LedgerInfo, Network, NetworkError, Parameters, ReplicaInfo};
 pub use queue::SendQueue;
 pub use resume::{REOPEN, Resumed, resume};
-pub use serve::{Caller, Limits, MAX_MESSAGE, Ration, listen, serve};
+pub use serve::{Caller, Limits, MAX_MESSAGE, Ration, Tab, listen, serve};
 pub use source::{AwaitedHandover, Finalized, Handovers, Source, Unanswered};
 pub use tonic;

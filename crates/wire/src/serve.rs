@@ -4,8 +4,14 @@
 
 mod door;
 mod meter;
+mod tab;
 
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    io,
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
 
 use hyper::{body::Incoming, server::conn::http2::Builder, service::service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
@@ -20,6 +26,7 @@ use tokio_rustls::TlsAcceptor;
 use tonic::service::Routes;
 use tower_service::Service;
 
+pub use self::tab::Tab;
 use self::{
     door::{Door, Pass, Room},
     meter::{MeteredBody, MeteredSocket},
@@ -40,7 +47,7 @@ const PING: Duration = Duration::from_secs(10);
 pub struct Ration {
     /// Open connections.
     pub connections: usize,
-    /// Bytes of requests that are incomplete or unread, and of replies that are unsent.
+    /// Bytes of requests that are incomplete, unread or on a [`Tab`], and of replies that are unsent.
     pub bytes: usize,
 }
 
@@ -61,7 +68,7 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             handshakes: 512,
-            strangers: Ration { connections: 1024, bytes: 256 << 20 },
+            strangers: Ration { connections: 1024, bytes: 512 << 20 },
             known: Ration { connections: 32, bytes: 192 << 20 },
             streams: 128,
         }
@@ -83,6 +90,11 @@ impl Caller {
     /// Present on every request that came through [`serve`].
     pub fn of<T>(request: &tonic::Request<T>) -> Option<&Self> {
         request.extensions().get()
+    }
+
+    /// The part of its address that it cannot change for free.
+    pub fn origin(&self) -> IpAddr {
+        door::origin(self.address.ip())
     }
 }
 
@@ -166,6 +178,7 @@ impl Server {
         let caller = Caller { identity, address, connection: pass.number() };
         let service = service_fn(|mut request: http::Request<Incoming>| {
             request.extensions_mut().insert(caller);
+            request.extensions_mut().insert(Tab(pass.clone()));
             let request = request.map(|body| MeteredBody::request(body, pass.clone()));
             let (response, pass) = (self.routes.clone().call(request), pass.clone());
             async move { response.await.map(|r| r.map(|body| MeteredBody::reply(body, pass))) }

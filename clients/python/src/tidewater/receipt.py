@@ -136,7 +136,14 @@ class Frozen:
     source: U16
 
 
-Entry = Executed | Applied | HandedOver | Followed | Convicted | Frozen
+@dataclass(frozen=True)
+class Acknowledged:
+    source: U16
+    certified: U64
+    count: U64
+
+
+Entry = Executed | Applied | HandedOver | Followed | Convicted | Frozen | Acknowledged
 
 
 @dataclass(frozen=True)

@@ -54,8 +54,9 @@ impl Execution<'_> {
             applied.sequences.end = sequence.next();
         }
         if !applied.sequences.is_empty() {
-            self.trust.advance(applied.sequences.end, &proven, &certified);
+            let acknowledged = self.trust.advance(applied.sequences.end, &proven, &certified);
             self.effects.entries.push(Entry::Applied(applied));
+            self.effects.entries.extend(acknowledged);
         }
     }
 

@@ -100,7 +100,9 @@ impl Trust {
         let Charter { genesis, ledger, .. } = &*charter;
         match submission {
             Submission::Delivery(delivery) => Ok(self.check(delivery, verifier)?.is_some()),
-            Submission::Acknowledgement(certificate) => self.acknowledge(certificate, verifier),
+            Submission::Acknowledgement(certificate) => {
+                self.acknowledge(certificate, verifier, entries)
+            }
             Submission::Handover(handover) if handover.source() != *ledger => {
                 self.follow(handover, entries)
             }
@@ -140,18 +142,25 @@ impl Trust {
     }
 
     /// Moves the cursor to `end`, within a delivery that has just passed [`check`](Self::check).
-    pub(crate) fn advance(&mut self, end: Sequence, proven: &Proven, certified: &Certified) {
+    /// Returns the entry for what its certificate acknowledged, if that is news.
+    pub(crate) fn advance(
+        &mut self,
+        end: Sequence,
+        proven: &Proven,
+        certified: &Certified,
+    ) -> Option<Entry> {
         let source = proven.run().lane().source.index();
         let client = &mut self.clients[source];
         client.admit_before(end, proven, certified).expect("the delivery was checked");
         // A count beyond what was sent acknowledges nothing, and is no reason to block the lane.
-        _ = client.acknowledge(certified, self.sent[source]);
+        acknowledge(client, certified, self.sent[source]).ok()?
     }
 
     fn acknowledge(
         &mut self,
         certificate: &Certificate,
         verifier: &mut impl Verifier,
+        entries: &mut Vec<Entry>,
     ) -> Result<bool, Refusal> {
         let checkpoint = &certificate.checkpoint;
         let applied = checkpoint.applied.get(self.charter.ledger.index());
@@ -161,7 +170,7 @@ impl Trust {
             return Ok(false);
         }
         let certified = verifier.certify(certificate, client.committee_for(checkpoint)?)?;
-        client.acknowledge(&certified, sent)
+        Ok(acknowledge(client, &certified, sent)?.map(|entry| entries.push(entry)).is_some())
     }
 
     fn follow(&mut self, handover: &Handover, entries: &mut Vec<Entry>) -> Result<bool, Refusal> {
@@ -232,6 +241,17 @@ impl Trust {
         let trust = Self { charter, clients, sent, tenure, docket };
         fits.then_some(trust).ok_or(Malformed::Invalid("number of lanes"))
     }
+}
+
+/// The entry lets whoever comes later compare the count with what the other ledger finalized.
+fn acknowledge(
+    client: &mut LightClient,
+    by: &Certified,
+    sent: u64,
+) -> Result<Option<Entry>, Refusal> {
+    let is_news = client.acknowledge(by, sent)?;
+    let (source, certified) = (client.lane().source, by.checkpoint().height);
+    Ok(is_news.then(|| Entry::Acknowledged { source, certified, count: client.acknowledged() }))
 }
 
 fn expect_ledger(found: LedgerId, expected: LedgerId) -> Result<(), Refusal> {

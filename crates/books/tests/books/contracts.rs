@@ -171,3 +171,30 @@ fn code_that_goes_on_after_the_end_of_its_function_is_refused() {
     let end_then_a_constant = b"\x0a\x07\x01\x05\0\x0b\x41\0\x0b";
     assert!(assemble(&[one_function.as_slice(), end_then_a_constant].concat()).is_err());
 }
+
+#[test]
+fn poly_network_a_certified_call_cannot_reach_the_committee_or_a_cursor() {
+    let mut net = Network::new();
+    let (sitting, next) = (testing::committee(0..4), testing::committee(4..8));
+    let coup = Submission::Succession(net.keys.succession(Epoch(0), &sitting, &next)).to_bytes();
+    let targets = [ALICE, NETTING, NOBODY].map(|to| call(A, to, netting::FUEL, coup.clone()));
+    net.send(B, targets.into_iter().chain([transfer(A, BOB, 1)]));
+    let executed = net.carry(B, A);
+    let refused = [Reason::WrongRecipient, Reason::Trapped, Reason::UnknownRecipient];
+    assert_eq!(reasons(&executed), refused);
+    assert_eq!((net.of(A).trust().committee(), executed.header.next), (&sitting, None));
+    assert_eq!((net.cursor(B, A), net.balance(A, BOB)), (4, OPENING + 1));
+}
+
+/// A handler can only send a message, and that leaves after its block. So the worst that it can
+/// have a relayer or a leader do is to put the delivery in again, straight away or later.
+#[test]
+fn ibc_a_delivery_that_its_own_handler_has_submitted_again_is_applied_once() {
+    let mut net = Network::new();
+    let contract = deploy(&mut net, B, "(call $reply (i32.const 0) (i32.const 1))");
+    net.send(A, [call(B, contract, 5000, ""), transfer(B, BOB, 1)]);
+    let delivery = Item::from(net.delivery(A, B, 0..2));
+    net.execute_block(B, true, vec![delivery.clone(), delivery.clone()]);
+    assert_eq!(net.execute(B, delivery).entries, []);
+    assert_eq!((net.sent(B, A), net.balance(B, BOB)), (1, OPENING + 1));
+}

@@ -40,7 +40,11 @@ pub fn verdict(executed: &Executed) -> &Verdict {
 }
 
 pub fn applied(executed: &Executed) -> &Applied {
-    let [Entry::Applied(applied)] = &executed.entries[..] else { panic!("{executed:?}") };
+    let ([Entry::Applied(applied)] | [Entry::Applied(applied), Entry::Acknowledged { .. }]) =
+        &executed.entries[..]
+    else {
+        panic!("{executed:?}")
+    };
     applied
 }
 

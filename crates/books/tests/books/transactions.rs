@@ -128,3 +128,16 @@ fn a_receipt_proves_its_own_entry_and_no_other() {
         assert!(doctored.verify(&net.keys.genesis).is_err());
     }
 }
+
+#[test]
+fn a_transaction_cannot_be_replayed_on_another_network_or_ledger() {
+    let mut net = Network::new();
+    let payment = || Action::Send(vec![transfer(C, BOB, 1)]);
+    let abroad =
+        Transaction::sign(NetworkId(Digest::of(b"another")), A, ALICE, 0, payment(), &key(ALICE));
+    assert_eq!(net.execute(A, abroad.unwrap()).entries, []);
+    let here = net.sign(A, ALICE, 0, payment());
+    assert_eq!(net.of(B).admits(&here), Err(TurnedAway::WrongLedger { found: A, expected: B }));
+    assert_eq!(net.execute(B, here.clone()).entries, []);
+    assert!(matches!(verdict(&net.execute(A, here)), Verdict::Accepted(_)));
+}

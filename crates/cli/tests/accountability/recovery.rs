@@ -166,3 +166,20 @@ fn a_lane_that_was_led_away_by_forged_handovers_is_recovered_and_rotates_again()
     desk.run("proof 0/1/2 --out last.proof");
     assert_eq!(desk.run("verify last.proof")["epoch"], 2);
 }
+
+/// It would let ledger 1 prune a message that was never delivered. By the time that the relayer
+/// returns, the replicas have restarted and forgotten it: it is only in an old block.
+#[test]
+fn a_forged_acknowledgement_that_came_alone_while_no_relayer_watched_is_found() {
+    let desk = &Desk::new();
+    let _up = desk.up(THREE_LEDGERS);
+    let traitors = Traitors::of(desk);
+    desk.run("nodes stop relayer/0");
+    pay(desk, 1, 0, 1, "");
+    traitors.show(&traitors.forged_acknowledgement(&traitors.truth()));
+    desk.run("nodes stop ledger/1/0..3");
+    desk.run("nodes start ledger/1/0..3");
+    desk.awaits("balance 1/5", "/balances/0", OPENING - 1);
+    desk.run("nodes start relayer/0");
+    FROZEN.iter().for_each(|lane| desk.awaits("lanes", lane, true));
+}

@@ -48,6 +48,13 @@ impl Traitors {
         self.delivery(truth, excerpt.unwrap())
     }
 
+    /// Ledger 0's word that it has applied one more of ledger 1's messages than it has.
+    pub fn forged_acknowledgement(&self, truth: &Checkpoint) -> Submission {
+        let mut forged = truth.clone();
+        forged.applied[1] += 1;
+        Submission::Acknowledgement(self.certify(&forged))
+    }
+
     /// Evidence against validator 0 alone.
     pub fn one_equivocates(&self, truth: &Checkpoint) -> Submission {
         let [a, b] = [truth.clone(), forgery::checkpoint(truth)]

@@ -4,11 +4,14 @@ use std::{collections::HashSet, ops::Range};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::BoxStream};
+use parking_lot::Mutex;
 use tidewater_books::{Applied, Block, Entry, Item};
 use tidewater_proof::{
-    Decode, Digest, Encode, Evidence, Finality, Height, LedgerId, Sequence, Submission, quorum,
+    Decode, Digest, Encode, Evidence, Finality, Genesis, Height, LedgerId, Sequence, Submission,
+    quorum,
 };
 use tidewater_wire::{Destination, Inbound, Relayed, Reliance, Unanswered, async_trait, pb};
+use tokio::task::spawn_blocking;
 
 use super::{StandIn, inbound::inbound, uplinks::Uplinks};
 use crate::{
@@ -20,6 +23,8 @@ use crate::{
 /// The most evidence that is taken from one replica, in pieces and in bytes.
 const MAX_PIECES: usize = 4096;
 const MAX_BYTES: usize = 64 << 20;
+/// More BLS keys than a block can hold. Decoding them takes about a second, so it gets a thread.
+const MAX_KEYS: usize = 1 << 14;
 
 #[async_trait]
 impl Destination for StandIn {
@@ -56,18 +61,26 @@ impl Destination for StandIn {
 
     async fn evidence(&self) -> Result<Vec<Evidence>, Unanswered> {
         let enough = |lists: &[_]| lists.len() >= quorum(self.replicas.len());
-        let (mut seen, mut evidence) = (HashSet::new(), Vec::new());
-        for list in self.replicas.gather(all_evidence, enough).await? {
-            let fresh = list.into_iter().filter(|bytes| seen.insert(bytes.clone()));
-            evidence.extend(fresh.map_while(|bytes| self.verify_evidence(bytes)));
-        }
-        Ok(evidence)
+        let lists = self.replicas.gather(all_evidence, enough).await?;
+        let (genesis, sound) = (self.replicas.genesis.clone(), self.sound.clone());
+        let verify_all = move || {
+            let (mut seen, mut evidence) = (HashSet::new(), Vec::new());
+            for list in lists {
+                let fresh = list.into_iter().filter(|bytes| seen.insert(bytes.clone()));
+                evidence.extend(fresh.map_while(|bytes| verify_evidence(&genesis, &sound, bytes)));
+            }
+            evidence
+        };
+        spawn_blocking(verify_all).await.map_err(|error| Unanswered::Unavailable(error.to_string()))
     }
 
     fn reliances(&self, from: Height) -> BoxStream<'static, (Height, Vec<Reliance>)> {
         let reliance = |entry| match entry {
             Entry::Applied(Applied { source, certified, head, .. }) => {
                 Some(Reliance::Head { source, certified, head })
+            }
+            Entry::Acknowledged { source, certified, count } => {
+                Some(Reliance::Count { source, certified, count })
             }
             Entry::Followed { .. } => Some(Reliance::Handover),
             _ => None,
@@ -84,7 +97,8 @@ impl Destination for StandIn {
             let reply = stub.follow(request).await?.into_inner().message().await?;
             let reply = reply.ok_or(Miss::NotYet)?;
             let finality = self.replicas.verify(&Finality::from_bytes(reply.finality)?)?;
-            let (header, block) = (finality.header(), Block::from_bytes(reply.block)?);
+            let block = spawn_blocking(|| Block::with_keys_up_to(MAX_KEYS, reply.block)).await;
+            let (header, block) = (finality.header(), block.map_err(|_| Miss::NotYet)??);
             Miss::unless(
                 (header.height, header.block) == (height, block.digest()),
                 "another block",
@@ -103,19 +117,21 @@ impl Destination for StandIn {
     }
 }
 
-impl StandIn {
-    fn verify_evidence(&self, bytes: Bytes) -> Option<Evidence> {
-        let digest = Digest::of(&bytes);
-        let evidence = Evidence::from_bytes(bytes).ok()?;
-        if !self.sound.lock().contains(&digest) {
-            evidence.verify(&self.replicas.genesis).ok()?;
-            let mut sound = self.sound.lock();
-            if sound.len() < MAX_PIECES {
-                sound.insert(digest);
-            }
+fn verify_evidence(
+    genesis: &Genesis,
+    sound: &Mutex<HashSet<Digest>>,
+    bytes: Bytes,
+) -> Option<Evidence> {
+    let digest = Digest::of(&bytes);
+    let evidence = Evidence::with_keys_up_to(MAX_KEYS, bytes).ok()?;
+    if !sound.lock().contains(&digest) {
+        evidence.verify(genesis).ok()?;
+        let mut sound = sound.lock();
+        if sound.len() < MAX_PIECES {
+            sound.insert(digest);
         }
-        Some(evidence)
     }
+    Some(evidence)
 }
 
 async fn all_evidence(mut stub: Stub) -> Result<Vec<Bytes>, Miss> {

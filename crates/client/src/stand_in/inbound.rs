@@ -1,7 +1,7 @@
 //! A destination's inbound lanes, as f + 1 of its replicas vouch for them.
 //! No liar can push a cursor ahead of the truth, or hold it back while f + 1 others are heard.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use futures::{
@@ -13,10 +13,8 @@ use tidewater_proof::{
 };
 use tidewater_wire::{Inbound, InboundLane, Resumed, pb, resume};
 
+use super::hearsay::Hearsay;
 use crate::replicas::Replicas;
-
-/// How many certificates are remembered, so that each replica's copy is not passed on.
-const REMEMBERED: usize = 4096;
 
 pub fn inbound(replicas: &Replicas, with_certificates: bool) -> BoxStream<'static, Inbound> {
     let reports = |replica| {
@@ -45,7 +43,7 @@ struct Tally {
     lanes: Vec<Reports>,
     witnesses: usize,
     quorum: usize,
-    certificates: HashSet<(Digest, Height)>,
+    certificates: Hearsay,
     /// By replica, from those that are connected.
     heights: BTreeMap<usize, Height>,
     /// The height that was last vouched for, unless too few have been connected since.
@@ -58,7 +56,7 @@ impl Tally {
             lanes: vec![Reports::default(); ledgers],
             witnesses: faults(replicas) + 1,
             quorum: quorum(replicas),
-            certificates: HashSet::new(),
+            certificates: Hearsay::new(replicas),
             heights: BTreeMap::new(),
             reached: None,
         }
@@ -74,7 +72,7 @@ impl Tally {
         let lanes = update.lanes.into_iter().filter_map(|lane| self.on_lane(replica, lane));
         let mut news: Vec<_> = lanes.map(Inbound::Lane).collect();
         let (height, certificates) = (Height(update.height), update.certificates.into_iter());
-        news.extend(certificates.filter_map(|bytes| self.on_certificate(bytes, height)));
+        news.extend(certificates.filter_map(|bytes| self.on_certificate(replica, bytes, height)));
         news.extend(self.on_height(replica, height));
         news
     }
@@ -85,6 +83,7 @@ impl Tally {
         heights.sort_unstable();
         let vouched = heights.into_iter().nth_back(self.witnesses - 1);
         let height = vouched.filter(|_| vouched > self.reached)?;
+        self.certificates.on_height(height);
         Some(Inbound::Reached { height, unbroken: self.reached.replace(height).is_some() })
     }
 
@@ -115,11 +114,8 @@ impl Tally {
         (believed.replace(lane) != Some(lane) || is_back).then_some(lane)
     }
 
-    fn on_certificate(&mut self, bytes: Bytes, height: Height) -> Option<Inbound> {
-        if self.certificates.len() >= REMEMBERED {
-            self.certificates.clear();
-        }
-        self.certificates.insert((Digest::of(&bytes), height)).then_some(())?;
+    fn on_certificate(&mut self, replica: usize, bytes: Bytes, height: Height) -> Option<Inbound> {
+        self.certificates.is_news(replica, (Digest::of(&bytes), height)).then_some(())?;
         Some(Inbound::Accepted {
             certificate: Box::new(Certificate::from_bytes(bytes).ok()?),
             height,

@@ -1,11 +1,7 @@
 //! The stand-in as a [`Source`]. Each answer is checked against what the caller already trusts,
 //! so one honest replica is enough.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-};
+use std::ops::Range;
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
@@ -15,7 +11,7 @@ use tidewater_proof::{
 };
 use tidewater_wire::{AwaitedHandover, Finalized, Handovers, Source, Unanswered, async_trait, pb};
 
-use super::StandIn;
+use super::{StandIn, testimony::Testimony};
 use crate::{
     checkpoints::checkpoints,
     miss::Miss,
@@ -98,14 +94,14 @@ impl Source for StandIn {
         let enough = |replies: &[_]| replies.len() >= quorum(self.replicas.len());
         let replies: Vec<pb::HandoversReply> = self.replicas.gather(question, enough).await?;
 
-        // No signature covers a committee's addresses, so the most widely reported version leads.
-        let certified = by_popularity(replies.iter().map(|reply| reply.certified.clone()));
-        let mut certified: Vec<_> = certified.flat_map(Handover::from_bytes).collect();
+        let testimony = Testimony::of(&self.replicas, replies.len());
+        let lists = replies.iter().map(|reply| reply.certified.clone());
+        let mut certified = testimony.sift(lists.collect(), Handover::is_decreed);
         certified.retain(|handover| handover.epoch() >= from);
         certified.sort_by_key(Handover::epoch);
 
         let nexts = replies.iter().map(|r| r.awaited.iter().map(|a| a.next.clone()).collect());
-        let nexts: Vec<_> = by_popularity(nexts).flat_map(Committee::from_bytes).collect();
+        let nexts: Vec<Committee> = testimony.sift(nexts.collect(), |_| false);
         let mut awaited = Vec::<AwaitedHandover>::new();
         for reply in replies {
             // A replica's first lie is the last of its claims that we spend time on.
@@ -135,15 +131,4 @@ impl StandIn {
         }
         Ok(())
     }
-}
-
-/// Each distinct item once, those that more replicas listed first.
-fn by_popularity(lists: impl Iterator<Item = Vec<Bytes>>) -> impl Iterator<Item = Bytes> {
-    let mut counts = BTreeMap::<Bytes, usize>::new();
-    for item in lists.flat_map(BTreeSet::from_iter) {
-        *counts.entry(item).or_default() += 1;
-    }
-    let mut counts = Vec::from_iter(counts);
-    counts.sort_by_key(|(_, count)| Reverse(*count));
-    counts.into_iter().map(|(item, _)| item)
 }

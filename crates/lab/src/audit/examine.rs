@@ -78,7 +78,10 @@ impl Examiner {
                     applied.push((entry, proof));
                 }
                 Entry::Frozen { source } => frozen.push(source),
-                Entry::HandedOver { .. } | Entry::Followed { .. } | Entry::Convicted { .. } => {}
+                Entry::HandedOver { .. }
+                | Entry::Followed { .. }
+                | Entry::Convicted { .. }
+                | Entry::Acknowledged { .. } => {}
             }
         }
         Ok(Examined { header, rulings, applied, frozen, carried: weigh(&deliveries) })

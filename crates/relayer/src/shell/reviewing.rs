@@ -1,12 +1,12 @@
 //! Looks back over the blocks that a destination made while this relayer was down or cut off.
 //!
-//! Shows the watch every block that applied messages under a head that is not the source's, or
-//! followed a handover. Cannot see what has been pruned, or an acknowledgement that came alone.
+//! Shows the watch every block that believed a head or a count that is not the source's, or followed
+//! a handover. Cannot see what has been pruned.
 
 use std::time::Duration;
 
 use futures::StreamExt;
-use tidewater_proof::{Height, LedgerId};
+use tidewater_proof::{Header, Height, LedgerId};
 use tidewater_wire::{Reliance, Source, Unanswered};
 use tokio::{
     sync::watch,
@@ -93,11 +93,18 @@ async fn skip_pruned(ledger: &dyn Source, mut low: Height, mut high: Height) -> 
 }
 
 async fn is_borne_out(context: &Context, destination: LedgerId, reliance: Reliance) -> bool {
-    let Reliance::Head { source, certified, head } = reliance else {
+    let (Reliance::Head { source, certified, .. } | Reliance::Count { source, certified, .. }) =
+        reliance
+    else {
         return false;
     };
+    let agrees = |truth: &Header| match reliance {
+        Reliance::Head { head, .. } => truth.outbound.get(destination.index()) == Some(&head),
+        Reliance::Count { count, .. } => truth.applied.get(destination.index()) == Some(&count),
+        Reliance::Handover => false,
+    };
     match context.source(source).final_at(certified).await {
-        Ok(block) => block.header().outbound.get(destination.index()) == Some(&head),
+        Ok(block) => agrees(block.header()),
         Err(unanswered) => unanswered == Unanswered::Pruned,
     }
 }

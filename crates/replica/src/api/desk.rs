@@ -1,14 +1,17 @@
 //! Where questions wait for a thread. However many are asked, they take only so many threads, and
-//! a storm at one desk lengthens no other's queue.
+//! a storm at one desk lengthens no other's queue. At each desk, addresses take turns.
 
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::net::IpAddr;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidewater_books::Books;
 use tidewater_proof::Height;
 use tidewater_store::Store;
 use tidewater_wire::tonic::Status;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{Answer, Parts, Visitor, behind};
 
@@ -16,21 +19,56 @@ use super::{Answer, Parts, Visitor, behind};
 const SEALING: Duration = Duration::from_secs(2);
 
 /// Who a question is typical of.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Desk {
-    /// Validators and relayers, whom deliveries wait for.
+    /// Validators, whose questions are small, and whom every lane waits for.
+    Signers,
+    /// Relayers that read what has yet to be delivered.
     Couriers,
+    /// Those who bring a handover, evidence or the like, of a usual size.
+    Handovers,
+    /// Those who can wait: they read what has been delivered, or bring a long chain of handovers.
+    Archive,
     /// Clients that send, or catch up on blocks.
     Senders,
     /// Everybody who wants to know a status or a balance.
     Enquiries,
 }
 
-pub struct Desks([Arc<Semaphore>; 3]);
+/// By [`Desk`].
+const THREADS: [usize; 6] = [2, 4, 1, 1, 2, 1];
+
+pub struct Desks {
+    threads: [Arc<Semaphore>; THREADS.len()],
+    /// An address may queue for as many turns as the desk has threads, however many its connections.
+    places: Mutex<HashMap<(Desk, IpAddr), Weak<Semaphore>>>,
+}
 
 impl Default for Desks {
     fn default() -> Self {
-        Self([4, 2, 1].map(|threads| Arc::new(Semaphore::new(threads))))
+        Self {
+            threads: THREADS.map(|count| Arc::new(Semaphore::new(count))),
+            places: Mutex::default(),
+        }
+    }
+}
+
+impl Desks {
+    async fn turn(&self, desk: Desk, origin: IpAddr) -> Option<[OwnedSemaphorePermit; 2]> {
+        let place = self.places(desk, origin).acquire_owned().await.ok()?;
+        Some([self.threads[desk as usize].clone().acquire_owned().await.ok()?, place])
+    }
+
+    fn places(&self, desk: Desk, origin: IpAddr) -> Arc<Semaphore> {
+        let mut all = self.places.lock();
+        all.get(&(desk, origin)).and_then(Weak::upgrade).unwrap_or_else(|| {
+            if all.len() == all.capacity() {
+                all.retain(|_, places| places.strong_count() > 0);
+            }
+            let places = Arc::new(Semaphore::new(THREADS[desk as usize]));
+            all.insert((desk, origin), Arc::downgrade(&places));
+            places
+        })
     }
 }
 
@@ -43,7 +81,7 @@ impl Parts {
         work: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> Answer<T> {
         let _share = visitor.questions.acquire().await;
-        let turn = self.desks.0[desk as usize].clone().acquire_owned().await;
+        let turn = self.desks.turn(desk, visitor.origin).await;
         // The turn goes with the work, so hanging up frees no thread that is still busy.
         self.aside(move |parts| (work(parts), turn).0).await
     }
@@ -88,5 +126,27 @@ impl Parts {
         let sealed = tip.wait_for(|tip| tip.as_ref().is_some_and(|tip| tip.block.height >= height));
         let is_sealed = matches!(tokio::time::timeout(SEALING, sealed).await, Ok(Ok(_)));
         is_sealed.then_some((height, answer)).ok_or_else(behind)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_flood_of_reads_holds_up_no_validator_and_another_address_for_one_turn() {
+        let (desks, flooder, relayer) =
+            (Desks::default(), [10, 0, 0, 1].into(), [10, 0, 0, 2].into());
+        let mut flood =
+            Vec::from_iter((0..1000).map(|_| desks.turn(Desk::Couriers, flooder).boxed()));
+        let mut served = Vec::from_iter(flood.iter_mut().filter_map(|turn| turn.now_or_never()));
+        assert!(desks.turn(Desk::Signers, flooder).now_or_never().is_some());
+
+        let mut honest = desks.turn(Desk::Couriers, relayer).boxed();
+        assert!((&mut honest).now_or_never().is_none());
+        served.pop();
+        assert!(honest.now_or_never().is_some());
     }
 }

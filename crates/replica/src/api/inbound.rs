@@ -16,6 +16,7 @@ use super::history::came_under;
 use super::live::{SLACK, live};
 use super::{Frames, Parts};
 use crate::Sealed;
+use crate::certificates::Certificates;
 
 pub struct Inbound {
     shown: Mutex<Shown>,
@@ -37,14 +38,14 @@ impl Default for Inbound {
 }
 
 impl Inbound {
-    pub fn publish(&self, sealed: &Sealed) {
+    pub fn publish(&self, sealed: &Sealed, certificates: &Certificates) {
         let mut shown = self.shown.lock();
         shown.height = sealed.block.height.0;
         if shown.lanes == sealed.inbound {
             return;
         }
         shown.lanes.clone_from(&sealed.inbound);
-        let fresh = accepted(sealed).filter_map(|certificate| {
+        let fresh = accepted(sealed, certificates).filter_map(|certificate| {
             let bytes = certificate.to_bytes();
             let before = shown.certificates.insert(certificate.checkpoint.source, bytes.clone());
             (before.as_ref() != Some(&bytes)).then_some(bytes)
@@ -58,8 +59,12 @@ impl Inbound {
     }
 }
 
-/// The block's certificates that agree with what it did.
-fn accepted(sealed: &Sealed) -> impl Iterator<Item = &Certificate> {
+/// The block's certificates that agree with what it did. A leader can pad a block with false ones
+/// that do too, so they must have verified, unless they are in handovers, of which it holds few.
+fn accepted<'a>(
+    sealed: &'a Sealed,
+    known: &'a Certificates,
+) -> impl Iterator<Item = &'a Certificate> {
     let Sealed { block, executed, .. } = sealed;
     let outcomes = Vec::from_iter(
         executed.entries.iter().filter(|entry| !matches!(entry, Entry::Transaction { .. })),
@@ -80,12 +85,15 @@ fn accepted(sealed: &Sealed) -> impl Iterator<Item = &Certificate> {
                 |entry| matches!(entry, Entry::Applied(applied) if came_under(applied, delivery)),
             ),
             Submission::Handover(_) => outcomes.contains(&&followed),
-            _ => {
-                let count = checkpoint.applied.get(executed.header.ledger.index());
-                count == Some(executed.acknowledged.get(checkpoint.source.index())?)
-            }
+            _ => false,
         };
-        has_effect.then_some(certificate)
+        let count = *checkpoint.applied.get(executed.header.ledger.index()).unwrap_or(&0);
+        let (source, certified) = (checkpoint.source, checkpoint.height);
+        let has_acknowledged =
+            outcomes.contains(&&Entry::Acknowledged { source, certified, count });
+        let is_valid =
+            || matches!(**submission, Submission::Handover(_)) || known.has_verified(certificate);
+        ((has_effect || has_acknowledged) && is_valid()).then_some(certificate)
     })
 }
 

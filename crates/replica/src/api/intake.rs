@@ -1,6 +1,6 @@
 //! `Submit` and `Relay`: bytes from anybody, on their way to the door.
 //! Each stream has a task of its own, so one who stops reading its answers keeps no turn at the
-//! door. What strangers have in hand is bounded, and beyond that they are told to try later.
+//! door. What a connection has in hand is on its tab, so a hoarder crowds out nobody but itself.
 
 use std::sync::Arc;
 
@@ -9,38 +9,23 @@ use futures::FutureExt;
 use tidewater_books::{Transaction, TurnedAway};
 use tidewater_proof::{Decode, Digest, Encode, Malformed, Submission};
 use tidewater_wire::pb;
-use tidewater_wire::tonic::{Status, Streaming};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tidewater_wire::tonic::Streaming;
+use tokio::sync::mpsc;
 use tokio::task::unconstrained;
 use tokio_stream::wrappers::ReceiverStream;
 
 use super::desk::Desk;
 use super::visitor::RELAYS;
 use super::{Answer, Frames, Parts, Visitor};
+use crate::pool::limit;
 use crate::{Declined, Relayed, Standing};
 
-const IN_HAND: usize = 128 << 20;
-const BATCH: usize = 1 << 16;
+/// About what an item takes beside its bytes, as a transaction or as the reason why it is none.
+const OVERHEAD: usize = 256;
 /// So few bytes are parsed sooner than another thread wakes.
-const INLINE: usize = 64 << 10;
-/// The size of the largest submission that holds committees, whose keys are slow to decode.
-const RARE: usize = 2 << 20;
-
-pub struct Intake {
-    transactions: Arc<Semaphore>,
-    submissions: Arc<Semaphore>,
-}
-
-impl Default for Intake {
-    fn default() -> Self {
-        let room = || Arc::new(Semaphore::new(IN_HAND));
-        Self { transactions: room(), submissions: room() }
-    }
-}
-
-fn hold(room: &Arc<Semaphore>, bytes: usize) -> Option<OwnedSemaphorePermit> {
-    room.clone().try_acquire_many_owned(bytes.try_into().ok()?).ok()
-}
+const INLINE: usize = 128 << 10;
+/// So many bytes hold a few committees, whose keys take milliseconds to decode.
+const FEW_KEYS: usize = 32 << 10;
 
 fn decline(id: Digest, reason: pb::Declined, detail: impl ToString) -> pb::Decline {
     pb::Decline { id: id.to_bytes(), reason: reason.into(), detail: detail.to_string() }
@@ -80,7 +65,7 @@ fn with_those_ready(
     let size = |batch: &[Bytes]| batch.iter().map(|bytes| bytes.len() + size_of::<Bytes>()).sum();
     let mut all = first.transactions;
     let mut bytes: usize = size(&all);
-    while bytes < 4 * INLINE
+    while bytes < 2 * INLINE
         && let Some(ready) = unconstrained(batches.message()).now_or_never()
         && let Some(next) = ready?
     {
@@ -120,18 +105,16 @@ impl Parts {
         batch: Vec<Bytes>,
     ) -> Answer<Vec<pb::Decline>> {
         self.tip()?;
-        if batch.len() > BATCH {
-            return Err(Status::invalid_argument(format!(
-                "a batch holds at most {BATCH} transactions"
-            )));
-        }
-        let size = batch.iter().map(|bytes| bytes.len() + size_of::<Bytes>()).sum();
-        let Some(_in_hand) = hold(&self.intake.transactions, size) else {
-            return Ok(batch
-                .iter()
-                .map(|bytes| explain(Digest::of(bytes), Declined::TryLater))
-                .collect());
-        };
+        let size = batch.iter().map(|bytes| bytes.len() + OVERHEAD).sum();
+        visitor.charged(size, self.take_transactions(visitor, batch, size)).await
+    }
+
+    async fn take_transactions(
+        self: &Arc<Self>,
+        visitor: &Visitor,
+        batch: Vec<Bytes>,
+        size: usize,
+    ) -> Answer<Vec<pb::Decline>> {
         let (transactions, mut declines) = if size <= INLINE {
             parse(batch)
         } else {
@@ -156,25 +139,15 @@ impl Parts {
                 && let Ok(Some(pb::RelayRequest { tag, submission })) = requests.message().await
             {
                 let is_proven = *visitor.standing.lock() == Standing::Proven;
-                let size = if is_proven { 0 } else { submission.len() };
-                let Some(in_hand) = hold(&self.intake.submissions, size) else {
-                    slot.send(Ok(verdict(tag, Relayed::TryLater)));
-                    continue;
-                };
-                let turn = visitor
-                    .relays
-                    .clone()
-                    .acquire_many_owned(if is_proven { 1 } else { RELAYS })
-                    .await;
+                let share = if is_proven { 1 } else { RELAYS };
+                let turn = async { Ok(visitor.relays.clone().acquire_many_owned(share).await) };
+                let Ok(turn) = visitor.charged(submission.len(), turn).await else { return };
                 let (parts, visitor) = (self.clone(), visitor.clone());
                 tokio::spawn(async move {
-                    let _held = (in_hand, turn);
-                    slot.send(
-                        parts
-                            .take_submission(&visitor, submission)
-                            .await
-                            .map(|relayed| verdict(tag, relayed)),
-                    );
+                    let (_turn, size) = (turn, submission.len());
+                    let relayed =
+                        visitor.charged(size, parts.take_submission(&visitor, submission));
+                    slot.send(relayed.await.map(|relayed| verdict(tag, relayed)));
                 });
             }
         });
@@ -186,8 +159,13 @@ impl Parts {
         let submission = match bytes.first() {
             // Deliveries and acknowledgements.
             Some(0 | 1) => Submission::from_bytes(bytes),
-            _ if bytes.len() > RARE => Err(Malformed::TooLong { found: bytes.len(), limit: RARE }),
-            _ => self.at(Desk::Senders, visitor, |_| Submission::from_bytes(bytes)).await?,
+            _ if bytes.len() > limit::RARE_SIZE => {
+                Err(Malformed::TooLong { found: bytes.len(), limit: limit::RARE_SIZE })
+            }
+            _ => {
+                let desk = if bytes.len() <= FEW_KEYS { Desk::Handovers } else { Desk::Archive };
+                self.at(desk, visitor, |_| Submission::from_bytes(bytes)).await?
+            }
         };
         let mut standing = *visitor.standing.lock();
         let relayed = match submission {

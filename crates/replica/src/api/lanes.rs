@@ -21,7 +21,7 @@ impl Parts {
         request: pb::FinalAtRequest,
     ) -> Answer<pb::FinalAtReply> {
         let height = Height(request.height);
-        let read = self.at(Desk::Couriers, visitor, move |parts| {
+        let read = self.at(Desk::Signers, visitor, move |parts| {
             match parts.stored(|store| store.finality(height))? {
                 Held::Pruned => {
                     let books = parts.replica.books();
@@ -52,7 +52,7 @@ impl Parts {
         if old_size > new_size {
             return Err(Status::invalid_argument("the old size is above the new"));
         }
-        let read = self.at(Desk::Couriers, visitor, move |parts| {
+        let read = self.at(Desk::Signers, visitor, move |parts| {
             here(parts.stored(|store| store.consistency(destination, old_size, new_size))?)
         });
         Ok(pb::ConsistencyReply { proof: read.await??.to_bytes() })
@@ -69,7 +69,9 @@ impl Parts {
         let sequences = sequences
             .ok_or_else(|| Status::invalid_argument("no such messages are under that size"))?;
         let max_bytes = max_bytes.min(READ_BYTES) as usize;
-        let read = self.at(Desk::Couriers, visitor, move |parts| {
+        let acknowledged = self.tip()?.executed.acknowledged[destination.index()];
+        let desk = if sequences.start < acknowledged { Desk::Archive } else { Desk::Couriers };
+        let read = self.at(desk, visitor, move |parts| {
             let excerpt = parts
                 .stored(|store| store.excerpt(destination, sequences.into(), size, max_bytes))?;
             Ok(pb::ReadReply { excerpt: here(excerpt)?.to_bytes() })
@@ -87,12 +89,12 @@ impl Parts {
         if request.from_epoch >= header.epoch.0 + u64::from(header.next.is_some()) {
             return Ok(pb::HandoversReply::default());
         }
-        let asked = self.settled(Desk::Couriers, visitor, move |books| {
+        let asked = self.settled(Desk::Signers, visitor, move |books| {
             let endings = books.trust().endings().iter().skip(request.from_epoch as usize);
             Vec::from_iter(endings.take(HANDOVERS).cloned())
         });
         let (_, endings) = asked.await?;
-        self.at(Desk::Couriers, visitor, |parts| parts.describe(endings)).await?
+        self.at(Desk::Signers, visitor, |parts| parts.describe(endings)).await?
     }
 
     fn describe(&self, endings: Vec<Ending>) -> Answer<pb::HandoversReply> {

@@ -37,7 +37,7 @@ impl Parts {
         let mut tips = self.tips().await;
         while let Some(sealed) = tips.next().await {
             self.blocks.publish(&sealed);
-            self.inbound.publish(&sealed);
+            self.inbound.publish(&sealed, &self.replica.node.certificates);
         }
     }
 }

@@ -31,7 +31,6 @@ use checkpoints::Checkpoints;
 use desk::Desks;
 use history::Pages;
 use inbound::Inbound;
-use intake::Intake;
 use visitor::{Visitor, Visitors};
 
 type Answer<T> = Result<T, Status>;
@@ -47,7 +46,6 @@ struct Parts {
     tip: watch::Receiver<Option<Arc<Sealed>>>,
     visitors: Visitors,
     desks: Desks,
-    intake: Intake,
     pages: Pages,
     blocks: Blocks,
     checkpoints: Checkpoints,
@@ -67,7 +65,6 @@ impl Api {
             replica,
             visitors: Visitors::default(),
             desks: Desks::default(),
-            intake: Intake::default(),
             pages: Pages::default(),
             blocks: Blocks::default(),
             checkpoints: Checkpoints::default(),

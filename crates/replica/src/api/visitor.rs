@@ -2,11 +2,12 @@
 //! any queue an honest caller waits behind a few requests for each other connection, at most.
 
 use std::collections::HashMap;
+use std::net::{IpAddr, Ipv4Addr};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use tidewater_wire::Caller;
 use tidewater_wire::tonic::{Request, Status};
+use tidewater_wire::{Caller, Tab};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::Answer;
@@ -21,10 +22,23 @@ pub struct Visitor {
     pub standing: Mutex<Standing>,
     pub relays: Arc<Semaphore>,
     pub questions: Semaphore,
+    pub origin: IpAddr,
     streams: Arc<Semaphore>,
+    tab: Option<Tab>,
 }
 
 impl Visitor {
+    /// Does `work`, with the `bytes` that it holds on the connection's tab.
+    pub async fn charged<T>(
+        &self,
+        bytes: usize,
+        work: impl Future<Output = Answer<T>>,
+    ) -> Answer<T> {
+        let Some(tab) = &self.tab else { return work.await };
+        let thrown_out = || Err(Status::resource_exhausted("this connection holds too much"));
+        tab.charged(bytes, work).await.unwrap_or_else(thrown_out)
+    }
+
     /// Room for one more stream that has a task of its own.
     pub fn stream(&self) -> Answer<OwnedSemaphorePermit> {
         let room = self.streams.clone().try_acquire_owned();
@@ -51,6 +65,8 @@ impl Visitors {
             relays: Arc::new(Semaphore::new(RELAYS as usize)),
             questions: Semaphore::new(QUESTIONS),
             streams: Arc::new(Semaphore::new(STREAMS)),
+            origin: Caller::of(request).map_or(Ipv4Addr::UNSPECIFIED.into(), Caller::origin),
+            tab: Tab::of(request).cloned(),
         });
         visitors.insert(connection, Arc::downgrade(&visitor));
         visitor

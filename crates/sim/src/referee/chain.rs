@@ -80,7 +80,10 @@ impl Chain {
                     self.skipped -= 1;
                 }
                 Entry::Frozen { source } => bail!("the lane from {source} froze with no fork"),
-                Entry::HandedOver { .. } | Entry::Followed { .. } | Entry::Convicted { .. } => {}
+                Entry::HandedOver { .. }
+                | Entry::Followed { .. }
+                | Entry::Convicted { .. }
+                | Entry::Acknowledged { .. } => {}
             }
         }
         let claimed = header.applied[source.header().ledger.index()];

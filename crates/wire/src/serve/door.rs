@@ -27,7 +27,8 @@ pub enum Room {
 pub enum Flow {
     In,
     Out,
-    /// Nowhere: a call's buffer stays as large as its largest message until the call ends.
+    /// Nowhere: a call's buffer stays as large as its largest message until the call ends, and a
+    /// service keeps what it is working on.
     Kept,
 }
 
@@ -132,6 +133,14 @@ impl Register {
     }
 }
 
+/// One IPv6 subscriber has a whole /64 to call from.
+pub fn origin(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
+        ip => ip,
+    }
+}
+
 #[derive(Clone)]
 pub struct Door(Arc<Mutex<Register>>);
 
@@ -142,12 +151,7 @@ impl Door {
     }
 
     pub fn admit(&self, address: IpAddr) -> Arc<Pass> {
-        // One IPv6 subscriber has a whole /64 to call from.
-        let origin = match address.to_canonical() {
-            IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
-            ip => ip,
-        };
-        let revoked = CancellationToken::new();
+        let (origin, revoked) = (origin(address), CancellationToken::new());
         let mut register = self.0.lock();
         register.turn += 1;
         let (number, room) = (register.turn, Room::Handshakes);

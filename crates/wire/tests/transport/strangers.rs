@@ -97,3 +97,19 @@ async fn the_buffers_that_whole_messages_leave_behind_are_rationed_too() {
     }
     thrown_out(&mut squatters, 3).await;
 }
+
+/// Peer frames have no list, so this shows the count is made before decoding, whatever the message.
+#[tokio::test]
+async fn a_message_of_countless_empty_fields_is_refused_undecoded() {
+    let receiver = Receiver::start(Limits::default(), true);
+    let message = [0x0a, 0].repeat(2 * tidewater_wire::MAX_ITEMS);
+    let prefix = u32::try_from(message.len()).unwrap().to_be_bytes();
+    let frame: Bytes = [0].into_iter().chain(prefix).chain(message).collect();
+    let request = http::Request::post("/tidewater.v1.Peer/Carry")
+        .header("content-type", "application/grpc")
+        .body(Body::new(http_body_util::Full::new(frame)));
+    let mut channel = Dialer::new(&key(1)).channel(&receiver.peers[0]);
+    let (head, body) = channel.call(request.unwrap()).await.unwrap().into_parts();
+    let trailers = body.collect().await.unwrap().trailers().cloned().unwrap_or(head.headers);
+    assert!(trailers["grpc-message"].to_str().unwrap().contains("65536"), "{trailers:?}");
+}

@@ -1,0 +1,79 @@
+//! Sifts the replicas' lists of things that hold committees, before any is decoded.
+//!
+//! Keys are slow to decode, and no certificate covers a committee's addresses. So what f + 1 replicas
+//! list comes first, and of the rest only a few small items are read. Once a quorum has answered,
+//! the true items will be listed by f + 1, now or soon, and no liar's addresses are taken at all.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use tidewater_proof::{Decode, quorum};
+
+use crate::replicas::Replicas;
+
+/// How many items are read on one replica's word.
+const LONE: usize = 4;
+
+pub struct Testimony {
+    witnesses: usize,
+    is_quorate: bool,
+    /// The most keys in an item that is read on one replica's word.
+    keys: usize,
+}
+
+impl Testimony {
+    /// For the lists of so many of `replicas`.
+    pub fn of(replicas: &Replicas, lists: usize) -> Self {
+        let (is_quorate, keys) =
+            (lists >= quorum(replicas.len()), 2 * replicas.genesis.committee.len());
+        Self { witnesses: replicas.witnesses(), is_quorate, keys }
+    }
+
+    /// The items to believe in. `is_signed_whole` tells those that need no second witness.
+    pub fn sift<T: Decode>(
+        &self,
+        lists: Vec<Vec<Bytes>>,
+        is_signed_whole: fn(&T) -> bool,
+    ) -> Vec<T> {
+        let mut counts = BTreeMap::<&Bytes, usize>::new();
+        for item in lists.iter().flat_map(BTreeSet::from_iter) {
+            *counts.entry(item).or_default() += 1;
+        }
+        let is_vouched = |item: &&Bytes| counts[item] >= self.witnesses;
+        let vouched = counts.keys().copied().filter(is_vouched).cloned().flat_map(T::from_bytes);
+        let lone =
+            lists.iter().flat_map(|list| list.iter().filter(|it| !is_vouched(it)).take(LONE));
+        let lone = lone.flat_map(|item| T::with_keys_up_to(self.keys, item.clone()));
+        vouched.chain(lone.filter(|item| !self.is_quorate || is_signed_whole(item))).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_proof::testing::committee;
+    use tidewater_proof::{Committee, Encode, Member};
+
+    use super::*;
+
+    fn sift(lists: Vec<Vec<Bytes>>) -> Vec<Committee> {
+        Testimony { witnesses: 2, is_quorate: lists.len() >= 3, keys: 8 }.sift(lists, |_| false)
+    }
+
+    fn moved(to: usize) -> Bytes {
+        let members = committee(0..4).members().to_vec().into_iter();
+        Vec::from_iter(members.map(|it| Member { address: format!("liar:{to}"), ..it })).to_bytes()
+    }
+
+    #[test]
+    fn a_liar_cannot_move_a_committee_while_an_honest_replica_lags() {
+        let truth = committee(0..4).to_bytes();
+        assert_eq!(sift(vec![vec![moved(0)], vec![truth.clone()], vec![]]), []);
+        assert_eq!(sift(vec![vec![moved(0)], vec![truth.clone()], vec![truth]]), [committee(0..4)]);
+    }
+
+    #[test]
+    fn a_liar_gets_only_a_few_small_committees_decoded() {
+        assert_eq!(sift(vec![(0..20).map(moved).collect()]).len(), LONE);
+        assert_eq!(sift(vec![vec![committee(0..9).to_bytes()]]), []);
+    }
+}
