@@ -15,3 +15,14 @@
 | A snapshot was synced and the finality proof of its block was not. A power cut across the ledger then lost that proof on every replica that had the snapshot, as replay starts after it; one that was a block behind waited for ever, and two halted the ledger | the simulation: 15 of 12,800 seeds, none of them among the first 1,200 | a snapshot syncs the seals first |
 | A contract with code after its function's last `end` tripped an assertion in wasmi's translator, which sees each operator before the validator does. Anybody could have stopped a ledger that was built with debug assertions; a release build has no such assertion | the `books` fuzz target, in its first two minutes | a module is validated whole before it is translated |
 | A client hung for good on its seventeenth transaction to a ledger. Each sending opened a stream, whose request body outlived it inside the connection, and a replica allows sixteen | the HTTP fuzzer, and the Python client's tests | a queue that is dropped ends its stream |
+| One relayer could alter the addresses in the handover that it carried, since no certificate covers them. After a second rotation nobody dialled the outgoing validators whom that ledger still needed, and it stalled for good | review: asking what a handover holds that nobody signs | the ordering ledger's addresses are dialled too, and are taken only from f + 1 replicas |
+| A lying replica could answer `Handovers` with 64 MiB of committees, which validators decoded, key by key, on the thread that votes | review: asking who decodes keys, and where | what f + 1 replicas list is read, and a few small items more ([strangers.md](strangers.md)) |
+| A leader's frame of committees was decoded on the task that routes all peers' votes. Its block could also be too large ever to be sent with its proof to a replica that catches up | review, and a list of known holes | keys are decoded on that peer's threads; a block's bytes are limited |
+| Two bytes of protobuf became 32 in memory, for every item of every list, before any count was checked | a list of known holes | one codec counts the fields first |
+| Strangers could fill the budget for submissions and keep a new relayer out. A connection that had once brought something true was not counted at all | a list of known holes, and review | what is in hand goes on the connection's ration |
+| A stranger's delivery of millions of empty messages was hashed before its certificate was checked, and evidence that was on record could be replayed on the honest relayers' threads | review of the door | the certificate first; evidence waits with strangers |
+| A flood of reads took the threads that answer validators | a list of known holes | more desks, at which addresses take turns |
+| A lying replica could fill the relayer's watch with false certificates, and a leader could make honest replicas report them | a list of known holes, and review | credit for lone reports; only certificates that verified are reported |
+| A forged acknowledgement left no entry, so a relayer that was away never saw it, and the source pruned messages that were never delivered | a list of known holes | the entry `Acknowledged` |
+| A full disk under the journal of votes made the engine panic, and the replica's last word was "a part has stopped" | a real replica under a limit on file sizes | the journal reports its own failure, and refuses every later sync |
+| A genesis with more of an asset than one balance holds was accepted, and there a true refund could be cut short | review of the claim that only forged value fills a balance | such a description is refused |

@@ -25,9 +25,8 @@ forged message itself, which is fetched from the destination's block.
 Entries are covered by the finality proof, so no replica can hide one. The height reached is kept in a file, and a relayer
 without it starts at the oldest block that is left.
 
-**What it cannot see.** A forged acknowledgement that came alone while no relayer watched leaves no entry. A certificate for
-a height to come that only adds to idle lanes contradicts nothing until one of them grows. A replica that reports endless
-false certificates costs the watch a pairing each and can crowd out others' reports; that was not tested.
+**What it cannot see.** A certificate for a height to come that only adds to idle lanes contradicts nothing until one of
+them grows. Two more blind spots were closed later: see [strangers.md](strangers.md).
 
 **Passing it on.** A piece is kept only if it names somebody new, or on stronger grounds. The first version synced each piece
 before it looked at the next. In `fork.toml`, on a shared and busy machine, pieces were logged 25 to 100 ms apart, with those
