@@ -10,13 +10,14 @@ use std::time::Duration;
 
 use tidewater_books::{Transaction, TurnedAway};
 use tidewater_proof::{Delivery, LedgerId, Refusal, Sequence, Submission};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, mpsc};
 
 use crate::Replica;
 use crate::candidate::Cached;
 use crate::frame::Frame;
 use crate::node::Node;
 use crate::order::pace;
+use crate::outline::is_large;
 use crate::pool::{Origin, Room};
 
 /// So few signatures are checked sooner than another thread wakes.
@@ -71,17 +72,29 @@ pub struct Turns {
     proven: Arc<Semaphore>,
     strangers: Arc<Semaphore>,
     caught: Arc<Semaphore>,
-}
-
-impl Default for Turns {
-    fn default() -> Self {
-        let [transactions, proven, strangers, caught] =
-            [4, 8, 1, 1].map(Semaphore::new).map(Arc::new);
-        Self { transactions, proven, strangers, caught }
-    }
+    lanes: Vec<Semaphore>,
 }
 
 impl Turns {
+    pub fn new(ledgers: usize) -> Self {
+        let [transactions, proven, strangers, caught] =
+            [4, 8, 1, 1].map(Semaphore::new).map(Arc::new);
+        let lanes = (0..ledgers).map(|_| Semaphore::new(1)).collect();
+        Self { transactions, proven, strangers, caught, lanes }
+    }
+
+    /// Honest relayers bring the same few messages at the same moment, each under a certificate of
+    /// its own making. They go one at a time, so that all but the first cost nothing.
+    async fn wait_for_lane(
+        &self,
+        standing: Standing,
+        submission: &Submission,
+    ) -> Option<SemaphorePermit<'_>> {
+        let Submission::Delivery(delivery) = submission else { return None };
+        let is_live = standing == Standing::Proven && !is_large(delivery);
+        self.lanes.get(delivery.lane().source.index()).filter(|_| is_live)?.acquire().await.ok()
+    }
+
     async fn wait(
         &self,
         standing: Standing,
@@ -155,6 +168,10 @@ impl Replica {
         if let (Some(known), None) = (self.look_up(&submission), &suspects) {
             return known;
         }
+        let lane = self.turns.wait_for_lane(*standing, &submission).await;
+        if let (Some(known), None) = (self.look_up(&submission), &suspects) {
+            return known;
+        }
         let turn = self.turns.wait(*standing, &submission).await;
         let replica = self.clone();
         let outcome = self.node.workers.run(move || {
@@ -167,6 +184,7 @@ impl Replica {
             known.map_or_else(|| take(&replica.node, submission), Ok)
         });
         let outcome = outcome.await.unwrap_or_else(Relayed::Refused);
+        drop(lane);
         match &outcome {
             Relayed::Taken => {
                 self.node.stirred.notify_one();

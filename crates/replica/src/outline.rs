@@ -16,6 +16,10 @@ use crate::pool::{Pool, limit};
 /// Messages of fewer bytes are sent along: they may not have reached the others yet, and cost little.
 const LARGE: usize = 128 << 10;
 
+pub fn is_large(delivery: &Delivery) -> bool {
+    delivery.excerpt.run.packed().len() >= LARGE
+}
+
 /// A block with some deliveries left out.
 #[derive(Debug)]
 pub struct Outline {
@@ -38,9 +42,8 @@ canonical!(struct Outline { rest, gaps <= limit::SUBMISSIONS });
 impl Outline {
     /// The outline of a block, unless it would leave nothing out.
     pub(crate) fn of(block: &Block) -> Option<Self> {
-        let is_large = |delivery: &&Delivery| delivery.excerpt.run.packed().len() >= LARGE;
         let gap = |(position, item): (u32, &Item)| {
-            let delivery = item.delivery().filter(is_large)?;
+            let delivery = item.delivery().filter(|delivery| is_large(delivery))?;
             let (certificate, proof) =
                 (delivery.certificate.clone(), delivery.excerpt.proof.clone());
             Some(Gap { position, certificate, range: delivery.range(), proof })
@@ -50,7 +53,7 @@ impl Outline {
             return None;
         }
         let mut rest = block.clone();
-        rest.items.retain(|item| item.delivery().filter(is_large).is_none());
+        rest.items.retain(|item| !item.delivery().is_some_and(is_large));
         Some(Self { rest, gaps })
     }
 

@@ -115,7 +115,8 @@ impl Replica {
             failures,
         });
         let (gossip, taken) = mpsc::channel(4096);
-        let replica = Self { node: node.clone(), turns: Arc::default(), gossip };
+        let turns = Arc::new(Turns::new(node.genesis().ledgers.len()));
+        let replica = Self { node: node.clone(), turns, gossip };
         let gossip = door::gossip(node.clone(), taken);
         context.child("gossip").spawn(|_| gossip);
         let endings = crate::endings::keep_finality(node.clone());
