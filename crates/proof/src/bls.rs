@@ -10,7 +10,7 @@ use core::hash::{Hash, Hasher};
 use blst::{BLST_ERROR, min_pk};
 
 use crate::text::hexadecimal;
-use crate::{Decode, Digest, Encode, Malformed, Reader, Refusal, canonical};
+use crate::{Decode, Digest, Encode, Malformed, Reader, Refusal, canonical, memo};
 
 const SIGNING: &[u8] = b"BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION: &[u8] = b"BLS_POP_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
@@ -70,10 +70,17 @@ hexadecimal!(PublicKey, "a BLS key of 96 hexadecimal digits");
 impl PublicKey {
     /// Whether `proof` shows that somebody knows this key's secret.
     pub fn is_possessed(&self, proof: &CompactSignature) -> bool {
-        proof.expand().is_ok_and(|proof| {
+        if memo::recall(&self.bytes).is_some_and(|(_, known)| known == *proof) {
+            return true;
+        }
+        let is_possessed = proof.expand().is_ok_and(|proof| {
             proof.0.verify(true, &self.bytes, POSSESSION, &[], &self.point, false)
                 == BLST_ERROR::BLST_SUCCESS
-        })
+        });
+        if is_possessed {
+            memo::remember(self.bytes, *self, *proof);
+        }
+        is_possessed
     }
 
     /// The x coordinate, which a key shares only with its negation.
@@ -112,6 +119,9 @@ impl Decode for PublicKey {
     fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
         reader.allow_key()?;
         let bytes: [u8; 48] = reader.read()?;
+        if let Some((key, _)) = memo::recall(&bytes) {
+            return Ok(key);
+        }
         let point = min_pk::PublicKey::key_validate(&bytes);
         point.map(|point| Self { point, bytes }).map_err(|_| Malformed::Invalid("BLS key"))
     }

@@ -9,6 +9,8 @@
 #![no_std]
 
 extern crate alloc;
+#[cfg(feature = "std")]
+extern crate std;
 
 mod bls;
 mod certificate;
@@ -24,6 +26,7 @@ mod genesis;
 mod handover;
 mod ids;
 mod light_client;
+mod memo;
 mod message;
 mod message_proof;
 mod recovery;
