@@ -12,9 +12,7 @@ use tidewater_proof::{Committee, Epoch, Evidence, Genesis, LedgerId, Submission}
 use tidewater_wire::{Destination, Dialer, Network, Relayed, Source};
 use tokio::time::{Instant, sleep};
 
-use crate::online::{IS_IT_UP, seconds};
-
-const ASK_EVERY: Duration = Duration::from_millis(100);
+use crate::online::{ASK_EVERY, IS_IT_UP, persist, seconds};
 
 #[derive(clap::Args, Clone, Copy)]
 pub struct Patience {
@@ -38,6 +36,11 @@ impl Ledgers {
     /// A ledger's committees, each verified from the one before.
     pub async fn roster(&self, ledger: LedgerId) -> Result<Roster> {
         self.continued(Roster::new(self.genesis.clone(), ledger)).await
+    }
+
+    /// The same, from a ledger that may be out of reach for a while.
+    pub async fn await_roster(&self, ledger: LedgerId, patience: Patience) -> Result<Roster> {
+        persist(patience.timeout, |_| true, async || self.roster(ledger).await).await
     }
 
     async fn continued(&self, roster: Roster) -> Result<Roster> {
@@ -68,7 +71,7 @@ impl Ledgers {
         patience: Patience,
     ) -> Result<Committee> {
         let (deadline, mut roster) =
-            (Instant::now() + patience.timeout, self.roster(ledger).await?);
+            (Instant::now() + patience.timeout, self.await_roster(ledger, patience).await?);
         loop {
             if let Some(next) = roster.committee(epoch.next()) {
                 return Ok(next.clone());

@@ -6,10 +6,12 @@ use anyhow::{Result, anyhow};
 use tidewater_client::{Client, Error};
 use tidewater_deploy::Site;
 use tidewater_wire::{Dialer, Unanswered};
+use tokio::time::{Instant, sleep};
 
 use crate::place::Place;
 use crate::process::on_one_thread;
 
+pub const ASK_EVERY: Duration = Duration::from_millis(100);
 pub const IS_IT_UP: &str = "Is the network up? `tidewater up` starts a local one";
 
 /// Runs `work` against the network in `place`.
@@ -35,4 +37,19 @@ fn advise(error: anyhow::Error) -> anyhow::Error {
 pub fn seconds(text: &str) -> Result<Duration, &'static str> {
     let seconds = text.parse().ok().and_then(|number| Duration::try_from_secs_f64(number).ok());
     seconds.ok_or("expected a number of seconds, like 30 or 0.5")
+}
+
+/// Asks again while `is_passing` says that the failure may pass, for as long as `patience` lasts.
+pub async fn persist<T, E>(
+    patience: Duration,
+    is_passing: impl Fn(&E) -> bool,
+    ask: impl AsyncFn() -> Result<T, E>,
+) -> Result<T, E> {
+    let deadline = Instant::now() + patience;
+    loop {
+        match ask().await {
+            Err(error) if is_passing(&error) && Instant::now() < deadline => sleep(ASK_EVERY).await,
+            outcome => return outcome,
+        }
+    }
 }

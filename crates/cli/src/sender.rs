@@ -52,7 +52,9 @@ impl Sender {
             None => faucet_key(site, self.from)
                 .map_err(|why| anyhow!("{why}. Name the account's key with --key"))?,
         };
-        let mut wallet = client.wallet(ledger, account, key).await?;
+        let is_passing = |error: &_| matches!(error, tidewater_client::Error::Unanswered(_));
+        let wallet = async || client.wallet(ledger, account, key.clone()).await;
+        let mut wallet = crate::online::persist(self.timeout, is_passing, wallet).await?;
         let nonce = self.nonce.unwrap_or(SystemTime::UNIX_EPOCH.elapsed()?.as_micros().try_into()?);
         wallet.nonce = nonce;
         let transaction = wallet.sign(action)?;

@@ -81,7 +81,7 @@ pub fn run(Args { task, place }: Args, out: Output) -> Result<ExitCode> {
                 pending(&proposal, &file, &roster, &place, out)
             }
             Task::Approve { proposal: file, key, patience } => {
-                let roster = roster.await?;
+                let roster = ledgers.await_roster(ledgers.genesis.ordering, patience).await?;
                 let proposal = approve(&file, &key, ledgers, &roster)?;
                 let is_over = roster.epoch() > proposal.epoch;
                 if is_over || proposal.approvers().len() >= roster.sitting().quorum() {
