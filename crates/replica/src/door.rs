@@ -193,6 +193,7 @@ impl Replica {
                 }
             }
             Relayed::Refused(refusal) if !refusal.is_untimely() => {
+                self.refused.count(refusal);
                 *standing = Standing::Caught;
                 self.node.workers.sleep(PENALTY).await;
             }

@@ -1,14 +1,58 @@
-//! What a replica tells its operator, read off its tip a few times a second.
+//! What a replica tells its operator, read off its tip a few times a second,
+//! and what it has refused since it started.
 
+use std::fmt::Debug;
 use std::time::Duration;
 
-use tidewater_wire::{Gauge, Metrics};
+use tidewater_books::{Entry, Verdict};
+use tidewater_wire::{Counter, Gauge, Labelled, Metrics};
+use tokio::sync::broadcast::error::RecvError;
 
 use crate::Replica;
 
 const REFRESH: Duration = Duration::from_millis(250);
 
+/// A count for each variant of an enum, under the variant's name.
+#[derive(Clone, Default)]
+pub struct Reasons(Labelled<Counter>);
+
+impl Reasons {
+    pub fn count(&self, reason: &impl Debug) {
+        let name = format!("{reason:?}").chars().take_while(char::is_ascii_alphanumeric).collect();
+        self.0.get_or_create(&vec![("reason", name)]).inc();
+    }
+}
+
 pub async fn report(replica: Replica, metrics: Metrics) {
+    tokio::join!(standing(&replica, &metrics), refusals(&replica, &metrics));
+}
+
+/// Blocks that the replica leaps over when it catches up are not counted.
+async fn refusals(replica: &Replica, metrics: &Metrics) {
+    let help = "False submissions, by reason. One that lost a race is not false";
+    metrics.register("submissions_refused", help, replica.refused.0.clone());
+    let refused =
+        Reasons(metrics.labelled("messages_refused", "Messages with no effect, by reason"));
+    let rejected =
+        Reasons(metrics.labelled("transactions_rejected", "Final rejections, by reason"));
+    let mut blocks = replica.sealed();
+    loop {
+        let block = match blocks.recv().await {
+            Ok(block) => block,
+            Err(RecvError::Lagged(_)) => continue,
+            Err(RecvError::Closed) => return,
+        };
+        for entry in &block.executed.entries {
+            match entry {
+                Entry::Applied(it) => it.refusals.iter().for_each(|it| refused.count(&it.reason)),
+                Entry::Transaction { verdict: Verdict::Rejected(why), .. } => rejected.count(why),
+                _ => {}
+            }
+        }
+    }
+}
+
+async fn standing(replica: &Replica, metrics: &Metrics) {
     let height = metrics.gauge("ledger_height", "The newest block with a finality proof");
     let pending = metrics.gauge("pending_transactions", "Transactions that wait for a block");
     let sent = metrics.labelled::<Gauge>("lane_sent", "Messages sent, by destination");

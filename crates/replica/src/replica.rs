@@ -17,6 +17,7 @@ use crate::door::{self, Turns};
 use crate::engine::{Application, Inlets, Seats};
 use crate::execute::{Executor, open_books};
 use crate::follow::{self, Follower};
+use crate::metrics::Reasons;
 use crate::node::{Node, Progress};
 use crate::order::{Link, MAX_LAG, Orderer};
 use crate::peers::{Links, Peers};
@@ -65,6 +66,7 @@ pub struct Sealed {
 pub struct Replica {
     pub(crate) node: Arc<Node>,
     pub(crate) turns: Arc<Turns>,
+    pub(crate) refused: Reasons,
     pub(crate) gossip: mpsc::Sender<Vec<Transaction>>,
 }
 
@@ -116,7 +118,7 @@ impl Replica {
         });
         let (gossip, taken) = mpsc::channel(4096);
         let turns = Arc::new(Turns::new(node.genesis().ledgers.len()));
-        let replica = Self { node: node.clone(), turns, gossip };
+        let replica = Self { node: node.clone(), turns, refused: Reasons::default(), gossip };
         let gossip = door::gossip(node.clone(), taken);
         context.child("gossip").spawn(|_| gossip);
         let endings = crate::endings::keep_finality(node.clone());

@@ -63,7 +63,8 @@ impl Metrics {
         self.register(name, help, Labelled::default())
     }
 
-    fn register<M: Metric + Clone>(&self, name: &str, help: &str, metric: M) -> M {
+    /// A metric that its owner made earlier.
+    pub fn register<M: Metric + Clone>(&self, name: &str, help: &str, metric: M) -> M {
         self.registry.lock().register(name, help, metric.clone());
         metric
     }

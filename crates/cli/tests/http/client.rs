@@ -17,7 +17,11 @@ pub struct Response {
 
 impl Gateway {
     pub fn of(up: &Up) -> Self {
-        Self(up.ready["http"].as_str().expect("a URL").trim_start_matches("http://").to_owned())
+        Self::at(up.ready["http"].as_str().expect("a URL").trim_start_matches("http://"))
+    }
+
+    pub fn at(address: &str) -> Self {
+        Self(address.to_owned())
     }
 
     /// `request` is a method and a path. Each of `headers` ends its line.
@@ -42,6 +46,10 @@ impl Gateway {
 }
 
 impl Response {
+    pub fn text(self) -> String {
+        std::io::read_to_string(self.body).expect("text")
+    }
+
     pub fn json(self) -> Value {
         serde_json::from_reader(self.body).expect("JSON")
     }

@@ -41,4 +41,15 @@ fn each_thing_that_holds_a_message_up_is_named_in_turn() {
         let (succeeded, status) = desk.attempt("status 0/1/0");
         succeeded && json!(stages(&status)) == all && status["timeline"][0]["time_ms"].is_u64()
     });
+
+    let nodes = desk.run("nodes");
+    let replica = nodes["nodes"].as_array().unwrap().iter().find(|it| it["name"] == "ledger/0/0");
+    let replica = Gateway::at(replica.unwrap()["metrics"].as_str().unwrap());
+    desk.refuses(
+        "send transfer --from 0/0 --to 1/0 --amount 9999999999999 --timeout 180",
+        "holds only",
+    );
+    let overdrafts = "tidewater_transactions_rejected_total{reason=\"Overdraft\"} 1";
+    eventually(|| replica.get("/metrics").text().contains(overdrafts));
+    eventually(|| gateway.get("/metrics").text().contains("tidewater_quorum_margin 0"));
 }
