@@ -3,6 +3,7 @@
 //! Every node is a process of the given binary on this machine. They all end when [`play`] does,
 //! also if its future is dropped. The folder is the caller's to remove.
 
+mod page;
 mod report;
 mod table;
 mod watch;
@@ -20,6 +21,7 @@ use tidewater_deploy::{Host, Shape, Site, Topology};
 use tidewater_wire::NodeName;
 use tokio::task::block_in_place;
 
+pub use page::Page;
 pub use report::{Judged, Pulse, Report};
 
 use crate::{

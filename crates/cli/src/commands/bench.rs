@@ -28,6 +28,10 @@ pub struct Args {
     #[arg(long)]
     seed: Option<Seed>,
 
+    /// Also write the report as a page, with plots and the faults marked on them
+    #[arg(long, value_name = "FILE")]
+    html: Option<PathBuf>,
+
     /// Keep the network's folder, with every node's data and log
     #[arg(long)]
     keep: bool,
@@ -69,6 +73,10 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<ExitCode> {
     runtime.shutdown_background();
     let report = report.with_context(|| format!("the run with seed {seed} did not finish"))?;
     out.result(&report, &report)?;
+    if let Some(file) = &args.html {
+        fs::write(file, bench::Page(&report).to_string())
+            .with_context(|| format!("cannot write {}", file.display()))?;
+    }
     Ok(if report.passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
