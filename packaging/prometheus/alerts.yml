@@ -1,0 +1,72 @@
+# Scrape `/metrics` of every node, and of one `tidewater explorer`, in jobs whose names start with "tidewater".
+# docs/operations.md says what each metric is. `promtool test rules alerts_test.yml` tests these rules.
+groups:
+  - name: tidewater
+    rules:
+      - alert: QuorumLost
+        expr: tidewater_quorum_margin < 0
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: Too few validators vote, so every lane stands still. `tidewater health` names the missing.
+
+      - alert: QuorumAtRisk
+        expr: tidewater_quorum_margin == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The network can lose no more validators. `tidewater health` names the missing.
+
+      - alert: LaneFrozen
+        expr: max by (source) (tidewater_lane_frozen) > 0
+        labels: {severity: page}
+        annotations:
+          summary: Evidence has frozen lanes from ledger {{ $labels.source }}. See `tidewater evidence list`.
+
+      - alert: LaneLate
+        expr: max by (destination) (tidewater_lane_oldest_seconds) > 10
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: Messages to ledger {{ $labels.destination }} wait longer than promised. `tidewater status` says why.
+
+      - alert: LedgerDown
+        expr: tidewater_ledger_live == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: Ledger {{ $labels.ledger }} is unreachable or makes no blocks.
+
+      - alert: NobodyWatches
+        expr: absent(tidewater_quorum_margin)
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: No explorer is being scraped, so a lost quorum or a late lane would raise no alert.
+
+      - alert: ValidatorNotVoting
+        expr: tidewater_validator_voting == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The validator in seat {{ $labels.seat }} is silent or far behind.
+
+      - alert: EvidenceFound
+        expr: tidewater_relayer_evidence > tidewater_relayer_evidence offset 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: Somebody has signed two things that cannot both be true. See `tidewater evidence list`.
+
+      - alert: FalseSubmissions
+        expr: sum by (reason) (rate(tidewater_submissions_refused_total[5m])) > 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: Replicas keep refusing what a relayer brings ({{ $labels.reason }}).
+
+      - alert: NodeDown
+        expr: up{job=~"tidewater.*"} == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."

@@ -1,0 +1,28 @@
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+
+tests:
+  - name: the thirteenth loss warns, and the fourteenth says that the lanes have stopped
+    interval: 1m
+    input_series:
+      - {series: tidewater_quorum_margin, values: 13 13 0 0 0 -1 -1}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 1m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: [{labels: '{alertname="QuorumAtRisk"}', value: 1}]
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{labels: '{alertname="QuorumLost"}', value: 1}]
+
+  - name: a destination's outage raises one alert, however many lanes lead there
+    interval: 1m
+    input_series:
+      - {series: tidewater_quorum_margin, values: 13 13 13}
+      - {series: 'tidewater_lane_oldest_seconds{source="0",destination="5"}', values: 0 60 120}
+      - {series: 'tidewater_lane_oldest_seconds{source="1",destination="5"}', values: 0 60 120}
+      - {series: 'tidewater_lane_oldest_seconds{source="0",destination="1"}', values: 0 0.1 0}
+    promql_expr_test:
+      - expr: count by (alertname, destination) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="LaneLate",destination="5"}', value: 1}]
