@@ -74,6 +74,7 @@ impl Caller {
             }
         };
         let finality = self.ask(ledger, read).await?;
+        self.world.judge(|referee| referee.on_final(&finality.header));
         finality.verify(&self.world.genesis).map_err(|it| Unanswered::Unavailable(it.to_string()))
     }
 
@@ -117,6 +118,7 @@ impl Caller {
                 return Ok(Held::NotYet);
             }
             for ending in books.trust().endings() {
+                self.world.judge(|referee| referee.on_final(&ending.header));
                 let stored = replica.store().finality(ending.header.height)?.here();
                 let finality = ending.finality.clone().or(stored);
                 match (ending.handover(), finality.map(|it| it.verify(&self.world.genesis))) {
