@@ -1,7 +1,7 @@
 //! Every block that the replica kept, final or not, written once. Commits point into this log.
 //!
 //! A segment's name holds the greatest height in all the segments before it. That tells a start
-//! how far back unsettled blocks can be, and pruning which segments no commit points at.
+//! how far back recent blocks can be, and pruning which segments no commit points at.
 //! Assumes that a kept block's height was checked: an absurd one would stop both from forgetting.
 
 use std::collections::BTreeMap;
@@ -15,7 +15,8 @@ use crate::log::Log;
 use crate::volume::{Kind, Volume};
 use crate::{Error, Result};
 
-/// For so many heights after it is settled, a block can still be found by its digest.
+/// For so many heights after it is settled, a block can still be found by its digest,
+/// after a restart too: until it has a finality proof, a peer can ask for it in no other way.
 const RECENT: u64 = 256;
 
 /// A frame begins with its block's height and digest, so that a start decodes no block.
@@ -70,7 +71,7 @@ impl Blocks {
             } else {
                 Log::replay(&frames, visit)?;
             }
-            if highest_before <= committed.0 {
+            if highest_before <= committed.0.saturating_sub(RECENT) {
                 break;
             }
         }

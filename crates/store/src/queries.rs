@@ -46,7 +46,7 @@ impl Store {
         self.root.read(|| self.blocks.above(self.committed()))
     }
 
-    /// A block that is unsettled or the last committed. Other recent ones are usually found too.
+    /// A block that was kept and is unsettled or recent, or else the last committed.
     pub fn block(&self, digest: &Digest) -> Result<Option<Block>> {
         self.ask(|view| match self.blocks.place(digest) {
             Some(place) => self.blocks.read(place, digest).map(Some),

@@ -23,6 +23,14 @@ fn all_that_was_committed_is_found_before_and_after_a_restart() {
 }
 
 #[test]
+fn recent_blocks_are_found_by_digest_after_a_restart_whichever_file_they_are_in() {
+    let store = start(&played(20).0).unwrap();
+    for Step { block, .. } in (1..=20).map(step) {
+        assert_eq!(store.block(&block.digest()).unwrap().as_ref(), Some(block));
+    }
+}
+
+#[test]
 fn a_real_folder_keeps_it_too_and_admits_one_process() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("data/store");
