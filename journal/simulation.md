@@ -1,0 +1,74 @@
+# The simulation
+
+**The problem.** A scenario against real processes takes a minute, plays a few faults, and never happens the same way twice.
+The bugs that matter need three or four faults at the right instants: that takes many thousands of tries, and a replay.
+
+```sh
+cargo run -p tidewater-sim -- 0..1000             # any seeds, on every core
+RUST_LOG=info cargo run -p tidewater-sim -- 17    # one seed's story
+crates/sim/plant-bugs                             # shows that it catches bugs
+```
+
+## What runs
+
+Two ledgers of four whole replicas (engine, books and store, on disks in memory), 40 validators' signers and journals, and two
+relayers' collectors, couriers and watches, in one thread on commonware's deterministic runtime. All signatures are real.
+
+- **A storm** (eight seeds in ten) is some seconds of loss, delay, repeats, partitions (one-way ones too), power cuts, disks that fail
+  at their nth operation, empty and stale disks, twins, a forger with up to 13 keys, and a leader who puts forgeries in its blocks.
+  A quarter of them rotate the committee. Then exactly 27 validators, one relayer and the honest replicas are left, and have 10 s.
+- **A fork** splits a source with two twin replicas, before, at or without a handover. With 14 twin validators, evidence from two
+  certificates must name exactly those, and the lane must freeze. With 13, the honest validators then change sides and lose power, and
+  all the votes ever cast, with the twins' added, must not make two certificates.
+- **The referee** executes every final block again and compares each applied message with what was sent. It counts the votes behind each
+  certificate that was believed, checks at each restart that what was signed is still on disk, and overhears the engines' votes.
+
+It does not run TLS, gRPC, the client library, or the async shells of validator and relayer: `crates/sim/src/nodes` stands in for
+those, and a bug in the real ones is for `tidewater bench` to find. The engine's journal is the runtime's, and not the recycled files of
+a real replica, which have crash tests of their own. All clocks agree, and no story plays a recovery by governors.
+
+## Choices
+
+- **Real signatures**, though a cheap stand-in would be faster (only reasoned about): the quorum and the evidence are what is being
+  tested, and a replaceable scheme would be a switch in the code that holds all the trust. So traffic is light instead, and a seed costs about 1 s of CPU.
+- **Bugs are planted in a copy**, by a script. A feature would have put six ways to lose money in the product's source, and
+  `--all-features` would have compiled them in. The price is that the script fails when a line that it edits moves.
+- **A traitor leads.** The pool never offers a delivery beyond a gap, so by reading alone no relayer could have shown a light client that
+  skips its gap check. A leader that stuffs its own blocks does.
+- **Short retention, frequent snapshots and tiny files**, or pruning, restores and file boundaries would never happen within ten seconds. Four of the six bugs below needed them.
+
+## What went wrong on the way
+
+The first runs did not replay. Two traces parted at 26 ms, in the order of two wake-ups: tokio's `watch` wakes its readers in a random order,
+and the simulation had become a second reader of the replica's tip. A test now compares a checksum of every step of two runs.
+
+The referee itself was wrong in four ways. It took a fork's trunk for a branch; it looked for evidence only at the relayers, when a
+destination can be quicker; and it had not been shown a final header that a replica gave in an answer. It also held that a replica with a
+stale disk never contradicts itself unless it has waited for the ledger in vain. But if its peers restart too, nobody knows what it said in a
+view that is still open. That now counts as the ledger's one fault (14 votes in 10,239 storms); in any settled view it is still a failure.
+
+## Results
+
+The long runs were on 16 machines of 8 cores, and took about two minutes each.
+
+| seeds | code | failed | what they showed |
+| --- | --- | --- | --- |
+| the first 1,500 or so | as it was being written | 68, with the referee's mistakes | four bugs |
+| 0 to 12,799 | just before `d080aab` landed | 15 | one bug: a finality proof lost in a power cut |
+| 0 to 12,799 | `50eb216` | 2 | one bug: a block not found after a restart; and one mistake of the referee's |
+
+The bugs are in [bugs.md](bugs.md), and the seeds in `crates/sim/failed-seeds.txt`. After the last two fixes those seeds and the first 300 were
+played again, and not all 12,800. The last run held 479,000 restarts (136,000 after a failed write or sync), 50,000 lost disks,
+157,000 attacks and 5.7 million messages. Delivery took 1.4 s of simulated time from healing, on average.
+
+| planted bug | first objection |
+| --- | --- |
+| a quorum of 26 | a destination believed a checkpoint on only 26 votes |
+| a commit that is not synced | a replica signed for a block, and has lost it in a crash |
+| a journal that is not synced | a validator voted, and has forgotten it |
+| no gap check | a ledger applied messages with a gap, or value went missing |
+| no finality check | a validator signed what is not final |
+| a replica votes at once on an empty disk | a replica contradicted itself |
+
+A seed names a run only together with the code: one more message anywhere, and it is another run. So the kept seeds record what
+happened more than they guard against it, and the bugs that showed once in a thousand seeds need a long run after each large change.
