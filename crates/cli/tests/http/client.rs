@@ -62,7 +62,7 @@ impl Response {
     }
 
     #[track_caller]
-    pub fn is_problem(self, status: u16, kind: &str) {
+    pub fn refused(self, status: u16, kind: &str) {
         assert!(self.head.contains("application/problem+json"), "{}", self.head);
         let (found, problem) = (self.status, self.json());
         assert_eq!((found, &problem["status"]), (status, &status.into()), "{problem}");

@@ -47,9 +47,9 @@ fn every_outcome_can_be_checked_without_trusting_the_gateway() {
     }
 
     let rival = notice(&network, account, 0, "another", &key);
-    gateway.post("/v1/transactions", &rival).is_problem(409, "nonce-used");
+    gateway.post("/v1/transactions", &rival).refused(409, "nonce-used");
     let theft = notice(&network, 3, 0, "hello", &key);
-    gateway.post("/v1/transactions", &theft).is_problem(422, "turned-away");
+    gateway.post("/v1/transactions", &theft).refused(422, "turned-away");
 
     let receipt = gateway.get("/v1/messages/0/1/0/receipt?wait_ms=30000").ok();
     decode::<Receipt>(&receipt["receipt"]).verify(network.genesis()).unwrap();
@@ -114,15 +114,15 @@ fn every_error_has_one_shape_and_no_foreign_page_reaches_the_faucet() {
         ("/v1/evidence?limit=0", 400, "malformed"),
         ("/v1/transactions", 405, "method"),
     ] {
-        gateway.get(path).is_problem(status, kind);
+        gateway.get(path).refused(status, kind);
     }
-    gateway.post("/v1/transactions", &json!({ "transaction": "00" })).is_problem(400, "malformed");
+    gateway.post("/v1/transactions", &json!({ "transaction": "00" })).refused(400, "malformed");
 
     let theft =
         json!({ "source": 0, "from": 1, "destination": 1, "to": 2, "amount": 5 }).to_string();
     let post = |headers| gateway.send("POST /v1/faucet/transfers", headers, &theft);
-    post("Host: evil.example\r\nContent-Type: application/json\r\n").is_problem(403, "forbidden");
-    post("Host: localhost\r\nContent-Type: text/plain\r\n").is_problem(400, "malformed");
+    post("Host: evil.example\r\nContent-Type: application/json\r\n").refused(403, "forbidden");
+    post("Host: localhost\r\nContent-Type: text/plain\r\n").refused(400, "malformed");
 
     assert!(gateway.get("/openapi.json").ok()["paths"]["/v1/transactions"]["post"].is_object());
 }
