@@ -127,7 +127,7 @@ impl Observer {
         let ledger = |ledger: LedgerId| LedgerHealth {
             ledger: ledger.0,
             height: of(ledger).map(|it| it.tip.height.0),
-            live: of(ledger).is_some_and(|it| time_ms.saturating_sub(it.tip.time_ms) < STALE_MS),
+            live: of(ledger).is_some_and(|it| it.block_age_ms() < STALE_MS),
         };
         let (voting, quorum) =
             (validators.iter().filter(|it| it.voting).count(), committee.quorum());
@@ -161,7 +161,8 @@ impl Observer {
             let sent_ms = |number: u64| async move {
                 Some(outbox.first(&from?.tip, |it| sent(it, destination) > number).await?.time_ms)
             };
-            health.oldest_ms = sent_ms(cursor?).await.map(|then| now_ms().saturating_sub(then));
+            let read_ms = to.or(from)?.read_ms;
+            health.oldest_ms = sent_ms(cursor?).await.map(|then| read_ms.saturating_sub(then));
             let (tip, cursor) = (&to?.tip, cursor?);
             let earlier = inbox.at(Height(tip.height.0.saturating_sub(RATE_BLOCKS).max(1))).await?;
             let gained = cursor.saturating_sub(applied(&earlier, source));

@@ -42,10 +42,16 @@ pub struct Ledger {
 /// Where a ledger stands.
 pub struct Standing {
     pub tip: Arc<Header>,
+    /// When the tip was read.
+    pub read_ms: u64,
     inbound: Vec<InboundLane>,
 }
 
 impl Standing {
+    pub fn block_age_ms(&self) -> u64 {
+        self.read_ms.saturating_sub(self.tip.time_ms)
+    }
+
     pub fn inbound(&self, source: LedgerId) -> Option<&InboundLane> {
         self.inbound.iter().find(|lane| lane.source == source)
     }
@@ -93,9 +99,10 @@ impl Observer {
     }
 
     pub(crate) async fn standing(&self, ledger: LedgerId) -> Option<Standing> {
-        let both = try_join(self.tip(ledger), self.client.inbound(ledger));
-        let (tip, inbound) = timeout(PATIENCE, both).await.ok()?.ok()?;
-        Some(Standing { tip, inbound })
+        let tip = async { Ok((self.tip(ledger).await?, now_ms())) };
+        let both = try_join(tip, self.client.inbound(ledger));
+        let ((tip, read_ms), inbound) = timeout(PATIENCE, both).await.ok()?.ok()?;
+        Some(Standing { tip, read_ms, inbound })
     }
 
     /// A ledger's committees, read again only if its `tip` shows that they have changed.

@@ -15,7 +15,7 @@ use utoipa::ToSchema;
 
 use crate::{
     MessageBody, MessageReceipt, Observer, Waiting,
-    observer::{Standing, now_ms, sent},
+    observer::{Standing, sent},
     waiting::{Shortfall, Signs},
 };
 
@@ -171,7 +171,7 @@ impl Observer {
         from: Option<&Standing>,
         to: Option<&Standing>,
     ) -> Signs {
-        let block_age_ms = to.map(|it| now_ms().saturating_sub(it.tip.time_ms));
+        let block_age_ms = to.map(Standing::block_age_ms);
         let mut signs =
             Signs { lane: self.lane(lane, from, to).await, block_age_ms, ..Signs::default() };
         if let Some(from) = from {

@@ -1,6 +1,6 @@
 //! Routes about an account. No header commits to these answers, so they carry no proof.
 
-use axum::{Json, extract::State};
+use axum::{Extension, Json};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_proof::MessageId;
@@ -34,7 +34,7 @@ pub struct Account {
     responses((status = OK, body = Account))
 )]
 pub async fn account(
-    State(gateway): Shared,
+    Extension(gateway): Shared,
     Path(path): Path<AccountPath>,
 ) -> Answer<Json<Account>> {
     let (ledger, account) = path.ids();
@@ -69,7 +69,7 @@ pub struct Notice {
     responses((status = OK, body = Page<Notice>))
 )]
 pub async fn notices(
-    State(gateway): Shared,
+    Extension(gateway): Shared,
     Path(path): Path<AccountPath>,
     Query(paging): Query<Paging>,
 ) -> Answer<Json<Page<Notice>>> {
@@ -111,7 +111,7 @@ pub struct Stored {
     responses((status = OK, body = Stored))
 )]
 pub async fn storage(
-    State(gateway): Shared,
+    Extension(gateway): Shared,
     Path(path): Path<AccountPath>,
     Query(slot): Query<Slot>,
 ) -> Answer<Json<Stored>> {

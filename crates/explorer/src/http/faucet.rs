@@ -9,8 +9,7 @@ use std::{
 };
 
 use axum::{
-    Json,
-    extract::State,
+    Extension, Json,
     http::{HeaderMap, header::HOST, uri::Authority},
 };
 use serde::{Deserialize, Serialize};
@@ -104,7 +103,7 @@ pub struct Transfer {
     responses((status = OK, body = TransactionReceipt))
 )]
 pub async fn transfer(
-    State(gateway): Shared,
+    Extension(gateway): Shared,
     headers: HeaderMap,
     Body(Transfer { source, from, destination, to, asset, amount, memo }): Body<Transfer>,
 ) -> Answer<Json<TransactionReceipt>> {
@@ -138,7 +137,7 @@ pub struct Opened {
     responses((status = OK, body = Opened))
 )]
 pub async fn open_account(
-    State(gateway): Shared,
+    Extension(gateway): Shared,
     headers: HeaderMap,
     Body(Applicant { ledger, key }): Body<Applicant>,
 ) -> Answer<Json<Opened>> {

@@ -4,8 +4,7 @@
 //! up. It does not go back if governors recover the lane to an earlier number.
 
 use axum::{
-    Json,
-    extract::State,
+    Extension, Json,
     http::HeaderMap,
     response::{
         IntoResponse,
@@ -43,7 +42,7 @@ pub struct Sent {
     responses((status = OK, body = Page<Sent>))
 )]
 pub async fn messages(
-    State(gateway): Shared,
+    Extension(gateway): Shared,
     Path(path): Path<LanePath>,
     Query(paging): Query<Paging>,
 ) -> Answer<Json<Page<Sent>>> {
@@ -82,7 +81,7 @@ pub struct Start {
     responses((status = OK, content_type = "text/event-stream"))
 )]
 pub async fn receipts(
-    State(gateway): Shared,
+    Extension(gateway): Shared,
     Path(path): Path<LanePath>,
     Query(Start { from }): Query<Start>,
     headers: HeaderMap,

@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use axum::{
-    Json,
-    extract::State,
+    Extension, Json,
     http::header::{CONTENT_DISPOSITION, CONTENT_TYPE},
     response::IntoResponse,
 };
@@ -33,7 +32,10 @@ const LONGEST_WAIT_MS: u64 = 30_000;
     params(MessagePath),
     responses((status = OK, body = Status))
 )]
-pub async fn status(State(gateway): Shared, Path(path): Path<MessagePath>) -> Answer<Json<Status>> {
+pub async fn status(
+    Extension(gateway): Shared,
+    Path(path): Path<MessagePath>,
+) -> Answer<Json<Status>> {
     let id = path.on(&gateway.observer.network)?;
     match gateway.observer.status(id).await {
         Err(Error::Unanswered(Unanswered::NotYet)) => {
@@ -59,7 +61,7 @@ pub struct Wait {
     responses((status = OK, body = MessageReceipt))
 )]
 pub async fn receipt(
-    State(gateway): Shared,
+    Extension(gateway): Shared,
     Path(path): Path<MessagePath>,
     Query(Wait { wait_ms }): Query<Wait>,
 ) -> Answer<Json<MessageReceipt>> {
@@ -115,7 +117,10 @@ pub struct Proof {
     params(MessagePath),
     responses((status = OK, body = Proof))
 )]
-pub async fn proof(State(gateway): Shared, Path(path): Path<MessagePath>) -> Answer<Json<Proof>> {
+pub async fn proof(
+    Extension(gateway): Shared,
+    Path(path): Path<MessagePath>,
+) -> Answer<Json<Proof>> {
     let id = path.on(&gateway.observer.network)?;
     let proof = gateway.observer.client.prove(id).await?;
     Ok(Json(Proof { message: id.to_string(), proof: hex::encode(proof.to_bytes()) }))
@@ -129,7 +134,7 @@ pub async fn proof(State(gateway): Shared, Path(path): Path<MessagePath>) -> Ans
     responses((status = OK, content_type = "application/octet-stream"))
 )]
 pub async fn proof_file(
-    State(gateway): Shared,
+    Extension(gateway): Shared,
     Path(path): Path<MessagePath>,
 ) -> Answer<impl IntoResponse> {
     let id = path.on(&gateway.observer.network)?;

@@ -1,29 +1,29 @@
 //! What no single node can know, for Prometheus: each lane's backlog and age, each validator's lag,
 //! and the margin to the quorum. It is read at each scrape, and what is unknown has no series.
 
-use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
-use axum::{Router, extract::State, http::StatusCode, response::IntoResponse, routing::get};
+use axum::{Extension, Router, http::StatusCode, response::IntoResponse, routing::get};
 use tidewater_wire::{Gauge, Metrics};
 
-use super::{Gateway, Shared};
+use super::Shared;
 use crate::Health;
 
-pub fn routes() -> Router<Arc<Gateway>> {
+pub fn routes() -> Router {
     Router::new()
         .route("/healthz", get("ok\n"))
         .route("/readyz", get(readiness))
         .route("/metrics", get(exposition))
 }
 
-async fn readiness(State(gateway): Shared) -> (StatusCode, &'static str) {
+async fn readiness(Extension(gateway): Shared) -> (StatusCode, &'static str) {
     match gateway.observer.health().await.ledgers.iter().any(|ledger| ledger.live) {
         true => (StatusCode::OK, "ready\n"),
         false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
     }
 }
 
-async fn exposition(State(gateway): Shared) -> impl IntoResponse {
+async fn exposition(Extension(gateway): Shared) -> impl IntoResponse {
     measure(&*gateway.observer.health().await).exposition()
 }
 
@@ -31,8 +31,7 @@ fn measure(health: &Health) -> Metrics {
     let metrics = Metrics::new();
     metrics.gauge("quorum_margin", "How many more validators can be lost").set(health.margin);
     let count = |name, help| metrics.labelled::<Gauge>(name, help);
-    let seconds =
-        |name, help| metrics.labelled::<Gauge<f64, std::sync::atomic::AtomicU64>>(name, help);
+    let seconds = |name, help| metrics.labelled::<Gauge<f64, AtomicU64>>(name, help);
 
     let live = count("ledger_live", "Whether the ledger answers and makes blocks");
     for ledger in &health.ledgers {

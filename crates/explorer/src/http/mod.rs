@@ -12,37 +12,33 @@ mod messages;
 mod metrics;
 mod network;
 mod page;
+mod porter;
 mod problem;
 mod transactions;
 mod web;
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, sync::Arc};
 
 use axum::{
-    Json,
-    extract::{DefaultBodyLimit, Request, State},
-    middleware::{Next, from_fn_with_state},
-    response::Response,
-    routing::get,
+    Extension, Json, extract::DefaultBodyLimit, middleware::from_fn_with_state, routing::get,
     serve::ListenerExt,
 };
 use tidewater_books::MAX_TRANSACTION;
 use tidewater_deploy::Faucet;
 use tidewater_wire::Network;
-use tokio::{net::TcpListener, sync::Semaphore, time::timeout};
+use tokio::{net::TcpListener, sync::Semaphore};
 use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use self::{
     counter::Counter,
     faucet::Tap,
-    problem::{Answer, Kind, Problem},
+    porter::{Porter, admit},
+    problem::{Kind, Problem},
 };
 use crate::Observer;
 
-const REQUESTS: usize = 256;
 const STREAMS: usize = 256;
-const DEADLINE: Duration = Duration::from_secs(35);
 /// The largest transaction, in hex, with room for the JSON around it.
 const LARGEST_BODY: usize = 2 * MAX_TRANSACTION + 1024;
 
@@ -57,15 +53,26 @@ const LARGEST_BODY: usize = 2 * MAX_TRANSACTION + 1024;
 )]
 struct Description;
 
+/// What the routes share, for as long as they are in use.
 struct Gateway {
     observer: Observer,
     counter: Counter,
     tap: Option<Tap>,
-    requests: Semaphore,
     streams: Arc<Semaphore>,
 }
 
-type Shared = State<Arc<Gateway>>;
+type Shared = Extension<Arc<Gateway>>;
+
+impl Gateway {
+    fn new(network: &Network, faucet: Option<Faucet>) -> Self {
+        Self {
+            observer: Observer::new(network),
+            counter: Counter::default(),
+            tap: faucet.map(Tap::new),
+            streams: Arc::new(Semaphore::new(STREAMS)),
+        }
+    }
+}
 
 /// Serves `network` until it is dropped. A `faucet` is offered only on a loopback address.
 pub async fn serve(
@@ -74,13 +81,7 @@ pub async fn serve(
     faucet: Option<Faucet>,
 ) -> io::Result<()> {
     let is_private = listener.local_addr()?.ip().is_loopback();
-    let gateway = Arc::new(Gateway {
-        observer: Observer::new(&network),
-        counter: Counter::default(),
-        tap: faucet.filter(|_| is_private).map(Tap::new),
-        requests: Semaphore::new(REQUESTS),
-        streams: Arc::new(Semaphore::new(STREAMS)),
-    });
+    let porter = Porter::new(network, faucet.filter(|_| is_private));
     let (api, mut description) = api().split_for_parts();
     problem::describe(&mut description);
     let routes = api
@@ -90,12 +91,12 @@ pub async fn serve(
         .fallback(async || Kind::NotFound.because("no such route: see /openapi.json"))
         .method_not_allowed_fallback(async || Kind::Method.because("see /openapi.json"))
         .layer(DefaultBodyLimit::max(LARGEST_BODY))
-        .layer(from_fn_with_state(gateway.clone(), admit));
+        .layer(from_fn_with_state(porter, admit));
     let listener = listener.tap_io(|connection| _ = connection.set_nodelay(true));
-    axum::serve(listener, routes.with_state(gateway)).await
+    axum::serve(listener, routes).await
 }
 
-fn api() -> OpenApiRouter<Arc<Gateway>> {
+fn api() -> OpenApiRouter {
     OpenApiRouter::with_openapi(Description::openapi())
         .routes(routes!(network::network))
         .routes(routes!(network::health))
@@ -115,10 +116,4 @@ fn api() -> OpenApiRouter<Arc<Gateway>> {
         .routes(routes!(lanes::receipts))
         .routes(routes!(faucet::open_account))
         .routes(routes!(faucet::transfer))
-}
-
-async fn admit(State(gateway): Shared, request: Request, next: Next) -> Answer<Response> {
-    let _place = gateway.requests.try_acquire().map_err(|_| Problem::full())?;
-    let response = timeout(DEADLINE, next.run(request)).await;
-    response.map_err(|_| Kind::Unavailable.because("the network has not answered in time"))
 }

@@ -1,6 +1,6 @@
 //! Routes about the network as a whole.
 
-use axum::{Json, extract::State};
+use axum::{Extension, Json};
 use serde::{Deserialize, Serialize};
 use tidewater_proof::{Digest, Encode};
 use utoipa::{IntoParams, ToSchema};
@@ -30,7 +30,7 @@ pub struct Network {
 
 /// The network's description.
 #[utoipa::path(get, path = "/v1/network", responses((status = OK, body = Network)))]
-pub async fn network(State(gateway): Shared) -> Json<Network> {
+pub async fn network(Extension(gateway): Shared) -> Json<Network> {
     let (network, faucet) = (&gateway.observer.network, gateway.tap.is_some());
     let description = network.description();
     Json(Network {
@@ -45,7 +45,7 @@ pub async fn network(State(gateway): Shared) -> Json<Network> {
 
 /// The ledgers, lanes and validators, and how many more validators the network can lose.
 #[utoipa::path(get, path = "/v1/health", responses((status = OK, body = Health)))]
-pub async fn health(State(gateway): Shared) -> Json<Health> {
+pub async fn health(Extension(gateway): Shared) -> Json<Health> {
     Json(Health::clone(&*gateway.observer.health().await))
 }
 
@@ -57,15 +57,16 @@ pub struct Since {
 }
 
 /// Throughput and latency at each of the last 600 readings of the network's health.
+/// They are forgotten once the gateway has been idle for half a minute or so.
 #[utoipa::path(get, path = "/v1/history", params(Since), responses((status = OK, body = Vec<Sample>)))]
-pub async fn history(State(gateway): Shared, Query(since): Query<Since>) -> Json<Vec<Sample>> {
+pub async fn history(Extension(gateway): Shared, Query(since): Query<Since>) -> Json<Vec<Sample>> {
     Json(gateway.observer.history.since(since.since_ms.unwrap_or_default()))
 }
 
 /// The evidence on the ledgers' records, in the order of its ids.
 #[utoipa::path(get, path = "/v1/evidence", params(Paging), responses((status = OK, body = Page<Charge>)))]
 pub async fn evidence(
-    State(gateway): Shared,
+    Extension(gateway): Shared,
     Query(paging): Query<Paging>,
 ) -> Answer<Json<Page<Charge>>> {
     let after = paging.after(|text| Some(text.parse::<Digest>().ok()?.to_string()))?;

@@ -1,6 +1,6 @@
 //! Routes that take a signed transaction, and find its receipt.
 
-use axum::{Json, extract::State};
+use axum::{Extension, Json};
 use futures::{StreamExt, stream::FuturesUnordered};
 use serde::Deserialize;
 use tidewater_books::{AccountId, Receipt, Transaction};
@@ -34,7 +34,7 @@ pub struct Signed {
     responses((status = OK, body = TransactionReceipt))
 )]
 pub async fn submit(
-    State(gateway): Shared,
+    Extension(gateway): Shared,
     Body(signed): Body<Signed>,
 ) -> Answer<Json<TransactionReceipt>> {
     let transaction = Transaction::from_bytes(unhex("transaction", &signed.transaction)?);
@@ -81,7 +81,7 @@ pub struct IdPath {
     responses((status = OK, body = TransactionReceipt))
 )]
 pub async fn transaction_by_id(
-    State(gateway): Shared,
+    Extension(gateway): Shared,
     Path(IdPath { id }): Path<IdPath>,
 ) -> Answer<Json<TransactionReceipt>> {
     let (client, ledgers) = (&gateway.observer.client, gateway.observer.network.ledgers());
@@ -116,7 +116,7 @@ pub struct NoncePath {
     responses((status = OK, body = TransactionReceipt))
 )]
 pub async fn transaction_by_nonce(
-    State(gateway): Shared,
+    Extension(gateway): Shared,
     Path(NoncePath { ledger, account, nonce }): Path<NoncePath>,
 ) -> Answer<Json<TransactionReceipt>> {
     let found = gateway.observer.client.transaction(LedgerId(ledger), AccountId(account), nonce);

@@ -22,7 +22,7 @@ const FILES: &[(&str, &str, &str)] = &[
     ("/send.js", SCRIPT, include_str!("../../web/send.js")),
 ];
 
-pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
+pub fn routes() -> Router {
     FILES.iter().fold(Router::new(), |routes, &(path, media_type, content)| {
         let headers = [
             ("content-type", media_type),
