@@ -5,7 +5,7 @@ import sys
 
 from .api import HERE, TAKEN
 from .checks import accountability, books, durability, lanes, liveness, tally
-from .formats import ACCEPTED, Applied, Delivery, Frozen, Outcome
+from .formats import ACCEPTED, Acknowledged, Applied, Delivery, Frozen, Outcome
 
 DOCTORS = []
 
@@ -133,9 +133,14 @@ def a_receipt_is_altered(history):
     reply.entry = flip(reply.entry, 20)
 
 
-@caught_by(durability.replicas_never_go_back, "outage")
+@caught_by(durability.nothing_is_confirmed_before_it_is_kept, "outage")
 def a_replica_restarts_in_the_past(history):
     history.announced.append(history.announced[0])
+
+
+@caught_by(durability.nothing_is_confirmed_before_it_is_kept)
+def an_acknowledgement_comes_early(history):
+    history.chains[0][-1].entries.append(Acknowledged(1, 1, history.tip(1).applied[0]))
 
 
 @caught_by(accountability.conflicting_certificates_name_the_guilty, "fork")

@@ -23,6 +23,7 @@ Transaction = namedtuple("Transaction", "ledger account nonce key orders signatu
 Outcome = namedtuple("Outcome", "account nonce id verdict detail")
 Applied = namedtuple("Applied", "source start end certified head refusals replies")
 Frozen = namedtuple("Frozen", "source")
+Acknowledged = namedtuple("Acknowledged", "source certified count")
 
 TRANSFER, NOTICE, CALL, REFUND = range(4)
 ACCEPTED, DEPLOYED, OPENED, REJECTED = range(4)
@@ -32,8 +33,8 @@ def digest(data):
     return sha256(data).digest()
 
 
-def tagged(name, data):
-    tag = f"tidewater/{name}/1".encode()
+def tagged(name, data, version="/1"):
+    tag = f"tidewater/{name}{version}".encode()
     return digest(bytes([len(tag)]) + tag + data)
 
 
@@ -169,6 +170,7 @@ class Reader:
             lambda: (self.u16(), self.u64()),
             lambda: (self.u16(), self.hash()),
             lambda: Frozen(self.u16()),
+            lambda: Acknowledged(self.u16(), self.u64(), self.u64()),
         )
 
     def outcome(self):

@@ -2,16 +2,16 @@
 
 import tomllib
 from collections import namedtuple
+from struct import pack
 
-from .formats import Member
+from .formats import Member, blob, listed, tagged
 
 Genesis = namedtuple("Genesis", "network committee ledgers assets opening_balance peers")
 Ledger = namedtuple("Ledger", "replicas governors governor_quorum accounts")
 Peer = namedtuple("Peer", "name address identity")
 
 
-def load(path, network=None):
-    """The file does not spell out the network's id, so that comes from the first final header."""
+def load(path):
     file, unhex = tomllib.loads(path.read_text()), bytes.fromhex
     peers = [Peer(v["name"], v["address"], unhex(v["identity"])) for v in file["validators"]]
     committee = tuple(
@@ -24,6 +24,14 @@ def load(path, network=None):
         peers += [Peer(f"ledger/{number}/{i}", r["address"], keys[i]) for i, r in enumerate(ledger["replicas"])]
         ledgers.append(Ledger(keys, [*map(unhex, ledger["governors"])], ledger["governor_quorum"], ledger["accounts"]))
     rules = file["parameters"]
+    named = pack(">HH", file["ordering"], rules["assets"])
+    named += listed(pack(">Q", rules[name]) for name in ("opening_balance", "lane_limit", "snapshot_ms"))
+    named += pack(">Q", len(ledgers))
+    for ledger, described in zip(ledgers, file["ledgers"]):
+        named += pack(">Q", ledger.accounts) + unhex(described["keys_digest"])
+        named += listed(ledger.replicas) + listed(ledger.governors) + pack(">H", ledger.governor_quorum)
+    named += b"".join(blob(m.name) + m.key + m.possession + m.identity + blob(b"") for m in committee)
+    network = tagged("network", named, version="")
     return Genesis(network, committee, ledgers, rules["assets"], rules["opening_balance"], {p.name: p for p in peers})
 
 

@@ -32,8 +32,7 @@ class History:
             else:
                 self.notes[kind].append((time, *fields))
         self.announced.sort(key=lambda announcement: announcement[0])
-        first = next((chain[0].finality.header.network for chain in self.chains.values()), None)
-        self.genesis = genesis.load(folder / "record/network.toml", first)
+        self.genesis = genesis.load(folder / "record/network.toml")
         self.ledgers = range(len(self.genesis.ledgers))
         self.lanes = [(source, to) for source in self.ledgers for to in self.ledgers if source != to]
         self.scenes = {scene: time for time, scene, _ in self.notes["scene"]}

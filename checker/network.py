@@ -41,7 +41,7 @@ def stem(name):
 class Network:
     def __init__(self, binary, folder, size):
         self.binary, self.folder, self.size = binary, folder, size
-        self.host, self.processes, self.id = folder / "net/hosts/local", {}, None
+        self.host, self.processes = folder / "net/hosts/local", {}
         for part in ("record", "logs"):
             (folder / part).mkdir(parents=True)
         self.record = Recorder(folder, "operator")

@@ -31,7 +31,7 @@ async def scenes(play, network, seed):
     network.start(*network.replicas, *network.validators, *network.relayers)
     for subject in (*customers.ledgers, "votes"):
         network.actor(f"watcher/{subject}", "watcher", network.folder, subject)
-    network.id = (await asyncio.gather(*map(customers.header, customers.ledgers)))[0].network
+    await asyncio.gather(*map(customers.header, customers.ledgers))
     await asyncio.gather(*map(customers.move_in, customers.ledgers))
 
     async def lanes():

@@ -9,7 +9,7 @@ CHECKS = [
     liveness.messages_arrive_within_ten_seconds,
     accountability.conflicting_certificates_name_the_guilty,
     durability.each_ledger_has_one_final_chain,
-    durability.replicas_never_go_back,
+    durability.nothing_is_confirmed_before_it_is_kept,
     lanes.invalid_deliveries_are_never_taken,
     accountability.honest_validators_sign_only_what_is_final,
     accountability.evidence_is_valid_and_spares_the_honest,

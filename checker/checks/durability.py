@@ -2,7 +2,7 @@
 
 from .. import trust
 from ..api import HERE, NOT_YET
-from ..formats import Applied, Outcome, digest, read
+from ..formats import Acknowledged, Applied, Outcome, digest, read
 
 
 def each_ledger_has_one_final_chain(history, tally):
@@ -54,15 +54,16 @@ def receipts_prove_what_the_ledger_keeps(history, tally):
     tally.figures = f"{len(kept):,} receipts found again at the end"
 
 
-def replicas_never_go_back(history, tally):
+def nothing_is_confirmed_before_it_is_kept(history, tally):
     """Each time a stream is opened it starts at the replica's newest block, so a restart shows what was kept."""
     newest = {}
     for _, node, finality in history.announced:
         height = finality.header.height
         tally.expect(height >= newest.get(node, 0), node, "went back from", newest.get(node), "to", height)
         newest[node] = height
-    # An acknowledgement rests on a header, whose count of applied messages it copies.
-    for _, node, ledger, _, reply in history.answers["Status"] if "done" in history.scenes else ():
-        for lane in reply.inbound:
-            applied = history.tip(lane.source).applied[ledger]
-            tally.expect(lane.acknowledged <= applied, node, "holds", lane.acknowledged, "acknowledged of", applied)
+    for ledger, chain in history.chains.items():
+        for entry in (entry for block in chain for entry in block.entries if isinstance(entry, Acknowledged)):
+            final = history.header(entry.source, entry.certified)
+            forged = any(read("checkpoint", data)[1:3] == entry[:2] for data in history.forged)
+            durable = final and entry.count <= final.applied[ledger]
+            tally.expect(durable or forged, "ledger", ledger, "took", entry, "before that was on disk")
