@@ -3,7 +3,7 @@
 //! The key is the certificate's every byte and the committee: the same height with another root,
 //! or other signers, is verified afresh. A second asker waits for the first instead of repeating it.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -23,10 +23,11 @@ pub struct Certificates {
     pub witness: Witness,
 }
 
+/// Each use renews a verdict, so no flood can time it to be forgotten just after its block is executed.
 #[derive(Default)]
 struct Recent {
-    verdicts: HashMap<Key, Verdict>,
-    order: VecDeque<Key>,
+    newer: HashMap<Key, Verdict>,
+    older: HashMap<Key, Verdict>,
 }
 
 impl Certificates {
@@ -44,28 +45,25 @@ impl Certificates {
     /// Whether it verified lately, against the committee that it names. No cryptography.
     pub fn has_verified(&self, certificate: &Certificate) -> bool {
         let key = (Digest::of(&certificate.to_bytes()), certificate.checkpoint.committee);
-        self.recent.lock().verdicts.get(&key).and_then(|it| it.get()).is_some_and(Result::is_ok)
+        let Recent { newer, older } = &*self.recent.lock();
+        newer.get(&key).or(older.get(&key)).and_then(|it| it.get()).is_some_and(Result::is_ok)
     }
 }
 
 impl Recent {
     fn entry(&mut self, key: Key) -> Verdict {
-        if !self.verdicts.contains_key(&key) {
-            if self.order.len() == REMEMBERED
-                && let Some(oldest) = self.order.pop_front()
-            {
-                self.verdicts.remove(&oldest);
-            }
-            self.order.push_back(key);
+        if self.newer.len() == REMEMBERED {
+            self.older = std::mem::take(&mut self.newer);
         }
-        self.verdicts.entry(key).or_default().clone()
+        let renewed = || self.older.remove(&key).unwrap_or_default();
+        self.newer.entry(key).or_insert_with(renewed).clone()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tidewater_proof::LedgerId;
     use tidewater_proof::testing::{Testnet, certify};
+    use tidewater_proof::{LedgerId, Signers};
 
     use super::*;
 
@@ -79,5 +77,21 @@ mod tests {
         assert!(cache.verify(&valid, committee).is_ok());
         assert_eq!(cache.verify(&false_root, committee), Err(Refusal::BadSignature));
         assert!(cache.has_verified(&valid) && !cache.has_verified(&false_root));
+    }
+
+    #[test]
+    fn a_flood_cannot_push_out_a_certificate_that_was_just_used() {
+        let (network, cache) = (Testnet::new(4, 2), Certificates::default());
+        let committee = &network.genesis.committee;
+        let valid = certify(&network.source(LedgerId(0)).cut().checkpoint(), committee);
+        let mut junk = Certificate { signers: Signers::none(4), ..valid.clone() };
+        for _ in 0..5 {
+            assert!(cache.verify(&valid, committee).is_ok());
+            for _ in 0..REMEMBERED * 3 / 4 {
+                junk.checkpoint.height.0 += 1;
+                assert!(cache.verify(&junk, committee).is_err());
+            }
+            assert!(cache.has_verified(&valid));
+        }
     }
 }
