@@ -177,9 +177,11 @@ fn a_forged_acknowledgement_that_came_alone_while_no_relayer_watched_is_found() 
     desk.run("nodes stop relayer/0");
     pay(desk, 1, 0, 1, "");
     traitors.show(&traitors.forged_acknowledgement(&traitors.truth()));
+    // Or it would be in the newest block, which a restarted replica shows.
+    pay(desk, 1, 2, 1, "");
     desk.run("nodes stop ledger/1/0..3");
     desk.run("nodes start ledger/1/0..3");
-    desk.awaits("balance 1/5", "/balances/0", OPENING - 1);
+    desk.awaits("balance 1/5", "/balances/0", OPENING - 2);
     desk.run("nodes start relayer/0");
     FROZEN.iter().for_each(|lane| desk.awaits("lanes", lane, true));
 }
