@@ -1,5 +1,5 @@
 use serde_json::json;
-use tidewater_proof::{Checkpoint, Decode, Epoch, Evidence, Height, Submission};
+use tidewater_proof::{Attestation, Checkpoint, Decode, Epoch, Evidence, Height, Seat, Submission};
 use tidewater_wire::Relayed;
 
 use crate::rig::{Desk, OPENING, PATIENTLY};
@@ -13,6 +13,14 @@ const FAR: Height = Height(1 << 40);
 fn sign(desk: &Desk, what: &str, ledger: u16, governor: u16) -> bool {
     let key = format!(".tidewater/faucet/governor-{ledger}-{governor}.key");
     desk.run(&format!("recovery {what} plan.toml --key {key} {PATIENTLY}"))["in_effect"] == true
+}
+
+fn binds(attestation: &Attestation, seat: u16) -> bool {
+    match attestation {
+        Attestation::Vote(vote) => vote.seat == Seat(seat),
+        Attestation::Certificate(certificate) => certificate.signers.contains(Seat(seat)),
+        Attestation::Finality(_) => true,
+    }
 }
 
 /// Ledger 1 applies a true message, a forgery in place of the second, and the true third.
@@ -65,10 +73,13 @@ fn a_fork_freezes_its_source_and_governors_bring_every_true_message_home_once() 
     drop(up);
     let verified = desk.run("evidence verify fork.evidence --network .tidewater/network.toml");
     let guilty = each(&verified["evidence"][0]["validators"], "name");
-    // A traitor need not have signed the true certificate as well.
-    assert!(guilty.len() >= 2 && !guilty.contains(&&json!("validator/3")), "{guilty:?}");
     let mut bytes = std::fs::read(desk.path("fork.evidence")).unwrap();
     let evidence = Evidence::from_bytes(bytes.clone().into()).unwrap();
+    // A traitor need not have signed the true certificate as well. Exactly those who did are named.
+    let both =
+        (0..3).filter(|&seat| [&evidence.first, &evidence.second].iter().all(|it| binds(it, seat)));
+    let both = Vec::from_iter(both.map(|seat| json!(format!("validator/{seat}"))));
+    assert!(both.len() >= 2 && guilty.iter().copied().eq(&both), "{guilty:?}, not {both:?}");
     bytes[50] ^= 1;
     std::fs::write(desk.path("doctored.evidence"), bytes).unwrap();
     desk.refuses("evidence verify doctored.evidence", "doctored.evidence");
