@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context as _, Result, ensure};
 use commonware_runtime::deterministic::Context;
 use tidewater_proof::testing::vote_key;
-use tidewater_proof::{Certificate, Checkpoint, Epoch, LedgerId};
+use tidewater_proof::{Certificate, Checkpoint, Clash, Epoch, LedgerId};
 
 use super::assemble;
 use crate::dice::Dice;
@@ -193,6 +193,10 @@ fn check_one_branch_is_certified(world: &World, trunk: &Checkpoint) -> Result<()
     }
     let heights = BTreeSet::from_iter(certified.iter().map(|checkpoint| checkpoint.height));
     ensure!(heights.len() == certified.len(), "two certificates formed for one height");
+    for (a, b) in certified.iter().flat_map(|a| certified.iter().map(move |b| (a, b))) {
+        let clash = Clash::between(a, b).filter(|_| a.epoch == b.epoch);
+        ensure!(clash.is_none(), "two certificates formed that clash: {clash:?}");
+    }
 
     let has_a_certificate = |index| {
         let replica =
@@ -200,7 +204,10 @@ fn check_one_branch_is_certified(world: &World, trunk: &Checkpoint) -> Result<()
         let header = |height| replica.store().header(height).ok()?.here();
         let is_on_branch =
             |it: &Checkpoint| header(it.height).is_some_and(|h| h.digest() == it.block);
-        certified.iter().any(|it| size(it) > size(trunk) && is_on_branch(it))
+        let is_new = |it: &Checkpoint| {
+            size(it) > size(trunk) || (it.next.is_some() && it.height > trunk.height)
+        };
+        certified.iter().any(|it| is_new(it) && is_on_branch(it))
     };
     ensure!(
         ![2, 3].into_iter().all(has_a_certificate),
