@@ -63,4 +63,10 @@ It cannot know that its disk is the one it had: an old copy looks sound. Three r
 The third is the rule. It cannot work when the ledger needs this very replica to finalize anything,
 so then the replica goes by its journal, which it first compares with the newest of its own signed
 votes that the peers hold. If votes are missing it waits three seconds, proposes and approves nothing
-in the views in doubt, and counts as the ledger's one fault.
+in the views in doubt, and counts as the ledger's one fault. If none is seen to be missing it still
+waits 0.9 s for the ledger to go on without it, or 1.8 s if its journal is behind the blocks, so that
+the better journals go first. Only a ledger that has no block yet starts at once.
+
+No rule can do without that fault. Take a replica whose vote is needed in an open view. Either it never
+voted there, or it did, the vote reached no peer's disk, and its own is a copy from just before. It and its
+peers hold the same bytes in both cases. It must vote in the first, so it votes in the second.

@@ -42,10 +42,10 @@ a real replica, which have crash tests of their own. All clocks agree, and no st
 The first runs did not replay. Two traces parted at 26 ms, in the order of two wake-ups: tokio's `watch` wakes its readers in a random order,
 and the simulation had become a second reader of the replica's tip. A test now compares a checksum of every step of two runs.
 
-The referee itself was wrong in four ways. It took a fork's trunk for a branch; it looked for evidence only at the relayers, when a
-destination can be quicker; and it had not been shown a final header that a replica gave in an answer. It also held that a replica with a
-stale disk never contradicts itself unless it has waited for the ledger in vain. But if its peers restart too, nobody knows what it said in a
-view that is still open. That now counts as the ledger's one fault (14 votes in 10,239 storms); in any settled view it is still a failure.
+The referee itself was wrong in three ways. It took a fork's trunk for a branch; it looked for evidence only at the relayers, when a
+destination can be quicker; and it had not been shown a final header that a replica gave in an answer. It also holds that a replica with a
+stale disk never contradicts itself unless it has waited for the ledger in vain. For a while that rule had a second excuse, for a view that is
+still open when the peers restart too (14 votes in 10,239 storms). A second reader took it out again, and replicas now wait: see [bugs.md](bugs.md).
 
 ## Results
 

@@ -67,8 +67,8 @@ pub struct Status {
     pub snapshot: Height,
     /// Its own clock, in Unix milliseconds.
     pub clock_ms: u64,
-    /// Whether its engine runs.
-    pub is_voting: bool,
+    /// Whether its disk has no executed block yet.
+    pub is_new: bool,
     /// The engine's newest decision, if any. Sent only to one who greets.
     pub decision: Bytes,
     /// The newest vote that it has from the asker, if any. Sent only to one who greets.
@@ -76,7 +76,7 @@ pub struct Status {
 }
 
 canonical!(enum Channel { 0 => Votes, 1 => Certificates, 2 => Repairs });
-canonical!(struct Status { sealed, snapshot, clock_ms, is_voting, decision, your_vote });
+canonical!(struct Status { sealed, snapshot, clock_ms, is_new, decision, your_vote });
 canonical!(enum Question { 0 => Status(greeting), 1 => Transfer(request) });
 canonical!(enum Answer { 0 => Status(status), 1 => Transfer(response) });
 canonical!(enum Frame {

@@ -6,8 +6,10 @@
 //! a later view, and from there on voting is safe whatever the disk holds.
 //!
 //! If no such block comes, the ledger needs this replica's vote: it is restarting as a whole, or is
-//! one short. Then the replica goes by its journal. Where the peers show that the journal is not
-//! whole, it waits longer, votes only to leave the views in doubt, and counts as the ledger's fault.
+//! one short. Then the replica goes by its journal, and the worse that looks, the longer it first
+//! waits for the others. Where the peers show that the journal is not whole, it votes only to leave
+//! the views in doubt. A journal can also lack votes that nobody can show, so whenever the disk is
+//! not the one that it had, a replica that starts this way counts as the ledger's one fault.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,6 +24,8 @@ use crate::node::Node;
 const POLL: Duration = Duration::from_millis(10);
 /// Long enough for a ledger that can do without us to show it, past our own missed turn.
 const PATIENCE: Duration = engine::LEADER_TIMEOUT.saturating_mul(3);
+/// Lets the peers whose journals are current go first.
+const PATIENCE_BEHIND: Duration = PATIENCE.saturating_mul(2);
 const PATIENCE_IN_DOUBT: Duration = engine::LEADER_TIMEOUT.saturating_mul(10);
 
 /// What a starting replica has found out. Every view here was proven by signatures.
@@ -39,8 +43,8 @@ pub struct Findings {
     pub seen_voting: Option<View>,
     /// Enough peers answer to make a quorum with us, and we have executed all that they vouch for.
     pub is_level: bool,
-    /// All peers answer, and too few of them vote to finalize anything without us.
-    pub is_needed: bool,
+    /// All peers answer, and none of them has a block yet.
+    pub is_new: bool,
     /// For how long nothing has been decided.
     pub stalled: Duration,
 }
@@ -49,7 +53,7 @@ pub struct Findings {
 #[derive(Debug, PartialEq, Eq)]
 pub enum Verdict {
     Wait,
-    /// No vote of an earlier life can be contradicted.
+    /// Nothing shows that a vote of an earlier life is lost.
     Vote,
     /// Up to this view an earlier life may have voted, and we do not know how.
     VoteInDoubtThrough(View),
@@ -64,8 +68,9 @@ impl Findings {
         let has_lost_votes =
             self.seen_voting > self.journalled || (self.journalled.is_none() && past > 0);
         let is_current = self.journalled.unwrap_or(0) >= past;
+        let patience = if is_current { PATIENCE } else { PATIENCE_BEHIND };
         match (self.is_level, has_lost_votes) {
-            (true, false) if (self.is_needed && is_current) || self.stalled >= PATIENCE => {
+            (true, false) if (self.is_new && past == 0) || self.stalled >= patience => {
                 Verdict::Vote
             }
             (true, true) if self.stalled >= PATIENCE_IN_DOUBT => {
@@ -138,6 +143,6 @@ fn survey(node: &Node, statuses: &[(u16, Status)], findings: &mut Findings) {
     let vouched = peers.vouched(|status| status.sealed).unwrap_or(Height(0));
     findings.is_level =
         statuses.len() + 1 >= peers.quorum() && node.executed.borrow().height >= vouched;
-    let voting = statuses.iter().filter(|(_, status)| status.is_voting).count();
-    findings.is_needed = statuses.len() == peers.others().count() && voting < peers.quorum();
+    findings.is_new =
+        statuses.iter().filter(|(_, status)| status.is_new).count() == peers.others().count();
 }

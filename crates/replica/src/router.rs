@@ -181,7 +181,7 @@ impl Router {
             sealed: node.sealed_height(),
             snapshot: node.store.snapshot_height().unwrap_or_default(),
             clock_ms: u64::try_from(node.workers.now().as_millis()).unwrap_or(u64::MAX),
-            is_voting: node.is_voting(),
+            is_new: node.store.committed().0 == 0,
             decision: decision.unwrap_or_default(),
             your_vote: your_vote.unwrap_or_default(),
         }

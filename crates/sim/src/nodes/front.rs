@@ -28,7 +28,6 @@ pub async fn publish(Caller { world, me }: &Caller, replica: &Replica) {
         }
         let Some(tip) = replica.tip().borrow().clone() else { continue };
         world.judge(|referee| referee.on_tip(tip.finality.header(), replica.store()));
-        world.referee.lock().engines.on_tip(tip.finality.header().ledger, tip.block.view);
         let evidence = replica.books().trust().evidence().to_vec();
         world.judge(|referee| evidence.iter().try_for_each(|it| referee.on_evidence(it)));
         let is_repeat = repeat_at <= world.now();

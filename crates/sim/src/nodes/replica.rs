@@ -31,7 +31,6 @@ pub async fn live(
     let Caller { world, me } = caller.clone();
     let store = Store::open(Arc::new(drive.disk.clone()), world.rules.store(ledger))?;
     world.judge(|referee| referee.on_store_opened(me, drive.id, store.committed()));
-    world.referee.lock().engines.on_start(seat);
     let wires = Wires {
         caller: caller.clone(),
         seat,
@@ -102,7 +101,8 @@ impl Links for Wires {
                 let voter = Voter { seat: *seat, drive: *drive, waited };
                 world.judge(|referee| referee.engines.on_vote(voter, vote));
             }
-            (Ok(Frame::Signature { height, .. }), None) => {
+            (Ok(Frame::Signature { height, signature, .. }), None) => {
+                world.judge(|referee| referee.engines.on_header(*seat, height, signature));
                 world.referee.lock().on_header_signed(*drive, height);
             }
             _ => {}

@@ -33,7 +33,7 @@ impl Falsify for Status {
         self.sealed = either(Height(inflated(self.sealed.0)), Height(0));
         self.snapshot = Height(inflated(self.snapshot.0));
         self.clock_ms = either(inflated(self.clock_ms), 0);
-        self.is_voting = rand::random();
+        self.is_new = rand::random();
         self.decision.falsify(liar);
         self.your_vote.falsify(liar);
     }
