@@ -27,3 +27,38 @@
 | A full disk under the journal of votes made the engine panic, and the replica's last word was "a part has stopped" | a real replica under a limit on file sizes | the journal reports its own failure, and refuses every later sync |
 | A genesis with more of an asset than one balance holds was accepted, and there a true refund could be cut short | review of the claim that only forged value fills a balance | such a description is refused |
 | After a restart a store found recent blocks by digest only if they lay in its newest file. Two replicas that had executed two blocks without a finality proof could then not give the first to the third, and the ledger halted | the simulation: 1 of 12,800 seeds, with files of 2 KiB | a start reads back as far as blocks count as recent |
+
+## Tests that were changed
+
+A fault test that fails is answered by a change to the system. Where the test was changed instead, somebody who had not written
+the change read it, and asked whether the old test was wrong and the new one as strict.
+
+**A second excuse for a lost vote (`d080aab`): rejected, and the system changed.** It let a replica on another disk contradict itself
+in an open view if any peer had restarted since the vote, however long ago, and whether or not the ledger needed that replica. The old rule
+can be met. What broke it was a short cut: a replica voted at once if too few peers said that they were voting. Now only a ledger with no
+block yet starts at once, and a restart of a whole ledger takes 0.9 s longer. The gain is small, since waiting does not show what nobody
+remembers ([ledger-engine.md](ledger-engine.md)). But the referee can again tell a replica that gave its ledger a chance from one that did not.
+
+**The first excuse, "it waited in vain": kept.** The design allows it, and no system can do without it. It is wider than its name:
+the referee sees 0.9 s between the start and the first vote, not why they passed, and it covers settled views too, since an engine
+that is shown no decision begins at the first view. It never applies to a vote that the same disk holds. The referee still forbids two final
+headers at a height, and now also that an honest replica signs two, on whichever disks.
+
+**Thirteen twins (`adb3f3a`): right to change, but weaker; made strict.** The old check took a trunk's checkpoint for a branch's, and
+demanded that the left branch wins, which nothing promises. The new one counted a branch only if its lane had grown, so a bare handover on
+one branch beside a certificate on the other would have passed. A handover now counts, and no two certificates of an epoch may clash in any way.
+
+**Evidence that a ledger makes itself (`73fd526`): accepted.** The promise is that the guilty are named and the lane freezes, not that a
+relayer is first. Both are still required, and a ledger's evidence is now also held to naming nobody honest. That a relayer finds a
+forgery alone is shown by `a_forgery_at_a_height_that_no_honest_certificate_has_is_found`.
+
+**Headers in answers (`3762810`): accepted.** They come from a replica's own store or books, at or below its tip, and never
+from an attacker. Each is one more header that must be the only one at its height.
+
+**The light client's fuzzer (`d07edab`): accepted.** "A run ends at the new cursor" became false when the cursor began to leap over what a
+recovery leaves settled. The fuzzer now keeps its own set of applied numbers: a run starts at the cursor, repeats none, and after every step
+the cursor is the first one missing. With no recovery that implies the old assertion. The vectors' destination stops where `books` does.
+
+**Two traitors named, not three (`0661c09`): right to change, but weaker; made strict.** Two certificates of three in four need share
+only two signers, so the old test could fail on true evidence. But "at least two" would pass a verifier that dropped a culprit. The test now
+reads the signers from the exported file, and requires exactly the traitors who signed both sides, and at least two.
