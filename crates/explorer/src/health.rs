@@ -3,7 +3,7 @@
 //! The two ends of a lane are read at slightly different moments, so a backlog is approximate while
 //! it flows. Ages compare the ledgers' clocks with ours.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use futures::future::{join, join_all};
 use serde::Serialize;
@@ -14,7 +14,7 @@ use utoipa::ToSchema;
 use crate::{
     Observer,
     chain::Chain,
-    observer::{PATIENCE, Standing, applied, now_ms, sent},
+    observer::{Standing, applied, now_ms, sent},
     roll::Answer,
 };
 
@@ -22,6 +22,8 @@ use crate::{
 pub const STALE_MS: u64 = 5000;
 /// Rates are measured over so many blocks: a second's worth under load.
 const RATE_BLOCKS: u64 = 20;
+/// A lane's first search asks some forty questions in a row, of replicas that may be far or busy.
+const SEARCH: Duration = Duration::from_secs(10);
 
 /// The network's state.
 #[derive(Clone, Debug, Serialize, ToSchema)]
@@ -163,6 +165,10 @@ impl Observer {
             };
             let read_ms = to.or(from)?.read_ms;
             health.oldest_ms = sent_ms(cursor?).await.map(|then| read_ms.saturating_sub(then));
+            if to?.block_age_ms() >= STALE_MS {
+                health.rate = Some(0.0);
+                return None;
+            }
             let (tip, cursor) = (&to?.tip, cursor?);
             let earlier = inbox.at(Height(tip.height.0.saturating_sub(RATE_BLOCKS).max(1))).await?;
             let gained = cursor.saturating_sub(applied(&earlier, source));
@@ -173,7 +179,7 @@ impl Observer {
             health.latency_ms = Some(applied_ms.saturating_sub(sent_ms(newest).await?));
             Some(())
         };
-        timeout(PATIENCE, times).await.ok();
+        timeout(SEARCH, times).await.ok();
         health
     }
 

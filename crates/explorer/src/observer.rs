@@ -16,7 +16,7 @@ use tokio::{sync::Mutex, time::timeout};
 use crate::{Health, chain::Chain, charges::Charge, history::History, recent::Recent, roll::Roll};
 
 /// How long a ledger may take to say where it stands.
-pub const PATIENCE: Duration = Duration::from_secs(2);
+const PATIENCE: Duration = Duration::from_secs(2);
 const TIP_LASTS: Duration = Duration::from_millis(40);
 const HEALTH_LASTS: Duration = Duration::from_millis(800);
 const CHARGES_LAST: Duration = Duration::from_secs(2);

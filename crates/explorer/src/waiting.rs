@@ -94,7 +94,7 @@ impl Signs {
             let waited = oldest_ms / 1000;
             (Cause::Relayer, format!("no relayer is delivering: the lane has waited {waited} s"))
         } else {
-            (Cause::InFlight, "on its way: nothing holds it up".into())
+            (Cause::InFlight, "on its way: nothing is seen to hold it up".into())
         }
     }
 }

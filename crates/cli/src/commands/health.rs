@@ -58,8 +58,12 @@ fn troubles(Health { ledgers, lanes, .. }: &Health) -> Vec<String> {
     let down = ledgers.iter().filter(|it| !it.live).map(|it| it.ledger);
     let frozen = lanes.iter().filter(|it| it.frozen);
     let late = lanes.iter().filter_map(|it| {
-        let waited = it.oldest_ms.filter(|waited| *waited > LATE_MS)?;
-        Some(format!("{}/{} ({} s)", it.source, it.destination, waited / 1000))
+        let waited = match it.oldest_ms {
+            Some(waited) if waited > LATE_MS => format!("{} s", waited / 1000),
+            None if it.backlog > Some(0) => "age unknown".to_owned(),
+            _ => return None,
+        };
+        Some(format!("{}/{} ({waited})", it.source, it.destination))
     });
     let lines = [
         line("Ledgers that are unreachable or make no blocks", listed(down)),

@@ -45,7 +45,9 @@ fn measure(health: &Health) -> Metrics {
         let ends = [("source", lane.source), ("destination", lane.destination)];
         let labels = ends.map(|(end, ledger)| (end, ledger.to_string())).to_vec();
         waiting.get_or_create(&labels).set(backlog as i64);
-        oldest.get_or_create(&labels).set(lane.oldest_ms.unwrap_or_default() as f64 / 1000.0);
+        if let Some(oldest_ms) = lane.oldest_ms.or((backlog == 0).then_some(0)) {
+            oldest.get_or_create(&labels).set(oldest_ms as f64 / 1000.0);
+        }
     }
 
     let voting = count("validator_voting", "Whether the validator answers and keeps up");
