@@ -62,3 +62,4 @@ the cursor is the first one missing. With no recovery that implies the old asser
 **Two traitors named, not three (`0661c09`): right to change, but weaker; made strict.** Two certificates of three in four need share
 only two signers, so the old test could fail on true evidence. But "at least two" would pass a verifier that dropped a culprit. The test now
 reads the signers from the exported file, and requires exactly the traitors who signed both sides, and at least two.
+| In a test, not the product: the recovery test's forgery lengthened every lane, so the true certificate that it showed next clashed with it, and the replica could rightly freeze before it applied that delivery | one failure, then a stuck copy among six run side by side | the forgery lengthens only its own lane; no assertion changed |

@@ -29,8 +29,9 @@ fn fork(desk: &Desk, traitors: &Traitors) {
     desk.run("nodes stop relayer/0");
     let before = traitors.truth();
     pay(desk, 0, 1, 10, "");
-    traitors
-        .show(&traitors.forged_delivery(&Checkpoint { height: traitors.truth().height, ..before }));
+    traitors.show(
+        &traitors.discreet_forgery(&Checkpoint { height: traitors.truth().height, ..before }),
+    );
     desk.awaits("lanes", "/lanes/0/applied", 2);
     pay(desk, 0, 1, 100, "");
     traitors.show(&traitors.true_delivery(&traitors.truth()));

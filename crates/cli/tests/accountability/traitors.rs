@@ -40,6 +40,13 @@ impl Traitors {
         self.delivery(&forgery::checkpoint(truth), forgery::excerpt(truth, LedgerId(1)))
     }
 
+    /// The same with the other lanes left true, so that no later head gives it away to a replica.
+    pub fn discreet_forgery(&self, truth: &Checkpoint) -> Submission {
+        let mut forged = truth.clone();
+        forged.outbound[1] = forgery::checkpoint(truth).outbound[1];
+        self.delivery(&forged, forgery::excerpt(truth, LedgerId(1)))
+    }
+
     /// The last message to ledger 1 under `truth`.
     pub fn true_delivery(&self, truth: &Checkpoint) -> Submission {
         let head = truth.outbound[1];
