@@ -132,7 +132,7 @@ pub async fn run(
         None => Start::Genesis(node.first_parent),
     };
     tracing::info!(view = findings.decided, height = %node.sealed_height(), "caught up; voting");
-    node.on_joined();
+    node.on_joined(findings.decided);
     let application = application.silent_through(in_doubt_through);
     let engine = context.child("engine");
     let _ = engine::start(engine, &seats, &node, application, start).await;

@@ -58,10 +58,19 @@ pub struct Progress {
     /// Our greeting, until we vote. See [`crate::join`].
     pub greeting: Option<u64>,
     pub greeted_in: Option<View>,
+    /// The newest decision and the newest executed block when we began to vote.
+    pub joined_at: (View, Height),
     /// The view of the newest executed block, or at least its height.
     pub executed_in: View,
     /// The peers' greetings that no executed block carries yet.
     pub greetings: BTreeMap<u16, (u64, bool)>,
+}
+
+impl Progress {
+    fn may_show(&self, sealed: &Sealed) -> bool {
+        let (view, height) = self.joined_at;
+        self.greeting.is_none() && sealed.block.view >= view && sealed.block.height >= height
+    }
 }
 
 impl Node {
@@ -150,7 +159,7 @@ impl Node {
         let (sealed, mut progress) = (Arc::new(sealed), self.progress.lock());
         progress.sealed = sealed.block.height;
         progress.newest = Some(sealed.clone());
-        if progress.greeting.is_none() {
+        if progress.may_show(&sealed) {
             self.tip.send_replace(Some(sealed.clone()));
             let _ = self.sealed.send(sealed);
         }
@@ -168,9 +177,12 @@ impl Node {
         self.stirred.notify_one();
     }
 
-    pub fn on_joined(&self) {
+    /// We may vote. Sealing may still lag behind what we know to be final, and until it has come that
+    /// far the world is shown nothing, or it would see less than an earlier life showed it.
+    pub fn on_joined(&self, decided: View) {
         let mut progress = self.progress.lock();
         progress.greeting = None;
-        self.tip.send_replace(progress.newest.clone());
+        progress.joined_at = (decided, self.executed.borrow().height);
+        self.tip.send_replace(progress.newest.clone().filter(|newest| progress.may_show(newest)));
     }
 }
