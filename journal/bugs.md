@@ -28,6 +28,7 @@
 | A full disk under the journal of votes made the engine panic, and the replica's last word was "a part has stopped" | a real replica under a limit on file sizes | the journal reports its own failure, and refuses every later sync |
 | A genesis with more of an asset than one balance holds was accepted, and there a true refund could be cut short | review of the claim that only forged value fills a balance | such a description is refused |
 | After a restart a store found recent blocks by digest only if they lay in its newest file. Two replicas that had executed two blocks without a finality proof could then not give the first to the third, and the ledger halted | the simulation: 1 of 12,800 seeds, with files of 2 KiB | a start reads back as far as blocks count as recent |
+| A client took back invalid transactions from a censor one at a time, seconds apart, if nothing valid followed them. Only a final transaction counted as overtaking, so the ledger looked stalled | a random scenario, 1 of 56 ([fault-campaign.md](fault-campaign.md)) | a replica that ignored a probe which the others turn away loses all that it holds |
 
 ## Tests that were changed
 

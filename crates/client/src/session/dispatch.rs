@@ -2,6 +2,7 @@
 //!
 //! A late transaction is sent again only if a later one has overtaken it. Otherwise the ledger
 //! itself may be slow or down, and only one probe for each replica goes out, as in TCP's RACK.
+//! A probe that the others turn away exposes a censor too, since a refusal needs no block.
 //! So a censor is left within one timeout, and an overloaded ledger gets no storm of retries.
 
 use std::{
@@ -29,6 +30,8 @@ pub struct Parcel {
     /// The replica that has them now, and since when.
     carrier: Option<(usize, Instant)>,
     last_carrier: Option<usize>,
+    /// The replica from which they were last taken as a probe.
+    ignored_by: Option<usize>,
     /// The replicas that said no for good, and why.
     declines: Vec<(usize, Declined)>,
 }
@@ -44,7 +47,15 @@ impl Parcel {
 
     fn new(bytes: Bytes, transaction: Option<Transaction>, tag: u64) -> Self {
         let (tags, declines) = (vec![tag], Vec::new());
-        Self { bytes, transaction, tags, carrier: None, last_carrier: None, declines }
+        Self {
+            bytes,
+            transaction,
+            tags,
+            carrier: None,
+            last_carrier: None,
+            ignored_by: None,
+            declines,
+        }
     }
 
     /// How many replicas gave this reason.
@@ -99,7 +110,8 @@ impl Dispatch {
             };
             let replica =
                 candidates(&self.links, parcel.transaction.as_ref(), now).min_by_key(|r| {
-                    let is_shunned = self.links[*r].is_shunned(now);
+                    let is_shunned =
+                        self.links[*r].is_shunned(now) || parcel.ignored_by == Some(*r);
                     (parcel.was_declined_by(*r), parcel.last_carrier == Some(*r), is_shunned)
                 })?;
             self.unsent.pop_front();
@@ -166,7 +178,11 @@ impl Dispatch {
             if parcel.declines.len() - parcel.declined(Declined::NonceUsed)
                 > faults(self.links.len())
             {
-                return self.give_up(id);
+                let parcel = self.give_up(id)?;
+                if let Some(censor) = parcel.ignored_by.filter(|r| !parcel.was_declined_by(*r)) {
+                    self.shun(censor, now);
+                }
+                return Some(parcel);
             }
         }
         if is_carrier {
@@ -185,17 +201,17 @@ impl Dispatch {
             while let Some((sent, id)) =
                 self.oldest(replica).filter(|(sent, _)| now - *sent >= patience)
             {
-                let (link, parcel) = (&mut self.links[replica], &self.parcels[&id]);
+                let link = &mut self.links[replica];
+                let Some(parcel) = self.parcels.get_mut(&id) else { break };
                 if parcel.declined(Declined::NonceUsed) > 0 && parcel.was_declined_by(replica) {
                     doubtful.extend(parcel.transaction.clone());
                 } else if delivered <= Some(sent) {
                     if link.probed.is_some_and(|probed| now - probed < patience) {
                         break;
                     }
-                    link.probed = Some(now);
+                    (link.probed, parcel.ignored_by) = (Some(now), Some(replica));
                 } else if link.delivered < Some(sent) {
-                    link.shun(now);
-                    self.recall_all(replica);
+                    self.shun(replica, now);
                 }
                 self.recall(&id);
             }
@@ -213,6 +229,11 @@ impl Dispatch {
             sendings.pop_front();
         }
         None
+    }
+
+    fn shun(&mut self, replica: usize, now: Instant) {
+        self.links[replica].shun(now);
+        self.recall_all(replica);
     }
 
     fn recall_all(&mut self, replica: usize) {

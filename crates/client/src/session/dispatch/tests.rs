@@ -102,3 +102,20 @@ fn a_used_nonce_is_looked_up_only_if_no_block_explains_it() {
     dispatch.on_final(&ids[0], now).unwrap();
     assert_eq!(dispatch.on_tick(now + SECOND), [transaction(0, 1)]);
 }
+
+#[test]
+fn a_censor_that_holds_only_invalid_transactions_loses_them_all_after_one_probe() {
+    let (mut dispatch, start) = four_replicas();
+    (0..100).for_each(|tag| dispatch.submit(Parcel::raw(vec![tag].into(), tag.into())));
+    assert_eq!(sent_to(&mut dispatch, start), [0; 100]);
+
+    let (now, mut turned_away) = (start + SECOND, 0);
+    dispatch.on_tick(now);
+    while let Some((replica, bytes)) = dispatch.next(now) {
+        if replica != 0 {
+            let ended = dispatch.on_decline(replica, &Digest::of(&bytes), Declined::Malformed, now);
+            turned_away += ended.iter().count();
+        }
+    }
+    assert_eq!(turned_away, 100);
+}
