@@ -8,9 +8,9 @@
 //! This is the leader's choice alone: no replica refuses a block for its pace.
 
 /// The least time from one checkpoint to the next, on average.
-const BEAT_MS: u64 = 50;
+const BEAT_MS: u64 = 80;
 /// How long a delivery waits for those of other lanes that are expected in the same beat.
-const GAP_MS: u64 = 12;
+const GAP_MS: u64 = 20;
 /// An idle ledger still makes blocks, or its followers would take the leader for dead.
 const IDLE_MS: u64 = 200;
 
