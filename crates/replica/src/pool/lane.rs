@@ -12,10 +12,15 @@ use tidewater_proof::{Digest, Proven, Sequence};
 
 /// Messages in a chunk of backlog. Chunks begin at multiples of this, so all relayers cut alike.
 const CHUNK: u64 = 8192;
-/// How far past the cursor a delivery may begin.
+/// How far past the cursor chunks are granted.
 const WINDOW: u64 = 24 * CHUNK;
+/// How far past the cursor a delivery may begin. The replica that granted it may be some blocks
+/// ahead, and nobody brings a chunk again for the sake of one replica that turned it away.
+const REACH: u64 = 3 * WINDOW;
 const MAX_HELD: usize = 256;
-const MAX_BYTES: usize = 48 << 20;
+const MAX_BYTES: usize = 112 << 20;
+/// With more bytes than this waiting, only the first missing chunk is granted.
+const CROWDED: usize = 24 << 20;
 /// How long a claimed chunk is left to its first claimant.
 const HEDGE: Duration = Duration::from_millis(400);
 /// Only so many chunks from the cursor on are ever granted twice. A later one delays nothing yet,
@@ -82,7 +87,7 @@ impl Lane {
             Room::AlreadyApplied
         } else if self.reaching(range.start.max(self.cursor)).is_some_and(|h| h.end >= range.end) {
             Room::AlreadyHeld
-        } else if range.start.0 > self.cursor.0.saturating_add(WINDOW) {
+        } else if range.start.0 > self.cursor.0.saturating_add(REACH) {
             Room::NotYet { awaited: self.first_missing(self.cursor) }
         } else {
             Room::Wanted
@@ -127,7 +132,7 @@ impl Lane {
     /// the first chunk that nobody has claimed, or else of the overdue one granted least often.
     pub fn claim(&mut self, now: Duration, size: Sequence) -> Option<Range<Sequence>> {
         let horizon = size.0.min(self.cursor.0.saturating_add(WINDOW) / CHUNK * CHUNK);
-        let is_crowded = self.bytes() > MAX_BYTES / 2;
+        let is_crowded = self.bytes() > CROWDED;
         let missing = (self.cursor.0 / CHUNK..horizon.div_ceil(CHUNK)).filter_map(|chunk| {
             let first = self.first_missing(Sequence(chunk * CHUNK).max(self.cursor));
             let end = Sequence(horizon.min((chunk + 1) * CHUNK));
@@ -146,5 +151,18 @@ impl Lane {
         let (_, grants) = self.claims.entry(chunk).or_insert((now, 0));
         *grants = grants.saturating_add(1);
         Some(range)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_replica_three_full_blocks_behind_takes_all_that_its_peer_grants() {
+        let (mut ahead, behind) = (Lane::new(Sequence(27 * CHUNK)), Lane::new(Sequence(0)));
+        let grants = std::iter::from_fn(|| ahead.claim(Duration::ZERO, Sequence(u64::MAX)));
+        let rooms = Vec::from_iter(grants.map(|chunk| behind.room(&chunk)));
+        assert!(!rooms.is_empty() && rooms.iter().all(|room| *room == Room::Wanted));
     }
 }
