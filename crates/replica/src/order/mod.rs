@@ -266,10 +266,15 @@ impl<R: Runtime> Orderer<R> {
         };
         let block = &candidate.block;
         let fits = limit::fits(block) && block.greetings.len() <= self.node.peers.others().count();
-        if !(fits && block.view == view && self.branch(parent)?.end.is_parent_of(block)) {
+        if !(fits && block.view == view) {
             return Some(false);
         }
-        if block.time_ms > now_ms + MAX_SKEW_MS {
+        let parent = self.branch(parent)?.end;
+        if !parent.is_parent_of(block) {
+            return Some(false);
+        }
+        // After fast clocks were put right, the ledger's time stands still, but the ledger must not.
+        if block.time_ms > parent.time_ms.max(now_ms + MAX_SKEW_MS) {
             return None;
         }
         self.begin(&candidate);

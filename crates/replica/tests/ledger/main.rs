@@ -4,6 +4,8 @@
 
 mod rig;
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use rig::{HERE, THERE, play};
 use tidewater_proof::{Refusal, Submission};
 use tidewater_replica::{Relayed, Standing};
@@ -32,6 +34,20 @@ fn the_whole_ledger_loses_power_and_goes_on() {
             }
         }
         rig.pay_through(0).await;
+    });
+}
+
+#[test]
+fn a_ledger_goes_on_when_its_fast_clocks_are_put_right() {
+    const HOUR_MS: u64 = 3_600_000;
+    play(async |rig| {
+        for fast_ms in [HOUR_MS, 0] {
+            rig.fast_ms.store(fast_ms, Relaxed);
+            rig.sleep(5000).await;
+            rig.pay_through(0).await;
+            let tip = rig.replica(0).tip().borrow().clone().unwrap();
+            assert!(tip.finality.header().time_ms >= HOUR_MS);
+        }
     });
 }
 

@@ -1,6 +1,7 @@
 //! Four replicas on simulated time, with disks in memory and links that can be cut.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,7 +10,8 @@ use commonware_runtime::{Clock, Handle, Runner as _, Spawner, Supervisor};
 use parking_lot::Mutex;
 use tidewater_books::{AccountId, Action, Asset, Charter, Order, Payload, Transaction};
 use tidewater_proof::testing::{Testnet, replica_key};
-use tidewater_proof::{LedgerId, SigningKey};
+use tidewater_proof::{Decode, Encode, LedgerId, SigningKey};
+use tidewater_replica::frame::{Answer, Frame};
 use tidewater_replica::{Links, Replica, Setup};
 use tidewater_store::{MemoryDisk, Options, Store};
 use tidewater_wire::Class;
@@ -23,10 +25,17 @@ type Inboxes = Arc<Mutex<[Option<mpsc::Sender<(u16, Bytes)>>; 4]>>;
 struct Wires {
     me: u16,
     inboxes: Inboxes,
+    fast_ms: Arc<AtomicU64>,
 }
 
 impl Links for Wires {
-    fn send(&self, peer: u16, _class: Class, frame: Bytes) {
+    fn send(&self, peer: u16, _class: Class, mut frame: Bytes) {
+        if let Ok(Frame::Answer(number, Answer::Status(mut status))) =
+            Frame::from_bytes(frame.clone())
+        {
+            status.clock_ms += self.fast_ms.load(Relaxed);
+            frame = Frame::Answer(number, Answer::Status(status)).to_bytes();
+        }
         if let Some(inbox) = &self.inboxes.lock()[usize::from(peer)] {
             let _ = inbox.try_send((self.me, frame));
         }
@@ -36,6 +45,8 @@ impl Links for Wires {
 pub struct Rig {
     pub context: Context,
     pub network: Testnet,
+    /// How fast the clocks that replicas show each other are, and so the ledger's time.
+    pub fast_ms: Arc<AtomicU64>,
     charter: Charter,
     inboxes: Inboxes,
     /// Each replica's store, and how many journals it has lost.
@@ -56,8 +67,8 @@ pub fn play(test: impl AsyncFnOnce(&mut Rig)) {
         let keys = Bytes::copy_from_slice(&payer().verifying_key().0);
         let mut charter = Charter::new(network.genesis.clone(), HERE, keys);
         charter.snapshots.blocks = 40;
-        let (inboxes, disks, running) = Default::default();
-        let mut rig = Rig { context, network, charter, inboxes, disks, running, nonce: 0 };
+        let (fast_ms, inboxes, disks, running) = Default::default();
+        let mut rig = Rig { context, network, fast_ms, charter, inboxes, disks, running, nonce: 0 };
         for index in 0..4 {
             rig.start(index).await;
         }
@@ -77,7 +88,11 @@ impl Rig {
             key: replica_key(HERE, me),
             store: Store::open(Arc::new(self.disks[index].0.clone()), options).unwrap(),
             journal: format!("votes-{me}-{}", self.disks[index].1),
-            links: Arc::new(Wires { me, inboxes: self.inboxes.clone() }),
+            links: Arc::new(Wires {
+                me,
+                inboxes: self.inboxes.clone(),
+                fast_ms: self.fast_ms.clone(),
+            }),
             inbox,
             timings: Box::new(|_, _, _| {}),
         };
