@@ -91,6 +91,7 @@ impl Refusal {
                 | Self::EpochAhead { .. }
                 | Self::Frozen { .. }
                 | Self::NotAdopted
+                | Self::NeverSent { .. }
         )
     }
 }

@@ -115,3 +115,17 @@ fn deliveries_that_arrive_out_of_order_are_applied_in_order() {
         assert_eq!(rig.replica(1).books().header().applied[1], 10);
     });
 }
+
+#[test]
+fn a_relayer_is_not_blamed_for_acknowledging_what_a_lagging_replica_has_yet_to_send() {
+    play(async |rig| {
+        let mut source = rig.network.source(THERE);
+        source.applied[HERE.index()] = 1;
+        let checkpoint = source.cut().checkpoint();
+        let early = Submission::Acknowledgement(source.certify(&checkpoint));
+        let mut standing = Standing::Proven;
+        let verdict = rig.replica(0).relay(early, &mut standing).await;
+        assert_eq!(verdict, Relayed::Refused(Refusal::NeverSent { found: 1, sent: 0 }));
+        assert_eq!(standing, Standing::Proven);
+    });
+}
