@@ -64,4 +64,28 @@ the cursor is the first one missing. With no recovery that implies the old asser
 **Two traitors named, not three (`0661c09`): right to change, but weaker; made strict.** Two certificates of three in four need share
 only two signers, so the old test could fail on true evidence. But "at least two" would pass a verifier that dropped a culprit. The test now
 reads the signers from the exported file, and requires exactly the traitors who signed both sides, and at least two.
-| In a test, not the product: the recovery test's forgery lengthened every lane, so the true certificate that it showed next clashed with it, and the replica could rightly freeze before it applied that delivery | one failure, then a stuck copy among six run side by side | the forgery lengthens only its own lane; no assertion changed |
+
+**The recovery test's forgery kept to one lane (`526afca`): accepted.** It failed once, and then stuck in one of six copies run side by side.
+The forgery had lengthened every lane, so the true certificate that came next showed an idle lane shrinking, and the replica could rightly freeze
+before it applied that delivery. No assertion or limit changed. The new forgery is harder to find, since sizes no longer give it away, and
+another test still requires a replica to freeze with no relayer running.
+
+**The checker takes an announced block as final (check 1): accepted.** What makes a block final is its proof, not that the checker had fetched it
+before a play was cut short. Check 6 verifies the proof of every announcement, and the checkpoint must still equal that header's. The doctored record
+`a_certified_block_was_never_final` has neither block nor announcement, and must be caught. A play that is cut short still fails check 17.
+
+**The checker repeats an operator's command (check 20): accepted.** Every try is recorded, and any that fails is a violation, so no run passes
+by a repeat. The play only goes on to show more. This change and the last are older than the checker's first commit, so they were judged by the code as it stands.
+
+**Acknowledgements in check 7 (`d29d7d7`): accepted.** A replica's count was compared with the destination's last header, and only if the play ended.
+Now each recorded acknowledgement is compared with the header at its own certified height, which also catches one that came early.
+The count in a `Status` answer is no longer read.
+
+**The three that were made strict (`96e7e34`, `722469a`, `edbbba4`): read again, and accepted.** Each only adds a demand or takes away an excuse.
+
+**A test for the censor (`2411637`): nothing to judge.** It adds one, and changes none.
+
+**The changes to joining (`edbbba4`, `626ff18`) were read too, and not run.** The first lengthens waits, except on a ledger that has no block,
+and the second only withholds answers. Voting, sealing and catching up do not wait for the tip, so honest replicas that restart together do not wait for
+each other in a circle. The reading found one way for a liar to delay them: the wait begins anew at each newer decision, even one far behind the executed
+blocks, so at `626ff18` a replica that doles out old decisions can prolong the restart of a whole ledger.
