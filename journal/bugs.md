@@ -89,3 +89,6 @@ The count in a `Status` answer is no longer read.
 and the second only withholds answers. Voting, sealing and catching up do not wait for the tip, so honest replicas that restart together do not wait for
 each other in a circle. The reading found one way for a liar to delay them: the wait begins anew at each newer decision, even one far behind the executed
 blocks, so at `626ff18` a replica that doles out old decisions can prolong the restart of a whole ledger.
+| A ledger whose replicas had started with fast clocks halted when they were put right. No block may be earlier than its parent, so each looked as if it came from the future | separate machines, with four clocks 5 minutes fast ([machines.md](../docs/machines.md)) | a block that is no later than its parent is always timely |
+| A replica a few blocks behind turned away the chunks of a backlog that a peer had granted, and nobody brought them again | separate machines: a drain made exactly three full blocks every 500 ms, on idle disks | deliveries are held three times as far ahead as they are granted. Alone, that only took 24.5 s to 21 s |
+| A replica that lagged took an acknowledgement of messages that it had yet to send for a lie, and made that honest relayer's connection queue with the liars' for good | the same drain: the two replicas that lagged were the two that had counted `NeverSent` | that refusal is untimely, not false. With both fixes, 18 s became 9.5 s |
