@@ -1,0 +1,64 @@
+# When to make a block, and when to cut a checkpoint
+
+## The problem
+
+The baseline made a block every 50 ms, and each was a checkpoint. A message waited for the source's next block, and
+then for the destination's. Shorter intervals are not free: one more checkpoint a second on six ledgers is 240
+signatures, 240 journal entries, and 120 certificate checks on replicas.
+
+A profile of `steady.toml` at 20 checkpoints and 40 blocks a second, in cores (a busy 32-core machine):
+
+| | BLS | kernel | Ed25519 | gRPC, TLS, tokio | allocating, copying | the rest | all |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 24 replicas | 4.1 | 3.2 | 2.0 | 1.7 | 1.4 | 2.7 | 15.0 |
+| 40 validators | 1.9 | 1.0 | 0.5 | 0.7 | 0.3 | 0.6 | 4.9 |
+| 3 relayers | 0.4 | 0.4 | 0.0 | 0.4 | 0.2 | 0.3 | 1.7 |
+
+From two paces, about 6 cores go to the traffic itself, and 0.7 to each checkpoint a second.
+
+## Following the load
+
+Blocks and checkpoints are now separate things (`order/pace.rs`).
+
+- A checkpoint is cut in the first block of each *beat*. On a quiet ledger a beat has passed already, so nothing waits:
+  at five messages a second, send to receipt was 26 ms at the median and 72 ms at p99 (beat of 50 ms).
+- A delivery gets a block at once. It waits up to a quarter of a beat only for other lanes that moved lately. Without
+  that wait a ledger made 56 blocks a second instead of 39.
+- All ledgers beat at the same instant, so a validator syncs and sends six votes together.
+
+## The options
+
+Twelve seconds at 20,000 a second, no attack (`experiments/pace/`). Every run is listed. The machine was shared with
+builds and with other tenants, and the cost of the same work varied by 40% between runs, so only large differences
+mean anything.
+
+| beat | ledgers | send to receipt p99, ms | cores |
+| --- | --- | --- | --- |
+| 40 ms | together | 366, 278 | 24.6, 25.5 |
+| 50 ms | together | 169, 252, 155, 231, 199 | 22.7, 22.8, 20.4, 25.9, 23.3 |
+| 50 ms | staggered | 180, 221 | 23.7, 25.8 |
+| 60 or 64 ms | together | 173, 177, 205 | 19.3, 17.9, 21.5 |
+| 60 ms | staggered | 173 | 21.9 |
+| **80 ms** | together | 172, 184, 188, 183, 310, 268 | 15.4, 14.8, 15.2, 19.5, 19.8, 20.3 |
+| 80 ms | staggered | 181 | 20.0 |
+| 80 ms | in two groups | 184 | 15.4 |
+
+One run with a single thread for a replica's sockets, in place of two, saved two cores and had a p99 of 585 ms.
+
+## The choice, and the wrong guesses
+
+We began at 40 ms, expecting latency to fall with the beat. It does not on this machine: a lone message is relayed in
+17 ms, a message under load in 50 to 90, and the difference is queueing for cores. What a shorter beat saves in waiting
+it spends there. From 50 to 80 ms the p99 is the same within the noise, so we took the pace that leaves most slack.
+
+We also expected staggering to win, by spreading each beat's burst of signatures. It did not: a destination then needs
+a block for each source, 65 a second instead of 25, and that costs what the smoothing saves.
+
+With cores to spare, or on separate machines, 50 ms should be up to 30 ms quicker at p99. We have not shown that.
+
+## Not tried
+
+- Checking a block's five certificates in one multi-pairing. By arithmetic it nearly halves the replicas' BLS, but a
+  delivery would have to wait unverified, and a forged one must not displace a true one meanwhile.
+- A beat that each ledger shortens while relaying is quick.
+- Sparing the engine's second copy of each certificate, a third of its messages.
