@@ -113,8 +113,10 @@ pub async fn run(
         findings.greeted = node.greeted_in();
         findings.executed = node.progress.lock().executed_in;
         survey(&node, &statuses, &mut findings);
-        if findings.decided != progress.1 || !findings.is_level {
-            progress = (context.current(), findings.decided);
+        // An old decision is no sign of life, or a liar could keep us waiting with its archive.
+        let past = findings.decided.max(findings.executed);
+        if past != progress.1 || !findings.is_level {
+            progress = (context.current(), past);
         }
         findings.stalled = context.current().duration_since(progress.0).unwrap_or_default();
         shown = statuses;

@@ -119,7 +119,8 @@ impl Node {
     /// The greetings that our next block should carry.
     pub fn greetings(&self) -> Vec<u64> {
         let progress = self.progress.lock();
-        progress.greetings.values().filter(|(_, is_final)| !is_final).map(|(g, _)| *g).collect()
+        let waiting = progress.greetings.values().filter(|(_, is_final)| !is_final);
+        waiting.map(|(greeting, _)| *greeting).take(self.peers.others().count()).collect()
     }
 
     pub fn on_greeting(&self, peer: u16, greeting: Option<u64>) {
@@ -181,7 +182,10 @@ impl Node {
     /// far the world is shown nothing, or it would see less than an earlier life showed it.
     pub fn on_joined(&self, decided: View) {
         let mut progress = self.progress.lock();
-        progress.greeting = None;
+        // A greeting also brings a fresh checkpoint, so one that no block has carried goes in ours.
+        if let (Some(ours), None) = (progress.greeting.take(), progress.greeted_in) {
+            progress.greetings.insert(self.peers.me(), (ours, false));
+        }
         progress.joined_at = (decided, self.executed.borrow().height);
         self.tip.send_replace(progress.newest.clone().filter(|newest| progress.may_show(newest)));
     }

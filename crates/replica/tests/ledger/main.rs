@@ -52,6 +52,27 @@ fn a_ledger_goes_on_when_its_fast_clocks_are_put_right() {
 }
 
 #[test]
+fn an_idle_ledger_that_restarts_as_a_whole_cuts_a_fresh_checkpoint() {
+    play(async |rig| {
+        rig.pay_through(0).await;
+        rig.sleep(3000).await;
+        for index in 0..4 {
+            rig.crash(index).await;
+        }
+        for index in 0..4 {
+            rig.start(index).await;
+        }
+        let (mut sealed, idle_ms) = (rig.replica(0).sealed(), rig.now_ms());
+        loop {
+            let tip = sealed.recv().await.unwrap();
+            if tip.finality.header().is_checkpoint && tip.block.time_ms >= idle_ms {
+                break;
+            }
+        }
+    });
+}
+
+#[test]
 fn a_replica_that_lagged_takes_over_from_one_that_died() {
     play(async |rig| {
         rig.pay_through(0).await;

@@ -121,6 +121,10 @@ impl Rig {
         &self.running[index].as_ref().unwrap().0
     }
 
+    pub fn now_ms(&self) -> u64 {
+        self.context.current().duration_since(std::time::UNIX_EPOCH).unwrap().as_millis() as u64
+    }
+
     pub async fn sleep(&self, ms: u64) {
         self.context.sleep(Duration::from_millis(ms)).await;
     }
