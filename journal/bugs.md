@@ -29,6 +29,9 @@
 | A genesis with more of an asset than one balance holds was accepted, and there a true refund could be cut short | review of the claim that only forged value fills a balance | such a description is refused |
 | After a restart a store found recent blocks by digest only if they lay in its newest file. Two replicas that had executed two blocks without a finality proof could then not give the first to the third, and the ledger halted | the simulation: 1 of 12,800 seeds, with files of 2 KiB | a start reads back as far as blocks count as recent |
 | A client took back invalid transactions from a censor one at a time, seconds apart, if nothing valid followed them. Only a final transaction counted as overtaking, so the ledger looked stalled | a random scenario, 1 of 56 ([fault-campaign.md](fault-campaign.md)) | a replica that ignored a probe which the others turn away loses all that it holds |
+| A ledger whose replicas had started with fast clocks halted when they were put right. No block may be earlier than its parent, so each looked as if it came from the future | separate machines, with four clocks 5 minutes fast ([machines.md](../docs/machines.md)) | a block that is no later than its parent is always timely |
+| A replica a few blocks behind turned away the chunks of a backlog that a peer had granted, and nobody brought them again | separate machines: a drain made exactly three full blocks every 500 ms, on idle disks | deliveries are held three times as far ahead as they are granted. Alone, that only took 24.5 s to 21 s |
+| A replica that lagged took an acknowledgement of messages that it had yet to send for a lie, and made that honest relayer's connection queue with the liars' for good | the same drain: the two replicas that lagged were the two that had counted `NeverSent` | that refusal is untimely, not false. With both fixes, 18 s became 9.5 s |
 
 ## Tests that were changed
 
@@ -89,8 +92,5 @@ The count in a `Status` answer is no longer read.
 and the second only withholds answers. Voting, sealing and catching up do not wait for the tip, so honest replicas that restart together do not wait for
 each other in a circle. The reading found one way for a liar to delay them: the wait begins anew at each newer decision, even one far behind the executed
 blocks, so at `626ff18` a replica that doles out old decisions can prolong the restart of a whole ledger.
-| A ledger whose replicas had started with fast clocks halted when they were put right. No block may be earlier than its parent, so each looked as if it came from the future | separate machines, with four clocks 5 minutes fast ([machines.md](../docs/machines.md)) | a block that is no later than its parent is always timely |
-| A replica a few blocks behind turned away the chunks of a backlog that a peer had granted, and nobody brought them again | separate machines: a drain made exactly three full blocks every 500 ms, on idle disks | deliveries are held three times as far ahead as they are granted. Alone, that only took 24.5 s to 21 s |
-| A replica that lagged took an acknowledgement of messages that it had yet to send for a lie, and made that honest relayer's connection queue with the liars' for good | the same drain: the two replicas that lagged were the two that had counted `NeverSent` | that refusal is untimely, not false. With both fixes, 18 s became 9.5 s |
 The wait now begins anew only at a decision beyond the executed blocks; that change has no test of its own. The same reading suspected that a ledger
 which restarts as a whole might cut no fresh checkpoint, since its replicas withdrew their greetings on joining. Each now carries its own.
