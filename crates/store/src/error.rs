@@ -28,8 +28,8 @@ pub enum Error {
     #[error("the disk failed at {file}: {cause}")]
     Disk { file: String, cause: io::Error },
     /// An earlier failure left the disk in an unknown state.
-    #[error("the store writes nothing after a failure; start the replica again")]
-    Poisoned,
+    #[error("the store writes nothing after a failure ({cause}); start the replica again")]
+    Poisoned { cause: String },
     /// The caller skipped a step.
     #[error("height {height} is out of order: {missing}")]
     OutOfOrder { height: Height, missing: &'static str },

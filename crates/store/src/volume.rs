@@ -5,9 +5,9 @@
 
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use crate::frame::Frames;
@@ -47,13 +47,13 @@ pub struct Volume {
 
 struct Shared {
     disk: Arc<dyn Disk>,
-    poisoned: AtomicBool,
+    first_failure: OnceLock<String>,
     removals: AtomicU64,
 }
 
 impl Volume {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        let shared = Shared { disk, poisoned: false.into(), removals: 0.into() };
+        let shared = Shared { disk, first_failure: OnceLock::new(), removals: 0.into() };
         Self { shared: Arc::new(shared), generation: LASTING, salt: 0 }
     }
 
@@ -134,11 +134,15 @@ impl Volume {
     }
 
     pub fn healthy(&self) -> Result<()> {
-        if self.shared.poisoned.load(SeqCst) { Err(Error::Poisoned) } else { Ok(()) }
+        self.shared
+            .first_failure
+            .get()
+            .cloned()
+            .map_or(Ok(()), |cause| Err(Error::Poisoned { cause }))
     }
 
     pub fn poison(&self, error: Error) -> Error {
-        self.shared.poisoned.store(true, SeqCst);
+        self.shared.first_failure.get_or_init(|| error.to_string());
         error
     }
 }

@@ -49,5 +49,6 @@ pub fn is_disk_failure(failure: &anyhow::Error) -> bool {
         Some(Failure::Store(error)) => Some(error),
         _ => failure.downcast_ref::<Error>(),
     };
-    matches!(store, Some(Error::Disk { .. } | Error::Poisoned)) || failure.is::<std::io::Error>()
+    matches!(store, Some(Error::Disk { .. } | Error::Poisoned { .. }))
+        || failure.is::<std::io::Error>()
 }

@@ -104,7 +104,7 @@ fn corruption_found_by_a_reader_stops_the_writer() {
     let name = disk.list().unwrap().into_iter().find(|name| name.starts_with("blocks")).unwrap();
     disk.damage(&name, |bytes| bytes[99] ^= 1);
     assert!(store.block_at(Height(1)).is_err_and(|error| error.is_corruption()));
-    assert!(matches!(store.keep_block(&step(21).block), Err(Error::Poisoned)));
+    assert!(matches!(store.keep_block(&step(21).block), Err(Error::Poisoned { .. })));
 }
 
 #[test]

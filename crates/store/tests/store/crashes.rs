@@ -59,8 +59,9 @@ fn at_every_step(fault: Fault, aftermath: impl Fn(u64, &MemoryDisk, &mut Promise
             let Err(error) = promised.work(&store) else { return assert!(disk.operations() <= at) };
             assert!(matches!(error, Error::Disk { .. }), "{error}");
             let before = disk.operations();
-            assert!(matches!(store.keep_block(&step(LAST).block), Err(Error::Poisoned)));
-            assert!(matches!(store.commit(&step(1).executed), Err(Error::Poisoned)));
+            let later = store.keep_block(&step(LAST).block);
+            assert!(matches!(later, Err(Error::Poisoned { cause }) if cause == error.to_string()));
+            assert!(matches!(store.commit(&step(1).executed), Err(Error::Poisoned { .. })));
             assert_eq!(disk.operations(), before);
         }
         aftermath(at, &disk, &mut promised);
