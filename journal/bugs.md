@@ -32,6 +32,7 @@
 | A ledger whose replicas had started with fast clocks halted when they were put right. No block may be earlier than its parent, so each looked as if it came from the future | separate machines, with four clocks 5 minutes fast ([machines.md](../docs/machines.md)) | a block that is no later than its parent is always timely |
 | A replica a few blocks behind turned away the chunks of a backlog that a peer had granted, and nobody brought them again | separate machines: a drain made exactly three full blocks every 500 ms, on idle disks | deliveries are held three times as far ahead as they are granted. Alone, that only took 24.5 s to 21 s |
 | A replica that lagged took an acknowledgement of messages that it had yet to send for a lie, and made that honest relayer's connection queue with the liars' for good | the same drain: the two replicas that lagged were the two that had counted `NeverSent` | that refusal is untimely, not false. With both fixes, 18 s became 9.5 s |
+| On a full disk, a thread that found the store already stopped could report first, and the replica ended without naming the file or the cause | separate machines: two of four stops | the store repeats its first failure in every later refusal |
 
 ## Tests that were changed
 
@@ -94,7 +95,3 @@ each other in a circle. The reading found one way for a liar to delay them: the 
 blocks, so at `626ff18` a replica that doles out old decisions can prolong the restart of a whole ledger.
 The wait now begins anew only at a decision beyond the executed blocks; that change has no test of its own. The same reading suspected that a ledger
 which restarts as a whole might cut no fresh checkpoint, since its replicas withdrew their greetings on joining. Each now carries its own.
-| A ledger whose replicas had started with fast clocks halted when they were put right. No block may be earlier than its parent, so each looked as if it came from the future | separate machines, with four clocks 5 minutes fast ([machines.md](../docs/machines.md)) | a block that is no later than its parent is always timely |
-| A replica a few blocks behind turned away the chunks of a backlog that a peer had granted, and nobody brought them again | separate machines: a drain made exactly three full blocks every 500 ms, on idle disks | deliveries are held three times as far ahead as they are granted. Alone, that only took 24.5 s to 21 s |
-| A replica that lagged took an acknowledgement of messages that it had yet to send for a lie, and made that honest relayer's connection queue with the liars' for good | the same drain: the two replicas that lagged were the two that had counted `NeverSent` | that refusal is untimely, not false. With both fixes, 18 s became 9.5 s |
-| On a full disk, a thread that found the store already stopped could report first, and the replica ended without naming the file or the cause | separate machines: two of four stops | the store repeats its first failure in every later refusal |
