@@ -2,6 +2,7 @@
 
 | bug | found by | fix |
 | --- | --- | --- |
+| With 13 twins and a forked source, a bare handover of one branch and later checkpoints of the other can both be certified. They do not conflict | the simulation, 4 seeds in 12,800 | **open**: see [simulation.md](simulation.md) |
 | A wiped replica began to answer when it had executed the block with its greeting, but showed its newest *sealed* block, which on a starved machine was 17 blocks older than one that it had shown before the wipe | the outside checker, once in eight small runs | it shows nothing until sealing has reached what it knew to be final when it joined |
 | A leader that gave two replicas one block and the third another halted its ledger for good. The two executed the block and forgot it, so they did not answer when asked for it; with two signatures it had no finality proof, so catching up could not fetch it either | the first run of the `equivocate` replica, within a second or two | a block that is asked for is served from the store |
 | A recovery applied again every true message after the first forgery, and so minted their value twice | working out what to show the governors | an adoption lists the displaced runs ([recovery.md](recovery.md)) |

@@ -56,9 +56,10 @@ The long runs were on 16 machines of 8 cores, and took about two minutes each.
 | the first 1,500 or so | as it was being written | 68, with the referee's mistakes | four bugs |
 | 0 to 12,799 | just before `d080aab` landed | 15 | one bug: a finality proof lost in a power cut |
 | 0 to 12,799 | `50eb216` | 2 | one bug: a block not found after a restart; and one mistake of the referee's |
+| 0 to 12,799 | `6a09904` | 5 | one blind spot of the referee's; and four seeds that **still fail** (below) |
 
 The bugs are in [bugs.md](bugs.md), and the seeds in `crates/sim/failed-seeds.txt`. After the last two fixes those seeds and the first 300 were
-played again, and not all 12,800. The last run held 479,000 restarts (136,000 after a failed write or sync), 50,000 lost disks,
+played again, and not all 12,800. The run at `50eb216` held 479,000 restarts (136,000 after a failed write or sync), 50,000 lost disks,
 157,000 attacks and 5.7 million messages. Delivery took 1.4 s of simulated time from healing, on average.
 
 | planted bug | first objection |
@@ -72,3 +73,17 @@ played again, and not all 12,800. The last run held 479,000 restarts (136,000 af
 
 A seed names a run only together with the code: one more message anywhere, and it is another run. So the kept seeds record what
 happened more than they guard against it, and the bugs that showed once in a thousand seeds need a long run after each large change.
+
+## Open: a handover from one branch, and messages from the other
+
+Seeds 1268, 6088, 6398 and 12088 fail the story of 13 twins over a forked source. In each, both branches hand over to the same
+committee. One branch's handover is certified, and its lanes are exactly the trunk's. The new committee then certifies checkpoints of
+the *other* branch.
+
+No lane has two contents and no two certificates clash, so a destination applies one history. But a certificate did form on each
+branch, which the story forbids. It can happen because a validator checks that a checkpoint's lanes extend what was certified before,
+not that its block descends from it, and lanes that did not move are a prefix of both branches. It takes a source with two lying
+replicas of four.
+
+The cure is for each header to name the header that began its epoch, and for a validator to refuse one that names another than
+the certified handover. That changes the header's bytes, the vectors and both verifiers, and is not done. The story is unchanged.

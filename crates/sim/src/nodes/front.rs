@@ -26,7 +26,14 @@ pub async fn publish(Caller { world, me }: &Caller, replica: &Replica) {
             _ = sealed.recv() => {}
             () = world.sleep(REPEAT) => {}
         }
-        let Some(tip) = replica.tip().borrow().clone() else { continue };
+        let Some(tip) = replica.tip().borrow().clone() else {
+            // A replica that shows nothing yet may prune what it has sealed before it does.
+            let sealed = Height(replica.store().first_unsealed().0.saturating_sub(1));
+            if let Some(proof) = replica.store().finality(sealed).ok().and_then(|it| it.here()) {
+                world.judge(|referee| referee.on_tip(&proof.header, replica.store()));
+            }
+            continue;
+        };
         world.judge(|referee| referee.on_tip(tip.finality.header(), replica.store()));
         let evidence = replica.books().trust().evidence().to_vec();
         world.judge(|referee| evidence.iter().try_for_each(|it| referee.on_evidence(it)));

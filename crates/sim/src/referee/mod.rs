@@ -9,6 +9,7 @@ mod votes;
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
+use tidewater_books::Block;
 use tidewater_proof::{
     Checkpoint, Committee, Conviction, Digest, Epoch, Evidence, Header, Height, LedgerId, Vote,
 };
@@ -41,6 +42,8 @@ pub struct Referee {
     pub forked: Option<LedgerId>,
     evidence: BTreeSet<Digest>,
     finals: BTreeMap<(LedgerId, Height), BTreeSet<Digest>>,
+    /// Final blocks that wait for their audit.
+    waiting: BTreeMap<(LedgerId, Height), (Block, Header)>,
     /// The highest header that a replica signed with each disk.
     signed: BTreeMap<DriveId, Height>,
 }
@@ -56,6 +59,7 @@ impl Referee {
             forked: None,
             evidence: BTreeSet::new(),
             finals: BTreeMap::new(),
+            waiting: BTreeMap::new(),
             signed: BTreeMap::new(),
         }
     }
@@ -72,28 +76,39 @@ impl Referee {
     }
 
     /// Audits all the blocks up to a replica's tip that it has, and that no other has shown yet.
+    /// One whose turn has not come is copied, for its replicas may have pruned it by then.
     pub fn on_tip(&mut self, tip: &Header, store: &Store) -> Result<()> {
         self.on_final(tip)?;
-        while self.forked.is_none() {
-            let chain = &self.chains[tip.ledger.index()];
-            let height = chain.header().height.next();
-            let (Ok(block), Ok(header)) = (store.block_at(height), store.header(height)) else {
-                break;
-            };
-            let stored = block.here().zip(header.here()).filter(|_| height <= tip.height);
-            let Some((block, header)) = stored else { break };
-            self.on_final(&header)?;
-            let [chain, source] = self
-                .chains
-                .get_disjoint_mut([tip.ledger, other(tip.ledger)].map(LedgerId::index))?;
-            // The source's blocks come first, unless this one relies on what never was final.
-            let is_final = |it: &Checkpoint| is_final(&self.finals, it);
-            if source.is_behind(&block, is_final) {
-                break;
-            }
-            chain.extend(&block, &header, source, |it| self.votes.check(it, is_final))?;
+        if self.forked.is_some() {
+            return Ok(());
         }
+        let audited = self.chains[tip.ledger.index()].header().height;
+        for height in (audited.0 + 1..=tip.height.0).map(Height) {
+            if !self.waiting.contains_key(&(tip.ledger, height))
+                && let (Ok(block), Ok(header)) = (store.block_at(height), store.header(height))
+                && let Some((block, header)) = block.here().zip(header.here())
+            {
+                self.on_final(&header)?;
+                self.waiting.insert((tip.ledger, height), (block, header));
+            }
+        }
+        while self.audit_next(tip.ledger)? || self.audit_next(other(tip.ledger))? {}
         Ok(())
+    }
+
+    /// Audits a ledger's next block, and says whether it could.
+    fn audit_next(&mut self, ledger: LedgerId) -> Result<bool> {
+        let [chain, source] =
+            self.chains.get_disjoint_mut([ledger, other(ledger)].map(LedgerId::index))?;
+        let next = (ledger, chain.header().height.next());
+        let Some((block, header)) = self.waiting.get(&next) else { return Ok(false) };
+        // The source's blocks come first, unless this one relies on what never was final.
+        let is_final = |it: &Checkpoint| is_final(&self.finals, it);
+        if source.is_behind(block, is_final) {
+            return Ok(false);
+        }
+        chain.extend(block, header, source, |it| self.votes.check(it, is_final))?;
+        Ok(self.waiting.remove(&next).is_some())
     }
 
     /// An honest validator signs only what is final, and one thing at a height.

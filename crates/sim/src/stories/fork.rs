@@ -198,7 +198,7 @@ fn check_one_branch_is_certified(world: &World, trunk: &Checkpoint) -> Result<()
         ensure!(clash.is_none(), "two certificates formed that clash: {clash:?}");
     }
 
-    let has_a_certificate = |index| {
+    let certified_on = |index| {
         let replica =
             world.replicas.lock()[&Name::Replica { ledger: SOURCE, index, twin: false }].clone();
         let header = |height| replica.store().header(height).ok()?.here();
@@ -207,11 +207,14 @@ fn check_one_branch_is_certified(world: &World, trunk: &Checkpoint) -> Result<()
         let is_new = |it: &Checkpoint| {
             size(it) > size(trunk) || (it.next.is_some() && it.height > trunk.height)
         };
-        certified.iter().any(|it| is_new(it) && is_on_branch(it))
+        let on_branch = certified.iter().filter(|it| is_new(it) && is_on_branch(it));
+        Vec::from_iter(on_branch.map(|it| (it.height, it.epoch, size(it), it.next)))
     };
+    let branches = [2, 3].map(certified_on);
     ensure!(
-        ![2, 3].into_iter().all(has_a_certificate),
-        "two certificates formed, one for each branch"
+        branches.iter().any(Vec::is_empty),
+        "two certificates formed, one for each branch, from {} messages: {branches:?}",
+        size(trunk)
     );
     Ok(())
 }
