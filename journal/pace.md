@@ -54,6 +54,9 @@ it spends there. From 50 to 80 ms the p99 is the same within the noise, so we to
 We also expected staggering to win, by spreading each beat's burst of signatures. It did not: a destination then needs
 a block for each source, 65 a second instead of 25, and that costs what the smoothing saves.
 
+On an idle machine, three runs of `steady.toml` at 80 ms gave a p99 of 146 to 159 ms in 16.8 cores, where the baseline gave
+221 to 264 ms in 24.4.
+
 With cores to spare, or on separate machines, 50 ms should be up to 30 ms quicker at p99. We have not shown that.
 
 ## Not tried
