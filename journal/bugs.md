@@ -96,3 +96,13 @@ each other in a circle. The reading found one way for a liar to delay them: the 
 blocks, so at `626ff18` a replica that doles out old decisions can prolong the restart of a whole ledger.
 The wait now begins anew only at a decision beyond the executed blocks; that change has no test of its own. The same reading suspected that a ledger
 which restarts as a whole might cut no fresh checkpoint, since its replicas withdrew their greetings on joining. Each now carries its own.
+
+**Blocks sealed before a tip (`12ccf33`, seed 3822): accepted, by reading alone.** The old referee was wrong: it could not audit a block that every
+replica pruned before showing a tip, and so called a transaction that the ledger had taken missing. Each block still gets the same audit in the same order,
+the headers newly shown come from under a replica's own finality proof and must be the only ones at their heights, and "has caught up" still asks for a real tip.
+The fork story's condition is the same with a fuller message, so its four open seeds still fail it.
+
+**The two fixes to joining (`f8e7808`) were read, and not run: safe, with one gap in liveness.** A replica still waits its full patience, and it
+proposes its own greeting only once it votes, so that greeting cannot admit it; its blocks stay within the voters' limit on greetings.
+But a replica that starts from a snapshot with no block after it knows only that block's height, not its view. There a liar can still renew the wait
+with each old decision whose view lies between the two, which delays the restart of a whole ledger and harms no answer.
