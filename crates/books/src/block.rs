@@ -78,4 +78,9 @@ impl Block {
         }
         Digest::tagged("tidewater/block/1", &bytes)
     }
+
+    /// Its deliveries, whether or not they are valid.
+    pub fn deliveries(&self) -> impl Iterator<Item = &Delivery> {
+        self.items.iter().filter_map(Item::delivery)
+    }
 }

@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use tidewater_proof::{
-    Digest, Epoch, Height, Lane, LedgerId, MessageId, Sequence, TreeHead, canonical,
+    Delivery, Digest, Epoch, Height, Lane, LedgerId, MessageId, Sequence, TreeHead, canonical,
 };
 
 use crate::{AccountId, Reason, Rejection, Transaction};
@@ -136,6 +136,17 @@ pub struct Applied {
 canonical!(struct Applied { source, sequences, certified, head, refusals, replies });
 
 impl Applied {
+    /// Whether `delivery`, if it proves itself, holds these very messages to `destination`.
+    /// It may still be a copy under false signatures, which execution skipped.
+    pub fn is_carried_by(&self, delivery: &Delivery, destination: LedgerId) -> bool {
+        let (checkpoint, range) = (&delivery.certificate.checkpoint, delivery.range());
+        delivery.lane() == Lane { source: self.source, destination }
+            && checkpoint.height == self.certified
+            && checkpoint.lane(destination) == Some(&self.head)
+            && range.start <= self.sequences.start
+            && self.sequences.end <= range.end
+    }
+
     /// Why message `sequence` was refused, if it was.
     pub fn refusal(&self, sequence: Sequence) -> Option<&Refused> {
         let found = self.refusals.binary_search_by_key(&sequence, |refused| refused.sequence);

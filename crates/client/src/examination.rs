@@ -154,13 +154,9 @@ impl Ends {
             sent => sent?.into_iter(),
         };
         let submissions = self.destination.submissions(height).await?;
-        let run = submissions.iter().find_map(|submission| {
-            let Submission::Delivery(delivery) = submission else { return None };
-            let (range, head) = (delivery.range(), delivery.certificate.checkpoint.lane(to));
-            let covers =
-                range.start <= applied.sequences.start && applied.sequences.end <= range.end;
-            let is_lane = delivery.lane() == Lane { source: applied.source, destination: to };
-            (covers && is_lane && head == Some(&applied.head)).then_some(&delivery.excerpt.run)
+        let run = submissions.iter().find_map(|submission| match submission {
+            Submission::Delivery(it) if applied.is_carried_by(it, to) => Some(&it.excerpt.run),
+            _ => None,
         });
         let run =
             run.ok_or_else(|| Unanswered::Unavailable("a block lacks its delivery".into()))?;

@@ -35,7 +35,7 @@ impl Candidate {
     pub fn new(node: &Node, mut block: Block) -> Result<Self, Refusal> {
         let mut proven = HashMap::new();
         let mut unproven = Vec::new();
-        for delivery in deliveries(&block) {
+        for delivery in block.deliveries() {
             match node.pool.lock().proven(&delivery.id()) {
                 Some(known) => drop(proven.insert(delivery.id(), known)),
                 None => unproven.push(delivery),
@@ -65,7 +65,7 @@ impl Candidate {
 
     /// Whether [`Self::new`] might take long enough to be worth another thread.
     pub fn is_heavy(block: &Block) -> bool {
-        deliveries(block).map(|d| d.excerpt.run.packed().len()).sum::<usize>() > BYTES_A_THREAD
+        block.deliveries().map(|d| d.excerpt.run.packed().len()).sum::<usize>() > BYTES_A_THREAD
     }
 
     /// Puts the block on disk, unless it is there.
@@ -107,7 +107,7 @@ impl Candidate {
     }
 }
 
-/// Checks everything, but no certificate twice.
+/// Checks a submission, but no certificate twice. It is never shown a transaction.
 pub struct Cached<'a>(pub &'a crate::certificates::Certificates);
 
 impl Verifier for Cached<'_> {
@@ -149,10 +149,6 @@ fn transactions(block: &Block) -> impl Iterator<Item = &Transaction> {
         Item::Transaction(transaction) => Some(transaction),
         Item::Submission(_) => None,
     })
-}
-
-fn deliveries(block: &Block) -> impl Iterator<Item = &Delivery> {
-    block.items.iter().filter_map(Item::delivery)
 }
 
 fn certificate(item: &Item) -> Option<&Certificate> {

@@ -104,7 +104,7 @@ impl Destination for StandIn {
                 "another block",
             )?;
             // A block's digest covers its deliveries' bodies only through their proofs.
-            for delivery in block.items.iter().filter_map(Item::delivery) {
+            for delivery in block.deliveries() {
                 delivery.excerpt.verify_under(&delivery.certificate.checkpoint)?;
             }
             let submissions = block.items.into_iter().filter_map(|item| match item {

@@ -11,10 +11,10 @@ use std::{
 
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
-use tidewater_books::{Applied, Block, Entry, Item, Rejection, Verdict};
+use tidewater_books::{Applied, Block, Entry, Rejection, Verdict};
 use tidewater_proof::{
     Certificate, Checkpoint, Committee, Decode, Delivery, Digest, Encode, Finality, Frontier,
-    Genesis, Header, Lane, LedgerId, Submission, leaf_hash,
+    Genesis, Header, Lane, LedgerId, leaf_hash,
 };
 use tidewater_wire::pb;
 
@@ -66,7 +66,7 @@ impl Examiner {
         let height = header.height;
         let content = Block::from_bytes(block.block.clone())?;
         ensure!(content.digest() == header.block, "the block is not the header's");
-        let deliveries = Vec::from_iter(content.items.iter().filter_map(delivery));
+        let deliveries = Vec::from_iter(content.deliveries());
         let (mut rulings, mut applied, mut frozen) = (Vec::new(), Vec::new(), Vec::new());
         for entry in &block.entries {
             match Entry::from_bytes(entry.clone())? {
@@ -113,12 +113,6 @@ impl Examiner {
             self.committees.iter().find(named).is_some_and(|it| certificate.verify(it).is_ok())
         })
     }
-}
-
-fn delivery(item: &Item) -> Option<&Delivery> {
-    let Item::Submission(submission) = item else { return None };
-    let Submission::Delivery(delivery) = &**submission else { return None };
-    Some(delivery)
 }
 
 fn answer(verdict: &Verdict) -> Answer {

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidewater_books::{AccountId, Applied, Block, Entry, Item, Receipt, entry_leaves};
+use tidewater_books::{AccountId, Block, Entry, Receipt, entry_leaves};
 use tidewater_proof::{
     Decode, Delivery, Digest, Encode, Finality, Height, Lane, LedgerId, MemoryTree, MessageId,
     Sequence,
@@ -57,21 +57,15 @@ impl Subject {
     }
 }
 
-/// Whether `delivery` is under the checkpoint that `applied` names, and so has the same messages.
-pub fn came_under(applied: &Applied, delivery: &Delivery) -> bool {
-    let checkpoint = &delivery.certificate.checkpoint;
-    (checkpoint.source, checkpoint.height) == (applied.source, applied.certified)
-        && checkpoint.lane(delivery.lane().destination) == Some(&applied.head)
-}
-
-/// The delivery in `block` that made `entry`.
-fn delivery_of<'a>(entry: &Entry, block: &'a Block, ledger: LedgerId) -> Option<&'a Delivery> {
-    let Entry::Applied(applied) = entry else { return None };
-    block.items.iter().filter_map(Item::delivery).find(|delivery| {
-        let (range, sought) = (delivery.range(), &applied.sequences);
-        let covers = range.start <= sought.start && sought.end <= range.end;
-        covers && delivery.lane().destination == ledger && came_under(applied, delivery)
-    })
+/// The deliveries in a block of `ledger` that hold the messages of `entry`.
+fn carriers<'a>(
+    entry: &Entry,
+    block: &'a Block,
+    ledger: LedgerId,
+) -> impl Iterator<Item = &'a Delivery> {
+    block.deliveries().filter(
+        move |it| matches!(entry, Entry::Applied(applied) if applied.is_carried_by(it, ledger)),
+    )
 }
 
 impl Parts {
@@ -153,7 +147,7 @@ impl Parts {
                 .transpose()?;
             let block = block.and_then(Held::here);
             let delivery =
-                block.as_ref().and_then(|block| delivery_of(&entry, block, header.ledger));
+                block.as_ref().and_then(|block| carriers(&entry, block, header.ledger).next());
             Ok(Held::Here(pb::LookupReply {
                 held: pb::Held::Here.into(),
                 finality: finality.to_bytes(),
@@ -230,7 +224,8 @@ impl Parts {
                 let entry = entries
                     .iter()
                     .rfind(|entry| Subject::Message(lane.source, sequence).is_in(entry));
-                let delivery = entry.and_then(|entry| delivery_of(entry, &block, lane.destination));
+                let delivery =
+                    entry.and_then(|entry| carriers(entry, &block, lane.destination).next());
                 let message = delivery.and_then(|delivery| {
                     delivery.excerpt.run.iter().find(|(at, _)| *at == sequence)
                 });

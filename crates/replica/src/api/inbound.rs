@@ -12,7 +12,6 @@ use tidewater_wire::{InboundLane, pb};
 use tokio::sync::broadcast;
 use tokio_stream::StreamExt;
 
-use super::history::came_under;
 use super::live::{SLACK, live};
 use super::{Frames, Parts};
 use crate::Sealed;
@@ -82,7 +81,7 @@ fn accepted<'a>(
             Entry::Followed { source: checkpoint.source, epoch: checkpoint.epoch.next() };
         let has_effect = match &**submission {
             Submission::Delivery(delivery) => outcomes.iter().any(
-                |entry| matches!(entry, Entry::Applied(applied) if came_under(applied, delivery)),
+                |entry| matches!(entry, Entry::Applied(applied) if applied.is_carried_by(delivery, executed.header.ledger)),
             ),
             Submission::Handover(_) => outcomes.contains(&&followed),
             _ => false,

@@ -57,7 +57,7 @@ impl Chain {
         );
         self.sent
             .extend(executed.sent.iter().flat_map(|run| run.iter().map(|(_, body)| body.to_vec())));
-        self.skipped += deliveries(block).count() as u64;
+        self.skipped += block.deliveries().count() as u64;
         for entry in &executed.entries {
             match entry {
                 Entry::Transaction { nonce, .. } => {
@@ -70,7 +70,7 @@ impl Chain {
                         sequences.start.0 == awaited,
                         "ledger {ledger} applied {sequences:?}, not {awaited}"
                     );
-                    let held = deliveries(block).filter(|it| holds(it, applied, source));
+                    let held = block.deliveries().filter(|it| holds(it, applied, source));
                     let verdict = held.map(|it| check(&it.certificate)).reduce(Result::or);
                     verdict.with_context(|| {
                         format!(
@@ -104,10 +104,6 @@ fn certificate(item: &Item) -> Option<&Certificate> {
         Submission::Acknowledgement(certificate) => Some(certificate),
         _ => None,
     }
-}
-
-fn deliveries(block: &Block) -> impl Iterator<Item = &Delivery> {
-    block.items.iter().filter_map(Item::delivery)
 }
 
 /// Whether `delivery` holds every message that `applied` speaks of, just as `source` sent it.

@@ -1,7 +1,7 @@
 //! A height from a peer's history, and how it is checked without executing it.
 //! Assumes that an honest replica votes for no block with a delivery that does not prove itself.
 
-use tidewater_books::{AccountId, Applied, Block, Body, Entry, Item, entries_head};
+use tidewater_books::{AccountId, Applied, Block, Body, Entry, entries_head};
 use tidewater_proof::{Delivery, Digest, Finality, Genesis, MessageId, canonical};
 
 use crate::history::{Fetched, Outcomes};
@@ -31,34 +31,21 @@ impl Past {
             && finality.header.block == block.digest()
             && finality.header.entries == entries_head(&entries)
             && finality.verify(genesis).is_ok()
-            && deliveries(&block).all(proves);
+            && block.deliveries().all(proves);
         if !is_true {
             return None;
         }
         let mut notices = Vec::new();
         for entry in &entries {
             if let Entry::Applied(applied) = entry {
-                let delivery =
-                    deliveries(&block).find(|delivery| carries(delivery, applied, &finality))?;
+                let ledger = finality.header.ledger;
+                let delivery = block.deliveries().find(|it| applied.is_carried_by(it, ledger))?;
                 notices.extend(notices_in(delivery, applied));
             }
         }
         let acknowledged = vec![0; finality.header.outbound.len()];
         Some(Fetched { finality, block, outcomes: Outcomes { entries, notices }, acknowledged })
     }
-}
-
-fn deliveries(block: &Block) -> impl Iterator<Item = &Delivery> {
-    block.items.iter().filter_map(Item::delivery)
-}
-
-/// A block may also hold deliveries under false checkpoints, which execution skipped.
-fn carries(delivery: &Delivery, applied: &Applied, finality: &Finality) -> bool {
-    let (lane, range) = (delivery.lane(), delivery.range());
-    (lane.source, lane.destination) == (applied.source, finality.header.ledger)
-        && delivery.certificate.checkpoint.lane(lane.destination) == Some(&applied.head)
-        && range.start <= applied.sequences.start
-        && applied.sequences.end <= range.end
 }
 
 fn notices_in(
