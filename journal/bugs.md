@@ -34,6 +34,7 @@
 | A replica a few blocks behind turned away the chunks of a backlog that a peer had granted, and nobody brought them again | separate machines: a drain made exactly three full blocks every 500 ms, on idle disks | deliveries are held three times as far ahead as they are granted. Alone, that only took 24.5 s to 21 s |
 | A replica that lagged took an acknowledgement of messages that it had yet to send for a lie, and made that honest relayer's connection queue with the liars' for good | the same drain: the two replicas that lagged were the two that had counted `NeverSent` | that refusal is untimely, not false. With both fixes, 18 s became 9.5 s |
 | On a full disk, a thread that found the store already stopped could report first, and the replica ended without naming the file or the cause | separate machines: two of four stops | the store repeats its first failure in every later refusal |
+| A leader could put a copy of a delivery, under false signatures, before the true one. Execution skipped it, but `Lookup` gave its certificate, so nobody could get a proof of those messages | reading three versions of one rule side by side | where a block offers a choice of certificates, they are verified |
 
 ## Tests that were changed
 

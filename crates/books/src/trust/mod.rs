@@ -12,7 +12,7 @@ use tidewater_proof::{
     Sequence, Submission,
 };
 
-use crate::{Charter, Entry, Verifier};
+use crate::{Applied, Block, Charter, Entry, Verifier};
 use docket::Docket;
 pub use tenure::Ending;
 use tenure::Tenure;
@@ -78,6 +78,25 @@ impl Trust {
         self.clients.iter().any(LightClient::is_frozen)
             || self.tenure.is_disgraced
             || self.tenure.last_decree().is_some_and(|decree| decree.time_ms >= time_ms)
+    }
+
+    /// The certificate in `block` under which `applied` took effect. A leader can pad its block with
+    /// copies under false signatures, so wherever there is a choice it is verified.
+    pub fn certificate_of<'a>(
+        &self,
+        applied: &Applied,
+        block: &'a Block,
+    ) -> Option<&'a Certificate> {
+        let Charter { genesis, ledger, .. } = &*self.charter;
+        let carriers = block.deliveries().filter(|it| applied.is_carried_by(it, *ledger));
+        let certificates = Vec::from_iter(carriers.map(|delivery| &delivery.certificate));
+        let handovers = self.light_client(applied.source)?.handovers();
+        let is_valid = |certificate: &&Certificate| {
+            let mut committees = handovers.iter().map(|it| &it.next).chain([&genesis.committee]);
+            committees.any(|committee| certificate.verify(committee).is_ok())
+        };
+        let (last, others) = certificates.split_last()?;
+        others.iter().copied().find(is_valid).or(Some(last))
     }
 
     /// Whether `submission` would change anything if it came first in the next block.

@@ -32,6 +32,25 @@ fn a_lying_proposer_gets_no_bad_delivery_applied() {
 }
 
 #[test]
+fn a_lying_proposer_cannot_hide_the_certificate_that_a_message_came_under() {
+    for place in 0..3 {
+        let mut net = Network::new();
+        net.send(A, [transfer(B, BOB, 1)]);
+        let Submission::Delivery(honest) = net.delivery(A, B, 0..1) else { unreachable!() };
+        let minority =
+            certify_by(&honest.certificate.checkpoint, &net.keys.genesis.committee, 0..2);
+        let mut deliveries = vec![Delivery { certificate: minority, ..honest.clone() }; 2];
+        deliveries.insert(place, honest.clone());
+        let items =
+            Vec::from_iter(deliveries.into_iter().map(Submission::Delivery).map(Item::from));
+        let executed = net.execute_block(B, true, items.clone());
+        let block = Block { items, ..Block::default() };
+        let found = net.of(B).trust().certificate_of(applied(&executed), &block);
+        assert_eq!(found, Some(&honest.certificate));
+    }
+}
+
+#[test]
 fn refused_transfers_come_back_and_the_lane_goes_on() {
     let mut net = Network::new();
     let by = |last| Order { expires_ms: Some(last), ..transfer(B, BOB, 7) };

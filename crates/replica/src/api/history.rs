@@ -4,11 +4,11 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
-use tidewater_books::{AccountId, Block, Entry, Receipt, entry_leaves};
+use tidewater_books::{AccountId, Applied, Entry, Receipt, entry_leaves};
 use tidewater_proof::{
-    Decode, Delivery, Digest, Encode, Finality, Height, Lane, LedgerId, MemoryTree, MessageId,
-    Sequence,
+    Decode, Digest, Encode, Finality, Height, Lane, LedgerId, MemoryTree, MessageId, Sequence,
 };
 use tidewater_store::{Held, Notice};
 use tidewater_wire::pb::{self, lookup_request};
@@ -55,17 +55,6 @@ impl Subject {
             _ => false,
         }
     }
-}
-
-/// The deliveries in a block of `ledger` that hold the messages of `entry`.
-fn carriers<'a>(
-    entry: &Entry,
-    block: &'a Block,
-    ledger: LedgerId,
-) -> impl Iterator<Item = &'a Delivery> {
-    block.deliveries().filter(
-        move |it| matches!(entry, Entry::Applied(applied) if applied.is_carried_by(it, ledger)),
-    )
 }
 
 impl Parts {
@@ -141,24 +130,27 @@ impl Parts {
             let Some(Receipt { finality, index, entry, path }) = receipt else {
                 return Ok(Held::NotYet);
             };
-            let header = &finality.header;
-            let block = with_certificate
-                .then(|| self.stored(|store| store.block_at(header.height)))
-                .transpose()?;
-            let block = block.and_then(Held::here);
-            let delivery =
-                block.as_ref().and_then(|block| carriers(&entry, block, header.ledger).next());
+            let certificate = match &entry {
+                Entry::Applied(applied) if with_certificate => {
+                    self.certificate(applied, finality.header.height)?
+                }
+                _ => None,
+            };
             Ok(Held::Here(pb::LookupReply {
                 held: pb::Held::Here.into(),
                 finality: finality.to_bytes(),
                 entry: entry.to_bytes(),
                 index,
                 path: path.to_bytes(),
-                certificate: delivery
-                    .map(|delivery| delivery.certificate.to_bytes())
-                    .unwrap_or_default(),
+                certificate: certificate.unwrap_or_default(),
             }))
         })
+    }
+
+    fn certificate(&self, applied: &Applied, height: Height) -> Answer<Option<Bytes>> {
+        let block = self.stored(|store| store.block_at(height))?.here();
+        let trust = self.replica.books().trust().clone();
+        Ok(block.and_then(|block| trust.certificate_of(applied, &block).map(Encode::to_bytes)))
     }
 
     /// A block's finality proof and entries, which are `NotYet` until it is sealed.
@@ -224,8 +216,9 @@ impl Parts {
                 let entry = entries
                     .iter()
                     .rfind(|entry| Subject::Message(lane.source, sequence).is_in(entry));
+                let Some(Entry::Applied(applied)) = entry else { continue };
                 let delivery =
-                    entry.and_then(|entry| carriers(entry, &block, lane.destination).next());
+                    block.deliveries().find(|it| applied.is_carried_by(it, lane.destination));
                 let message = delivery.and_then(|delivery| {
                     delivery.excerpt.run.iter().find(|(at, _)| *at == sequence)
                 });
