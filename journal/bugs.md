@@ -35,6 +35,8 @@
 | A replica that lagged took an acknowledgement of messages that it had yet to send for a lie, and made that honest relayer's connection queue with the liars' for good | the same drain: the two replicas that lagged were the two that had counted `NeverSent` | that refusal is untimely, not false. With both fixes, 18 s became 9.5 s |
 | On a full disk, a thread that found the store already stopped could report first, and the replica ended without naming the file or the cause | separate machines: two of four stops | the store repeats its first failure in every later refusal |
 | A leader could put a copy of a delivery, under false signatures, before the true one. Execution skipped it, but `Lookup` gave its certificate, so nobody could get a proof of those messages | reading three versions of one rule side by side | where a block offers a choice of certificates, they are verified |
+| A lying validator could fill the memory of a relayer that borrowed certificates, with stale ones of ever new epochs | reading for what grows | an unknown epoch ends the stream before anything is remembered |
+| A lying validator could answer a relayer's visit with 4 MiB of committees as evidence, which were decoded, key by key, on a thread that the courier shares | reading for who decodes keys | they are decoded on another thread, and only about as many as the known handovers hold |
 
 ## Tests that were changed
 

@@ -6,7 +6,8 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use tidewater_proof::{Certificate, Decode, Height};
+use tidewater_committee::Roster;
+use tidewater_proof::{Certificate, Checkpoint, Committee, Decode, Epoch, Height, LedgerId};
 use tidewater_wire::{
     Channel, Contact, Dialer,
     pb::{CertificatesRequest, validator_client::ValidatorClient},
@@ -66,31 +67,62 @@ async fn keep_hearing(context: &Context, lender: &Channel, request: Certificates
     }
 }
 
+/// The last height that one lender sent, for each source and epoch.
+#[derive(Default)]
+struct Heard(BTreeMap<(LedgerId, Epoch), Height>);
+
+impl Heard {
+    /// The committee that must have signed `checkpoint`, unless there is none or this is no news.
+    fn admit(&mut self, checkpoint: &Checkpoint, roster: &Roster) -> Option<Committee> {
+        let &Checkpoint { source, epoch, height, .. } = checkpoint;
+        let committee = roster.committee(epoch)?;
+        (self.0.insert((source, epoch), height) < Some(height)).then(|| committee.clone())
+    }
+}
+
 /// Ends when the lender repeats itself or lies.
 async fn hear(context: &Context, lender: Channel, request: CertificatesRequest) -> Option<()> {
     let mut validator = ValidatorClient::new(lender);
     let opening = timeout(PATIENCE, validator.certificates(request));
     let mut batches = opening.await.ok()?.ok()?.into_inner();
-    let mut heard = BTreeMap::new();
+    let mut heard = Heard::default();
     loop {
         let batch = batches.message().await.ok()??;
         (!batch.certificates.is_empty()).then_some(())?;
         for bytes in batch.certificates {
             let certificate = Certificate::from_bytes(bytes).ok()?;
-            let (source, epoch) = (certificate.checkpoint.source, certificate.checkpoint.epoch);
-            let height = Some(certificate.checkpoint.height);
-            (std::mem::replace(heard.entry((source, epoch)).or_default(), height) < height)
-                .then_some(())?;
-            let Progress { roster, borrowed, .. } = context.progress.get(source.index())?;
-            if Some(*borrowed.borrow()) >= height {
+            let checkpoint = &certificate.checkpoint;
+            let Progress { roster, borrowed, .. } =
+                context.progress.get(checkpoint.source.index())?;
+            let committee = heard.admit(checkpoint, &roster.borrow())?;
+            if *borrowed.borrow() >= checkpoint.height {
                 continue;
             }
-            let committee = roster.borrow().committee(epoch)?.clone();
             let certified =
                 spawn_blocking(move || certificate.verify(&committee)).await.ok()?.ok()?;
             (certified.checkpoint().network == context.genesis.network).then_some(())?;
             borrowed.send_modify(|newest| *newest = certified.checkpoint().height.max(*newest));
             context.tell_both(News::Certified(certified)).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_proof::testing::Testnet;
+
+    use super::*;
+
+    #[test]
+    fn a_lender_that_invents_epochs_fills_no_memory() {
+        let (network, mut heard) = (Testnet::new(4, 2), Heard::default());
+        let checkpoint = network.source(LedgerId(0)).cut().checkpoint();
+        let roster = Roster::new(network.genesis.into(), LedgerId(0));
+        for epoch in (0..100).map(Epoch) {
+            let admitted = heard.admit(&Checkpoint { epoch, ..checkpoint.clone() }, &roster);
+            assert_eq!(admitted.is_some(), epoch == Epoch(0));
+        }
+        assert!(heard.admit(&checkpoint, &roster).is_none());
+        assert_eq!(heard.0.len(), 1);
     }
 }

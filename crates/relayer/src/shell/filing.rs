@@ -7,7 +7,9 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
+use tidewater_committee::Roster;
 use tidewater_proof::{Conviction, Decode, Evidence, LedgerId, Submission};
 use tidewater_wire::{
     Contact, Destination, Dialer, Relayed,
@@ -112,9 +114,45 @@ pub(super) async fn visit_validators(context: Arc<Context>, dialer: Dialer) {
             let page: Vec<_> = reply.into_inner().evidence.into_iter().take(PAGE).collect();
             // Start over at the end, since a validator that restarts may number its pieces anew.
             *skip = if page.is_empty() { 0 } else { *skip + page.len() as u64 };
-            for evidence in page.into_iter().flat_map(Evidence::from_bytes) {
+            let keys = context.progress.iter().map(|it| plausible_keys(&it.roster.borrow())).max();
+            let decoded = spawn_blocking(move || decode(page, keys.unwrap_or(0))).await;
+            for evidence in decoded.unwrap_or_default() {
                 context.evidence.send(evidence).await.ok();
             }
         }
+    }
+}
+
+/// Twice the keys in a source's known handovers and in one more, which no true piece exceeds for long.
+fn plausible_keys(roster: &Roster) -> usize {
+    let known: usize = roster.handovers().iter().map(|handover| handover.next.len()).sum();
+    2 * (known + roster.sitting().len())
+}
+
+/// Keys are slow to decode, so a page ends at a piece that has more than `keys`.
+fn decode(page: Vec<Bytes>, keys: usize) -> Vec<Evidence> {
+    page.into_iter().map_while(|piece| Evidence::with_keys_up_to(keys, piece).ok()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_proof::{Encode, testing::Testnet};
+
+    use super::*;
+
+    #[test]
+    fn a_validator_cannot_make_a_relayer_decode_a_long_chain_of_invented_committees() {
+        let network = Testnet::new(4, 2);
+        let [a, b] = [b"a", b"b"].map(|body| {
+            let mut source = network.source(LedgerId(0));
+            source.send(LedgerId(1), body);
+            let checkpoint = source.cut().checkpoint();
+            source.certify(&checkpoint)
+        });
+        let (evidence, _) = Evidence::find(&network.genesis, a, b, &[], &[]).unwrap();
+        let handover = network.source(LedgerId(0)).hand_over(&network.genesis.committee);
+        let padded = Evidence { handovers: vec![handover; 50], ..evidence.clone() };
+        let keys = plausible_keys(&Roster::new(network.genesis.into(), LedgerId(0)));
+        assert_eq!(decode(vec![evidence.to_bytes(), padded.to_bytes()], keys), [evidence]);
     }
 }
