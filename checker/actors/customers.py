@@ -37,7 +37,8 @@ class Customers:
 
     def sign(self, ledger, account, key, action, nonce):
         unsigned = pack(">HQQ", ledger, account, nonce) + bytes(key.verify_key) + action
-        return unsigned + key.sign(tagged("transaction", self.network.genesis.network + unsigned)).signature
+        digest = tagged("transaction", self.network.genesis.network + unsigned)
+        return unsigned + key.sign(b"\0" + digest).signature
 
     async def receipt(self, ledger, subject, meanwhile):
         for wait in itertools.chain([0.3, 0.5, 1], itertools.repeat(2)):

@@ -18,6 +18,7 @@ mod order;
 mod paged;
 mod reasons;
 mod receipt;
+mod signatures;
 mod snapshot;
 mod transaction;
 mod trust;

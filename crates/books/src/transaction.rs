@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewater_proof::{
     Decode, Digest, Encode, LedgerId, Malformed, NetworkId, Reader, Refusal, Signature, SigningKey,
-    VerifyingKey, verify_batch,
+    VerifyingKey,
 };
 
 use crate::{AccountId, Order};
@@ -85,22 +85,17 @@ impl Transaction {
     ) -> Result<Self, Malformed> {
         let mut bytes = Vec::with_capacity(256);
         (ledger, account, nonce, key.verifying_key(), action).encode(&mut bytes);
-        key.sign_digest(&signed_digest(network, &bytes)).encode(&mut bytes);
+        key.sign_raw(&framed(signed_digest(network, &bytes))).encode(&mut bytes);
         Self::from_bytes(bytes.into())
     }
 
     /// Checks that [`key`](Self::key) signed this for `network`.
     pub fn verify(&self, network: NetworkId) -> Result<(), Refusal> {
         let (key, digest, signature) = self.claim(network);
-        key.verify_raw(&digest.0, &signature)
+        key.verify_raw(&framed(digest), &signature)
     }
 
-    /// Says of each transaction whether [`verify`](Self::verify) accepts it, in half the time.
-    pub fn verify_batch(network: NetworkId, transactions: &[Self]) -> Vec<bool> {
-        verify_batch(&Vec::from_iter(transactions.iter().map(|each| each.claim(network))))
-    }
-
-    fn claim(&self, network: NetworkId) -> (VerifyingKey, Digest, Signature) {
+    pub(crate) fn claim(&self, network: NetworkId) -> (VerifyingKey, Digest, Signature) {
         let unsigned = &self.0.bytes[..self.0.bytes.len() - size_of::<Signature>()];
         (self.0.key, signed_digest(network, unsigned), self.0.signature)
     }
@@ -157,6 +152,13 @@ impl Transaction {
 /// [`Digest::tagged`] of the network's id and `unsigned`, without copying them together.
 fn signed_digest(network: NetworkId, unsigned: &[u8]) -> Digest {
     Digest::of_parts(&[&[TAG.len() as u8], TAG, &network.0.0, unsigned])
+}
+
+/// What Ed25519 is given: a zero byte and the digest, which is the form that a batch can check.
+pub(crate) fn framed(digest: Digest) -> [u8; 33] {
+    let mut message = [0; 33];
+    message[1..].copy_from_slice(&digest.0);
+    message
 }
 
 impl PartialEq for Transaction {

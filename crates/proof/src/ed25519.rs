@@ -1,6 +1,6 @@
 //! Ed25519, for accounts, replicas and governors. Validity is that of ZIP-215, under which single
 //! and batch verification agree on every input, so replicas cannot be made to disagree.
-//! What is signed is always a tagged [`Digest`].
+//! What is signed always ends in a tagged [`Digest`].
 
 use alloc::vec::Vec;
 use core::fmt;
@@ -39,7 +39,12 @@ impl SigningKey {
 
     /// Signs a digest that is already tagged.
     pub fn sign_digest(&self, digest: &Digest) -> Signature {
-        Signature(self.0.sign(&digest.0).to_bytes())
+        self.sign_raw(&digest.0)
+    }
+
+    /// Signs exactly `message`.
+    pub fn sign_raw(&self, message: &[u8]) -> Signature {
+        Signature(self.0.sign(message).to_bytes())
     }
 }
 

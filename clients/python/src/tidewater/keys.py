@@ -33,5 +33,5 @@ class Key:
             file.flush()
             os.fsync(file.fileno())
 
-    def sign(self, digest: bytes) -> bytes:
-        return self._secret.sign(digest).signature
+    def sign(self, message: bytes) -> bytes:
+        return self._secret.sign(message).signature

@@ -80,4 +80,4 @@ class Account:
     def sign(self, network: Digest, nonce: int, action: Action) -> Transaction:
         blank = Transaction(self.ledger, self.number, nonce, self.key.public, action, bytes(64))
         digest = tagged("tidewater/transaction/1", network, encode(blank)[:-64])
-        return replace(blank, signature=self.key.sign(digest))
+        return replace(blank, signature=self.key.sign(b"\0" + digest))

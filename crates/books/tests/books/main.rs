@@ -6,5 +6,6 @@ mod formats;
 mod lanes;
 mod network;
 mod rotation;
+mod signatures;
 mod snapshots;
 mod transactions;
