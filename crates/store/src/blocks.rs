@@ -97,6 +97,8 @@ impl Blocks {
         let log = match &mut writer.log {
             Some(log) if log.end() < self.segment_bytes => log,
             full => {
+                // The next segment then takes this one's memory. See journal/backlog.md.
+                full.iter().for_each(|full| full.frames.retire());
                 let name = self.volume.name(Kind::Blocks, &[writer.segment + 1, highest_before]);
                 let draft = Log::draft(&self.volume, &name)?;
                 writer.segment += 1;

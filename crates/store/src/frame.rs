@@ -131,6 +131,10 @@ impl Frames {
         self.sync()
     }
 
+    pub fn retire(&self) {
+        self.file.retire();
+    }
+
     pub fn sync(&self) -> Result<()> {
         self.volume.change(&self.name, |_| self.file.sync())
     }

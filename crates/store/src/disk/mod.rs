@@ -45,4 +45,6 @@ pub trait File: Send + Sync {
     fn truncate(&self, size: u64) -> io::Result<()>;
     /// Makes the contents durable.
     fn sync(&self) -> io::Result<()>;
+    /// Says that the synced contents will seldom be read, so the memory that caches them can go.
+    fn retire(&self) {}
 }
