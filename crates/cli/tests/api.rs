@@ -81,7 +81,11 @@ fn a_replica_proves_what_happened_and_survives_questions_about_what_never_could(
     runtime.block_on(async {
         let account = client.account(pb::AccountRequest { account: 1 }).await.unwrap().into_inner();
         let by_nonce = |account, nonce| Subject::Nonce(pb::AccountNonce { account, nonce });
-        let ask = |subject| pb::LookupRequest { subject: Some(subject), with_certificate: true };
+        let ask = |subject| pb::LookupRequest {
+            subject: Some(subject),
+            with_certificate: true,
+            ..Default::default()
+        };
         let found =
             client.lookup(ask(by_nonce(1, account.next_nonce - 1))).await.unwrap().into_inner();
         let (finality, entry, path) =

@@ -52,7 +52,9 @@ fn upi_a_storm_of_status_queries_and_reads_stops_no_delivery() {
     withstands(16, async |mut client: LedgerClient<Channel>| {
         let subject = Some(Subject::Inbound(pb::LanePlace { ledger: 0, sequence: 0 }));
         let sequences = Some(pb::Span { start: 0, end: 1 });
-        _ = client.lookup(pb::LookupRequest { subject, with_certificate: true }).await;
+        _ = client
+            .lookup(pb::LookupRequest { subject, with_certificate: true, ..Default::default() })
+            .await;
         _ = client
             .read(pb::ReadRequest { destination: 1, sequences, size: 1, max_bytes: u32::MAX })
             .await;

@@ -37,6 +37,7 @@ mod reads;
 mod replicas;
 mod session;
 mod stand_in;
+mod trace;
 mod wallet;
 
 pub use blocks::FinalBlock;

@@ -89,7 +89,7 @@ impl Replicas {
         Miss::unless(covers, "another message's receipt").map(|()| receipt)
     }
 
-    fn receipt_in(&self, reply: pb::LookupReply) -> Result<Receipt, Miss> {
+    pub fn receipt_in(&self, reply: pb::LookupReply) -> Result<Receipt, Miss> {
         match reply.held() {
             pb::Held::NotYet => return Err(Miss::NotYet),
             pb::Held::Pruned => return Err(Miss::Pruned),
@@ -115,6 +115,7 @@ pub async fn look_up(
     subject: Subject,
     with_certificate: bool,
 ) -> Result<pb::LookupReply, Miss> {
-    let request = pb::LookupRequest { subject: Some(subject), with_certificate };
+    let request =
+        pb::LookupRequest { subject: Some(subject), with_certificate, ..Default::default() };
     Ok(stub.lookup(request).await?.into_inner())
 }

@@ -47,7 +47,7 @@ impl Roll {
 
     async fn ask(&self, member: &Member) -> Option<Answer> {
         let mut stub = self.stub(member);
-        let status = timeout(PATIENCE, stub.status(pb::ValidatorStatusRequest {})).await;
+        let status = timeout(PATIENCE, stub.status(pb::ValidatorStatusRequest::default())).await;
         Some(Answer(status.ok()?.ok()?.into_inner())).filter(|answer| !answer.0.retired)
     }
 

@@ -141,14 +141,14 @@ impl Replica {
             let turn = self.turns.transactions.clone().acquire_owned().await;
             self.node.workers.run(move || (verify(), turn).0).await
         };
-        let mut taken = Vec::new();
+        let (mut taken, now_ms) = (Vec::new(), self.node.time_ms());
         let mut pool = self.node.pool.lock();
         for ((position, transaction), is_signed) in
             positions.into_iter().zip(admitted).zip(verdicts)
         {
             if !is_signed {
                 declined.push((position, Declined::BadSignature));
-            } else if pool.transactions.insert(transaction.clone(), Origin::Client) {
+            } else if pool.transactions.insert(transaction.clone(), Origin::Client, now_ms) {
                 taken.push(transaction);
             } else {
                 declined.push((position, Declined::TryLater));

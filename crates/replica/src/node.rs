@@ -136,9 +136,9 @@ impl Node {
     }
 
     pub fn on_gossip(&self, transactions: Vec<Transaction>, origin: Origin) {
-        let mut pool = self.pool.lock();
+        let (now_ms, mut pool) = (self.time_ms(), self.pool.lock());
         for transaction in transactions {
-            pool.transactions.insert(transaction, origin);
+            pool.transactions.insert(transaction, origin, now_ms);
         }
         self.fed.notify_one();
     }

@@ -15,3 +15,6 @@ impl From<Span> for std::ops::Range<tidewater_proof::Sequence> {
         tidewater_proof::Sequence(span.start)..tidewater_proof::Sequence(span.end)
     }
 }
+
+/// How many blocks one `Lookup` searches for an acknowledgement.
+pub const ACKNOWLEDGEMENT_BLOCKS: u64 = 64;

@@ -102,7 +102,7 @@ impl Replica {
         };
         let (finality, entry, path) = (finality.to_bytes(), entry.to_bytes(), path.to_bytes());
         let held = pb::Held::Here.into();
-        pb::LookupReply { held, finality, entry, index, path, certificate: Bytes::new() }
+        pb::LookupReply { held, finality, entry, index, path, ..Default::default() }
     }
 }
 

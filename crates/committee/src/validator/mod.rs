@@ -6,6 +6,7 @@
 
 mod bulletin;
 mod config;
+mod diary;
 mod dossier;
 mod growth;
 mod passing;

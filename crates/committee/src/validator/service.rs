@@ -77,7 +77,10 @@ impl Validator for Service {
         Ok(Response::new(pb::VoteBatch::default()))
     }
 
-    async fn status(&self, _: Request<pb::ValidatorStatusRequest>) -> Reply<pb::ValidatorStatus> {
+    async fn status(
+        &self,
+        request: Request<pb::ValidatorStatusRequest>,
+    ) -> Reply<pb::ValidatorStatus> {
         let Node { genesis, voter, certificates, .. } = &*self.0;
         let progress = |source: LedgerId| pb::SourceProgress {
             source: source.0.into(),
@@ -87,7 +90,10 @@ impl Validator for Service {
         };
         let retired = voter.with_signer(|_| Some(())).is_none();
         let sources = genesis.ledger_ids().map(progress).collect();
-        Ok(Response::new(pb::ValidatorStatus { sources, retired }))
+        let voted_ms = request.into_inner().block.and_then(|pb::SignRequest { source, height }| {
+            voter.diary.lock().voted_ms(LedgerId(source.try_into().ok()?), Height(height))
+        });
+        Ok(Response::new(pb::ValidatorStatus { sources, retired, voted_ms }))
     }
 
     async fn evidence(&self, request: Request<pb::EvidenceRequest>) -> Reply<pb::EvidenceReply> {

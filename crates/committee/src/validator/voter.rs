@@ -4,7 +4,11 @@
 //! every handover that awaits one. Whatever becomes ready during a sync shares the next.
 //! It never fetches checkpoints that it missed: consistency proofs bridge any distance.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    io,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use futures::{StreamExt, future::try_join_all};
 use parking_lot::Mutex;
@@ -15,7 +19,7 @@ use tokio::{
     time::sleep,
 };
 
-use super::{bulletin::Bulletin, growth};
+use super::{bulletin::Bulletin, diary::Diary, growth};
 use crate::{Declined, Journal, JournalFile, Lineage, Roster, Signer, read_roster};
 
 const RETRY: Duration = Duration::from_millis(50);
@@ -27,11 +31,17 @@ pub(super) struct Voter {
     signer: Mutex<Option<Signer>>,
     ready: Notify,
     pub votes: Bulletin,
+    pub diary: Mutex<Diary>,
 }
 
 impl Voter {
     pub fn new(signer: Option<Signer>) -> Self {
-        Self { signer: Mutex::new(signer), ready: Notify::new(), votes: Bulletin::new() }
+        Self {
+            signer: Mutex::new(signer),
+            ready: Notify::new(),
+            votes: Bulletin::new(),
+            diary: Mutex::default(),
+        }
     }
 
     /// Uses the signer, unless the validator has retired.
@@ -60,6 +70,10 @@ impl Voter {
             (durable, journal) = syncing.await?;
             let votes = withheld.release(durable?);
             self.votes.post(votes.iter().map(|vote| (&vote.checkpoint, vote.to_bytes())));
+            let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+            for checkpoint in votes.iter().map(|vote| &vote.checkpoint) {
+                self.diary.lock().note(checkpoint.source, checkpoint.height, now_ms);
+            }
         }
     }
 

@@ -213,7 +213,7 @@ async fn the_whole_committee_is_replaced_in_two_steps_with_no_relayer_and_erases
     stop(last).await;
     std::fs::remove_dir_all(site.config(3).data).unwrap();
     let _again = site.start([3]);
-    let status = async || site.client(3).status(pb::ValidatorStatusRequest {}).await;
+    let status = async || site.client(3).status(pb::ValidatorStatusRequest::default()).await;
     until(async || status().await.is_ok_and(|status| status.get_ref().retired)).await;
 }
 
@@ -252,7 +252,7 @@ async fn a_stranger_who_asks_for_certificates_makes_no_validator_collect() {
     })
     .await;
     let certified = async |number| {
-        let status = site.client(number).status(pb::ValidatorStatusRequest {}).await;
+        let status = site.client(number).status(pb::ValidatorStatusRequest::default()).await;
         status.map_or(0, |status| status.get_ref().sources[0].certified)
     };
     for _ in 0..3 {

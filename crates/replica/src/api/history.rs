@@ -1,4 +1,4 @@
-//! Questions about the past: receipts and notices. "Not yet" and "pruned" are told apart wherever
+//! Questions about the past: receipts. "Not yet" and "pruned" are told apart wherever
 //! the replica can know, which it cannot for a transaction id once any history is gone.
 
 use std::collections::VecDeque;
@@ -6,12 +6,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidewater_books::{AccountId, Applied, Entry, Receipt, entry_leaves};
+use tidewater_books::{AccountId, Applied, Entry, Receipt, Verdict, entry_leaves};
 use tidewater_proof::{
-    Decode, Digest, Encode, Finality, Height, Lane, LedgerId, MemoryTree, MessageId, Sequence,
+    Decode, Digest, Encode, Finality, Header, Height, LedgerId, MemoryTree, Sequence,
 };
-use tidewater_store::{Held, Notice};
-use tidewater_wire::pb::{self, lookup_request};
+use tidewater_store::{Held, Store};
+use tidewater_wire::pb::{self, ACKNOWLEDGEMENT_BLOCKS, lookup_request};
 use tidewater_wire::tonic::Status;
 
 use super::desk::Desk;
@@ -20,10 +20,6 @@ use super::{Answer, Parts, Visitor};
 /// Most questions are about the last few blocks, whose trees are then built once.
 const PAGES: usize = 32;
 const PAGE_ENTRIES: usize = 1 << 16;
-const NOTICES: usize = 256;
-/// A reply ends with the notice that takes it past so many bytes, or so many blocks read.
-const NOTICE_BYTES: usize = 1 << 20;
-const NOTICE_BLOCKS: usize = 32;
 
 /// One sealed block's entries, ready to be proved.
 struct Page {
@@ -36,14 +32,16 @@ struct Page {
 pub struct Pages(Mutex<VecDeque<Arc<Page>>>);
 
 #[derive(Clone, Copy)]
-enum Subject {
+pub enum Subject {
     Nonce(AccountId, u64),
     Transaction(Digest),
     Message(LedgerId, Sequence),
+    Sender(LedgerId, Sequence),
+    Acknowledgement(LedgerId, Sequence),
 }
 
 impl Subject {
-    fn is_in(self, entry: &Entry) -> bool {
+    pub fn is_in(self, entry: &Entry) -> bool {
         match (self, entry) {
             (Self::Nonce(by, used), Entry::Transaction { account, nonce, .. }) => {
                 (by, used) == (*account, *nonce)
@@ -52,9 +50,29 @@ impl Subject {
             (Self::Message(source, sequence), Entry::Applied(applied)) => {
                 applied.source == source && applied.sequences.contains(&sequence)
             }
+            (
+                Self::Sender(destination, sequence),
+                Entry::Transaction { verdict: Verdict::Accepted(spans), .. },
+            ) => spans
+                .iter()
+                .any(|it| it.destination == destination && it.sequences.contains(&sequence)),
+            (Self::Acknowledgement(by, sequence), Entry::Acknowledged { source, count, .. }) => {
+                by == *source && sequence.0 < *count
+            }
             _ => false,
         }
     }
+}
+
+/// For what has no index, since that would cost every block something.
+fn scan(store: &Store, subject: Subject, from: u64) -> tidewater_store::Result<Held<Height>> {
+    for height in (from..from.saturating_add(ACKNOWLEDGEMENT_BLOCKS)).map(Height) {
+        match store.record(height)? {
+            Held::Here(record) if !record.entries.iter().any(|entry| subject.is_in(entry)) => {}
+            found => return Ok(found.map(|_| height)),
+        }
+    }
+    Ok(Held::NotYet)
 }
 
 impl Parts {
@@ -63,7 +81,7 @@ impl Parts {
         visitor: &Visitor,
         request: pb::LookupRequest,
     ) -> Answer<pb::LookupReply> {
-        let subject = self.subject(request.subject)?;
+        let subject = self.subject(request.subject.clone())?;
         let has_happened = match subject {
             Subject::Nonce(account, nonce) => {
                 self.settled(Desk::Enquiries, visitor, move |books| books.has_used(account, nonce))
@@ -73,11 +91,20 @@ impl Parts {
             Subject::Message(source, sequence) => {
                 sequence.0 < self.tip()?.finality.header().applied[source.index()]
             }
-            Subject::Transaction(_) => true,
+            _ => true,
         };
-        let find = move |parts: &Self| parts.find(subject, request.with_certificate);
+        // Before the search, so that a transaction is seen that leaves the pool meanwhile.
+        let arrived_ms = match subject {
+            Subject::Transaction(id) if request.with_arrival => {
+                self.replica.node.pool.lock().transactions.arrived_ms(&id)
+            }
+            _ => None,
+        };
+        let find = move |parts: &Self| parts.find(subject, &request);
+        let is_scan = matches!(subject, Subject::Acknowledgement(..));
+        let desk = if is_scan { Desk::Archive } else { Desk::Enquiries };
         let found = if has_happened {
-            self.at(Desk::Enquiries, visitor, find).await??
+            self.at(desk, visitor, find).await??
         } else {
             Held::NotYet
         };
@@ -89,6 +116,7 @@ impl Parts {
         Ok(pb::LookupReply {
             held: held.into(),
             finality: self.tip()?.finality.proof().to_bytes(),
+            arrived_ms,
             ..Default::default()
         })
     }
@@ -101,17 +129,29 @@ impl Parts {
             lookup_request::Subject::TransactionId(id) => Digest::from_bytes(id)
                 .map(Subject::Transaction)
                 .map_err(|_| Status::invalid_argument("a transaction id has 32 bytes")),
-            lookup_request::Subject::Inbound(place) => {
-                Ok(Subject::Message(self.other_ledger(place.ledger)?, Sequence(place.sequence)))
+            lookup_request::Subject::Inbound(place) => self.about(place, Subject::Message),
+            lookup_request::Subject::Outbound(place) => self.about(place, Subject::Sender),
+            lookup_request::Subject::Acknowledged(place) => {
+                self.about(place, Subject::Acknowledgement)
             }
         }
     }
 
-    fn find(&self, subject: Subject, with_certificate: bool) -> Answer<Held<pb::LookupReply>> {
+    fn about(
+        &self,
+        place: pb::LanePlace,
+        kind: fn(LedgerId, Sequence) -> Subject,
+    ) -> Answer<Subject> {
+        Ok(kind(self.other_ledger(place.ledger)?, Sequence(place.sequence)))
+    }
+
+    fn find(&self, subject: Subject, request: &pb::LookupRequest) -> Answer<Held<pb::LookupReply>> {
         let height = self.stored(|store| match subject {
             Subject::Nonce(account, nonce) => store.find_transaction(account, nonce),
             Subject::Transaction(id) => store.find_transaction_id(&id),
             Subject::Message(source, sequence) => store.find_applied(source, sequence),
+            Subject::Sender(destination, sequence) => store.find_sent(destination, sequence),
+            Subject::Acknowledgement(..) => scan(store, subject, request.from_height),
         })?;
         let mut page = height.and_then(|height| self.page(height))?;
         while let (Subject::Message(source, sequence), Held::Here(passed)) = (subject, &page)
@@ -131,8 +171,14 @@ impl Parts {
                 return Ok(Held::NotYet);
             };
             let certificate = match &entry {
-                Entry::Applied(applied) if with_certificate => {
+                Entry::Applied(applied) if request.with_certificate => {
                     self.certificate(applied, finality.header.height)?
+                }
+                _ => None,
+            };
+            let arrived_ms = match &entry {
+                Entry::Transaction { id, .. } if request.with_arrival => {
+                    self.arrived_ms(*id, &finality.header)?
                 }
                 _ => None,
             };
@@ -143,8 +189,17 @@ impl Parts {
                 index,
                 path: path.to_bytes(),
                 certificate: certificate.unwrap_or_default(),
+                arrived_ms,
             }))
         })
+    }
+
+    fn arrived_ms(&self, id: Digest, header: &Header) -> Answer<Option<u64>> {
+        let block = self.stored(|store| store.block_at(header.height))?.here();
+        let item = block.and_then(|block| block.items.iter().position(|item| item.id() == id));
+        let wait_ms =
+            item.and_then(|item| self.replica.node.pool.lock().waits.of(header.height, item));
+        Ok(wait_ms.and_then(|wait_ms| header.time_ms.checked_sub(wait_ms.into())))
     }
 
     fn certificate(&self, applied: &Applied, height: Height) -> Answer<Option<Bytes>> {
@@ -179,62 +234,5 @@ impl Parts {
             }
             page
         }))
-    }
-
-    pub(super) async fn notices(
-        self: &Arc<Self>,
-        visitor: &Visitor,
-        request: pb::NoticesRequest,
-    ) -> Answer<pb::NoticesReply> {
-        let (tip, destination) = (self.tip()?.block.height, self.replica.charter().ledger);
-        let after = request.after.map(|place| {
-            let source = LedgerId(place.source.try_into().unwrap_or(u16::MAX));
-            let id = MessageId {
-                lane: Lane { source, destination },
-                sequence: Sequence(place.sequence),
-            };
-            Notice { height: Height(place.height), id }
-        });
-        let (account, limit) = (AccountId(request.account), NOTICES.min(request.limit as usize));
-        let read = self.at(Desk::Enquiries, visitor, move |parts| {
-            let mut found = parts.stored(|store| store.notices(account, after, limit))?.notices;
-            found.retain(|notice| notice.height <= tip);
-            Ok(pb::NoticesReply { height: tip.0, notices: parts.bodies(&found)? })
-        });
-        read.await?
-    }
-
-    fn bodies(&self, found: &[Notice]) -> Answer<Vec<pb::Notice>> {
-        let (mut notices, mut bytes) = (Vec::new(), 0);
-        for of_block in found.chunk_by(|a, b| a.height == b.height).take(NOTICE_BLOCKS) {
-            let height = of_block[0].height;
-            let block = self.stored(|store| store.block_at(height))?.here();
-            let Some((block, (_, entries))) = block.zip(self.outcomes(height)?.here()) else {
-                continue;
-            };
-            for MessageId { lane, sequence } in of_block.iter().map(|notice| notice.id) {
-                let entry = entries
-                    .iter()
-                    .rfind(|entry| Subject::Message(lane.source, sequence).is_in(entry));
-                let Some(Entry::Applied(applied)) = entry else { continue };
-                let delivery =
-                    block.deliveries().find(|it| applied.is_carried_by(it, lane.destination));
-                let message = delivery.and_then(|delivery| {
-                    delivery.excerpt.run.iter().find(|(at, _)| *at == sequence)
-                });
-                let Some((_, body)) = message else { continue };
-                let place = pb::NoticePlace {
-                    height: height.0,
-                    source: lane.source.0.into(),
-                    sequence: sequence.0,
-                };
-                notices.push(pb::Notice { place: Some(place), body: body.to_vec().into() });
-                bytes += body.len();
-                if bytes > NOTICE_BYTES {
-                    return Ok(notices);
-                }
-            }
-        }
-        Ok(notices)
     }
 }

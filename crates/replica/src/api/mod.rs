@@ -12,6 +12,7 @@ mod inbound;
 mod intake;
 mod lanes;
 mod live;
+mod notices;
 mod state;
 mod visitor;
 

@@ -6,6 +6,7 @@
 mod lane;
 pub mod limit;
 mod transactions;
+mod waits;
 
 use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
@@ -18,11 +19,13 @@ use tidewater_proof::{
 
 pub use lane::{Lane, Room};
 pub use transactions::{Origin, Transactions};
+use waits::{UNKNOWN, Waits};
 
 pub struct Pool {
     executed: Height,
     is_uncut: bool,
     pub transactions: Transactions,
+    pub waits: Waits,
     lanes: Vec<Lane>,
     /// The time of the block in which each lane last moved.
     moved_ms: Vec<u64>,
@@ -38,6 +41,7 @@ impl Pool {
             executed: header.height,
             is_uncut: !header.is_checkpoint,
             transactions: Transactions::default(),
+            waits: Waits::default(),
             lanes: header.applied.iter().map(|&cursor| Lane::new(Sequence(cursor))).collect(),
             moved_ms: vec![0; header.applied.len()],
             rare: Vec::new(),
@@ -161,12 +165,19 @@ impl Pool {
     pub fn on_executed(&mut self, block: &Block, header: &Header) {
         (self.executed, self.is_uncut) = (header.height, !block.cut);
         let mut submissions = HashSet::new();
-        for item in &block.items {
-            match item {
-                Item::Transaction(transaction) => self.transactions.remove(&transaction.id()),
-                Item::Submission(_) => drop(submissions.insert(item.id())),
+        let waits = block.items.iter().map(|item| match item {
+            Item::Transaction(transaction) => {
+                let arrived_ms = self.transactions.remove(&transaction.id());
+                let wait_ms =
+                    arrived_ms.and_then(|it| header.time_ms.checked_sub(it)?.try_into().ok());
+                wait_ms.unwrap_or(UNKNOWN)
             }
-        }
+            Item::Submission(_) => {
+                submissions.insert(item.id());
+                UNKNOWN
+            }
+        });
+        self.waits.record(header.height, waits.collect());
         self.rare.retain(|item| !submissions.contains(&item.id()));
         self.acknowledgements.retain(|_, (_, item)| !submissions.contains(&item.id()));
         for ((lane, moved_ms), &cursor) in

@@ -29,10 +29,16 @@ struct Share {
 /// Enough to ride out a leader's timeout at the highest rate; a longer queue only adds waiting.
 const SHARE: Share = Share { count: 16_384, bytes: 24 << 20 };
 
+struct Waiting {
+    transaction: Transaction,
+    origin: Origin,
+    arrived_ms: u64,
+}
+
 #[derive(Default)]
 pub struct Transactions {
     arrivals: u64,
-    queue: BTreeMap<u64, (Transaction, Origin)>,
+    queue: BTreeMap<u64, Waiting>,
     places: HashMap<Digest, u64>,
     shares: BTreeMap<Origin, Share>,
 }
@@ -43,7 +49,11 @@ impl Transactions {
     }
 
     pub fn origin(&self, id: &Digest) -> Option<Origin> {
-        self.queue.get(self.places.get(id)?).map(|(_, origin)| *origin)
+        self.queue.get(self.places.get(id)?).map(|waiting| waiting.origin)
+    }
+
+    pub fn arrived_ms(&self, id: &Digest) -> Option<u64> {
+        self.queue.get(self.places.get(id)?).map(|waiting| waiting.arrived_ms)
     }
 
     /// How many more transactions `origin` may hand in.
@@ -53,7 +63,7 @@ impl Transactions {
     }
 
     /// False if there is no room. A transaction that is already here keeps its place.
-    pub fn insert(&mut self, transaction: Transaction, origin: Origin) -> bool {
+    pub fn insert(&mut self, transaction: Transaction, origin: Origin, arrived_ms: u64) -> bool {
         if self.places.contains_key(&transaction.id()) {
             return true;
         }
@@ -65,17 +75,17 @@ impl Transactions {
         share.bytes += transaction.bytes().len();
         self.arrivals += 1;
         self.places.insert(transaction.id(), self.arrivals);
-        self.queue.insert(self.arrivals, (transaction, origin));
+        self.queue.insert(self.arrivals, Waiting { transaction, origin, arrived_ms });
         true
     }
 
-    pub fn remove(&mut self, id: &Digest) {
-        let held = self.places.remove(id).and_then(|place| self.queue.remove(&place));
-        if let Some((transaction, origin)) = held {
-            let share = self.shares.entry(origin).or_default();
-            share.count -= 1;
-            share.bytes -= transaction.bytes().len();
-        }
+    /// Says when it had arrived, if it was here.
+    pub fn remove(&mut self, id: &Digest) -> Option<u64> {
+        let held = self.queue.remove(&self.places.remove(id)?)?;
+        let share = self.shares.entry(held.origin).or_default();
+        share.count -= 1;
+        share.bytes -= held.transaction.bytes().len();
+        Some(held.arrived_ms)
     }
 
     /// The oldest that are not `taken`, as many as fit in a block.
@@ -85,7 +95,7 @@ impl Transactions {
         most: usize,
     ) -> impl Iterator<Item = Transaction> {
         let mut bytes = 0;
-        let waiting = self.queue.values().map(|(transaction, _)| transaction);
+        let waiting = self.queue.values().map(|waiting| &waiting.transaction);
         let fits = move |transaction: &&Transaction| {
             let is_first = bytes == 0;
             bytes += transaction.bytes().len();

@@ -69,7 +69,10 @@ async fn query(smuggler: &Smuggler, mut client: LedgerClient<Channel>) {
             client.status(pb::StatusRequest {}).await.is_ok()
         } else {
             let subject = Some(Subject::TransactionId(rand::random::<[u8; 32]>().to_vec().into()));
-            client.lookup(pb::LookupRequest { subject, with_certificate: true }).await.is_ok()
+            client
+                .lookup(pb::LookupRequest { subject, with_certificate: true, ..Default::default() })
+                .await
+                .is_ok()
         };
         smuggler.tally.sent(1);
         smuggler.tally.refused((!answered).into());

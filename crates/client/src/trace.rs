@@ -1,0 +1,78 @@
+//! What a message's source knows of it: who sent it, when that arrived, and when it was acknowledged.
+//! The receipts are verified. A time of arrival is a replica's own word.
+
+use tidewater_books::{Entry, Receipt, Verdict};
+use tidewater_proof::{Digest, Encode, Height, LedgerId, MessageId};
+use tidewater_wire::{
+    Unanswered,
+    pb::{self, ACKNOWLEDGEMENT_BLOCKS, lookup_request::Subject},
+};
+
+use crate::{
+    Client, Error,
+    lookup::look_up,
+    miss::Miss,
+    replicas::{Route, Stub},
+};
+
+fn outbound(MessageId { lane, sequence }: MessageId) -> pb::LanePlace {
+    pb::LanePlace { ledger: lane.destination.0.into(), sequence: sequence.0 }
+}
+
+impl Client {
+    /// The id of the transaction that sent a message. A refund or a reply has none, and is "not yet".
+    pub async fn sender(&self, message: MessageId) -> Result<Digest, Error> {
+        let replicas = self.ledger(message.lane.source)?;
+        let question = |stub| async move {
+            let reply = look_up(stub, Subject::Outbound(outbound(message)), false).await?;
+            match replicas.receipt_in(reply)?.entry {
+                Entry::Transaction { id, verdict: Verdict::Accepted(spans), .. }
+                    if spans.iter().any(|span| {
+                        span.destination == message.lane.destination
+                            && span.sequences.contains(&message.sequence)
+                    }) =>
+                {
+                    Ok(id)
+                }
+                _ => Err(Miss::Failed("another transaction's receipt".into())),
+            }
+        };
+        Ok(replicas.ask(Route::Spread, question).await?)
+    }
+
+    /// When a transaction, waiting or final, first reached a replica that still remembers it.
+    pub async fn arrived_ms(&self, ledger: LedgerId, id: Digest) -> Result<Option<u64>, Error> {
+        let question = |mut stub: Stub| async move {
+            let subject = Some(Subject::TransactionId(id.to_bytes()));
+            let request = pb::LookupRequest { subject, with_arrival: true, ..Default::default() };
+            Ok(stub.lookup(request).await?.into_inner().arrived_ms)
+        };
+        Ok(self.ledger(ledger)?.gather(question, |_| false).await?.into_iter().flatten().min())
+    }
+
+    /// The receipt of the first block of its source, from `first` to `last`, that acknowledged a
+    /// message. A lying replica can pass a later one off as the first.
+    pub async fn acknowledgement(
+        &self,
+        message: MessageId,
+        first: Height,
+        last: Height,
+    ) -> Result<Receipt, Error> {
+        let replicas = self.ledger(message.lane.source)?;
+        for from_height in (first.0..=last.0).step_by(ACKNOWLEDGEMENT_BLOCKS as usize) {
+            let question = |mut stub: Stub| async move {
+                let subject = Some(Subject::Acknowledged(outbound(message)));
+                let request = pb::LookupRequest { subject, from_height, ..Default::default() };
+                let receipt = replicas.receipt_in(stub.lookup(request).await?.into_inner())?;
+                let covers = matches!(receipt.entry, Entry::Acknowledged { source, count, .. }
+                    if source == message.lane.destination && message.sequence.0 < count);
+                Miss::unless(covers, "another acknowledgement").map(|()| receipt)
+            };
+            match replicas.ask(Route::Spread, question).await {
+                Err(Unanswered::NotYet) => {}
+                found => return Ok(found?),
+            }
+        }
+        Err(Unanswered::NotYet.into())
+    }
+}
