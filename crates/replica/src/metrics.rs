@@ -56,7 +56,8 @@ async fn standing(replica: &Replica, metrics: &Metrics) {
     let height = metrics.gauge("ledger_height", "The newest block with a finality proof");
     let pending = metrics.gauge("pending_transactions", "Transactions that wait for a block");
     let sent = metrics.labelled::<Gauge>("lane_sent", "Messages sent, by destination");
-    let backlog = metrics.labelled::<Gauge>("lane_backlog", "Messages sent and not acknowledged");
+    let unacknowledged =
+        metrics.labelled::<Gauge>("lane_unacknowledged", "Messages sent and not acknowledged");
     let applied = metrics.labelled::<Gauge>("lane_applied", "Messages applied, by source");
     let frozen = metrics.labelled::<Gauge>("lane_frozen", "Whether evidence has frozen the lane");
     let tip = replica.tip();
@@ -73,7 +74,7 @@ async fn standing(replica: &Replica, metrics: &Metrics) {
             let from = vec![("source", lane.source.to_string())];
             let size = header.outbound[lane.source.index()].size;
             sent.get_or_create(&to).set(size as i64);
-            backlog.get_or_create(&to).set(size.saturating_sub(lane.acknowledged) as i64);
+            unacknowledged.get_or_create(&to).set(size.saturating_sub(lane.acknowledged) as i64);
             applied.get_or_create(&from).set(lane.cursor.0 as i64);
             frozen.get_or_create(&from).set(lane.frozen.into());
         }

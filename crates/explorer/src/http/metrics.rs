@@ -38,13 +38,13 @@ fn measure(health: &Health) -> Metrics {
         live.get_or_create(&vec![("ledger", ledger.ledger.to_string())]).set(ledger.live.into());
     }
 
-    let waiting = count("lane_waiting", "Messages that are final and not applied");
+    let backlogs = count("lane_backlog", "Messages that are final and not applied");
     let oldest = seconds("lane_oldest_seconds", "How long the oldest of them has waited");
     for lane in &health.lanes {
         let Some(backlog) = lane.backlog else { continue };
         let ends = [("source", lane.source), ("destination", lane.destination)];
         let labels = ends.map(|(end, ledger)| (end, ledger.to_string())).to_vec();
-        waiting.get_or_create(&labels).set(backlog as i64);
+        backlogs.get_or_create(&labels).set(backlog as i64);
         if let Some(oldest_ms) = lane.oldest_ms.or((backlog == 0).then_some(0)) {
             oldest.get_or_create(&labels).set(oldest_ms as f64 / 1000.0);
         }
