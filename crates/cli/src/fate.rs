@@ -1,46 +1,42 @@
-//! How a message ended on its destination, read from a verified receipt.
+//! How one message ended on its destination, out of all that its receipt covers.
 
 use std::fmt;
 
-use anyhow::{Result, bail};
 use serde::Serialize;
-use tidewater_books::{Entry, Receipt};
-use tidewater_proof::{Height, MessageId};
+use tidewater_explorer::{MessageReceipt, Stage};
+use tidewater_proof::MessageId;
 
 #[derive(Serialize)]
 pub struct Fate {
     #[serde(skip)]
     message: MessageId,
     /// The destination's block.
-    height: Height,
+    height: u64,
     time_ms: u64,
     /// Why it had no effect, if it had none.
-    pub refused: Option<String>,
+    refused: Option<String>,
     /// The message that returns a refused transfer's value.
-    pub refund: Option<MessageId>,
+    refund: Option<MessageId>,
     /// The message that a contract sent in answer.
-    pub reply: Option<MessageId>,
+    reply: Option<MessageId>,
 }
 
 impl Fate {
-    pub fn of(message: MessageId, receipt: &Receipt) -> Result<Self> {
-        let Entry::Applied(applied) = &receipt.entry else {
-            bail!("the receipt of {message} records no message");
-        };
-        let refusal = applied.refusal(message.sequence);
-        let back = |sequence| MessageId { lane: message.lane.reverse(), sequence };
-        Ok(Self {
+    pub fn of(message: MessageId, receipt: &MessageReceipt) -> Self {
+        let refusal = receipt.refusal(message.sequence);
+        let reply = receipt.replies.iter().find(|it| it.sequence == message.sequence.0);
+        Self {
             message,
-            height: receipt.finality.header.height,
-            time_ms: receipt.finality.header.time_ms,
-            refused: refusal.map(|refusal| refusal.reason.to_string()),
-            refund: refusal.and_then(|refusal| refusal.refund).map(back),
-            reply: applied.reply(message.sequence),
-        })
+            height: receipt.height,
+            time_ms: receipt.time_ms,
+            refused: refusal.map(|it| it.reason.clone()),
+            refund: refusal.and_then(|it| it.refund),
+            reply: reply.map(|it| it.reply),
+        }
     }
 
-    pub fn stage(&self) -> &'static str {
-        if self.refused.is_some() { "refused" } else { "applied" }
+    pub fn stage(&self) -> Stage {
+        if self.refused.is_some() { Stage::Refused } else { Stage::Applied }
     }
 }
 

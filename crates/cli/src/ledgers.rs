@@ -1,14 +1,13 @@
-//! The ledgers as those see them who answer for the committee: its history, the evidence against
-//! it, and the orders that change it.
+//! The ledgers as those see them who answer for the committee: its history, and the orders
+//! that change it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use futures::future::join_all;
 use tidewater_client::stand_ins;
 use tidewater_committee::{Roster, read_roster};
-use tidewater_proof::{Committee, Epoch, Evidence, Genesis, LedgerId, Submission};
+use tidewater_proof::{Committee, Epoch, Genesis, LedgerId, Submission};
 use tidewater_wire::{Destination, Dialer, Network, Relayed, Source};
 use tokio::time::{Instant, sleep};
 
@@ -47,14 +46,6 @@ impl Ledgers {
         let ledger = roster.source();
         let read = read_roster(roster, &*self.sources[ledger.index()]).await;
         read.map_err(|error| anyhow!("ledger {ledger}: {error}. {IS_IT_UP}"))
-    }
-
-    /// What each ledger has on record, by ledger; none for one that is silent.
-    pub async fn evidence(&self) -> Result<Vec<Option<Vec<Evidence>>>> {
-        let asked = self.destinations.iter().map(async |ledger| ledger.evidence().await.ok());
-        let records = join_all(asked).await;
-        ensure!(records.iter().any(Option::is_some), "no ledger answers. {IS_IT_UP}");
-        Ok(records)
     }
 
     pub async fn submit(&self, ledger: LedgerId, submission: Submission) -> Relayed {
@@ -110,9 +101,4 @@ async fn wait(ledger: LedgerId, verdict: &Relayed, deadline: Instant) -> Result<
     ensure!(Instant::now() < deadline, "ledger {ledger} has not acted on the order: {why}");
     sleep(ASK_EVERY).await;
     Ok(())
-}
-
-/// `0, 2, 5`.
-pub fn listed(items: impl IntoIterator<Item = impl ToString>) -> String {
-    Vec::from_iter(items.into_iter().map(|item| item.to_string())).join(", ")
 }

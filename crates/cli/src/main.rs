@@ -5,7 +5,6 @@
 
 mod address;
 mod change;
-mod charge;
 mod commands;
 mod contents;
 mod fate;

@@ -5,7 +5,8 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use tidewater_client::{Client, Error};
 use tidewater_deploy::Site;
-use tidewater_wire::{Dialer, Unanswered};
+use tidewater_explorer::Observer;
+use tidewater_wire::{Dialer, Network, Unanswered};
 use tokio::time::{Instant, sleep};
 
 use crate::place::Place;
@@ -23,6 +24,17 @@ pub fn with_client<T>(
     on_one_thread(async {
         let client = Client::new(site.network(), &Dialer::anonymous());
         work(&site, &client).await.map_err(advise)
+    })
+}
+
+/// The same, for a command that only looks.
+pub fn with_observer<T>(
+    place: &Place,
+    work: impl AsyncFnOnce(&Network, &Observer) -> Result<T>,
+) -> Result<T> {
+    let site = place.site()?;
+    on_one_thread(async {
+        work(site.network(), &Observer::new(site.network())).await.map_err(advise)
     })
 }
 

@@ -61,8 +61,8 @@ impl Sender {
         let id = transaction.id();
         let undecided = |_| {
             anyhow!(
-                "ledger {ledger} has not finalized the transaction in {:?}, and still may. To learn how \
-                 it ends, repeat the command with --nonce {nonce}: that never pays twice",
+                "ledger {ledger} has not finalized the transaction in {:?}, and still may. To see why, \
+                 run `tidewater status {id}`. To see it through, repeat the command with --nonce {nonce}: that never pays twice",
                 self.timeout
             )
         };

@@ -1,4 +1,4 @@
-//! Columns of text for people.
+//! Columns and lists of text for people.
 
 use std::fmt;
 
@@ -48,4 +48,9 @@ impl fmt::Display for Table {
         }
         Ok(())
     }
+}
+
+/// `0, 2, 5`.
+pub fn listed(items: impl IntoIterator<Item = impl ToString>) -> String {
+    Vec::from_iter(items.into_iter().map(|item| item.to_string())).join(", ")
 }

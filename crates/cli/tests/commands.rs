@@ -33,8 +33,11 @@ fn a_transfer_arrives_once_is_refunded_if_refused_and_can_be_proven_offline() {
 
     desk.run("proof 0/1/0 --out rent.proof");
     drop(up);
-    let contents = &desk.run("verify rent.proof")["contents"];
-    assert_eq!((&contents["amount"], &contents["text"]), (&json!(250), &json!("rent")));
+    let contents = &desk.run("verify rent.proof")["contents"]["body"];
+    assert_eq!(
+        (&contents["amount"], &contents["data"]),
+        (&json!(250), &json!(hex::encode("rent")))
+    );
 
     let mut proof = fs::read(desk.path("rent.proof")).unwrap();
     let memo = proof.windows(4).position(|bytes| bytes == b"rent").unwrap();
@@ -67,7 +70,7 @@ fn a_new_account_deploys_a_contract_whose_answer_arrives_as_a_notice() {
     follower.kill().unwrap();
     follower.wait().unwrap();
     assert_eq!(followed[0]["text"], "hello");
-    assert!(followed[1]["hex"].as_str().unwrap().ends_with("fa"));
+    assert!(followed[1]["data"].as_str().unwrap().ends_with("fa"));
     desk.awaits("notices 0/3", "/notices", followed);
 }
 

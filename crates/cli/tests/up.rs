@@ -36,6 +36,22 @@ fn a_killed_network_leaves_no_process_and_resumes_with_the_message_that_was_stuc
 }
 
 #[test]
+fn racing_relayers_and_restarts_leave_no_warning_in_any_log() {
+    let desk = Desk::new();
+    let up = desk.up("--ledgers 2 --validators 4 --relayers 4 --accounts 200 --load 50");
+    desk.awaits("status 1/0/20", "/acknowledged", true);
+    for nodes in ["relayer/0..1", "validator/0..1", "ledger/1/0"] {
+        desk.run(&format!("nodes stop {nodes}"));
+        desk.run(&format!("nodes start {nodes}"));
+        desk.run(&format!("{PAY} --wait {PATIENTLY}"));
+    }
+    for file in fs::read_dir(up.ready["logs"].as_str().unwrap()).unwrap() {
+        let log = fs::read_to_string(file.unwrap().path()).unwrap();
+        assert!(!log.contains("WARN tidewater") && !log.contains("ERROR"), "{log}");
+    }
+}
+
+#[test]
 fn under_load_a_node_that_dies_is_started_again_and_a_port_in_use_is_named() {
     let desk = Desk::new();
     let up = desk.up(&format!("{SMALL} --load 50"));

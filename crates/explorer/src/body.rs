@@ -20,21 +20,42 @@ pub enum Kind {
 /// A message's body.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct MessageBody {
-    kind: Kind,
+    /// What it does.
+    pub kind: Kind,
     /// The sender, on the lane's source.
-    from: u64,
+    pub from: u64,
     /// The recipient, on the lane's destination.
-    to: u64,
+    pub to: u64,
     /// The last block time at which it may take effect.
-    expires_ms: Option<u64>,
+    pub expires_ms: Option<u64>,
     /// For a transfer or a refund.
-    asset: Option<u16>,
+    pub asset: Option<u16>,
     /// For a transfer or a refund.
-    amount: Option<u64>,
+    pub amount: Option<u64>,
     /// The message that a refund returns, or that a reply answers.
-    of: Option<String>,
+    #[schema(value_type = Option<String>)]
+    pub of: Option<MessageId>,
     /// The memo, text, input or reply, in hex.
-    data: String,
+    #[serde(with = "hex")]
+    #[schema(value_type = String)]
+    pub data: Vec<u8>,
+}
+
+/// A message's name, and what it says.
+#[derive(Serialize, ToSchema)]
+pub struct Contents {
+    /// Its name.
+    #[schema(value_type = String)]
+    pub message: MessageId,
+    /// Null for bytes that no ledger can read.
+    pub body: Option<MessageBody>,
+}
+
+impl Contents {
+    /// Reads a message's bytes.
+    pub fn of(message: MessageId, bytes: &[u8]) -> Self {
+        Self { message, body: MessageBody::parse(message.lane, bytes) }
+    }
 }
 
 impl MessageBody {
@@ -59,8 +80,8 @@ impl MessageBody {
             expires_ms,
             asset: value.map(|(asset, _)| asset.0),
             amount: value.map(|(_, amount)| amount),
-            of: of.map(|sequence| MessageId { lane: lane.reverse(), sequence }.to_string()),
-            data: hex::encode(content.data()),
+            of: of.map(|sequence| MessageId { lane: lane.reverse(), sequence }),
+            data: content.data().to_vec(),
         })
     }
 }

@@ -6,21 +6,31 @@
 
 mod body;
 mod chain;
-mod charges;
+mod charge;
+mod evidence;
 mod health;
 mod history;
 mod http;
+mod lanes;
 mod observer;
 mod receipts;
 mod recent;
 mod roll;
 mod status;
+mod timeline;
+mod transaction;
+mod votes;
 mod waiting;
 
-pub use body::{Kind, MessageBody};
-pub use health::{Health, LaneHealth, LedgerHealth, ValidatorHealth};
+pub use body::{Contents, Kind, MessageBody};
+pub use charge::{Charge, Guilty};
+pub use evidence::Record;
+pub use health::{Health, ValidatorHealth};
 pub use http::serve;
+pub use lanes::{LaneHealth, Lanes, LedgerHealth};
 pub use observer::Observer;
-pub use receipts::{MessageReceipt, Refusal, Reply};
-pub use status::{Stage, Status, Step};
+pub use receipts::{MessageReceipt, Refusal, Reply, Span, TransactionReceipt};
+pub use status::Status;
+pub use timeline::{Clock, Stage, Step};
+pub use transaction::TransactionStatus;
 pub use waiting::{Cause, Waiting};

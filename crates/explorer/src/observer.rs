@@ -6,20 +6,22 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use futures::future::try_join;
+use futures::future::{join_all, try_join};
 use tidewater_client::{Client, Error, stand_ins};
 use tidewater_committee::{Roster, read_roster};
 use tidewater_proof::{Header, Lane, LedgerId};
 use tidewater_wire::{Destination, Dialer, InboundLane, Network};
 use tokio::{sync::Mutex, time::timeout};
 
-use crate::{Health, chain::Chain, charges::Charge, history::History, recent::Recent, roll::Roll};
+use crate::{Health, chain::Chain, evidence::Record, history::History, recent::Recent, roll::Roll};
 
+/// A ledger with no block for this long has stalled, and a validator this far behind is no help.
+pub const STALE_MS: u64 = 5000;
 /// How long a ledger may take to say where it stands.
 const PATIENCE: Duration = Duration::from_secs(2);
 const TIP_LASTS: Duration = Duration::from_millis(40);
 const HEALTH_LASTS: Duration = Duration::from_millis(800);
-const CHARGES_LAST: Duration = Duration::from_secs(2);
+const EVIDENCE_LASTS: Duration = Duration::from_secs(2);
 
 /// Looks at a network when asked to. It holds no key.
 pub struct Observer {
@@ -28,7 +30,7 @@ pub struct Observer {
     pub(crate) ledgers: Vec<Ledger>,
     pub(crate) roll: Roll,
     pub(crate) health: Recent<Arc<Health>>,
-    pub(crate) charges: Recent<Result<Arc<[Charge]>, Error>>,
+    pub(crate) evidence: Recent<Result<Arc<Record>, Error>>,
     pub(crate) history: History,
 }
 
@@ -42,7 +44,7 @@ pub struct Ledger {
 /// Where a ledger stands.
 pub struct Standing {
     pub tip: Arc<Header>,
-    /// When the tip was read.
+    /// When the tip was asked for. It was the newest then, however long the answer took.
     pub read_ms: u64,
     inbound: Vec<InboundLane>,
 }
@@ -79,7 +81,7 @@ impl Observer {
                 .collect(),
             roll: Roll::new(dialer),
             health: Recent::lasting(HEALTH_LASTS),
-            charges: Recent::lasting(CHARGES_LAST),
+            evidence: Recent::lasting(EVIDENCE_LASTS),
             history: History::default(),
         }
     }
@@ -99,10 +101,14 @@ impl Observer {
     }
 
     pub(crate) async fn standing(&self, ledger: LedgerId) -> Option<Standing> {
-        let tip = async { Ok((self.tip(ledger).await?, now_ms())) };
-        let both = try_join(tip, self.client.inbound(ledger));
-        let ((tip, read_ms), inbound) = timeout(PATIENCE, both).await.ok()?.ok()?;
+        let (read_ms, both) = (now_ms(), try_join(self.tip(ledger), self.client.inbound(ledger)));
+        let (tip, inbound) = timeout(PATIENCE, both).await.ok()?.ok()?;
         Some(Standing { tip, read_ms, inbound })
+    }
+
+    /// By ledger.
+    pub(crate) async fn standings(&self) -> Vec<Option<Standing>> {
+        join_all(self.network.ledgers().map(|ledger| self.standing(ledger))).await
     }
 
     /// A ledger's committees, read again only if its `tip` shows that they have changed.

@@ -52,7 +52,7 @@ pub struct Reply {
 
 impl MessageReceipt {
     /// None if the receipt is of something else.
-    pub(crate) fn of(receipt: &Receipt) -> Option<Self> {
+    pub fn of(receipt: &Receipt) -> Option<Self> {
         let (Entry::Applied(applied), header) = (&receipt.entry, &receipt.finality.header) else {
             return None;
         };
@@ -86,7 +86,8 @@ impl MessageReceipt {
 #[derive(Serialize, ToSchema)]
 pub struct TransactionReceipt {
     id: String,
-    ledger: u16,
+    /// The ledger that executed it.
+    pub ledger: u16,
     account: u64,
     nonce: u64,
     height: u64,
@@ -114,9 +115,12 @@ enum Outcome {
 /// The numbers from `start` up to `end`, which go to the orders for one destination in turn.
 #[derive(Serialize, ToSchema)]
 pub struct Span {
-    destination: u16,
+    /// The destination.
+    pub destination: u16,
+    /// The first number.
     pub start: u64,
-    end: u64,
+    /// The number after the last.
+    pub end: u64,
 }
 
 impl TransactionReceipt {

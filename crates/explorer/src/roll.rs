@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, time::Duration};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tidewater_committee::Roster;
-use tidewater_proof::{Certificate, Committee, Decode, Height, LedgerId, Member};
+use tidewater_proof::{Certificate, Committee, Decode, Header, Height, LedgerId, Member};
 use tidewater_wire::{
     Channel, Contact, Dialer,
     pb::{self, validator_client::ValidatorClient},
@@ -33,6 +33,11 @@ impl Answer {
     pub fn certified(&self, source: LedgerId) -> Height {
         Height(self.0.sources.get(source.index()).map_or(0, |it| it.certified))
     }
+
+    /// When it voted for the block that it was asked about.
+    pub fn voted_ms(&self) -> Option<u64> {
+        self.0.voted_ms
+    }
 }
 
 impl Roll {
@@ -41,13 +46,16 @@ impl Roll {
     }
 
     /// By seat; none for a member that is silent, or has retired.
-    pub async fn call(&self, committee: &Committee) -> Vec<Option<Answer>> {
-        join_all(committee.members().iter().map(|member| self.ask(member))).await
+    pub async fn call(&self, committee: &Committee, about: Option<&Header>) -> Vec<Option<Answer>> {
+        let block =
+            about.map(|it| pb::SignRequest { source: it.ledger.0.into(), height: it.height.0 });
+        let request = pb::ValidatorStatusRequest { block };
+        join_all(committee.members().iter().map(|member| self.ask(member, request))).await
     }
 
-    async fn ask(&self, member: &Member) -> Option<Answer> {
+    async fn ask(&self, member: &Member, request: pb::ValidatorStatusRequest) -> Option<Answer> {
         let mut stub = self.stub(member);
-        let status = timeout(PATIENCE, stub.status(pb::ValidatorStatusRequest::default())).await;
+        let status = timeout(PATIENCE, stub.status(request)).await;
         Some(Answer(status.ok()?.ok()?.into_inner())).filter(|answer| !answer.0.retired)
     }
 

@@ -5,52 +5,19 @@
 
 use std::sync::Arc;
 
-use futures::future::{join, join_all, join3};
+use futures::future::{join, join3};
 use serde::Serialize;
 use tidewater_books::{Entry, Receipt};
 use tidewater_client::{Error, MessageStatus};
-use tidewater_proof::{Header, Height, LedgerId, MessageId};
+use tidewater_proof::{Digest, Header, Height, MessageId};
 use tidewater_wire::Unanswered;
 use utoipa::ToSchema;
 
 use crate::{
-    MessageBody, MessageReceipt, Observer, Waiting,
-    observer::{Standing, sent},
-    waiting::{Shortfall, Signs},
+    Clock, MessageBody, MessageReceipt, Observer, Stage, Step, Waiting,
+    observer::{Standing, now_ms, sent},
+    waiting::Signs,
 };
-
-/// A point on a message's way.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum Stage {
-    /// It is in a final block of its source.
-    Final,
-    /// A quorum of validators has voted for it.
-    Certified,
-    /// It has taken effect on its destination.
-    Applied,
-    /// It has taken its number there, and had no effect.
-    Refused,
-    /// It was applied or refused so long ago that its receipt is gone.
-    Pruned,
-    /// Its source knows that it is settled. Only a timeline has this.
-    Acknowledged,
-    /// It was refused, and its value is back with its sender.
-    Refunded,
-}
-
-/// A stage that a message has reached.
-#[derive(Clone, Debug, Serialize, ToSchema)]
-pub struct Step {
-    /// Which.
-    pub stage: Stage,
-    /// The ledger whose block it concerns.
-    pub ledger: u16,
-    /// That block, if it is known.
-    pub height: Option<u64>,
-    /// When it was reached, if a header records that.
-    pub time_ms: Option<u64>,
-}
 
 /// All that is known of a message.
 #[derive(Clone, Debug, Serialize, ToSchema)]
@@ -58,6 +25,9 @@ pub struct Status {
     /// Its name.
     #[schema(value_type = String)]
     pub message: MessageId,
+    /// The transaction that sent it, unless that is pruned or out of reach. A refund or a reply has none.
+    #[schema(value_type = Option<String>)]
+    pub transaction: Option<Digest>,
     /// How far it has come.
     pub stage: Stage,
     /// Whether its source knows that it is settled.
@@ -73,21 +43,33 @@ pub struct Status {
 }
 
 impl Status {
-    fn reach(&mut self, stage: Stage, ledger: LedgerId, block: Option<&Header>) -> &mut Step {
-        let (height, time_ms) = block.map(|it| (it.height.0, it.time_ms)).unzip();
-        if stage != Stage::Acknowledged {
-            self.stage = stage;
+    fn reach(&mut self, step: Step) {
+        if step.stage != Stage::Acknowledged {
+            self.stage = step.stage;
         }
-        self.timeline.push_mut(Step { stage, ledger: ledger.0, height, time_ms })
+        self.timeline.push(step);
     }
 
-    fn settle(&mut self, receipt: &Receipt) {
+    fn settle(&mut self, receipt: &Receipt, certified_ms: Option<u64>) {
         let (MessageId { lane, sequence }, header) = (self.message, &receipt.finality.header);
         let Entry::Applied(applied) = &receipt.entry else { return };
-        self.reach(Stage::Certified, lane.source, None).height = Some(applied.certified.0);
+        let certified = Step::by(Stage::Certified, lane.source, header.time_ms);
+        let certified = certified.refined(Clock::Votes, certified_ms);
+        self.reach(Step { height: Some(applied.certified.0), ..certified });
         let stage = applied.refusal(sequence).map_or(Stage::Applied, |_| Stage::Refused);
-        self.reach(stage, lane.destination, Some(header));
+        self.reach(Step::at(stage, header));
         self.receipt = MessageReceipt::of(receipt);
+    }
+
+    /// What had happened by some time, had also by the time of any later step.
+    fn tighten(&mut self) {
+        let mut later_ms = u64::MAX;
+        for step in self.timeline.iter_mut().rev() {
+            if step.clock == Clock::Bound {
+                step.time_ms = step.time_ms.min(later_ms);
+            }
+            later_ms = step.time_ms;
+        }
     }
 }
 
@@ -99,57 +81,90 @@ impl Observer {
         let (from, to) = (self.standing(lane.source), self.standing(lane.destination));
         let (from, to, found) = join3(from, to, self.client.status(message)).await;
         let is_settled = matches!(found, Ok(MessageStatus::Applied(_) | MessageStatus::Pruned));
-        let source = match &from {
+        let tip = match &from {
             // A tip is shared for a moment, and the asker may have sent the message since.
             Some(from) if sent(&from.tip, lane.destination) <= sequence.0 => {
                 Some(Arc::new(self.client.tip(lane.source).await?.header().clone()))
             }
             from => from.as_ref().map(|it| it.tip.clone()),
         };
-        match &source {
+        let (block, body) = match &tip {
             Some(tip) if !is_settled && sent(tip, lane.destination) <= sequence.0 => {
                 return Err(Unanswered::NotYet.into());
             }
+            Some(tip) => self.origin(message, tip).await,
             None if found.is_err() => {
                 return Err(Unanswered::Unavailable("neither ledger answers".into()).into());
             }
+            None => (None, None),
+        };
+        let block = block.as_deref();
+        let submission = async {
+            let (block, id) = (block?, self.client.sender(message).await.ok()?);
+            Some((id, self.submitted(id, block).await))
+        };
+        let voting = async { self.certified_ms(block?, tip.as_deref()?).await };
+        let signs = async {
+            if is_settled {
+                return None;
+            }
+            Some(self.signs(message, block, from.as_ref(), to.as_ref()).await)
+        };
+        let (submission, certified_ms, signs) = join3(submission, voting, signs).await;
+
+        let (transaction, submitted) = submission.unzip();
+        let reverse = from.as_ref().and_then(|it| it.inbound(lane.destination));
+        let mut status = Status {
+            message,
+            transaction,
+            stage: Stage::Final,
+            acknowledged: reverse.is_some_and(|it| it.acknowledged > sequence.0),
+            timeline: Vec::from_iter(submitted),
+            waiting: signs.as_ref().map(|signs| signs.explain(message)),
+            body,
+            receipt: None,
+        };
+        let by_now = |stage, ledger| Step::by(stage, ledger, now_ms());
+        status.reach(
+            block.map_or(by_now(Stage::Final, lane.source), |it| Step::at(Stage::Final, it)),
+        );
+        match found {
+            Ok(MessageStatus::Applied(receipt)) => status.settle(&receipt, certified_ms),
+            Ok(MessageStatus::Pruned) => status.reach(by_now(Stage::Pruned, lane.destination)),
+            _ if block.is_some() && signs.is_some_and(|it| it.shortfall.is_none()) => status
+                .reach(by_now(Stage::Certified, lane.source).refined(Clock::Votes, certified_ms)),
             _ => {}
         }
-        let (block, body) = self.origin(message, source.as_ref()).await;
-        let reverse = from.as_ref().and_then(|it| it.inbound(lane.destination));
-        let acknowledged = reverse.is_some_and(|it| it.acknowledged > sequence.0);
-        let (stage, timeline, waiting, receipt) = (Stage::Final, Vec::new(), None, None);
-        let mut status = Status { message, stage, acknowledged, timeline, waiting, body, receipt };
-        status.reach(Stage::Final, lane.source, block.as_deref());
-        match found {
-            Ok(MessageStatus::Applied(receipt)) => status.settle(&receipt),
-            Ok(MessageStatus::Pruned) => _ = status.reach(Stage::Pruned, lane.destination, None),
-            Ok(MessageStatus::Pending { .. }) | Err(_) => {
-                let signs = self.signs(message, block.as_deref(), from.as_ref(), to.as_ref()).await;
-                if block.is_some() && signs.shortfall.is_none() {
-                    status.reach(Stage::Certified, lane.source, None);
-                }
-                status.waiting = Some(signs.explain(message));
-            }
+        self.follow_back(&mut status, tip.as_ref()).await;
+        status.tighten();
+        Ok(status)
+    }
+
+    /// Adds what has come back to the source: the acknowledgement, and a refund.
+    async fn follow_back(&self, status: &mut Status, tip: Option<&Arc<Header>>) {
+        let (message, receipt) = (status.message, status.receipt.as_ref());
+        let refund = receipt.and_then(|it| it.refusal(message.sequence)?.refund);
+        if status.acknowledged {
+            let step = async { self.acknowledged(message, receipt?.time_ms, tip?).await }.await;
+            status.reach(step.unwrap_or(Step::by(
+                Stage::Acknowledged,
+                message.lane.source,
+                now_ms(),
+            )));
         }
-        if acknowledged {
-            status.reach(Stage::Acknowledged, lane.source, None);
-        }
-        if let Some(refund) = status.receipt.as_ref().and_then(|it| it.refusal(sequence)?.refund)
+        if let Some(refund) = refund
             && let Ok(MessageStatus::Applied(receipt)) = self.client.status(refund).await
         {
-            status.reach(Stage::Refunded, lane.source, Some(&receipt.finality.header));
+            status.reach(Step::at(Stage::Refunded, &receipt.finality.header));
         }
-        Ok(status)
     }
 
     /// The block that sent a message, and what it says. Where that block is pruned, so is the body.
     async fn origin(
         &self,
         MessageId { lane, sequence }: MessageId,
-        tip: Option<&Arc<Header>>,
+        tip: &Arc<Header>,
     ) -> (Option<Arc<Header>>, Option<MessageBody>) {
-        let Some(tip) = tip else { return (None, None) };
         let (chain, to) = (&self.ledgers[lane.source.index()].chain, lane.destination);
         let block = async {
             let first = chain.first(tip, |it| sent(it, to) > sequence.0).await?;
@@ -178,37 +193,11 @@ impl Observer {
             signs.shortfall = self.shortfall(block.unwrap_or(&from.tip), &from.tip).await;
         }
         if signs.lane.frozen
-            && let Ok(charges) = self.charges().await
+            && let Ok(record) = self.evidence().await
         {
-            let grave = charges.iter().filter(|it| it.freezes && it.source == lane.source.0);
-            signs.evidence = grave.max_by_key(|it| it.height).map(|it| it.id.clone());
+            let grave = record.charges.iter().filter(|it| it.freezes && it.source == lane.source);
+            signs.evidence = grave.max_by_key(|it| it.height).map(|it| it.id);
         }
         signs
-    }
-
-    /// None if `block` has a quorum of votes, or a certificate from when it had.
-    async fn shortfall(&self, block: &Header, tip: &Header) -> Option<Shortfall> {
-        let (source, roster) = (tip.ledger, self.roster(tip.ledger, Some(tip)).await);
-        // Until a handover is certified, it is the outgoing committee that everything waits for.
-        let (committee, height) = match roster.awaited().next().map(|it| it.finality.header()) {
-            Some(last) => (roster.committee(last.epoch)?, last.height.min(block.height)),
-            None => (roster.sitting(), block.height),
-        };
-        let (answers, quorum) = (self.roll.call(committee).await, committee.quorum());
-        let (mut missing, mut shown) = (Vec::new(), Vec::new());
-        for (member, answer) in committee.members().iter().zip(&answers) {
-            match answer {
-                Some(answer) if answer.certified(source) >= height => {
-                    shown.push(self.roll.shows_certificate(member, &roster, height))
-                }
-                _ => {}
-            }
-            if answer.as_ref().is_none_or(|answer| answer.signed(source) < height) {
-                missing.push(member.name.clone());
-            }
-        }
-        let votes = committee.len() - missing.len();
-        let is_certified = votes >= quorum || join_all(shown).await.contains(&true);
-        (!is_certified).then_some(Shortfall { votes, quorum, missing })
     }
 }

@@ -3,10 +3,10 @@
 
 use indicatif::HumanCount;
 use serde::Serialize;
-use tidewater_proof::MessageId;
+use tidewater_proof::{Digest, LedgerId, MessageId};
 use utoipa::ToSchema;
 
-use crate::{LaneHealth, health::STALE_MS};
+use crate::{LaneHealth, observer::STALE_MS, votes::Shortfall};
 
 /// What holds a message up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
@@ -16,7 +16,7 @@ pub enum Cause {
     Frozen,
     /// Its destination is unreachable, or makes no blocks.
     Destination,
-    /// Its source is unreachable, so that nobody can read it.
+    /// Its source is unreachable, or makes no block for its transaction.
     Source,
     /// Too few validators have voted for it.
     Quorum,
@@ -37,11 +37,24 @@ pub struct Waiting {
     pub reason: String,
 }
 
-/// The votes for a message that has no certificate.
-pub struct Shortfall {
-    pub votes: usize,
-    pub quorum: usize,
-    pub missing: Vec<String>,
+impl Waiting {
+    /// Of a transaction that no block holds yet.
+    pub(crate) fn for_a_block(ledger: LedgerId, block_age_ms: Option<u64>) -> Self {
+        let (cause, reason) = match stall("source", ledger, block_age_ms) {
+            Some(reason) => (Cause::Source, reason),
+            None => (Cause::InFlight, format!("on its way into a block of ledger {ledger}")),
+        };
+        Self { cause, reason }
+    }
+}
+
+/// What is wrong with the ledger at one `end` of a lane, if anything is.
+fn stall(end: &str, ledger: LedgerId, block_age_ms: Option<u64>) -> Option<String> {
+    match block_age_ms {
+        None => Some(format!("{end} unreachable: ledger {ledger} does not answer")),
+        Some(..STALE_MS) => None,
+        Some(age_ms) => Some(format!("ledger {ledger} has made no block for {} s", age_ms / 1000)),
+    }
 }
 
 /// What was seen of a message that is not applied.
@@ -51,7 +64,7 @@ pub struct Signs {
     /// The age of the destination's newest block, if it answers.
     pub block_age_ms: Option<u64>,
     /// The id of the evidence that froze the lane.
-    pub evidence: Option<String>,
+    pub evidence: Option<Digest>,
     pub shortfall: Option<Shortfall>,
 }
 
@@ -64,21 +77,15 @@ impl Signs {
     fn obstacle(&self, MessageId { lane, .. }: MessageId) -> Option<(Cause, String)> {
         let (source, destination) = (lane.source, lane.destination);
         if self.lane.frozen {
-            let id = self.evidence.as_ref().map_or(String::new(), |id| format!(" {id:.16}"));
+            let id = self.evidence.map_or(String::new(), |id| format!(" {id:.16}"));
             let reason = format!("frozen by evidence{id}, until the governors recover the lane");
             return Some((Cause::Frozen, reason));
         }
-        let Some(age_ms) = self.block_age_ms else {
-            let reason = format!("destination unreachable: ledger {destination} does not answer");
-            return Some((Cause::Destination, reason));
-        };
-        if age_ms >= STALE_MS {
-            let reason = format!("ledger {destination} has made no block for {} s", age_ms / 1000);
+        if let Some(reason) = stall("destination", destination, self.block_age_ms) {
             return Some((Cause::Destination, reason));
         }
         if self.lane.sent.is_none() {
-            let reason = format!("source unreachable: ledger {source} does not answer");
-            return Some((Cause::Source, reason));
+            return Some(Cause::Source).zip(stall("source", source, None));
         }
         let Shortfall { votes, quorum, missing } = self.shortfall.as_ref()?;
         Some((Cause::Quorum, format!("{votes} of {quorum} votes, missing {}", missing.join(", "))))

@@ -79,6 +79,16 @@ def a_stuck_message_says_why_and_moves_on_by_itself(page):
     sees(page, "its value is back on ledger 0", "refunded")
 
 
+def a_transaction_that_no_block_holds_says_why(page):
+    tidewater("nodes", "stop", "ledger/0/0..1")
+    send(page)
+    sees(page, "is not final yet")
+    search(page, re.search("[0-9a-f]{64}", page.locator("main").inner_text())[0])
+    sees(page, "ledger 0 has made no block", "submitted")
+    tidewater("nodes", "start", "ledger/0/0..1")
+    sees(page, "accepted")
+
+
 with sync_playwright() as playwright:
     page = playwright.chromium.launch(executable_path=shutil.which("chromium")).new_page()
     page.set_default_timeout(180_000)
@@ -92,6 +102,7 @@ with sync_playwright() as playwright:
         a_hostile_memo_stays_text_and_its_proof_verifies,
         one_box_finds_accounts_transactions_and_messages,
         a_stuck_message_says_why_and_moves_on_by_itself,
+        a_transaction_that_no_block_holds_says_why,
     ]
     for claim in claims:
         claim(page)

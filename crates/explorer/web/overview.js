@@ -41,7 +41,7 @@ function troubles({ ledgers, lanes, margin, quorum }) {
 function figures({ lanes, margin, quorum, validators }, { rate, backlog, median_ms, slowest_ms }) {
   const figure = (title, value, note, tone = "") =>
     html("div", { class: `card figure ${tone}` }, quiet(title), html("b", {}, value), quiet(note));
-  const applied = lanes.reduce((sum, lane) => sum + (lane.applied ?? 0), 0);
+  const applied = lanes.reduce((sum, lane) => sum + (lane.applied ?? lane.acknowledged ?? 0), 0);
   const oldest = Math.max(0, ...lanes.map((lane) => lane.oldest_ms ?? 0));
   const voting = `${quorum + margin} of ${validators.length} vote, and ${quorum} must`;
   return html(

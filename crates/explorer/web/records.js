@@ -2,8 +2,9 @@
 
 import { ask } from "./api.js";
 import { accountLink, badge, card, download, facts, heading, html, link, messageLink, table } from "./dom.js";
-import { count, duration, moment } from "./format.js";
+import { count, duration } from "./format.js";
 import { untrusted } from "./message.js";
+import { timeline, whyItWaits } from "./timeline.js";
 
 const ROWS = 20;
 
@@ -48,33 +49,39 @@ export async function account(_, ledger, number, after) {
 }
 
 export async function transaction(_, id) {
-  const it = await ask(`transactions/${id}`);
+  const status = await ask(`transactions/${id}/status`);
+  const it = status.receipt;
+  return [
+    heading("Transaction", id.slice(0, 12), it ? badge(it.reason ? "bad" : "good", it.outcome) : badge("idle", status.stage)),
+    whyItWaits(status),
+    html("div", { class: "pair" }, timeline(status, ["final"]), it && outcome(it)),
+  ];
+}
+
+function outcome(it) {
   const span = ({ destination, start, end }) => {
     const name = (sequence) => messageLink(`${it.ledger}/${destination}/${sequence}`);
     return html("div", {}, name(start), end - start > 1 && [" to ", name(end - 1)]);
   };
-  const outcome = facts({
+  const rows = facts({
     Id: html("code", {}, it.id),
     Account: accountLink(it.ledger, it.account),
     Nonce: String(it.nonce),
-    Final: `at height ${count(it.height)}, ${moment(it.time_ms)}`,
     Messages: it.spans.length ? it.spans.map(span) : null,
     Created: it.created && accountLink(it.ledger, it.created),
     Reason: it.reason,
   });
-  return [
-    heading("Transaction", id.slice(0, 12), badge(it.reason ? "bad" : "good", it.outcome)),
-    card("Outcome", "", outcome, download("Download the receipt", `${id.slice(0, 12)}.receipt`, it.receipt)),
-  ];
+  return card("Outcome", "", rows, download("Download the receipt", `${it.id.slice(0, 12)}.receipt`, it.receipt));
 }
 
 export async function evidence(_, after) {
   const { items, next } = await ask(`evidence?limit=${ROWS}${after ? `&after=${after}` : ""}`);
-  const piece = ({ id, source, height, clash, guilty, freezes, evidence }) =>
+  const names = (...lists) => lists.flat().map((it) => it.name).join(", ");
+  const piece = ({ id, source, height, clash, validators, replicas, freezes, evidence }) =>
     card(
       id.slice(0, 16),
       freezes && badge("bad", "enough to freeze"),
-      facts({ About: `ledger ${source}, at height ${count(height)}`, Shows: clash, [`Guilty (${guilty.length})`]: guilty.join(", ") }),
+      facts({ About: `ledger ${source}, at height ${count(height)}`, Shows: clash, [`Guilty (${validators.length + replicas.length})`]: names(validators, replicas) }),
       html("p", {}, "Check it offline, with ", html("code", {}, `tidewater evidence verify ${id.slice(0, 16)}.evidence`)),
       download("Download the evidence", `${id.slice(0, 16)}.evidence`, evidence),
     );

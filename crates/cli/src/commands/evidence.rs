@@ -6,15 +6,15 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, bail};
 use futures::future::{join, join_all};
 use serde_json::json;
-use tidewater_proof::{Decode, Encode, Evidence, LedgerId};
+use tidewater_explorer::{Charge, Observer, Record};
+use tidewater_proof::{Decode, Evidence};
 use tidewater_wire::Network;
 
-use crate::charge::Charge;
-use crate::ledgers::{Ledgers, listed};
-use crate::online::with_client;
+use crate::ledgers::Ledgers;
+use crate::online::with_observer;
 use crate::output::Output;
 use crate::place::Place;
-use crate::table::Table;
+use crate::table::{Table, listed};
 
 /// More names than this would not fit on a line of the list.
 const NAMED: usize = 3;
@@ -51,44 +51,13 @@ enum Task {
     },
 }
 
-/// All the ledgers' evidence, each piece once.
-pub struct Record {
-    pieces: Vec<Evidence>,
-    /// What each piece proves.
-    pub charges: Vec<Charge>,
-    /// Who holds each piece.
-    holders: Vec<Vec<LedgerId>>,
-    silent: Vec<LedgerId>,
-}
-
-impl Record {
-    pub async fn read(ledgers: &Ledgers) -> Result<Self> {
-        let records = Vec::from_iter(ledgers.genesis.ledger_ids().zip(ledgers.evidence().await?));
-        let mut pieces = Vec::new();
-        for piece in records.iter().flat_map(|(_, record)| record).flatten() {
-            if !pieces.contains(piece) {
-                pieces.push(piece.clone());
-            }
-        }
-        let those = |test: &dyn Fn(&Option<Vec<Evidence>>) -> bool| {
-            records.iter().filter(|(_, record)| test(record)).map(|(ledger, _)| *ledger).collect()
-        };
-        let holders = |piece| those(&|record| record.as_ref().is_some_and(|it| it.contains(piece)));
-        let charges = pieces.iter().map(|piece| Charge::new(piece, &ledgers.genesis));
-        let mut charges = charges.collect::<Result<Vec<_>, _>>()?;
-        Charge::weigh_together(&mut charges);
-        let (holders, silent) = (pieces.iter().map(holders).collect(), those(&Option::is_none));
-        Ok(Self { pieces, charges, holders, silent })
-    }
-}
-
 pub fn run(Args { task, place }: Args, out: Output) -> Result<ExitCode> {
     match task {
-        Task::List => with_client(&place, async |site, _| {
-            list(&Ledgers::of(site.network()), &place, out).await
+        Task::List => with_observer(&place, async |network, observer| {
+            list(network, observer, &place, out).await
         }),
-        Task::Export { id, out: file } => with_client(&place, async |site, _| {
-            export(&Record::read(&Ledgers::of(site.network())).await?, &id, file, &place, out)
+        Task::Export { id, out: file } => with_observer(&place, async |_, observer| {
+            export(&*observer.evidence().await?, &id, file, &place, out)
         }),
         Task::Verify { files, network: Some(file) } => verify(&files, &Network::load(file)?, out),
         Task::Verify { files, network: None } => verify(&files, place.site()?.network(), out),
@@ -96,14 +65,15 @@ pub fn run(Args { task, place }: Args, out: Output) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-async fn list(ledgers: &Ledgers, place: &Place, out: Output) -> Result<()> {
+async fn list(network: &Network, observer: &Observer, place: &Place, out: Output) -> Result<()> {
+    let ledgers = Ledgers::of(network);
     let rosters =
         ledgers.genesis.ledger_ids().map(async |ledger| ledgers.roster(ledger).await.ok());
-    let (record, rosters) = join(Record::read(ledgers), join_all(rosters)).await;
+    let (record, rosters) = join(observer.evidence(), join_all(rosters)).await;
     let record = record?;
     let heading = ["id", "ledger", "epoch", "height", "between", "guilty", "effect", "held by"];
     let (mut table, mut rows) = (Table::new(heading).left_aligned(), Vec::new());
-    for (charge, holders) in record.charges.iter().zip(&record.holders) {
+    for charge in &record.charges {
         let is_overtaken = rosters[charge.source.index()].iter().any(|it| charge.is_overtaken(it));
         let effect = match charge {
             Charge { void: true, .. } => "void",
@@ -111,17 +81,17 @@ async fn list(ledgers: &Ledgers, place: &Place, out: Output) -> Result<()> {
             Charge { freezes: true, .. } => "freezes",
             _ => "recorded",
         };
-        let Charge { id, source, epoch, height, kind, .. } = charge;
+        let Charge { id, source, epoch, height, kind, held_by, .. } = charge;
         let place =
             [format!("{id:.16}"), source.to_string(), epoch.to_string(), height.to_string()];
         table.row(place.into_iter().chain([
             kind.to_string(),
             guilty(charge),
             effect.into(),
-            listed(holders),
+            listed(held_by),
         ]));
         let mut row = serde_json::to_value(charge)?;
-        (row["effect"], row["held_by"]) = (json!(effect), json!(holders));
+        row["effect"] = json!(effect);
         rows.push(row);
     }
     let mut text = match record.charges.first() {
@@ -140,10 +110,7 @@ async fn list(ledgers: &Ledgers, place: &Place, out: Output) -> Result<()> {
 fn guilty(charge: &Charge) -> String {
     match &charge.validators {
         many if many.len() > NAMED => format!("{} validators", many.len()),
-        few => {
-            let replicas = charge.replicas.iter().map(|replica| replica.name.to_string());
-            listed(few.iter().map(|culprit| culprit.name.clone()).chain(replicas))
-        }
+        few => listed(few.iter().chain(&charge.replicas).map(|guilty| &guilty.name)),
     }
 }
 
@@ -154,15 +121,15 @@ fn export(
     place: &Place,
     out: Output,
 ) -> Result<()> {
-    let found = record.pieces.iter().filter(|piece| piece.id().to_string().starts_with(id));
+    let found = record.charges.iter().filter(|charge| charge.id.to_string().starts_with(id));
     let (id, bytes) = match Vec::from_iter(found)[..] {
-        [piece] => (piece.id(), piece.to_bytes()),
+        [charge] => (charge.id, &charge.evidence),
         [] => bail!("no evidence on record begins with {id}: see `tidewater evidence list`"),
         _ => bail!("several pieces begin with {id}: give more of the id"),
     };
     let path = file.unwrap_or_else(|| format!("{id:.16}.evidence").into());
     let file = path.display();
-    std::fs::write(&path, &bytes).with_context(|| format!("cannot write {file}"))?;
+    std::fs::write(&path, bytes).with_context(|| format!("cannot write {file}"))?;
     let (verify, bytes) = (place.suggest(&format!("evidence verify {file}")), bytes.len());
     let text = format!(
         "Wrote {file}, {bytes} bytes. Anyone who has network.toml can check it offline:\n  {verify}"
@@ -180,6 +147,31 @@ fn verify(files: &[PathBuf], network: &Network, out: Output) -> Result<()> {
     };
     let mut charges = files.iter().map(|file| judge(file)).collect::<Result<Vec<_>>>()?;
     Charge::weigh_together(&mut charges);
-    let text = Vec::from_iter(charges.iter().map(Charge::to_string)).join("\n");
+    let text = Vec::from_iter(charges.iter().map(in_words)).join("\n");
     out.result(&json!({ "valid": true, "evidence": charges }), text)
+}
+
+fn in_words(charge: &Charge) -> String {
+    let Charge { id, source, epoch, height, kind, clash, .. } = charge;
+    let mut text = format!(
+        "Evidence {id:.16} is valid: {kind} contradict each other.\n\
+         They show {clash}, for ledger {source} at height {height} of epoch {epoch}.\n"
+    );
+    if charge.void {
+        return format!(
+            "{text}It names nobody, because ledger {source} is proven to have forked.\n"
+        );
+    }
+    let mut table = Table::new(["guilty", "key"]).left_aligned();
+    charge.validators.iter().chain(&charge.replicas).for_each(|it| table.row([&it.name, &it.key]));
+    text += &format!("\n{table}\n");
+    if charge.assumes_no_fork {
+        text += &format!("This holds unless ledger {source}'s own replicas have forked it.\n");
+    }
+    match charge.freezes {
+        true => format!(
+            "{text}That is more than may be faulty: it freezes ledger {source}'s lanes, until they are recovered.\n"
+        ),
+        false => text + "It freezes nothing.\n",
+    }
 }

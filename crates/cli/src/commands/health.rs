@@ -5,12 +5,12 @@
 use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
-use tidewater_explorer::{Health, Observer};
+use tidewater_explorer::Health;
 
-use crate::ledgers::listed;
-use crate::online::{IS_IT_UP, with_client};
+use crate::online::{IS_IT_UP, with_observer};
 use crate::output::Output;
 use crate::place::Place;
+use crate::table::listed;
 
 /// Messages are promised to be applied within this long.
 const LATE_MS: u64 = 10_000;
@@ -22,8 +22,8 @@ pub struct Args {
 }
 
 pub fn run(Args { place }: Args, out: Output) -> Result<ExitCode> {
-    with_client(&place, async |site, _| {
-        let health = Observer::new(site.network()).health().await;
+    with_observer(&place, async |_, observer| {
+        let health = observer.health().await;
         ensure!(
             health.ledgers.iter().any(|it| it.height.is_some()),
             "no ledger answers. {IS_IT_UP}"

@@ -1,17 +1,13 @@
 //! `tidewater lanes`: how many messages each lane has carried, and how many wait.
 
 use std::process::ExitCode;
-use std::time::Duration;
 
 use anyhow::ensure;
 
-use crate::lanes::{Lanes, Survey};
-use crate::online::{IS_IT_UP, with_client};
+use crate::lanes::{answering, list, summary};
+use crate::online::{IS_IT_UP, with_observer};
 use crate::output::Output;
 use crate::place::Place;
-
-/// Rates are measured over this long.
-const SAMPLE: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -20,13 +16,10 @@ pub struct Args {
 }
 
 pub fn run(args: Args, out: Output) -> anyhow::Result<ExitCode> {
-    with_client(&args.place, async |site, client| {
-        let before = Survey::take(site.network(), client).await;
-        tokio::time::sleep(SAMPLE).await;
-        let now = Survey::take(site.network(), client).await;
-        ensure!(now.answering() > 0, "no ledger answers. {IS_IT_UP}");
-        let lanes = Lanes::between(&before, &now);
-        out.result(&lanes, format!("{}\n{}", lanes.list(), lanes.summary()))?;
+    with_observer(&args.place, async |_, observer| {
+        let lanes = observer.lanes().await;
+        ensure!(answering(&lanes) > 0, "no ledger answers. {IS_IT_UP}");
+        out.result(&lanes, format!("{}\n{}", list(&lanes), summary(&lanes)))?;
         Ok(ExitCode::SUCCESS)
     })
 }

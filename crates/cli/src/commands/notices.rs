@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use tidewater_client::Notice;
 
 use crate::address::Address;
-use crate::contents::Data;
+use crate::contents::{quoted, text};
 use crate::online::with_client;
 use crate::output::Output;
 use crate::place::{Place, check_ledger};
@@ -54,9 +54,8 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<ExitCode> {
 }
 
 fn show(notice: &Notice) -> (Value, String) {
-    let Notice { id, height, .. } = notice;
-    let (from, data) =
-        (Address { ledger: id.lane.source, account: notice.from }, Data::new(&notice.text));
-    let value = json!({ "message": id, "height": height, "from": from, "text": data.text, "hex": data.hex });
-    (value, format!("{id} from {from}, at height {height}: {data}"))
+    let Notice { id, height, text: data, .. } = notice;
+    let from = Address { ledger: id.lane.source, account: notice.from };
+    let value = json!({ "message": id, "height": height, "from": from, "text": text(data), "data": hex::encode(data) });
+    (value, format!("{id} from {from}, at height {height}: {}", quoted(data)))
 }

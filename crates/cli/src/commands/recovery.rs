@@ -14,16 +14,18 @@ use std::process::ExitCode;
 use anyhow::{Result, ensure};
 use serde_json::json;
 use tidewater_client::Client;
+use tidewater_explorer::Observer;
 use tidewater_proof::{Committee, Genesis, LedgerId, Recovery, Submission};
+use tidewater_wire::Network;
 
 use self::plan::{Governor, Plan};
 use self::report::Report;
-use super::evidence::Record;
 use crate::change::{Change, Wish};
-use crate::ledgers::{Ledgers, Patience, listed};
+use crate::ledgers::{Ledgers, Patience};
 use crate::online::with_client;
 use crate::output::Output;
 use crate::place::{Place, check_ledger};
+use crate::table::listed;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -114,7 +116,7 @@ async fn propose(
     ensure!(!file.exists(), "{} exists: name a new file", file.display());
     let roster = ledgers.roster(ledgers.genesis.ordering).await?;
     let next = wish.applied_to(roster.sitting())?;
-    check_innocence(&next, ledgers).await?;
+    check_innocence(&next, place.site()?.network()).await?;
     Plan::new(ledgers.genesis.network, &next).save(file)?;
     let change = Change::between(roster.sitting(), &next);
     let decree = place.suggest(&format!("recovery decree {} --key GOVERNOR_KEY", file.display()));
@@ -123,11 +125,13 @@ async fn propose(
     out.result(&json!({ "file": file, "change": change }), text)
 }
 
-async fn check_innocence(committee: &Committee, ledgers: &Ledgers) -> Result<()> {
-    let record = Record::read(ledgers).await?;
+async fn check_innocence(committee: &Committee, network: &Network) -> Result<()> {
+    let record = Observer::new(network).evidence().await?;
     let culprits = || record.charges.iter().flat_map(|charge| &charge.validators);
-    let guilty =
-        committee.members().iter().filter(|it| culprits().any(|named| named.key == it.key));
+    let guilty = committee
+        .members()
+        .iter()
+        .filter(|it| culprits().any(|named| named.key == it.key.to_string()));
     let guilty = listed(guilty.map(|member| &member.name));
     ensure!(guilty.is_empty(), "evidence names {guilty}: a recovery must `--remove` them");
     Ok(())

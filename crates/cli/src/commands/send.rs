@@ -10,6 +10,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::json;
 use tidewater_books::{Action, Asset, MAX_DATA, Order, Payload};
+use tidewater_explorer::{MessageReceipt, Stage};
 use tidewater_proof::Bytes;
 
 use crate::address::Address;
@@ -159,7 +160,8 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
                 )
             };
             let receipt = tokio::time::timeout(sender.timeout, client.receipt(message)).await;
-            let fate = fate.insert(Fate::of(message, &receipt.map_err(late)??)?);
+            let receipt = MessageReceipt::of(&receipt.map_err(late)??);
+            let fate = fate.insert(Fate::of(message, &receipt.context("a stray receipt")?));
             let took = began.elapsed().as_millis();
             text += &format!(
                 "{fate}\nThe receipt was checked after {took} ms. For a proof: {}",
@@ -168,16 +170,16 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         } else {
             text += &format!("Follow it with: {}", next("status"));
         }
+        let stage = fate.as_ref().map_or(Stage::Final, Fate::stage);
         let result = json!({
             "message": message,
-            "stage": fate.as_ref().map_or("final", Fate::stage),
+            "stage": stage,
             "transaction": sent.id,
             "nonce": sent.nonce,
             "height": height,
             "receipt": fate,
         });
         out.result(&result, text)?;
-        let refused = fate.is_some_and(|fate| fate.refused.is_some());
-        Ok(if refused { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+        Ok(if stage == Stage::Refused { ExitCode::FAILURE } else { ExitCode::SUCCESS })
     })
 }

@@ -1,61 +1,111 @@
-//! `tidewater status`: how far a message has come, and what it waits for.
+//! `tidewater status`: how far a message or a transaction has come, and what it waits for.
 
 use std::process::ExitCode;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, anyhow};
 use tidewater_client::Error;
-use tidewater_explorer::{Observer, Status};
-use tidewater_proof::MessageId;
+use tidewater_explorer::{Clock, Span, Stage, Status, Step, TransactionStatus, Waiting};
+use tidewater_proof::{Digest, MessageId};
 use tidewater_wire::Unanswered;
 
-use crate::online::with_client;
+use crate::contents::described;
+use crate::fate::Fate;
+use crate::online::with_observer;
 use crate::output::Output;
 use crate::place::{Place, check_message};
-use crate::table::Table;
+use crate::table::{Table, listed};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The message, as SOURCE/DESTINATION/SEQUENCE
-    message: MessageId,
+    /// A message, as SOURCE/DESTINATION/SEQUENCE, or a transaction's id
+    #[arg(value_name = "MESSAGE|TRANSACTION", value_parser = subject)]
+    subject: Subject,
 
     #[command(flatten)]
     place: Place,
 }
 
-pub fn run(Args { message, place }: Args, out: Output) -> Result<ExitCode> {
-    with_client(&place, async |site, _| {
-        check_message(site.network(), message)?;
-        let status = match Observer::new(site.network()).status(message).await {
-            Err(Error::Unanswered(Unanswered::NotYet)) => bail!(
-                "there is no message {message} yet: `tidewater lanes` shows how many each lane has"
-            ),
-            status => status?,
-        };
-        out.result(&status, in_words(&status))?;
-        Ok(ExitCode::SUCCESS)
-    })
+#[derive(Clone)]
+enum Subject {
+    Message(MessageId),
+    Transaction(Digest),
 }
 
-fn in_words(status: &Status) -> String {
-    let word = |stage| format!("{stage:?}").to_lowercase();
-    let mut steps = Table::new(["stage", "ledger", "height", "time (UTC)"]).left_aligned();
-    for step in &status.timeline {
-        let height = step.height.map(|height| height.to_string()).unwrap_or_default();
-        let time = step.time_ms.map(time_of_day).unwrap_or_default();
-        steps.row([word(step.stage), step.ledger.to_string(), height, time]);
-    }
-    let (message, stage) = (status.message, word(status.stage));
-    let mut lines = vec![format!("Message {message} is {stage}.")];
-    lines.extend(status.waiting.iter().map(|it| format!("It waits: {}.", it.reason)));
-    if let Some(receipt) = &status.receipt {
-        if let Some(refusal) = receipt.refusal(message.sequence) {
-            lines.push(format!("It had no effect: {}.", refusal.reason));
-            lines.extend(refusal.refund.map(|id| format!("Its value returns as message {id}.")));
+fn subject(text: &str) -> Result<Subject, &'static str> {
+    let subject = text.parse().map(Subject::Message).ok();
+    let subject = subject.or_else(|| text.parse().map(Subject::Transaction).ok());
+    subject.ok_or("a message is written like 0/1/17, and a transaction's id has 64 hex digits")
+}
+
+pub fn run(Args { subject, place }: Args, out: Output) -> Result<ExitCode> {
+    with_observer(&place, async |network, observer| match subject {
+        Subject::Message(message) => {
+            check_message(network, message)?;
+            let status = observer.status(message).await.map_err(not_yet(format!(
+                "there is no message {message} yet: `tidewater lanes` shows how many each lane has"
+            )))?;
+            out.result(&status, of_message(&status))
         }
-        let replies = receipt.replies.iter().filter(|it| it.sequence == message.sequence.0);
-        lines.extend(replies.map(|it| format!("The contract answered with message {}.", it.reply)));
+        Subject::Transaction(id) => {
+            let status = observer.transaction_status(id).await.map_err(not_yet(format!(
+                "no ledger has transaction {id:.16}, either waiting or within its retention"
+            )))?;
+            out.result(&status, of_transaction(&status))
+        }
+    })?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn not_yet(words: String) -> impl FnOnce(Error) -> anyhow::Error {
+    move |error| match error {
+        Error::Unanswered(Unanswered::NotYet) => anyhow!(words),
+        error => error.into(),
+    }
+}
+
+fn of_message(Status { message, stage, timeline, waiting, body, receipt, .. }: &Status) -> String {
+    let mut lines = vec![format!("Message {message} is {}.", word(*stage))];
+    lines.extend(receipt.iter().map(|receipt| Fate::of(*message, receipt).to_string()));
+    lines.extend(body.iter().map(|body| format!("It is {}", described(*message, Some(body)))));
+    page(lines, waiting.as_ref(), timeline)
+}
+
+fn of_transaction(status: &TransactionStatus) -> String {
+    let TransactionStatus { transaction, stage, timeline, waiting, receipt } = status;
+    let mut lines = vec![format!("Transaction {transaction:.16} is {}.", word(*stage))];
+    if let Some(receipt) = receipt {
+        let ledger = receipt.ledger;
+        let names = |&Span { destination, start, end }| match end - start {
+            1 => format!("{ledger}/{destination}/{start}"),
+            _ => format!("{ledger}/{destination}/{start} to {ledger}/{destination}/{}", end - 1),
+        };
+        lines.push(match (&receipt.reason, receipt.created) {
+            (Some(reason), _) => format!("It was rejected: {reason}."),
+            (_, Some(number)) => format!("It made {ledger}/{number}."),
+            _ => format!("It sent {}.", listed(receipt.spans.iter().map(names))),
+        });
+    }
+    page(lines, waiting.as_ref(), timeline)
+}
+
+fn page(mut lines: Vec<String>, waiting: Option<&Waiting>, timeline: &[Step]) -> String {
+    lines.extend(waiting.map(|it| format!("It waits: {}.", it.reason)));
+    let mut steps = Table::new(["stage", "ledger", "height", "time (UTC)", ""]).left_aligned();
+    for Step { stage, ledger, height, time_ms, clock } in timeline {
+        let height = height.map(|height| height.to_string()).unwrap_or_default();
+        let clock = match clock {
+            Clock::Block => "the block's time",
+            Clock::Replica => "by a replica's word",
+            Clock::Votes => "by the validators' word",
+            Clock::Bound => "or earlier",
+        };
+        steps.row([word(*stage), ledger.to_string(), height, time_of_day(*time_ms), clock.into()]);
     }
     format!("{}\n\n{steps}", lines.join("\n"))
+}
+
+fn word(stage: Stage) -> String {
+    format!("{stage:?}").to_lowercase()
 }
 
 fn time_of_day(time_ms: u64) -> String {

@@ -12,17 +12,17 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use serde_json::json;
-use tidewater_client::Client;
 use tidewater_deploy::{Keeper, Site};
+use tidewater_explorer::{Lanes, Observer};
 use tidewater_proof::LedgerId;
-use tidewater_wire::{Dialer, Network};
+use tidewater_wire::Network;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 
 use self::sizes::Sizes;
 use self::view::View;
 use crate::gateway::Gateway;
-use crate::lanes::Survey;
+use crate::lanes::answering;
 use crate::output::Output;
 use crate::place::Place;
 use crate::process::on_threads;
@@ -109,20 +109,20 @@ impl Up {
                 self.view.died(&death);
             }
             if surveys.has_changed()? {
-                self.view.show(surveys.borrow_and_update().clone(), &self.keeper);
+                self.view.show(&surveys.borrow_and_update(), &self.keeper);
             }
             tokio::time::sleep(TEND_EVERY).await;
         }
     }
 
-    async fn wait_for_ledgers(&mut self, surveys: &watch::Receiver<Survey>) -> Result<()> {
+    async fn wait_for_ledgers(&mut self, surveys: &watch::Receiver<Lanes>) -> Result<()> {
         let (nodes, ledgers) = (self.keeper.pids().len(), self.site.network().ledgers().len());
         loop {
             if let Some(death) = self.keeper.tend()?.first() {
                 let log = self.keeper.host().log(death.name);
                 bail!("{death}\nThe whole log is {}", log.display());
             }
-            let answering = surveys.borrow().answering();
+            let answering = answering(&surveys.borrow());
             if answering == ledgers {
                 return Ok(());
             }
@@ -163,18 +163,18 @@ impl Up {
     }
 }
 
-/// The ledgers' standing, kept fresh in the background so that a silent one delays nothing else.
-fn survey(network: Network) -> watch::Receiver<Survey> {
-    let (latest, surveys) = watch::channel(Survey::default());
+/// The lanes, kept fresh in the background so that a silent one delays nothing else.
+fn survey(network: Network) -> watch::Receiver<Lanes> {
+    let (latest, surveys) = watch::channel(Lanes::default());
     tokio::spawn(async move {
-        let client = Client::new(&network, &Dialer::anonymous());
+        let observer = Observer::new(&network);
         let mut pause = SURVEY_WHILE_STARTING;
         loop {
-            let survey = Survey::take(&network, &client).await;
-            if survey.answering() > 0 {
+            let lanes = observer.lanes().await;
+            if answering(&lanes) > 0 {
                 pause = SURVEY_EVERY;
             }
-            latest.send_replace(survey);
+            latest.send_replace(lanes);
             tokio::time::sleep(pause).await;
         }
     });

@@ -5,10 +5,11 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use serde_json::json;
+use tidewater_explorer::Contents;
 use tidewater_proof::{Decode, MessageProof};
 use tidewater_wire::Network;
 
-use crate::contents::Contents;
+use crate::contents::described;
 use crate::output::Output;
 use crate::place::Place;
 
@@ -37,11 +38,16 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let (message, certified) =
         proof.verify(network.genesis()).with_context(|| format!("{file} proves nothing"))?;
 
-    let (contents, checkpoint) = (Contents::of(&message), certified.checkpoint());
+    let (contents, checkpoint) = (Contents::of(message.id, &message.body), certified.checkpoint());
     let signers = certified.certificate().signers.count();
     let text = format!(
-        "Valid. Message {} is a {contents}\nLedger {} had sent it by height {}, say {signers} validators of epoch {} on network {:.16}.",
-        message.id, checkpoint.source, checkpoint.height, checkpoint.epoch, checkpoint.network,
+        "Valid. Message {} is {}\nLedger {} had sent it by height {}, say {signers} validators of epoch {} on network {:.16}.",
+        message.id,
+        described(message.id, contents.body.as_ref()),
+        checkpoint.source,
+        checkpoint.height,
+        checkpoint.epoch,
+        checkpoint.network,
     );
     let result = json!({
         "valid": true,

@@ -1,8 +1,8 @@
-use serde_json::json;
+use serde_json::{Value, json};
 use tidewater_proof::{Attestation, Checkpoint, Decode, Epoch, Evidence, Height, Seat, Submission};
 use tidewater_wire::Relayed;
 
-use crate::rig::{Desk, OPENING, PATIENTLY};
+use crate::rig::{Desk, OPENING, PATIENTLY, eventually};
 use crate::traitors::Traitors;
 use crate::{THREE_LEDGERS, each, pay, vote_key};
 
@@ -70,6 +70,11 @@ fn a_fork_freezes_its_source_and_governors_bring_every_true_message_home_once() 
     let listed = desk.run("evidence list");
     let id = listed["evidence"][0]["id"].as_str().unwrap();
     desk.awaits("status 0/1/3", "/waiting/cause", "frozen");
+    eventually(|| {
+        let reason = desk.attempt("status 0/1/3").1["waiting"]["reason"].to_string();
+        let is_named = |id: &&Value| reason.contains(&id.as_str().unwrap()[..16]);
+        each(&desk.run("evidence list")["evidence"], "id").iter().any(is_named)
+    });
     desk.run(&format!("evidence export {id:.8} --out fork.evidence"));
     drop(up);
     let verified = desk.run("evidence verify fork.evidence --network .tidewater/network.toml");

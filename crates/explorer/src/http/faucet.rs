@@ -24,7 +24,7 @@ use super::{
     input::{Body, LanePath},
     problem::{Answer, Kind},
 };
-use crate::{observer::now_ms, receipts::TransactionReceipt};
+use crate::{TransactionReceipt, observer::now_ms};
 
 /// What a new account gets, of asset 0.
 const GIFT: u64 = 1_000_000;

@@ -12,9 +12,9 @@ use axum::{
     },
 };
 use futures::stream;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use tidewater_proof::{MessageId, Sequence};
-use utoipa::{IntoParams, ToSchema};
+use utoipa::IntoParams;
 
 use super::{
     Shared,
@@ -22,30 +22,22 @@ use super::{
     page::{Page, Paging},
     problem::{Answer, Kind, Problem},
 };
-use crate::{MessageBody, observer::applied};
+use crate::{Contents, observer::applied};
 
 const PAGE_BYTES: usize = 256 << 10;
-
-/// A message that is final on its source.
-#[derive(Serialize, ToSchema)]
-pub struct Sent {
-    message: String,
-    /// Null for bytes that no ledger can read.
-    body: Option<MessageBody>,
-}
 
 /// A lane's messages, in order. This list's cursor is a sequence number, so it can start anywhere.
 #[utoipa::path(
     get,
     path = "/v1/lanes/{source}/{destination}/messages",
     params(LanePath, Paging),
-    responses((status = OK, body = Page<Sent>))
+    responses((status = OK, body = Page<Contents>))
 )]
 pub async fn messages(
     Extension(gateway): Shared,
     Path(path): Path<LanePath>,
     Query(paging): Query<Paging>,
-) -> Answer<Json<Page<Sent>>> {
+) -> Answer<Json<Page<Contents>>> {
     let lane = path.on(&gateway.observer.network)?;
     let first = paging.after(|text| text.parse().ok())?.map_or(Sequence(0), Sequence::next);
     let tip = gateway.observer.client.tip(lane.source).await?;
@@ -57,8 +49,7 @@ pub async fn messages(
     let source = &gateway.observer.ends(lane)?.0.source;
     let run = source.read(lane.destination, wanted, head, PAGE_BYTES).await?.run;
     let items = run.iter().map(|(sequence, bytes)| {
-        let message = MessageId { lane, sequence }.to_string();
-        (sequence.to_string(), Sent { message, body: MessageBody::parse(lane, bytes) })
+        (sequence.to_string(), Contents::of(MessageId { lane, sequence }, bytes))
     });
     paging.page(items).map(Json)
 }

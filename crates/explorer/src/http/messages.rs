@@ -37,12 +37,8 @@ pub async fn status(
     Path(path): Path<MessagePath>,
 ) -> Answer<Json<Status>> {
     let id = path.on(&gateway.observer.network)?;
-    match gateway.observer.status(id).await {
-        Err(Error::Unanswered(Unanswered::NotYet)) => {
-            Err(Kind::NotYet.because(format!("there is no message {id} yet")))
-        }
-        status => Ok(Json(status?)),
-    }
+    let absent = format!("there is no message {id} yet");
+    gateway.observer.status(id).await.map(Json).map_err(Problem::not_yet(absent))
 }
 
 #[derive(Deserialize, IntoParams)]

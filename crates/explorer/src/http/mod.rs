@@ -104,6 +104,7 @@ fn api() -> OpenApiRouter {
         .routes(routes!(network::evidence))
         .routes(routes!(transactions::submit))
         .routes(routes!(transactions::transaction_by_id))
+        .routes(routes!(transactions::transaction_status))
         .routes(routes!(transactions::transaction_by_nonce))
         .routes(routes!(accounts::account))
         .routes(routes!(accounts::notices))

@@ -11,7 +11,7 @@ use super::{
     page::{Page, Paging},
     problem::Answer,
 };
-use crate::{Health, charges::Charge, history::Sample};
+use crate::{Charge, Health, history::Sample};
 
 /// What never changes.
 #[derive(Serialize, ToSchema)]
@@ -69,8 +69,9 @@ pub async fn evidence(
     Extension(gateway): Shared,
     Query(paging): Query<Paging>,
 ) -> Answer<Json<Page<Charge>>> {
-    let after = paging.after(|text| Some(text.parse::<Digest>().ok()?.to_string()))?;
-    let charges = gateway.observer.charges().await?;
-    let later = charges.iter().filter(|charge| Some(&charge.id) > after.as_ref());
-    paging.page(later.map(|charge| (charge.id.clone(), charge.clone()))).map(Json)
+    let after = paging.after(|text| text.parse::<Digest>().ok())?;
+    let record = gateway.observer.evidence().await?;
+    let mut later = Vec::from_iter(record.charges.iter().filter(|charge| Some(charge.id) > after));
+    later.sort_by_key(|charge| charge.id);
+    paging.page(later.into_iter().map(|charge| (charge.id.to_string(), charge.clone()))).map(Json)
 }

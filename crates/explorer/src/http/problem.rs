@@ -64,6 +64,14 @@ impl Problem {
         Kind::Unavailable.because("the gateway is full: try again shortly")
     }
 
+    /// Turns an error into its problem, with `detail` for what has not happened so far.
+    pub fn not_yet(detail: impl ToString) -> impl FnOnce(Error) -> Self {
+        move |error| match error {
+            Error::Unanswered(Unanswered::NotYet) => Kind::NotYet.because(detail),
+            error => error.into(),
+        }
+    }
+
     /// The ledger proved an entry, but of another kind than was asked for.
     pub fn stray_receipt() -> Self {
         Kind::Unavailable.because("the ledger's receipt is of something else")

@@ -1,13 +1,12 @@
-//! Routes that take a signed transaction, and find its receipt.
+//! Routes that take a signed transaction, and find its status and its receipt.
+
+use std::time::Duration;
 
 use axum::{Extension, Json};
-use futures::{StreamExt, stream::FuturesUnordered};
 use serde::Deserialize;
 use tidewater_books::{AccountId, Receipt, Transaction};
-use tidewater_client::Error;
 use tidewater_proof::{Decode, Digest, LedgerId};
-use tidewater_wire::Unanswered;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
@@ -16,7 +15,10 @@ use super::{
     messages::POLL,
     problem::{Answer, Kind, Problem},
 };
-use crate::receipts::TransactionReceipt;
+use crate::{TransactionReceipt, TransactionStatus};
+
+/// Short of the deadline of every request, so that the answer can name the transaction.
+const PATIENCE: Duration = Duration::from_secs(30);
 
 /// A transaction to be sent.
 #[derive(Deserialize, ToSchema)]
@@ -51,7 +53,8 @@ impl Gateway {
     pub async fn send(&self, transaction: Transaction) -> Answer<TransactionReceipt> {
         let client = &self.observer.client;
         let (ledger, id) = (transaction.ledger(), transaction.id());
-        self.counter.hand_in(client, transaction).await?;
+        let undecided = |_| Kind::Unavailable.because(format!("transaction {id} is not final yet"));
+        timeout(PATIENCE, self.counter.hand_in(client, transaction)).await.map_err(undecided)??;
         loop {
             match client.transaction_by_id(ledger, id).await {
                 Ok(receipt) => return shown(&receipt),
@@ -84,17 +87,23 @@ pub async fn transaction_by_id(
     Extension(gateway): Shared,
     Path(IdPath { id }): Path<IdPath>,
 ) -> Answer<Json<TransactionReceipt>> {
-    let (client, ledgers) = (&gateway.observer.client, gateway.observer.network.ledgers());
-    let mut asked = FuturesUnordered::from_iter(ledgers.map(|it| client.transaction_by_id(it, id)));
-    let mut problem = Kind::NotYet.because("no ledger has this transaction within its retention");
-    while let Some(found) = asked.next().await {
-        match found {
-            Ok(receipt) => return shown(&receipt).map(Json),
-            Err(silent @ Error::Unanswered(Unanswered::Unavailable(_))) => problem = silent.into(),
-            Err(_) => {}
-        }
-    }
-    Err(problem)
+    let absent = "no ledger has finalized this transaction within its retention";
+    shown(&gateway.observer.transaction(id).await.map_err(Problem::not_yet(absent))?).map(Json)
+}
+
+/// Whether a transaction is submitted or final, since when, and what it waits for.
+#[utoipa::path(
+    get,
+    path = "/v1/transactions/{id}/status",
+    params(IdPath),
+    responses((status = OK, body = TransactionStatus))
+)]
+pub async fn transaction_status(
+    Extension(gateway): Shared,
+    Path(IdPath { id }): Path<IdPath>,
+) -> Answer<Json<TransactionStatus>> {
+    let absent = "no ledger has this transaction, either waiting or within its retention";
+    gateway.observer.transaction_status(id).await.map(Json).map_err(Problem::not_yet(absent))
 }
 
 #[derive(Deserialize, IntoParams)]

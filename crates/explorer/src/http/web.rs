@@ -20,6 +20,7 @@ const FILES: &[(&str, &str, &str)] = &[
     ("/overview.js", SCRIPT, include_str!("../../web/overview.js")),
     ("/records.js", SCRIPT, include_str!("../../web/records.js")),
     ("/send.js", SCRIPT, include_str!("../../web/send.js")),
+    ("/timeline.js", SCRIPT, include_str!("../../web/timeline.js")),
 ];
 
 pub fn routes() -> Router {

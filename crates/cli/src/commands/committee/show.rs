@@ -9,10 +9,10 @@ use tidewater_committee::Roster;
 use tidewater_proof::{Committee, Digest, Epoch, LedgerId};
 use tidewater_wire::InboundLane;
 
-use crate::ledgers::{Ledgers, listed};
+use crate::ledgers::Ledgers;
 use crate::online::IS_IT_UP;
 use crate::output::Output;
-use crate::table::Table;
+use crate::table::{Table, listed};
 
 /// One ledger, as a source.
 #[derive(Serialize)]

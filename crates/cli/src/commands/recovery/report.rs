@@ -6,9 +6,10 @@ use std::fmt;
 use serde::Serialize;
 use tidewater_books::{Body, Content};
 use tidewater_client::{Difference, Examination};
-use tidewater_proof::{Bytes, Height, Lane, Message, MessageId};
+use tidewater_explorer::Contents;
+use tidewater_proof::{Bytes, Height, Lane, MessageId};
 
-use crate::contents::Contents;
+use crate::contents::described;
 use crate::table::Table;
 
 #[derive(Serialize)]
@@ -60,7 +61,7 @@ impl Report {
                 worth.entry(asset).or_default().displaced += amount;
             }
             let id = MessageId { lane, sequence };
-            let contents = |body: &Bytes| Contents::of(&Message { id, body: body.clone() });
+            let contents = |body: &Bytes| Contents::of(id, body);
             let refund = refusal.and_then(|refusal| refusal.refund);
             rows.push(Row {
                 height: *height,
@@ -115,14 +116,16 @@ impl fmt::Display for Report {
 impl fmt::Display for Row {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { height, forged, refused, refund, displaced } = self;
-        writeln!(f, "\n{}, applied at height {height}\n  forged:    {forged}", forged.message)?;
+        let words = |it: &Contents| described(it.message, it.body.as_ref());
+        writeln!(f, "\n{}, applied at height {height}", forged.message)?;
+        writeln!(f, "  forged:    {}", words(forged))?;
         match (refused, refund) {
             (Some(why), Some(refund)) => writeln!(f, "  refused:   {why}; refunded as {refund}")?,
             (Some(why), None) => writeln!(f, "  refused:   {why}")?,
             (None, _) => {}
         }
         match displaced {
-            Some(truth) => writeln!(f, "  displaced: {truth}"),
+            Some(truth) => writeln!(f, "  displaced: {}", words(truth)),
             None => writeln!(f, "  displaced: nothing yet; the source has not sent this number"),
         }
     }

@@ -5,8 +5,9 @@ use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tidewater_deploy::{Death, Keeper, role};
+use tidewater_explorer::Lanes;
 
-use crate::lanes::{Lanes, Survey};
+use crate::lanes::{map, summary};
 use crate::output::Output;
 
 const SPIN_EVERY: Duration = Duration::from_millis(120);
@@ -14,7 +15,6 @@ const LOG_EVERY: Duration = Duration::from_secs(10);
 
 pub struct View {
     screen: ProgressBar,
-    previous: Survey,
     logged: (Instant, String),
 }
 
@@ -22,7 +22,7 @@ impl View {
     pub fn new(out: Output) -> Self {
         let screen = if out.is_json() { ProgressBar::hidden() } else { ProgressBar::new_spinner() };
         let screen = screen.with_finish(ProgressFinish::AndClear);
-        Self { screen, previous: Survey::default(), logged: (Instant::now(), String::new()) }
+        Self { screen, logged: (Instant::now(), String::new()) }
     }
 
     /// Says what is being waited for.
@@ -57,18 +57,16 @@ impl View {
         self.aside(|| tracing::warn!("{death}\nIt will be started again."));
     }
 
-    pub fn show(&mut self, survey: Survey, keeper: &Keeper) {
-        let lanes = Lanes::between(&self.previous, &survey);
-        self.previous = survey;
+    pub fn show(&mut self, lanes: &Lanes, keeper: &Keeper) {
         let nodes = census(keeper);
         if !self.screen.is_hidden() {
             self.screen.disable_steady_tick();
             if let Ok(plain) = ProgressStyle::with_template("{msg}") {
                 self.screen.set_style(plain);
             }
-            self.screen.set_message(format!(" \n{}\n{}\n{nodes}", lanes.map(), lanes.summary()));
+            self.screen.set_message(format!(" \n{}\n{}\n{nodes}", map(lanes), summary(lanes)));
         } else if self.logged.0.elapsed() >= LOG_EVERY {
-            let line = format!("{} {nodes}", lanes.summary());
+            let line = format!("{} {nodes}", summary(lanes));
             if line != self.logged.1 {
                 tracing::info!("{line}");
                 self.logged = (Instant::now(), line);

@@ -1,59 +1,85 @@
-//! What a piece of evidence proves, for people and as JSON. It is made only by verifying.
-
-use std::fmt;
+//! What a piece of evidence proves. It is made only by verifying.
 
 use serde::Serialize;
 use tidewater_committee::Roster;
 use tidewater_proof::{
-    Attestation, Conviction, Culprit, Digest, Epoch, Evidence, Genesis, Handover, Height, LedgerId,
-    Refusal, VerifyingKey,
+    Attestation, Bytes, Conviction, Culprit, Digest, Encode, Evidence, Genesis, Handover, LedgerId,
+    Refusal,
 };
 use tidewater_wire::NodeName;
+use utoipa::ToSchema;
 
-use crate::table::Table;
-
-#[derive(Serialize)]
+/// One piece of evidence, and what it proves.
+#[derive(Clone, Serialize, ToSchema)]
 pub struct Charge {
+    /// The evidence's id.
+    #[schema(value_type = String)]
     pub id: Digest,
+    /// The ledger whose checkpoints or headers it is about.
+    #[schema(value_type = u16)]
     pub source: LedgerId,
-    pub epoch: Epoch,
-    pub height: Height,
+    /// The epoch of the committee that it accuses.
+    pub epoch: u64,
+    /// The height at which they clash.
+    pub height: u64,
     /// What contradicts what.
     pub kind: &'static str,
+    /// How.
     pub clash: String,
-    pub validators: Vec<Culprit>,
-    pub replicas: Vec<Replica>,
+    /// The validators that it convicts.
+    pub validators: Vec<Guilty>,
+    /// The replicas that it convicts.
+    pub replicas: Vec<Guilty>,
+    /// Whether it is grave enough to freeze the source's lanes, until they are recovered.
     pub freezes: bool,
-    assumes_no_fork: bool,
-    /// Whether other evidence proves the fork that this assumes away. Then it names nobody.
+    /// Whether it holds only if the source has not forked.
+    pub assumes_no_fork: bool,
+    /// Whether other evidence proves that fork. Then this names nobody.
     pub void: bool,
+    /// The ledgers that have it on record.
+    #[schema(value_type = Vec<u16>)]
+    pub held_by: Vec<LedgerId>,
+    /// The `Evidence`, in hex.
+    #[serde(with = "hex")]
+    #[schema(value_type = String)]
+    pub evidence: Bytes,
     #[serde(skip)]
     conviction: Conviction,
 }
 
-#[derive(Serialize)]
-pub struct Replica {
-    pub name: NodeName,
-    key: VerifyingKey,
+/// A node that evidence convicts.
+#[derive(Clone, Serialize, ToSchema)]
+pub struct Guilty {
+    /// Its name.
+    pub name: String,
+    /// The key that signed, in hex.
+    pub key: String,
 }
 
 impl Charge {
+    /// Verifies `evidence`, as if there were no other.
     pub fn new(evidence: &Evidence, genesis: &Genesis) -> Result<Self, Refusal> {
         let conviction = evidence.verify(genesis)?;
         let source = conviction.source();
-        let replica = |&(index, key)| Replica { name: NodeName::Replica(source, index), key };
+        let validator = |it: &Culprit| Guilty { name: it.name.clone(), key: it.key.to_string() };
+        let replicas = conviction.replicas().iter().map(|(index, key)| Guilty {
+            name: NodeName::Replica(source, *index).to_string(),
+            key: key.to_string(),
+        });
         Ok(Self {
             id: evidence.id(),
             source,
-            epoch: conviction.epoch(),
-            height: conviction.height(),
+            epoch: conviction.epoch().0,
+            height: conviction.height().0,
             kind: kind(evidence),
             clash: conviction.clash().to_string(),
-            validators: conviction.guilty().to_vec(),
-            replicas: conviction.replicas().iter().map(replica).collect(),
+            validators: conviction.guilty().iter().map(validator).collect(),
+            replicas: replicas.collect(),
             freezes: conviction.freezes(),
             assumes_no_fork: conviction.assumes_no_fork(),
             void: false,
+            held_by: Vec::new(),
+            evidence: evidence.to_bytes(),
             conviction,
         })
     }
@@ -84,33 +110,5 @@ fn kind(evidence: &Evidence) -> &'static str {
         (Vote(_), Certificate(_)) | (Certificate(_), Vote(_)) => "a vote and a certificate",
         (Vote(_), _) | (_, Vote(_)) => "a vote and a finality proof",
         _ => "a certificate and a finality proof",
-    }
-}
-
-impl fmt::Display for Charge {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { id, source, epoch, height, kind, clash, .. } = self;
-        writeln!(f, "Evidence {id:.16} is valid: {kind} contradict each other.")?;
-        writeln!(f, "They show {clash}, for ledger {source} at height {height} of epoch {epoch}.")?;
-        if self.void {
-            return writeln!(
-                f,
-                "It names nobody, because ledger {source} is proven to have forked."
-            );
-        }
-        let mut table = Table::new(["guilty", "key"]).left_aligned();
-        self.validators.iter().for_each(|it| table.row([it.name.clone(), it.key.to_string()]));
-        self.replicas.iter().for_each(|it| table.row([it.name.to_string(), it.key.to_string()]));
-        writeln!(f, "\n{table}")?;
-        if self.assumes_no_fork {
-            writeln!(f, "This holds unless ledger {source}'s own replicas have forked it.")?;
-        }
-        match self.freezes {
-            true => writeln!(
-                f,
-                "That is more than may be faulty: it freezes ledger {source}'s lanes, until they are recovered."
-            ),
-            false => writeln!(f, "It freezes nothing."),
-        }
     }
 }

@@ -1,0 +1,137 @@
+//! Where every ledger and lane stands, from the ledgers' final headers.
+//!
+//! The two ends of a lane are read at slightly different moments, so a backlog is approximate while
+//! it flows. Ages compare the ledgers' clocks with ours.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::Serialize;
+use tidewater_proof::{Height, Lane, LedgerId};
+use tokio::time::timeout;
+use utoipa::ToSchema;
+
+use crate::{
+    Observer,
+    observer::{STALE_MS, Standing, applied, sent},
+};
+
+/// Rates are measured over so many blocks: a second's worth under load.
+const RATE_BLOCKS: u64 = 20;
+/// A lane's first search asks some forty questions in a row, of replicas that may be far or busy.
+const SEARCH: Duration = Duration::from_secs(10);
+
+/// The ledgers and their lanes, at one moment.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Lanes {
+    /// By id.
+    pub ledgers: Vec<LedgerHealth>,
+    /// By source, and then by destination.
+    pub lanes: Vec<LaneHealth>,
+}
+
+/// One ledger.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct LedgerHealth {
+    /// Its id.
+    pub ledger: u16,
+    /// Its newest final block, if it answers.
+    pub height: Option<u64>,
+    /// Whether it answers, and makes blocks.
+    pub live: bool,
+}
+
+/// One lane. What a silent ledger would have said is null.
+#[derive(Clone, Debug, Default, Serialize, ToSchema)]
+pub struct LaneHealth {
+    /// The ledger that sends.
+    pub source: u16,
+    /// The ledger that applies.
+    pub destination: u16,
+    /// Messages that are final on the source.
+    pub sent: Option<u64>,
+    /// Messages that the destination has applied or refused.
+    pub applied: Option<u64>,
+    /// Messages that the source knows to be applied or refused.
+    pub acknowledged: Option<u64>,
+    /// Messages that wait. If the destination is silent, those that it has not acknowledged.
+    pub backlog: Option<u64>,
+    /// How long the oldest of them has waited.
+    pub oldest_ms: Option<u64>,
+    /// Messages applied a second.
+    pub rate: Option<f64>,
+    /// From the block that sent to the block that applied, for the newest message, if it is recent.
+    pub latency_ms: Option<u64>,
+    /// Whether evidence has frozen it.
+    pub frozen: bool,
+}
+
+impl Observer {
+    /// The part of the network's health for which no validator is asked.
+    pub async fn lanes(&self) -> Lanes {
+        self.lanes_between(&self.standings().await).await
+    }
+
+    pub(crate) async fn lanes_between(&self, standings: &[Option<Standing>]) -> Lanes {
+        let (ids, mut lanes) = (self.network.ledgers(), Vec::new());
+        let of = |ledger: LedgerId| standings[ledger.index()].as_ref();
+        // Lanes that share no ledger go together; the others find their headers remembered.
+        for distance in 1..ids.len() {
+            let lane = |source: LedgerId| {
+                let destination = LedgerId(((source.index() + distance) % ids.len()) as u16);
+                self.lane(Lane { source, destination }, of(source), of(destination))
+            };
+            lanes.extend(join_all(ids.clone().map(lane)).await);
+        }
+        lanes.sort_by_key(|lane| (lane.source, lane.destination));
+        let ledger = |ledger: LedgerId| LedgerHealth {
+            ledger: ledger.0,
+            height: of(ledger).map(|it| it.tip.height.0),
+            live: of(ledger).is_some_and(|it| it.block_age_ms() < STALE_MS),
+        };
+        Lanes { ledgers: ids.map(ledger).collect(), lanes }
+    }
+
+    pub(crate) async fn lane(
+        &self,
+        lane: Lane,
+        from: Option<&Standing>,
+        to: Option<&Standing>,
+    ) -> LaneHealth {
+        let Lane { source, destination } = lane;
+        let mut health = LaneHealth {
+            source: source.0,
+            destination: destination.0,
+            sent: from.map(|it| sent(&it.tip, destination)),
+            applied: to.map(|it| applied(&it.tip, source)),
+            acknowledged: from.and_then(|it| it.inbound(destination)).map(|it| it.acknowledged),
+            frozen: to.and_then(|it| it.inbound(source)).is_some_and(|it| it.frozen),
+            ..Default::default()
+        };
+        let cursor = health.applied.or(health.acknowledged);
+        health.backlog = health.sent.zip(cursor).map(|(sent, cursor)| sent.saturating_sub(cursor));
+        let times = async {
+            let (outbox, inbox) = self.ends(lane).ok()?;
+            let sent_ms = |number: u64| async move {
+                Some(outbox.first(&from?.tip, |it| sent(it, destination) > number).await?.time_ms)
+            };
+            let read_ms = to.or(from)?.read_ms;
+            health.oldest_ms = sent_ms(cursor?).await.map(|then| read_ms.saturating_sub(then));
+            if to?.block_age_ms() >= STALE_MS {
+                health.rate = Some(0.0);
+                return None;
+            }
+            let (tip, cursor) = (&to?.tip, cursor?);
+            let earlier = inbox.at(Height(tip.height.0.saturating_sub(RATE_BLOCKS).max(1))).await?;
+            let gained = cursor.saturating_sub(applied(&earlier, source));
+            let span_ms = tip.time_ms.saturating_sub(earlier.time_ms).max(1);
+            health.rate = Some(gained as f64 * 1000.0 / span_ms as f64);
+            let newest = cursor.checked_sub(1).filter(|_| gained > 0)?;
+            let applied_ms = inbox.first(tip, |it| applied(it, source) > newest).await?.time_ms;
+            health.latency_ms = Some(applied_ms.saturating_sub(sent_ms(newest).await?));
+            Some(())
+        };
+        timeout(SEARCH, times).await.ok();
+        health
+    }
+}

@@ -1,0 +1,34 @@
+// The stages that a message or a transaction has reached, when and on whose word, and why it waits.
+
+import { banner, card, html, quiet } from "./dom.js";
+import { count, duration, moment } from "./format.js";
+
+const MEANINGS = {
+  submitted: "reached a replica of ledger",
+  final: "in a final block of ledger",
+  certified: "a quorum signed a checkpoint of ledger",
+  applied: "took effect on ledger",
+  refused: "had no effect on ledger",
+  pruned: "settled before the retention of ledger",
+  acknowledged: "known to be settled by ledger",
+  refunded: "its value is back on ledger",
+};
+const CLOCKS = { block: "block time", replica: "a replica's word", votes: "the validators' word", bound: "or earlier" };
+
+export const whyItWaits = ({ waiting }) =>
+  waiting && banner(waiting.cause === "in_flight" ? "good" : "warn", html("b", {}, "Why it waits: "), waiting.reason);
+
+// While it waits, the `expected` stages that it has yet to reach are shown in grey.
+export function timeline({ timeline, waiting }, expected) {
+  const [began] = timeline;
+  const reached = ({ stage, ledger, height, time_ms, clock }, index) =>
+    html(
+      "li",
+      { class: stage === "refused" ? "bad" : "good" },
+      html("b", {}, stage),
+      html("time", { title: moment(time_ms) }, index && began.clock !== "bound" ? `+${duration(Math.max(0, time_ms - began.time_ms))}` : moment(time_ms)),
+      html("div", {}, quiet(`${MEANINGS[stage]} ${ledger}`, height != null && `, at height ${count(height)}`), html("small", {}, quiet(CLOCKS[clock]))),
+    );
+  const ahead = waiting ? expected.filter((stage) => !timeline.some((step) => step.stage === stage)) : [];
+  return card("Timeline", "", html("ol", { class: "timeline" }, timeline.map(reached), ahead.map((it) => html("li", { class: "idle" }, quiet(it)))));
+}
