@@ -51,7 +51,11 @@ def test_a_transaction_sent_twice_pays_once(client: Client, alice: Account) -> N
     assert later.sequence == verdict.spans[0].sequences.end
     assert client.wait(later).refused is None
     assert client.reported_balances(1, 2)[1] == before + 70
-    assert client.reported_status(later)["stage"] == "applied"
+    status = client.reported_status(later)
+    assert (status.stage, status.waiting) == ("applied", None)
+    stages = ["submitted", "final", "certified", "applied"]
+    assert [step.stage for step in status.timeline][:4] == stages
+    assert [step.stage for step in client.reported_status(transaction).timeline] == stages[:2]
 
 
 def test_a_gateway_keeps_taking_transactions(client: Client, alice: Account) -> None:

@@ -11,6 +11,7 @@ from .keys import Key
 from .light_client import LightClient
 from .receipt import Receipt
 from .refusal import Refusal
+from .status import Status
 from .transaction import Account, Call, Notice, Order, Transaction, Transfer
 
 __all__ = [
@@ -33,6 +34,7 @@ __all__ = [
     "Problem",
     "Receipt",
     "Refusal",
+    "Status",
     "Transaction",
     "Transfer",
     "Undecided",

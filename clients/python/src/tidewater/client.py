@@ -21,6 +21,7 @@ from .genesis import Genesis
 from .keys import Key
 from .receipt import REASONS, Accepted, Applied, Executed, Receipt, Verdict
 from .refusal import Refusal, require
+from .status import Status
 from .transaction import Account, Action, Call, Notice, Order, Send, Transaction, Transfer
 
 
@@ -143,9 +144,11 @@ class Client:
     def reported_balances(self, ledger: int, account: int) -> list[int]:
         return list(self._gateway.ask(f"/v1/ledgers/{ledger}/accounts/{account}")["balances"])
 
-    def reported_status(self, message: MessageId) -> dict[str, Any]:
-        """How far it has come and what it waits for, as docs/http.md describes."""
-        return self._gateway.ask(f"/v1/messages/{message}")
+    def reported_status(self, subject: MessageId | Transaction) -> Status:
+        """How far it has come, when it reached each stage, and what it waits for."""
+        if isinstance(subject, Transaction):
+            return Status.of(self._gateway.ask(f"/v1/transactions/{subject.id().hex()}/status"))
+        return Status.of(self._gateway.ask(f"/v1/messages/{subject}"))
 
     def _outcomes(self, answer: dict[str, Any], first: MessageId) -> Iterator[Outcome]:
         """Of `first`, which the receipt must cover, and of those after it in the receipt."""

@@ -1,0 +1,43 @@
+"""How far a message or a transaction has come. All of it is the gateway's word: see docs/http.md."""
+
+from dataclasses import dataclass
+from typing import Any, Literal, Self
+
+Stage = Literal[
+    "submitted", "final", "certified", "applied", "refused", "pruned", "acknowledged", "refunded"
+]
+
+
+@dataclass(frozen=True)
+class Step:
+    """A stage that was reached. `clock` says where its time comes from."""
+
+    stage: Stage
+    ledger: int
+    height: int | None
+    time_ms: int
+    clock: Literal["block", "replica", "votes", "bound"]
+
+
+@dataclass(frozen=True)
+class Waiting:
+    """What holds it up: `cause` for a program, `reason` for a person."""
+
+    cause: str
+    reason: str
+
+
+@dataclass(frozen=True)
+class Status:
+    stage: Stage
+    timeline: tuple[Step, ...]
+    waiting: Waiting | None
+
+    @classmethod
+    def of(cls, answer: dict[str, Any]) -> Self:
+        steps = (
+            Step(step["stage"], step["ledger"], step["height"], step["time_ms"], step["clock"])
+            for step in answer["timeline"]
+        )
+        why = answer["waiting"]
+        return cls(answer["stage"], tuple(steps), why and Waiting(why["cause"], why["reason"]))
