@@ -8,15 +8,15 @@ if ! command -v cargo >/dev/null; then
   exit 1
 fi
 
-# The cryptography libraries bring C and assembly of their own.
-if ! command -v cc >/dev/null; then
+# The cryptography libraries bring C and assembly of their own, and some tests look for processes with `ps`.
+if ! command -v cc >/dev/null || ! command -v ps >/dev/null; then
   if ! command -v apt-get >/dev/null; then
-    echo "Tidewater needs a C compiler: install one and run this again" >&2
+    echo "Tidewater needs a C compiler and ps: install them and run this again" >&2
     exit 1
   fi
   as_root=$([ "$(id -u)" = 0 ] || echo sudo)
   $as_root apt-get update
-  $as_root apt-get install --yes build-essential
+  $as_root apt-get install --yes build-essential procps
 fi
 
 cargo test --workspace --all-features --locked "$@"
