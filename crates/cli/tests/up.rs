@@ -8,6 +8,7 @@ use std::net::{Ipv4Addr, TcpListener};
 use rig::{Desk, OPENING, PATIENTLY, SMALL, eventually, is_alive, signal};
 use rustix::process::Signal;
 use tidewater_deploy::{Shape, Topology};
+use tidewater_proof::VerifyingKey;
 
 const PAY: &str = "send transfer --from 0/0 --to 1/0 --amount 1";
 
@@ -75,6 +76,10 @@ fn two_hosts_make_one_network_though_one_operator_keeps_its_keys_to_itself() {
     let ports = free_run_of_ports(shape);
     let desk = Desk::new();
     desk.run("keys host theirs ledger/1/0..3 validator/2..3");
+    let [owner, governors @ ..] = ["owner", "a", "b"]
+        .map(|name| desk.run(&format!("keys new {name}.key"))["public_key"].take());
+    let owner: VerifyingKey = owner.as_str().unwrap().parse().unwrap();
+    fs::write(desk.path("accounts.keys"), owner.0).unwrap();
     let topology = format!(
         "accounts = 20
          [[host]]
@@ -87,12 +92,19 @@ fn two_hosts_make_one_network_though_one_operator_keeps_its_keys_to_itself() {
          address = '127.0.0.1'
          first_port = {}
          nodes = ['ledger/1/0..3', 'validator/2..3']
-         public_keys = 'theirs/public-keys.toml'",
+         public_keys = 'theirs/public-keys.toml'
+         [ledger.1]
+         governors = [{}, {}]
+         account_keys = 'accounts.keys'",
         ports,
         ports + 14,
+        governors[0],
+        governors[1],
     );
     fs::write(desk.path("topology.toml"), topology).unwrap();
     desk.run("init topology.toml --dir net");
+    assert!(!desk.path("net/hosts/theirs/keys").exists());
+    assert!(!desk.path("net/faucet/governor-1-0.key").exists());
     for file in fs::read_dir(desk.path("net/hosts/theirs")).unwrap().flatten() {
         fs::rename(file.path(), desk.path("theirs").join(file.file_name())).unwrap();
     }
@@ -103,6 +115,11 @@ fn two_hosts_make_one_network_though_one_operator_keeps_its_keys_to_itself() {
         desk.awaits(&format!("balance {ledger}/0 --dir net"), "/balances/0", OPENING);
     }
     assert_eq!(desk.run(&format!("{PAY} --wait --dir net {PATIENTLY}"))["stage"], "applied");
+
+    let pay_back =
+        format!("send transfer --from 1/0 --to 0/0 --amount 1 --wait --dir net {PATIENTLY}");
+    assert!(!desk.attempt(&pay_back).0, "the faucet owns nothing on their ledger");
+    assert_eq!(desk.run(&format!("{pay_back} --key owner.key"))["stage"], "applied");
 }
 
 /// The first of two ports for each of the shape's nodes, all in a row, and reserved.
@@ -131,4 +148,24 @@ fn a_node_refuses_the_data_of_another_network() {
         .refuses(&format!("replica --config {host}/ledger-0-0.toml"), "holds ledger 0 of network");
     second.refuses(&format!("validator --config {host}/validator-0.toml"), "another network");
     second.refuses("up", "died");
+}
+
+#[test]
+fn a_node_refuses_the_description_of_another_network_even_before_it_has_any_data() {
+    let desk = Desk::new();
+    let shape = Shape { ledgers: 2, replicas: 4, validators: 4, relayers: 1, accounts: 2 };
+    for folder in ["ours", "theirs"] {
+        let topology = Topology::local(shape, Ipv4Addr::LOCALHOST.into()).unwrap();
+        tidewater_deploy::init(&topology, &desk.path(folder)).unwrap();
+    }
+    let host = "ours/hosts/local";
+    fs::copy(desk.path("theirs/network.toml"), desk.path(host).join("network.toml")).unwrap();
+    for command in [
+        format!("replica --config {host}/ledger-0-0.toml"),
+        format!("validator --config {host}/validator-0.toml"),
+        format!("relayer --config {host}/relayer-0.toml"),
+        format!("up --host local --dir {host}"),
+    ] {
+        desk.refuses(&command, "describes another network");
+    }
 }

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! network.toml  accounts-2.keys    public: the description, and the accounts of the ledgers it hosts
+//! network.id    which network that must be
 //! ledger-2-1.toml  validator-7.toml    one for each node that runs here
 //! keys/  data/  logs/  run/
 //! ```

@@ -144,6 +144,7 @@ fn furnish(plan: &HostPlan, topology: &Topology, network: &Network, site: &Path)
     fs::create_dir_all(folder.join("logs")).at(folder)?;
     files::write(&folder.join(HOST_LABEL), format!("{}\n", plan.name))?;
     network.save(folder.join(NETWORK_FILE))?;
+    files::write(&Network::pin_path(&folder.join(NETWORK_FILE)), format!("{}\n", network.id()))?;
 
     let settings = ReplicaSettings { retention_s: topology.retention_s, timings: topology.timings };
     for (&name, place) in &plan.nodes {

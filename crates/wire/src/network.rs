@@ -124,6 +124,9 @@ pub enum NetworkError {
     /// A file of keys is not the one that the description names.
     #[error("{} is damaged or of another network: copy it again from where network.toml came", .0.display())]
     ForeignKeys(PathBuf),
+    /// The description is not the one that its folder was made for.
+    #[error("{} describes another network than this folder was made for, which is {}", .0.display(), .1)]
+    Foreign(PathBuf, String),
 }
 
 /// A description that was checked. Cheap to clone.
@@ -157,11 +160,24 @@ impl Network {
         Ok(Self { description: Arc::new(description), genesis: Arc::new(genesis) })
     }
 
-    /// Reads and checks a `network.toml`.
+    /// Reads and checks a `network.toml`, also against the id at [`pin_path`](Self::pin_path), if any.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, NetworkError> {
         let path = path.as_ref();
         let text = fs::read_to_string(path).map_err(|e| NetworkError::File(path.into(), e))?;
-        Self::new(toml::from_str(&text).map_err(|e| NetworkError::Syntax(path.into(), e.into()))?)
+        let description = toml::from_str(&text);
+        let network =
+            Self::new(description.map_err(|e| NetworkError::Syntax(path.into(), e.into()))?)?;
+        match fs::read_to_string(Self::pin_path(path)).as_deref().map(str::trim) {
+            Ok(id) if id != network.id().to_string() => {
+                Err(NetworkError::Foreign(path.into(), id.into()))
+            }
+            _ => Ok(network),
+        }
+    }
+
+    /// Where a host's folder names its network, so that even a node without data notices another's description.
+    pub fn pin_path(path: &Path) -> PathBuf {
+        path.with_extension("id")
     }
 
     /// Writes a `network.toml`, durably.
