@@ -28,7 +28,7 @@ pub use examine::{Examined, Examiner};
 pub use findings::{Findings, Promise, Violation};
 pub use holdings::{Carried, Gist, Holdings, Inbox, Kind, Ledger, Ruling, Witness};
 pub use replica::replica_names;
-pub use survey::{standings, survey};
+pub use survey::{clocks, standings, survey};
 
 use crate::record::Record;
 

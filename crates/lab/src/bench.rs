@@ -27,7 +27,7 @@ pub use report::{Judged, Pulse, Report};
 use crate::{
     audit::{self, Circumstances},
     faults::Player,
-    figures::{Calendar, Latency, Timings},
+    figures::{Calendar, Latency, Skew, Timings},
     load::{Load, Options},
     scenario::{Action, Episode, Scenario, Size},
     seed::Seed,
@@ -122,7 +122,7 @@ fn timings(host: &Host, honest: &[NodeName], ledgers: u16) -> Vec<Timings> {
     let of_ledger = |id| {
         let own = |name: &&NodeName| matches!(name, NodeName::Replica(ledger, _) if ledger.0 == id);
         let files = honest.iter().filter(own).map(|&name| fs::read_to_string(host.timings(name)));
-        Timings::merge(&Vec::from_iter(files.flatten()))
+        Timings::merge(&Vec::from_iter(files.flatten().map(|file| (file, Skew::default()))))
     };
     (0..ledgers).map(of_ledger).collect()
 }

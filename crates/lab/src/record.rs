@@ -12,11 +12,11 @@ use tidewater_proof::{
 };
 
 use crate::{
-    figures::{Journey, Timings},
+    figures::{Journey, Reading, Timings},
     scenario::{Scenario, Traffic},
 };
 
-const MAGIC: &[u8] = b"tidewater/record/1\n";
+const MAGIC: &[u8] = b"tidewater/record/2\n";
 const MOST_RESERVED: usize = 1 << 26;
 
 /// The first eight bytes of a SHA-256.
@@ -38,6 +38,8 @@ pub struct Record {
     pub messages: Vec<Tracking>,
     /// What the client said that it should never say, such as a second receipt.
     pub surprises: Vec<String>,
+    /// What the replicas' clocks said meanwhile, if they were asked.
+    pub clocks: Vec<Reading>,
 }
 
 /// One transaction.
@@ -109,7 +111,7 @@ pub struct Tracking {
 }
 
 canonical!(struct Fingerprint(_));
-canonical!(struct Record { network, start_us, measured, transactions, messages, surprises });
+canonical!(struct Record { network, start_us, measured, transactions, messages, surprises, clocks });
 canonical!(struct Sending { id, due_us, first_message, messages, height, source, intent, answer });
 canonical!(struct Tracking { body, sequence, receipt_height, waited_us, destination, intended, told });
 canonical!(enum Intent { 0 => Valid, 1 => BadSignature, 2 => Overdraft, 3 => Malformed });
@@ -158,6 +160,7 @@ impl Record {
             transactions: Vec::with_capacity(room(|it| (1.0 + it.invalid) / f64::from(it.batch))),
             messages: Vec::with_capacity(room(|_| 1.0)),
             surprises: Vec::new(),
+            clocks: Vec::new(),
         }
     }
 

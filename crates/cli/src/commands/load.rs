@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use serde_json::json;
-use tidewater_lab::audit::replica_names;
+use tidewater_lab::audit::{clocks, replica_names};
 use tidewater_lab::figures::{Calendar, Latency};
 use tidewater_lab::load::{Load, Options, Share, drained, unix_us};
 use tidewater_lab::seed::Seed;
@@ -17,6 +17,7 @@ use crate::output::Output;
 use crate::place::Place;
 
 const RUN_UP: Duration = Duration::from_secs(2);
+const READ_CLOCKS_EVERY: Duration = Duration::from_millis(400);
 
 #[derive(clap::Args)]
 #[command(
@@ -77,13 +78,22 @@ async fn play(args: Args, out: Output) -> Result<ExitCode> {
             tracing::info!("{}", load.progress());
         }
     };
+    let (read_clocks, mut readings) = (clocks(network, &replicas), Vec::new());
+    let reading = async {
+        loop {
+            sleep(READ_CLOCKS_EVERY).await;
+            readings.extend(read_clocks().await);
+        }
+    };
     let complete = tokio::select! {
         drain = timeout_at(deadline.into(), drained(&load, network, &replicas, false, || true)) => drain.is_ok(),
         _ = tokio::signal::ctrl_c() => false,
         never = showing => never,
+        never = reading => never,
     };
     let (progress, lateness) = (load.progress(), load.lateness());
-    let record = load.finish().context("the load kept no record")?;
+    let mut record = load.finish().context("the load kept no record")?;
+    record.clocks = readings;
     if let Some(path) = &args.record {
         record.save(path).with_context(|| format!("cannot write {}", path.display()))?;
     }

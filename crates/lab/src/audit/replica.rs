@@ -13,6 +13,8 @@ use tidewater_wire::{
 };
 use tokio::time::{sleep, timeout};
 
+use crate::{figures::Reading, load::unix_us};
+
 const ATTEMPTS: u32 = 40;
 const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -68,6 +70,15 @@ impl Replica {
         let frozen = status.inbound.iter().filter(|lane| lane.frozen);
         let frozen = frozen.filter_map(|lane| lane.source.try_into().ok().map(LedgerId));
         Some((Finality::from_bytes(status.finality.clone()).ok()?.header, frozen.collect()))
+    }
+
+    /// What its clock says, if it answers within a second.
+    pub(super) async fn clock(&self) -> Option<Reading> {
+        let NodeName::Replica(ledger, replica) = self.name else { return None };
+        let (mut client, asked_us) = (self.client.clone(), unix_us());
+        let status = timeout(Duration::from_secs(1), client.status(pb::StatusRequest {}));
+        let said_us = status.await.ok()?.ok()?.into_inner().clock_us;
+        Some(Reading { ledger, replica, asked_us, said_us, answered_us: unix_us() })
     }
 
     /// The lowest height that it still serves, given one that it does.

@@ -15,6 +15,7 @@ use tokio::{task::spawn_blocking, time::sleep};
 use super::{
     Examiner, Findings, Holdings, Ledger, Promise, Witness, outbox::outbox, replica::Replica,
 };
+use crate::figures::Reading;
 
 /// How many blocks or excerpts of one stream are being checked at once.
 pub(super) const IN_PARALLEL: usize = 12;
@@ -28,6 +29,14 @@ type Standings = BTreeMap<NodeName, (Header, Vec<LedgerId>)>;
 pub fn standings(network: &Network, names: &[NodeName]) -> impl AsyncFn() -> Standings + use<> {
     let replicas = Replica::among(network, names);
     async move || ask_standings(&replicas).await
+}
+
+/// Returns a way to read the clocks of the replicas among `names`. Those that are silent are left out.
+pub fn clocks(network: &Network, names: &[NodeName]) -> impl AsyncFn() -> Vec<Reading> + use<> {
+    let replicas = Replica::among(network, names);
+    async move || {
+        join_all(replicas.iter().map(Replica::clock)).await.into_iter().flatten().collect()
+    }
 }
 
 async fn ask_standings(replicas: &[Replica]) -> Standings {

@@ -6,6 +6,8 @@
 
 use std::collections::BTreeMap;
 
+use super::Skew;
+
 /// One ledger's times, in Unix microseconds.
 #[derive(Debug, Default)]
 pub struct Timings {
@@ -14,14 +16,15 @@ pub struct Timings {
 }
 
 impl Timings {
-    /// Merges the files' texts, one for each replica.
-    pub fn merge(files: &[String]) -> Self {
+    /// Merges the files' texts, one for each replica, each with the skew of the clock that wrote it.
+    pub fn merge(files: &[(String, Skew)]) -> Self {
         let mut noted = BTreeMap::<u64, (u64, Vec<u64>)>::new();
-        for file in files {
+        for (file, skew) in files {
             // A replica that lost its disk passes a height twice. The first time counts.
             let earliest: BTreeMap<_, _> =
                 file.split_inclusive('\n').rev().filter_map(line).collect();
             for (height, (final_us, stored_us)) in earliest {
+                let (final_us, stored_us) = (skew.ours_us(final_us), skew.ours_us(stored_us));
                 let (first_final, stored) = noted.entry(height).or_insert((final_us, Vec::new()));
                 *first_final = final_us.min(*first_final);
                 stored.push(stored_us);
@@ -60,7 +63,7 @@ mod tests {
     #[test]
     fn final_is_the_first_replica_and_stored_is_the_second() {
         let files = ["1 12 20\n1 90 91\n", "1 10 40\n3 50 60\n", "1 11 30\n3 51 7"];
-        let timings = Timings::merge(&files.map(String::from));
+        let timings = Timings::merge(&files.map(|file| (file.into(), Skew::default())));
         assert_eq!((timings.final_us(1), timings.stored_us(1)), (Some(10), Some(30)));
         assert_eq!((timings.final_us(2), timings.stored_us(2)), (Some(10), Some(60)));
         assert_eq!(timings.stored_us(4), None);

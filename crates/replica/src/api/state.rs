@@ -1,6 +1,7 @@
 //! Questions about the books as they stand. The answers carry no proof, only their height.
 
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use bytes::Bytes;
 use tidewater_books::AccountId;
@@ -21,6 +22,7 @@ impl Parts {
         Ok(pb::StatusReply {
             finality: tip.finality.proof().to_bytes(),
             inbound: inbound::lanes(&tip.inbound),
+            clock_us: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_micros() as u64),
         })
     }
 
