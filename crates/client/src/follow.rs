@@ -1,6 +1,7 @@
 //! Follows one ledger through f + 1 replicas at a time, and takes each height from the first to send it.
 //! One of them is honest, so no liar can slow the stream. Duplicates cost no cryptography.
 //! A replica that fails, lies or lags gives its place to the one that has rested longest.
+//! If all that are followed are far, one gives its place to a replica that is near.
 
 use std::{
     sync::Arc,
@@ -27,6 +28,8 @@ use crate::{
 
 /// How far a replica may trail the fastest.
 const LAG: Duration = Duration::from_secs(1);
+/// How often the places are held against the distances.
+const REVIEW: Duration = Duration::from_secs(3);
 
 pub type Opening<T> = BoxFuture<'static, Result<Response<Streaming<T>>, Status>>;
 
@@ -67,6 +70,7 @@ struct Follower<F: Feed> {
     /// By replica, when it may next be called.
     callable: Vec<Instant>,
     newest: Option<Height>,
+    review_at: Instant,
 }
 
 pub fn follow<F: Feed>(replicas: Arc<Replicas>, feed: F) -> BoxStream<'static, F::Item> {
@@ -76,6 +80,7 @@ pub fn follow<F: Feed>(replicas: Arc<Replicas>, feed: F) -> BoxStream<'static, F
         callable: vec![Instant::now(); count],
         places: Vec::new(),
         newest: None,
+        review_at: Instant::now(),
         replicas,
         feed,
     };
@@ -94,6 +99,7 @@ impl<F: Feed> Follower<F> {
                 Poll::Ready(Ok(item)) => {
                     // The others are heard first next time, so that their duplicates do not pile up.
                     self.places[index..].rotate_left(1);
+                    self.move_nearer();
                     return Poll::Ready(Some(item));
                 }
                 Poll::Ready(Err(miss)) => {
@@ -108,6 +114,19 @@ impl<F: Feed> Follower<F> {
             }
         }
         Poll::Pending
+    }
+
+    fn move_nearer(&mut self) {
+        let now = Instant::now();
+        if now < self.review_at {
+            return;
+        }
+        self.review_at = now + REVIEW;
+        let seated = self.places.iter().map(|place| place.replica);
+        if let Some(near) = self.replicas.distances.round_trips().nearer(seated, &self.bench) {
+            self.bench[..=near].rotate_right(1);
+            self.bench.push(self.places.remove(0).replica);
+        }
     }
 
     fn seat_next(&mut self) {

@@ -28,6 +28,7 @@
 mod blocks;
 mod checkpoints;
 mod client;
+mod distance;
 mod error;
 mod examination;
 mod follow;

@@ -18,7 +18,7 @@ use tidewater_wire::{
 };
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::miss::Miss;
+use crate::{distance::Distances, miss::Miss};
 
 pub const DEADLINE: Duration = Duration::from_secs(5);
 /// How long a replica that failed, lied or was overtaken goes to the back of the line.
@@ -45,6 +45,7 @@ pub struct Replicas {
     pub ledger: LedgerId,
     pub genesis: Arc<Genesis>,
     pub salt: usize,
+    pub distances: Distances,
     small: Vec<Stub>,
     bulk: Vec<Stub>,
     turn: AtomicUsize,
@@ -65,6 +66,7 @@ impl Replicas {
                 ledger,
                 genesis: network.genesis().clone(),
                 salt: (salt % contacts.len() as u64) as usize,
+                distances: Distances::new(stubs().collect()),
                 small: stubs().collect(),
                 bulk: stubs().collect(),
                 turn: AtomicUsize::new(0),

@@ -16,6 +16,7 @@ use tidewater_proof::{Decode, Digest, faults};
 use tidewater_wire::pb::Declined;
 
 use super::link::Link;
+use crate::distance::RoundTrips;
 
 const LEAST_PATIENCE: Duration = Duration::from_millis(200);
 const GREATEST_PATIENCE: Duration = Duration::from_secs(3);
@@ -74,6 +75,8 @@ pub struct Dispatch {
     links: Vec<Link>,
     /// How long a transaction usually takes to be final.
     usual: Duration,
+    /// How far the ledger reaches. Its slow blocks take up to two such round trips more than its quick ones.
+    reach: Duration,
     pub resent: u64,
 }
 
@@ -81,7 +84,7 @@ impl Dispatch {
     pub fn new(replicas: usize) -> Self {
         let links = (0..replicas).map(|_| Link::default()).collect();
         let (parcels, unsent) = Default::default();
-        Self { parcels, unsent, links, usual: LEAST_PATIENCE / 2, resent: 0 }
+        Self { parcels, unsent, links, usual: LEAST_PATIENCE / 2, reach: Duration::ZERO, resent: 0 }
     }
 
     pub fn submit(&mut self, parcel: Parcel) {
@@ -133,6 +136,11 @@ impl Dispatch {
         if !is_up {
             self.recall_all(replica);
         }
+    }
+
+    pub fn on_round_trips(&mut self, round_trips: &RoundTrips) {
+        self.reach = round_trips.reach();
+        self.links.iter_mut().enumerate().for_each(|(r, link)| link.is_far = round_trips.is_far(r));
     }
 
     /// A block holds this transaction. Returns it, if it is ours.
@@ -193,8 +201,8 @@ impl Dispatch {
 
     /// Takes back what is late. Returns the late ones whose nonce is said to be used, to be looked up.
     pub fn on_tick(&mut self, now: Instant) -> Vec<Transaction> {
-        let patience =
-            (LEAST_PATIENCE / 2 + self.usual * 5 / 2).clamp(LEAST_PATIENCE, GREATEST_PATIENCE);
+        let patience = (LEAST_PATIENCE / 2 + self.usual * 5 / 2 + self.reach * 2)
+            .clamp(LEAST_PATIENCE, GREATEST_PATIENCE);
         let delivered = self.links.iter().map(|link| link.delivered).max().flatten();
         let mut doubtful = Vec::new();
         for replica in 0..self.links.len() {
@@ -255,14 +263,18 @@ impl Dispatch {
     }
 }
 
-/// The replicas that have room, starting from the account's own.
+/// The replicas that have room, the near ones first, starting from the account's own.
 fn candidates<'a>(
     links: &'a [Link],
     transaction: Option<&Transaction>,
     now: Instant,
 ) -> impl Iterator<Item = usize> + use<'a> {
     let home = transaction.map_or(0, |transaction| transaction.account().index() % links.len());
-    (home..links.len()).chain(0..home).filter(move |replica| links[*replica].has_room(now))
+    let among = move |is_far| {
+        let fits = move |r: &usize| links[*r].is_far == is_far && links[*r].has_room(now);
+        (home..links.len()).chain(0..home).filter(fits)
+    };
+    among(false).chain(among(true))
 }
 
 #[cfg(test)]

@@ -158,6 +158,7 @@ impl Driver {
     }
 
     fn on_tick(&mut self) {
+        self.dispatch.on_round_trips(&self.replicas.distances.round_trips());
         for transaction in self.dispatch.on_tick(Instant::now()) {
             let (replicas, id) = (self.replicas.clone(), transaction.id());
             self.seek(Sought::Transaction(id), async move {

@@ -17,6 +17,7 @@ const SHUN: Duration = Duration::from_secs(5);
 
 pub struct Link {
     pub is_up: bool,
+    pub is_far: bool,
     /// Each sending, oldest first. One whose transaction has since ended or moved is stale.
     pub sendings: VecDeque<(Instant, Digest)>,
     /// When the newest transaction that became final through it was sent.
@@ -32,6 +33,7 @@ impl Default for Link {
     fn default() -> Self {
         Self {
             is_up: false,
+            is_far: false,
             sendings: VecDeque::new(),
             delivered: None,
             probed: None,

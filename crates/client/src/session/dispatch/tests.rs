@@ -2,6 +2,7 @@ use tidewater_books::{AccountId, Action};
 use tidewater_proof::{LedgerId, NetworkId, SigningKey};
 
 use super::*;
+use crate::distance::tests::round_trips;
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -118,4 +119,28 @@ fn a_censor_that_holds_only_invalid_transactions_loses_them_all_after_one_probe(
         }
     }
     assert_eq!(turned_away, 100);
+}
+
+#[test]
+fn a_near_replica_gets_every_accounts_transactions_until_it_censors() {
+    let (mut dispatch, start) = four_replicas();
+    dispatch.on_round_trips(&round_trips([220, 220, 1, 80]));
+    let ids = Vec::from_iter((0..4).map(|account| submit(&mut dispatch, account, 0)));
+    assert_eq!(sent_to(&mut dispatch, start), [2; 4]);
+
+    dispatch.on_tick(start + SECOND);
+    assert_eq!(sent_to(&mut dispatch, start + SECOND), [0], "a probe");
+    dispatch.on_final(&ids[0], start + 2 * SECOND).unwrap();
+    dispatch.on_tick(start + 2 * SECOND);
+    assert_eq!(sent_to(&mut dispatch, start + 2 * SECOND), [1, 3, 3]);
+}
+
+#[test]
+fn a_ledger_that_spans_continents_is_given_time_for_its_slowest_leader() {
+    let (mut dispatch, start) = four_replicas();
+    dispatch.on_round_trips(&round_trips([220, 220, 1, 80]));
+    submit(&mut dispatch, 0, 0);
+    sent_to(&mut dispatch, start);
+    dispatch.on_tick(start + SECOND * 3 / 4);
+    assert!(sent_to(&mut dispatch, start + SECOND * 3 / 4).is_empty());
 }
