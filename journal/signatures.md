@@ -91,3 +91,4 @@ reconsider before a network's keys exist.
 These were only reasoned about. Half-aggregation would halve a list's bytes and keep its cost, but the signatures
 could no longer be taken out singly. Tables precomputed for each key might take a sixth off a list's verification.
 Checking a block's five aggregates in one multi-pairing should give BLS back about one core.
+Commit d12d59f has since given transactions a faster Ed25519 library, which lists could use too. No figure here includes it.
