@@ -22,6 +22,8 @@ pub enum Failure {
     Listen(SocketAddr, io::Error),
     #[error("cannot use {}: {}", .0.display(), .1)]
     File(PathBuf, io::Error),
+    #[error("cannot write the engine's journal: {0}")]
+    Journal(io::Error),
     #[error("cannot start threads: {0}")]
     Threads(io::Error),
     #[error(transparent)]

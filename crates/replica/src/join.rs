@@ -17,7 +17,7 @@ use std::time::Duration;
 use tidewater_proof::Height;
 
 use crate::Runtime;
-use crate::engine::{self, Application, Channel, Decision, Seats, Start, View};
+use crate::engine::{self, Application, Cast, Channel, Decision, Seats, Start, View};
 use crate::frame::Status;
 use crate::node::Node;
 
@@ -41,6 +41,8 @@ pub struct Findings {
     pub journalled: Option<View>,
     /// The newest view in which a peer saw us vote.
     pub seen_voting: Option<View>,
+    /// The view that our journal had reached, by the votes that the peers saw.
+    pub seen_journalled: Option<View>,
     /// Enough peers answer to make a quorum with us, and we have executed all that they vouch for.
     pub is_level: bool,
     /// All peers answer, and none of them has a block yet.
@@ -66,7 +68,7 @@ impl Findings {
         }
         let past = self.decided.max(self.executed);
         let has_lost_votes =
-            self.seen_voting > self.journalled || (self.journalled.is_none() && past > 0);
+            self.seen_journalled > self.journalled || (self.journalled.is_none() && past > 0);
         let is_current = self.journalled.unwrap_or(0) >= past;
         let patience = if is_current { PATIENCE } else { PATIENCE_BEHIND };
         match (self.is_level, has_lost_votes) {
@@ -89,10 +91,7 @@ pub async fn run(
     application: Application,
 ) {
     let mut certificates = node.inlets.listen(Channel::Certificates);
-    let mut findings = Findings {
-        journalled: engine::journalled_view(&context, &node.journal).await,
-        ..Findings::default()
-    };
+    let mut findings = Findings { journalled: node.journal.view(), ..Findings::default() };
     let mut progress = (context.current(), 0);
     let mut shown = Vec::new();
     let in_doubt_through = loop {
@@ -102,7 +101,8 @@ pub async fn run(
         for (peer, status) in statuses.iter().filter(|status| !shown.contains(*status)) {
             proofs.push((*peer, status.decision.clone()));
             let vote = seats.own_vote(&mut context, status.your_vote.clone());
-            findings.seen_voting = findings.seen_voting.max(vote);
+            findings.seen_voting = findings.seen_voting.max(vote.map(Cast::view));
+            findings.seen_journalled = findings.seen_journalled.max(vote.map(Cast::journalled));
         }
         for (_, proof) in proofs {
             if let Some(decision) = seats.read_decision(&mut context, proof) {
@@ -135,7 +135,8 @@ pub async fn run(
     };
     tracing::info!(view = findings.decided, height = %node.sealed_height(), "caught up; voting");
     node.on_joined(findings.decided);
-    let application = application.silent_through(in_doubt_through);
+    let unrecorded = node.journal.may_have_voted_through().unwrap_or(0);
+    let application = application.silent_through(in_doubt_through.max(unrecorded));
     let engine = context.child("engine");
     let _ = engine::start(engine, &seats, &node, application, start).await;
 }

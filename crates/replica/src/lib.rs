@@ -37,21 +37,21 @@ mod workers;
 
 use std::time::UNIX_EPOCH;
 
-use commonware_runtime::{Clock, Metrics, Spawner, Storage};
+use commonware_runtime::{Clock, Metrics, Spawner};
 use rand_core::CryptoRng;
 
 pub use api::{Api, service};
 pub use door::{Declined, Relayed, Standing};
-pub use engine::{Channel, Seats};
+pub use engine::{Channel, Journal, Seats};
 pub use failure::Failure;
 pub use peers::Links;
 pub use process::{Config, Front, run, run_with};
 pub use replica::{Replica, Sealed, Setup, Timings};
 
-/// Tasks, time, randomness and the engine's storage: the operating system's, or a simulation's.
-pub trait Runtime: Clock + CryptoRng + Metrics + Spawner + Storage {}
+/// Tasks, time and randomness: the operating system's, or a simulation's.
+pub trait Runtime: Clock + CryptoRng + Metrics + Spawner {}
 
-impl<R: Clock + CryptoRng + Metrics + Spawner + Storage> Runtime for R {}
+impl<R: Clock + CryptoRng + Metrics + Spawner> Runtime for R {}
 
 fn unix_us(clock: &impl Clock) -> u64 {
     let since = clock.current().duration_since(UNIX_EPOCH).unwrap_or_default();

@@ -12,7 +12,7 @@ use tidewater_store::{Held, Store};
 use tokio::sync::{Notify, broadcast, mpsc, watch};
 
 use crate::certificates::Certificates;
-use crate::engine::{Decision, Inlets, View};
+use crate::engine::{Decision, Inlets, Journal, View};
 use crate::order::Link;
 use crate::peers::Peers;
 use crate::pool::{Origin, Pool};
@@ -26,7 +26,7 @@ pub struct Node {
     pub first_parent: Digest,
     pub key: SigningKey,
     pub store: Store,
-    pub journal: String,
+    pub journal: Journal,
     pub books: RwLock<Books>,
     pub pool: Mutex<Pool>,
     pub certificates: Certificates,

@@ -16,10 +16,10 @@ use tidewater_store::{Disk, Folder, Options, Store};
 use tidewater_wire::tonic::service::Routes;
 use tidewater_wire::{Class, Dialer, Limits, Mesh, Metrics, Network, Proxy, keyfile};
 
-use crate::host::{Host, Journal};
-use crate::{Failure, Links, Replica, Setup, Timings};
+use crate::host::Host;
+use crate::{Failure, Journal, Links, Replica, Setup, Timings};
 
-/// For sockets and the engine. Signatures, hashes and the disk have threads of their own.
+/// For sockets. The engine, signatures, hashes and the disk have threads of their own.
 const THREADS: usize = 2;
 
 /// A replica's TOML file.
@@ -155,21 +155,12 @@ impl<'a> Process<'a> {
         options.retention_ms = config.retention_s.saturating_mul(1000);
         let store = Store::open(disk.clone(), options)?;
         let votes = config.data.join("engine");
-        let journal =
-            Journal::open(&Folder::open(&votes)?).map_err(|e| Failure::File(votes.clone(), e))?;
+        let journal = Journal::open(&Folder::open(&votes)?).map_err(|e| Failure::File(votes, e))?;
         let dialer = Dialer::new(key).through(config.proxy.clone());
         let (mesh, inbox, peer_service) = Mesh::start(&dialer, contacts, me);
         let (charter, links, timings) = (charter.clone(), front.links(mesh), timings(config)?);
-        let setup = Setup {
-            charter,
-            key: key.clone(),
-            store,
-            journal: "votes".into(),
-            links,
-            inbox,
-            timings,
-        };
-        let (replica, failure) = Replica::start(Host::new(journal.clone()), setup)?;
+        let setup = Setup { charter, key: key.clone(), store, journal, links, inbox, timings };
+        let (replica, failure) = Replica::start(Host::new(), setup)?;
 
         if let Some(listener) = watched {
             let metrics = Metrics::new();
@@ -181,10 +172,7 @@ impl<'a> Process<'a> {
             let (routes, known) = (routes.add_service(peer_service), move |k: &_| network.knows(k));
             tidewater_wire::serve(listener, &key, routes, Limits::default(), known).await;
         });
-        Err(tokio::select! {
-            failure = failure => failure,
-            cause = journal.failure() => Failure::File(votes, cause),
-        })
+        Err(failure.await)
     }
 }
 

@@ -14,7 +14,7 @@ use tokio::sync::{Notify, broadcast, mpsc, oneshot, watch};
 use crate::candidate::Candidate;
 use crate::certificates::Certificates;
 use crate::door::{self, Turns};
-use crate::engine::{Application, Inlets, Seats};
+use crate::engine::{Application, Inlets, Journal, Seats};
 use crate::execute::{Executor, open_books};
 use crate::follow::{self, Follower};
 use crate::metrics::Reasons;
@@ -38,8 +38,8 @@ pub struct Setup {
     pub key: SigningKey,
     /// Its disk, but for the engine's journal.
     pub store: Store,
-    /// Which partition of the runtime's storage is the engine's journal.
-    pub journal: String,
+    /// The engine's journal.
+    pub journal: Journal,
     /// The way to its peers.
     pub links: Arc<dyn Links>,
     /// The frames from them.
@@ -205,9 +205,18 @@ async fn live(
 
     let kept = node.store.unsettled_blocks()?.into_iter().map(|block| Candidate::new(&node, block));
     let kept = kept.collect::<Result<_, _>>()?;
-    let ((order, its_node), jobs) = (task("order"), to_executor.clone());
-    let orderer =
-        order.spawn(|context| Orderer::new(context, its_node, jobs, kept).run(requests, arrivals));
+    let (order, its_node) = task("order");
+    let (jobs, application) =
+        (to_executor.clone(), Application::new(from_engine, node.decisions.clone()));
+    // The orderer and the engine do little but answer each other, so they share a thread.
+    let ordering = order.dedicated().spawn(|context| async move {
+        let engine = join::run(context.child("join"), its_node.clone(), seats, application);
+        tokio::select! {
+            biased;
+            () = Orderer::new(context, its_node, jobs, kept).run(requests, arrivals) => {}
+            () = engine => {}
+        }
+    });
     for peer in node.peers.others() {
         let (poll, node) = task("poll");
         poll.spawn(move |context| follow::poll(context, node, peer));
@@ -218,17 +227,14 @@ async fn live(
     });
     let (tend, its_node) = task("tend");
     let tender = tend.dedicated().spawn(|context| follow::tend(context, its_node));
-    let application = Application::new(from_engine, node.decisions.clone());
-    let (join, its_node) = task("join");
-    let engine = join.spawn(|context| join::run(context, its_node, seats, application));
 
     Err(tokio::select! {
         biased;
         ended = executor => why(ended),
         ended = sealer => why(ended),
         ended = tender => why(ended),
-        _ = orderer => Failure::Stopped,
-        _ = engine => Failure::Stopped,
+        cause = node.journal.failure() => Failure::Journal(cause),
+        _ = ordering => Failure::Stopped,
     })
 }
 

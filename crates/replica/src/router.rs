@@ -14,7 +14,7 @@ use tidewater_store::transfer;
 use tokio::sync::{Semaphore, mpsc};
 
 use crate::candidate::Candidate;
-use crate::engine::{Channel, Decision, Seats, View};
+use crate::engine::{Cast, Channel, Decision, View};
 use crate::frame::{Answer, Frame, Outline, Question, Status};
 use crate::node::Node;
 use crate::order::Arrival;
@@ -34,7 +34,7 @@ pub struct Router {
     sealer: mpsc::Sender<seal::Input>,
     chores: BTreeMap<u16, Arc<Semaphore>>,
     /// Each peer's newest vote, which it will ask for if it restarts.
-    votes: BTreeMap<u16, (View, Bytes)>,
+    votes: BTreeMap<u16, ((View, View), Bytes)>,
 }
 
 impl Router {
@@ -121,10 +121,11 @@ impl Router {
     }
 
     fn remember_vote(&mut self, peer: u16, vote: &Bytes) {
-        if let Some(view) = Seats::claimed_view(vote.clone())
-            && self.votes.get(&peer).is_none_or(|(newest, _)| *newest < view)
+        if let Some(cast) = Cast::claimed_by(vote.clone())
+            && let rank = (cast.view(), cast.journalled())
+            && self.votes.get(&peer).is_none_or(|(newest, _)| *newest < rank)
         {
-            self.votes.insert(peer, (view, vote.clone()));
+            self.votes.insert(peer, (rank, vote.clone()));
         }
     }
 

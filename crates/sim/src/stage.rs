@@ -75,12 +75,11 @@ impl Stage {
     }
 
     /// Adds a machine with a copy of the disk of `original`, which has been down for a while.
-    pub async fn add_twin(&mut self, twin: Name, original: Name) -> Result<()> {
+    pub fn add_twin(&mut self, twin: Name, original: Name) {
         self.add(twin);
         let id = self.next_drive();
-        let drive = self.machines[&original].drive.copy(&self.context, id).await?;
+        let drive = self.machines[&original].drive.copy(id);
         self.machine(twin).drive = drive;
-        Ok(())
     }
 
     pub fn is_up(&self, name: Name) -> bool {
@@ -125,7 +124,7 @@ impl Stage {
         while self.world.now() < end {
             self.world.sleep(LOOK).await;
             for name in self.names() {
-                self.tend(name).await?;
+                self.tend(name)?;
             }
             self.world.verdict()?;
         }
@@ -149,10 +148,10 @@ impl Stage {
         Ok(())
     }
 
-    async fn tend(&mut self, name: Name) -> Result<()> {
+    fn tend(&mut self, name: Name) -> Result<()> {
         let world = self.world.clone();
         match &mut self.machine(name).power {
-            Power::OffUntil(end) if *end <= world.now() => self.start(name).await?,
+            Power::OffUntil(end) if *end <= world.now() => self.start(name),
             Power::OffUntil(_) => {}
             Power::On { life, may_fail } => match life.now_or_never() {
                 None => {}
@@ -167,7 +166,7 @@ impl Stage {
         Ok(())
     }
 
-    async fn start(&mut self, name: Name) -> Result<()> {
+    fn start(&mut self, name: Name) {
         let (world, drive) = (self.world.clone(), self.machines[&name].drive.clone());
         // Mostly the power had failed, and sometimes only the process had died.
         if world.dice.percent(80) {
@@ -179,12 +178,11 @@ impl Stage {
             world.note("restarts", name);
             if self.machines[&name].backup.is_none() {
                 let id = self.next_drive();
-                self.machine(name).backup = Some(drive.copy(&self.context, id).await?);
+                self.machine(name).backup = Some(drive.copy(id));
             }
         }
         let life = self.context.child("node").spawn(move |it| nodes::live(it, world, name, drive));
         self.machine(name).power = Power::On { life, may_fail: false };
-        Ok(())
     }
 
     fn machine(&mut self, name: Name) -> &mut Machine {

@@ -17,8 +17,9 @@ use commonware_utils::channel::ring;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
-use super::Seats;
+use super::{Cast, Journal, Seats};
 use crate::frame::Frame;
+use crate::node::Node;
 use crate::peers::Peers;
 
 const BACKLOG: NonZeroUsize = NZUsize!(1024);
@@ -59,14 +60,10 @@ impl Inlets {
     }
 }
 
-pub(super) fn open(
-    channel: Channel,
-    seats: &Seats,
-    peers: &Peers,
-    inlets: &Inlets,
-) -> (Sender, Receiver) {
-    let sender = Sender { channel, seats: seats.clone(), peers: peers.clone() };
-    (sender, Receiver { seats: seats.clone(), messages: inlets.listen(channel) })
+pub(super) fn open(channel: Channel, seats: &Seats, node: &Node) -> (Sender, Receiver) {
+    let (peers, journal) = (node.peers.clone(), node.journal.clone());
+    let sender = Sender { channel, seats: seats.clone(), peers, journal };
+    (sender, Receiver { seats: seats.clone(), messages: node.inlets.listen(channel) })
 }
 
 #[derive(Clone)]
@@ -74,6 +71,7 @@ pub(super) struct Sender {
     channel: Channel,
     seats: Seats,
     peers: Peers,
+    journal: Journal,
 }
 
 pub(super) struct Addressed<'a> {
@@ -102,9 +100,14 @@ impl CheckedSender for Addressed<'_> {
         self.to.iter().filter_map(|&replica| self.sender.seats.key(replica).cloned()).collect()
     }
 
+    /// Blocks the engine while a vote is synced, or it could act on a certificate that holds the vote.
     fn send(self, message: impl Into<IoBufs> + Send, _priority: bool) -> Unreliable<Feedback> {
-        let frame = Frame::Engine(self.sender.channel, message.into().coalesce().into());
-        self.sender.peers.send(self.to, &frame);
+        let Sender { channel, peers, journal, .. } = self.sender;
+        let message = Bytes::from(message.into().coalesce());
+        let vote = (*channel == Channel::Votes).then(|| Cast::claimed_by(message.clone()));
+        if journal.lets_out(vote.flatten()) {
+            peers.send(self.to, &Frame::Engine(*channel, message));
+        }
         Unreliable::new(Feedback::Ok)
     }
 }

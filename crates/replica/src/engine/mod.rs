@@ -6,6 +6,7 @@
 
 mod application;
 mod channels;
+mod journal;
 mod seats;
 
 use std::time::Duration;
@@ -15,14 +16,16 @@ use commonware_consensus::simplex::{self, Floor, ForwardPolicy, SkipBudget, Skip
 use commonware_consensus::types::{Epoch, ViewDelta};
 use commonware_cryptography::sha256::{self, Sha256};
 use commonware_parallel::Sequential;
+use commonware_runtime::Handle;
 use commonware_runtime::buffer::paged::{CacheRef, page_size};
-use commonware_runtime::{Handle, Storage};
 use commonware_utils::{NZDuration, NZUsize};
 use tidewater_proof::Digest;
 
 pub use application::{Application, Request};
 pub use channels::{Channel, Inlets};
-pub use seats::{Decision, Seats};
+pub use journal::Journal;
+use journal::Journalled;
+pub use seats::{Cast, Decision, Seats};
 
 use crate::Runtime;
 use crate::node::Node;
@@ -41,7 +44,7 @@ pub enum Start {
     After(Decision),
 }
 
-/// Starts voting, until the handle is aborted or the calling task ends.
+/// Starts voting, until the handle is aborted or the calling task ends. Its thread waits for syncs.
 pub fn start(
     context: impl Runtime,
     seats: &Seats,
@@ -58,7 +61,7 @@ pub fn start(
         reporter: application,
         track_historical_votes: false,
         strategy: Sequential,
-        partition: node.journal.clone(),
+        partition: "votes".into(),
         mailbox_size: NZUsize!(1024),
         epoch: Epoch::zero(),
         floor: match start {
@@ -80,13 +83,10 @@ pub fn start(
         fetch_retry_delay: Duration::from_millis(20),
         forward: ForwardPolicy::Disabled,
     };
-    let [votes, certificates, repairs] =
-        Channel::ALL.map(|channel| channels::open(channel, seats, &node.peers, &node.inlets));
-    simplex::Engine::new(context, config).start(votes, certificates, repairs)
-}
-
-/// The newest view of which the engine's journal holds anything.
-pub async fn journalled_view(storage: &impl Storage, journal: &str) -> Option<View> {
-    let sections = storage.scan(journal).await.unwrap_or_default();
-    sections.into_iter().filter_map(|name| name.try_into().ok().map(View::from_be_bytes)).max()
+    let [votes, certificates, repairs] = Channel::ALL.map(|it| channels::open(it, seats, node));
+    simplex::Engine::new(Journalled(context, node.journal.clone()), config).start(
+        votes,
+        certificates,
+        repairs,
+    )
 }

@@ -42,6 +42,42 @@ impl Decision {
     }
 }
 
+/// What a vote is, and its view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cast {
+    /// It approves the leader's block.
+    ForBlock(View),
+    /// It ends the view, with that block or with none.
+    ToEnd(View),
+}
+
+impl Cast {
+    /// What a message of [`Votes`](crate::Channel::Votes) claims to be.
+    pub fn claimed_by(message: Bytes) -> Option<Self> {
+        Vote::decode(message).ok().as_ref().map(Self::of)
+    }
+
+    fn of(vote: &Vote<Scheme, sha256::Digest>) -> Self {
+        match vote {
+            Vote::Notarize(_) => Self::ForBlock(vote.view().get()),
+            Vote::Finalize(_) | Vote::Nullify(_) => Self::ToEnd(vote.view().get()),
+        }
+    }
+
+    pub fn view(self) -> View {
+        let (Self::ForBlock(view) | Self::ToEnd(view)) = self;
+        view
+    }
+
+    /// The view that the voter's journal had reached, at least, when this vote left.
+    pub fn journalled(self) -> View {
+        match self {
+            Self::ForBlock(view) => view.saturating_sub(1),
+            Self::ToEnd(view) => view,
+        }
+    }
+}
+
 /// Every replica's key, and our own secret one.
 #[derive(Clone)]
 pub struct Seats {
@@ -86,13 +122,8 @@ impl Seats {
         }
     }
 
-    /// The view that a message of [`Votes`](crate::Channel::Votes) claims.
-    pub fn claimed_view(message: Bytes) -> Option<View> {
-        Vote::<Scheme, sha256::Digest>::decode(message).ok().map(|vote| vote.view().get())
-    }
-
-    /// The view of a vote, if our own key signed it.
-    pub fn own_vote(&self, rng: &mut impl CryptoRng, message: Bytes) -> Option<View> {
+    /// A vote, if our own key signed it.
+    pub fn own_vote(&self, rng: &mut impl CryptoRng, message: Bytes) -> Option<Cast> {
         let vote = Vote::<Scheme, sha256::Digest>::decode(message).ok()?;
         let scheme = &self.scheme;
         let (signer, is_signed) = match &vote {
@@ -102,6 +133,6 @@ impl Seats {
                 (vote.signer(), vote.verify::<_, sha256::Digest>(rng, scheme, &Sequential))
             }
         };
-        (is_signed && scheme.me().is_some_and(|me| me.index() == signer)).then(|| vote.view().get())
+        (is_signed && scheme.me().is_some_and(|me| me.index() == signer)).then(|| Cast::of(&vote))
     }
 }

@@ -12,7 +12,7 @@ use tidewater_books::{AccountId, Action, Asset, Charter, Order, Payload, Transac
 use tidewater_proof::testing::{Testnet, replica_key};
 use tidewater_proof::{Decode, Encode, LedgerId, SigningKey};
 use tidewater_replica::frame::{Answer, Frame};
-use tidewater_replica::{Links, Replica, Setup};
+use tidewater_replica::{Journal, Links, Replica, Setup};
 use tidewater_store::{MemoryDisk, Options, Store};
 use tidewater_wire::Class;
 use tokio::sync::{mpsc, oneshot};
@@ -49,8 +49,7 @@ pub struct Rig {
     pub fast_ms: Arc<AtomicU64>,
     charter: Charter,
     inboxes: Inboxes,
-    /// Each replica's store, and how many journals it has lost.
-    disks: [(MemoryDisk, u32); 4],
+    disks: [MemoryDisk; 4],
     running: [Option<(Replica, Handle<()>)>; 4],
     nonce: u64,
 }
@@ -86,8 +85,8 @@ impl Rig {
         let setup = Setup {
             charter: self.charter.clone(),
             key: replica_key(HERE, me),
-            store: Store::open(Arc::new(self.disks[index].0.clone()), options).unwrap(),
-            journal: format!("votes-{me}-{}", self.disks[index].1),
+            store: Store::open(Arc::new(self.disks[index].clone()), options).unwrap(),
+            journal: Journal::with_laps_of(64 << 10, &self.disks[index]).unwrap(),
             links: Arc::new(Wires {
                 me,
                 inboxes: self.inboxes.clone(),
@@ -110,11 +109,11 @@ impl Rig {
         let (_, life) = self.running[index].take().unwrap();
         life.abort();
         self.sleep(10).await;
-        self.disks[index].0.crash(self.nonce);
+        self.disks[index].crash(self.nonce);
     }
 
     pub fn wipe(&mut self, index: usize) {
-        self.disks[index] = (MemoryDisk::new(), self.disks[index].1 + 1);
+        self.disks[index] = MemoryDisk::new();
     }
 
     pub fn replica(&self, index: usize) -> &Replica {

@@ -10,7 +10,7 @@ use commonware_runtime::{Spawner, Supervisor};
 use tidewater_proof::testing::replica_key;
 use tidewater_proof::{Decode, LedgerId};
 use tidewater_replica::frame::Frame;
-use tidewater_replica::{Channel, Links, Replica, Setup, Standing};
+use tidewater_replica::{Channel, Journal, Links, Replica, Setup, Standing};
 use tidewater_store::Store;
 use tidewater_wire::Class;
 use tokio::sync::mpsc;
@@ -44,7 +44,7 @@ pub async fn live(
         charter: world.rules.charter(ledger),
         key: replica_key(ledger, index),
         store,
-        journal: drive.journal(),
+        journal: Journal::with_laps_of(64 << 10, &drive.disk)?,
         links: Arc::new(wires),
         inbox,
         timings: Box::new(|_, _, _| {}),

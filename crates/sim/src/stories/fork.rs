@@ -139,7 +139,7 @@ async fn split(stage: &mut Stage) -> Result<()> {
     world.net.lock().sides = sides;
     world.referee.lock().forked = Some(SOURCE);
     for [original, twin] in twins {
-        stage.add_twin(twin, original).await?;
+        stage.add_twin(twin, original);
         stage.revive(original);
     }
     Ok(())

@@ -11,7 +11,6 @@ use tidewater_proof::{Encode, Reader};
 use tidewater_store::{Disk, File};
 
 const FILES: [&str; 2] = ["votes-0", "votes-1"];
-const FILE_BYTES: u64 = 2 << 20;
 /// Records begin on pages of their own, so that a torn write harms no earlier one.
 const PAGE: usize = 4096;
 
@@ -20,12 +19,13 @@ pub struct Log {
     /// Which lap this is, and a number that tells its records from those of an abandoned try at it.
     lap: (u64, u64),
     end: u64,
+    file_bytes: u64,
     salt: u64,
 }
 
 impl Log {
     /// The log and the records of its newest lap. It opens full, so the next record begins a lap.
-    pub fn open(disk: &dyn Disk) -> io::Result<(Self, Vec<Bytes>)> {
+    pub fn open(disk: &dyn Disk, file_bytes: u64) -> io::Result<(Self, Vec<Bytes>)> {
         let existing = disk.list()?;
         let open = |name: &str| {
             let is_there = existing.iter().any(|known| known == name);
@@ -33,7 +33,7 @@ impl Log {
             let mut bytes = vec![0; file.size()? as usize];
             file.read(0, &mut bytes)?;
             // Page by page, or the system would cache the file in large pieces and sync them whole.
-            for offset in (bytes.len() as u64..FILE_BYTES).step_by(PAGE) {
+            for offset in (bytes.len() as u64..file_bytes).step_by(PAGE) {
                 file.write(offset, &[0; PAGE])?;
             }
             file.sync()?;
@@ -42,12 +42,15 @@ impl Log {
         let ((even, even_lap), (odd, odd_lap)) = (open(FILES[0])?, open(FILES[1])?);
         disk.sync()?;
         let (lap, records) = even_lap.max(odd_lap).unwrap_or_default();
-        Ok((Self { files: [even, odd], lap, end: FILE_BYTES, salt: disk.salt() }, records))
+        Ok((
+            Self { files: [even, odd], lap, end: file_bytes, file_bytes, salt: disk.salt() },
+            records,
+        ))
     }
 
     /// Whether the next record begins a lap, and so must stand for all before it.
     pub fn is_full(&self) -> bool {
-        self.end >= FILE_BYTES
+        self.end >= self.file_bytes
     }
 
     /// Appends a record, durably.

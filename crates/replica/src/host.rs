@@ -1,33 +1,25 @@
-//! The [`crate::Runtime`] of a real process: tokio's tasks and timers, and a [`Journal`].
+//! The [`crate::Runtime`] of a real process: tokio's tasks and timers.
 //!
-//! It stands in for commonware's own, which syncs the whole file system when it starts and gives
-//! each view a file (journal/engine-journal.md). Its clock never jumps, whatever the machine's does.
+//! It stands in for commonware's own, which syncs the whole file system when it starts
+//! (journal/engine-journal.md). Its clock never jumps, whatever the machine's does.
 //! It supervises nothing: tasks end with the tokio runtime, since a replica stops only as a whole.
 
-mod journal;
-mod log;
-
 use std::convert::Infallible;
-use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use commonware_runtime::signal::{Signal, Signaler};
 use commonware_runtime::telemetry::metrics::{Metric, Registered};
-use commonware_runtime::{
-    BlobVersion, Clock, Error, Handle, Metrics, Name, Spawner, Storage, Supervisor,
-};
+use commonware_runtime::{Clock, Error, Handle, Metrics, Name, Spawner, Supervisor};
 use futures::future::select;
 use rand_core::{TryCryptoRng, TryRng};
+use tokio::runtime::Builder;
 use tokio::sync::{oneshot, watch};
-
-pub use journal::Journal;
 
 struct Machine {
     tokio: tokio::runtime::Handle,
     started: (SystemTime, Instant),
-    journal: Journal,
     /// Changes when the tokio runtime ends, which tasks on threads of their own would not notice.
     ended: watch::Receiver<()>,
     never: (Signaler, Signal),
@@ -37,22 +29,26 @@ struct Machine {
 enum Thread {
     Shared,
     Blocking,
+    /// A thread that the task shares only with those that it spawns.
+    Own,
 }
 
 pub struct Host {
     machine: Arc<Machine>,
+    /// Where its shared tasks run.
+    tasks: tokio::runtime::Handle,
     thread: Thread,
 }
 
 impl Host {
     /// Must be called inside a tokio runtime.
-    pub fn new(journal: Journal) -> Self {
+    pub fn new() -> Self {
         let (tokio, started) =
             (tokio::runtime::Handle::current(), (SystemTime::now(), Instant::now()));
         let (alive, ended) = watch::channel(());
         tokio.spawn(async move { alive.closed().await });
-        let machine = Machine { tokio, started, journal, ended, never: Signaler::new() };
-        Self { machine: Arc::new(machine), thread: Thread::Shared }
+        let machine = Machine { tokio: tokio.clone(), started, ended, never: Signaler::new() };
+        Self { machine: Arc::new(machine), tasks: tokio, thread: Thread::Shared }
     }
 }
 
@@ -62,7 +58,7 @@ impl Supervisor for Host {
     }
 
     fn child(&self, _label: &'static str) -> Self {
-        Self { machine: self.machine.clone(), thread: Thread::Shared }
+        Self { machine: self.machine.clone(), tasks: self.tasks.clone(), thread: Thread::Shared }
     }
 
     fn with_attribute(self, _key: &'static str, _value: impl std::fmt::Display) -> Self {
@@ -76,7 +72,7 @@ impl Spawner for Host {
     }
 
     fn dedicated(self) -> Self {
-        self.shared(true)
+        Self { thread: Thread::Own, ..self }
     }
 
     fn spawn<F, Fut, T>(self, task: F) -> Handle<T>
@@ -86,16 +82,19 @@ impl Spawner for Host {
         T: Send + 'static,
     {
         let (reply, result) = oneshot::channel();
-        let (tokio, task) = (&self.machine.tokio, task(self.child("task")));
-        let task = async move { drop(reply.send(Ok(task.await))) };
+        let run = |context| async move { drop(reply.send(Ok(task(context).await))) };
+        let (context, ended) = (self.child("task"), self.machine.ended.clone());
         match self.thread {
-            Thread::Shared => drop(tokio.spawn(task)),
-            Thread::Blocking => {
-                let mut ended = self.machine.ended.clone();
-                tokio.spawn_blocking(move || {
-                    futures::executor::block_on(select(pin!(ended.changed()), pin!(task)));
-                });
-            }
+            Thread::Shared => drop(self.tasks.spawn(run(context))),
+            Thread::Blocking => drop(self.machine.tokio.spawn_blocking(move || {
+                futures::executor::block_on(until_ended(ended, run(context)));
+            })),
+            Thread::Own => drop(self.machine.tokio.spawn_blocking(move || {
+                if let Ok(own) = Builder::new_current_thread().enable_time().build() {
+                    let context = Self { tasks: own.handle().clone(), ..context };
+                    own.block_on(until_ended(ended, run(context)));
+                }
+            })),
         }
         Handle::from_receiver(result)
     }
@@ -107,6 +106,10 @@ impl Spawner for Host {
     fn stopped(&self) -> Signal {
         self.machine.never.1.clone()
     }
+}
+
+async fn until_ended(mut ended: watch::Receiver<()>, task: impl Future<Output = ()>) {
+    select(pin!(ended.changed()), pin!(task)).await;
 }
 
 impl Metrics for Host {
@@ -166,26 +169,3 @@ impl TryRng for Host {
 }
 
 impl TryCryptoRng for Host {}
-
-impl Storage for Host {
-    type Blob = journal::Blob;
-
-    async fn open_versioned(
-        &self,
-        partition: &str,
-        name: &[u8],
-        versions: RangeInclusive<BlobVersion>,
-    ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
-        let (blob, size) = self.machine.journal.blob(partition, name);
-        Ok((blob, size, *versions.end()))
-    }
-
-    async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
-        self.machine.journal.remove(partition, name);
-        Ok(())
-    }
-
-    async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
-        Ok(self.machine.journal.names(partition))
-    }
-}

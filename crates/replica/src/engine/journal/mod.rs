@@ -1,8 +1,16 @@
 //! The engine's storage: a few small blobs in memory, whose changes go to a [`Log`].
 //!
-//! Promises that what was written before a sync is there after a crash. Making or removing a blob
-//! costs no sync of its own, and lasts from the next one: the engine only removes what is past.
-//! Assumes small blobs, as each is logged whole.
+//! The engine asks for a sync at each of its four steps in a view, and gets one: before the vote
+//! that ends the view leaves. What that keeps across a crash is enough (journal/one-sync-a-view.md):
+//!
+//! - Every vote to finalize or to skip a view, and all that the engine wrote before it.
+//! - Of any vote for a block, at least the view before. So a replica that starts again approves no
+//!   block [up to the view after](Journal::may_have_voted_through) the newest that it finds.
+//!
+//! Certificates may be lost, as peers repeat them. Assumes small blobs, as each is logged whole.
+
+mod context;
+mod log;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -15,9 +23,17 @@ use tidewater_proof::{Decode, Encode};
 use tidewater_store::Disk;
 use tokio::sync::watch;
 
-use super::log::Log;
+pub use context::Journalled;
+use log::Log;
 
-/// A blob's partition and name.
+use super::{Cast, View};
+
+/// How long a lap of the log is, unless a test wants it shorter.
+const LAP_BYTES: u64 = 2 << 20;
+/// How many changed blobs may wait for a vote.
+const MAX_CHANGED: usize = 64;
+
+/// A blob's partition and name. The engine names each after its view.
 type Key = (Bytes, Bytes);
 /// Blobs and their new contents, or `None` for those that are gone.
 type Changes = Vec<(Key, Option<Bytes>)>;
@@ -26,8 +42,11 @@ type Changes = Vec<(Key, Option<Bytes>)>;
 struct Blobs {
     contents: BTreeMap<Key, Vec<u8>>,
     changed: BTreeSet<Key>,
+    /// The newest view of which the disk holds anything.
+    durable: Option<View>,
 }
 
+/// What a replica remembers of its own votes.
 #[derive(Clone)]
 pub struct Journal {
     blobs: Arc<Mutex<Blobs>>,
@@ -37,9 +56,14 @@ pub struct Journal {
 
 impl Journal {
     /// Reads what the disk holds. A damaged journal reads as an older one, which a starting replica
-    /// must reckon with in any case (see [`crate::join`]).
+    /// must reckon with in any case.
     pub fn open(disk: &dyn Disk) -> io::Result<Self> {
-        let (log, records) = Log::open(disk)?;
+        Self::with_laps_of(LAP_BYTES, disk)
+    }
+
+    /// The same, in files of so many bytes, a whole number of pages.
+    pub fn with_laps_of(bytes: u64, disk: &dyn Disk) -> io::Result<Self> {
+        let (log, records) = Log::open(disk, bytes)?;
         let mut blobs = Blobs::default();
         let changes = records.into_iter().map_while(|record| Changes::from_bytes(record).ok());
         for (key, content) in changes.flatten() {
@@ -55,26 +79,50 @@ impl Journal {
         Ok(journal)
     }
 
+    /// The newest view of which the disk holds anything.
+    pub(crate) fn view(&self) -> Option<View> {
+        self.blobs.lock().durable
+    }
+
+    /// Up to this view a vote for a block may have left without being written down.
+    pub(crate) fn may_have_voted_through(&self) -> Option<View> {
+        self.view().map(|view| view.saturating_add(1))
+    }
+
+    /// Whether a message of the engine's may leave. If it is a vote, this may block for a sync.
+    pub(crate) fn lets_out(&self, vote: Option<Cast>) -> bool {
+        match vote {
+            Some(Cast::ForBlock(view)) if Some(view) <= self.may_have_voted_through() => {}
+            Some(_) => drop(self.sync()),
+            None => {}
+        }
+        self.is_sound()
+    }
+
+    fn is_sound(&self) -> bool {
+        self.failure.borrow().is_none()
+    }
+
     /// Waits for a sync to fail. The engine would panic at that, so it is left waiting instead.
-    pub async fn failure(&self) -> io::Error {
+    pub(crate) async fn failure(&self) -> io::Error {
         let mut failure = self.failure.subscribe();
         let cause = failure.wait_for(Option::is_some).await.ok().and_then(|cause| cause.clone());
         cause.map_or_else(|| io::ErrorKind::Other.into(), io::Error::other)
     }
 
-    pub fn blob(&self, partition: &str, name: &[u8]) -> (Blob, u64) {
+    fn blob(&self, partition: &str, name: &[u8]) -> (Blob, u64) {
         let key = (Bytes::copy_from_slice(partition.as_bytes()), Bytes::copy_from_slice(name));
         let size = self.blobs.lock().contents.entry(key.clone()).or_default().len();
         (Blob { journal: self.clone(), key }, size as u64)
     }
 
-    pub fn names(&self, partition: &str) -> Vec<Vec<u8>> {
+    fn names(&self, partition: &str) -> Vec<Vec<u8>> {
         let blobs = self.blobs.lock();
         blobs.contents.keys().filter(|key| key.0 == partition).map(|key| key.1.to_vec()).collect()
     }
 
-    pub fn remove(&self, partition: &str, name: Option<&[u8]>) {
-        let Blobs { contents, changed } = &mut *self.blobs.lock();
+    fn remove(&self, partition: &str, name: Option<&[u8]>) {
+        let Blobs { contents, changed, .. } = &mut *self.blobs.lock();
         let is_named = |key: &Key| key.0 == partition && name.is_none_or(|name| key.1 == name);
         changed.extend(contents.extract_if(.., |key, _| is_named(key)).map(|(key, _)| key));
     }
@@ -85,19 +133,27 @@ impl Journal {
         if let Some(cause) = self.failure.borrow().clone() {
             return Err(io::Error::other(cause));
         }
-        let record = {
-            let Blobs { contents, changed } = &mut *self.blobs.lock();
+        let (record, newest) = {
+            let Blobs { contents, changed, .. } = &mut *self.blobs.lock();
             let mut keys = std::mem::take(changed);
             if log.is_full() {
                 keys = contents.keys().cloned().collect();
+            } else if keys.is_empty() {
+                return Ok(());
             }
             let content = |key: &Key| contents.get(key).map(|bytes| Bytes::copy_from_slice(bytes));
-            keys.iter().map(|key| (key.clone(), content(key))).collect::<Changes>().to_bytes()
+            let changes: Changes = keys.iter().map(|key| (key.clone(), content(key))).collect();
+            let written = changes.iter().filter(|(_, content)| content.is_some());
+            let views = written.filter_map(|((_, name), _)| View::from_bytes(name.clone()).ok());
+            (changes.to_bytes(), views.max())
         };
         log.append(&record).map_err(Arc::new).map_err(|cause| {
             self.failure.send_replace(Some(cause.clone()));
             io::Error::other(cause)
-        })
+        })?;
+        let durable = &mut self.blobs.lock().durable;
+        *durable = newest.max(*durable);
+        Ok(())
     }
 }
 
@@ -108,7 +164,7 @@ pub struct Blob {
 
 impl Blob {
     fn change(&self, change: impl FnOnce(&mut Vec<u8>)) -> Result<(), Error> {
-        let Blobs { contents, changed } = &mut *self.journal.blobs.lock();
+        let Blobs { contents, changed, .. } = &mut *self.journal.blobs.lock();
         change(contents.get_mut(&self.key).ok_or(Error::WriteFailed)?);
         changed.insert(self.key.clone());
         Ok(())
@@ -151,19 +207,17 @@ impl commonware_runtime::Blob for Blob {
         self.change(|content| content.resize(len as usize, 0))
     }
 
+    /// After a failed sync this never returns, so the engine reports nothing that rests on its vote.
     async fn sync(&self) -> Result<(), Error> {
-        self.start_sync().await.await
+        if self.journal.blobs.lock().changed.len() > MAX_CHANGED {
+            drop(self.journal.sync());
+        }
+        if self.journal.is_sound() { Ok(()) } else { std::future::pending().await }
     }
 
     async fn start_sync(&self) -> Handle<()> {
-        let journal = self.journal.clone();
-        let synced = tokio::task::spawn_blocking(move || journal.sync());
-        Handle::from_future(async {
-            match synced.await {
-                Ok(Ok(())) => Ok(()),
-                _ => std::future::pending().await,
-            }
-        })
+        let synced = self.sync().await;
+        Handle::from_future(async { synced })
     }
 }
 
@@ -191,6 +245,34 @@ mod tests {
             synced = contents(journal);
         }
         [synced, contents(journal)]
+    }
+
+    #[test]
+    fn no_vote_leaves_unless_a_restart_would_know_of_it_or_keep_silent_in_its_view() {
+        let disk = MemoryDisk::new();
+        let after_a_crash = |journal: &Journal, view: View, cast: fn(View) -> Cast| {
+            let (blob, _) = journal.blob("votes", &view.to_be_bytes());
+            blob.change(|content| content.push(1)).unwrap();
+            assert!(journal.lets_out(Some(cast(view))));
+            Journal::open(&disk.copy()).unwrap().view()
+        };
+        let journal = Journal::open(&disk).unwrap();
+        assert_eq!(after_a_crash(&journal, 1, Cast::ForBlock), Some(1));
+        assert_eq!(after_a_crash(&journal, 2, Cast::ForBlock), Some(1));
+        assert_eq!(after_a_crash(&journal, 2, Cast::ToEnd), Some(2));
+        assert_eq!(after_a_crash(&journal, 3, Cast::ForBlock), Some(2));
+        assert_eq!(after_a_crash(&journal, 4, Cast::ForBlock), Some(4));
+    }
+
+    #[test]
+    fn nothing_leaves_after_a_failed_sync() {
+        let disk = MemoryDisk::new();
+        let journal = Journal::open(&disk).unwrap();
+        let (blob, _) = journal.blob("votes", &1u64.to_be_bytes());
+        blob.change(|content| content.push(1)).unwrap();
+        disk.fail_after(0, Fault::Broken);
+        assert!(!journal.lets_out(Some(Cast::ToEnd(1))));
+        assert!(!journal.lets_out(Some(Cast::ToEnd(1))) && !journal.lets_out(None));
     }
 
     #[test]
