@@ -92,13 +92,15 @@ canonical!(enum Frame {
 });
 
 impl Frame {
-    /// Which of the two links to a peer carries this frame.
+    /// How the links to a peer carry this frame.
     pub fn class(&self) -> Class {
         match self {
             Self::Gossip(_)
             | Self::Block(_)
             | Self::Outline(..)
             | Self::Answer(_, Answer::Transfer(_)) => Class::Bulk,
+            // Whoever got the votes has made the certificate too, and a vote or signature follows it.
+            Self::Engine(Channel::Certificates, _) => Class::Passenger,
             _ => Class::Urgent,
         }
     }

@@ -23,22 +23,25 @@ use crate::{
 pub const MAX_FRAME: usize = 64 << 20;
 const INBOX: usize = 256;
 
-/// Each class has its own connection, so that a vote never waits behind a block.
+/// Bulk has its own connection, so that a vote never waits behind a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Class {
     /// Small, and on the path to finality.
     Urgent,
+    /// Seldom needed. It goes with the next urgent frame, and costs no write of its own.
+    Passenger,
     /// Large, or in no hurry.
     Bulk,
 }
 
-type ByClass = [Arc<SendQueue<Frame>>; 2];
+/// The urgent connection's queue, and the bulk one's.
+type Queues = [Arc<SendQueue<Frame>>; 2];
 
 /// The sending half of the links. They close when its last clone is dropped.
 #[derive(Clone)]
 pub struct Mesh {
     /// By peer. We have no link to ourselves.
-    queues: Arc<[Option<ByClass>]>,
+    queues: Arc<[Option<Queues>]>,
     _links: Arc<JoinSet<()>>,
 }
 
@@ -73,7 +76,11 @@ impl Mesh {
         let size = payload.len();
         match self.queues.get(usize::from(peer)) {
             _ if size > MAX_FRAME => tracing::error!(size, "dropped a frame that is too large"),
-            Some(Some(queues)) => queues[class as usize].push(Frame { payload }, size),
+            Some(Some([urgent, bulk])) => match class {
+                Class::Urgent => urgent.push(Frame { payload }, size),
+                Class::Passenger => urgent.push_quietly(Frame { payload }, size),
+                Class::Bulk => bulk.push(Frame { payload }, size),
+            },
             _ => {}
         }
     }

@@ -45,13 +45,17 @@ impl<T: Send + 'static> SendQueue<T> {
 
     /// Queues an item of `size` bytes.
     pub fn push(&self, item: T, size: usize) {
+        self.push_quietly(item, size);
+        self.shared.changed.notify_waiters();
+    }
+
+    /// Queues an item, which may wait for the next [`push`](Self::push).
+    pub fn push_quietly(&self, item: T, size: usize) {
         let size = size + OVERHEAD;
         let mut state = self.shared.state.lock();
         while state.bytes + size > self.budget && state.pop().is_some() {}
         state.items.push_back((item, size));
         state.bytes += size;
-        drop(state);
-        self.shared.changed.notify_waiters();
     }
 
     /// Forgets all that waits.
