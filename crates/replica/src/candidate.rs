@@ -13,12 +13,12 @@ use tidewater_proof::{
     Certificate, Certified, Committee, Delivery, Digest, Proven, Refusal, Submission,
 };
 
+use crate::gossip::Bundle;
 use crate::node::Node;
-use crate::pool::Origin;
 use crate::workers::spread;
 
-/// Fewer signatures than this are checked sooner than another thread starts.
-const SIGNATURES_A_THREAD: usize = 96;
+/// Fewer bundles than this are most often being checked already.
+const BUNDLES_A_THREAD: usize = 2;
 /// Fewer bytes than this are hashed sooner than another thread starts.
 const BYTES_A_THREAD: usize = 256 << 10;
 
@@ -93,17 +93,25 @@ impl Candidate {
     }
 
     fn find_badly_signed(&self, node: &Node) -> HashSet<Digest> {
-        let unchecked: Vec<Transaction> = {
-            let pool = node.pool.lock();
-            let is_checked =
-                |t: &Transaction| pool.transactions.origin(&t.id()) == Some(Origin::Client);
-            transactions(&self.block).filter(|t| !is_checked(t)).cloned().collect()
-        };
+        let (mut bundles, mut unknown, mut seen) = (Vec::new(), Vec::new(), HashSet::new());
+        {
+            let pool = &node.pool.lock().transactions;
+            for transaction in transactions(&self.block) {
+                match pool.bundle(&transaction.id()) {
+                    None => unknown.push(transaction.clone()),
+                    Some(bundle) => {
+                        bundles.extend(bundle.filter(|it| seen.insert(Arc::as_ptr(it))).cloned());
+                    }
+                }
+            }
+        }
+        bundles.extend(Bundle::all_of(&unknown));
         let network = node.genesis().network;
-        let verdicts = spread(&unchecked, SIGNATURES_A_THREAD, |share| {
-            Transaction::verify_batch(network, share)
+        let unchecked = Vec::from_iter(bundles.iter().filter(|bundle| !bundle.is_checked()));
+        spread(&unchecked, BUNDLES_A_THREAD, |share| {
+            share.iter().map(|bundle| bundle.badly_signed(network).len()).collect()
         });
-        unchecked.iter().zip(verdicts).filter(|(_, good)| !good).map(|(t, _)| t.id()).collect()
+        bundles.iter().flat_map(|bundle| bundle.badly_signed(network)).copied().collect()
     }
 }
 

@@ -10,13 +10,11 @@ use std::time::Duration;
 
 use tidewater_books::{Transaction, TurnedAway};
 use tidewater_proof::{Delivery, LedgerId, Refusal, Sequence, Submission};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 use crate::Replica;
 use crate::candidate::Cached;
-use crate::frame::Frame;
 use crate::node::Node;
-use crate::order::pace;
 use crate::outline::is_large;
 use crate::pool::{Origin, Room};
 
@@ -148,7 +146,7 @@ impl Replica {
         {
             if !is_signed {
                 declined.push((position, Declined::BadSignature));
-            } else if pool.transactions.insert(transaction.clone(), Origin::Client, now_ms) {
+            } else if pool.transactions.insert(transaction.clone(), Origin::Client, None, now_ms) {
                 taken.push(transaction);
             } else {
                 declined.push((position, Declined::TryLater));
@@ -251,21 +249,4 @@ fn take_delivery(node: &Node, delivery: Delivery) -> Result<Relayed, Refusal> {
     let found = proven.delivery().lane();
     let mut pool = node.pool.lock();
     Ok(outcome(pool.lane(found.source).ok_or(Refusal::WrongLane { found })?.hold(proven)))
-}
-
-/// Passes clients' transactions on to the peers, a few milliseconds' worth in each frame.
-pub async fn gossip(node: Arc<Node>, mut taken: mpsc::Receiver<Vec<Transaction>>) {
-    while let Some(mut transactions) = taken.recv().await {
-        let size = |batch: &[Transaction]| batch.iter().map(|t| t.bytes().len()).sum::<usize>();
-        let mut bytes = size(&transactions);
-        while bytes < crate::pool::limit::TRANSACTION_BYTES
-            && let Ok(more) = taken.try_recv()
-        {
-            bytes += size(&more);
-            transactions.extend(more);
-        }
-        node.peers.broadcast(&Frame::Gossip(transactions));
-        let now_ms = node.time_ms();
-        node.workers.sleep(Duration::from_millis(pace::gossip_ms(now_ms) - now_ms)).await;
-    }
 }

@@ -20,6 +20,7 @@ mod execute;
 mod failure;
 mod follow;
 pub mod frame;
+mod gossip;
 mod host;
 mod join;
 mod metrics;

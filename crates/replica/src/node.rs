@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
-use tidewater_books::{Block, Books, Charter, Transaction};
+use tidewater_books::{Block, Books, Charter};
 use tidewater_proof::{
     Checkpoint, Committee, Digest, Final, Genesis, Height, LedgerId, Refusal, SigningKey,
 };
@@ -15,7 +15,7 @@ use crate::certificates::Certificates;
 use crate::engine::{Decision, Inlets, Journal, View};
 use crate::order::Link;
 use crate::peers::Peers;
-use crate::pool::{Origin, Pool};
+use crate::pool::Pool;
 use crate::workers::Workers;
 use crate::{Failure, Sealed, Timings};
 
@@ -133,14 +133,6 @@ impl Node {
             }
             Some(_) => {}
         }
-    }
-
-    pub fn on_gossip(&self, transactions: Vec<Transaction>, origin: Origin) {
-        let (now_ms, mut pool) = (self.time_ms(), self.pool.lock());
-        for transaction in transactions {
-            pool.transactions.insert(transaction, origin, now_ms);
-        }
-        self.fed.notify_one();
     }
 
     pub fn on_executed(&self, link: Link, block: &Block) {

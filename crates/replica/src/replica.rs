@@ -13,7 +13,7 @@ use tokio::sync::{Notify, broadcast, mpsc, oneshot, watch};
 
 use crate::candidate::Candidate;
 use crate::certificates::Certificates;
-use crate::door::{self, Turns};
+use crate::door::Turns;
 use crate::engine::{Application, Inlets, Journal, Seats};
 use crate::execute::{Executor, open_books};
 use crate::follow::{self, Follower};
@@ -119,7 +119,7 @@ impl Replica {
         let (gossip, taken) = mpsc::channel(4096);
         let turns = Arc::new(Turns::new(node.genesis().ledgers.len()));
         let replica = Self { node: node.clone(), turns, refused: Reasons::default(), gossip };
-        let gossip = door::gossip(node.clone(), taken);
+        let gossip = crate::gossip::tell(node.clone(), taken);
         context.child("gossip").spawn(|_| gossip);
         let endings = crate::endings::keep_finality(node.clone());
         context.child("endings").spawn(|_| endings);

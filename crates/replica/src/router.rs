@@ -18,11 +18,13 @@ use crate::engine::{Cast, Channel, Decision, View};
 use crate::frame::{Answer, Frame, Outline, Question, Status};
 use crate::node::Node;
 use crate::order::Arrival;
-use crate::pool::{Origin, limit};
-use crate::seal;
+use crate::pool::limit;
+use crate::{gossip, seal};
 
 /// How many threads one peer may keep busy.
 const CHORES: usize = 6;
+/// And how many more with its gossip. What finds none is checked when it is in a block.
+const CHECKS: usize = 2;
 const FILL_PAUSE: Duration = Duration::from_millis(2);
 const FILL_TRIES: usize = 20;
 
@@ -33,6 +35,7 @@ pub struct Router {
     orderer: mpsc::Sender<Arrival>,
     sealer: mpsc::Sender<seal::Input>,
     chores: BTreeMap<u16, Arc<Semaphore>>,
+    checks: BTreeMap<u16, Arc<Semaphore>>,
     /// Each peer's newest vote, which it will ask for if it restarts.
     votes: BTreeMap<u16, ((View, View), Bytes)>,
 }
@@ -43,8 +46,11 @@ impl Router {
         orderer: mpsc::Sender<Arrival>,
         sealer: mpsc::Sender<seal::Input>,
     ) -> Self {
-        let chores = node.peers.others().map(|peer| (peer, Arc::new(Semaphore::new(CHORES))));
-        Self { chores: chores.collect(), node, orderer, sealer, votes: BTreeMap::new() }
+        let each = |turns| {
+            node.peers.others().map(|peer| (peer, Arc::new(Semaphore::new(turns)))).collect()
+        };
+        let (chores, checks) = (each(CHORES), each(CHECKS));
+        Self { chores, checks, node, orderer, sealer, votes: BTreeMap::new() }
     }
 
     pub async fn run(mut self, mut inbox: mpsc::Receiver<(u16, Bytes)>) {
@@ -93,7 +99,10 @@ impl Router {
                 }
                 self.node.inlets.deliver(channel, peer, message);
             }
-            Frame::Gossip(transactions) => self.node.on_gossip(transactions, Origin::Peer(peer)),
+            Frame::Gossip(transactions) => {
+                let check = gossip::hear(&self.node, peer, transactions);
+                self.start(&self.checks[&peer], check);
+            }
             Frame::Block(block) => self.on_block(peer, Arc::unwrap_or_clone(block)),
             Frame::Outline(digest, outline) => self.on_outline(peer, digest, *outline),
             Frame::Wanted(digest) => self.send_block(peer, digest),
@@ -189,7 +198,11 @@ impl Router {
     }
 
     fn chore(&self, peer: u16, work: impl FnOnce(&Node) + Send + 'static) {
-        if let Ok(turn) = self.chores[&peer].clone().try_acquire_owned() {
+        self.start(&self.chores[&peer], work);
+    }
+
+    fn start(&self, turns: &Arc<Semaphore>, work: impl FnOnce(&Node) + Send + 'static) {
+        if let Ok(turn) = turns.clone().try_acquire_owned() {
             let node = self.node.clone();
             self.node.workers.start(move || {
                 work(&node);

@@ -103,11 +103,7 @@ impl Parts {
         let find = move |parts: &Self| parts.find(subject, &request);
         let is_scan = matches!(subject, Subject::Acknowledgement(..));
         let desk = if is_scan { Desk::Archive } else { Desk::Enquiries };
-        let found = if has_happened {
-            self.at(desk, visitor, find).await??
-        } else {
-            Held::NotYet
-        };
+        let found = if has_happened { self.at(desk, visitor, find).await?? } else { Held::NotYet };
         let held = match found {
             Held::Here(reply) => return Ok(reply),
             Held::Pruned => pb::Held::Pruned,

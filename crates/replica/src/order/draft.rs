@@ -9,6 +9,9 @@ use super::tree::Branch;
 use crate::engine::View;
 use crate::node::Node;
 
+/// Transactions gain nothing from a block between two cuts, unless they might overfill the next.
+const CROWD: usize = 1024;
+
 /// A view in which we lead, and when it began.
 #[derive(Clone, Copy, Default)]
 pub struct Turn {
@@ -52,7 +55,10 @@ pub fn draft(node: &Node, branch: &Branch, turn: &mut Turn, now_ms: u64) -> Draf
     if let Some(wait) = wait_for(work) {
         return wait;
     }
-    pool.select_transactions(&pending, &mut items);
+    let cut = pace::cuts(parent_ms, now_ms);
+    if cut || pool.transactions.len() >= CROWD {
+        pool.select_transactions(&pending, &mut items);
+    }
     let is_uncut = match pending.last() {
         Some(newest) => !newest.cut,
         None => pool.is_uncut(),
@@ -65,6 +71,6 @@ pub fn draft(node: &Node, branch: &Branch, turn: &mut Turn, now_ms: u64) -> Draf
         return wait;
     }
     let (view, time_ms) = (turn.view, now_ms.max(parent.time_ms));
-    let (height, cut) = (parent.height.next(), pace::cuts(parent_ms, now_ms));
+    let height = parent.height.next();
     Draft::Ready(Block { parent: parent.digest, height, view, time_ms, cut, greetings, items })
 }

@@ -11,6 +11,9 @@
 const BEAT_MS: u64 = 80;
 /// How long a delivery waits for those of other lanes that are expected in the same beat.
 const GAP_MS: u64 = 20;
+/// How long before each beat transactions are passed on.
+const EARLY_MS: u64 = 14;
+const LATE_MS: u64 = 3;
 /// An idle ledger still makes blocks, or its followers would take the leader for dead.
 const IDLE_MS: u64 = 200;
 
@@ -44,9 +47,16 @@ pub fn is_expected(moved_ms: u64, now_ms: u64) -> bool {
     now_ms < moved_ms + 2 * BEAT_MS
 }
 
-/// When to pass transactions on next: now and then, and just in time for each beat's block.
+/// When to pass transactions on next: most of them early enough to be checked before the beat's
+/// block is made, and the rest just in time for it.
 pub fn gossip_ms(now_ms: u64) -> u64 {
-    (now_ms + 3).next_multiple_of(BEAT_MS / 2) - 2
+    let before = |lead_ms: u64| (now_ms + lead_ms + 1).next_multiple_of(BEAT_MS) - lead_ms;
+    before(EARLY_MS).min(before(LATE_MS))
+}
+
+/// How long it is until `due_ms`, even if the ledger's time has leapt back.
+pub fn gossip_pause_ms(now_ms: u64, due_ms: u64) -> u64 {
+    due_ms.saturating_sub(now_ms).min(BEAT_MS)
 }
 
 /// The first block of each beat cuts.

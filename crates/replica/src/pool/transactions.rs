@@ -1,14 +1,16 @@
 //! Transactions that wait for a block, first come first served.
 //!
 //! Clients and each peer have a share of their own, so that none can crowd out another.
-//! What a peer passed on has not been checked: its signature is checked once it is in a block.
+//! What a peer passed on comes with the [`Bundle`] that checks its signature.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::Arc;
 
 use tidewater_books::Transaction;
 use tidewater_proof::Digest;
 
 use super::limit;
+use crate::gossip::Bundle;
 
 /// Who handed a transaction in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,6 +34,7 @@ const SHARE: Share = Share { count: 16_384, bytes: 24 << 20 };
 struct Waiting {
     transaction: Transaction,
     origin: Origin,
+    bundle: Option<Arc<Bundle>>,
     arrived_ms: u64,
 }
 
@@ -48,8 +51,13 @@ impl Transactions {
         self.queue.len()
     }
 
-    pub fn origin(&self, id: &Digest) -> Option<Origin> {
-        self.queue.get(self.places.get(id)?).map(|waiting| waiting.origin)
+    pub fn contains(&self, id: &Digest) -> bool {
+        self.places.contains_key(id)
+    }
+
+    /// If it is here, the bundle that says whether it is well signed, unless a client brought it.
+    pub fn bundle(&self, id: &Digest) -> Option<Option<&Arc<Bundle>>> {
+        self.queue.get(self.places.get(id)?).map(|waiting| waiting.bundle.as_ref())
     }
 
     pub fn arrived_ms(&self, id: &Digest) -> Option<u64> {
@@ -63,7 +71,13 @@ impl Transactions {
     }
 
     /// False if there is no room. A transaction that is already here keeps its place.
-    pub fn insert(&mut self, transaction: Transaction, origin: Origin, arrived_ms: u64) -> bool {
+    pub fn insert(
+        &mut self,
+        transaction: Transaction,
+        origin: Origin,
+        bundle: Option<Arc<Bundle>>,
+        arrived_ms: u64,
+    ) -> bool {
         if self.places.contains_key(&transaction.id()) {
             return true;
         }
@@ -75,7 +89,7 @@ impl Transactions {
         share.bytes += transaction.bytes().len();
         self.arrivals += 1;
         self.places.insert(transaction.id(), self.arrivals);
-        self.queue.insert(self.arrivals, Waiting { transaction, origin, arrived_ms });
+        self.queue.insert(self.arrivals, Waiting { transaction, origin, bundle, arrived_ms });
         true
     }
 
