@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use tidewater_proof::{
-    Digest, Encode, Epoch, Frontier, Header, Height, LedgerId, LightClient, MessageId, Refusal,
-    Run, Submission, TreeHead, VerifyingKey, canonical,
+    Digest, Encode, Epoch, Frontier, Header, Height, LedgerId, LightClient, MessageId, Run,
+    TreeHead, VerifyingKey, canonical,
 };
 
 use crate::accounts::Accounts;
@@ -157,15 +157,6 @@ impl Books {
     /// Whether `transaction`, if it is properly signed, would make an entry in the next block.
     pub fn admits(&self, transaction: &Transaction) -> Result<(), TurnedAway> {
         execution::admit(&self.charter, &self.accounts, transaction)
-    }
-
-    /// As [`Trust::wants`].
-    pub fn wants(
-        &self,
-        submission: &Submission,
-        verifier: &mut impl Verifier,
-    ) -> Result<bool, Refusal> {
-        self.trust.wants(submission, verifier)
     }
 
     /// What the ledger started from.

@@ -138,11 +138,6 @@ impl Transaction {
         }
     }
 
-    /// How many messages it sends.
-    pub fn messages(&self) -> usize {
-        self.orders().len()
-    }
-
     /// Its canonical bytes.
     pub fn bytes(&self) -> &Bytes {
         &self.0.bytes

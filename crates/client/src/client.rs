@@ -113,13 +113,6 @@ impl Client {
         Ok(self.ledger(id.lane.destination)?.find_message(id).await?)
     }
 
-    /// Whether a message is final on its source.
-    pub async fn is_sent(&self, id: MessageId) -> Result<bool, Error> {
-        let tip = self.tip(id.lane.source).await?;
-        let lane = tip.header().outbound.get(id.lane.destination.index());
-        Ok(lane.ok_or(Error::UnknownLedger(id.lane.destination))?.size > id.sequence.0)
-    }
-
     /// Waits until a message is applied, and returns its verified receipt.
     pub async fn receipt(&self, id: MessageId) -> Result<Receipt, Error> {
         self.ledger(id.lane.source)?;

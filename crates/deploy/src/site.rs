@@ -64,11 +64,6 @@ impl Site {
         Faucet::open(&self.folder.join(FAUCET_FOLDER))
     }
 
-    /// The key file of a governor that came from the faucet.
-    pub fn governor_key(&self, ledger: LedgerId, index: u16) -> PathBuf {
-        governor_key(&self.folder, ledger, index)
-    }
-
     /// The folder of the host `name`: one under `hosts`, or this one if it is a copy of that.
     pub fn host(&self, name: &str) -> Result<Host> {
         let label = |folder: &PathBuf| std::fs::read_to_string(folder.join(HOST_LABEL));

@@ -28,7 +28,7 @@ pub use codec::MAX_ITEMS;
 pub use destination::{Destination, Inbound, InboundLane, Relayed, Reliance};
 pub use dialer::{Dialer, Proxy};
 pub use mesh::{Class, MAX_FRAME, Mesh, MeshInlet};
-pub use metrics::{Counter, Gauge, Histogram, Labelled, Metrics};
+pub use metrics::{Counter, Gauge, Labelled, Metrics};
 pub use name::{BadName, Contact, NodeName};
 pub use network::{Description, LedgerInfo, Network, NetworkError, Parameters, ReplicaInfo};
 pub use queue::SendQueue;

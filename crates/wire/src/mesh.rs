@@ -84,13 +84,6 @@ impl Mesh {
             _ => {}
         }
     }
-
-    /// Queues a frame for every peer.
-    pub fn broadcast(&self, class: Class, payload: Bytes) {
-        for (peer, _) in (0..).zip(self.queues.iter()) {
-            self.send(peer, class, payload.clone());
-        }
-    }
 }
 
 async fn carry(channel: Channel, queue: Arc<SendQueue<Frame>>) {

@@ -8,9 +8,9 @@ use std::sync::{
 
 use axum::{Router, extract::State, http::StatusCode, response::IntoResponse, routing::get};
 use parking_lot::Mutex;
-pub use prometheus_client::metrics::{counter::Counter, gauge::Gauge, histogram::Histogram};
+pub use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use prometheus_client::{
-    metrics::{family::Family, histogram::exponential_buckets},
+    metrics::family::Family,
     registry::{Metric, Registry},
 };
 use tokio::net::TcpListener;
@@ -48,11 +48,6 @@ impl Metrics {
     /// A number that rises and falls.
     pub fn gauge(&self, name: &str, help: &str) -> Gauge {
         self.register(name, help, Gauge::default())
-    }
-
-    /// Durations in seconds, from a millisecond to half a minute.
-    pub fn seconds(&self, name: &str, help: &str) -> Histogram {
-        self.register(name, help, Histogram::new(exponential_buckets(0.001, 2.0, 16)))
     }
 
     /// Counters or gauges with labels.

@@ -108,7 +108,7 @@ impl Network {
     }
 
     pub fn wants(&self, ledger: LedgerId, submission: &Submission) -> Result<bool, Refusal> {
-        self.of(ledger).wants(submission, &mut self.verifier())
+        self.of(ledger).trust().wants(submission, &mut self.verifier())
     }
 
     pub fn sign(

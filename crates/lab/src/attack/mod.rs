@@ -10,4 +10,4 @@ mod tally;
 pub mod validator;
 
 pub use conspiracy::Conspiracy;
-pub use tally::{Counts, Tally};
+pub use tally::Tally;

@@ -17,13 +17,13 @@ const REWRITE: Duration = Duration::from_millis(250);
 
 /// An attacker's deeds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Counts {
+struct Counts {
     /// What it sent to an honest node.
-    pub sent: u64,
+    sent: u64,
     /// What an honest node would have sent, and it did not.
-    pub withheld: u64,
+    withheld: u64,
     /// What it saw refused. Much is dropped without a word, and is not counted here.
-    pub refused: u64,
+    refused: u64,
 }
 
 /// Counts an attacker's deeds. Clones share the counts. The default one writes no file.
@@ -59,11 +59,6 @@ impl Tally {
     /// Adds to what was refused.
     pub fn refused(&self, count: u64) {
         self.0.lock().refused += count;
-    }
-
-    /// The counts so far.
-    pub fn counts(&self) -> Counts {
-        *self.0.lock()
     }
 }
 
