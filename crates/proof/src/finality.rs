@@ -68,6 +68,11 @@ impl Header {
         }
     }
 
+    /// The epoch of the block after this one.
+    pub fn next_epoch(&self) -> Epoch {
+        if self.next.is_some() { self.epoch.next() } else { self.epoch }
+    }
+
     /// A replica's signature.
     pub fn sign(&self, key: &SigningKey) -> Signature {
         key.sign_digest(&self.digest())

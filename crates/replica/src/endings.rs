@@ -12,10 +12,8 @@ pub async fn keep_finality(node: Arc<Node>) {
     let (mut tip, mut kept) = (node.tip.subscribe(), 0);
     tip.mark_changed();
     while tip.changed().await.is_ok() {
-        let ended = tip.borrow_and_update().as_ref().map(|tip| {
-            let header = tip.finality.header();
-            header.epoch.0 + u64::from(header.next.is_some())
-        });
+        let ended =
+            tip.borrow_and_update().as_ref().map(|tip| tip.finality.header().next_epoch().0);
         let Some(ended) = ended.filter(|ended| *ended > kept) else { continue };
         let offering = node.clone();
         if node.workers.run(move || offer(&offering)).await == 0 {

@@ -93,7 +93,7 @@ impl Voter {
                     next = newer.unwrap_or(Some(again));
                     continue;
                 }
-                let epoch = if header.next.is_some() { header.epoch.next() } else { header.epoch };
+                let epoch = header.next_epoch();
                 reached.send_if_modified(|known| std::mem::replace(known, epoch) != epoch);
                 caught_up(header.height);
                 next = checkpoints.next().await;

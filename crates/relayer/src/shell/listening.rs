@@ -56,7 +56,7 @@ pub(super) async fn to_source(context: Arc<Context>, ledger: LedgerId) {
         while let Some(finalized) = checkpoints.next().await {
             let header = finalized.finality.header();
             progress.finalized.send_replace(header.height);
-            let epoch = if header.next.is_some() { header.epoch.next() } else { header.epoch };
+            let epoch = header.next_epoch();
             shown.send_if_modified(|known| std::mem::replace(known, epoch) != epoch);
             context.tell_both(News::Finalized(finalized)).await;
         }

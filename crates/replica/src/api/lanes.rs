@@ -84,9 +84,7 @@ impl Parts {
         visitor: &Visitor,
         request: pb::HandoversRequest,
     ) -> Answer<pb::HandoversReply> {
-        let tip = self.tip()?;
-        let header = tip.finality.header();
-        if request.from_epoch >= header.epoch.0 + u64::from(header.next.is_some()) {
+        if request.from_epoch >= self.tip()?.finality.header().next_epoch().0 {
             return Ok(pb::HandoversReply::default());
         }
         let asked = self.settled(Desk::Signers, visitor, move |books| {

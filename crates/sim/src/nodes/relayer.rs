@@ -94,8 +94,7 @@ impl Relayer {
                 let is_news = header.height > source.checkpoint;
                 let Some(Ok(finality)) = is_news.then(|| finality.verify(genesis)) else { return };
                 source.checkpoint = header.height;
-                source.epoch =
-                    if header.next.is_some() { header.epoch.next() } else { header.epoch };
+                source.epoch = header.next_epoch();
                 let finalized = Finalized { finality, growth: None, excerpts: excerpts.clone() };
                 source.watch.on_finalized(&finalized);
                 self.courier.on_finalized(now, finalized);
