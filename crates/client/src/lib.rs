@@ -46,7 +46,7 @@ pub use client::{Accepted, Client};
 pub use error::Error;
 pub use examination::{Difference, Examination};
 pub use lookup::MessageStatus;
-pub use reads::{Account, Notice};
+pub use reads::Notice;
 pub use session::{Busy, Event, Events, Session, SessionOptions};
 pub use stand_in::{StandIns, stand_ins};
 pub use wallet::{Wallet, new_key};

@@ -8,7 +8,7 @@ use futures::{
     StreamExt,
     stream::{self, BoxStream},
 };
-use tidewater_books::{AccountId, Body};
+use tidewater_books::{Account, AccountId, Body};
 use tidewater_proof::{
     Decode, Final, Finality, Height, Lane, LedgerId, MessageId, Sequence, VerifyingKey, quorum,
 };
@@ -25,17 +25,6 @@ use crate::{
 };
 
 const PAGE: u32 = 256;
-
-/// An account or a contract.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Account {
-    /// The key that signs for it; a contract has none.
-    pub key: Option<VerifyingKey>,
-    /// What it holds, by asset.
-    pub balances: Vec<u64>,
-    /// A nonce above all that it has used.
-    pub next_nonce: u64,
-}
 
 /// A notice, or a contract's reply, that an account received.
 #[derive(Clone, Debug, PartialEq, Eq)]
