@@ -8,15 +8,13 @@ use bytes::Bytes;
 use commonware_codec::{DecodeExt, Encode as _};
 use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types::{Notarize, Vote};
-use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
 use commonware_cryptography::sha256;
-use commonware_utils::ordered::Set;
 use parking_lot::Mutex;
 use tidewater_books::{Block, Item};
 use tidewater_proof::testing::replica_key;
 use tidewater_proof::{Digest, Encode, LedgerId};
-use tidewater_replica::Channel;
 use tidewater_replica::frame::Frame;
+use tidewater_replica::{Channel, Seats};
 
 use crate::world::{NETWORK, World};
 
@@ -29,7 +27,8 @@ pub struct Traitor {
 
 impl Traitor {
     pub fn new(ledger: LedgerId, index: u16) -> Self {
-        let scheme = scheme(ledger, index).expect("the test network's keys are sound");
+        let seats = Seats::new(&NETWORK.genesis, ledger, &replica_key(ledger, index));
+        let scheme = seats.expect("the test network's keys are sound").scheme().clone();
         Self { ledger, scheme, swapped: Mutex::default() }
     }
 
@@ -57,15 +56,4 @@ impl Traitor {
         };
         Some(altered.to_bytes())
     }
-}
-
-/// Signs as the replica's engine does.
-fn scheme(ledger: LedgerId, index: u16) -> Option<Scheme> {
-    let genesis = &NETWORK.genesis;
-    let keys = genesis.ledgers[ledger.index()].replicas.iter();
-    let keys = keys.map(|key| PublicKey::decode(Bytes::copy_from_slice(&key.0)).ok());
-    let participants = Set::try_from(keys.collect::<Option<Vec<_>>>()?).ok()?;
-    let secret = PrivateKey::decode(Bytes::copy_from_slice(&replica_key(ledger, index).seed()));
-    let namespace = [b"tidewater/engine", &genesis.network.0.0[..], &ledger.0.to_be_bytes()];
-    Scheme::signer(&namespace.concat(), participants, secret.ok()?)
 }
