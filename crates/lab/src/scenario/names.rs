@@ -1,9 +1,7 @@
 //! The network's size, and the names by which faults choose among its nodes.
 
-use std::ops::RangeInclusive;
-
 use serde::Deserialize;
-use tidewater_proof::LedgerId;
+use tidewater_deploy::Names;
 use tidewater_wire::NodeName;
 use toml::Spanned;
 
@@ -63,38 +61,19 @@ impl Size {
         Ok(nodes)
     }
 
+    /// A ledger's name alone stands for all its replicas.
     fn named(self, name: &str) -> Result<Vec<NodeName>, String> {
-        let replicas = |ledgers, indices: RangeInclusive<u16>| {
-            let each = |ledger| {
-                indices.clone().map(move |index| NodeName::Replica(LedgerId(ledger), index))
-            };
-            Ok(numbers(ledgers, self.ledgers, "ledger")?.flat_map(each).collect())
+        let is_ledger = name.strip_prefix("ledger/").is_some_and(|rest| !rest.contains('/'));
+        let replicas = if is_ledger { format!("/0..{}", self.replicas - 1) } else { String::new() };
+        let Names(nodes) = format!("{name}{replicas}").parse()?;
+        let exists = |node: &NodeName| match *node {
+            NodeName::Replica(ledger, index) => ledger.0 < self.ledgers && index < self.replicas,
+            NodeName::Validator(number) => number < self.validators,
+            NodeName::Relayer(number) => number < self.relayers,
         };
-        match name.split('/').collect::<Vec<_>>()[..] {
-            ["validator", which] => {
-                Ok(numbers(which, self.validators, "validator")?.map(NodeName::Validator).collect())
-            }
-            ["relayer", which] => {
-                Ok(numbers(which, self.relayers, "relayer")?.map(NodeName::Relayer).collect())
-            }
-            ["ledger", ledgers] => replicas(ledgers, 0..=self.replicas - 1),
-            ["ledger", ledgers, which] => {
-                replicas(ledgers, numbers(which, self.replicas, "replica")?)
-            }
-            _ => Err(format!(
-                "`{name}` is not a name like validator/7, relayer/0, ledger/2 or ledger/0..5/3"
-            )),
+        match nodes.iter().find(|node| !exists(node)) {
+            Some(stranger) => Err(format!("this network has no {stranger}: numbers start from 0")),
+            None => Ok(nodes),
         }
-    }
-}
-
-fn numbers(text: &str, count: u16, kind: &str) -> Result<RangeInclusive<u16>, String> {
-    let (first, last) = text.split_once("..").unwrap_or((text, text));
-    match (first.parse::<u16>(), last.parse::<u16>()) {
-        (Ok(_), Ok(last)) if last >= count => {
-            Err(format!("there is no {kind} {last}: they are numbered 0 to {}", count - 1))
-        }
-        (Ok(first), Ok(last)) if first <= last => Ok(first..=last),
-        _ => Err(format!("`{text}` is neither a number nor a rising range like 0..12")),
     }
 }
