@@ -4,6 +4,7 @@
 //! A key that its owner has erased is lost to the conspiracy too.
 
 use std::{
+    collections::BTreeSet,
     fs,
     path::{Path, PathBuf},
     sync::Arc,
@@ -12,22 +13,22 @@ use std::{
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use tidewater_committee::Config;
 use tidewater_proof::{Certificate, Checkpoint, Committee, PublicKey, VoteKey};
 use tidewater_wire::keyfile;
 
 const REREAD: Duration = Duration::from_millis(500);
 
-#[derive(Deserialize)]
-struct Members {
-    #[serde(default)]
-    validators: Vec<PathBuf>,
+/// The file: each conspirator's configuration.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Members {
+    pub validators: BTreeSet<PathBuf>,
 }
 
 struct Known {
     read_at: Instant,
-    configs: Vec<PathBuf>,
+    configs: BTreeSet<PathBuf>,
     keys: Arc<[(PublicKey, VoteKey)]>,
 }
 
@@ -72,11 +73,11 @@ impl Conspiracy {
     }
 }
 
-fn read(path: &Path) -> Result<Vec<PathBuf>> {
+fn read(path: &Path) -> Result<BTreeSet<PathBuf>> {
     Ok(toml::from_str::<Members>(&fs::read_to_string(path)?)?.validators)
 }
 
-fn keys_of(configs: &[PathBuf]) -> Arc<[(PublicKey, VoteKey)]> {
+fn keys_of(configs: &BTreeSet<PathBuf>) -> Arc<[(PublicKey, VoteKey)]> {
     let key = |config| keyfile::read_vote_key(&Config::load(config).ok()?.vote_key).ok();
     configs.iter().filter_map(key).map(|key| (key.public_key(), key)).collect()
 }

@@ -10,4 +10,5 @@ mod tally;
 pub mod validator;
 
 pub use conspiracy::Conspiracy;
+pub(crate) use conspiracy::Members;
 pub use tally::Tally;

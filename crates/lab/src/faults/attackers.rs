@@ -10,11 +10,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use serde::Serialize;
 use tidewater_committee::Config;
 use tidewater_deploy::{Host, Launch, role};
 use tidewater_wire::NodeName;
 
+use crate::attack::Members;
 use crate::scenario::{Behaviour, Episode};
 
 /// What an attacker did, by the names in its tally file: `sent`, `withheld`, `refused`.
@@ -28,12 +28,6 @@ pub struct Attackers {
     convened: Mutex<Option<Duration>>,
     /// Every launch, in order. Each has a tally of its own, since each counts from zero.
     launched: Mutex<Vec<(NodeName, Behaviour)>>,
-}
-
-#[derive(Serialize)]
-struct Members {
-    validators: BTreeSet<PathBuf>,
-    relayers: BTreeSet<PathBuf>,
 }
 
 impl Attackers {
@@ -72,11 +66,10 @@ impl Attackers {
         if *convened >= Some(time) {
             return Ok(());
         }
-        let configs = |kind| {
-            let all = episodes.iter().filter(|it| it.covers(time)).flat_map(Episode::attackers);
-            all.filter(|(node, _)| role(*node) == kind).map(|(node, _)| self.config(node)).collect()
-        };
-        let members = Members { validators: configs("validator"), relayers: configs("relayer") };
+        let all = episodes.iter().filter(|it| it.covers(time)).flat_map(Episode::attackers);
+        let validators = all.filter(|(node, _)| matches!(node, NodeName::Validator(_)));
+        let members =
+            Members { validators: validators.map(|(node, _)| self.config(node)).collect() };
         let draft = self.conspiracy().with_extension("draft");
         fs::write(&draft, toml::to_string(&members)?)?;
         fs::rename(draft, self.conspiracy())?;

@@ -45,7 +45,7 @@ impl Actor {
     pub fn play(&mut self, start: Instant) -> Result<()> {
         let stage = self.stage.clone();
         let episodes = stage.episodes.iter().enumerate();
-        let own: Vec<_> = episodes.filter(|(_, episode)| self.is_in(episode)).collect();
+        let own: Vec<_> = episodes.filter(|(_, episode)| episode.disables(self.name)).collect();
         let mut times: BTreeSet<_> = turning_points(own.iter().map(|(_, episode)| *episode));
         times.extend(own.iter().filter_map(|(_, episode)| copy_time(episode)).chain(self.joins));
 
@@ -60,11 +60,6 @@ impl Actor {
 
     pub fn heal(&mut self) -> Result<()> {
         self.take(Stance { running: true, paused: false, ..self.stance })
-    }
-
-    fn is_in(&self, episode: &Episode) -> bool {
-        matches!(episode.action, Action::Kill(_) | Action::Pause | Action::Byzantine(_))
-            && episode.who.contains(&self.name)
     }
 
     fn turn(&mut self, time: Duration, own: &[(usize, &Episode)]) -> Result<()> {

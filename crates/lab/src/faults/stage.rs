@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::net::TcpStream;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use parking_lot::{Condvar, Mutex};
@@ -12,6 +12,7 @@ use tidewater_deploy::{Host, Launch, Supervisor};
 use tidewater_wire::NodeName;
 
 use super::attackers::Attackers;
+use crate::load::unix_us;
 use crate::scenario::Episode;
 
 const KNOCK_EVERY: Duration = Duration::from_millis(10);
@@ -105,7 +106,7 @@ impl Stage {
 
     /// The episode has begun, for one of its nodes at least.
     pub fn began(&self, episode: usize) {
-        self.record.lock().times[episode].began_us.get_or_insert(now_us());
+        self.record.lock().times[episode].began_us.get_or_insert(unix_us());
     }
 
     /// The episode is over for `nodes` more of its nodes. It ends with the last.
@@ -113,7 +114,7 @@ impl Stage {
         let mut record = self.record.lock();
         record.released[episode] += nodes;
         if record.released[episode] == self.episodes[episode].who.len() {
-            record.times[episode].ended_us = Some(now_us());
+            record.times[episode].ended_us = Some(unix_us());
             self.changed.notify_all();
         }
     }
@@ -137,9 +138,4 @@ impl Stage {
 /// The moments at which any of these episodes begins or ends.
 pub fn turning_points<'a>(episodes: impl Iterator<Item = &'a Episode>) -> BTreeSet<Duration> {
     episodes.flat_map(|episode| [Some(episode.start), episode.end]).flatten().collect()
-}
-
-fn now_us() -> u64 {
-    let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    u64::try_from(since_1970.as_micros()).unwrap_or(u64::MAX)
 }

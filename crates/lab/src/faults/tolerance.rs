@@ -10,10 +10,10 @@ use tidewater_proof::quorum;
 use tidewater_wire::NodeName;
 
 use super::links::condition;
-use crate::scenario::{Action, Episode};
+use crate::scenario::Episode;
 
 pub fn tolerates(nodes: &[NodeName], in_force: &[&Episode]) -> bool {
-    let sound = |node: &NodeName| !in_force.iter().any(|episode| disables(episode, *node));
+    let sound = |node: &NodeName| !in_force.iter().any(|episode| episode.disables(*node));
     let open = |link| !condition(in_force.iter().copied(), link).cut;
     let linked = |a: NodeName, b: NodeName| open((a, b)) && open((b, a));
 
@@ -47,11 +47,6 @@ pub fn tolerates(nodes: &[NodeName], in_force: &[&Episode]) -> bool {
         let heard = |validator: &&NodeName| near.iter().any(|&&it| linked(it, **validator));
         validators.iter().filter(heard).count() >= needed
     })
-}
-
-fn disables(episode: &Episode, node: NodeName) -> bool {
-    matches!(episode.action, Action::Kill(_) | Action::Pause | Action::Byzantine(_))
-        && episode.who.contains(&node)
 }
 
 #[cfg(test)]

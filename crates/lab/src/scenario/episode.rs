@@ -27,6 +27,12 @@ impl Episode {
         self.start <= time && self.end.is_none_or(|end| time < end)
     }
 
+    /// Whether it kills, pauses or turns `node`, as opposed to touching its links or its seat.
+    pub fn disables(&self, node: NodeName) -> bool {
+        matches!(self.action, Action::Kill(_) | Action::Pause | Action::Byzantine(_))
+            && self.who.contains(&node)
+    }
+
     /// Each attacker with the behaviour dealt to it. Empty unless the action is Byzantine.
     pub fn attackers(&self) -> impl Iterator<Item = (NodeName, Behaviour)> {
         let behaviours = match &self.action {
