@@ -7,7 +7,7 @@
 use tidewater_proof::{Encode, Genesis, Header, Height};
 
 use super::message::RESPONSE_HEIGHTS;
-use super::sources::Sources;
+use super::suppliers::Suppliers;
 use super::{Peers, Request, Response};
 use crate::history::Fetched;
 use crate::{Held, Result, Store};
@@ -22,13 +22,13 @@ pub async fn backfill(
     me: u16,
     now_ms: u64,
 ) -> Result<Height> {
-    let horizon_ms = now_ms.saturating_sub(store.options.retention_ms);
+    let horizon_ms = store.horizon_ms(now_ms);
     let is_enough = |oldest: &Header| oldest.height.0 <= 1 || oldest.time_ms <= horizon_ms;
-    let mut sources = Sources::new(peers, genesis, store.options.ledger, me);
+    let mut suppliers = Suppliers::new(peers, genesis, store.options.ledger, me);
     while let Held::Here(mut oldest) = store.header(store.oldest())? {
         let (mut segment, mut bytes) = (Vec::new(), 0);
         while !is_enough(&oldest) && bytes < store.options.segment_bytes {
-            let Some(heights) = below(&mut sources, &oldest, genesis).await else { break };
+            let Some(heights) = below(&mut suppliers, &oldest, genesis).await else { break };
             for fetched in heights {
                 bytes +=
                     (&fetched.finality, &fetched.block, &fetched.outcomes).to_bytes().len() as u64;
@@ -50,7 +50,7 @@ pub async fn backfill(
 
 /// One or more of the heights just below a header, going down.
 async fn below(
-    sources: &mut Sources<'_, impl Peers>,
+    suppliers: &mut Suppliers<'_, impl Peers>,
     above: &Header,
     genesis: &Genesis,
 ) -> Option<Vec<Fetched>> {
@@ -64,5 +64,5 @@ async fn below(
         });
         verified.collect::<Option<Vec<_>>>().filter(|heights| !heights.is_empty())
     };
-    sources.fetch(Request::History { from: Height(above.height.0 - 1) }, verify).await
+    suppliers.fetch(Request::History { from: Height(above.height.0 - 1) }, verify).await
 }

@@ -11,13 +11,13 @@ mod message;
 mod past;
 mod restore;
 mod serve;
-mod sources;
+mod suppliers;
 
 pub use backfill::backfill;
 pub use message::{Request, Response};
 pub use past::Past;
 pub use restore::restore;
 pub use serve::serve;
-pub use sources::Peers;
+pub use suppliers::Peers;
 
 pub use crate::snapshots::Manifest;

@@ -8,7 +8,7 @@ use tidewater_proof::{Digest, Excerpt, Frontier, Genesis, Height, Lane, LedgerId
 use tidewater_proof::{Sequence, TreeHead};
 
 use super::message::RESPONSE_BYTES;
-use super::sources::Sources;
+use super::suppliers::Suppliers;
 use super::{Manifest, Peers, Request, Response};
 use crate::history::{Fetched, History};
 use crate::outbox::{self, LaneLog, Mark};
@@ -29,19 +29,19 @@ pub async fn restore(
 ) -> Result<Option<Height>> {
     let _restoring = store.restoring.lock().await;
     let source = store.options.ledger;
-    let mut sources = Sources::new(peers, genesis, source, me);
-    let manifest = sources.vouched_manifest().await;
+    let mut suppliers = Suppliers::new(peers, genesis, source, me);
+    let manifest = suppliers.vouched_manifest().await;
     let Some(manifest) = manifest.filter(|manifest| manifest.height > store.committed()) else {
         return Ok(None);
     };
-    let Some(tip) = tip(&mut sources, &manifest, genesis).await else { return Ok(None) };
-    let Some(books) = books(&mut sources, &manifest).await else { return Ok(None) };
+    let Some(tip) = tip(&mut suppliers, &manifest, genesis).await else { return Ok(None) };
+    let Some(books) = books(&mut suppliers, &manifest).await else { return Ok(None) };
 
     let (volume, mut marks) = (store.next_generation()?, Vec::new());
     let lanes = tip.finality.header.outbound.iter().zip(&manifest.acknowledged);
     for ((head, &acknowledged), destination) in lanes.zip(0..) {
         let lane = Lane { source, destination: LedgerId(destination) };
-        match refill(&mut sources, store, &volume, lane, acknowledged, head).await? {
+        match refill(&mut suppliers, store, &volume, lane, acknowledged, head).await? {
             Some(mark) => marks.push(mark),
             None => return store.next_generation().map(|_| None),
         }
@@ -52,7 +52,7 @@ pub async fn restore(
 }
 
 async fn tip(
-    sources: &mut Sources<'_, impl Peers>,
+    suppliers: &mut Suppliers<'_, impl Peers>,
     manifest: &Manifest,
     genesis: &Genesis,
 ) -> Option<Fetched> {
@@ -60,11 +60,11 @@ async fn tip(
         Response::History(heights) => heights.into_iter().next()?.verify(&manifest.header, genesis),
         _ => None,
     };
-    let tip = sources.fetch(Request::History { from: manifest.height }, verify).await?;
+    let tip = suppliers.fetch(Request::History { from: manifest.height }, verify).await?;
     Some(Fetched { acknowledged: manifest.acknowledged.clone(), ..tip })
 }
 
-async fn books(sources: &mut Sources<'_, impl Peers>, manifest: &Manifest) -> Option<Vec<u8>> {
+async fn books(suppliers: &mut Suppliers<'_, impl Peers>, manifest: &Manifest) -> Option<Vec<u8>> {
     let mut books = Vec::new();
     for (digest, index) in manifest.chunks.iter().zip(0..) {
         let verify = |response| match response {
@@ -72,14 +72,14 @@ async fn books(sources: &mut Sources<'_, impl Peers>, manifest: &Manifest) -> Op
             _ => None,
         };
         let request = Request::Chunk { height: manifest.height, index };
-        books.extend_from_slice(&sources.fetch(request, verify).await?);
+        books.extend_from_slice(&suppliers.fetch(request, verify).await?);
     }
     Some(books)
 }
 
 /// Fetches and syncs all that a lane must hold.
 async fn refill(
-    sources: &mut Sources<'_, impl Peers>,
+    suppliers: &mut Suppliers<'_, impl Peers>,
     store: &Store,
     volume: &Volume,
     lane: Lane,
@@ -89,7 +89,7 @@ async fn refill(
     let mut next = outbox::first_needed(acknowledged, head.size);
     let (mut log, mut mark) = (None, Mark::at(lane, Frontier::new()));
     while next < head.size {
-        let Some((before, excerpt)) = excerpt(sources, lane, next, head).await else {
+        let Some((before, excerpt)) = excerpt(suppliers, lane, next, head).await else {
             return Ok(None);
         };
         let log = match &mut log {
@@ -107,7 +107,7 @@ async fn refill(
 
 /// The messages from `first` on, and the tree before them.
 async fn excerpt(
-    sources: &mut Sources<'_, impl Peers>,
+    suppliers: &mut Suppliers<'_, impl Peers>,
     lane: Lane,
     first: u64,
     head: &TreeHead,
@@ -122,5 +122,5 @@ async fn excerpt(
         (fits && excerpt.verify(head).is_ok()).then_some((excerpt.proof.frontier(first)?, excerpt))
     };
     let range = Sequence(first)..Sequence(head.size);
-    sources.fetch(Request::Excerpt { destination: lane.destination, range }, verify).await
+    suppliers.fetch(Request::Excerpt { destination: lane.destination, range }, verify).await
 }

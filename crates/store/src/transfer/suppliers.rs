@@ -17,13 +17,13 @@ pub trait Peers {
     fn ask(&self, peer: u16, request: Request) -> impl Future<Output = Option<Response>>;
 }
 
-pub(super) struct Sources<'a, P> {
+pub(super) struct Suppliers<'a, P> {
     peers: &'a P,
     turns: VecDeque<u16>,
     liars: usize,
 }
 
-impl<'a, P: Peers> Sources<'a, P> {
+impl<'a, P: Peers> Suppliers<'a, P> {
     pub fn new(peers: &'a P, genesis: &Genesis, ledger: LedgerId, me: u16) -> Self {
         let replicas = genesis.ledger(ledger).map_or(1, |keys| keys.replicas.len());
         let turns = (0..replicas as u16).filter(|&peer| peer != me).collect();
