@@ -10,9 +10,8 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 
+use super::contents::{Contents, Dice};
 use super::{Disk, File};
-
-const SECTOR: usize = 512;
 
 /// What goes wrong with an operation that changes the disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,14 +44,6 @@ type Inode = Arc<Mutex<Contents>>;
 
 /// An unsynced change of name: the name that goes, and the one that comes.
 type Renaming = (Option<String>, Option<(String, Inode)>);
-
-#[derive(Default)]
-struct Contents {
-    bytes: Vec<u8>,
-    durable_size: usize,
-    /// What each sector that has changed held at the last sync.
-    undo: BTreeMap<usize, Vec<u8>>,
-}
 
 impl MemoryDisk {
     /// An empty disk.
@@ -243,57 +234,5 @@ impl File for Handle {
 
     fn sync(&self) -> io::Result<()> {
         self.changing().map(|mut contents| contents.settle())
-    }
-}
-
-impl Contents {
-    fn write(&mut self, offset: usize, bytes: &[u8]) {
-        let end = offset + bytes.len();
-        self.remember(offset, end);
-        self.bytes.resize(end.max(self.bytes.len()), 0);
-        self.bytes[offset..end].copy_from_slice(bytes);
-    }
-
-    fn remember(&mut self, start: usize, end: usize) {
-        for sector in start / SECTOR..end.div_ceil(SECTOR) {
-            let held = self.bytes.chunks(SECTOR).nth(sector).unwrap_or_default();
-            self.undo.entry(sector).or_insert_with(|| held.to_vec());
-        }
-    }
-
-    fn settle(&mut self) {
-        self.undo.clear();
-        self.durable_size = self.bytes.len();
-    }
-
-    fn tear(&mut self, dice: &mut Dice) {
-        let (old, new) = (self.durable_size, self.bytes.len());
-        let between = old.min(new) + dice.below(old.abs_diff(new) + 1);
-        self.bytes.resize([old, new, new, between][dice.below(4)], 0);
-        let lost_in_eight = [0, 1, 4, 8][dice.below(4)];
-        for (sector, mut held) in std::mem::take(&mut self.undo) {
-            let Some(bytes) = self.bytes.chunks_mut(SECTOR).nth(sector) else { continue };
-            if dice.below(8) < lost_in_eight || (sector + 1) * SECTOR > new && old > new {
-                held.resize(bytes.len(), 0);
-                bytes.copy_from_slice(&held);
-            }
-        }
-        self.settle();
-    }
-}
-
-/// SplitMix64, so that a seed means the same for ever.
-struct Dice(u64);
-
-impl Dice {
-    fn next(&mut self) -> u64 {
-        self.0 = self.0.wrapping_add(0x9e37_79b9_7f4a_7c15);
-        let mixed = (self.0 ^ (self.0 >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-        let mixed = (mixed ^ (mixed >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-        mixed ^ (mixed >> 31)
-    }
-
-    fn below(&mut self, bound: usize) -> usize {
-        (self.next() % bound as u64) as usize
     }
 }

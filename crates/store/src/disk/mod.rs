@@ -3,6 +3,7 @@
 //! A file's contents last once the file is synced, and its name once the folder is.
 //! Until then a crash may keep any part of a change, or none.
 
+mod contents;
 mod folder;
 mod memory;
 

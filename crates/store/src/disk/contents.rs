@@ -1,0 +1,66 @@
+//! One file of a disk in memory, and what a power cut leaves of it.
+//! Each sector that changed since the last sync is kept or lost by itself, and so is the length.
+
+use std::collections::BTreeMap;
+
+const SECTOR: usize = 512;
+
+#[derive(Default)]
+pub struct Contents {
+    pub bytes: Vec<u8>,
+    durable_size: usize,
+    /// What each sector that has changed held at the last sync.
+    undo: BTreeMap<usize, Vec<u8>>,
+}
+
+impl Contents {
+    pub fn write(&mut self, offset: usize, bytes: &[u8]) {
+        let end = offset + bytes.len();
+        self.remember(offset, end);
+        self.bytes.resize(end.max(self.bytes.len()), 0);
+        self.bytes[offset..end].copy_from_slice(bytes);
+    }
+
+    pub fn remember(&mut self, start: usize, end: usize) {
+        for sector in start / SECTOR..end.div_ceil(SECTOR) {
+            let held = self.bytes.chunks(SECTOR).nth(sector).unwrap_or_default();
+            self.undo.entry(sector).or_insert_with(|| held.to_vec());
+        }
+    }
+
+    pub fn settle(&mut self) {
+        self.undo.clear();
+        self.durable_size = self.bytes.len();
+    }
+
+    pub fn tear(&mut self, dice: &mut Dice) {
+        let (old, new) = (self.durable_size, self.bytes.len());
+        let between = old.min(new) + dice.below(old.abs_diff(new) + 1);
+        self.bytes.resize([old, new, new, between][dice.below(4)], 0);
+        let lost_in_eight = [0, 1, 4, 8][dice.below(4)];
+        for (sector, mut held) in std::mem::take(&mut self.undo) {
+            let Some(bytes) = self.bytes.chunks_mut(SECTOR).nth(sector) else { continue };
+            if dice.below(8) < lost_in_eight || (sector + 1) * SECTOR > new && old > new {
+                held.resize(bytes.len(), 0);
+                bytes.copy_from_slice(&held);
+            }
+        }
+        self.settle();
+    }
+}
+
+/// SplitMix64, so that a seed means the same for ever.
+pub struct Dice(pub u64);
+
+impl Dice {
+    pub fn next(&mut self) -> u64 {
+        self.0 = self.0.wrapping_add(0x9e37_79b9_7f4a_7c15);
+        let mixed = (self.0 ^ (self.0 >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        let mixed = (mixed ^ (mixed >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+        mixed ^ (mixed >> 31)
+    }
+
+    pub fn below(&mut self, bound: usize) -> usize {
+        (self.next() % bound as u64) as usize
+    }
+}
