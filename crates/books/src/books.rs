@@ -149,7 +149,7 @@ impl Books {
         Executed { header, entries, sent, notices, acknowledged, snapshot_due }
     }
 
-    /// Whether a block with `cut` set is worth making even if it is empty.
+    /// Whether an empty block with `cut` set might still make a checkpoint or a handover.
     pub fn is_dirty(&self) -> bool {
         self.dirty || self.trust.lags()
     }

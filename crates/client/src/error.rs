@@ -1,4 +1,4 @@
-//! Why a call of the SDK failed.
+//! The one error of the SDK. It tells "the ledger said no" from "the ledger did not say".
 
 use tidewater_books::{AccountId, Rejection};
 use tidewater_proof::{LedgerId, Malformed, MessageId};

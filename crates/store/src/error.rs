@@ -10,7 +10,7 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// A reason for the replica to stop.
 #[derive(Debug, thiserror::Error)]
-#[allow(missing_docs, reason = "each message explains its fields")]
+#[expect(missing_docs, reason = "each message explains its fields")]
 pub enum Error {
     /// Data that had been synced is gone or changed. See [`crate::Store::set_aside`].
     #[error("{file} is corrupt ({problem}); set the data aside and restore it from peers")]

@@ -50,7 +50,7 @@ pub struct AwaitedHandover {
 #[derive(Clone, Debug, Default)]
 pub struct Handovers {
     /// Oldest first. **Not verified**: only the holder of the committee before can do that. They
-    /// come from several replicas, so an epoch may have several, the most widely reported first.
+    /// come from several replicas, so an epoch may have several, those that f + 1 report first.
     pub certified: Vec<Handover>,
     /// Those that await their certificate, oldest first.
     pub awaited: Vec<AwaitedHandover>,

@@ -74,7 +74,7 @@ pub enum Disk {
 /// A way to misbehave. `scenarios/README.md` says what each means for each role.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 #[serde(rename_all = "lowercase")]
-#[allow(missing_docs)]
+#[expect(missing_docs, reason = "that page documents each")]
 pub enum Behaviour {
     Silent,
     Slow,
