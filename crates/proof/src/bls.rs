@@ -7,13 +7,15 @@ use core::cmp::Ordering;
 use core::fmt;
 use core::hash::{Hash, Hasher};
 
-use blst::{BLST_ERROR, min_pk};
+use blst::{BLST_ERROR, blst_scalar, min_pk};
 
 use crate::text::hexadecimal;
 use crate::{Decode, Digest, Encode, Malformed, Reader, Refusal, canonical, memo};
 
 const SIGNING: &[u8] = b"BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION: &[u8] = b"BLS_POP_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
+/// A false claim passes among true ones once in 2^63 tries, each of which needs the verifier.
+const WEIGHT_BITS: usize = 64;
 
 /// A validator's secret key.
 #[derive(Clone)]
@@ -153,6 +155,35 @@ impl VoteSignature {
             BLST_ERROR::BLST_SUCCESS => Ok(()),
             _ => Err(Refusal::BadSignature),
         }
+    }
+
+    /// Whether [`verify`](Self::verify) accepts every claim, for about half its cost. Weights keep
+    /// false claims from cancelling out. They come from `secret`, which no claimant may know.
+    pub(crate) fn all_hold(claims: &[(Self, Digest, Vec<&PublicKey>)], secret: &Digest) -> bool {
+        let sum = |keys: &[&PublicKey]| {
+            let points: Vec<_> = keys.iter().map(|key| &key.point).collect();
+            Some(min_pk::AggregatePublicKey::aggregate(&points, false).ok()?.to_public_key())
+        };
+        let Some(sums): Option<Vec<_>> = claims.iter().map(|(_, _, keys)| sum(keys)).collect()
+        else {
+            return false;
+        };
+        let weight = |(index, (signature, digest, _)): (u64, &(Self, Digest, _))| {
+            let mut b = Digest::of(&((secret, index), signature, digest).to_bytes()).0;
+            b[0] |= 1;
+            blst_scalar { b }
+        };
+        let verdict = min_pk::Signature::verify_multiple_aggregate_signatures(
+            &Vec::from_iter(claims.iter().map(|(_, digest, _)| &digest.0[..])),
+            SIGNING,
+            &Vec::from_iter(&sums),
+            false,
+            &Vec::from_iter(claims.iter().map(|(signature, ..)| &signature.0)),
+            true,
+            &Vec::from_iter((0..).zip(claims).map(weight)),
+            WEIGHT_BITS,
+        );
+        verdict == BLST_ERROR::BLST_SUCCESS
     }
 
     /// The same signature in 96 bytes.

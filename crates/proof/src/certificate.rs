@@ -6,7 +6,7 @@ use alloc::vec;
 use alloc::vec::Vec;
 
 use crate::{
-    Checkpoint, Committee, CompactSignature, Digest, Encode, MAX_MEMBERS, Refusal, Seat,
+    Checkpoint, Committee, CompactSignature, Digest, Encode, MAX_MEMBERS, PublicKey, Refusal, Seat,
     VoteSignature, canonical,
 };
 
@@ -82,6 +82,25 @@ impl Certificate {
 
     /// Checks that the checkpoint names `committee`, and that a quorum of it signed.
     pub fn verify(&self, committee: &Committee) -> Result<Certified, Refusal> {
+        let (signature, digest, keys) = self.claim(committee)?;
+        signature.verify(&digest.0, keys)?;
+        Ok(Certified(Arc::new(self.clone())))
+    }
+
+    /// Verifies several at once, unless any is invalid. `secret` must be random, and kept from
+    /// whoever makes certificates.
+    pub fn verify_all(all: &[(&Self, &Committee)], secret: &Digest) -> Option<Vec<Certified>> {
+        let claims = all.iter().map(|(certificate, committee)| certificate.claim(committee).ok());
+        let certified = all.iter().map(|&(it, _)| Certified(Arc::new(it.clone())));
+        VoteSignature::all_hold(&claims.collect::<Option<Vec<_>>>()?, secret)
+            .then(|| certified.collect())
+    }
+
+    /// Makes every check but the pairing, and says what that must show: who signed what.
+    fn claim<'a>(
+        &self,
+        committee: &'a Committee,
+    ) -> Result<(VoteSignature, Digest, Vec<&'a PublicKey>), Refusal> {
         self.checkpoint.check_committee(committee)?;
         let (found, expected) = (self.signers.0.len(), committee.len().div_ceil(8));
         if found != expected {
@@ -92,8 +111,7 @@ impl Certificate {
             return Err(Refusal::TooFewSigners { found, needed });
         }
         let signature = self.signature.expand()?;
-        committee.verify(&self.checkpoint.digest(), self.signers.iter(), &signature)?;
-        Ok(Certified(Arc::new(self.clone())))
+        Ok((signature, self.checkpoint.digest(), committee.possessed_keys(self.signers.iter())?))
     }
 }
 

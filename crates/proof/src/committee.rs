@@ -140,10 +140,18 @@ impl Committee {
         seats: impl IntoIterator<Item = Seat>,
         signature: &VoteSignature,
     ) -> Result<(), Refusal> {
+        signature.verify(&digest.0, self.possessed_keys(seats)?)
+    }
+
+    /// The keys of `seats`, which may be added up.
+    pub(crate) fn possessed_keys(
+        &self,
+        seats: impl IntoIterator<Item = Seat>,
+    ) -> Result<Vec<&PublicKey>, Refusal> {
         let key = |seat| self.member(seat).map(|m| &m.key).ok_or(Refusal::NoSuchSeat { seat });
         let keys = seats.into_iter().map(key).collect::<Result<Vec<_>, _>>()?;
         self.check_possession()?;
-        signature.verify(&digest.0, keys)
+        Ok(keys)
     }
 
     /// The name by which checkpoints know this committee.

@@ -83,13 +83,21 @@ impl Candidate {
 
     /// Checks every signature ahead of execution, which then finds the answers ready.
     pub fn check<'a>(&'a self, node: &'a Node) -> impl Verifier + 'a {
-        for certificate in self.block.items.iter().filter_map(certificate) {
-            if let Ok(committee) = node.committee_for(&certificate.checkpoint) {
-                let _ = node.certificates.verify(certificate, &committee);
-            }
-        }
-        let badly_signed = self.badly_signed.get_or_init(|| self.find_badly_signed(node));
+        let badly_signed = self.badly_signed.get_or_init(|| {
+            self.verify_certificates(node);
+            self.find_badly_signed(node)
+        });
         Checked { node, proven: &self.proven, badly_signed }
+    }
+
+    fn verify_certificates(&self, node: &Node) {
+        let certificates = self.block.items.iter().filter_map(certificate);
+        let answerable = |it: &'_ Certificate| node.committee_for(&it.checkpoint).ok();
+        let all = Vec::from_iter(certificates.filter_map(|it| Some((it, answerable(it)?))));
+        node.certificates.verify_all(&all);
+        for (certificate, committee) in &all {
+            let _ = node.certificates.verify(certificate, committee);
+        }
     }
 
     fn find_badly_signed(&self, node: &Node) -> HashSet<Digest> {

@@ -3,7 +3,7 @@
 //! The key is the certificate's every byte and the committee: the same height with another root,
 //! or other signers, is verified afresh. A second asker waits for the first instead of repeating it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -16,8 +16,9 @@ const REMEMBERED: usize = 2048;
 type Key = (Digest, Digest);
 type Verdict = Arc<OnceLock<Result<Certified, Refusal>>>;
 
-#[derive(Default)]
 pub struct Certificates {
+    /// Keeps a forger from knowing how certificates that are verified together will be weighted.
+    secret: Digest,
     recent: Mutex<Recent>,
     /// Sees each certificate that verifies, wherever it was met.
     pub witness: Witness,
@@ -31,15 +32,40 @@ struct Recent {
 }
 
 impl Certificates {
+    pub fn new(secret: Digest) -> Self {
+        Self { secret, recent: Mutex::default(), witness: Witness::default() }
+    }
+
+    /// Verifies those that are new together, so that [`Self::verify`] finds its answers ready.
+    /// If any is false it learns nothing.
+    pub fn verify_all(&self, all: &[(&Certificate, Committee)]) {
+        let mut new = BTreeMap::new();
+        for (certificate, committee) in all {
+            let verdict = self.verdict(certificate, committee);
+            if verdict.get().is_none() {
+                new.insert(*certificate, (committee, verdict));
+            }
+        }
+        let claims = Vec::from_iter(new.iter().map(|(it, (committee, _))| (*it, *committee)));
+        let verified = (claims.len() > 1).then(|| Certificate::verify_all(&claims, &self.secret));
+        for (it, (committee, verdict)) in verified.flatten().into_iter().flatten().zip(new.values())
+        {
+            verdict.get_or_init(|| Ok(it).inspect(|it| self.witness.see(it, committee)));
+        }
+    }
+
+    fn verdict(&self, certificate: &Certificate, committee: &Committee) -> Verdict {
+        let key = (Digest::of(&certificate.to_bytes()), committee.digest());
+        self.recent.lock().entry(key)
+    }
+
     pub fn verify(
         &self,
         certificate: &Certificate,
         committee: &Committee,
     ) -> Result<Certified, Refusal> {
-        let key = (Digest::of(&certificate.to_bytes()), committee.digest());
-        let verdict = self.recent.lock().entry(key);
         let verify = || certificate.verify(committee).inspect(|it| self.witness.see(it, committee));
-        verdict.get_or_init(verify).clone()
+        self.verdict(certificate, committee).get_or_init(verify).clone()
     }
 
     /// Whether it verified lately, against the committee that it names. No cryptography.
@@ -69,7 +95,7 @@ mod tests {
 
     #[test]
     fn after_a_valid_certificate_another_root_at_its_height_is_verified_afresh() {
-        let (network, cache) = (Testnet::new(4, 2), Certificates::default());
+        let (network, cache) = (Testnet::new(4, 2), Certificates::new(Digest::of(b"secret")));
         let committee = &network.genesis.committee;
         let valid = certify(&network.source(LedgerId(0)).cut().checkpoint(), committee);
         let mut false_root = valid.clone();
@@ -81,7 +107,7 @@ mod tests {
 
     #[test]
     fn a_flood_cannot_push_out_a_certificate_that_was_just_used() {
-        let (network, cache) = (Testnet::new(4, 2), Certificates::default());
+        let (network, cache) = (Testnet::new(4, 2), Certificates::new(Digest::of(b"secret")));
         let committee = &network.genesis.committee;
         let valid = certify(&network.source(LedgerId(0)).cut().checkpoint(), committee);
         let mut junk = Certificate { signers: Signers::none(4), ..valid.clone() };

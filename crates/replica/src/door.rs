@@ -20,6 +20,8 @@ use crate::pool::{Origin, Room};
 
 /// So few signatures are checked sooner than another thread wakes.
 const INLINE: usize = 12;
+/// The longest that a delivery is left unchecked in the hope that a leader has it.
+const DEFERRAL: Duration = Duration::from_millis(100);
 /// What a connection waits after handing in something false.
 const PENALTY: Duration = Duration::from_millis(100);
 
@@ -79,18 +81,6 @@ impl Turns {
             [4, 8, 1, 1].map(Semaphore::new).map(Arc::new);
         let lanes = (0..ledgers).map(|_| Semaphore::new(1)).collect();
         Self { transactions, proven, strangers, caught, lanes }
-    }
-
-    /// Honest relayers bring the same few messages at the same moment, each under a certificate of
-    /// its own making. They go one at a time, so that all but the first cost nothing.
-    async fn wait_for_lane(
-        &self,
-        standing: Standing,
-        submission: &Submission,
-    ) -> Option<SemaphorePermit<'_>> {
-        let Submission::Delivery(delivery) = submission else { return None };
-        let is_live = standing == Standing::Proven && !is_large(delivery);
-        self.lanes.get(delivery.lane().source.index()).filter(|_| is_live)?.acquire().await.ok()
     }
 
     async fn wait(
@@ -166,7 +156,12 @@ impl Replica {
         if let (Some(known), None) = (self.look_up(&submission), &suspects) {
             return known;
         }
-        let lane = self.turns.wait_for_lane(*standing, &submission).await;
+        let lane = match (*standing, &submission, &suspects) {
+            (Standing::Proven, Submission::Delivery(it), None) if !is_large(it) => {
+                self.queue(it).await
+            }
+            _ => None,
+        };
         if let (Some(known), None) = (self.look_up(&submission), &suspects) {
             return known;
         }
@@ -200,6 +195,25 @@ impl Replica {
         outcome
     }
 
+    /// Honest relayers bring the same few messages at the same moment, each under a certificate of
+    /// its own making. They wait until the messages are needed, and then go one at a time, so that
+    /// all but the first cost nothing.
+    async fn queue(&self, delivery: &Delivery) -> Option<SemaphorePermit<'_>> {
+        let mut outlook = self.node.outlook.subscribe();
+        let needed = async {
+            while self.look_for_room(delivery).is_none()
+                && !outlook.borrow_and_update().needs(delivery)
+                && outlook.changed().await.is_ok()
+            {}
+        };
+        tokio::select! {
+            biased;
+            () = needed => {}
+            () = self.node.workers.sleep(DEFERRAL) => {}
+        }
+        self.turns.lanes.get(delivery.lane().source.index())?.acquire().await.ok()
+    }
+
     /// Which messages a relayer that can prove `size` of them from `source` should bring next.
     pub fn claim(&self, source: LedgerId, size: u64) -> Option<Range<Sequence>> {
         self.node.pool.lock().lane(source)?.claim(self.node.workers.now(), Sequence(size))
@@ -207,9 +221,13 @@ impl Replica {
 
     /// The outcome, if it can be told without any cryptography.
     fn look_up(&self, submission: &Submission) -> Option<Relayed> {
-        let Submission::Delivery(delivery) = submission else {
-            return self.node.pool.lock().holds_twin_of(submission).then_some(Relayed::Taken);
-        };
+        match submission {
+            Submission::Delivery(delivery) => self.look_for_room(delivery),
+            _ => self.node.pool.lock().holds_twin_of(submission).then_some(Relayed::Taken),
+        }
+    }
+
+    fn look_for_room(&self, delivery: &Delivery) -> Option<Relayed> {
         let found = delivery.lane();
         let is_ours = found.destination == self.node.ledger && found.source != self.node.ledger;
         match self.node.pool.lock().lane(found.source).filter(|_| is_ours) {

@@ -13,7 +13,7 @@ use tokio::sync::{Notify, broadcast, mpsc, watch};
 
 use crate::certificates::Certificates;
 use crate::engine::{Decision, Inlets, Journal, View};
-use crate::order::Link;
+use crate::order::{Link, Outlook};
 use crate::peers::Peers;
 use crate::pool::Pool;
 use crate::workers::Workers;
@@ -39,6 +39,7 @@ pub struct Node {
     pub decisions: watch::Sender<Option<Decision>>,
     /// The newest block whose effects are on disk.
     pub executed: watch::Sender<Link>,
+    pub outlook: watch::Sender<Outlook>,
     /// The newest block with a finality proof, once this replica has caught up.
     pub tip: watch::Sender<Option<Arc<Sealed>>>,
     pub sealed: broadcast::Sender<Arc<Sealed>>,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tidewater_books::{Block, Books, Charter, Executed, Transaction};
-use tidewater_proof::{Final, Height, SigningKey};
+use tidewater_proof::{Digest, Final, Height, SigningKey};
 use tidewater_store::Store;
 use tidewater_wire::InboundLane;
 use tokio::sync::{Notify, broadcast, mpsc, oneshot, watch};
@@ -87,7 +87,8 @@ impl Replica {
         let books = open_books(&charter, &store)?;
         let header = books.header().clone();
         let (failures, mut failed) = mpsc::channel(1);
-        let greeting = Some(context.next_u64());
+        let (greeting, mut secret) = (Some(context.next_u64()), [0; 32]);
+        context.fill_bytes(&mut secret);
         let node = Arc::new(Node {
             ledger,
             first_parent: Books::first_parent(&charter),
@@ -97,13 +98,14 @@ impl Replica {
             journal,
             books: RwLock::new(books),
             pool: Mutex::new(Pool::new(&header)),
-            certificates: Certificates::default(),
+            certificates: Certificates::new(Digest(secret)),
             peers,
             inlets: Inlets::default(),
             workers: Workers::new(context.child("workers")),
             timings,
             decisions: watch::Sender::new(None),
             executed: watch::Sender::new(Link::of_header(&header)),
+            outlook: watch::Sender::default(),
             tip: watch::Sender::new(None),
             sealed: broadcast::Sender::new(32),
             stirred: Notify::new(),

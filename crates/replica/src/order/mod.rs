@@ -6,6 +6,7 @@
 //! [`crate::follow`].
 
 mod draft;
+mod outlook;
 pub mod pace;
 mod tree;
 
@@ -17,6 +18,7 @@ use tidewater_proof::{Digest, Final, Height};
 use tokio::sync::mpsc;
 
 use draft::{Draft, Turn, draft};
+pub use outlook::Outlook;
 pub use tree::Link;
 use tree::{Branch, Missing, Tree};
 
@@ -139,7 +141,15 @@ impl<R: Runtime> Orderer<R> {
             self.requests.extend(unanswered);
         }
         self.fetch(now_ms);
+        self.show_outlook();
         self.wake_ms.saturating_sub(now_ms).max(1)
+    }
+
+    fn show_outlook(&self) {
+        let is_leading = self.requests.iter().any(|it| matches!(it, Request::Propose { .. }));
+        let blocks = self.begun.iter().filter_map(|(_, digest)| self.tree.get(digest));
+        let outlook = Outlook::new(is_leading, blocks.map(|candidate| &*candidate.block));
+        self.node.outlook.send_if_modified(|old| std::mem::replace(old, outlook) != *old);
     }
 
     fn follow_executor(&mut self) {
