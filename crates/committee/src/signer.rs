@@ -143,12 +143,25 @@ pub struct Batch {
 }
 
 impl Batch {
+    /// Adds the batch that was taken next.
+    pub fn extend(&mut self, later: Self) {
+        self.entries.extend(later.entries);
+    }
+
     /// Signs them, which may overlap with the journal's sync.
     pub fn sign(&self) -> Withheld {
-        let sign = |(checkpoint, seat): &(Checkpoint, Seat)| {
-            Vote::sign(checkpoint.clone(), *seat, &self.key)
-        };
-        Withheld { batch: self.id(), votes: self.entries.iter().map(sign).collect() }
+        self.sign_after(None)
+    }
+
+    /// Signs those that were added since it gave `earlier`.
+    pub fn sign_after(&self, earlier: Option<Withheld>) -> Withheld {
+        let mut votes = earlier.map(|earlier| earlier.votes).unwrap_or_default();
+        let is_ours = |(vote, (ours, _)): (&Vote, &(Checkpoint, Seat))| vote.checkpoint == *ours;
+        votes.truncate(votes.iter().zip(&self.entries).take_while(|&pair| is_ours(pair)).count());
+        for (checkpoint, seat) in &self.entries[votes.len()..] {
+            votes.push(Vote::sign(checkpoint.clone(), *seat, &self.key));
+        }
+        Withheld { batch: self.id(), votes }
     }
 
     pub(crate) fn checkpoints(&self) -> impl Iterator<Item = &Checkpoint> {

@@ -9,7 +9,7 @@ use tidewater_wire::Network;
 use crate::process::on_threads;
 
 /// Enough to check six sources' certificates at once while a backlog is carried.
-const THREADS: usize = 4;
+const THREADS: usize = 6;
 
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]

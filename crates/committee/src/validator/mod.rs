@@ -26,10 +26,9 @@ use std::{
 use bulletin::Bulletin;
 pub use config::Config;
 use dossier::Dossier;
-use futures::future::join_all;
 use parking_lot::Mutex;
 use service::Service;
-use tidewater_proof::{Genesis, VerifyingKey};
+use tidewater_proof::{Genesis, Height, VerifyingKey};
 use tidewater_wire::{
     Destination, Limits, Metrics, Network, NetworkError, Ration, Source,
     keyfile::{self, KeyError},
@@ -38,7 +37,10 @@ use tidewater_wire::{
     serve,
     tonic::service::Routes,
 };
-use tokio::sync::{Semaphore, watch};
+use tokio::{
+    sync::{Semaphore, watch},
+    task::JoinSet,
+};
 use voter::Voter;
 
 use crate::{Journal, JournalError, JournalFile, Signer, journal_length};
@@ -129,9 +131,15 @@ pub async fn run(
     let member = node.clone();
     let serving = serve(listener, &identity, routes, limits(), move |it| member.is_member(it));
     let missed = watch::Sender::new(0);
+    let publisher = node.clone();
+    let mut publishing =
+        JoinSet::from_iter([async move { publisher.voter.publish(journal).await }]);
     let failure = async {
         tokio::try_join!(
-            async { node.voter.publish(journal).await.map_err(Error::file(&journal_path)) },
+            async {
+                let ended = publishing.join_next().await.and_then(Result::ok);
+                ended.unwrap_or(Ok(())).map_err(Error::file(&journal_path))
+            },
             async {
                 turns::take_turns(node.clone(), &dialer, missed.subscribe())
                     .await
@@ -151,7 +159,7 @@ pub async fn run(
     let working = async {
         tokio::join!(
             serving,
-            node.watch_sources(&metrics),
+            node.clone().watch_sources(&metrics),
             passing::pass_on(&node, &dialer),
             standby::stand_by(&node, &dialer, &missed),
             node.dossier.pass_on(&node.destinations)
@@ -164,24 +172,26 @@ pub async fn run(
 }
 
 impl Node {
-    async fn watch_sources(&self, metrics: &Metrics) {
+    /// Each in a task of its own, so that news of one does not poll the others' streams.
+    async fn watch_sources(self: Arc<Self>, metrics: &Metrics) {
         let signed = metrics.labelled::<tidewater_wire::Gauge>(
             "validator_height",
             "The newest checkpoint that the validator has dealt with",
         );
-        let behind = Mutex::new(BTreeSet::from_iter(self.genesis.ledger_ids()));
-        let watches = self.sources.iter().map(|source| {
-            let gauge =
-                signed.get_or_create(&vec![("source", source.ledger().to_string())]).clone();
-            let behind = &behind;
-            self.voter.watch(&self.genesis, &**source, move |height| {
+        let behind = Arc::new(Mutex::new(BTreeSet::from_iter(self.genesis.ledger_ids())));
+        let watches = self.sources.iter().cloned().map(|source| {
+            let ledger = source.ledger();
+            let gauge = signed.get_or_create(&vec![("source", ledger.to_string())]).clone();
+            let (node, behind, metrics) = (self.clone(), behind.clone(), metrics.clone());
+            let caught_up = move |height: Height| {
                 gauge.set(height.0 as i64);
                 let mut behind = behind.lock();
-                behind.remove(&source.ledger());
+                behind.remove(&ledger);
                 metrics.set_ready(behind.is_empty());
-            })
+            };
+            async move { node.voter.watch(&node.genesis, &*source, caught_up).await }
         });
-        join_all(watches).await;
+        JoinSet::from_iter(watches).join_all().await;
     }
 
     fn is_member(&self, identity: &VerifyingKey) -> bool {

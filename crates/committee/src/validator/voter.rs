@@ -5,7 +5,9 @@
 //! It never fetches checkpoints that it missed: consistency proofs bridge any distance.
 
 use std::{
+    collections::BTreeMap,
     io,
+    ops::Range,
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -16,12 +18,16 @@ use tidewater_proof::{ConsistencyProof, Encode, Epoch, Final, Genesis, Height, L
 use tidewater_wire::{Finalized, Source, Unanswered};
 use tokio::{
     sync::{Notify, watch},
-    time::sleep,
+    time::{Instant, sleep, timeout_at},
 };
 
 use super::{bulletin::Bulletin, diary::Diary, growth};
 use crate::{Declined, Journal, JournalFile, Lineage, Roster, Signer, read_roster};
 
+/// How long a vote waits for those on other sources, to share their sync and their frame.
+const LINGER: Duration = Duration::from_millis(4);
+/// So long after its last checkpoint, a source's next is worth that wait.
+const DUE: Range<Duration> = Duration::from_millis(25)..Duration::from_millis(150);
 const RETRY: Duration = Duration::from_millis(50);
 /// How soon a source is asked again whether a handover's certificate has reached it.
 const HANDOVER_POLL: Duration = Duration::from_millis(200);
@@ -30,6 +36,8 @@ pub(super) struct Voter {
     /// Gone, and the key with it, once the validator has retired.
     signer: Mutex<Option<Signer>>,
     ready: Notify,
+    /// When each source last gave it something to sign.
+    heard: Mutex<BTreeMap<LedgerId, Instant>>,
     pub votes: Bulletin,
     pub diary: Mutex<Diary>,
 }
@@ -39,6 +47,7 @@ impl Voter {
         Self {
             signer: Mutex::new(signer),
             ready: Notify::new(),
+            heard: Mutex::default(),
             votes: Bulletin::new(),
             diary: Mutex::default(),
         }
@@ -61,11 +70,18 @@ impl Voter {
     pub async fn publish(&self, mut journal: Journal<JournalFile>) -> io::Result<()> {
         loop {
             self.ready.notified().await;
-            let Some(batch) = self.with_signer(Signer::take_batch).map(Arc::new) else { continue };
+            let Some(mut batch) = self.with_signer(Signer::take_batch) else { continue };
+            let (mut withheld, deadline) = (None, Instant::now() + LINGER);
+            while self.expects_more() && Instant::now() < deadline {
+                withheld = Some(batch.sign_after(withheld));
+                timeout_at(deadline, self.ready.notified()).await.ok();
+                self.with_signer(|signer| signer.take_batch().map(|more| batch.extend(more)));
+            }
+            let batch = Arc::new(batch);
             let to_record = batch.clone();
             let syncing =
                 tokio::task::spawn_blocking(move || (journal.record(&to_record), journal));
-            let withheld = batch.sign();
+            let withheld = batch.sign_after(withheld);
             let durable;
             (durable, journal) = syncing.await?;
             let votes = withheld.release(durable?);
@@ -75,6 +91,11 @@ impl Voter {
                 self.diary.lock().note(checkpoint.source, checkpoint.height, now_ms);
             }
         }
+    }
+
+    /// Whether some source has been sending checkpoints, and its next is about due.
+    fn expects_more(&self) -> bool {
+        self.heard.lock().values().any(|heard| DUE.contains(&heard.elapsed()))
     }
 
     /// Follows one source for ever. Calls `caught_up` whenever it has dealt with a checkpoint.
@@ -181,6 +202,7 @@ impl Voter {
     fn offer(&self, block: &Final, lineage: Lineage) -> Result<(), Declined> {
         let outcome = self.with_signer(|signer| Some(signer.on_final(block, lineage)));
         outcome.unwrap_or(Err(Declined::NoSeat(block.header().epoch)))?;
+        self.heard.lock().insert(block.header().ledger, Instant::now());
         self.ready.notify_one();
         Ok(())
     }
