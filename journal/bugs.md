@@ -2,7 +2,7 @@
 
 | bug | found by | fix |
 | --- | --- | --- |
-| With 13 twins and a forked source, a bare handover of one branch and later checkpoints of the other can both be certified. They do not conflict | the simulation, 4 seeds in 12,800 | **open**: see [simulation.md](simulation.md) |
+| With 13 twins and a forked source, a bare handover of one branch and later checkpoints of the other can both be certified. They do not conflict | the simulation, 4 seeds in 12,800 | each header holds a trail of its checkpoints' blocks, as one more lane ([simulation.md](simulation.md)) |
 | A wiped replica began to answer when it had executed the block with its greeting, but showed its newest *sealed* block, which on a starved machine was 17 blocks older than one that it had shown before the wipe | the outside checker, once in eight small runs | it shows nothing until sealing has reached what it knew to be final when it joined |
 | A leader that gave two replicas one block and the third another halted its ledger for good. The two executed the block and forgot it, so they did not answer when asked for it; with two signatures it had no finality proof, so catching up could not fetch it either | the first run of the `equivocate` replica, within a second or two | a block that is asked for is served from the store |
 | A recovery applied again every true message after the first forgery, and so minted their value twice | working out what to show the governors | an adoption lists the displaced runs ([recovery.md](recovery.md)) |
@@ -103,7 +103,7 @@ which restarts as a whole might cut no fresh checkpoint, since its replicas with
 **Blocks sealed before a tip (`12ccf33`, seed 3822): accepted, by reading alone.** The old referee was wrong: it could not audit a block that every
 replica pruned before showing a tip, and so called a transaction that the ledger had taken missing. Each block still gets the same audit in the same order,
 the headers newly shown come from under a replica's own finality proof and must be the only ones at their heights, and "has caught up" still asks for a real tip.
-The fork story's condition is the same with a fuller message, so its four open seeds still fail it.
+The fork story's condition is the same with a fuller message, so the four seeds that were then open still failed it.
 
 **The two fixes to joining (`f8e7808`) were read, and not run: safe, with one gap in liveness.** A replica still waits its full patience, and it
 proposes its own greeting only once it votes, so that greeting cannot admit it; its blocks stay within the voters' limit on greetings.

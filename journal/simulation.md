@@ -56,7 +56,7 @@ The long runs were on 16 machines of 8 cores, and took about two minutes each.
 | the first 1,500 or so | as it was being written | 68, with the referee's mistakes | four bugs |
 | 0 to 12,799 | just before `d080aab` landed | 15 | one bug: a finality proof lost in a power cut |
 | 0 to 12,799 | `50eb216` | 2 | one bug: a block not found after a restart; and one mistake of the referee's |
-| 0 to 12,799 | `6a09904` | 5 | one blind spot of the referee's; and four seeds that **still fail** (below) |
+| 0 to 12,799 | `6a09904` | 5 | one blind spot of the referee's; and four seeds with a certificate on each branch of a fork (below) |
 
 The bugs are in [bugs.md](bugs.md), and the seeds in `crates/sim/failed-seeds.txt`. After the last two fixes those seeds and the first 300 were
 played again, and not all 12,800. The run at `50eb216` held 479,000 restarts (136,000 after a failed write or sync), 50,000 lost disks,
@@ -74,16 +74,27 @@ played again, and not all 12,800. The run at `50eb216` held 479,000 restarts (13
 A seed names a run only together with the code: one more message anywhere, and it is another run. So the kept seeds record what
 happened more than they guard against it, and the bugs that showed once in a thousand seeds need a long run after each large change.
 
-## Open: a handover from one branch, and messages from the other
+## A handover from one branch, and messages from the other
 
-Seeds 1268, 6088, 6398 and 12088 fail the story of 13 twins over a forked source. In each, both branches hand over to the same
-committee. One branch's handover is certified, and its lanes are exactly the trunk's. The new committee then certifies checkpoints of
-the *other* branch.
+Seeds 1268, 6088, 6398 and 12088 failed the story of 13 twins over a forked source. In each, both branches handed over to the same
+committee. One branch's handover was certified, with exactly the trunk's lanes. The new committee then certified checkpoints of
+the *other* branch. No lane had two contents, but a certificate had formed on each branch. A validator checked that a checkpoint's lanes
+extend what it signed before, not that its block descends from it, and lanes that did not move are a prefix of both branches.
 
-No lane has two contents and no two certificates clash, so a destination applies one history. But a certificate did form on each
-branch, which the story forbids. It can happen because a validator checks that a checkpoint's lanes extend what was certified before,
-not that its block descends from it, and lanes that did not move are a prefix of both branches. It takes a source with two lying
-replicas of four.
+The hole needs no handover. A checkpoint that only greets, or only moves an applied count, ties nobody either; the story had passed
+over those. And an applied count from the abandoned branch lets a destination prune what the other branch never applied.
 
-The cure is for each header to name the header that began its epoch, and for a validator to refuse one that names another than
-the certified handover. That changes the header's bytes, the vectors and both verifiers, and is not done. The story is unchanged.
+| cure (all only reasoned about, but the last) | |
+| --- | --- |
+| Each header names the header that began its epoch | Our first idea. It changes the bytes and every verifier, and closes the hole only at a handover. |
+| Each header names the checkpoint before it | A validator that jumps to the tip would have to fetch all that it missed. |
+| Each header holds a tree of the checkpoints before it | Any distance is bridged by one consistency proof. Chosen. |
+
+That tree needed no new field. A header already had a head for the lane from a ledger to itself, always empty. It now gains the
+block's digest at each checkpoint, and is called the **trail**. The validator's rule, the proofs that travel with a checkpoint, storage,
+restores, pruning and evidence all treat it as a lane, so no format, vector or verifier changed. It costs one more consistency proof
+for each checkpoint. `crates/sim/tests/branches.rs` plays both cases with real books and a real signer, and the story now
+objects to *any* certificate on each branch, with or without messages.
+
+What is left: a validator signs without proofs when more replicas than may lie say that they have pruned them and no other has one.
+Two lying replicas of four can say so. The story's twins run the honest code, and do not.

@@ -67,6 +67,7 @@ def numbers_are_dealt_in_order(history, tally, source):
         for destination, start, end in sorted(spans):
             tally.expect(start == sizes[destination], f"lane {source}/{destination} dealt", start, "out of turn")
             sizes[destination] = end
+        sizes[source] += header.cut  # The trail gains a leaf at each checkpoint.
         grown = [head.size for head in header.outbound]
         tally.expect(sizes == grown, f"header {source}@{header.height} has lanes of", grown, "and not", sizes)
         sizes = grown

@@ -78,7 +78,8 @@ def the_full_load_is_carried(history, tally):
         for ledger in history.ledgers:
             when = times(history, ledger, 1)
             first, last = (history.header(ledger, bisect_right(when, time) - 1) for time in (start, end))
-            sent += sum(new.size - old.size for old, new in zip(first.outbound, last.outbound)) if first and last else 0
+            if first and last:
+                sent += sum(last.outbound[to].size - first.outbound[to].size for to in history.ledgers if to != ledger)
         carried = sent / (end - start)
         tally.figures = f"{carried:,.0f}/s for {end - start:.0f} s"
         tally.expect(carried >= SHARE_OF_LOAD * rate or not timed, f"only {carried:,.0f} of {rate:,} a second")

@@ -14,7 +14,7 @@ use crate::execution::{self, Effects};
 use crate::snapshot::SinceSnapshot;
 use crate::{
     AccountId, Asset, Block, Charter, Contract, Entry, Totals, Transaction, Trust, TurnedAway,
-    Verifier, entries_head,
+    Verifier, entries_head, trail,
 };
 
 /// A ledger's state after some block. A clone shares nearly all of it, and takes microseconds.
@@ -39,7 +39,7 @@ pub struct Executed {
     pub header: Header,
     /// The outcomes, in order.
     pub entries: Vec<Entry>,
-    /// The new outbound messages: one run for each lane that grew.
+    /// The new outbound messages: one run for each lane that grew. At a checkpoint, the trail's is last.
     pub sent: Vec<Run>,
     /// Each notice or reply that an account received.
     pub notices: Vec<(AccountId, MessageId)>,
@@ -113,7 +113,7 @@ impl Books {
     /// Executes the next block.
     pub fn execute(&mut self, block: &Block, verifier: &mut impl Verifier) -> Executed {
         let time_ms = block.time_ms.max(self.header.time_ms);
-        let Effects { mut entries, sent, notices } =
+        let Effects { mut entries, mut sent, notices } =
             execution::execute(self, &block.items, time_ms, verifier);
 
         let mut header = Header {
@@ -140,11 +140,16 @@ impl Books {
         header.is_checkpoint = (block.cut && dirty) || header.next.is_some();
         // A recovery has no certificate, so what came before it needs the new committee's.
         self.dirty = (dirty && !block.cut) || header.next.is_some();
+        if header.is_checkpoint {
+            sent.push(trail::extend(&mut self.frontiers, &mut header));
+        }
         self.trust.record(&header);
 
         let snapshot_due =
             self.since_snapshot.count(&self.header, &header, block, self.charter.snapshots);
-        let acknowledged = self.light_clients().iter().map(LightClient::acknowledged).collect();
+        let mut acknowledged =
+            Vec::from_iter(self.light_clients().iter().map(LightClient::acknowledged));
+        acknowledged[header.ledger.index()] = header.outbound[header.ledger.index()].size;
         self.header = header.clone();
         Executed { header, entries, sent, notices, acknowledged, snapshot_due }
     }

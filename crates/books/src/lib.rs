@@ -20,6 +20,7 @@ mod reasons;
 mod receipt;
 mod signatures;
 mod snapshot;
+mod trail;
 mod transaction;
 mod trust;
 mod verifier;

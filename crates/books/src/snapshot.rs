@@ -31,7 +31,7 @@ impl SinceSnapshot {
         pace: SnapshotPace,
     ) -> bool {
         let messages = |header: &Header| -> u64 {
-            header.outbound.iter().map(|head| head.size).chain(header.applied.iter().copied()).sum()
+            header.lanes().map(|(_, head)| head.size).chain(header.applied.iter().copied()).sum()
         };
         // The first block's time is no time passed.
         self.ms += if before.time_ms == 0 { 0 } else { after.time_ms - before.time_ms };

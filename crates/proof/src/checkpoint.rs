@@ -23,7 +23,7 @@ pub struct Checkpoint {
     pub epoch: Epoch,
     /// The digest of the committee that answers for this height.
     pub committee: Digest,
-    /// The head of each outbound lane, by destination.
+    /// The head of each outbound lane, by destination, and of the trail in the source's own place.
     pub outbound: Vec<TreeHead>,
     /// How many messages of each inbound lane have been applied, by source.
     pub applied: Vec<u64>,

@@ -34,7 +34,8 @@ pub struct Header {
     pub committee: Digest,
     /// At a handover, the digest of the committee that answers for later heights.
     pub next: Option<Digest>,
-    /// The head of each outbound lane, by destination.
+    /// The head of each outbound lane, by destination. In the ledger's own place is its trail, which
+    /// has a leaf for each checkpoint's block, so that the branches of a fork never extend each other.
     pub outbound: Vec<TreeHead>,
     /// How many messages of each inbound lane have been applied, by source.
     pub applied: Vec<u64>,
@@ -71,6 +72,12 @@ impl Header {
     /// The epoch of the block after this one.
     pub fn next_epoch(&self) -> Epoch {
         if self.next.is_some() { self.epoch.next() } else { self.epoch }
+    }
+
+    /// Each destination with its lane's head. Leaves out the trail.
+    pub fn lanes(&self) -> impl Iterator<Item = (LedgerId, TreeHead)> {
+        let heads = (0..=u16::MAX).map(LedgerId).zip(self.outbound.iter().copied());
+        heads.filter(|(destination, _)| *destination != self.ledger)
     }
 
     /// A replica's signature.

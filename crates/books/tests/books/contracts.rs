@@ -123,7 +123,8 @@ fn two_contracts_cannot_answer_each_other_for_ever() {
         assert_eq!([reasons(&net.carry(A, B)), reasons(&net.carry(B, A))], [[], []]);
     }
     let last = net.carry(A, B);
-    assert_eq!((reasons(&last), last.sent), (vec![Reason::Trapped], vec![]));
+    assert_eq!(reasons(&last), [Reason::Trapped]);
+    assert!(last.sent.iter().all(|run| run.lane().destination == last.header.ledger));
 }
 
 #[test]

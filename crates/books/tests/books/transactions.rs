@@ -71,7 +71,8 @@ fn a_forger_cannot_spend_or_use_up_a_nonce() {
         net.execute_block(A, true, forged.into_iter().map(Item::from).collect()).entries,
         []
     );
-    assert_eq!(net.execute(A, honest).sent.len(), 1);
+    net.execute(A, honest);
+    assert_eq!(net.sent(A, B), 1);
 }
 
 #[test]

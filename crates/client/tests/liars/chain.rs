@@ -39,7 +39,8 @@ impl Chain {
         let (parent, height) = (last.block, last.height.next());
         let block = Block { parent, height, cut: true, items, ..Block::default() };
         let executed = books.execute(&block, &mut Afresh(last.network));
-        let bodies = executed.sent.iter().flat_map(Run::iter);
+        let runs = executed.sent.iter().filter(|run| run.lane().destination != last.ledger);
+        let bodies = runs.flat_map(Run::iter);
         self.outbox.lock().extend(bodies.map(|(_, body)| Bytes::copy_from_slice(body)));
         let record = (testing::finalize(&executed.header), executed.entries);
         self.history.send_modify(|history| history.push(record));

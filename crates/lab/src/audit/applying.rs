@@ -105,7 +105,7 @@ fn check_agreement(case: Case, ledger: &Ledger, findings: &mut Findings) {
         }
         let reached = Height((below + witness.headers.len()) as u64);
         let [own, newest] = [ledger.header(reached), ledger.headers.last()]
-            .map(|header| header.map(|header| (&header.outbound, &header.applied)));
+            .map(|header| header.map(super::survey::lanes));
         if own != newest && !case.circumstances.partitioned {
             findings.add(Promise::Agreement, || format!("{name} is stuck at height {reached}"));
         }

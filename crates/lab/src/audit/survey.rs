@@ -91,8 +91,8 @@ fn newest(standings: &Standings, ledger: LedgerId) -> Option<&Header> {
 }
 
 /// Balances change only when this does.
-fn lanes(header: &Header) -> (&[TreeHead], &[u64]) {
-    (&header.outbound, &header.applied)
+pub(super) fn lanes(header: &Header) -> (Vec<(LedgerId, TreeHead)>, &[u64]) {
+    (header.lanes().collect(), &header.applied)
 }
 
 struct Survey {
@@ -137,7 +137,7 @@ impl Survey {
         }
         self.unless_flawed(format!("ledger/{id}"), read);
         replicas.retain(|replica| lanes(self.tip(replica)) == lanes(tip));
-        for (destination, &head) in self.network.ledgers().zip(&tip.outbound) {
+        for (destination, head) in tip.lanes() {
             let lane = Lane { source: id, destination };
             let outbox = self.unless_flawed(lane, outbox(&replicas, lane, head).await);
             ledger.outboxes[destination.index()] = outbox.unwrap_or_default();

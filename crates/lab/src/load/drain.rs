@@ -37,7 +37,8 @@ pub async fn drained(
             let sent = source.outbound.get(lane.destination.index()).map(|head| head.size);
             let is_empty = destination.applied.get(lane.source.index()).copied() >= sent;
             let is_told = progress.awaited.get(&lane).is_none_or(|&awaited| awaited == 0);
-            is_empty && is_told || frozen.contains(&lane.source)
+            let is_trail = lane.source == lane.destination;
+            is_trail || is_empty && is_told || frozen.contains(&lane.source)
         };
         let is_heard =
             |lane: &Lane| [lane.source, lane.destination].iter().all(|it| newest.contains_key(it));

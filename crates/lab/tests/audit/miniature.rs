@@ -168,7 +168,7 @@ impl Miniature {
                 entries: executed.entries.iter().map(Encode::to_bytes).collect(),
                 block: block.to_bytes(),
             });
-            self.sent.extend(executed.sent);
+            self.sent.extend(executed.sent.into_iter().filter(|run| run.lane().destination != id));
             entries.extend(executed.entries.into_iter().map(|entry| (id, entry)));
         }
         entries

@@ -115,9 +115,11 @@ impl Parts {
         Ok(reply)
     }
 
-    /// The destination with this number, if its lane is sealed up to `size`.
+    /// The destination with this number, if its lane is sealed up to `size`. The trail is one too.
     fn lane_of(&self, destination: u32, size: u64) -> Answer<LedgerId> {
-        let destination = self.other_ledger(destination)?;
+        let own = self.replica.charter().ledger;
+        let destination =
+            if destination == u32::from(own.0) { own } else { self.other_ledger(destination)? };
         let sealed = self.tip()?.finality.header().outbound[destination.index()].size;
         here(if size <= sealed { Held::Here(destination) } else { Held::NotYet })
     }

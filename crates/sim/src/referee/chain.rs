@@ -55,8 +55,8 @@ impl Chain {
             executed.header == *header,
             "block {ledger}/{height} gives another header when executed again"
         );
-        self.sent
-            .extend(executed.sent.iter().flat_map(|run| run.iter().map(|(_, body)| body.to_vec())));
+        let runs = executed.sent.iter().filter(|run| run.lane().destination != ledger);
+        self.sent.extend(runs.flat_map(|run| run.iter().map(|(_, body)| body.to_vec())));
         self.skipped += block.deliveries().count() as u64;
         for entry in &executed.entries {
             match entry {

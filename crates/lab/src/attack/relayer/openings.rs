@@ -108,7 +108,8 @@ impl Openings {
 
     fn on_certified(&mut self, certified: &Certified) {
         let checkpoint = certified.checkpoint();
-        for (destination, head) in (0..=u16::MAX).map(LedgerId).zip(&checkpoint.outbound) {
+        let heads = (0..=u16::MAX).map(LedgerId).zip(&checkpoint.outbound);
+        for (destination, head) in heads.filter(|(to, _)| *to != checkpoint.source) {
             let lane = Lane { source: checkpoint.source, destination };
             let before = self.lanes.entry(lane).or_default().certified.replace(certified.clone());
             if before.is_none_or(|it| it.checkpoint().lane(destination) != Some(head)) {

@@ -1,0 +1,106 @@
+//! Real books fork with no message on either branch, and a real signer keeps to one of them.
+#![allow(clippy::unwrap_used)]
+
+use std::io;
+use std::sync::Arc;
+
+use tidewater_books::{Afresh, Block, Books, Charter, Item};
+use tidewater_committee::{Declined, Journal, Lineage, Medium, Roster, Signer, journal_length};
+use tidewater_proof::testing::{self, Testnet, committee, vote_key};
+use tidewater_proof::*;
+use tidewater_wire::Handovers;
+
+const SOURCE: LedgerId = LedgerId(0);
+
+#[derive(Clone)]
+struct Branch {
+    books: Books,
+    trail: MemoryTree,
+}
+
+impl Branch {
+    fn trunk(net: &Testnet) -> Self {
+        let books = Books::new(Charter::new(net.genesis.clone(), SOURCE, Bytes::new()));
+        Self { books, trail: MemoryTree::new() }
+    }
+
+    /// A checkpoint that moves no lane. Branches differ by the `greeting`.
+    fn cut(&mut self, greeting: u64, items: Vec<Item>) -> Final {
+        let Header { block: parent, height, network, .. } = *self.books.header();
+        let (height, greetings) = (height.next(), vec![greeting]);
+        let block = Block { parent, height, cut: true, greetings, items, ..Block::default() };
+        let executed = self.books.execute(&block, &mut Afresh(network));
+        executed.sent.iter().flat_map(Run::leaf_hashes).for_each(|leaf| self.trail.append(leaf));
+        testing::finalize(&executed.header).verify(&self.books.charter().genesis).unwrap()
+    }
+
+    /// Offers `block` with whatever proofs this branch can give.
+    fn offer(&self, block: &Final, signer: &mut Signer) -> Result<(), Declined> {
+        let asked = signer.on_final(block, Lineage::Proven(&[]));
+        let Err(Declined::Unproven(lanes)) = asked else { return asked };
+        let prove = |(to, old, new): (LedgerId, TreeHead, TreeHead)| {
+            (to, ConsistencyProof::build(&self.trail, old.size, new.size).unwrap())
+        };
+        signer.on_final(block, Lineage::Proven(&Vec::from_iter(lanes.into_iter().map(prove))))
+    }
+}
+
+/// A journal that is only ever opened.
+struct Blank;
+
+impl Medium for Blank {
+    fn read(&mut self) -> io::Result<Vec<u8>> {
+        Ok(vec![0; journal_length(2)])
+    }
+
+    fn write(&mut self, _: usize, _: &[u8]) -> io::Result<()> {
+        Err(io::ErrorKind::ReadOnlyFilesystem.into())
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+fn signer(net: &Testnet, number: u16) -> Signer {
+    let journal = Journal::open(Blank, &net.genesis).unwrap();
+    Signer::new(&Arc::new(net.genesis.clone()), vote_key(number), &journal)
+}
+
+#[test]
+fn a_validator_keeps_to_its_branch_though_the_lanes_of_both_are_the_same() {
+    let net = Testnet::new(4, 2);
+    let (mut chosen, mut other) = (Branch::trunk(&net), Branch::trunk(&net));
+    let mut signer = signer(&net, 1);
+    let first = chosen.cut(1, Vec::new());
+    chosen.offer(&first, &mut signer).unwrap();
+
+    other.cut(2, Vec::new());
+    let (forked, next) = (other.cut(2, Vec::new()), chosen.cut(1, Vec::new()));
+    assert!(matches!(other.offer(&forked, &mut signer), Err(Declined::Unproven(_))));
+    chosen.offer(&next, &mut signer).unwrap();
+}
+
+#[test]
+fn after_a_bare_handover_of_one_branch_nobody_signs_the_other() {
+    let (net, next) = (Testnet::new(4, 2), committee(1..5));
+    let (mut chosen, mut other) = (Branch::trunk(&net), Branch::trunk(&net));
+    let succession = net.succession(Epoch(0), &net.genesis.committee, &next);
+    let succession = || vec![Submission::Succession(succession.clone()).into()];
+    let last = chosen.cut(1, succession());
+    other.cut(2, succession());
+    let (forked, later) = (other.cut(2, Vec::new()), chosen.cut(1, Vec::new()));
+
+    let certificate = testing::certify(&last.header().checkpoint(), &net.genesis.committee);
+    let mut roster = Roster::new(Arc::new(net.genesis.clone()), SOURCE);
+    let certified = vec![Handover::certified(certificate, next)];
+    roster.update(Handovers { certified, awaited: Vec::new() });
+
+    let (mut stayer, newcomer) = (signer(&net, 1), signer(&net, 4));
+    chosen.offer(&last, &mut stayer).unwrap();
+    for mut signer in [stayer, newcomer] {
+        signer.on_roster(roster.clone());
+        assert!(matches!(other.offer(&forked, &mut signer), Err(Declined::Unproven(_))));
+        chosen.offer(&later, &mut signer).unwrap();
+    }
+}
