@@ -22,6 +22,12 @@ are silent. Signing it afterwards would need the journal to judge a height below
 refuses a later height while it owes a handover. Handovers are kept apart from the window, are never dropped from a
 batch, and are sent to each new listener with the newest vote.
 
+## One branch, even if the source forks
+
+Whoever signed the certified handover is tied to its branch by the [trail](simulation.md). A newcomer is not, so it waits until the source
+shows that certificate. Making everybody wait would be the simplest rule, but it puts a round through the source into every rotation. Those who
+stay and did not sign are at most 13, and with 13 liars are one short of 27. They wait only if the committee shrinks so far that this sum is a quorum.
+
 ## Who makes the certificate
 
 Relayers do, from the vote streams, as for any checkpoint. But a relayer owes nobody anything, and the outgoing

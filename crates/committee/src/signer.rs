@@ -8,8 +8,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tidewater_proof::{
-    Checkpoint, Digest, Encode, Epoch, Final, Genesis, Height, LedgerId, PublicKey, Seat, Vote,
-    VoteKey,
+    Checkpoint, Committee, Digest, Encode, Epoch, Final, Genesis, Height, LedgerId, PublicKey,
+    Seat, Vote, VoteKey,
 };
 
 use crate::{Declined, Durable, Journal, Lineage, Medium, Pledges, Roster};
@@ -59,15 +59,23 @@ impl Signer {
         if let Some(handover) = owed.find(|&owed| Some(owed) > signed && owed < height) {
             return Err(Declined::HandoverFirst(handover));
         }
-        // A newcomer has signed nothing that ties it to the branch which the old committee chose, so
-        // on a forked source it could complete a quorum for the other. The certified handover does.
+        // On a forked source, only its signers are tied to the branch of the certified handover. So a
+        // newcomer waits for it, and so do all if the outgoing members who did not sign it could
+        // make a quorum with the liars. That takes a committee that has shrunk.
+        let must_wait = |outgoing: &Committee| {
+            outgoing.seat_of(&self.public).is_none()
+                || outgoing.faults() + committee.faults() >= committee.quorum()
+        };
         if let Some(previous) = epoch.0.checked_sub(1).map(Epoch)
-            && roster.committee(previous).is_some_and(|it| it.seat_of(&self.public).is_none())
+            && roster.committee(previous).is_some_and(must_wait)
             && pledges.newest().is_none_or(|newest| newest.epoch < epoch)
         {
             let handover = roster.handover(previous).ok_or(Declined::UnknownCommittee(epoch))?;
-            if signed < Some(handover.height()) {
-                pledges.insert(handover.checkpoint());
+            let last = handover.checkpoint();
+            if signed < Some(last.height) {
+                pledges.insert(last);
+            } else if !handover.is_decreed() && pledges.at(last.height) != Some(&last) {
+                return Err(Declined::Conflict(last.height));
             }
         }
         let checkpoint = header.checkpoint();

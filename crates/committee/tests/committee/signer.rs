@@ -135,6 +135,32 @@ fn a_newcomer_signs_only_what_continues_the_certified_handover() {
 }
 
 #[test]
+fn in_a_committee_that_shrank_even_those_who_stay_keep_to_the_certified_handover() {
+    let genesis = genesis(4);
+    let (mut chosen, next) = (History::new(&genesis, SOURCE), committee(1..2));
+    let mut other = chosen.clone();
+    chosen.send("a");
+    let last = chosen.hand_over(next.clone());
+    other.send("b");
+    let rival = other.hand_over(next.clone());
+    let forked = other.send("c");
+
+    let (mut core, mut roster) = (Core::start(&genesis, 1, &Disk::new()), other.roster());
+    core.signer.on_roster(roster.clone());
+    core.signer.on_final(&rival, NO_PROOFS).unwrap();
+    assert_eq!(
+        core.signer.on_final(&forked, Lineage::Pruned),
+        Err(Declined::UnknownCommittee(Epoch(1)))
+    );
+
+    let certificate = testing::certify(&last.header().checkpoint(), &genesis.committee);
+    let certified = vec![Handover::certified(certificate, next)];
+    roster.update(Handovers { certified, awaited: Vec::new() });
+    core.signer.on_roster(roster);
+    assert_eq!(core.signer.on_final(&forked, Lineage::Pruned), Err(Declined::Conflict(Height(2))));
+}
+
+#[test]
 fn a_handover_is_never_skipped_or_forgotten() {
     let (mut history, mut core, disk) = start();
     let handover = history.hand_over(committee(1..5));
