@@ -2,7 +2,7 @@
 //! both branches; the others are split evenly, and each branch has a relayer and a client.
 //!
 //! With 14 twins evidence must name exactly those, and freeze the lane. With 13 the honest then
-//! change sides, and still no pair of conflicting certificates can be made of all the votes ever cast.
+//! change sides, and still all the votes ever cast cannot make a certificate on each branch.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,6 +11,7 @@ use anyhow::{Context as _, Result, ensure};
 use commonware_runtime::deterministic::Context;
 use tidewater_proof::testing::vote_key;
 use tidewater_proof::{Certificate, Checkpoint, Clash, Epoch, LedgerId};
+use tidewater_store::Held;
 
 use super::assemble;
 use crate::dice::Dice;
@@ -198,19 +199,25 @@ fn check_one_branch_is_certified(world: &World, trunk: &Checkpoint) -> Result<()
         ensure!(clash.is_none(), "two certificates formed that clash: {clash:?}");
     }
 
-    let certified_on = |index| {
-        let replica =
-            world.replicas.lock()[&Name::Replica { ledger: SOURCE, index, twin: false }].clone();
-        let header = |height| replica.store().header(height).ok()?.here();
-        let is_on_branch =
-            |it: &Checkpoint| header(it.height).is_some_and(|h| h.digest() == it.block);
+    // Whether one of the two honest replicas has that block, unless it has pruned the height.
+    let holds = |index, it: &Checkpoint| {
+        let name = Name::Replica { ledger: SOURCE, index, twin: false };
+        match world.replicas.lock()[&name].store().header(it.height).ok()? {
+            Held::Here(header) => Some(header.digest() == it.block),
+            Held::NotYet => Some(false),
+            Held::Pruned => None,
+        }
+    };
+    let certified_on = |(own, other)| {
         let is_new = |it: &Checkpoint| {
-            size(it) > size(trunk) || (it.next.is_some() && it.height > trunk.height)
+            size(it) > size(trunk)
+                || (it.next.is_some() && it.height > trunk.height)
+                || holds(other, it) == Some(false)
         };
-        let on_branch = certified.iter().filter(|it| is_new(it) && is_on_branch(it));
+        let on_branch = certified.iter().filter(|it| is_new(it) && holds(own, it) == Some(true));
         Vec::from_iter(on_branch.map(|it| (it.height, it.epoch, size(it), it.next)))
     };
-    let branches = [2, 3].map(certified_on);
+    let branches = [(2, 3), (3, 2)].map(certified_on);
     ensure!(
         branches.iter().any(Vec::is_empty),
         "two certificates formed, one for each branch, from {} messages: {branches:?}",
