@@ -29,6 +29,13 @@ cannot be told from the future, which is why recovery does not wait for a freeze
 that height on". But branches that differ at height 12 may have parted at 10, and an honest vote at 10 would stay
 condemned. We void all of it for that source. Evidence from two votes or certificates stands.
 
+**Who sees a fork.** Writing the first test of a fork on real processes showed, by reading, that hardly anybody would. A validator
+refused the second branch in silence, and a relayer noticed only when two heads clashed by themselves or the second branch went on from
+exactly the first one's size. Now both hand each checkpoint to a sentry. When one comes without proofs from the one before, the sentry
+reads the older [trail](simulation.md)'s last leaf under the newer head. Asking for the header at the older height would be simpler,
+but a replica of the first branch could answer that; only the second can answer this. A process that restarts between the two branches
+has no finality proof of the first, and proves nothing.
+
 **Applied counts are not a clash.** A count that falls looks like a lane that shrinks. But governors may move a
 cursor back in a [recovery](recovery.md), and honest validators then sign a lower count. A false count is still a
 different checkpoint at its height.

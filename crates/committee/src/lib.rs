@@ -6,7 +6,8 @@
 //! - [`Roster`] knows which committee answers for each epoch of a source.
 //!
 //! The shells act: [`run`] is a validator's process, and [`follow`] gives anybody the committee's
-//! certificates. A [`Proposal`] carries a change of members from one operator to the next.
+//! certificates. A [`Sentry`] proves that a source has forked.
+//! A [`Proposal`] carries a change of members from one operator to the next.
 
 mod collector;
 mod durable_file;
@@ -16,6 +17,7 @@ mod pledges;
 mod proposal;
 mod reading;
 mod roster;
+mod sentry;
 mod signer;
 mod validator;
 
@@ -26,5 +28,6 @@ pub use pledges::{Declined, Lineage, Pledges};
 pub use proposal::{Proposal, ProposalError};
 pub use reading::read_roster;
 pub use roster::Roster;
+pub use sentry::Sentry;
 pub use signer::{Batch, Signer, Withheld};
 pub use validator::{Config, Error, run};

@@ -1,6 +1,7 @@
 //! Evidence, freezing, recovery and rotation, through the commands that an operator would type.
 #![allow(clippy::unwrap_used)]
 
+mod forked_ledger;
 mod recovery;
 #[path = "../rig/mod.rs"]
 mod rig;

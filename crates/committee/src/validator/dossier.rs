@@ -2,7 +2,7 @@
 //!
 //! Promises that a piece is on disk before it is shown, and is offered to every ledger until that
 //! ledger has it or refuses it, also after a restart. Assumes that what it is given was verified.
-//! Keeps one piece against each seat of a committee and one for each source's fork, so no liar can fill it.
+//! Keeps one piece against each seat of a committee and two for each source, so no liar can fill it.
 
 use std::{
     fs, io,
@@ -47,6 +47,9 @@ impl Dossier {
         let accused = match (&evidence.first, &evidence.second) {
             (Attestation::Vote(vote), _) | (_, Attestation::Vote(vote)) => {
                 format!("seat-{}", vote.seat)
+            }
+            (Attestation::Finality(_), Attestation::Finality(_)) => {
+                format!("replicas-{}", checkpoint.source)
             }
             _ => format!("source-{}", checkpoint.source),
         };

@@ -28,7 +28,7 @@ pub use config::Config;
 use dossier::Dossier;
 use parking_lot::Mutex;
 use service::Service;
-use tidewater_proof::{Genesis, Height, VerifyingKey};
+use tidewater_proof::{Evidence, Genesis, Height, VerifyingKey};
 use tidewater_wire::{
     Destination, Limits, Metrics, Network, NetworkError, Ration, Source,
     keyfile::{self, KeyError},
@@ -38,12 +38,12 @@ use tidewater_wire::{
     tonic::service::Routes,
 };
 use tokio::{
-    sync::{Semaphore, watch},
+    sync::{Semaphore, mpsc, watch},
     task::JoinSet,
 };
 use voter::Voter;
 
-use crate::{Journal, JournalError, JournalFile, Signer, journal_length};
+use crate::{Journal, JournalError, JournalFile, Sentry, Signer, journal_length};
 
 /// No request is longer than a ledger's number and a height.
 const LARGEST_REQUEST: usize = 1024;
@@ -134,12 +134,14 @@ pub async fn run(
     let publisher = node.clone();
     let mut publishing =
         JoinSet::from_iter([async move { publisher.voter.publish(journal).await }]);
+    let (forks, found) = mpsc::channel(1);
     let failure = async {
         tokio::try_join!(
             async {
                 let ended = publishing.join_next().await.and_then(Result::ok);
                 ended.unwrap_or(Ok(())).map_err(Error::file(&journal_path))
             },
+            async { node.keep_evidence(found).await.map_err(Error::file(&evidence)) },
             async {
                 turns::take_turns(node.clone(), &dialer, missed.subscribe())
                     .await
@@ -159,7 +161,7 @@ pub async fn run(
     let working = async {
         tokio::join!(
             serving,
-            node.clone().watch_sources(&metrics),
+            node.clone().watch_sources(&metrics, forks),
             passing::pass_on(&node, &dialer),
             standby::stand_by(&node, &dialer, &missed),
             node.dossier.pass_on(&node.destinations)
@@ -173,7 +175,7 @@ pub async fn run(
 
 impl Node {
     /// Each in a task of its own, so that news of one does not poll the others' streams.
-    async fn watch_sources(self: Arc<Self>, metrics: &Metrics) {
+    async fn watch_sources(self: Arc<Self>, metrics: &Metrics, forks: mpsc::Sender<Evidence>) {
         let signed = metrics.labelled::<tidewater_wire::Gauge>(
             "validator_height",
             "The newest checkpoint that the validator has dealt with",
@@ -189,9 +191,17 @@ impl Node {
                 behind.remove(&ledger);
                 metrics.set_ready(behind.is_empty());
             };
-            async move { node.voter.watch(&node.genesis, &*source, caught_up).await }
+            let sentry = Sentry::new(self.genesis.clone(), source.clone(), forks.clone());
+            async move { node.voter.watch(&node.genesis, &*source, sentry, caught_up).await }
         });
         JoinSet::from_iter(watches).join_all().await;
+    }
+
+    async fn keep_evidence(&self, mut found: mpsc::Receiver<Evidence>) -> io::Result<()> {
+        while let Some(evidence) = found.recv().await {
+            self.dossier.keep(evidence)?;
+        }
+        Ok(())
     }
 
     fn is_member(&self, identity: &VerifyingKey) -> bool {

@@ -22,7 +22,7 @@ use tokio::{
 };
 
 use super::{bulletin::Bulletin, diary::Diary, growth};
-use crate::{Declined, Journal, JournalFile, Lineage, Roster, Signer, read_roster};
+use crate::{Declined, Journal, JournalFile, Lineage, Roster, Sentry, Signer, read_roster};
 
 /// How long a vote waits for those on other sources, to share their sync and their frame.
 const LINGER: Duration = Duration::from_millis(4);
@@ -99,10 +99,16 @@ impl Voter {
     }
 
     /// Follows one source for ever. Calls `caught_up` whenever it has dealt with a checkpoint.
-    pub async fn watch(&self, genesis: &Genesis, source: &dyn Source, caught_up: impl Fn(Height)) {
+    pub async fn watch(
+        &self,
+        genesis: &Genesis,
+        source: &dyn Source,
+        mut sentry: Sentry,
+        caught_up: impl Fn(Height),
+    ) {
         let (reached, mut epochs) = watch::channel(Epoch(0));
         let voting = async {
-            let mut checkpoints = growth::checkpoints(source);
+            let mut checkpoints = growth::checkpoints(source).inspect(|item| sentry.see(item));
             let mut next = checkpoints.next().await;
             while let Some(Finalized { finality, growth, .. }) = next.take() {
                 let proofs = genesis.ledger_ids().zip(growth.unwrap_or_default()).collect();

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use tidewater_committee::{Finding, Pace, Roster, follow, read_roster};
+use tidewater_committee::{Finding, Pace, Roster, Sentry, follow, read_roster};
 use tidewater_proof::{Epoch, LedgerId, Submission};
 use tidewater_wire::{Dialer, Inbound};
 use tokio::{
@@ -52,8 +52,12 @@ pub(super) async fn to_source(context: Arc<Context>, ledger: LedgerId) {
     let (shown, epochs) = watch::channel(Epoch(0));
     let progress = &context.progress[ledger.index()];
     let checkpoints = async {
-        let mut checkpoints = context.source(ledger).checkpoints(true);
+        let source = context.source(ledger);
+        let mut sentry =
+            Sentry::new(context.genesis.clone(), source.clone(), context.evidence.clone());
+        let mut checkpoints = source.checkpoints(true);
         while let Some(finalized) = checkpoints.next().await {
+            sentry.see(&finalized);
             let header = finalized.finality.header();
             progress.finalized.send_replace(header.height);
             let epoch = header.next_epoch();

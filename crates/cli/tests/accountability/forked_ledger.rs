@@ -1,0 +1,91 @@
+//! Two of ledger 0's four replicas are rolled back, and finalize a second history with the fourth.
+
+use std::process::Command;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tidewater_deploy::Site;
+
+use crate::rig::{Desk, signal};
+use crate::traitors::Traitors;
+use crate::{THREE_LEDGERS, each, pay};
+
+const TWINS: [&str; 2] = ["ledger/0/0", "ledger/0/1"];
+
+/// Copies each twin's disk aside, or back.
+fn copy_disks(desk: &Desk, back: bool) {
+    let host = Site::open(desk.path(".tidewater")).unwrap().local().unwrap();
+    for twin in TWINS {
+        let disk = host.data(twin.parse().unwrap());
+        let aside = disk.with_extension("aside");
+        let (from, to) = if back { (aside, disk) } else { (disk, aside) };
+        _ = std::fs::remove_dir_all(&to);
+        assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+    }
+}
+
+/// Only the nodes whose names begin with `role` see both branches. They sleep while the second
+/// outgrows the first, so that no two heads which they are shown clash by themselves.
+fn fork(desk: &Desk, role: &str, others: &str) {
+    pay(desk, 0, 1, 1, "--wait");
+    desk.run("nodes stop ledger/0/0..3");
+    copy_disks(desk, false);
+    desk.run("nodes start ledger/0/0..2");
+    pay(desk, 0, 1, 10, "--wait");
+    let traitors = Traitors::of(desk);
+    let first = traitors.truth();
+
+    desk.run(&format!("nodes stop {others} ledger/0/0..2"));
+    let nodes = desk.run("nodes")["nodes"].as_array().unwrap().clone();
+    let witnesses = nodes.iter().filter(|node| node["name"].as_str().unwrap().starts_with(role));
+    let witnesses = Vec::from_iter(witnesses.map(|node| node["pid"].as_u64().unwrap()));
+    witnesses.iter().for_each(|&pid| signal(pid, Signal::STOP));
+    copy_disks(desk, true);
+    desk.run("nodes start ledger/0/0..1 ledger/0/3");
+    for _ in 0..first.height.0 + 4 {
+        pay(desk, 0, 1, 100, "");
+    }
+    witnesses.iter().for_each(|&pid| signal(pid, Signal::CONT));
+    desk.awaits("evidence list", "/evidence/0/held_by", json!([0, 1, 2]));
+}
+
+fn assert_names_the_twins(charge: &Value) {
+    assert_eq!(charge["kind"], "two finality proofs");
+    assert_eq!(each(&charge["replicas"], "name"), TWINS);
+    assert_eq!((&charge["validators"], &charge["freezes"]), (&json!([]), &json!(false)));
+}
+
+#[test]
+fn a_relayer_proves_a_forked_ledger_against_its_replicas_and_no_validator() {
+    let desk = &Desk::new();
+    let up = desk.up(THREE_LEDGERS);
+    fork(desk, "relayer", "validator/0..3");
+    let listed = desk.run("evidence list")["evidence"][0].clone();
+    assert_names_the_twins(&listed);
+    assert_eq!(listed["effect"], "recorded");
+    desk.run(&format!("evidence export {} --out fork.evidence", listed["id"].as_str().unwrap()));
+
+    drop(up);
+    let verified = desk.run("evidence verify fork.evidence --network .tidewater/network.toml");
+    assert_names_the_twins(&verified["evidence"][0]);
+
+    // The replica that holds the first branch starts afresh, as its operator would have it.
+    let host = Site::open(desk.path(".tidewater")).unwrap().local().unwrap();
+    std::fs::remove_dir_all(host.data("ledger/0/2".parse().unwrap())).unwrap();
+    let _up = desk.up("");
+    desk.awaits("evidence list", "/evidence/0", listed);
+    pay(desk, 2, 1, 1, "--wait");
+}
+
+#[test]
+fn validators_prove_a_forked_ledger_and_certify_nothing_on_its_second_branch() {
+    let desk = &Desk::new();
+    let _up = desk.up(THREE_LEDGERS);
+    fork(desk, "validator", "relayer/0");
+    desk.run("nodes start relayer/0");
+    pay(desk, 2, 1, 1, "--wait");
+    assert_eq!(desk.run("lanes")["lanes"][0]["applied"], 2);
+    let evidence = desk.run("evidence list")["evidence"].clone();
+    assert_names_the_twins(&evidence[0]);
+    assert!(each(&evidence, "validators").iter().all(|named| **named == json!([])), "{evidence}");
+}
