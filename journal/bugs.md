@@ -3,6 +3,8 @@
 | bug | found by | fix |
 | --- | --- | --- |
 | With 13 twins and a forked source, a bare handover of one branch and later checkpoints of the other can both be certified. They do not conflict | the simulation, 4 seeds in 12,800 | each header holds a trail of its checkpoints' blocks, as one more lane ([simulation.md](simulation.md)) |
+| A validator that was led onto another branch of a forked ledger made no evidence of it, and a relayer only by luck | reading, while writing the first test of a fork on real processes | a sentry compares the two trails ([evidence.md](evidence.md)) |
+| A replica that started from a snapshot with no block after it took that block's height for its view, so a liar could renew its wait with each old decision between the two | a second reading of the rule for joining | it reads the view from the block. No test plays that liar |
 | A wiped replica began to answer when it had executed the block with its greeting, but showed its newest *sealed* block, which on a starved machine was 17 blocks older than one that it had shown before the wipe | the outside checker, once in eight small runs | it shows nothing until sealing has reached what it knew to be final when it joined |
 | A leader that gave two replicas one block and the third another halted its ledger for good. The two executed the block and forgot it, so they did not answer when asked for it; with two signatures it had no finality proof, so catching up could not fetch it either | the first run of the `equivocate` replica, within a second or two | a block that is asked for is served from the store |
 | A recovery applied again every true message after the first forgery, and so minted their value twice | working out what to show the governors | an adoption lists the displaced runs ([recovery.md](recovery.md)) |
@@ -109,3 +111,4 @@ The fork story's condition is the same with a fuller message, so the four seeds 
 proposes its own greeting only once it votes, so that greeting cannot admit it; its blocks stay within the voters' limit on greetings.
 But a replica that starts from a snapshot with no block after it knows only that block's height, not its view. There a liar can still renew the wait
 with each old decision whose view lies between the two, which delays the restart of a whole ledger and harms no answer.
+It has since been given the view, from the block itself.

@@ -13,6 +13,7 @@ use tidewater_wire::InboundLane;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::candidate::Candidate;
+use crate::engine::View;
 use crate::follow::Asker;
 use crate::node::Node;
 use crate::order::Link;
@@ -37,6 +38,12 @@ pub fn open_books(charter: &Charter, store: &Store) -> Result<Books, Failure> {
         Some((_, snapshot)) => Books::restore(charter.clone(), snapshot)?,
         None => Books::new(charter.clone()),
     })
+}
+
+/// The view of the block that a snapshot ends with, which is kept as long as the snapshot is.
+/// Genesis has no block. A height is the least that its view can be.
+pub fn view_at(store: &Store, height: Height) -> Result<View, Failure> {
+    Ok(store.block_at(height)?.here().map_or(height.0, |block| block.view))
 }
 
 pub struct Executor<R> {
@@ -122,6 +129,7 @@ impl<R: Runtime> Executor<R> {
             tracing::info!(height = %header.height, "restored from the peers' snapshot");
             *node.books.write() = books;
             *node.pool.lock() = Pool::new(&header);
+            node.progress.lock().executed_in = view_at(&node.store, header.height)?;
             node.executed.send_replace(Link::of_header(&header));
             let _ = self.sealer.send(Input::Restored(header.height)).await;
         }

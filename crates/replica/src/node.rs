@@ -61,7 +61,7 @@ pub struct Progress {
     pub greeted_in: Option<View>,
     /// The newest decision and the newest executed block when we began to vote.
     pub joined_at: (View, Height),
-    /// The view of the newest executed block, or at least its height.
+    /// The view of the newest executed block.
     pub executed_in: View,
     /// The peers' greetings that no executed block carries yet.
     pub greetings: BTreeMap<u16, (u64, bool)>,
@@ -164,7 +164,6 @@ impl Node {
     pub fn on_restored(&self, height: Height) {
         let mut progress = self.progress.lock();
         (progress.sealed, progress.newest) = (height, None);
-        progress.executed_in = progress.executed_in.max(height.0);
         // Our greeting may be in a block that we leapt over, and the peers carry each only once.
         progress.greeting = progress.greeting.map(|ours| ours.wrapping_add(1));
         self.tip.send_replace(None);

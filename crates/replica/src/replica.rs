@@ -86,6 +86,7 @@ impl Replica {
         let peers = Peers::new(links, me, replicas.len() as u16, context.next_u64());
         let books = open_books(&charter, &store)?;
         let header = books.header().clone();
+        let executed_in = crate::execute::view_at(&store, header.height)?;
         let (failures, mut failed) = mpsc::channel(1);
         let (greeting, mut secret) = (Some(context.next_u64()), [0; 32]);
         context.fill_bytes(&mut secret);
@@ -112,7 +113,7 @@ impl Replica {
             fed: Notify::new(),
             progress: Mutex::new(Progress {
                 sealed: header.height,
-                executed_in: header.height.0,
+                executed_in,
                 greeting,
                 ..Progress::default()
             }),
