@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use tidewater_books::{Books, Charter, Executed};
+use tidewater_books::{Books, Charter, Entry, Executed};
 use tidewater_proof::{Final, Height, LedgerId, LightClient};
 use tidewater_store::{Held, Store, transfer};
 use tidewater_wire::InboundLane;
@@ -85,6 +85,7 @@ impl<R: Runtime> Executor<R> {
                     }
                     candidate.keep(&self.node)?;
                     let durable = self.commit(&candidate, proof)?;
+                    announce_freezes(&durable.executed);
                     self.hand_on(durable).await;
                     (self.node.timings)(candidate.block.height, final_us, unix_us(&self.context));
                 }
@@ -134,6 +135,14 @@ impl<R: Runtime> Executor<R> {
             let _ = self.sealer.send(Input::Restored(header.height)).await;
         }
         Ok(())
+    }
+}
+
+fn announce_freezes(executed: &Executed) {
+    for entry in &executed.entries {
+        if let Entry::Frozen { source } = entry {
+            tracing::warn!(%source, height = %executed.header.height, "evidence has frozen a lane");
+        }
     }
 }
 
