@@ -95,6 +95,8 @@ block's digest at each checkpoint, and is called the **trail**. The validator's 
 restores, pruning and evidence all treat it as a lane, so no format, vector or verifier changed. It costs one more consistency proof
 for each checkpoint. `crates/sim/tests/branches.rs` plays both cases with real books and a real signer, and the story now
 objects to *any* certificate on each branch, with or without messages.
+With the trail, 1,500 seeds of that stricter story passed, the four among them, and so did 700 with 14 twins, the kept seeds and the first 200.
+The one thing that it broke was the load's wait for empty lanes, which had paired each ledger with itself.
 
 What is left: a validator signs without proofs when more replicas than may lie say that they have pruned them and no other has one.
 Two lying replicas of four can say so. The story's twins run the honest code, and do not.
