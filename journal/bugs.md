@@ -39,6 +39,7 @@
 | A leader could put a copy of a delivery, under false signatures, before the true one. Execution skipped it, but `Lookup` gave its certificate, so nobody could get a proof of those messages | reading three versions of one rule side by side | where a block offers a choice of certificates, they are verified |
 | A lying validator could fill the memory of a relayer that borrowed certificates, with stale ones of ever new epochs | reading for what grows | an unknown epoch ends the stream before anything is remembered |
 | A lying validator could answer a relayer's visit with 4 MiB of committees as evidence, which were decoded, key by key, on a thread that the courier shares | reading for who decodes keys | they are decoded on another thread, and only about as many as the known handovers hold |
+| One replica could halt its ledger with small frames. False signatures filled the queue that all peers' signatures share, so the true ones were dropped; and the engine reads no vote while a certificate waits | reading which queues the peers share. The first was then reproduced, and the second only read | each peer pays a toll in time at each queue |
 
 ## Tests that were changed
 

@@ -19,6 +19,7 @@ use crate::frame::{Answer, Frame, Outline, Question, Status};
 use crate::node::Node;
 use crate::order::Arrival;
 use crate::pool::limit;
+use crate::toll::Toll;
 use crate::{gossip, seal};
 
 /// How many threads one peer may keep busy.
@@ -36,6 +37,7 @@ pub struct Router {
     sealer: mpsc::Sender<seal::Input>,
     chores: BTreeMap<u16, Arc<Semaphore>>,
     checks: BTreeMap<u16, Arc<Semaphore>>,
+    tolls: BTreeMap<u16, Toll>,
     /// Each peer's newest vote, which it will ask for if it restarts.
     votes: BTreeMap<u16, ((View, View), Bytes)>,
 }
@@ -50,7 +52,15 @@ impl Router {
             node.peers.others().map(|peer| (peer, Arc::new(Semaphore::new(turns)))).collect()
         };
         let (chores, checks) = (each(CHORES), each(CHECKS));
-        Self { chores, checks, node, orderer, sealer, votes: BTreeMap::new() }
+        Self {
+            chores,
+            checks,
+            tolls: BTreeMap::new(),
+            node,
+            orderer,
+            sealer,
+            votes: BTreeMap::new(),
+        }
     }
 
     pub async fn run(mut self, mut inbox: mpsc::Receiver<(u16, Bytes)>) {
@@ -90,6 +100,9 @@ impl Router {
     }
 
     fn route(&mut self, peer: u16, frame: Frame) {
+        if !self.tolls.entry(peer).or_default().admits(self.node.workers.now(), &frame) {
+            return;
+        }
         match frame {
             Frame::Engine(channel, message) => {
                 // A copy, so that what the engine keeps does not pin the link's whole buffer.

@@ -6,7 +6,7 @@ mod rig;
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use rig::{HERE, THERE, play};
+use rig::{FLOODER, HERE, THERE, play};
 use tidewater_proof::{Refusal, Submission};
 use tidewater_replica::{Relayed, Standing};
 
@@ -148,5 +148,17 @@ fn a_relayer_is_not_blamed_for_acknowledging_what_a_lagging_replica_has_yet_to_s
         let verdict = rig.replica(0).relay(early, &mut standing).await;
         assert_eq!(verdict, Relayed::Refused(Refusal::NeverSent { found: 1, sent: 0 }));
         assert_eq!(standing, Standing::Proven);
+    });
+}
+
+#[test]
+fn a_replica_that_floods_crowds_out_no_other_replicas_signature() {
+    play(async |rig| {
+        rig.pay_through(0).await;
+        rig.crash(FLOODER.into()).await;
+        rig.is_flooded.store(true, Relaxed);
+        for index in 0..3 {
+            rig.pay_through(index).await;
+        }
     });
 }

@@ -1,7 +1,7 @@
 //! Four replicas on simulated time, with disks in memory and links that can be cut.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,7 +10,7 @@ use commonware_runtime::{Clock, Handle, Runner as _, Spawner, Supervisor};
 use parking_lot::Mutex;
 use tidewater_books::{AccountId, Action, Asset, Charter, Order, Payload, Transaction};
 use tidewater_proof::testing::{Testnet, replica_key};
-use tidewater_proof::{Decode, Encode, LedgerId, SigningKey};
+use tidewater_proof::{Decode, Encode, LedgerId, Signature, SigningKey};
 use tidewater_replica::frame::{Answer, Frame};
 use tidewater_replica::{Journal, Links, Replica, Setup};
 use tidewater_store::{MemoryDisk, Options, Store};
@@ -19,6 +19,8 @@ use tokio::sync::{mpsc, oneshot};
 
 pub const HERE: LedgerId = LedgerId(0);
 pub const THERE: LedgerId = LedgerId(1);
+pub const FLOODER: u16 = 3;
+const FLOOD: usize = 300;
 
 type Inboxes = Arc<Mutex<[Option<mpsc::Sender<(u16, Bytes)>>; 4]>>;
 
@@ -26,6 +28,7 @@ struct Wires {
     me: u16,
     inboxes: Inboxes,
     fast_ms: Arc<AtomicU64>,
+    is_flooded: Arc<AtomicBool>,
 }
 
 impl Links for Wires {
@@ -37,9 +40,19 @@ impl Links for Wires {
             frame = Frame::Answer(number, Answer::Status(status)).to_bytes();
         }
         if let Some(inbox) = &self.inboxes.lock()[usize::from(peer)] {
+            if self.is_flooded.load(Relaxed)
+                && let Some(junk) = false_signature_like(&frame)
+            {
+                (0..FLOOD).for_each(|_| _ = inbox.try_send((FLOODER, junk.clone())));
+            }
             let _ = inbox.try_send((self.me, frame));
         }
     }
+}
+
+fn false_signature_like(frame: &Bytes) -> Option<Bytes> {
+    let Ok(Frame::Signature { height, .. }) = Frame::from_bytes(frame.clone()) else { return None };
+    Some(Frame::Signature { height, signature: Signature([0; 64]), again: false }.to_bytes())
 }
 
 pub struct Rig {
@@ -47,6 +60,8 @@ pub struct Rig {
     pub network: Testnet,
     /// How fast the clocks that replicas show each other are, and so the ledger's time.
     pub fast_ms: Arc<AtomicU64>,
+    /// Whether a crowd of false signatures from the [`FLOODER`] arrives just before each true one.
+    pub is_flooded: Arc<AtomicBool>,
     charter: Charter,
     inboxes: Inboxes,
     disks: [MemoryDisk; 4],
@@ -66,8 +81,18 @@ pub fn play(test: impl AsyncFnOnce(&mut Rig)) {
         let keys = Bytes::copy_from_slice(&payer().verifying_key().0);
         let mut charter = Charter::new(network.genesis.clone(), HERE, keys);
         charter.snapshots.blocks = 40;
-        let (fast_ms, inboxes, disks, running) = Default::default();
-        let mut rig = Rig { context, network, fast_ms, charter, inboxes, disks, running, nonce: 0 };
+        let (fast_ms, is_flooded, inboxes, disks, running) = Default::default();
+        let mut rig = Rig {
+            context,
+            network,
+            fast_ms,
+            is_flooded,
+            charter,
+            inboxes,
+            disks,
+            running,
+            nonce: 0,
+        };
         for index in 0..4 {
             rig.start(index).await;
         }
@@ -91,6 +116,7 @@ impl Rig {
                 me,
                 inboxes: self.inboxes.clone(),
                 fast_ms: self.fast_ms.clone(),
+                is_flooded: self.is_flooded.clone(),
             }),
             inbox,
             timings: Box::new(|_, _, _| {}),
