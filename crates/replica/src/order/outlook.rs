@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_books::{Block, Item};
+use tidewater_books::Block;
 use tidewater_proof::{Delivery, LedgerId, Sequence};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -20,7 +20,7 @@ impl Outlook {
         let mut outlook = Self { is_leading, under_way: None };
         for block in under_way {
             let ends = outlook.under_way.get_or_insert_default();
-            for delivery in block.items.iter().filter_map(Item::delivery) {
+            for delivery in block.deliveries() {
                 let end = ends.entry(delivery.lane().source).or_default();
                 *end = delivery.range().end.max(*end);
             }

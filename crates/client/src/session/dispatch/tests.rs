@@ -1,3 +1,5 @@
+//! Four replicas, some of them censors or overloaded, on a clock that the test moves.
+
 use tidewater_books::{AccountId, Action};
 use tidewater_proof::{LedgerId, NetworkId, SigningKey};
 
