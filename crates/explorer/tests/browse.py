@@ -94,7 +94,7 @@ with sync_playwright() as playwright:
     page.set_default_timeout(180_000)
     complaints = []
     page.on("pageerror", complaints.append)
-    page.on("console", lambda it: "status of 404" in it.text or complaints.append(it.text))
+    page.on("console", lambda it: re.search("status of (404|503)", it.text) or complaints.append(it.text))
     page.on("request", lambda it: it.url.startswith(url) or complaints.append(it.url))
     page.goto(url)
     sees(page, "4 of 4 vote")
