@@ -21,16 +21,22 @@ costs nothing more after the first look. All who ask within 0.8 s share one answ
 | a fresh reading of the health | 0.25 to 0.7 s |
 | a message's status | 60 to 150 ms; 190 ms for the whole command with 14 validators down |
 
-What the answers cost the nodes was not measured. `docs/explorer.png` is from that run.
+What the answers cost the nodes was not measured.
 
 **Two wrong guesses**, both seen in that run. I took an open, quiet connection to be free, but after one look the process went on using 0.025 cores, with nothing to do but
 keep its connections to 64 nodes alive. Now the gateway hangs up once it has been idle. And a lane's oldest age was counted until the
-search ended, so it included the survey's own half second: the picture's ages are too high. Now it is counted until the tip was read.
+search ended, so it included the survey's own half second: the first picture showed ages of 300 to 960 ms beside a latency of 140.
+Counting until the tip arrived still added the answer's own way. Now it is counted until the tip was asked for.
+
+**Measured again** with a release build, at 20,000 a second with a browser on the front page, on the same shared machine (load average about 90):
+over 23 readings the lanes' oldest ages had a median of 60 ms and a greatest of 186, beside a median latency of 43 ms. An age is the longer because it runs
+until the block that applies is final, where latency stops when that block is proposed. The health took 2 to 88 ms, mostly as a shared answer, and a
+status with all its times 14 to 104 ms. `docs/explorer.png` is from this run.
 
 **A validator's lag** is not its distance in blocks. An idle ledger makes blocks that need no vote, so a validator that is 5 ms late for the first
 checkpoint in an hour would be thousands of blocks behind. It is the age of the first block after the one that it signed whose counts differ.
 
-**What this cannot give.** No header records when a checkpoint was certified or a message acknowledged, so those steps have no time. Latency is from
+**What this cannot give.** No header records when a message was submitted, certified or acknowledged: see [stage-times.md](stage-times.md). Latency is from
 block time to block time for each lane's newest message: a sample, and no percentile. Relayers have no address, so "no relayer is delivering" is what
 remains when a lane has its votes, its destination makes blocks, and it still stands.
 

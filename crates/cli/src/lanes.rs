@@ -27,7 +27,7 @@ pub fn list(Lanes { lanes, .. }: &Lanes) -> Table {
     ]);
     for lane in lanes {
         let figures = [lane.sent, lane.applied, lane.acknowledged, lane.backlog, rate(lane)];
-        let oldest = lane.oldest_ms.map(|ms| format!("{:.1} s", ms as f64 / 1000.0));
+        let oldest = lane.oldest_ms.map(|ms| format!("{} ms", HumanCount(ms)));
         let notes = [oldest, lane.frozen.then(|| "frozen".into())].map(Option::unwrap_or_default);
         let name = format!("{}/{}", lane.source, lane.destination);
         table.row([name].into_iter().chain(figures.map(count)).chain(notes));

@@ -56,7 +56,7 @@ pub struct LaneHealth {
     pub acknowledged: Option<u64>,
     /// Messages that wait. If the destination is silent, those that it has not acknowledged.
     pub backlog: Option<u64>,
-    /// How long the oldest of them has waited.
+    /// How long ago the block that sent the oldest of them was proposed.
     pub oldest_ms: Option<u64>,
     /// Messages applied a second.
     pub rate: Option<f64>,

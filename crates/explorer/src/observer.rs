@@ -37,7 +37,8 @@ pub struct Observer {
 pub struct Ledger {
     pub chain: Chain,
     pub destination: Arc<dyn Destination>,
-    tip: Recent<Result<Arc<Header>, Error>>,
+    /// With the time at which it was asked for.
+    tip: Recent<Result<(Arc<Header>, u64), Error>>,
     roster: Mutex<Roster>,
 }
 
@@ -96,13 +97,20 @@ impl Observer {
     }
 
     pub(crate) async fn tip(&self, ledger: LedgerId) -> Result<Arc<Header>, Error> {
-        let fetch = async { Ok(Arc::new(self.client.tip(ledger).await?.header().clone())) };
+        Ok(self.dated_tip(ledger).await?.0)
+    }
+
+    async fn dated_tip(&self, ledger: LedgerId) -> Result<(Arc<Header>, u64), Error> {
+        let fetch = async {
+            let read_ms = now_ms();
+            Ok((Arc::new(self.client.tip(ledger).await?.header().clone()), read_ms))
+        };
         self.ledger(ledger)?.tip.or(fetch).await
     }
 
     pub(crate) async fn standing(&self, ledger: LedgerId) -> Option<Standing> {
-        let (read_ms, both) = (now_ms(), try_join(self.tip(ledger), self.client.inbound(ledger)));
-        let (tip, inbound) = timeout(PATIENCE, both).await.ok()?.ok()?;
+        let both = try_join(self.dated_tip(ledger), self.client.inbound(ledger));
+        let ((tip, read_ms), inbound) = timeout(PATIENCE, both).await.ok()?.ok()?;
         Some(Standing { tip, read_ms, inbound })
     }
 
