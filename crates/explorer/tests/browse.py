@@ -4,10 +4,12 @@ usage: browse.py TIDEWATER URL [FOLDER FOR SCREENSHOTS]
 The network in $TIDEWATER_DIR must be a local one with 4 validators.
 """
 
+import os
 import re
 import shutil
 import subprocess
 import sys
+from pathlib import Path
 
 from playwright.sync_api import expect, sync_playwright
 
@@ -89,6 +91,24 @@ def a_transaction_that_no_block_holds_says_why(page):
     sees(page, "accepted")
 
 
+def evidence_names_its_validator_and_verifies(page):
+    tidewater("nodes", "stop", "validator/3")
+    Path("nobody.toml").write_text("validators = []")
+    config = next(Path(os.environ["TIDEWATER_DIR"]).glob("hosts/local/**/validator-3.toml"))
+    attack = "attack validator --behaviour equivocate --conspiracy nobody.toml --tally tally --config"
+    with subprocess.Popen([binary, *attack.split(), config]) as liar:
+        try:
+            send(page)
+            sees(page, "took effect")
+            page.get_by_role("link", name="Evidence").click()
+            sees(page, "validator/3", "evidence")
+        finally:
+            liar.kill()
+    with page.expect_download() as download:
+        page.get_by_role("link", name="Download the evidence").first.click()
+    tidewater("evidence", "verify", download.value.path())
+
+
 with sync_playwright() as playwright:
     page = playwright.chromium.launch(executable_path=shutil.which("chromium")).new_page()
     page.set_default_timeout(180_000)
@@ -103,6 +123,7 @@ with sync_playwright() as playwright:
         one_box_finds_accounts_transactions_and_messages,
         a_stuck_message_says_why_and_moves_on_by_itself,
         a_transaction_that_no_block_holds_says_why,
+        evidence_names_its_validator_and_verifies,
     ]
     for claim in claims:
         claim(page)
