@@ -1,6 +1,6 @@
 //! Where a command finds its network.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
 use tidewater_deploy::Site;
@@ -19,6 +19,14 @@ pub struct Place {
 impl Place {
     pub fn site(&self) -> Result<Site> {
         Ok(Site::open(&self.dir)?)
+    }
+
+    /// The description in `file`, or else the one here.
+    pub fn network(&self, file: Option<&Path>) -> Result<Network> {
+        Ok(match file {
+            Some(file) => Network::load(file)?,
+            None => self.site()?.network().clone(),
+        })
     }
 
     /// A command that can be pasted as it stands, and finds the same program and network.

@@ -1,9 +1,11 @@
-//! What every command's process needs before it starts: a log, enough file descriptors, a runtime.
+//! What every command's process needs: a log, enough file descriptors, a runtime, a way to stop.
 
-use std::io::{IsTerminal, stderr};
+use std::io::{self, IsTerminal, stderr};
 
+use futures::future::select_all;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Builder;
+use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
 /// Libraries speak only of trouble, unless `TIDEWATER_LOG` says otherwise.
@@ -48,4 +50,12 @@ fn run<T>(
     let result = runtime.block_on(work);
     runtime.shutdown_background();
     result
+}
+
+/// From now on these signals complete the future instead, so that there is time to clean up.
+pub fn interruption<const N: usize>(
+    kinds: [SignalKind; N],
+) -> io::Result<impl Future<Output = ()>> {
+    let mut signals = kinds.into_iter().map(signal).collect::<io::Result<Vec<_>>>()?;
+    Ok(async move { _ = select_all(signals.iter_mut().map(|it| Box::pin(it.recv()))).await })
 }

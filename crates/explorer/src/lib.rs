@@ -29,7 +29,7 @@ pub use health::{Health, ValidatorHealth};
 pub use http::serve;
 pub use lanes::{LaneHealth, Lanes, LedgerHealth};
 pub use observer::Observer;
-pub use receipts::{MessageReceipt, Refusal, Reply, Span, TransactionReceipt};
+pub use receipts::{MessageReceipt, RefusedMessage, Reply, Span, TransactionReceipt};
 pub use status::Status;
 pub use timeline::{Clock, Stage, Step};
 pub use transaction::TransactionStatus;

@@ -21,7 +21,7 @@ pub struct MessageReceipt {
     /// That block's time.
     pub time_ms: u64,
     /// Those that had no effect.
-    pub refusals: Vec<Refusal>,
+    pub refusals: Vec<RefusedMessage>,
     /// The calls that their contracts answered.
     pub replies: Vec<Reply>,
     /// The `Receipt` that proves all this, in hex.
@@ -30,7 +30,7 @@ pub struct MessageReceipt {
 
 /// A message that took its number and had no effect.
 #[derive(Clone, Debug, Serialize, ToSchema)]
-pub struct Refusal {
+pub struct RefusedMessage {
     /// Its number.
     pub sequence: u64,
     /// Why.
@@ -57,7 +57,7 @@ impl MessageReceipt {
             return None;
         };
         let lane = Lane { source: header.ledger, destination: applied.source };
-        let refusal = |refused: &Refused| Refusal {
+        let refusal = |refused: &Refused| RefusedMessage {
             sequence: refused.sequence.0,
             reason: refused.reason.to_string(),
             refund: refused.refund.map(|sequence| MessageId { lane, sequence }),
@@ -77,7 +77,7 @@ impl MessageReceipt {
     }
 
     /// Why message `sequence` was refused, if it was.
-    pub fn refusal(&self, sequence: Sequence) -> Option<&Refusal> {
+    pub fn refusal(&self, sequence: Sequence) -> Option<&RefusedMessage> {
         self.refusals.iter().find(|refusal| refusal.sequence == sequence.0)
     }
 }

@@ -9,9 +9,10 @@ use anyhow::{Context, bail};
 use tidewater_lab::bench;
 use tidewater_lab::scenario::{self, Scenario};
 use tidewater_lab::seed::Seed;
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::SignalKind;
 
 use crate::output::Output;
+use crate::process::interruption;
 
 #[derive(clap::Args)]
 #[command(after_help = "For example: tidewater bench scenarios/smoke.toml")]
@@ -54,7 +55,8 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<ExitCode> {
     };
     let runtime = tokio::runtime::Runtime::new()?;
     let report = runtime.block_on(async {
-        let interrupted = interruption()?;
+        let interrupted =
+            interruption([SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()])?;
         let folder = tempfile::Builder::new()
             .prefix("tidewater-bench-")
             .disable_cleanup(args.keep)
@@ -85,18 +87,4 @@ pub fn read(file: &Path) -> anyhow::Result<Scenario> {
     let text =
         fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
     text.parse().with_context(|| file.display().to_string())
-}
-
-/// From now on a signal to stop completes the future instead, so that there is time to clean up.
-fn interruption() -> std::io::Result<impl Future<Output = ()>> {
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
-    let mut hangup = signal(SignalKind::hangup())?;
-    Ok(async move {
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-            _ = hangup.recv() => {}
-        }
-    })
 }

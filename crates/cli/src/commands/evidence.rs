@@ -59,8 +59,7 @@ pub fn run(Args { task, place }: Args, out: Output) -> Result<ExitCode> {
         Task::Export { id, out: file } => with_observer(&place, async |_, observer| {
             export(&*observer.evidence().await?, &id, file, &place, out)
         }),
-        Task::Verify { files, network: Some(file) } => verify(&files, &Network::load(file)?, out),
-        Task::Verify { files, network: None } => verify(&files, place.site()?.network(), out),
+        Task::Verify { files, network } => verify(&files, &place.network(network.as_deref())?, out),
     }?;
     Ok(ExitCode::SUCCESS)
 }

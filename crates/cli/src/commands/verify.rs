@@ -7,7 +7,6 @@ use anyhow::{Context, Result};
 use serde_json::json;
 use tidewater_explorer::Contents;
 use tidewater_proof::{Decode, MessageProof};
-use tidewater_wire::Network;
 
 use crate::contents::described;
 use crate::output::Output;
@@ -27,10 +26,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args, out: Output) -> Result<ExitCode> {
-    let network = match &args.network {
-        Some(file) => Network::load(file)?,
-        None => args.place.site()?.network().clone(),
-    };
+    let network = args.place.network(args.network.as_deref())?;
     let file = args.file.display();
     let bytes = std::fs::read(&args.file).with_context(|| format!("cannot read {file}"))?;
     let proof =

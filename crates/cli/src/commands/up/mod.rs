@@ -16,7 +16,7 @@ use tidewater_deploy::{Keeper, Site};
 use tidewater_explorer::{Lanes, Observer};
 use tidewater_proof::LedgerId;
 use tidewater_wire::Network;
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::SignalKind;
 use tokio::sync::watch;
 
 use self::sizes::Sizes;
@@ -25,7 +25,7 @@ use crate::gateway::Gateway;
 use crate::lanes::answering;
 use crate::output::Output;
 use crate::place::Place;
-use crate::process::on_threads;
+use crate::process::{interruption, on_threads};
 
 /// Enough to follow the receipts of a full load.
 const THREADS: usize = 2;
@@ -71,9 +71,10 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let keeper = Keeper::start(host, &std::env::current_exe()?)?;
     let mut up = Up { args, site, keeper, view, out, began };
     let ended = on_threads(THREADS, async {
+        let interrupted = interruption([SignalKind::interrupt(), SignalKind::terminate()])?;
         tokio::select! {
             failed = up.keep() => failed,
-            interrupted = interruption() => interrupted,
+            () = interrupted => Ok(()),
         }
     });
     drop(up.keeper);
@@ -179,12 +180,4 @@ fn survey(network: Network) -> watch::Receiver<Lanes> {
         }
     });
     surveys
-}
-
-async fn interruption() -> Result<()> {
-    let mut terminate = signal(SignalKind::terminate())?;
-    tokio::select! {
-        interrupted = tokio::signal::ctrl_c() => Ok(interrupted?),
-        _ = terminate.recv() => Ok(()),
-    }
 }
