@@ -1,4 +1,5 @@
 //! Two libraries check transactions' signatures. If they ever differed, so would a replica and its audit.
+#![allow(clippy::unwrap_used)]
 
 use proptest::prelude::*;
 use tidewater_books::*;
