@@ -2,13 +2,13 @@
 //!
 //! It is in memory while its segment grows, and afterwards a file that is searched where it lies.
 
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use bytes::Buf;
 use tidewater_books::AccountId;
 use tidewater_proof::{Digest, Encode, Height, LedgerId, canonical};
 
+use super::rows::Row;
 use crate::Result;
 use crate::frame::{Frames, OVERHEAD};
 use crate::log::Log;
@@ -19,8 +19,6 @@ const PAGE_ROWS: usize = 32;
 const ROW_BYTES: usize = 1 + 8 + 8 + 8;
 const FIRST_PAGE: u64 = OVERHEAD as u64 + 8;
 const PAGE_BYTES: u64 = (OVERHEAD + 1 + PAGE_ROWS * ROW_BYTES) as u64;
-
-pub type Rows = BTreeMap<Key, u64>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Key {
@@ -65,14 +63,14 @@ impl Key {
     }
 }
 
-pub fn write(volume: &Volume, name: &str, rows: &Rows) -> Result<()> {
+pub fn write(volume: &Volume, name: &str, rows: &[Row]) -> Result<()> {
     let (mut log, pages) = (Log::draft(volume, name)?, rows.len().div_ceil(PAGE_ROWS));
     log.push(&(pages as u64));
     let mut rows = rows.iter();
     for _ in 0..pages {
         log.push_with(|payload| {
             (rows.len().min(PAGE_ROWS) as u8).encode(payload);
-            rows.by_ref().take(PAGE_ROWS).for_each(|(&key, &value)| (key, value).encode(payload));
+            rows.by_ref().take(PAGE_ROWS).for_each(|row| row.encode(payload));
         });
         log.sync_if_burdened()?;
     }
@@ -82,7 +80,7 @@ pub fn write(volume: &Volume, name: &str, rows: &Rows) -> Result<()> {
 /// The values of the first `limit` rows of an index file whose keys are in the range.
 pub fn search(file: &Frames, keys: RangeInclusive<Key>, limit: usize) -> Result<Vec<u64>> {
     let pages = u64::from(u32::try_from(file.get::<u64>(0)?).map_err(|_| file.damaged(0))?);
-    let page = |number: u64| -> Result<Vec<(Key, u64)>> {
+    let page = |number: u64| -> Result<Vec<Row>> {
         let (payload, _) = file.payload(FIRST_PAGE + number * PAGE_BYTES)?;
         let rows = payload[1..].chunks(ROW_BYTES);
         rows.map(|row| file.decode(payload.slice_ref(row))).collect()

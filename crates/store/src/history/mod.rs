@@ -6,6 +6,7 @@
 mod index;
 mod lookup;
 mod open;
+mod rows;
 mod segment;
 
 use std::ops::Range;

@@ -10,7 +10,8 @@ use parking_lot::RwLock;
 use tidewater_books::{AccountId, Block, Entry};
 use tidewater_proof::{Encode, Header, Height, MessageId, Signature, canonical};
 
-use super::index::{self, Key, Rows};
+use super::index::{self, Key};
+use super::rows::{Row, Rows};
 use crate::blocks::Place;
 use crate::frame::Frames;
 use crate::log::Log;
@@ -48,7 +49,7 @@ pub struct Outcomes {
 canonical!(struct Outcomes { entries, notices });
 
 impl Outcomes {
-    fn rows(&self, height: Height) -> impl Iterator<Item = (Key, u64)> {
+    fn rows(&self, height: Height) -> impl Iterator<Item = Row> {
         let entries = self.entries.iter().flat_map(move |entry| match *entry {
             Entry::Transaction { account, nonce, id, .. } => {
                 [Some(Key::nonce(account, nonce)), Some(Key::transaction(&id))]
@@ -64,7 +65,7 @@ impl Outcomes {
 /// Adds frames to a segment's log, and gathers the rows that will find them.
 pub struct Pen<'a> {
     pub log: &'a mut Log,
-    pub rows: Vec<(Key, u64)>,
+    pub rows: Vec<Row>,
 }
 
 impl Pen<'_> {
@@ -109,13 +110,13 @@ impl Scan {
                 // A copy, since the newest commit must not keep the whole file in memory.
                 let commit: Commit = file.decode(Bytes::copy_from_slice(&value))?;
                 let height = commit.header.height;
-                self.rows.insert(Key::commit(height), offset);
+                self.rows.extend([(Key::commit(height), offset)]);
                 self.rows.extend(self.outcomes.take().ok_or(file.damaged(offset))?.rows(height));
                 self.newest = Some(commit);
             }
             SEAL => {
                 let (height, _): (Height, Signatures) = file.decode(value)?;
-                self.rows.insert(Key::seal(height), offset);
+                self.rows.extend([(Key::seal(height), offset)]);
             }
             BLOCK => {}
             _ => return Err(file.damaged(offset)),
@@ -142,7 +143,7 @@ impl Segment {
         Self { volume: volume.clone(), first, name, index: RwLock::new(index) }
     }
 
-    pub fn extend(&self, new: Vec<(Key, u64)>) {
+    pub fn extend(&self, new: Vec<Row>) {
         if let Index::Memory(rows) = &mut *self.index.write() {
             rows.extend(new);
         }
@@ -156,11 +157,10 @@ impl Segment {
     pub fn file_index(&self, end: Height) -> Result<()> {
         let name = self.volume.name(Kind::Index, &[self.first.0, end.0]);
         match &*self.index.read() {
-            Index::Memory(rows) => index::write(&self.volume, &name, rows)?,
+            Index::Memory(rows) => index::write(&self.volume, &name, &rows.all())?,
             Index::File(_) => return Ok(()),
         }
-        // Freeing the rows takes a while, so it happens after the lock is released.
-        let _rows = std::mem::replace(&mut *self.index.write(), Index::File(name));
+        *self.index.write() = Index::File(name);
         Ok(())
     }
 
@@ -171,7 +171,7 @@ impl Segment {
 
     pub fn search(&self, keys: RangeInclusive<Key>, limit: usize) -> Result<Vec<u64>> {
         let name = match &*self.index.read() {
-            Index::Memory(rows) => return Ok(rows.range(keys).map(|r| *r.1).take(limit).collect()),
+            Index::Memory(rows) => return Ok(rows.search(keys, limit)),
             Index::File(name) => name.clone(),
         };
         index::search(&self.volume.open(&name)?, keys, limit)
