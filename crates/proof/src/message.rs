@@ -120,9 +120,11 @@ impl Run {
     /// The messages before `sequence`, and the rest. Nothing is copied.
     pub fn split_at(&self, sequence: Sequence) -> (Self, Self) {
         let middle = sequence.clamp(self.first(), self.end());
-        let mut bodies = self.iter();
-        bodies.by_ref().take((middle.0 - self.first().0) as usize).for_each(drop);
-        let offset = self.packed.len() - bodies.packed.len();
+        let before = self.iter().take((middle.0 - self.first().0) as usize);
+        let offset = match middle == self.end() {
+            true => self.packed.len(),
+            false => before.map(|(_, body)| size_of::<u32>() + body.len()).sum(),
+        };
         let part = |range, packed| Self { lane: self.lane, range, packed };
         (
             part(self.first()..middle, self.packed.slice(..offset)),

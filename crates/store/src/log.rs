@@ -14,7 +14,7 @@ use crate::{Error, Result};
 /// Ends the name of a file that is not complete. Such files are removed at the next start.
 pub const DRAFT: &str = ".draft";
 
-/// A buffer that grew beyond this is not kept for the next write.
+/// A buffer that grew beyond this is kept only while the writes stay large.
 const KEPT_BUFFER: usize = 256 << 10;
 
 /// About a millisecond of the disk's time.
@@ -84,8 +84,8 @@ impl Log {
         if !self.pending.is_empty() {
             self.frames.write(self.written, &self.pending)?;
             self.written = self.end();
+            self.pending.shrink_to(KEPT_BUFFER.max(4 * self.pending.len()));
             self.pending.clear();
-            self.pending.shrink_to(KEPT_BUFFER);
         }
         Ok(())
     }
