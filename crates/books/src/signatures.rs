@@ -1,16 +1,16 @@
-//! Checks many transactions' signatures, which is most of what a transaction costs a replica.
+//! Makes and checks many transactions' signatures, which are most of what a transaction costs.
 //!
 //! Promises the verdicts of [`Transaction::verify`]. Where the processor has AVX-512 it asks a second
 //! library, which works on eight signatures at once. Assumes that both keep to ZIP-215, and trusts
 //! the second with nothing but the stand-in's accounts. See journal/signatures.md.
 
-use commonware_codec::{Copying, DecodeExt};
+use commonware_codec::{Copying, DecodeExt, EncodeFixed};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
-use commonware_cryptography_curve25519::signing::{Signature, VerifyingKey};
+use commonware_cryptography_curve25519::signing::{self, Signature, VerifyingKey};
 use commonware_parallel::Sequential;
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::SeedableRng;
-use tidewater_proof::{Digest, NetworkId, verify_batch};
+use tidewater_proof::{self as proof, Digest, NetworkId, SigningKey, verify_batch};
 
 use crate::Transaction;
 use crate::transaction::framed;
@@ -19,6 +19,45 @@ use crate::transaction::framed;
 const NAMESPACE: &[u8] = b"";
 /// Fewer signatures are checked sooner one by one.
 const LEAST_BATCH: usize = 6;
+
+/// An account's secret key.
+pub trait AccountKey {
+    /// The public half.
+    fn public(&self) -> proof::VerifyingKey;
+    /// Signs a zero byte and the digest.
+    fn sign_transaction(&self, digest: Digest) -> proof::Signature;
+}
+
+impl AccountKey for SigningKey {
+    fn public(&self) -> proof::VerifyingKey {
+        self.verifying_key()
+    }
+
+    fn sign_transaction(&self, digest: Digest) -> proof::Signature {
+        self.sign_raw(&framed(digest))
+    }
+}
+
+/// Makes the same signatures as the [`SigningKey`] of its seed, in half the time with AVX-512.
+#[derive(Clone)]
+pub struct QuickKey(signing::SigningKey);
+
+impl QuickKey {
+    /// The key with this RFC 8032 seed.
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(signing::SigningKey::decode(Copying(&seed)).expect("any 32 bytes decode"))
+    }
+}
+
+impl AccountKey for QuickKey {
+    fn public(&self) -> proof::VerifyingKey {
+        proof::VerifyingKey(self.0.verifying_key().encode_fixed())
+    }
+
+    fn sign_transaction(&self, digest: Digest) -> proof::Signature {
+        proof::Signature(self.0.sign(NAMESPACE, &digest.0).encode_fixed())
+    }
+}
 
 /// That a key signed a digest.
 struct Claim {

@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_proof::{
-    Decode, Digest, Encode, LedgerId, Malformed, NetworkId, Reader, Refusal, Signature, SigningKey,
+    Decode, Digest, Encode, LedgerId, Malformed, NetworkId, Reader, Refusal, Signature,
     VerifyingKey,
 };
 
-use crate::{AccountId, Order};
+use crate::{AccountId, AccountKey, Order};
 
 /// The size of the largest transaction.
 pub const MAX_TRANSACTION: usize = 4 << 20;
@@ -81,11 +81,11 @@ impl Transaction {
         account: AccountId,
         nonce: u64,
         action: Action,
-        key: &SigningKey,
+        key: &impl AccountKey,
     ) -> Result<Self, Malformed> {
         let mut bytes = Vec::with_capacity(256);
-        (ledger, account, nonce, key.verifying_key(), action).encode(&mut bytes);
-        key.sign_raw(&framed(signed_digest(network, &bytes))).encode(&mut bytes);
+        (ledger, account, nonce, key.public(), action).encode(&mut bytes);
+        key.sign_transaction(signed_digest(network, &bytes)).encode(&mut bytes);
         Self::from_bytes(bytes.into())
     }
 

@@ -37,12 +37,17 @@ impl Faucet {
 
     /// A genesis account's key.
     pub fn key(&self, ledger: LedgerId, account: u64) -> SigningKey {
+        SigningKey::from_seed(self.seed(ledger, account))
+    }
+
+    /// The seed of that key.
+    pub fn seed(&self, ledger: LedgerId, account: u64) -> [u8; 32] {
         self.derive("tidewater/faucet/account", ledger, account)
     }
 
     /// The key of one of a ledger's governors.
     pub fn governor(&self, ledger: LedgerId, index: u16) -> SigningKey {
-        self.derive("tidewater/faucet/governor", ledger, index.into())
+        SigningKey::from_seed(self.derive("tidewater/faucet/governor", ledger, index.into()))
     }
 
     /// The public keys of a ledger's first `count` accounts, end to end, made on every core.
@@ -51,8 +56,8 @@ impl Faucet {
         (0..count as usize).into_par_iter().map(public).collect::<Vec<_>>().into_flattened()
     }
 
-    fn derive(&self, purpose: &str, ledger: LedgerId, number: u64) -> SigningKey {
+    fn derive(&self, purpose: &str, ledger: LedgerId, number: u64) -> [u8; 32] {
         let input = [&self.seed[..], &ledger.0.to_be_bytes(), &number.to_be_bytes()].concat();
-        SigningKey::from_seed(Digest::tagged(purpose, &input).0)
+        Digest::tagged(purpose, &input).0
     }
 }

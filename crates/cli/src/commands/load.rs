@@ -67,7 +67,7 @@ async fn play(args: Args, out: Output) -> Result<ExitCode> {
     let start = Instant::now() + wait.context("--start-at has passed")?;
     let share = Share { index: args.share, of: args.of };
     let options = Options { seed, share, first_nonce: now_us, record: true };
-    let keyring = Arc::new(move |ledger, account| faucet.key(ledger, account));
+    let keyring = Arc::new(move |ledger, account| faucet.seed(ledger, account));
     let load = Load::start(network, keyring, &scenario, options, start)?;
 
     let replicas = replica_names(network);

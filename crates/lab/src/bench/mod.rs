@@ -60,7 +60,7 @@ pub async fn play(
 
     let start = Instant::now() + RUN_UP;
     let faucet = site.faucet()?;
-    let keyring = Arc::new(move |ledger, account| faucet.key(ledger, account));
+    let keyring = Arc::new(move |ledger, account| faucet.seed(ledger, account));
     let load = Load::start(network, keyring, scenario, Options::new(seed), start)?;
     player.play(start);
     let honest = Vec::from_iter(host.nodes().into_iter().filter(|&name| player.is_honest(name)));

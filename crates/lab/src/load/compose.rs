@@ -6,10 +6,10 @@ use bytes::Bytes;
 use rand::{Rng, RngCore, SeedableRng};
 use rand_distr::StandardNormal;
 use tidewater_books::{
-    AccountId, Action, Asset, MAX_ORDERS, MAX_TRANSACTION, Order, Payload, Reason, Transaction,
-    netting,
+    AccountId, Action, Asset, MAX_ORDERS, MAX_TRANSACTION, Order, Payload, QuickKey, Reason,
+    Transaction, netting,
 };
-use tidewater_proof::{Decode, Encode, LedgerId, NetworkId, Sequence, SigningKey};
+use tidewater_proof::{Decode, Encode, LedgerId, NetworkId, Sequence};
 use tidewater_wire::Network;
 
 use super::{Draft, Options, audience::Audience};
@@ -28,8 +28,8 @@ const ORDER_OVERHEAD: usize = 48;
 /// The standard normal distribution's 99th percentile.
 const Z_99: f64 = 2.326_347_874;
 
-/// Gives the key of any funded account.
-pub type Keyring = Arc<dyn Fn(LedgerId, u64) -> SigningKey + Send + Sync>;
+/// Gives the seed of any funded account's key.
+pub type Keyring = Arc<dyn Fn(LedgerId, u64) -> [u8; 32] + Send + Sync>;
 
 /// A transaction that is ready to be sent.
 pub struct Composed {
@@ -49,7 +49,7 @@ pub struct Composer {
     contracts: Vec<AccountId>,
     phases: Vec<(Traffic, Audience)>,
     keyring: Keyring,
-    kept: Vec<Vec<OnceLock<Box<SigningKey>>>>,
+    kept: Vec<Vec<OnceLock<Box<QuickKey>>>>,
 }
 
 /// The messages in one transaction: as many as asked for, unless so many would seldom fit.
@@ -143,8 +143,8 @@ impl Composer {
 
     fn sign(&self, draft: &Draft, orders: Vec<Order>) -> Transaction {
         let (ledger, account) = (LedgerId(draft.source), AccountId(draft.account));
-        let derive = || (self.keyring)(ledger, draft.account);
-        let sign = |key: &SigningKey| {
+        let derive = || QuickKey::from_seed((self.keyring)(ledger, draft.account));
+        let sign = |key: &QuickKey| {
             Transaction::sign(self.network, ledger, account, draft.nonce, Action::Send(orders), key)
                 .expect("the orders were given only the room that there is")
         };

@@ -79,7 +79,12 @@ impl Miniature {
         let scenario: Scenario = SCENARIO.parse().unwrap();
         let record = Record::blank(network.id(), &scenario, 0);
         let mut recorder = Recorder::new(record.clone());
-        let composer = Composer::new(&network, Arc::new(key), &scenario, &options);
+        let composer = Composer::new(
+            &network,
+            Arc::new(|ledger, account| key(ledger, account).seed()),
+            &scenario,
+            &options,
+        );
         let load =
             Vec::from_iter(Schedule::new(&scenario, &options).map(|it| composer.compose(it)));
         let mut run = Self {

@@ -25,7 +25,7 @@ pub fn start(site: &Site, rate: u32) -> Result<Load> {
     scenario.phases[0].length = A_YEAR;
 
     let faucet = site.faucet()?;
-    let keyring = Arc::new(move |ledger, account| faucet.key(ledger, account));
+    let keyring = Arc::new(move |ledger, account| faucet.seed(ledger, account));
     let options = Options { first_nonce: unix_us(), record: false, ..Options::new(Seed::fresh()) };
     Load::start(site.network(), keyring, &scenario, options, Instant::now() + HEAD_START)
 }
