@@ -30,6 +30,12 @@ struct Flight {
     unanswered_since: Option<Duration>,
 }
 
+impl Flight {
+    fn is_unanswered(&self, now: Duration) -> bool {
+        self.unanswered_since.is_some_and(|since| now < since + VERDICT_WITHIN)
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Backlog {
     /// What is still to be read: each range's end, by its start.
@@ -72,9 +78,8 @@ impl Backlog {
 
     /// Whether to make one more claim now, which then counts as open.
     pub fn next_claim(&mut self, now: Duration) -> bool {
-        let sent_at = self.in_flight.values().filter_map(|flight| flight.unanswered_since);
         let due = self.claim_at <= now
-            && sent_at.filter(|since| now < *since + VERDICT_WITHIN).count() < DEPTH
+            && self.in_flight.values().filter(|flight| flight.is_unanswered(now)).count() < DEPTH
             && (self.last_claim_granted || self.open_claims == 0)
             && self.open_claims + self.open_reads < DEPTH
             && self.wanted.is_empty()
@@ -90,10 +95,7 @@ impl Backlog {
         self.claim_at = match grant {
             Grant::Unanswered => now + REST_WHEN_UNANSWERED,
             Grant::Nothing => now + REST_WHEN_BEATEN,
-            // An overdue chunk is granted again to its own carrier too.
-            Grant::Chunk(chunk) if self.in_flight.contains_key(&chunk.end) => {
-                now + REST_WHEN_BEATEN
-            }
+            Grant::Chunk(chunk) if self.is_likely_on_its_way(now, &chunk) => now + REST_WHEN_BEATEN,
             Grant::Chunk(chunk) => {
                 let chunk = chunk.start.max(unsent.start)..chunk.end.min(unsent.end);
                 self.last_claim_granted = !chunk.is_empty();
@@ -101,6 +103,14 @@ impl Backlog {
                 if self.last_claim_granted { now } else { now + REST_WHEN_BEATEN }
             }
         };
+    }
+
+    /// An overdue chunk is granted to anybody, its own carrier too. While a later one of ours has
+    /// not arrived either, the way is more likely slow than its carrier idle.
+    fn is_likely_on_its_way(&self, now: Duration, chunk: &Range<Sequence>) -> bool {
+        let mut later = self.in_flight.range(chunk.end..).map(|(_, flight)| flight);
+        self.in_flight.contains_key(&chunk.end)
+            || later.any(|flight| flight.bytes == 0 || flight.is_unanswered(now))
     }
 
     /// The lowest chunk that is wanted and not yet applied, if it can be read now.
