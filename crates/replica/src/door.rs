@@ -19,7 +19,7 @@ use crate::outline::is_large;
 use crate::pool::{Origin, Room};
 
 /// So few signatures are checked sooner than another thread wakes.
-const INLINE: usize = 12;
+const INLINE: usize = 24;
 /// The longest that a delivery is left unchecked in the hope that a leader has it.
 const DEFERRAL: Duration = Duration::from_millis(100);
 /// What a connection waits after handing in something false.
