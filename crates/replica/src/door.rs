@@ -214,6 +214,12 @@ impl Replica {
         self.turns.lanes.get(delivery.lane().source.index())?.acquire().await.ok()
     }
 
+    /// Whether this replica knows where its lanes stand: it has caught up, or waits with its peers
+    /// for a ledger that stands still.
+    pub fn is_fit_to_grant(&self) -> bool {
+        self.node.tip.borrow().is_some() || self.node.progress.lock().is_ledger_still
+    }
+
     /// Which messages a relayer that can prove `size` of them from `source` should bring next.
     pub fn claim(&self, source: LedgerId, size: u64) -> Option<Range<Sequence>> {
         self.node.pool.lock().lane(source)?.claim(self.node.workers.now(), Sequence(size))

@@ -27,6 +27,8 @@ const PATIENCE: Duration = engine::LEADER_TIMEOUT.saturating_mul(3);
 /// Lets the peers whose journals are current go first.
 const PATIENCE_BEHIND: Duration = PATIENCE.saturating_mul(2);
 const PATIENCE_IN_DOUBT: Duration = engine::LEADER_TIMEOUT.saturating_mul(10);
+/// Long enough for relayers to have reached every replica that came back with us.
+const STILL: Duration = Duration::from_millis(200);
 
 /// What a starting replica has found out. Every view here was proven by signatures.
 #[derive(Clone, Copy, Debug, Default)]
@@ -119,6 +121,7 @@ pub async fn run(
             progress = (context.current(), past);
         }
         findings.stalled = context.current().duration_since(progress.0).unwrap_or_default();
+        node.progress.lock().is_ledger_still = findings.stalled >= STILL;
         shown = statuses;
         match findings.verdict() {
             Verdict::Wait => {}

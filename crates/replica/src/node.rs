@@ -59,6 +59,8 @@ pub struct Progress {
     /// Our greeting, until we vote. See [`crate::join`].
     pub greeting: Option<u64>,
     pub greeted_in: Option<View>,
+    /// We have no tip yet, but all that our peers have, and for a while nothing has been decided.
+    pub is_ledger_still: bool,
     /// The newest decision and the newest executed block when we began to vote.
     pub joined_at: (View, Height),
     /// The view of the newest executed block.
@@ -154,6 +156,7 @@ impl Node {
         progress.sealed = sealed.block.height;
         progress.newest = Some(sealed.clone());
         if progress.may_show(&sealed) {
+            progress.is_ledger_still = false;
             self.tip.send_replace(Some(sealed.clone()));
             let _ = self.sealed.send(sealed);
         }

@@ -155,7 +155,6 @@ impl Parts {
     }
 
     async fn take_submission(self: &Arc<Self>, visitor: &Visitor, bytes: Bytes) -> Answer<Relayed> {
-        self.tip()?;
         let submission = match bytes.first() {
             // Deliveries and acknowledgements.
             Some(0 | 1) => Submission::from_bytes(bytes),
@@ -163,6 +162,7 @@ impl Parts {
                 Err(Malformed::TooLong { found: bytes.len(), limit: limit::RARE_SIZE })
             }
             _ => {
+                self.tip()?;
                 let desk = if bytes.len() <= FEW_KEYS { Desk::Handovers } else { Desk::Archive };
                 self.at(desk, visitor, |_| Submission::from_bytes(bytes)).await?
             }

@@ -1,6 +1,7 @@
 //! The replica's public `Ledger` service; `ledger.proto` documents each call.
 //!
-//! Promises to answer nothing until the replica has caught up, and to show only what is sealed.
+//! Promises to show nothing until the replica has caught up, and then only what is sealed.
+//! It takes deliveries before that, so a ledger that comes back finds its backlog waiting.
 //! Live streams share frames that are encoded once. Whatever reads the disk or the books waits at
 //! a `desk`, off the async threads, and each kind of caller has a desk of its own.
 
@@ -200,8 +201,8 @@ impl Ledger for Api {
         &self,
         request: Request<Streaming<pb::RelayRequest>>,
     ) -> Reply<Self::RelayStream> {
-        let (visitor, requests) = self.greet(request)?;
-        self.0.clone().relay(visitor, requests).map(Response::new)
+        let visitor = self.0.visitors.of(&request);
+        self.0.clone().relay(visitor, request.into_inner()).map(Response::new)
     }
 
     async fn inbound(&self, request: Request<pb::InboundRequest>) -> Reply<Self::InboundStream> {
@@ -210,7 +211,10 @@ impl Ledger for Api {
     }
 
     async fn claim(&self, request: Request<pb::ClaimRequest>) -> Reply<pb::ClaimReply> {
-        let (_, request) = self.greet(request)?;
+        if !self.0.replica.is_fit_to_grant() {
+            return Err(behind());
+        }
+        let request = request.into_inner();
         let granted = self.0.replica.claim(self.0.other_ledger(request.source)?, request.size);
         Ok(Response::new(pb::ClaimReply { granted: granted.map(Into::into) }))
     }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use commonware_runtime::deterministic::Context;
 use commonware_runtime::{Spawner, Supervisor};
 use tidewater_proof::testing::replica_key;
-use tidewater_proof::{Decode, LedgerId};
+use tidewater_proof::{Decode, LedgerId, Submission};
 use tidewater_replica::frame::Frame;
 use tidewater_replica::{Channel, Journal, Links, Replica, Setup, Standing};
 use tidewater_store::Store;
@@ -73,10 +73,12 @@ pub async fn live(
 }
 
 async fn knock(replica: Replica, letter: Arc<Letter>) {
+    let has_tip = replica.tip().borrow().is_some();
     match &*letter {
-        _ if replica.tip().borrow().is_none() => {}
-        Letter::Transaction(it) => drop(replica.submit(vec![it.clone()]).await),
-        Letter::Submission(it) => _ = replica.relay(it.clone(), &mut Standing::default()).await,
+        Letter::Transaction(it) if has_tip => drop(replica.submit(vec![it.clone()]).await),
+        Letter::Submission(it) if has_tip || matches!(it, Submission::Delivery(_)) => {
+            replica.relay(it.clone(), &mut Standing::default()).await;
+        }
         _ => {}
     }
 }
