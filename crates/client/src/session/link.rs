@@ -12,6 +12,8 @@ use tidewater_proof::Digest;
 const WINDOW: usize = 16 << 20;
 /// How long a replica that said "try later" is left alone.
 const PAUSE: Duration = Duration::from_millis(50);
+/// For how long after that it is given only a little more with each round.
+const CAUTION: Duration = Duration::from_secs(3);
 /// How long a replica that swallowed transactions is passed over.
 const SHUN: Duration = Duration::from_secs(5);
 
@@ -56,7 +58,9 @@ impl Link {
 
     pub fn on_final(&mut self, sent: Instant, size: usize) {
         self.delivered = self.delivered.max(Some(sent));
-        self.window = (self.window + size).min(WINDOW);
+        // Doubling with each round would overshoot at once, and half of all sendings be turned back.
+        let is_cautious = self.paused_until.is_some_and(|until| sent < until + CAUTION);
+        self.window = (self.window + if is_cautious { size / 8 } else { size }).min(WINDOW);
     }
 
     pub fn on_overload(&mut self, now: Instant) {

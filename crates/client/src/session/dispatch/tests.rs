@@ -146,3 +146,28 @@ fn a_ledger_that_spans_continents_is_given_time_for_its_slowest_leader() {
     dispatch.on_tick(start + SECOND * 3 / 4);
     assert!(sent_to(&mut dispatch, start + SECOND * 3 / 4).is_empty());
 }
+
+#[test]
+fn a_ledger_that_stays_full_gets_few_transactions_twice() {
+    const TAKEN_IN_A_ROUND: usize = 100;
+    let (mut dispatch, start) = four_replicas();
+    (1..4).for_each(|replica| dispatch.on_link(replica, false));
+    (0..20_000u64)
+        .for_each(|tag| dispatch.submit(Parcel::raw(tag.to_be_bytes().repeat(32).into(), tag)));
+    let (mut offered, mut taken) = (0, 0);
+    for round in 0..100 {
+        let now = start + round * SECOND / 5;
+        let ids =
+            Vec::from_iter(std::iter::from_fn(|| dispatch.next(now)).map(|it| Digest::of(&it.1)));
+        let (fitting, surplus) = ids.split_at(ids.len().min(TAKEN_IN_A_ROUND));
+        surplus.iter().for_each(|id| _ = dispatch.on_decline(0, id, Declined::TryLater, now));
+        fitting.iter().for_each(|id| _ = dispatch.on_final(id, now));
+        if round >= 20 {
+            (offered, taken) = (offered + ids.len(), taken + fitting.len());
+        }
+    }
+    assert!(
+        offered < taken * 11 / 10 && taken > 80 * TAKEN_IN_A_ROUND * 2 / 3,
+        "{taken} of {offered}"
+    );
+}
