@@ -20,7 +20,8 @@ use crate::host::Host;
 use crate::{Failure, Journal, Links, Replica, Setup, Timings};
 
 /// For sockets. The engine, signatures, hashes and the disk have threads of their own.
-const THREADS: usize = 2;
+/// A second would spend more on waking the first than it took off it.
+const THREADS: usize = 1;
 
 /// A replica's TOML file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
