@@ -15,6 +15,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use crate::Replica;
 use crate::candidate::Cached;
 use crate::node::Node;
+use crate::order::pace;
 use crate::outline::is_large;
 use crate::pool::{Origin, Room};
 
@@ -100,6 +101,15 @@ impl Turns {
 }
 
 impl Replica {
+    /// Waits for as long as costs a transaction nothing, so that more can be checked together.
+    pub(crate) async fn wait_for_company(&self) {
+        let tip_ms = self.node.executed.borrow().time_ms;
+        let pause_ms = pace::door_pause_ms(tip_ms, self.node.time_ms());
+        if pause_ms > 0 {
+            self.node.workers.sleep(Duration::from_millis(pause_ms)).await;
+        }
+    }
+
     /// Takes transactions for a coming block, and returns the positions of those that it declines.
     pub async fn submit(&self, transactions: Vec<Transaction>) -> Vec<(usize, Declined)> {
         let mut declined = Vec::new();

@@ -24,6 +24,8 @@ use crate::{Declined, Relayed, Standing};
 const OVERHEAD: usize = 256;
 /// So few bytes are parsed sooner than another thread wakes.
 const INLINE: usize = 128 << 10;
+/// Fewer transactions than this cost much more each to check.
+const FEW: usize = 16;
 /// So many bytes hold a few committees, whose keys take milliseconds to decode.
 const FEW_KEYS: usize = 32 << 10;
 
@@ -88,6 +90,9 @@ impl Parts {
             while let Ok(slot) = answers.reserve().await
                 && let Some(batch) = batches.message().await.transpose()
             {
+                if batch.as_ref().is_ok_and(|first| first.transactions.len() < FEW) {
+                    self.replica.wait_for_company().await;
+                }
                 let batch = batch.and_then(|first| with_those_ready(first, &mut batches));
                 match async { self.take_batch(&visitor, batch?).await }.await {
                     Ok(declines) if declines.is_empty() => {}

@@ -14,6 +14,8 @@ const GAP_MS: u64 = 20;
 /// How long before each beat transactions are passed on.
 const EARLY_MS: u64 = 14;
 const LATE_MS: u64 = 3;
+/// The longest that a transaction waits for others to be checked with.
+const DOOR_MS: u64 = 20;
 /// An idle ledger still makes blocks, or its followers would take the leader for dead.
 const IDLE_MS: u64 = 200;
 
@@ -57,6 +59,13 @@ pub fn gossip_ms(now_ms: u64) -> u64 {
 /// How long it is until `due_ms`, even if the ledger's time has leapt back.
 pub fn gossip_pause_ms(now_ms: u64, due_ms: u64) -> u64 {
     due_ms.saturating_sub(now_ms).min(BEAT_MS)
+}
+
+/// How long transactions can wait at the door for company and lose nothing by it, if the newest block
+/// was made at `tip_ms`: once this beat has had its cut, until just before they would be passed on.
+pub fn door_pause_ms(tip_ms: u64, now_ms: u64) -> u64 {
+    let needed_ms = due_ms(tip_ms, Work::Outbound).saturating_sub(EARLY_MS + 2 * LATE_MS);
+    needed_ms.saturating_sub(now_ms).min(DOOR_MS)
 }
 
 /// The first block of each beat cuts.
