@@ -14,14 +14,13 @@ use tidewater_books::Charter;
 use tidewater_proof::{LedgerId, SigningKey};
 use tidewater_store::{Disk, Folder, Options, Store};
 use tidewater_wire::tonic::service::Routes;
-use tidewater_wire::{Class, Dialer, Limits, Mesh, Metrics, Network, Proxy, keyfile};
+use tidewater_wire::{
+    Class, Dialer, Limits, Mesh, Metrics, Network, Proxy, keyfile, serve_with_peers,
+};
+use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::host::Host;
 use crate::{Failure, Journal, Links, Replica, Setup, Timings};
-
-/// For sockets. The engine, signatures, hashes and the disk have threads of their own.
-/// A second would spend more on waking the first than it took off it.
-const THREADS: usize = 1;
 
 /// A replica's TOML file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -128,11 +127,10 @@ impl<'a> Process<'a> {
     fn run(&self, front: &impl Front) -> Failure {
         let mut is_repaired = false;
         loop {
-            let mut builder = tokio::runtime::Builder::new_multi_thread();
-            // Dropping the runtime waits for every thread, so nothing is still writing after it.
-            let Err(failure) = match builder.worker_threads(THREADS).enable_all().build() {
-                Ok(runtime) => runtime.block_on(self.serve(front)),
-                Err(error) => return Failure::Threads(error),
+            // Dropping a runtime waits for every thread, so nothing is still writing after it.
+            let Err(failure) = match (socket_thread(), socket_thread()) {
+                (Ok(peers), Ok(world)) => peers.block_on(self.serve(front, world.handle())),
+                (Err(error), _) | (_, Err(error)) => return Failure::Threads(error),
             };
             if !failure.is_damage() || std::mem::replace(&mut is_repaired, true) {
                 return failure;
@@ -144,12 +142,20 @@ impl<'a> Process<'a> {
         }
     }
 
-    async fn serve(&self, front: &impl Front) -> Result<std::convert::Infallible, Failure> {
+    async fn serve(
+        &self,
+        front: &impl Front,
+        world: &Handle,
+    ) -> Result<std::convert::Infallible, Failure> {
         let Self { config, network, charter, key, disk } = self;
         let contacts = network.replica_contacts(config.ledger);
         let me = contacts.iter().position(|contact| contact.identity == key.verifying_key());
         let me = me.ok_or(Failure::ForeignKey(config.ledger))? as u16;
-        let listen = |at| tidewater_wire::listen(at).map_err(|error| Failure::Listen(at, error));
+        let peers = (contacts.iter().map(|contact| contact.identity).collect(), Handle::current());
+        let listen = |at| {
+            let _there = world.enter();
+            tidewater_wire::listen(at).map_err(|error| Failure::Listen(at, error))
+        };
         let (listener, watched) = (listen(config.listen)?, config.metrics.map(listen).transpose()?);
 
         let mut options = Options::new(network.id(), config.ledger, network.ledgers().len() as u16);
@@ -163,6 +169,7 @@ impl<'a> Process<'a> {
         let setup = Setup { charter, key: key.clone(), store, journal, links, inbox, timings };
         let (replica, failure) = Replica::start(Host::new(), setup)?;
 
+        let there = world.enter();
         if let Some(listener) = watched {
             let metrics = Metrics::new();
             tokio::spawn(crate::metrics::report(replica.clone(), metrics.clone()));
@@ -171,10 +178,17 @@ impl<'a> Process<'a> {
         let (routes, network, key) = (front.routes(replica), network.clone(), key.clone());
         tokio::spawn(async move {
             let (routes, known) = (routes.add_service(peer_service), move |k: &_| network.knows(k));
-            tidewater_wire::serve(listener, &key, routes, Limits::default(), known).await;
+            serve_with_peers(listener, &key, routes, Limits::default(), known, peers).await;
         });
+        drop(there);
         Err(failure.await)
     }
+}
+
+/// One serves the ledger's other replicas, and one the world. Threads that shared all the sockets
+/// would spend much of their time waking each other. The engine, signatures and the disk have their own.
+fn socket_thread() -> io::Result<Runtime> {
+    Builder::new_multi_thread().worker_threads(1).enable_all().build()
 }
 
 fn timings(config: &Config) -> Result<Timings, Failure> {

@@ -33,6 +33,6 @@ pub use name::{BadName, Contact, NodeName};
 pub use network::{Description, LedgerInfo, Network, NetworkError, Parameters, ReplicaInfo};
 pub use queue::SendQueue;
 pub use resume::{REOPEN, Resumed, resume};
-pub use serve::{Caller, Limits, MAX_MESSAGE, Ration, Tab, listen, serve};
+pub use serve::{Caller, Limits, MAX_MESSAGE, Ration, Tab, listen, serve, serve_with_peers};
 pub use source::{AwaitedHandover, Finalized, Handovers, Source, Unanswered};
 pub use tonic;

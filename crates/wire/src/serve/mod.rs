@@ -9,6 +9,7 @@ mod tab;
 use std::{
     io,
     net::{IpAddr, SocketAddr},
+    os::fd::AsFd,
     sync::Arc,
     time::Duration,
 };
@@ -19,10 +20,11 @@ use tidewater_proof::{SigningKey, VerifyingKey};
 use tokio::{
     io::Interest,
     net::{TcpListener, TcpSocket, TcpStream},
+    runtime::Handle,
     task::JoinSet,
     time::timeout,
 };
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::{TlsAcceptor, server::TlsStream};
 use tonic::service::Routes;
 use tower_service::Service;
 
@@ -121,11 +123,24 @@ pub async fn serve(
     limits: Limits,
     known: impl Fn(&VerifyingKey) -> bool + Send + Sync + 'static,
 ) {
+    serve_with_peers(listener, key, routes, limits, known, (Vec::new(), Handle::current())).await;
+}
+
+/// The same, but the connections of `peers` are served by their runtime, where no crowd delays them.
+pub async fn serve_with_peers(
+    listener: TcpListener,
+    key: &SigningKey,
+    routes: Routes,
+    limits: Limits,
+    known: impl Fn(&VerifyingKey) -> bool + Send + Sync + 'static,
+    peers: (Vec<VerifyingKey>, Handle),
+) {
     if let Err(error) = rlimit::increase_nofile_limit(1 << 16) {
         tracing::warn!(%error, "strangers may be able to use up this process's file descriptors");
     }
     let tls = Arc::new(tls::server(key)).into();
-    let server = Arc::new(Server { tls, routes: routes.prepare(), limits, known: Box::new(known) });
+    let server =
+        Arc::new(Server { tls, routes: routes.prepare(), limits, known: Box::new(known), peers });
     let door = Door::new(limits);
     let mut connections = JoinSet::new();
     loop {
@@ -156,11 +171,12 @@ struct Server {
     routes: Routes,
     limits: Limits,
     known: Box<dyn Fn(&VerifyingKey) -> bool + Send + Sync>,
+    peers: (Vec<VerifyingKey>, Handle),
 }
 
 impl Server {
     async fn converse(
-        &self,
+        self: Arc<Self>,
         socket: TcpStream,
         address: SocketAddr,
         pass: &Arc<Pass>,
@@ -170,12 +186,33 @@ impl Server {
         if timeout(HANDSHAKE, socket.ready(Interest::READABLE)).await??.is_read_closed() {
             return Ok(());
         }
-        let stream = timeout(HANDSHAKE, self.tls.accept(socket)).await??;
+        let mut stream = timeout(HANDSHAKE, self.tls.accept(socket)).await??;
         let certificates = stream.get_ref().1.peer_certificates();
         let identity = certificates.and_then(<[_]>::first).and_then(tls::identity);
         pass.enter(identity.filter(&self.known).map_or(Room::Strangers, Room::Known));
 
         let caller = Caller { identity, address, connection: pass.number() };
+        let (peers, runtime) = self.peers.clone();
+        if !identity.is_some_and(|identity| peers.contains(&identity)) {
+            return self.answer(stream, caller, pass).await;
+        }
+        let (pass, mut apart) = (pass.clone(), JoinSet::new());
+        let moved = async move {
+            // A socket is watched by the runtime in which it was made.
+            let socket = stream.get_mut().0;
+            *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+            self.answer(stream, caller, &pass).await
+        };
+        apart.spawn_on(moved, &runtime);
+        apart.join_next().await.map_or(Ok(()), |ended| ended?)
+    }
+
+    async fn answer(
+        &self,
+        stream: TlsStream<TcpStream>,
+        caller: Caller,
+        pass: &Arc<Pass>,
+    ) -> io::Result<()> {
         let service = service_fn(|mut request: http::Request<Incoming>| {
             request.extensions_mut().insert(caller);
             request.extensions_mut().insert(Tab(pass.clone()));
