@@ -9,7 +9,7 @@ for a particular one, or needs a second round trip, sets the tail latency.
 | | what we knew |
 | --- | --- |
 | A leader-based engine among the 40 | Measured before the design, on a shared machine: `simplex` took 43 ms at the median and 108 ms at the 99th percentile with 13 dead, but 13 leaders in a row who vote and never propose stalled it for 4.2 s at a 300 ms timeout and 13.3 s at 1 s. Its commit certificates also convict nobody: an honest member may sign different values in different rounds. |
-| An engine, then a signing round | Accountable, with the same stall. Across three continents up to 550 ms against 220, by arithmetic only. |
+| An engine, then a signing round | Accountable, with the same stall. Across three continents up to 550 ms against 220, by arithmetic. [Built later](leader-or-one-round.md): at p99 from final to applied, a draw when healthy, 319 ms to 4.1 s against about 120 with 13 mute leaders, and 803 ms against 335 across continents. It spares the replicas about two cores. |
 | A threshold signature | Only reasoned about. It saves a 5-byte bitmap and hides who signed, which gives up the fifth promise. |
 | One round over what the source finalized | No leader and no timeout. Chosen. |
 
