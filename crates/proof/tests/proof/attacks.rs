@@ -1,6 +1,7 @@
 //! Attacks that have worked on other bridges, against a committee of 40.
 //! Each is refused for a specific reason and leaves the light client as it was.
 
+mod batch;
 mod keys;
 mod quorum;
 
@@ -44,7 +45,9 @@ impl Target {
 
     #[track_caller]
     fn refuses(&self, refusal: &str, change: impl FnOnce(&mut Delivery)) {
-        let bytes = Submission::Delivery(changed(&self.honest, change)).to_bytes();
+        let delivery = changed(&self.honest, change);
+        batch::agrees_on(&delivery.certificate, &self.honest.certificate);
+        let bytes = Submission::Delivery(delivery).to_bytes();
         assert_eq!(name(&self.verdict(&bytes).unwrap_err()), refusal);
     }
 }
