@@ -1,6 +1,9 @@
 //! Two libraries check transactions' signatures. If they ever differed, so would a replica and its audit.
 #![allow(clippy::unwrap_used)]
 
+use commonware_cryptography::{Hasher, Sha512};
+use curve25519_dalek::constants::EIGHT_TORSION;
+use curve25519_dalek::{EdwardsPoint, Scalar};
 use proptest::prelude::*;
 use tidewater_books::*;
 use tidewater_proof::*;
@@ -56,6 +59,52 @@ fn points_of_small_order_are_taken_however_they_are_spelled() {
             point.copy_from_slice(r);
             scalar.fill(0);
         })));
+    }
+}
+
+/// Signs by hand, with a point of small order added to the key and another to the signature's point.
+fn twisted([secret, nonce]: [Scalar; 2], twists: [EdwardsPoint; 2], error: Scalar) -> Transaction {
+    let point = |scalar: Scalar, twist: EdwardsPoint| {
+        (EdwardsPoint::mul_base(&scalar) + twist).compress().0
+    };
+    let (a, r) = (point(secret, twists[0]), point(nonce, twists[1]));
+    let keyed = altered(|[key, ..]| key.copy_from_slice(&a));
+    let unsigned = &keyed.bytes()[..keyed.bytes().len() - 64];
+    let digest = Digest::tagged("tidewater/transaction/1", &[&NETWORK.0.0, unsigned].concat());
+    let challenge = Scalar::from_bytes_mod_order_wide(&Sha512::hash(&[&r, &a, &[0], &digest.0]).0);
+    let s = (nonce + challenge * secret + error).to_bytes();
+    altered(|parts| parts.into_iter().zip([a, r, s]).for_each(|(to, it)| to.copy_from_slice(&it)))
+}
+
+#[test]
+fn points_of_mixed_order_are_judged_by_their_large_part_alone() {
+    let secrets = [[3; 32], [5; 32]].map(Scalar::from_bytes_mod_order);
+    for twists in EIGHT_TORSION.into_iter().flat_map(|a| EIGHT_TORSION.map(|r| [a, r])) {
+        assert!(is_signed(&twisted(secrets, twists, Scalar::ZERO)));
+        assert!(!is_signed(&twisted(secrets, twists, Scalar::ONE)));
+    }
+}
+
+/// Under a key of small order, the signature's scalar is whatever the signer likes.
+#[test]
+fn scalars_at_which_arithmetic_carries_are_taken() {
+    let powers = std::iter::successors(Some(Scalar::ONE), |power| Some(power + power));
+    for (power, &twist) in powers.take(253).zip(EIGHT_TORSION.iter().cycle()) {
+        for s in [power, power - Scalar::ONE, -power] {
+            assert!(is_signed(&twisted([Scalar::ZERO, s], [twist; 2], Scalar::ZERO)));
+        }
+    }
+}
+
+/// The second library changes its method with a batch's size, and adds up each key's signatures.
+#[test]
+fn one_forgery_is_found_in_a_batch_of_any_size() {
+    let (forgery, many) = (altered(|[_, _, s]| s[0] ^= 1), Vec::from_iter((0..=255).map(honest)));
+    for size in (1..40).chain([63, 64, 65, 191, 192, 193, 1025, 6000]) {
+        let mut batch = Vec::from_iter(many.iter().cycle().take(size).cloned());
+        batch[size - 1] = forgery.clone();
+        let verdicts = Transaction::verify_batch(NETWORK, &batch);
+        assert_eq!(verdicts.iter().position(|is_signed| !is_signed), Some(size - 1));
     }
 }
 
