@@ -138,8 +138,8 @@ pub async fn run(
     let failure = async {
         tokio::try_join!(
             async {
-                let ended = publishing.join_next().await.and_then(Result::ok);
-                ended.unwrap_or(Ok(())).map_err(Error::file(&journal_path))
+                let ended = publishing.join_next().await;
+                ended.map_or(Ok(()), |joined| joined?).map_err(Error::file(&journal_path))
             },
             async { node.keep_evidence(found).await.map_err(Error::file(&evidence)) },
             async {

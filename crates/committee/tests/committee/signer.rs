@@ -255,3 +255,33 @@ fn a_recovery_frees_a_validator_from_a_losing_fork_and_from_a_handover_that_nobo
     source.send(DESTINATION, b"won");
     core.signer.on_final(&history.finalize(source.cut()), NO_PROOFS).unwrap();
 }
+
+#[test]
+fn a_batch_that_grew_while_it_was_signed_is_journalled_whole() {
+    let (mut history, mut core, disk) = start();
+    let first = history.send("a");
+    let (forked, second) = (history.clone().send("c"), history.send("b"));
+    core.signer.on_final(&first, NO_PROOFS).unwrap();
+    let mut batch = core.signer.take_batch().unwrap();
+    let early = batch.sign();
+    core.signer.on_final(&second, Lineage::Proven(&history.proofs(&first, &second))).unwrap();
+    batch.extend(core.signer.take_batch().unwrap());
+    let votes = batch.sign_after(Some(early)).release(core.journal.record(&batch).unwrap());
+    assert_eq!(heights(votes), [1, 2]);
+
+    disk.lose_power(0);
+    let mut core = Core::start(&history.genesis, 1, &disk);
+    assert_eq!(core.signer.on_final(&forked, Lineage::Pruned), Err(Declined::Conflict(Height(2))));
+}
+
+#[test]
+fn votes_of_a_batch_that_was_never_journalled_cannot_leave_with_another() {
+    let (mut history, mut core, _) = start();
+    let (first, second) = (history.send("a"), history.send("b"));
+    core.signer.on_final(&first, NO_PROOFS).unwrap();
+    let stray = core.signer.take_batch().unwrap().sign();
+    core.signer.on_final(&second, Lineage::Proven(&history.proofs(&first, &second))).unwrap();
+    let batch = core.signer.take_batch().unwrap();
+    let votes = batch.sign_after(Some(stray)).release(core.journal.record(&batch).unwrap());
+    assert_eq!(heights(votes), [2]);
+}
