@@ -1,4 +1,4 @@
-//! All that one node keeps: its files, a replica's journal among them.
+//! All that one node keeps: its files, and for a replica the engine's journal beside them.
 
 use tidewater_store::MemoryDisk;
 
@@ -10,15 +10,17 @@ pub struct DriveId(pub u32);
 pub struct Drive {
     pub id: DriveId,
     pub disk: MemoryDisk,
+    /// Apart, so that the journal neither takes the store's faults nor syncs its folder.
+    pub votes: MemoryDisk,
 }
 
 impl Drive {
     pub fn empty(id: DriveId) -> Self {
-        Self { id, disk: MemoryDisk::new() }
+        Self { id, disk: MemoryDisk::new(), votes: MemoryDisk::new() }
     }
 
     /// A copy of a drive that nobody has open.
     pub fn copy(&self, id: DriveId) -> Self {
-        Self { id, disk: self.disk.copy() }
+        Self { id, disk: self.disk.copy(), votes: self.votes.copy() }
     }
 }

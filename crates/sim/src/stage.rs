@@ -97,10 +97,24 @@ impl Stage {
 
     /// Lets a running node's disk do so many more operations, and then fail.
     pub fn doom(&mut self, name: Name, operations: u64, fault: Fault) {
-        if let Machine { power: Power::On { may_fail, .. }, drive, .. } = self.machine(name) {
+        if let Some(drive) = self.endanger(name) {
             drive.disk.fail_after(operations, fault);
-            *may_fail = true;
         }
+    }
+
+    /// The same for a replica's journal of votes.
+    pub fn doom_journal(&mut self, name: Name, operations: u64, fault: Fault) {
+        if let Some(drive) = self.endanger(name) {
+            drive.votes.fail_after(operations, fault);
+        }
+    }
+
+    fn endanger(&mut self, name: Name) -> Option<&Drive> {
+        let Machine { power: Power::On { may_fail, .. }, drive, .. } = self.machine(name) else {
+            return None;
+        };
+        *may_fail = true;
+        Some(drive)
     }
 
     /// Makes a node run from now on, on a disk that will not fail.
@@ -169,10 +183,9 @@ impl Stage {
     fn start(&mut self, name: Name) {
         let (world, drive) = (self.world.clone(), self.machines[&name].drive.clone());
         // Mostly the power had failed, and sometimes only the process had died.
-        if world.dice.percent(80) {
-            drive.disk.crash(world.dice.within(0..u64::MAX));
-        } else {
-            drive.disk.restart();
+        let lost_power = world.dice.percent(80);
+        for disk in [&drive.disk, &drive.votes] {
+            if lost_power { disk.crash(world.dice.within(0..u64::MAX)) } else { disk.restart() }
         }
         if drive.disk.operations() > 0 {
             world.note("restarts", name);

@@ -27,6 +27,7 @@ fn after_any_storm_27_validators_and_one_relayer_deliver_everything() {
         "partitions",
         "crashes",
         "crashes inside a write or a sync",
+        "failing journals",
         "empty disks",
         "stale disks",
         "rotations",

@@ -1,5 +1,6 @@
 //! A whole replica, engine and store included. The referee overhears what it tells its peers.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -7,6 +8,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use commonware_runtime::deterministic::Context;
 use commonware_runtime::{Spawner, Supervisor};
+use parking_lot::Mutex;
 use tidewater_proof::testing::replica_key;
 use tidewater_proof::{Decode, LedgerId, Submission};
 use tidewater_replica::frame::Frame;
@@ -37,6 +39,7 @@ pub async fn live(
         drive: drive.id,
         started: world.now(),
         first_vote: OnceLock::new(),
+        passengers: Mutex::default(),
         traitor: world.rules.traitors.contains(&seat).then(|| Traitor::new(ledger, index)),
     };
     let (inlet, inbox) = mpsc::channel(1024);
@@ -44,7 +47,7 @@ pub async fn live(
         charter: world.rules.charter(ledger),
         key: replica_key(ledger, index),
         store,
-        journal: Journal::with_laps_of(64 << 10, &drive.disk)?,
+        journal: Journal::with_laps_of(64 << 10, &drive.votes)?,
         links: Arc::new(wires),
         inbox,
         timings: Box::new(|_, _, _| {}),
@@ -89,11 +92,13 @@ struct Wires {
     drive: DriveId,
     started: Duration,
     first_vote: OnceLock<Duration>,
+    /// What waits for the next urgent frame to each peer.
+    passengers: Mutex<BTreeMap<u16, Vec<Bytes>>>,
     traitor: Option<Traitor>,
 }
 
 impl Links for Wires {
-    fn send(&self, peer: u16, _: Class, mut bytes: Bytes) {
+    fn send(&self, peer: u16, class: Class, mut bytes: Bytes) {
         let Self { caller: Caller { world, me }, seat, drive, .. } = self;
         match (Frame::from_bytes(bytes.clone()), &self.traitor) {
             (Err(malformed), _) => world.judge(|_| Err(malformed.into())),
@@ -110,6 +115,14 @@ impl Links for Wires {
             _ => {}
         }
         let twins = [false, true].map(|twin| Name::Replica { ledger: seat.0, index: peer, twin });
-        world.post(*me, |to| twins.contains(&to), Letter::Frame(bytes));
+        let post = |bytes| world.post(*me, |to| twins.contains(&to), Letter::Frame(bytes));
+        let mut passengers = self.passengers.lock();
+        let waiting = passengers.entry(peer).or_default();
+        match class {
+            Class::Bulk => post(bytes),
+            // Now and then a link's writer is awake in any case.
+            Class::Passenger if world.dice.percent(75) => waiting.push(bytes),
+            Class::Passenger | Class::Urgent => waiting.drain(..).chain([bytes]).for_each(post),
+        }
     }
 }

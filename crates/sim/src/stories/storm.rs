@@ -60,6 +60,9 @@ pub async fn play(context: Context, dice: Dice) -> Result<Stage> {
             send(&stage, world.dice.one_of(LEDGERS));
         }
         strike(&mut stage);
+        if world.dice.within(0..steps) < 2 {
+            strike_journals(&mut stage);
+        }
     }
 
     heal(&mut stage, &survivors.iter().copied().collect());
@@ -122,10 +125,7 @@ fn strike(stage: &mut Stage) {
             world.note("crashes", victims);
             victims.iter().for_each(|name| stage.stop(*name, dice.ms(0..outage)));
         }
-        9 | 10 => victims.iter().for_each(|name| {
-            let fault = dice.one_of([Fault::Crash, Fault::Crash, Fault::Full, Fault::Broken]);
-            stage.doom(*name, dice.within(0..12), fault);
-        }),
+        9 | 10 => victims.iter().for_each(|it| stage.doom(*it, dice.within(0..12), fault(dice))),
         _ => {
             let Some(&victim) = victims.iter().find(|name| may_lose_disk(stage, **name)) else {
                 return;
@@ -135,6 +135,21 @@ fn strike(stage: &mut Stage) {
             stage.lose_disk(victim, dice.percent(60));
         }
     }
+}
+
+/// Stops some of a ledger's replicas as they end a view, with their votes for its block unrecorded.
+fn strike_journals(stage: &mut Stage) {
+    let world = stage.world.clone();
+    let (dice, ledger) = (&world.dice, world.dice.one_of(LEDGERS));
+    let mut victims =
+        dice.shuffled(stage.names().into_iter().filter(|it| it.is_replica_of(ledger)));
+    victims.truncate(dice.one_of([1, 2, 3, 5]));
+    world.note("failing journals", &victims);
+    victims.iter().for_each(|it| stage.doom_journal(*it, dice.within(0..4), fault(dice)));
+}
+
+fn fault(dice: &Dice) -> Fault {
+    dice.one_of([Fault::Crash, Fault::Crash, Fault::Full, Fault::Broken])
 }
 
 /// A replica may if it is its ledger's traitor, or if there is none and all four have caught up.
