@@ -45,16 +45,10 @@ impl Bundle {
 }
 
 /// Puts a peer's transactions in the pool, and returns the work of checking them.
-pub fn hear(
-    node: &Node,
-    peer: u16,
-    mut transactions: Vec<Transaction>,
-) -> impl FnOnce(&Node) + use<> {
+pub fn hear(node: &Node, peer: u16, transactions: Vec<Transaction>) -> impl FnOnce(&Node) + use<> {
     let now_ms = node.time_ms();
     let pool = &mut node.pool.lock().transactions;
-    transactions.retain(|transaction| !pool.contains(&transaction.id()));
-    transactions.truncate(pool.room(Origin::Peer(peer)));
-    let bundles = Vec::from_iter(Bundle::all_of(&transactions));
+    let bundles = Vec::from_iter(Bundle::all_of(&pool.news(Origin::Peer(peer), transactions)));
     for bundle in &bundles {
         for transaction in &bundle.transactions {
             pool.insert(transaction.clone(), Origin::Peer(peer), Some(bundle.clone()), now_ms);

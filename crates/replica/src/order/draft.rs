@@ -55,8 +55,10 @@ pub fn draft(node: &Node, branch: &Branch, turn: &mut Turn, now_ms: u64) -> Draf
     if let Some(wait) = wait_for(work) {
         return wait;
     }
-    let cut = pace::cuts(parent_ms, now_ms);
-    if cut || pool.transactions.len() >= CROWD {
+    // A liar who takes the first turn of each beat may not cut in it, or cut and leave everybody out.
+    let cut = pace::cuts(pool.cut_ms(&pending).min(parent_ms), now_ms);
+    let is_overdue = pool.transactions.oldest_ms().is_some_and(|it| pace::is_overdue(it, now_ms));
+    if cut || is_overdue || pool.transactions.len() >= CROWD {
         pool.select_transactions(&pending, &mut items);
     }
     let is_uncut = match pending.last() {

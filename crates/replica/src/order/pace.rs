@@ -68,7 +68,12 @@ pub fn door_pause_ms(tip_ms: u64, now_ms: u64) -> u64 {
     needed_ms.saturating_sub(now_ms).min(DOOR_MS)
 }
 
-/// The first block of each beat cuts.
-pub fn cuts(parent_ms: u64, time_ms: u64) -> bool {
-    time_ms >= due_ms(parent_ms, Work::Outbound)
+/// Whether a block cuts, if the last that did was made at `cut_ms`: one does in each beat.
+pub fn cuts(cut_ms: u64, time_ms: u64) -> bool {
+    time_ms >= due_ms(cut_ms, Work::Outbound)
+}
+
+/// Whether a transaction that came at `arrived_ms` has been left out of a cut.
+pub fn is_overdue(arrived_ms: u64, now_ms: u64) -> bool {
+    now_ms >= arrived_ms + 2 * BEAT_MS
 }

@@ -24,6 +24,8 @@ use waits::{UNKNOWN, Waits};
 pub struct Pool {
     executed: Height,
     is_uncut: bool,
+    /// The time of the last executed block that cut.
+    cut_ms: u64,
     pub transactions: Transactions,
     pub waits: Waits,
     lanes: Vec<Lane>,
@@ -40,6 +42,7 @@ impl Pool {
         Self {
             executed: header.height,
             is_uncut: !header.is_checkpoint,
+            cut_ms: header.time_ms,
             transactions: Transactions::default(),
             waits: Waits::default(),
             lanes: header.applied.iter().map(|&cursor| Lane::new(Sequence(cursor))).collect(),
@@ -92,6 +95,11 @@ impl Pool {
     /// Whether the last executed block left its changes for a later checkpoint.
     pub fn is_uncut(&self) -> bool {
         self.is_uncut
+    }
+
+    /// The time of the last block that cut, among the executed ones and `pending`.
+    pub fn cut_ms(&self, pending: &[Arc<Block>]) -> u64 {
+        pending.iter().rfind(|block| block.cut).map_or(self.cut_ms, |block| block.time_ms)
     }
 
     /// The submissions of a block that follows `pending`, the blocks not yet executed, oldest first.
@@ -164,6 +172,9 @@ impl Pool {
     /// Drops what an executed block held, and what it overtook.
     pub fn on_executed(&mut self, block: &Block, header: &Header) {
         (self.executed, self.is_uncut) = (header.height, !block.cut);
+        if block.cut {
+            self.cut_ms = header.time_ms;
+        }
         let mut submissions = HashSet::new();
         let waits = block.items.iter().map(|item| match item {
             Item::Transaction(transaction) => {

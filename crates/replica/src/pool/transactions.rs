@@ -64,6 +64,19 @@ impl Transactions {
         self.queue.get(self.places.get(id)?).map(|waiting| waiting.arrived_ms)
     }
 
+    /// When the one that has waited longest came.
+    pub fn oldest_ms(&self) -> Option<u64> {
+        self.queue.values().next().map(|waiting| waiting.arrived_ms)
+    }
+
+    /// Those of `offered` that would each take a place of `origin`'s. A copy takes none, and in a
+    /// [`Bundle`] it would be work that no share bounds.
+    pub fn news(&self, origin: Origin, offered: Vec<Transaction>) -> Vec<Transaction> {
+        let mut met = HashSet::new();
+        let is_new = |it: &Transaction| !self.contains(&it.id()) && met.insert(it.id());
+        offered.into_iter().filter(is_new).take(self.room(origin)).collect()
+    }
+
     /// How many more transactions `origin` may hand in.
     pub fn room(&self, origin: Origin) -> usize {
         let share = self.shares.get(&origin).copied().unwrap_or_default();
@@ -116,5 +129,27 @@ impl Transactions {
             is_first || bytes <= limit::TRANSACTION_BYTES
         };
         waiting.filter(|t| !taken.contains(&t.id())).take(most).take_while(fits).cloned()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_books::{AccountId, Action};
+    use tidewater_proof::{LedgerId, NetworkId, SigningKey};
+
+    use super::*;
+
+    #[test]
+    fn copies_of_one_transaction_cost_one_check() {
+        let key = SigningKey::from_seed([1; 32]);
+        let [known, new] = [1, 2].map(|nonce| {
+            let (network, action) =
+                (NetworkId::default(), Action::Open { key: key.verifying_key() });
+            Transaction::sign(network, LedgerId(0), AccountId(0), nonce, action, &key).unwrap()
+        });
+        let mut pool = Transactions::default();
+        pool.insert(known.clone(), Origin::Client, None, 0);
+        let offered = [vec![known], vec![new.clone(); 200]].concat();
+        assert_eq!(pool.news(Origin::Peer(1), offered), [new]);
     }
 }

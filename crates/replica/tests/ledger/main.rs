@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "a test may panic anywhere")]
 
+mod liars;
 mod rig;
 
 use std::sync::atomic::Ordering::Relaxed;
@@ -159,6 +160,44 @@ fn a_replica_that_floods_crowds_out_no_other_replicas_signature() {
         rig.is_flooded.store(true, Relaxed);
         for index in 0..3 {
             rig.pay_through(index).await;
+        }
+    });
+}
+
+#[test]
+fn a_delivery_left_at_one_door_is_applied_though_the_other_leaders_lack_it_or_are_dead() {
+    play(async |rig| {
+        let mut source = rig.network.source(THERE);
+        rig.pay_through(0).await;
+        for sequence in 0..12 {
+            if sequence == 6 {
+                rig.crash(3).await;
+            }
+            source.send(HERE, b"not a body, so refused");
+            let checkpoint = source.cut().checkpoint();
+            let delivery = source.delivery(&checkpoint, HERE, sequence..sequence + 1);
+            let (door, standing) = (rig.replica(sequence as usize % 3), &mut Standing::Proven);
+            assert_eq!(door.relay(Submission::Delivery(delivery), standing).await, Relayed::Taken);
+            while (0..3).any(|index| rig.replica(index).books().header().applied[1] <= sequence) {
+                rig.sleep(30).await;
+            }
+        }
+    });
+}
+
+#[test]
+fn a_delivery_is_taken_even_if_no_block_is_ever_made() {
+    play(async |rig| {
+        let mut source = rig.network.source(THERE);
+        rig.pay_through(0).await;
+        rig.tamper(|_, _, _| None);
+        rig.sleep(2000).await;
+        source.send(HERE, b"not a body, so refused");
+        let checkpoint = source.cut().checkpoint();
+        for index in 0..4 {
+            let delivery = Submission::Delivery(source.delivery(&checkpoint, HERE, 0..1));
+            let verdict = rig.replica(index).relay(delivery, &mut Standing::Proven).await;
+            assert_eq!(verdict, Relayed::Taken);
         }
     });
 }

@@ -24,11 +24,15 @@ const FLOOD: usize = 300;
 
 type Inboxes = Arc<Mutex<[Option<mpsc::Sender<(u16, Bytes)>>; 4]>>;
 
+/// What becomes of a frame between two replicas.
+type Tamper = Box<dyn FnMut(u16, u16, Frame) -> Option<Frame> + Send>;
+
 struct Wires {
     me: u16,
     inboxes: Inboxes,
     fast_ms: Arc<AtomicU64>,
     is_flooded: Arc<AtomicBool>,
+    tamper: Arc<Mutex<Option<Tamper>>>,
 }
 
 impl Links for Wires {
@@ -38,6 +42,11 @@ impl Links for Wires {
         {
             status.clock_ms += self.fast_ms.load(Relaxed);
             frame = Frame::Answer(number, Answer::Status(status)).to_bytes();
+        }
+        if let Some(tamper) = &mut *self.tamper.lock() {
+            let tampered = tamper(self.me, peer, Frame::from_bytes(frame).unwrap());
+            let Some(tampered) = tampered else { return };
+            frame = tampered.to_bytes();
         }
         if let Some(inbox) = &self.inboxes.lock()[usize::from(peer)] {
             if self.is_flooded.load(Relaxed)
@@ -64,7 +73,9 @@ pub struct Rig {
     pub is_flooded: Arc<AtomicBool>,
     charter: Charter,
     inboxes: Inboxes,
-    disks: [MemoryDisk; 4],
+    tamper: Arc<Mutex<Option<Tamper>>>,
+    /// Each replica's store, and its journal.
+    disks: [[MemoryDisk; 2]; 4],
     running: [Option<(Replica, Handle<()>)>; 4],
     nonce: u64,
 }
@@ -81,7 +92,7 @@ pub fn play(test: impl AsyncFnOnce(&mut Rig)) {
         let keys = Bytes::copy_from_slice(&payer().verifying_key().0);
         let mut charter = Charter::new(network.genesis.clone(), HERE, keys);
         charter.snapshots.blocks = 40;
-        let (fast_ms, is_flooded, inboxes, disks, running) = Default::default();
+        let (fast_ms, is_flooded, inboxes, tamper, disks, running) = Default::default();
         let mut rig = Rig {
             context,
             network,
@@ -89,6 +100,7 @@ pub fn play(test: impl AsyncFnOnce(&mut Rig)) {
             is_flooded,
             charter,
             inboxes,
+            tamper,
             disks,
             running,
             nonce: 0,
@@ -110,13 +122,14 @@ impl Rig {
         let setup = Setup {
             charter: self.charter.clone(),
             key: replica_key(HERE, me),
-            store: Store::open(Arc::new(self.disks[index].clone()), options).unwrap(),
-            journal: Journal::with_laps_of(64 << 10, &self.disks[index]).unwrap(),
+            store: Store::open(Arc::new(self.disks[index][0].clone()), options).unwrap(),
+            journal: Journal::with_laps_of(64 << 10, &self.disks[index][1]).unwrap(),
             links: Arc::new(Wires {
                 me,
                 inboxes: self.inboxes.clone(),
                 fast_ms: self.fast_ms.clone(),
                 is_flooded: self.is_flooded.clone(),
+                tamper: self.tamper.clone(),
             }),
             inbox,
             timings: Box::new(|_, _, _| {}),
@@ -135,11 +148,24 @@ impl Rig {
         let (_, life) = self.running[index].take().unwrap();
         life.abort();
         self.sleep(10).await;
-        self.disks[index].crash(self.nonce);
+        self.disks[index].iter().for_each(|disk| disk.crash(self.nonce));
     }
 
     pub fn wipe(&mut self, index: usize) {
-        self.disks[index] = MemoryDisk::new();
+        self.disks[index] = Default::default();
+    }
+
+    /// From now on `tamper` is given each frame's sender and receiver, and may change or drop it.
+    pub fn tamper(&self, tamper: impl FnMut(u16, u16, Frame) -> Option<Frame> + Send + 'static) {
+        *self.tamper.lock() = Some(Box::new(tamper));
+    }
+
+    /// Gives the others a frame in the name of `liar`.
+    pub fn inject(&self, liar: u16, frame: &Frame) {
+        let inboxes = self.inboxes.lock();
+        for (_, inbox) in (0..).zip(&*inboxes).filter(|(peer, _)| *peer != liar) {
+            let _ = inbox.as_ref().unwrap().try_send((liar, frame.to_bytes()));
+        }
     }
 
     pub fn replica(&self, index: usize) -> &Replica {
