@@ -40,6 +40,10 @@
 | A lying validator could fill the memory of a relayer that borrowed certificates, with stale ones of ever new epochs | reading for what grows | an unknown epoch ends the stream before anything is remembered |
 | A lying validator could answer a relayer's visit with 4 MiB of committees as evidence, which were decoded, key by key, on a thread that the courier shares | reading for who decodes keys | they are decoded on another thread, and only about as many as the known handovers hold |
 | One replica could halt its ledger with small frames. False signatures filled the queue that all peers' signatures share, so the true ones were dropped; and the engine reads no vote while a certificate waits | reading which queues the peers share. The first was then reproduced, and the second only read | each peer pays a toll in time at each queue |
+| One lying replica could keep every transaction out of its ledger, until 1,024 waited. It greeted without end, so the others hurried through their turns and each beat fell in its own. There it cut with an empty block, and the others put transactions only in blocks that cut | review of the faster live path, then a test | a transaction that has waited two beats goes in any block |
+| By the same hurrying, a liar that did *not* cut stopped all checkpoints, as the next leader took that beat for served | the same review, then a test | a leader looks at the last block that cut, not at the parent |
+| A peer's gossip of one transaction 192 times over took one place in its share of the pool, and cost 192 signature checks before a block that held it could be executed | the same review | copies are dropped before they are bundled |
+| A validator whose publishing task panicked went on running and never voted again, in a build that unwinds | the same review | it stops |
 
 ## Tests that were changed
 
@@ -113,3 +117,14 @@ proposes its own greeting only once it votes, so that greeting cannot admit it; 
 But a replica that starts from a snapshot with no block after it knows only that block's height, not its view. There a liar can still renew the wait
 with each old decision whose view lies between the two, which delays the restart of a whole ledger and harms no answer.
 It has since been given the view, from the block itself.
+
+**The real journal in the simulation and the ledger's tests (`e25b6fc`): right to change, but weaker; made strict.** The runtime's storage was
+not what a replica runs, and never failed. But the journal was put on the store's disk. A disk that fails after up to eleven operations then often failed
+in the journal, which takes two in each view, and so less often inside a commit or a snapshot; and opening the journal synced the store's folder, which could hide
+a sync that the store forgot. The journal now has a disk of its own. The store's faults are drawn as before, and the journal's come on top, twice in a storm.
+No limit or rule of the referee's changed. Both halves of the journal's promise have a planted bug, and each is caught within the first twenty seeds.
+
+**The journal's promise (`e25b6fc`) was read against the engine's source: it holds.** It rests on four things there, which a newer engine must be read for again.
+A vote for a block is made only after `propose` or `verify` has answered, never from a certificate, and `prepare` declines by default, so silence covers them all.
+The engine writes a vote before it sends it. Its actors share one thread, so no certificate can hold a vote whose sync is under way. And it prunes only behind a finalization that it
+has written, so the newest view on disk never falls. What was given up: a stale disk is noticed one view later than before, if all that the peers remember is a vote for a block.

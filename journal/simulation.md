@@ -11,11 +11,11 @@ crates/sim/plant-bugs                             # shows that it catches bugs
 
 ## What runs
 
-Two ledgers of four whole replicas (engine, books and store, on disks in memory), 40 validators' signers and journals, and two
+Two ledgers of four whole replicas (engine, journal, books and store, on disks in memory), 40 validators' signers and journals, and two
 relayers' collectors, couriers and watches, in one thread on commonware's deterministic runtime. All signatures are real.
 
 - **A storm** (eight seeds in ten) is some seconds of loss, delay, repeats, partitions (one-way ones too), power cuts, disks that fail
-  at their nth operation, empty and stale disks, twins, a forger with up to 13 keys, and a leader who puts forgeries in its blocks.
+  at their nth operation, journals that fail as a view ends, empty and stale disks, twins, a forger with up to 13 keys, and a leader who puts forgeries in its blocks.
   A quarter of them rotate the committee. Then exactly 27 validators, one relayer and the honest replicas are left, and have 10 s.
 - **A fork** splits a source with two twin replicas, before, at or without a handover. With 14 twin validators, evidence from two
   certificates must name exactly those, and the lane must freeze. With 13, the honest validators then change sides and lose power, and
@@ -24,14 +24,14 @@ relayers' collectors, couriers and watches, in one thread on commonware's determ
   certificate that was believed, checks at each restart that what was signed is still on disk, and overhears the engines' votes.
 
 It does not run TLS, gRPC, the client library, or the async shells of validator and relayer: `crates/sim/src/nodes` stands in for
-those, and a bug in the real ones is for `tidewater bench` to find. The engine's journal is the runtime's, and not the recycled files of
-a real replica, which have crash tests of their own. All clocks agree, and no story plays a recovery by governors.
+those, and a bug in the real ones is for `tidewater bench` to find. The engine's journal is the real one, with short laps and a disk of
+its own, and certificates mostly wait for the next urgent frame, as on a real link. A sync takes no time. All clocks agree, and no story plays a recovery by governors.
 
 ## Choices
 
 - **Real signatures**, though a cheap stand-in would be faster (only reasoned about): the quorum and the evidence are what is being
   tested, and a replaceable scheme would be a switch in the code that holds all the trust. So traffic is light instead, and a seed costs about 1 s of CPU.
-- **Bugs are planted in a copy**, by a script. A feature would have put six ways to lose money in the product's source, and
+- **Bugs are planted in a copy**, by a script. A feature would have put eight ways to lose money in the product's source, and
   `--all-features` would have compiled them in. The price is that the script fails when a line that it edits moves.
 - **A traitor leads.** The pool never offers a delivery beyond a gap, so by reading alone no relayer could have shown a light client that
   skips its gap check. A leader that stuffs its own blocks does.
@@ -70,6 +70,8 @@ played again, and not all 12,800. The run at `50eb216` held 479,000 restarts (13
 | no gap check | a ledger applied messages with a gap, or value went missing |
 | no finality check | a validator signed what is not final |
 | a replica votes at once on an empty disk | a replica contradicted itself |
+| no silence after a restart | a replica voted for two blocks in one view, on one disk |
+| no sync before a vote that ends a view | a replica voted to finalize a view, and then to skip it |
 
 A seed names a run only together with the code: one more message anywhere, and it is another run. So the kept seeds record what
 happened more than they guard against it, and the bugs that showed once in a thousand seeds need a long run after each large change.
