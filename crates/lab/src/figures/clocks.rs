@@ -2,15 +2,13 @@
 //!
 //! A replica read its clock between the load's question and its answer, so half of that round trip
 //! bounds the error, however unequal the two ways are. Assumes that the replica is honest.
-//! A clock that drifts or jumps is not followed: it widens the error.
-
-use std::collections::BTreeMap;
+//! A clock that drifts or jumps for more than a few readings is not followed: it widens the error.
 
 use tidewater_proof::{LedgerId, canonical};
 use tidewater_wire::NodeName;
 
-/// Of the readings in this long, only the quickest counts: the others waited in some queue.
-const WINDOW_US: u64 = 5_000_000;
+/// Of so many readings in a row only the quickest counts: the others waited for a handshake, or in a queue.
+const RUN: usize = 10;
 
 /// One look at a replica's clock. Times are Unix microseconds.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -41,16 +39,14 @@ pub struct Skew {
 impl Skew {
     /// The skew of one replica's clock, unless it was never read.
     pub fn of(name: NodeName, readings: &[Reading]) -> Option<Self> {
-        let mut quickest = BTreeMap::<u64, &Reading>::new();
-        for reading in readings.iter().filter(|it| NodeName::Replica(it.ledger, it.replica) == name)
-        {
-            let known = quickest.entry(reading.asked_us / WINDOW_US).or_insert(reading);
-            *known =
-                std::cmp::min_by_key(*known, reading, |it| it.answered_us.abs_diff(it.asked_us));
-        }
+        let is_its = |it: &&Reading| NodeName::Replica(it.ledger, it.replica) == name;
+        let own = Vec::from_iter(readings.iter().filter(is_its));
+        let round_trip = |it: &&&Reading| it.answered_us.abs_diff(it.asked_us);
+        let runs = own.windows(own.len().clamp(1, RUN));
+        let quickest = runs.filter_map(|run| run.iter().min_by_key(round_trip));
         let ahead = |it: &Reading, ours_us| it.said_us.wrapping_sub(ours_us).cast_signed();
-        let least = quickest.values().map(|it| ahead(it, it.answered_us)).min()?;
-        let most = quickest.values().map(|it| ahead(it, it.asked_us)).max()?;
+        let least = quickest.clone().map(|it| ahead(it, it.answered_us)).min()?;
+        let most = quickest.map(|it| ahead(it, it.asked_us)).max()?;
         Some(Self { ahead_us: least.midpoint(most), error_us: most.abs_diff(least).div_ceil(2) })
     }
 
@@ -77,7 +73,9 @@ mod tests {
     #[test]
     fn the_truth_is_within_half_the_quickest_round_trip_however_lopsided_the_link() {
         for (out_us, back_us) in [(0, 800), (400, 400), (800, 0)] {
-            let readings = [reading(0, 90_000, 0, SLOW_US), reading(1, out_us, back_us, SLOW_US)];
+            let mut readings =
+                Vec::from_iter((0..23).map(|at| reading(at, out_us, back_us, SLOW_US)));
+            [0, 22].into_iter().for_each(|slow| readings[slow].asked_us -= 90_000);
             let skew = Skew::of(NAME, &readings).unwrap();
             assert_eq!(skew.error_us, 400);
             assert!(skew.ahead_us.abs_diff(SLOW_US) <= skew.error_us);
@@ -86,7 +84,8 @@ mod tests {
 
     #[test]
     fn a_clock_that_jumps_shows_as_error_and_one_that_was_never_read_has_no_skew() {
-        let readings = [reading(0, 100, 100, 0), reading(9, 100, 100, SLOW_US)];
+        let ahead_us = |second| if second < 30 { 0 } else { SLOW_US };
+        let readings = Vec::from_iter((0..60).map(|at| reading(at, 100, 100, ahead_us(at))));
         assert_eq!(Skew::of(NAME, &readings).unwrap().error_us, 150_000_100);
         assert_eq!(Skew::of(NodeName::Replica(LedgerId(0), 1), &readings), None);
     }
