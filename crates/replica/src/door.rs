@@ -84,6 +84,7 @@ impl Turns {
         Self { transactions, proven, strangers, caught, lanes }
     }
 
+    /// Those who were caught share one turn, and do not queue for it.
     async fn wait(
         &self,
         standing: Standing,
@@ -94,7 +95,7 @@ impl Turns {
         let queue = match standing {
             Standing::Proven if !is_evidence => &self.proven,
             Standing::Proven | Standing::Stranger => &self.strangers,
-            Standing::Caught => &self.caught,
+            Standing::Caught => return self.caught.clone().try_acquire_owned().ok(),
         };
         queue.clone().acquire_owned().await.ok()
     }
@@ -175,7 +176,12 @@ impl Replica {
         if let (Some(known), None) = (self.look_up(&submission), &suspects) {
             return known;
         }
-        let turn = self.turns.wait(*standing, &submission).await;
+        let Some(turn) = self.turns.wait(*standing, &submission).await.map(Arc::new) else {
+            self.node.workers.sleep(PENALTY).await;
+            return Relayed::TryLater;
+        };
+        // Their turn lasts through the penalty, so however many they are, they cost few checks.
+        let _lasting = (*standing == Standing::Caught).then(|| turn.clone());
         let replica = self.clone();
         let outcome = self.node.workers.run(move || {
             let _turn = turn;
