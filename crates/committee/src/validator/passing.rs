@@ -1,24 +1,30 @@
 //! Passes the collectors' certificates on, for as long as a reader who cannot reach them asks for it.
 //!
-//! Whatever readers do, this costs one stream from each seat that may be collecting, and one check for
-//! each certificate that is new here. It never makes this validator collect.
+//! Whatever readers do, this costs one stream from each seat that may be collecting, and about one
+//! check a second for each source. It never makes this validator collect.
+
+use std::{collections::BTreeMap, time::Duration};
 
 use futures::future::join_all;
-use tidewater_proof::{Certificate, Decode};
+use tidewater_proof::{Certificate, Checkpoint, Decode, Encode};
 use tidewater_wire::{
     Channel, Contact, Dialer,
     pb::{self, validator_client::ValidatorClient},
 };
-use tokio::{task::spawn_blocking, time::sleep};
+use tokio::{
+    sync::Mutex,
+    task::spawn_blocking,
+    time::{Instant, sleep, timeout_at},
+};
 
 use super::{
     Node,
     turns::{TIMEOUT, first_in_line},
 };
-use crate::{
-    Roster,
-    follower::{BEAT, FRAME_ITEMS, largest_frame},
-};
+use crate::follower::{BEAT, FRAME_ITEMS, largest_frame};
+
+/// Any stranger can ask all validators to pass certificates on, so each passes on few.
+const ROUND: Duration = Duration::from_secs(1);
 
 pub(super) async fn pass_on(node: &Node, dialer: &Dialer) {
     let dialer = dialer.clone().with_window(1 << 18);
@@ -30,6 +36,7 @@ pub(super) async fn pass_on(node: &Node, dialer: &Dialer) {
         sleep(BEAT).await;
         let Some(collectors) = needed() else { continue };
         let channels = collectors.iter().map(|member| dialer.channel(&Contact::of_member(member)));
+        let rounds = Rounds { began: Instant::now(), turn: Mutex::new(()) };
         let unchanged = async {
             sleep(TIMEOUT).await;
             while needed().as_ref() == Some(&collectors) {
@@ -37,43 +44,66 @@ pub(super) async fn pass_on(node: &Node, dialer: &Dialer) {
             }
         };
         tokio::select! {
-            _ = join_all(channels.map(|collector| keep_hearing(node, collector))) => {}
+            _ = join_all(channels.map(|collector| keep_hearing(node, collector, &rounds))) => {}
             () = unchanged => {}
         }
     }
 }
 
-async fn keep_hearing(node: &Node, collector: Channel) {
+async fn keep_hearing(node: &Node, collector: Channel, rounds: &Rounds) {
     loop {
-        hear(node, collector.clone()).await;
+        hear(node, collector.clone(), rounds).await;
         sleep(TIMEOUT).await;
     }
 }
 
 /// Ends when the collector lies.
-async fn hear(node: &Node, collector: Channel) -> Option<()> {
+async fn hear(node: &Node, collector: Channel, rounds: &Rounds) -> Option<()> {
     let largest = largest_frame(node.sources.len());
     let mut client = ValidatorClient::new(collector).max_decoding_message_size(largest);
     let mut frames =
         client.certificates(pb::CertificatesRequest::default()).await.ok()?.into_inner();
     loop {
-        for bytes in frames.message().await.ok()??.certificates.into_iter().take(FRAME_ITEMS) {
-            let certificate = Certificate::from_bytes(bytes.clone()).ok()?;
-            let claimed = &certificate.checkpoint;
-            (claimed.network == node.genesis.network).then_some(())?;
-            if node.certificates.height(claimed.source) < Some(claimed.height) {
-                let committee = |it: &Roster| it.committee(claimed.epoch).cloned();
-                let committee = node.voter.with_roster(claimed.source, committee)??;
-                let certified =
-                    spawn_blocking(move || certificate.verify(&committee)).await.ok()?.ok()?;
-                let checkpoint = certified.checkpoint();
-                // Another collector's may have been posted meanwhile.
-                if node.certificates.height(checkpoint.source) < Some(checkpoint.height) {
-                    node.certificates.post([(checkpoint, bytes)]);
-                }
+        let (mut newest, end) = (BTreeMap::new(), rounds.next_end());
+        while Instant::now() < end
+            && let Ok(frame) = timeout_at(end, frames.message()).await
+        {
+            for bytes in frame.ok()??.certificates.into_iter().take(FRAME_ITEMS) {
+                let certificate = Certificate::from_bytes(bytes).ok()?;
+                let Checkpoint { network, source, .. } = certificate.checkpoint;
+                (network == node.genesis.network && source.index() < node.sources.len())
+                    .then_some(())?;
+                newest.insert(source, certificate);
             }
+            // Reads a flood no faster than an honest collector sends: one frame a beat for each source.
+            sleep(BEAT / (2 * node.sources.len() as u32)).await;
         }
-        // Reads a flood no faster than an honest collector sends: one frame a beat for each source.
-        sleep(BEAT / (2 * node.sources.len() as u32)).await;
+        let _turn = rounds.turn.lock().await;
+        for certificate in newest.into_values() {
+            post(node, certificate).await?;
+        }
+    }
+}
+
+async fn post(node: &Node, certificate: Certificate) -> Option<()> {
+    let Checkpoint { source, height, epoch, .. } = certificate.checkpoint;
+    if node.certificates.height(source) < Some(height) {
+        let committee = node.voter.with_roster(source, |it| it.committee(epoch).cloned())??;
+        let certified = spawn_blocking(move || certificate.verify(&committee)).await.ok()?.ok()?;
+        node.certificates.post([(certified.checkpoint(), certified.certificate().to_bytes())]);
+    }
+    Some(())
+}
+
+/// The collectors' newest certificates are looked at together, one after another, so that most of
+/// the second collector's are known by then.
+struct Rounds {
+    began: Instant,
+    turn: Mutex<()>,
+}
+
+impl Rounds {
+    fn next_end(&self) -> Instant {
+        self.began + ROUND * (self.began.elapsed().div_duration_f32(ROUND) as u32 + 1)
     }
 }

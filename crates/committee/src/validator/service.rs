@@ -63,6 +63,9 @@ impl Validator for Service {
         if let Some(vote) = voter.votes.find(source.ledger(), Height(height)) {
             return Ok(Response::new(pb::VoteBatch { votes: vec![vote] }));
         }
+        if voter.will_hear_of(source.ledger(), Height(height)) {
+            return Ok(Response::new(pb::VoteBatch::default()));
+        }
         let place = place.clone().try_acquire_owned();
         let place = place.map_err(|_| Status::resource_exhausted("busy: try later"))?;
         let (node, source) = (self.0.clone(), source.clone());

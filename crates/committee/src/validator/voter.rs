@@ -36,7 +36,7 @@ pub(super) struct Voter {
     /// Gone, and the key with it, once the validator has retired.
     signer: Mutex<Option<Signer>>,
     ready: Notify,
-    /// When each source last gave it something to sign.
+    /// When each source's stream last brought a checkpoint.
     heard: Mutex<BTreeMap<LedgerId, Instant>>,
     pub votes: Bulletin,
     pub diary: Mutex<Diary>,
@@ -98,6 +98,12 @@ impl Voter {
         self.heard.lock().values().any(|heard| DUE.contains(&heard.elapsed()))
     }
 
+    /// Whether `height` lies ahead on a source from which checkpoints keep coming by themselves.
+    pub fn will_hear_of(&self, source: LedgerId, height: Height) -> bool {
+        let is_live = self.heard.lock().get(&source).is_some_and(|at| at.elapsed() < DUE.end);
+        is_live && self.newest(source) < Some(height)
+    }
+
     /// Follows one source for ever. Calls `caught_up` whenever it has dealt with a checkpoint.
     pub async fn watch(
         &self,
@@ -113,6 +119,7 @@ impl Voter {
             while let Some(Finalized { finality, growth, .. }) = next.take() {
                 let proofs = genesis.ledger_ids().zip(growth.unwrap_or_default()).collect();
                 let header = finality.header();
+                self.heard.lock().insert(header.ledger, Instant::now());
                 let stale = Some(header.height) < self.newest(header.ledger);
                 if !stale && self.vote(source, &finality, proofs).await.is_err() {
                     let again = Finalized { finality, growth: None, excerpts: Vec::new() };
@@ -208,7 +215,6 @@ impl Voter {
     fn offer(&self, block: &Final, lineage: Lineage) -> Result<(), Declined> {
         let outcome = self.with_signer(|signer| Some(signer.on_final(block, lineage)));
         outcome.unwrap_or(Err(Declined::NoSeat(block.header().epoch)))?;
-        self.heard.lock().insert(block.header().ledger, Instant::now());
         self.ready.notify_one();
         Ok(())
     }
