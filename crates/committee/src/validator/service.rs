@@ -17,6 +17,8 @@ use crate::{Pace, Roster};
 
 /// The least time for which a request to sign holds its source's place.
 const SIGNING_PAUSE: Duration = Duration::from_millis(20);
+/// How long a caller waits to hear of a vote that is not at hand. A quick "no" invites the next call.
+const ANSWER_PAUSE: Duration = Duration::from_millis(200);
 
 pub(super) struct Service(pub Arc<Node>);
 
@@ -59,25 +61,30 @@ impl Validator for Service {
         let pb::SignRequest { source, height } = request.into_inner();
         let place = self.0.sources.iter().zip(&self.0.signing).nth(source as usize);
         let (source, place) = place.ok_or_else(|| Status::invalid_argument("no such ledger"))?;
-        let voter = &self.0.voter;
-        if let Some(vote) = voter.votes.find(source.ledger(), Height(height)) {
-            return Ok(Response::new(pb::VoteBatch { votes: vec![vote] }));
+        let (voter, ledger, height) = (&self.0.voter, source.ledger(), Height(height));
+        let answer = || {
+            let votes = Vec::from_iter(voter.votes.find(ledger, height));
+            Response::new(pb::VoteBatch { votes })
+        };
+        if voter.votes.find(ledger, height).is_some() {
+            return Ok(answer());
         }
-        if voter.will_hear_of(source.ledger(), Height(height)) {
-            return Ok(Response::new(pb::VoteBatch::default()));
+        let is_coming = voter.will_hear_of(ledger, height);
+        let place = (!is_coming).then(|| place.clone().try_acquire_owned());
+        let is_busy = matches!(place, Some(Err(_)));
+        if let Some(Ok(place)) = place {
+            let (node, source) = (self.0.clone(), source.clone());
+            // In a task of its own, or a caller could free the place by hanging up.
+            tokio::spawn(async move {
+                if let Ok(block) = source.final_at(height).await {
+                    node.voter.vote(&*source, &block, Vec::new()).await.ok();
+                }
+                tokio::time::sleep(SIGNING_PAUSE).await;
+                drop(place);
+            });
         }
-        let place = place.clone().try_acquire_owned();
-        let place = place.map_err(|_| Status::resource_exhausted("busy: try later"))?;
-        let (node, source) = (self.0.clone(), source.clone());
-        // In a task of its own, or a caller could free the place by hanging up.
-        tokio::spawn(async move {
-            if let Ok(block) = source.final_at(Height(height)).await {
-                node.voter.vote(&*source, &block, Vec::new()).await.ok();
-            }
-            tokio::time::sleep(SIGNING_PAUSE).await;
-            drop(place);
-        });
-        Ok(Response::new(pb::VoteBatch::default()))
+        tokio::time::sleep(ANSWER_PAUSE).await;
+        if is_busy { Err(Status::resource_exhausted("busy: try later")) } else { Ok(answer()) }
     }
 
     async fn status(
