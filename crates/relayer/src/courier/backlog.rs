@@ -105,12 +105,11 @@ impl Backlog {
         };
     }
 
-    /// An overdue chunk is granted to anybody, its own carrier too. While a later one of ours has
-    /// not arrived either, the way is more likely slow than its carrier idle.
+    /// An overdue chunk is granted to anybody, its own carrier too. While our upload of a later
+    /// one has not arrived either, the way is more likely slow than its carrier idle.
     fn is_likely_on_its_way(&self, now: Duration, chunk: &Range<Sequence>) -> bool {
-        let mut later = self.in_flight.range(chunk.end..).map(|(_, flight)| flight);
-        self.in_flight.contains_key(&chunk.end)
-            || later.any(|flight| flight.bytes == 0 || flight.is_unanswered(now))
+        let mut later = self.in_flight.range(chunk.end..);
+        later.any(|(end, flight)| *end == chunk.end || flight.is_unanswered(now))
     }
 
     /// The lowest chunk that is wanted and not yet applied, if it can be read now.

@@ -1,8 +1,8 @@
 //! One inbound lane's verified deliveries that wait for a block, and who was asked for which.
 //!
 //! Promises that a delivery which moves the lane forward always finds room, and that a claim holds
-//! up its chunk for one hedge at most. Assumes nothing of relayers. Never applies anything: whether
-//! a delivery is next is decided again, by the light client, when its block is executed.
+//! up its messages for one hedge of half a second at most. Assumes nothing of relayers. Never applies
+//! anything: the light client decides again whether a delivery is next, when its block is executed.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -22,7 +22,9 @@ const MAX_BYTES: usize = 112 << 20;
 /// With more bytes than this waiting, only the first missing chunk is granted.
 const CROWDED: usize = 24 << 20;
 /// How long a claimed chunk is left to its first claimant.
-const HEDGE: Duration = Duration::from_millis(400);
+const FIRST_CHANCE: Duration = Duration::from_millis(400);
+/// And then to a second, before anybody may have it. Or every relayer would upload it at once.
+const SECOND_CHANCE: Duration = Duration::from_millis(100);
 /// Only so many chunks from the cursor on are ever granted twice. A later one delays nothing yet,
 /// and its claimant may only be slow.
 const URGENT: u64 = 6;
@@ -42,12 +44,21 @@ struct Held {
     proven: Proven,
 }
 
+/// What has been granted of one chunk.
+struct Claim {
+    /// It is short of the chunk's end while the lane is.
+    end: Sequence,
+    /// Before this, nobody is granted the same messages again.
+    until: Duration,
+    grants: u32,
+}
+
 pub struct Lane {
     cursor: Sequence,
     /// By first message. None contains another, so their ends are in order too.
     held: BTreeMap<Sequence, Held>,
-    /// By chunk: when it was first granted, and how often.
-    claims: BTreeMap<u64, (Duration, u32)>,
+    /// By chunk.
+    claims: BTreeMap<u64, Claim>,
 }
 
 impl Lane {
@@ -129,7 +140,7 @@ impl Lane {
     }
 
     /// What a relayer that can prove the lane up to `size` should deliver next: what is missing of
-    /// the first chunk that nobody has claimed, or else of the overdue one granted least often.
+    /// the first messages that nobody has claimed, or else of the overdue chunk granted least often.
     pub fn claim(&mut self, now: Duration, size: Sequence) -> Option<Range<Sequence>> {
         let horizon = size.0.min(self.cursor.0.saturating_add(WINDOW) / CHUNK * CHUNK);
         let is_crowded = self.bytes() > CROWDED;
@@ -140,16 +151,25 @@ impl Lane {
         });
         let (_, chunk, range) = missing
             .take(if is_crowded { 1 } else { usize::MAX })
-            .filter_map(|(chunk, range)| match self.claims.get(&chunk) {
-                None => Some((0, chunk, range)),
-                Some(&(since, grants)) => {
-                    let is_urgent = chunk < self.cursor.0 / CHUNK + URGENT;
-                    (is_urgent && now >= since + HEDGE).then_some((grants, chunk, range))
+            .filter_map(|(chunk, range)| {
+                let Some(claim) = self.claims.get(&chunk) else { return Some((0, chunk, range)) };
+                if claim.end < range.end {
+                    return Some((0, chunk, range.start.max(claim.end)..range.end));
                 }
+                let is_urgent = chunk < self.cursor.0 / CHUNK + URGENT;
+                (is_urgent && now >= claim.until).then_some((claim.grants, chunk, range))
             })
             .min_by_key(|(grants, chunk, _)| (*grants, *chunk))?;
-        let (_, grants) = self.claims.entry(chunk).or_insert((now, 0));
-        *grants = grants.saturating_add(1);
+        let first_missing = self.first_missing(Sequence(chunk * CHUNK).max(self.cursor));
+        let fresh = Claim { end: range.end, until: now + FIRST_CHANCE, grants: 1 };
+        match self.claims.get_mut(&chunk).filter(|claim| claim.end > first_missing) {
+            Some(claim) if claim.end < range.end => claim.end = range.end,
+            Some(claim) => {
+                claim.until = if claim.grants == 1 { now + SECOND_CHANCE } else { claim.until };
+                claim.grants = claim.grants.saturating_add(1);
+            }
+            None => _ = self.claims.insert(chunk, fresh),
+        }
         Some(range)
     }
 }
@@ -157,6 +177,36 @@ impl Lane {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn granted(lane: &mut Lane, now_ms: u64, size: u64) -> Option<Range<u64>> {
+        let range = lane.claim(Duration::from_millis(now_ms), Sequence(size))?;
+        Some(range.start.0..range.end.0)
+    }
+
+    #[test]
+    fn what_a_lane_gains_within_a_claimed_chunk_is_granted_at_once() {
+        let lane = &mut Lane::new(Sequence(0));
+        assert_eq!(granted(lane, 0, 3000), Some(0..3000));
+        assert_eq!(granted(lane, 80, 6000), Some(3000..6000));
+        assert_eq!(granted(lane, 80, 6000), None);
+        lane.advance(Sequence(6000), |_| true);
+        assert_eq!(granted(lane, 900, 8000), Some(6000..8000));
+        assert_eq!(granted(lane, 900, 8000), None);
+    }
+
+    #[test]
+    fn an_overdue_chunk_goes_to_one_more_relayer_and_then_to_all() {
+        let lane = &mut Lane::new(Sequence(0));
+        let grants = [0, 399, 400, 499, 500, 500].map(|ms| granted(lane, ms, CHUNK).is_some());
+        assert_eq!(grants, [true, false, true, false, true, true]);
+    }
+
+    #[test]
+    fn a_hoarder_gains_no_time_by_claiming_one_message_more_each_time() {
+        let lane = &mut Lane::new(Sequence(0));
+        (1..=400).for_each(|ms| assert!(granted(lane, ms - 1, ms).is_some()));
+        assert_eq!(granted(lane, 400, 400), Some(0..400));
+    }
 
     #[test]
     fn a_replica_three_full_blocks_behind_takes_all_that_its_peer_grants() {
