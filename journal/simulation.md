@@ -62,6 +62,9 @@ The bugs are in [bugs.md](bugs.md), and the seeds in `crates/sim/failed-seeds.tx
 played again, and not all 12,800. The run at `50eb216` held 479,000 restarts (136,000 after a failed write or sync), 50,000 lost disks,
 157,000 attacks and 5.7 million messages. Delivery took 1.4 s of simulated time from healing, on average.
 
+With the real journal, just before `cb92abf` landed, seeds 0 to 1,999 all passed on one shared machine: 1,600 storms, with 77,000 restarts
+and 3,200 times that a ledger's journals were made to fail.
+
 | planted bug | first objection |
 | --- | --- |
 | a quorum of 26 | a destination believed a checkpoint on only 26 votes |
