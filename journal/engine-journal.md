@@ -21,7 +21,7 @@ the rate of blocks or with the neighbours:
 | Wrap its runtime, and replace only the storage | Still calls `syncfs`. Not built. |
 | A runtime of our own | Chosen. |
 
-`host/` implements the engine's five traits on plain tokio. The engine's blobs are a few hundred bytes each
+`host.rs` and `engine/journal/` implement the engine's five traits on plain tokio. The engine's blobs are a few hundred bytes each
 and live in memory; every sync appends the changed ones to one of two files of 2 MiB that were written once
 and are reused, so a sync has one page to write and no metadata. A lap begins with all live blobs, which
 frees the other file. The clock is monotonic, so setting the machine's does not fire or freeze a timeout.
@@ -41,6 +41,6 @@ flatter the change.
 
 ## What it costs
 
-The simulation runs the engine on commonware's deterministic runtime, so it does not cover this journal. A
+At first the simulation did not cover this journal. It does since [the journal syncs once a view](one-sync-a-view.md). A
 test of its own cuts the power at every step around the turn of a lap. Damage in the middle of a lap reads as an
 older journal, which is sound only because every start assumes that its disk may be old.

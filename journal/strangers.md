@@ -30,3 +30,17 @@ calculation most of a flooded collector's memory was empty slots in maps that he
 **Looked at and left.** Thirteen validators who pad their false votes to 1,024 lanes can fill a ledger's 8 MiB of
 evidence. They are named in doing so, and evidence that freezes is kept regardless, but a later lone liar would be recorded
 only by validators and relayers.
+
+## A main job with flooders
+
+The sample main job has no `flood` in it. With four flooding validators and two flooding relayers, a short one took 26.5 cores and had a p99 of 302 ms,
+against 14 and 130. All of it stayed within the bounds above, which were too generous:
+
+| what a flooder could have | cores | now |
+| --- | --- | --- |
+| Every validator checking every certificate, by asking each to pass them on | 2.7 | About one a second for each source |
+| A pairing every 100 ms for each connection that had been caught | about 2.3 | All who were caught share one turn, which lasts through the penalty |
+| A validator asking its source for heights that do not exist yet, and a quick "no" | not measured alone | It does not ask while its stream is live, and answers after 200 ms |
+
+The first two brought it to 22.1 cores and 227 ms. With the third and a beat of 64 ms it was 25.4 cores, of which the attackers' own were 5.2,
+and 207 ms. One run each, on a shared machine. We left new connections' first check alone: any pause there is also an honest relayer's wait after a restart.
