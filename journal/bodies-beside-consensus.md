@@ -38,3 +38,5 @@ million messages are 7.9 GB and 24 s, whatever the protocol does.
 - Writing less. Four fifths of the messages are transfers, and most of a transfer is its memo, which has no effect on
   the books. A destination could keep a transfer's effect and its leaf hash only. Its recipient would lose the memo,
   and a replica could no longer check a block that it fetches from its proof alone. Not built.
+
+The disk was itself a wrong guess: see [backlog.md](backlog.md).

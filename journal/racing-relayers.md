@@ -41,3 +41,4 @@ were the second surprise: 25 of 350 KB each second, for a minute, are twice the 
 One relayer 110 ms from everything uploaded nothing twice. In `outage-short.toml` the drain reached about 330,000 messages a
 second, and the honest relayers still uploaded 1.9 times what the blocks hold. Part of that is by design, since all five
 carry the live traffic of the last ten seconds: about 130 MB. What limits the drain on a quiet machine was not measured.
+[backlog.md](backlog.md) goes on from here.

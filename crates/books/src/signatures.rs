@@ -2,7 +2,7 @@
 //!
 //! Promises the verdicts of [`Transaction::verify`]. Where the processor has AVX-512 it asks a second
 //! library, which works on eight signatures at once. Assumes that both keep to ZIP-215, and trusts
-//! the second with nothing but the stand-in's accounts. See journal/signatures.md.
+//! the second with nothing but the stand-in's accounts. See journal/throughput.md.
 
 use commonware_codec::{Copying, DecodeExt, EncodeFixed};
 use commonware_cryptography::{BatchEntry, BatchVerifier};

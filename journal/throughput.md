@@ -1,0 +1,61 @@
+# What a message costs, and the ceiling
+
+`headroom.toml` carried 87,800 a second at a p99 of 8.8 s, and we did not know why. All runs here are shortened copies
+(8 to 12 s, no link-time optimisation) on a 32-core machine shared with builds and tests, where the same binary's cores
+varied by 15%. Profiles say more than the times do. The code is in `experiments/throughput`.
+
+## Signatures
+
+Four replicas check each transaction, and that was the largest part of the profile. Microseconds a signature, best of many:
+
+| in a batch of | 1 | 4 | 8 | 32 | 200 | a key and a signature |
+| --- | --- | --- | --- | --- | --- | --- |
+| ed25519-zebra 4, as before | 43 | 30 | 23 | 20 | 18 | 31 |
+| ed25519-zebra 5 | 39 | 30 | 22 | 20 | 18 | 31 |
+| the same, with dalek's AVX-512 backend | 36 | 23 | 20 | 19 | 17 | 36 |
+| **commonware's curve25519** | 18 | 25 | 12 | 7.4 | 6.7 | 15 |
+| the same without AVX-512 | 39 | 80 | 35 | 30 | 33 | 31 |
+
+We expected dalek's AVX-512 backend to be the answer, and it gave about a tenth. It spreads one point over four lanes and
+decompresses points one at a time; commonware's gives each of eight signatures a lane. Larger batches were the other wrong
+guess: beyond 16, zebra gains little.
+
+The price is threefold. That library signs only after a namespace's length, so a transaction's signature is now over a zero
+byte and its digest. Its authors mark it as alpha, so it checks only the stand-in's accounts: finality proofs and everything else
+in `proof` stay with zebra. And it is slower without AVX-512, where zebra is used, so two replicas may ask different libraries.
+Both keep to ZIP-215, and `books/tests/books/signatures.rs` holds them to one verdict on small-order points, odd spellings and
+flipped bits. On a processor without AVX-512 that test compares zebra with itself.
+
+## Then
+
+| at 100,000 a second, in cores | before | after |
+| --- | --- | --- |
+| The history's index: a `BTreeMap`, then a few sorted lists (`history/rows.rs`) | about 0.6 | about 0.1 |
+| The load's own signing, which takes the same machine's cores | 2.5 | 0.9 |
+
+With these, two runs carried 99,700 a second at a p99 of 367 and 620 ms, in 21 and 25 cores and 3 more for the load.
+The replicas' 17 in the first: Ed25519 4.1, kernel 3.0, BLS 1.8, allocating and copying 2.4, gRPC and tokio 1.5, SHA-256 0.8.
+
+## The ceiling
+
+| offered, a second | 150,000 | 200,000 | 300,000 | with `keep-sending.patch`: 150,000 | 400,000 |
+| --- | --- | --- | --- | --- | --- |
+| carried | 105,000 and 115,000 | 130,000 | 162,000 | 129,000 | 129,000 |
+
+The runs were minutes apart, and the host's speed varied: the ceiling is about 130,000, and more load does not lower it. Every audit
+was clean, and the surplus waited in the client. The disk wrote 300 to 550 MB a second, half or less of what it can.
+
+Two things set it, close together. The cores: the network and the load take 26 to 31 of the 32. And the load's one session, which reads
+all receipts under one lock and sends nothing to a ledger while that ledger's blocks wait to be read; the busiest ledger was seen
+to idle for a third of each second. The patch makes it send all the same. No core was idle then, but receipts were read 3 to 6 s late and
+p99 rose from 5 or 6 s to 8, so we left it out.
+
+A client's window for a replica used to double with each round after "try later", which would explain the runs in which it
+resent as often as it sent. It now grows by an eighth for three seconds. We did not see that storm again either before or after
+(0.1 to 2% were resent), so only a unit test shows the change.
+
+## Not built
+
+- Sending each flush to one replica, not to each account's own. At 20,000 a second the door checks batches of two or three; by
+  arithmetic, batches of ten save 0.4 cores. An account's transactions would no longer tend to keep their order.
+- Proposals that name transactions by id. Copying and hashing together are about a tenth of a replica, and it would save part of that.
