@@ -1,10 +1,11 @@
 """Proof that each check can fail: ways to falsify a true record, each of which its check must notice."""
 
+import json
 import multiprocessing
 import sys
 
 from .api import HERE, TAKEN
-from .checks import accountability, books, durability, lanes, liveness, tally
+from .checks import accountability, books, durability, lanes, liveness, statuses, tally, trail
 from .formats import ACCEPTED, Acknowledged, Applied, Delivery, Frozen, Outcome
 
 DOCTORS = []
@@ -242,3 +243,69 @@ def the_last_run_never_arrives(history):
 @caught_by(liveness.an_operators_commands_work_at_the_first_try)
 def a_command_fails(history):
     history.notes["command"].append((0, ["committee", "approve"], 1, b"", b""))
+
+
+def reshape(history, **fields):
+    block = next(block for block in history.chains[0][1:] if not block.submissions)
+    swap(history.chains[0], block, block._replace(outline=block.outline._replace(**fields)))
+
+
+@caught_by(trail.blocks_descend_and_keep_their_limits)
+def a_block_has_another_parent(history):
+    reshape(history, parent=history.tip(0).block)
+
+
+@caught_by(trail.blocks_descend_and_keep_their_limits)
+def a_block_has_other_items(history):
+    reshape(history, hashed=history.chains[0][0].outline.hashed)
+
+
+@caught_by(trail.blocks_descend_and_keep_their_limits)
+def a_block_is_too_large(history):
+    reshape(history, items=8193)
+
+
+@caught_by(trail.the_trail_lists_each_checkpoint)
+def the_trail_is_of_another_branch(history):
+    block = next(block for block in history.chains[0] if block.finality.header.cut)
+    header = block.finality.header._replace(block=bytes(32))
+    swap(history.chains[0], block, block._replace(finality=block.finality._replace(header=header)))
+
+
+@caught_by(trail.the_trail_lists_each_checkpoint)
+def a_trail_is_delivered(history):
+    a_run(history).block.entries.append(a_run(history).entry._replace(source=1))
+
+
+def retell(history, kind, stage, **fields):
+    """Changes one step of a status."""
+    note = next(note for note in history.notes[kind] if f'"stage":"{stage}"'.encode() in note[3])
+    time, subject, code, body, wall = note
+    status = json.loads(body)
+    next(step for step in status["timeline"] if step["stage"] == stage).update(fields)
+    swap(history.notes[kind], note, (time, subject, code, json.dumps(status), wall))
+
+
+@caught_by(statuses.a_transactions_status_is_its_blocks)
+def a_transaction_is_final_at_another_height(history):
+    retell(history, "transaction status", "final", height=0)
+
+
+@caught_by(statuses.a_transactions_status_is_its_blocks)
+def a_transaction_arrives_before_it_is_sent(history):
+    retell(history, "transaction status", "submitted", time_ms=history.header(0, 1).time_ms - 1000)
+
+
+@caught_by(statuses.a_messages_stages_are_its_blocks)
+def a_message_is_applied_at_another_time(history):
+    retell(history, "message status", "applied", time_ms=history.tip(0).time_ms + 1)
+
+
+@caught_by(statuses.a_messages_stages_are_its_blocks)
+def a_message_is_certified_before_it_is_final(history):
+    retell(history, "message status", "certified", time_ms=history.header(0, 1).time_ms - 1000)
+
+
+@caught_by(statuses.a_messages_stages_are_its_blocks)
+def a_message_is_acknowledged_in_another_block(history):
+    retell(history, "message status", "acknowledged", height=1)

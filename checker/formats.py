@@ -20,6 +20,7 @@ Adoption = namedtuple("Adoption", "destination handover displaced approvals")
 Evidence = namedtuple("Evidence", "first second clash details chain")
 Order = namedtuple("Order", "destination to expires_ms kind asset amount data")
 Transaction = namedtuple("Transaction", "ledger account nonce key orders signature")
+Outline = namedtuple("Outline", "parent time_ms items transaction_bytes hashed")
 Outcome = namedtuple("Outcome", "account nonce id verdict detail")
 Applied = namedtuple("Applied", "source start end certified head refusals replies")
 Frozen = namedtuple("Frozen", "source")
@@ -157,10 +158,18 @@ class Reader:
         orders = self.choice(lambda: self.many(self.order), self.blob, self.hash)
         return Transaction(*start, orders if isinstance(orders, tuple) else (), self.take(64))
 
-    def submissions_of_block(self):
-        self.take(32 + 8 + 8 + 8 + 1), self.many(self.u64)
-        items = self.many(lambda: self.choice(self.transaction, self.submission))
-        return [item for item in items if not isinstance(item, Transaction)]
+    def block(self):
+        """Its submissions, and an outline of the whole. Transactions are too many to keep."""
+        parent, _, _, time_ms, *_ = self.hash(), self.u64(), self.u64(), self.u64(), self.u8(), self.many(self.u64)
+        hashed, submissions, transaction_bytes = [self.data[: self.at]], [], 0
+        for _ in range(self.number(4)):
+            start, item = self.at, self.choice(self.transaction, self.submission)
+            hashed.append(self.data[start : start + 1] + digest(self.data[start + 1 : self.at]))
+            if isinstance(item, Transaction):
+                transaction_bytes += self.at - start - 1
+            else:
+                submissions.append(item)
+        return submissions, Outline(parent, time_ms, len(hashed) - 1, transaction_bytes, b"".join(hashed))
 
     def entry(self):
         return self.choice(

@@ -16,7 +16,7 @@ from .formats import (
     read,
 )  # fmt: skip
 
-Block = namedtuple("Block", "finality leaves entries submissions")
+Block = namedtuple("Block", "finality leaves entries submissions outline")
 Answer = namedtuple("Answer", "time node ledger request reply")
 Arrival = namedtuple("Arrival", "entry block delivery")
 Message = namedtuple("Message", "source sender sequence order")
@@ -26,6 +26,7 @@ class History:
     def __init__(self, folder):
         self.notes, self.answers = defaultdict(list), defaultdict(list)
         self.chains, self.sent, self.announced, self.votes = defaultdict(list), {}, [], []
+        self.first_sent = {}
         for time, kind, *fields in record.events(folder):
             if handler := getattr(self, f"on_{kind}", None):
                 handler(time, *fields)
@@ -46,7 +47,7 @@ class History:
     def on_block(self, _time, node, data):
         reply = pb.FinalBlock.FromString(data)
         leaves, entries = [digest(b"\0" + e) for e in reply.entries], [read("entry", e) for e in reply.entries]
-        block = Block(read("finality", reply.finality), leaves, entries, read("submissions_of_block", reply.block))
+        block = Block(read("finality", reply.finality), leaves, entries, *read("block", reply.block))
         self.chains[ledger_of(node)].append(block)
 
     def on_announced(self, time, node, finality):
@@ -55,9 +56,10 @@ class History:
     def on_votes(self, _time, node, votes):
         self.votes += [(node, vote) for vote in votes]
 
-    def on_sent(self, _time, _node, method, request):
-        if method == "Submit":
-            self.sent |= {digest(data): data for data in pb.Transactions.FromString(request).transactions}
+    def on_sent(self, time, _node, method, request):
+        for data in pb.Transactions.FromString(request).transactions if method == "Submit" else ():
+            self.sent[digest(data)] = data
+            self.first_sent.setdefault(digest(data), time)
 
     def on_heard(self, time, node, method, request, reply):
         _, asked, answered = METHODS[f"Ledger/{method}"]

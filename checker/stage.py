@@ -4,6 +4,7 @@ import asyncio
 import os
 
 from .actors.customers import Customers
+from .actors.enquirer import enquire
 from .network import Network
 
 
@@ -60,7 +61,7 @@ async def scenes(play, network, seed):
         before = await asyncio.sleep(2, now)
 
     yield "taking stock"
-    await asyncio.gather(*map(customers.take_stock, customers.ledgers))
+    await asyncio.gather(enquire(network, customers.settled), *map(customers.take_stock, customers.ledgers))
     await asyncio.sleep(2)  # for the watchers to finish
     for link in sum(customers.links, []):
         link.close()

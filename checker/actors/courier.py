@@ -62,6 +62,15 @@ async def tricks(link, true, destination, cursor, keys, network):
     }
 
 
+async def offer_trail(link, true):
+    """A ledger's trail is certified like its lanes, and is addressed to the ledger itself."""
+    source = true.checkpoint.source
+    size = true.checkpoint.outbound[source].size
+    span = dict(start=0, end=min(5, size))
+    if reply := await link.ask("Read", 0.5, destination=source, sequences=span, size=size, max_bytes=1 << 16):
+        await offer(link.peer, link.record, "trail", true, read("excerpt", reply.excerpt))
+
+
 async def gather_certificates(link, newest):
     def note(reply):
         for certificate in (read("certificate", data) for data in reply.certificates):
@@ -86,6 +95,7 @@ async def main(folder, stolen):
             if source in newest and (cursor := await cursor_at(target, source)) is not None:
                 made = await tricks(random.choice(links[source]), newest[source], destination, cursor, keys, network)
                 await asyncio.gather(*(offer(target.peer, record, t, *pair) for t, pair in made.items() if pair[1]))
+                tasks.create_task(offer_trail(random.choice(links[source]), newest[source]))
 
 
 if __name__ == "__main__":

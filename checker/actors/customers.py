@@ -25,7 +25,7 @@ class Customers:
         self.ledgers = range(len(network.genesis.ledgers))
         self.links = [[Link(p, self.record) for p in genesis.replicas(network.genesis, n)] for n in self.ledgers]
         self.accounts, self.contracts = [{} for _ in self.ledgers], {}
-        self.nonces, self.errands, self.receipts = itertools.count(), [], []
+        self.nonces, self.errands, self.receipts, self.settled = itertools.count(), [], [], []
 
     async def insist(self, ledger, method, **fields):
         while (reply := await random.choice(self.links[ledger]).ask(method, **fields)) is None:
@@ -58,6 +58,7 @@ class Customers:
             await asyncio.gather(asyncio.sleep(wait), *sent)
 
         outcome = await self.receipt(ledger, dict(nonce=dict(account=account, nonce=nonce)), submit)
+        self.settled.append((ledger, outcome))
         for destination, _, end in outcome.detail if outcome.verdict == ACCEPTED else ():
             subject = dict(inbound=dict(ledger=ledger, sequence=end - 1), with_certificate=True)
             await self.receipt(destination, subject, asyncio.sleep)

@@ -1,6 +1,6 @@
 """Each check is a function of a history and a tally, named for the claim that it tests."""
 
-from . import accountability, books, durability, lanes, liveness
+from . import accountability, books, durability, lanes, liveness, statuses, trail
 
 CHECKS = [
     lanes.only_certified_final_messages_are_applied,
@@ -23,6 +23,10 @@ CHECKS = [
     liveness.the_full_load_is_carried,
     lanes.a_message_proof_needs_only_genesis,
     liveness.an_operators_commands_work_at_the_first_try,
+    trail.blocks_descend_and_keep_their_limits,
+    trail.the_trail_lists_each_checkpoint,
+    statuses.a_transactions_status_is_its_blocks,
+    statuses.a_messages_stages_are_its_blocks,
 ]
 
 
