@@ -232,7 +232,7 @@ impl Replica {
 
     /// Whether this replica knows where its lanes stand: it has caught up, or waits with its peers
     /// for a ledger that stands still.
-    pub fn is_fit_to_grant(&self) -> bool {
+    pub fn knows_its_lanes(&self) -> bool {
         self.node.tip.borrow().is_some() || self.node.progress.lock().is_ledger_still
     }
 

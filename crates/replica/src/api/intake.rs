@@ -184,7 +184,8 @@ impl Parts {
         if *kept == Standing::Stranger || standing == Standing::Caught {
             *kept = standing;
         }
-        Ok(relayed)
+        // Until then it keeps what it can use, but its verdict might rest on an old cursor.
+        Ok(if self.replica.knows_its_lanes() { relayed } else { Relayed::TryLater })
     }
 }
 

@@ -211,7 +211,7 @@ impl Ledger for Api {
     }
 
     async fn claim(&self, request: Request<pb::ClaimRequest>) -> Reply<pb::ClaimReply> {
-        if !self.0.replica.is_fit_to_grant() {
+        if !self.0.replica.knows_its_lanes() {
             return Err(behind());
         }
         let request = request.into_inner();
