@@ -37,7 +37,7 @@ pub enum Declined {
     /// A handover could not be signed after a later height.
     #[error("the handover at height {0} must be signed first")]
     HandoverFirst(Height),
-    /// What was signed around that height is no longer remembered.
+    /// What was signed around that height is no longer remembered, or its epoch was left behind.
     #[error("height {0} is too far below the newest one signed")]
     TooOld(Height),
     /// These lanes need consistency proofs: destination, shorter tree, longer tree.
@@ -80,6 +80,8 @@ impl Pledges {
         }
         match self.recent.range(height..).next() {
             None => continues(newest, checkpoint, lineage),
+            // After a decree the newest may lie on another branch than the votes of an earlier epoch.
+            Some(_) if checkpoint.epoch < newest.epoch => Err(Declined::TooOld(height)),
             Some((_, after)) if may_follow(checkpoint, after) => {
                 continues(checkpoint, newest, lineage)
             }

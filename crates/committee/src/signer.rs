@@ -72,10 +72,12 @@ impl Signer {
         {
             let handover = roster.handover(previous).ok_or(Declined::UnknownCommittee(epoch))?;
             let last = handover.checkpoint();
-            if signed < Some(last.height) {
+            if pledges.newest().is_none_or(|it| it.epoch < previous && it.height < last.height) {
                 pledges.insert(last);
-            } else if !handover.is_decreed() && pledges.at(last.height) != Some(&last) {
-                return Err(Declined::Conflict(last.height));
+            } else if !handover.is_decreed() {
+                // It may yet be asked to sign what it takes on, which must then contradict no vote of its own.
+                pledges.permit(&last, lineage)?;
+                pledges.insert(last);
             }
         }
         let checkpoint = header.checkpoint();

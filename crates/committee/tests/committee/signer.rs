@@ -161,6 +161,42 @@ fn in_a_committee_that_shrank_even_those_who_stay_keep_to_the_certified_handover
 }
 
 #[test]
+fn one_who_stays_in_a_committee_that_shrank_never_contradicts_its_vote_on_the_other_branch() {
+    let genesis = genesis(4);
+    let (mut chosen, next) = (History::new(&genesis, SOURCE), committee(1..2));
+    let mut other = chosen.clone();
+    chosen.send("a");
+    let last = chosen.hand_over(next.clone());
+    let later = chosen.send("c");
+    let certificate = testing::certify(&last.header().checkpoint(), &genesis.committee);
+    let mut roster = chosen.roster();
+    let certified = vec![Handover::certified(certificate, next)];
+    roster.update(Handovers { certified, awaited: Vec::new() });
+
+    let mut core = Core::start(&genesis, 1, &Disk::new());
+    core.signer.on_final(&other.send("b"), NO_PROOFS).unwrap();
+    core.signer.on_roster(roster);
+    for block in [later, last] {
+        assert_eq!(
+            core.signer.on_final(&block, Lineage::Pruned),
+            Err(Declined::Conflict(Height(1)))
+        );
+    }
+}
+
+#[test]
+fn no_height_is_filled_in_once_a_later_epoch_was_signed() {
+    let (mut history, mut core, _) = start();
+    let (first, skipped) = (history.send("a"), history.send("b"));
+    let (last, later) = (history.hand_over(committee(0..4)), history.send("c"));
+    core.signer.on_roster(history.roster());
+    for block in [first, last, later] {
+        core.signer.on_final(&block, Lineage::Pruned).unwrap();
+    }
+    assert_eq!(core.signer.on_final(&skipped, Lineage::Pruned), Err(Declined::TooOld(Height(2))));
+}
+
+#[test]
 fn a_handover_is_never_skipped_or_forgotten() {
     let (mut history, mut core, disk) = start();
     let handover = history.hand_over(committee(1..5));
