@@ -84,7 +84,7 @@ impl Turns {
         Self { transactions, proven, strangers, caught, lanes }
     }
 
-    /// Those who were caught share one turn, and do not queue for it.
+    /// Those who were caught queue for one turn, so a flooder slows them but shuts none out.
     async fn wait(
         &self,
         standing: Standing,
@@ -95,7 +95,7 @@ impl Turns {
         let queue = match standing {
             Standing::Proven if !is_evidence => &self.proven,
             Standing::Proven | Standing::Stranger => &self.strangers,
-            Standing::Caught => return self.caught.clone().try_acquire_owned().ok(),
+            Standing::Caught => &self.caught,
         };
         queue.clone().acquire_owned().await.ok()
     }
@@ -176,10 +176,7 @@ impl Replica {
         if let (Some(known), None) = (self.look_up(&submission), &suspects) {
             return known;
         }
-        let Some(turn) = self.turns.wait(*standing, &submission).await.map(Arc::new) else {
-            self.node.workers.sleep(PENALTY).await;
-            return Relayed::TryLater;
-        };
+        let turn = self.turns.wait(*standing, &submission).await.map(Arc::new);
         // Their turn lasts through the penalty, so however many they are, they cost few checks.
         let _lasting = (*standing == Standing::Caught).then(|| turn.clone());
         let replica = self.clone();

@@ -139,6 +139,23 @@ fn deliveries_that_arrive_out_of_order_are_applied_in_order() {
 }
 
 #[test]
+fn a_relayer_that_was_caught_once_is_not_shut_out_by_one_that_floods() {
+    play(async |rig| {
+        let mut source = rig.network.source(THERE);
+        source.send(HERE, b"not a body, so refused");
+        let checkpoint = source.cut().checkpoint();
+        let honest = source.delivery(&checkpoint, HERE, 0..1);
+        let mut forged = honest.clone();
+        forged.certificate.checkpoint.height.0 += 1;
+        let relay = async |delivery| {
+            rig.replica(0).relay(Submission::Delivery(delivery), &mut Standing::Caught).await
+        };
+        let verdicts = tokio::join!(relay(forged), relay(honest));
+        assert_eq!(verdicts, (Relayed::Refused(Refusal::BadSignature), Relayed::Taken));
+    });
+}
+
+#[test]
 fn a_relayer_is_not_blamed_for_acknowledging_what_a_lagging_replica_has_yet_to_send() {
     play(async |rig| {
         let mut source = rig.network.source(THERE);
