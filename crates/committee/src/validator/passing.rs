@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use futures::future::join_all;
-use tidewater_proof::{Certificate, Checkpoint, Decode, Encode};
+use tidewater_proof::{Certificate, Checkpoint, Decode, Encode, LedgerId};
 use tidewater_wire::{
     Channel, Contact, Dialer,
     pb::{self, validator_client::ValidatorClient},
@@ -73,7 +73,7 @@ async fn hear(node: &Node, collector: Channel, rounds: &Rounds) -> Option<()> {
                 let Checkpoint { network, source, .. } = certificate.checkpoint;
                 (network == node.genesis.network && source.index() < node.sources.len())
                     .then_some(())?;
-                newest.insert(source, certificate);
+                keep_highest(&mut newest, certificate);
             }
             // Reads a flood no faster than an honest collector sends: one frame a beat for each source.
             sleep(BEAT / (2 * node.sources.len() as u32)).await;
@@ -82,6 +82,14 @@ async fn hear(node: &Node, collector: Channel, rounds: &Rounds) -> Option<()> {
         for certificate in newest.into_values() {
             post(node, certificate).await?;
         }
+    }
+}
+
+/// A handover's certificate can come after a higher one of the next epoch.
+fn keep_highest(newest: &mut BTreeMap<LedgerId, Certificate>, certificate: Certificate) {
+    let Checkpoint { source, height, .. } = certificate.checkpoint;
+    if newest.get(&source).is_none_or(|kept| kept.checkpoint.height < height) {
+        newest.insert(source, certificate);
     }
 }
 
@@ -105,5 +113,23 @@ struct Rounds {
 impl Rounds {
     fn next_end(&self) -> Instant {
         self.began + ROUND * (self.began.elapsed().div_duration_f32(ROUND) as u32 + 1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_proof::testing::Testnet;
+
+    use super::*;
+
+    #[test]
+    fn a_late_certificate_hides_no_higher_one() {
+        let network = Testnet::new(4, 2);
+        let (mut source, mut newest) = (network.source(LedgerId(0)), BTreeMap::new());
+        let (low, high) = (source.cut().checkpoint(), source.cut().checkpoint());
+        for checkpoint in [&high, &low] {
+            keep_highest(&mut newest, source.certify(checkpoint));
+        }
+        assert_eq!(newest[&LedgerId(0)].checkpoint, high);
     }
 }
