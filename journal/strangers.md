@@ -44,3 +44,7 @@ against 14 and 130. All of it stayed within the bounds above, which were too gen
 
 The first two brought it to 22.1 cores and 227 ms. With the third and a beat of 64 ms it was 25.4 cores, of which the attackers' own were 5.2,
 and 207 ms. One run each, on a shared machine. We left new connections' first check alone: any pause there is also an honest relayer's wait after a restart.
+
+A review found that each of the three also cost somebody honest. Those who were caught did not queue for their turn, so one flooder could keep it for ever
+from a relayer that had slipped once; now they queue, at the same number of checks. A round kept its last certificate, which at a handover need not be its
+highest. And a request to sign was dropped if its height seemed to be coming, though a stream can stop or leap; it now waits up to 0.6 s to see. None was measured again.

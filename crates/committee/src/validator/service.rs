@@ -19,6 +19,8 @@ use crate::{Pace, Roster};
 const SIGNING_PAUSE: Duration = Duration::from_millis(20);
 /// How long a caller waits to hear of a vote that is not at hand. A quick "no" invites the next call.
 const ANSWER_PAUSE: Duration = Duration::from_millis(200);
+/// How many such pauses a height may take to come by itself. All fit in a follower's patience.
+const PAUSES_FOR_THE_STREAM: usize = 3;
 
 pub(super) struct Service(pub Arc<Node>);
 
@@ -66,6 +68,11 @@ impl Validator for Service {
             let votes = Vec::from_iter(voter.votes.find(ledger, height));
             Response::new(pb::VoteBatch { votes })
         };
+        // The stream may stop short of that height, or leap over it, and the caller asks only once.
+        let mut pauses = 0..PAUSES_FOR_THE_STREAM;
+        while voter.will_hear_of(ledger, height) && pauses.next().is_some() {
+            tokio::time::sleep(ANSWER_PAUSE).await;
+        }
         if voter.votes.find(ledger, height).is_some() {
             return Ok(answer());
         }

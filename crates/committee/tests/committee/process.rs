@@ -168,6 +168,21 @@ async fn validators_stuck_at_different_heights_line_up_when_asked() {
 }
 
 #[tokio::test]
+async fn one_request_is_enough_though_the_stream_stops_just_short_of_its_height() {
+    let site = Site::new();
+    let height = site.send(5).height.0;
+    let _stuck = site.start_on(3, site.sources(Some(1)));
+    let client = site.client(3);
+    let signed = async || {
+        let status = client.clone().status(pb::ValidatorStatusRequest::default()).await;
+        status.map_or(0, |status| status.get_ref().sources[0].signed)
+    };
+    until(async || signed().await > 0).await;
+    client.clone().sign(pb::SignRequest { source: 0, height }).await.unwrap();
+    until(async || signed().await == height).await;
+}
+
+#[tokio::test]
 async fn a_validator_out_of_turn_serves_certificates_when_those_in_turn_are_dead() {
     let site = Site::new();
     site.hand_over(0..7);
