@@ -128,3 +128,32 @@ No limit or rule of the referee's changed. Both halves of the journal's promise 
 A vote for a block is made only after `propose` or `verify` has answered, never from a certificate, and `prepare` declines by default, so silence covers them all.
 The engine writes a vote before it sends it. Its actors share one thread, so no certificate can hold a vote whose sync is under way. And it prunes only behind a finalization that it
 has written, so the newest view on disk never falls. What was given up: a stale disk is noticed one view later than before, if all that the peers remember is a vote for a block.
+
+**The journal's own disk (`aa9302d`): read again, by reading alone, and accepted.** The store's faults are drawn from the same choices as before, a restart
+treats both disks alike, and the storms must now show a failing journal too. Holding certificates back for the next urgent frame only makes the network worse.
+The extra draws change what each seed plays, so an old seed in `failed-seeds.txt` is no longer the very story that failed.
+
+**Leaving out the trail (`d794337`): right to change, but weaker in the referee; made strict.** The trail is never delivered, so the drain and the audit
+cannot wait for it, and the checker must not count it as load. They still hold every other lane to all that they did, and the checker now demands that the trail
+grows by one at each checkpoint and at no other block. But the referee dropped whatever a ledger put on its lane to itself, where a stray message had been a failure.
+It now requires exactly the block's digest there at a checkpoint, and nothing otherwise. The four seeds that were open are played again.
+
+**A certificate on each branch (`a7d0b73`): accepted.** Whatever counted for a branch still does, and now also any checkpoint that one honest replica holds and the other does not.
+
+**The ledger's rig (`78a8375`, `cb92abf`): nothing to judge.** The flood and the tampering are off unless a new test turns them on. The journal's separate disk loses power with the store's.
+
+**A 503 in the browser (`e636b31`): right to change, but weaker; made strict.** The gateway promises a 503 while a ledger cannot finalize, so the old test was
+wrong. But the excuse covered every claim. It now covers only the one that stalls a ledger.
+
+**The rest since `69f99aa`: accepted, by reading alone.** The checker signs and verifies the new form of a transaction's signature (`d12d59f`). A simulated replica
+takes deliveries before it has a tip, as a real one does (`76f40e3`). The test of a stuck message names more causes, and matches a reason by its words rather than
+whole, with the same count and names (`0a740c9`). A clock's error no longer widens for fewer than ten slow readings (`bc18c73`), which bears on a report's figures and on no promise.
+The others rename or move code.
+
+## Found by reading the trail
+
+Nothing can be sent, delivered, claimed or acknowledged on a ledger's lane to itself, and the trail is pruned and restored as any acknowledged lane is.
+But on a forked source **an honest validator could be led to contradict itself**, in two ways. A member who stayed in a shrinking committee took on the
+certified handover unchecked, as a newcomer does, and would then sign it on request, against its own vote on the other branch. It now checks it like any
+checkpoint. And after a decree it would fill in an old epoch's height on the governors' branch, judging it only against its newest vote. It now signs
+nothing new in an epoch that it has left.

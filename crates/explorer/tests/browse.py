@@ -114,7 +114,7 @@ with sync_playwright() as playwright:
     page.set_default_timeout(180_000)
     complaints = []
     page.on("pageerror", complaints.append)
-    page.on("console", lambda it: re.search("status of (404|503)", it.text) or complaints.append(it.text))
+    page.on("console", lambda it: "status of 404" in it.text or complaints.append(it.text))
     page.on("request", lambda it: it.url.startswith(url) or complaints.append(it.url))
     page.goto(url)
     sees(page, "4 of 4 vote")
@@ -127,5 +127,7 @@ with sync_playwright() as playwright:
     ]
     for claim in claims:
         claim(page)
+        if claim is a_transaction_that_no_block_holds_says_why:  # Only there does a ledger fail to answer.
+            complaints[:] = [it for it in complaints if "status of 503" not in str(it)]
         assert not complaints and page.title() == "Tidewater", (claim.__name__, complaints)
     print(f"{len(claims)} passed, 0 failed")

@@ -55,8 +55,16 @@ impl Chain {
             executed.header == *header,
             "block {ledger}/{height} gives another header when executed again"
         );
-        let runs = executed.sent.iter().filter(|run| run.lane().destination != ledger);
-        self.sent.extend(runs.flat_map(|run| run.iter().map(|(_, body)| body.to_vec())));
+        let bodies = |is_trail| {
+            let runs = executed.sent.iter();
+            let runs = runs.filter(move |run| (run.lane().destination == ledger) == is_trail);
+            runs.flat_map(|run| run.iter().map(|(_, body)| body.to_vec()))
+        };
+        ensure!(
+            bodies(true).eq(header.is_checkpoint.then(|| block.digest().0.to_vec())),
+            "block {ledger}/{height} leaves a false trail"
+        );
+        self.sent.extend(bodies(false));
         self.skipped += block.deliveries().count() as u64;
         for entry in &executed.entries {
             match entry {
