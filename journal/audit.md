@@ -57,3 +57,10 @@ Single runs at `81a3076` or just after, on a 32-core machine that others kept at
 | the load at 200,000 a second for 5 s, against ledgers that were down | 5.0 cores; it kept the rate, but was 472 ms late at p99. Reading receipts at that rate was not measured |
 | the audit of 1.0 million messages on 24 replicas (`promise.toml`) | 3.6 s |
 | the audit of 4.9 million messages in batches of 5,000 (`bulk-files.toml`) | 7.6 s |
+
+## Clocks on different machines
+
+Final is on a source's clock and applied on a destination's. We could have asked operators for synchronised clocks and their daemon's own estimate of its error, but
+could not have checked it. So the load asks every replica the time, and takes half the quickest round trip as the error (`figures/clocks.rs`). That holds however lopsided
+the link is. Its price is that the bound between continents is as wide as the round trip: we measured 4 to 15 ms in one building, and 226 ms across three regions.
+The first version took the quickest reading in each five seconds of the calendar. A reading that had waited for its handshake could have such a window to itself, and the bound was then 690 ms.
