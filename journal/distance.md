@@ -42,15 +42,17 @@ On one machine (`experiments/distance`, shared with builds; one run each), the l
 
 The p99 of so short a run mostly says whether its start had worn off, so we read the typical second, by eye, from the second half.
 
+Later runs of 40 s gave a p99 of 1,380 ms, and 1,111 ms with the fourth replica never in the east.
+
 ## The choice, and the wrong guesses
 
 Whoever follows a ledger now measures its round trips (`client/src/distance.rs`), keeps one of its places for the nearest replica, and sends there.
 Patience grows by twice the longest round trip that `f` liars cannot have made up. A replica that answers within 20 ms is not asked again, so in one
-building this costs a few questions at the start and changes nothing. It saves about 170 ms. **The goal is still missed, and by the count above it must be.**
+building this costs a few questions at the start and changes nothing. It saves about 170 ms in a typical second. **The goal is still missed, and by the count above no tuning will meet it in this placement.**
 
 - We expected proposing early to halve both waits. It gained nothing, and it would let a lying leader spoil the next one's turn too.
 - We blamed the first seconds, whose p99 is 2 to 7 s, on the leader's timeout, and then on the kernel's pacing. Neither cured them. Most of that time is between
-  final and applied, while the relayers' connections are new. We have not found the cause. It wears off within about ten seconds.
+  final and applied, while the relayers' connections are new. We have not found the cause. It wears off in 10 to 15 s.
 
 ## Not tried
 

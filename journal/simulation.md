@@ -57,9 +57,10 @@ The long runs were on 16 machines of 8 cores, and took about two minutes each.
 | 0 to 12,799 | just before `d080aab` landed | 15 | one bug: a finality proof lost in a power cut |
 | 0 to 12,799 | `50eb216` | 2 | one bug: a block not found after a restart; and one mistake of the referee's |
 | 0 to 12,799 | `6a09904` | 5 | one blind spot of the referee's; and four seeds with a certificate on each branch of a fork (below) |
+| 0 to 12,799 | `115b08b`, on 29 machines | 0 | |
 
-The bugs are in [bugs.md](bugs.md), and the seeds in `crates/sim/failed-seeds.txt`. After the last two fixes those seeds and the first 300 were
-played again, and not all 12,800. The run at `50eb216` held 479,000 restarts (136,000 after a failed write or sync), 50,000 lost disks,
+The bugs are in [bugs.md](bugs.md), and the seeds in `crates/sim/failed-seeds.txt`.
+The run at `50eb216` held 479,000 restarts (136,000 after a failed write or sync), 50,000 lost disks,
 157,000 attacks and 5.7 million messages. Delivery took 1.4 s of simulated time from healing, on average.
 
 With the real journal, just before `cb92abf` landed, seeds 0 to 1,999 all passed on one shared machine: 1,600 storms, with 77,000 restarts
