@@ -150,6 +150,8 @@ takes deliveries before it has a tip, as a real one does (`76f40e3`). The test o
 whole, with the same count and names (`0a740c9`). A clock's error no longer widens for fewer than ten slow readings (`bc18c73`), which bears on a report's figures and on no promise.
 The others rename or move code.
 
+**Those two tightenings (`5f4c243`): read by somebody else, and accepted.** Each only adds a way to fail. The other lanes' messages are counted as before.
+
 ## Found by reading the trail
 
 Nothing can be sent, delivered, claimed or acknowledged on a ledger's lane to itself, and the trail is pruned and restored as any acknowledged lane is.

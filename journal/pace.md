@@ -59,9 +59,26 @@ On an idle machine, three runs of `steady.toml` at 80 ms gave a p99 of 146 to 15
 
 With cores to spare, or on separate machines, 50 ms should be up to 30 ms quicker at p99. We have not shown that.
 
+## Again, after the blocks became cheap
+
+With [one sync a view](one-sync-a-view.md) and [later checks](checking-late.md), a shorter beat does pay. Twelve seconds at 20,000 a second on a 32-core machine of
+its own, at `6b0146d`, three runs each without and three with optimisation across crates. Its host often took the cores away, and then a p99 was anything
+up to 1,059 ms, at any beat. Here are the best and the median of the six:
+
+| beat | healthy: p99, ms | cores | under attack: p99, ms | cores |
+| --- | --- | --- | --- | --- |
+| 48 ms | 94, 199 | 19.3, 19.5 | 101, 162 | 18.2, 20.0 |
+| 64 ms | 109, 111 | 15.0, 15.8 | 114, 123 | 15.6, 17.1 |
+| 80 ms | 125, 132 | 13.0, 14.1 | 132, 221 | 14.4, 16.2 |
+
+A second series at `f773de9`, on a host that was busy throughout, gave at best 109 ms in 18.2 cores at 56 ms, 118 in 15.7 at 64, and 119 in 14.2 at 72.
+
+So a millisecond of beat is a millisecond of p99, and each checkpoint a second still costs about 0.68 cores, over 4.5 for the traffic. We tried 64 ms for a quarter of an
+hour. It cannot fit in 14 cores, and leaves too little for a flood or a busy host. **We took 76 ms**, about the shortest that fits. That gives up some 12 ms
+of the main number against 64, and 25 to 30 against 48. Where each operator has machines of its own, 48 would be the better choice: it is one constant in `order/pace.rs`.
+
 ## Not tried
 
-- Checking a block's five certificates in one multi-pairing. By arithmetic it nearly halves the replicas' BLS, but a
-  delivery would have to wait unverified, and a forged one must not displace a true one meanwhile.
-- A beat that each ledger shortens while relaying is quick.
-- Sparing the engine's second copy of each certificate, a third of its messages.
+- A beat that each ledger shortens while relaying is quick. It would take every core that it found.
+- A head start for the busiest ledger, whose block is sealed some 5 ms after the others'.
+- A proposal that names its transactions instead of repeating them. By the profile it would save 0.3 cores and a millisecond.

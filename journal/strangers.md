@@ -39,11 +39,14 @@ against 14 and 130. All of it stayed within the bounds above, which were too gen
 | what a flooder could have | cores | now |
 | --- | --- | --- |
 | Every validator checking every certificate, by asking each to pass them on | 2.7 | About one a second for each source |
-| A pairing every 100 ms for each connection that had been caught | about 2.3 | All who were caught share one turn, which lasts through the penalty |
-| A validator asking its source for heights that do not exist yet, and a quick "no" | not measured alone | It does not ask while its stream is live, and answers after 200 ms |
+| A pairing every 100 ms for each connection that had been caught | about 2.3 | All who were caught queue for one turn, which lasts through the penalty |
+| A validator asking its source for heights that do not exist yet, and a quick "no" | not measured alone | It first waits for its stream to bring the height, and is slow to say no |
 
 The first two brought it to 22.1 cores and 227 ms. With the third and a beat of 64 ms it was 25.4 cores, of which the attackers' own were 5.2,
 and 207 ms. One run each, on a shared machine. We left new connections' first check alone: any pause there is also an honest relayer's wait after a restart.
+
+Our first version of each went too far, as a review found: it starved a relayer that had been caught once, hid a newer certificate behind a late one,
+and dropped a request for a height that the stream then skipped. The runs above are of that version.
 
 A review found that each of the three also cost somebody honest. Those who were caught did not queue for their turn, so one flooder could keep it for ever
 from a relayer that had slipped once; now they queue, at the same number of checks. A round kept its last certificate, which at a handover need not be its
