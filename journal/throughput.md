@@ -59,3 +59,9 @@ resent as often as it sent. It now grows by an eighth for three seconds. We did 
 - Sending each flush to one replica, not to each account's own. At 20,000 a second the door checks batches of two or three; by
   arithmetic, batches of ten save 0.4 cores. An account's transactions would no longer tend to keep their order.
 - Proposals that name transactions by id. Copying and hashing together are about a tenth of a replica, and it would save part of that.
+
+## Without AVX-512
+
+On a 32-core AMD EPYC without it, `headroom.toml` is missed: 87,000 to 99,000 a second in three runs, and 63,000 to 90,000 in six with a busy host. We suspected a replica's
+single threads for sockets, but no thread used over 0.37 of a core, and only one to four cores were idle. **The resending is back there**: 0.25 to 2.3 million of 3.3 million
+transactions were sent again, so the slower window did not cure it. Every audit was clean. We have not separated answers of "try later" from timeouts.
