@@ -73,7 +73,7 @@ up to 1,059 ms, at any beat. Here are the best and the median of the six:
 
 A second series at `f773de9`, on a host that was busy throughout, gave at best 109 ms in 18.2 cores at 56 ms, 118 in 15.7 at 64, and 119 in 14.2 at 72.
 
-So a millisecond of beat is a millisecond of p99, and each checkpoint a second still costs about 0.68 cores, over 4.5 for the traffic. We tried 64 ms for a quarter of an
+So a millisecond of beat is a millisecond of p99, and each checkpoint a second still costs about 0.68 cores, over 4.5 for the traffic. We tried 64 ms (`f7a7203`) for a quarter of an
 hour. It cannot fit in 14 cores, and leaves too little for a flood or a busy host. **We took 76 ms**, about the shortest that fits. That gives up some 12 ms
 of the main number against 64, and 25 to 30 against 48. Where each operator has machines of its own, 48 would be the better choice: it is one constant in `order/pace.rs`.
 

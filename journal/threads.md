@@ -21,7 +21,7 @@ The first single-thread run promised 1.5 cores, and the later ones suggest half 
 of 372 ms in 20.3 cores, and two gave 512 ms in 23.1. An earlier try at one thread had been a disaster (585 ms), but then the
 engine ran on it too. Now the engine and the orderer share a thread of their own.
 
-We took the last row. It costs no more than one thread, and no crowd of strangers can delay a vote between replicas.
+Commit `1871a2a` has the single thread, and its parent the two that share. We took the last row. It costs no more than one thread, and no crowd of strangers can delay a vote between replicas.
 
 ## Smaller things
 
