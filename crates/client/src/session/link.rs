@@ -17,13 +17,20 @@ const CAUTION: Duration = Duration::from_secs(3);
 /// How long a replica that swallowed transactions is passed over.
 const SHUN: Duration = Duration::from_secs(5);
 
+/// One transaction's way into a final block.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Trip {
+    pub sent: Instant,
+    pub took: Duration,
+}
+
 pub struct Link {
     pub is_up: bool,
     pub is_far: bool,
     /// Each sending, oldest first. One whose transaction has since ended or moved is stale.
     pub sendings: VecDeque<(Instant, Digest)>,
-    /// When the newest transaction that became final through it was sent.
-    pub delivered: Option<Instant>,
+    /// Of those that became final through it, the one that was sent last.
+    pub newest_trip: Option<Trip>,
     pub probed: Option<Instant>,
     pub in_flight: usize,
     window: usize,
@@ -37,7 +44,7 @@ impl Default for Link {
             is_up: false,
             is_far: false,
             sendings: VecDeque::new(),
-            delivered: None,
+            newest_trip: None,
             probed: None,
             in_flight: 0,
             window: WINDOW,
@@ -56,10 +63,10 @@ impl Link {
         self.shunned_until > Some(now)
     }
 
-    pub fn on_final(&mut self, sent: Instant, size: usize) {
-        self.delivered = self.delivered.max(Some(sent));
+    pub fn on_final(&mut self, trip: Trip, size: usize) {
+        self.newest_trip = self.newest_trip.max(Some(trip));
         // Doubling with each round would overshoot at once, and half of all sendings be turned back.
-        let is_cautious = self.paused_until.is_some_and(|until| sent < until + CAUTION);
+        let is_cautious = self.paused_until.is_some_and(|until| trip.sent < until + CAUTION);
         self.window = (self.window + if is_cautious { size / 8 } else { size }).min(WINDOW);
     }
 

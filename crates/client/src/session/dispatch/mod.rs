@@ -1,6 +1,6 @@
 //! Decides which replica gets each transaction of one ledger, and when another must. No I/O.
 //!
-//! A late transaction is sent again only if a later one has overtaken it. Otherwise the ledger
+//! A late transaction is sent again only if a later one has overtaken it by far. Otherwise the ledger
 //! itself may be slow or down, and only one probe for each replica goes out, as in TCP's RACK.
 //! A probe that the others turn away exposes a censor too, since a refusal needs no block.
 //! So a censor is left within one timeout, and an overloaded ledger gets no storm of retries.
@@ -15,7 +15,7 @@ use tidewater_books::Transaction;
 use tidewater_proof::{Decode, Digest, faults};
 use tidewater_wire::pb::Declined;
 
-use super::link::Link;
+use super::link::{Link, Trip};
 use crate::distance::RoundTrips;
 
 const LEAST_PATIENCE: Duration = Duration::from_millis(200);
@@ -31,6 +31,8 @@ pub struct Parcel {
     /// The replica that has them now, and since when.
     carrier: Option<(usize, Instant)>,
     last_carrier: Option<usize>,
+    /// When they were first sent, or last as a probe. A block does not say which sending brought them.
+    timed_from: Option<Instant>,
     /// The replica from which they were last taken as a probe.
     ignored_by: Option<usize>,
     /// The replicas that said no for good, and why.
@@ -54,6 +56,7 @@ impl Parcel {
             tags,
             carrier: None,
             last_carrier: None,
+            timed_from: None,
             ignored_by: None,
             declines,
         }
@@ -120,6 +123,7 @@ impl Dispatch {
             self.unsent.pop_front();
             self.resent += u64::from(parcel.last_carrier.is_some());
             parcel.carrier = Some((replica, now));
+            parcel.timed_from.get_or_insert(now);
             self.links[replica].sendings.push_back((now, id));
             self.links[replica].in_flight += parcel.bytes.len();
             return Some((replica, parcel.bytes.clone()));
@@ -147,7 +151,9 @@ impl Dispatch {
     pub fn on_final(&mut self, id: &Digest, now: Instant) -> Option<Parcel> {
         let parcel = self.give_up(id)?;
         if let Some((replica, sent)) = parcel.carrier {
-            self.links[replica].on_final(sent, parcel.bytes.len());
+            let timed_from = parcel.timed_from.unwrap_or(sent);
+            let trip = Trip { sent: timed_from, took: now - timed_from };
+            self.links[replica].on_final(trip, parcel.bytes.len());
             if parcel.last_carrier.is_none() {
                 self.usual = (self.usual * 15 + (now - sent).min(GREATEST_PATIENCE)) / 16;
             }
@@ -203,22 +209,19 @@ impl Dispatch {
     pub fn on_tick(&mut self, now: Instant) -> Vec<Transaction> {
         let patience = (LEAST_PATIENCE / 2 + self.usual * 5 / 2 + self.reach * 2)
             .clamp(LEAST_PATIENCE, GREATEST_PATIENCE);
-        let delivered = self.links.iter().map(|link| link.delivered).max().flatten();
         let mut doubtful = Vec::new();
         for replica in 0..self.links.len() {
             while let Some((sent, id)) =
                 self.oldest(replica).filter(|(sent, _)| now - *sent >= patience)
             {
-                let link = &mut self.links[replica];
-                let Some(parcel) = self.parcels.get_mut(&id) else { break };
+                let Some(parcel) = self.parcels.get(&id) else { break };
+                let is_far_ahead = |trip: Trip| trip.sent > sent && trip.took * 2 <= now - sent;
                 if parcel.declined(Declined::NonceUsed) > 0 && parcel.was_declined_by(replica) {
                     doubtful.extend(parcel.transaction.clone());
-                } else if delivered <= Some(sent) {
-                    if link.probed.is_some_and(|probed| now - probed < patience) {
-                        break;
-                    }
-                    (link.probed, parcel.ignored_by) = (Some(now), Some(replica));
-                } else if link.delivered < Some(sent) {
+                } else if !self.links.iter().filter_map(|link| link.newest_trip).any(is_far_ahead) {
+                    self.probe(replica, now, patience);
+                    break;
+                } else if self.links[replica].newest_trip.is_none_or(|trip| trip.sent < sent) {
                     self.shun(replica, now);
                 }
                 self.recall(&id);
@@ -227,16 +230,31 @@ impl Dispatch {
         doubtful
     }
 
+    /// Tries the newest sending through `replica` elsewhere. The oldest is about to be final anyway
+    /// if the ledger is only slow, and would then seem to have overtaken all the others.
+    fn probe(&mut self, replica: usize, now: Instant, patience: Duration) {
+        let link = &self.links[replica];
+        if link.probed.is_none_or(|probed| now - probed >= patience)
+            && let Some(&(_, id)) = link.sendings.iter().rfind(|it| self.stands(replica, it))
+            && let Some(parcel) = self.parcels.get_mut(&id)
+        {
+            (parcel.ignored_by, parcel.timed_from) = (Some(replica), None);
+            self.links[replica].probed = Some(now);
+            self.recall(&id);
+        }
+    }
+
+    /// Whether the transaction has neither ended nor moved since this sending.
+    fn stands(&self, replica: usize, (sent, id): &(Instant, Digest)) -> bool {
+        self.parcels.get(id).is_some_and(|parcel| parcel.carrier == Some((replica, *sent)))
+    }
+
     /// The oldest sending through `replica` that still stands.
     fn oldest(&mut self, replica: usize) -> Option<(Instant, Digest)> {
-        let sendings = &mut self.links[replica].sendings;
-        while let Some(&(sent, id)) = sendings.front() {
-            if self.parcels.get(&id).is_some_and(|parcel| parcel.carrier == Some((replica, sent))) {
-                return Some((sent, id));
-            }
-            sendings.pop_front();
+        while !self.stands(replica, self.links[replica].sendings.front()?) {
+            self.links[replica].sendings.pop_front();
         }
-        None
+        self.links[replica].sendings.front().copied()
     }
 
     fn shun(&mut self, replica: usize, now: Instant) {
@@ -245,9 +263,9 @@ impl Dispatch {
     }
 
     fn recall_all(&mut self, replica: usize) {
-        for (sent, id) in std::mem::take(&mut self.links[replica].sendings).into_iter().rev() {
-            if self.parcels.get(&id).is_some_and(|parcel| parcel.carrier == Some((replica, sent))) {
-                self.recall(&id);
+        for sending in std::mem::take(&mut self.links[replica].sendings).into_iter().rev() {
+            if self.stands(replica, &sending) {
+                self.recall(&sending.1);
             }
         }
     }

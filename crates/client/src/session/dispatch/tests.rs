@@ -131,10 +131,10 @@ fn a_near_replica_gets_every_accounts_transactions_until_it_censors() {
     assert_eq!(sent_to(&mut dispatch, start), [2; 4]);
 
     dispatch.on_tick(start + SECOND);
-    assert_eq!(sent_to(&mut dispatch, start + SECOND), [0], "a probe");
-    dispatch.on_final(&ids[0], start + 2 * SECOND).unwrap();
+    assert_eq!(sent_to(&mut dispatch, start + SECOND), [3], "a probe");
+    dispatch.on_final(&ids[3], start + 2 * SECOND).unwrap();
     dispatch.on_tick(start + 2 * SECOND);
-    assert_eq!(sent_to(&mut dispatch, start + 2 * SECOND), [1, 3, 3]);
+    assert_eq!(sent_to(&mut dispatch, start + 2 * SECOND), [0, 1, 3]);
 }
 
 #[test]
@@ -170,4 +170,45 @@ fn a_ledger_that_stays_full_gets_few_transactions_twice() {
         offered < taken * 11 / 10 && taken > 80 * TAKEN_IN_A_ROUND * 2 / 3,
         "{taken} of {offered}"
     );
+}
+
+/// Sends `offered(tick)` transactions in each tick of 50 ms, to replicas that work through what they
+/// are given in order, at these `speeds` a tick. Returns the resendings, and the longest wait.
+fn queue_at(speeds: [usize; 4], offered: impl Fn(u32) -> u64) -> (u64, Duration) {
+    let (mut dispatch, start) = four_replicas();
+    let mut queues: [VecDeque<Digest>; 4] = Default::default();
+    let (mut submitted, mut longest) = (Vec::new(), Duration::ZERO);
+    for tick in 0..1200 {
+        let now = start + SECOND / 20 * tick;
+        for (queue, speed) in queues.iter_mut().zip(speeds) {
+            let served = queue.drain(..speed.min(queue.len()));
+            for parcel in served.filter_map(|id| dispatch.on_final(&id, now)) {
+                longest = longest.max(now - submitted[parcel.tags[0] as usize]);
+            }
+        }
+        dispatch.on_tick(now);
+        for _ in 0..offered(tick) {
+            let tag = submitted.len() as u64;
+            submit(&mut dispatch, tag, tag);
+            submitted.push(now);
+        }
+        while let Some((replica, bytes)) = dispatch.next(now) {
+            queues[replica].push_back(Digest::of(&bytes));
+        }
+    }
+    assert!(dispatch.parcels.is_empty());
+    (dispatch.resent, longest)
+}
+
+#[test]
+fn a_ledger_that_falls_many_seconds_behind_gets_few_transactions_twice() {
+    let (resent, longest) = queue_at([4, 4, 4, 3], |tick| if tick < 300 { 24 } else { 0 });
+    assert!(longest > 2 * GREATEST_PATIENCE);
+    assert!(resent < 300 * 24 / 10, "{resent}: more than the slowest replica had left at the end");
+}
+
+#[test]
+fn a_replica_cannot_keep_its_clients_by_letting_a_few_through() {
+    let (_, longest) = queue_at([20, 20, 20, 1], |tick| if tick < 300 { 24 } else { 0 });
+    assert!(longest < SECOND, "{longest:?}");
 }
