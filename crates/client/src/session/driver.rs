@@ -191,14 +191,7 @@ impl Driver {
     /// Events are sent under the lock that all ledgers share, so no receipt overtakes its acceptance.
     async fn report(&mut self, news: News) {
         let permit = self.events.clone().reserve_owned().await;
-        let mut receipts = self.receipts.lock();
-        let mut settle = Settle {
-            dispatch: &mut self.dispatch,
-            receipts: &mut receipts,
-            replicas: &self.replicas,
-            now: Instant::now(),
-            events: Vec::new(),
-        };
+        let mut settle = Settle::new(&mut self.dispatch, &self.replicas, Instant::now());
         match news {
             News::Block(block) => settle.block(block),
             News::Declines(replica, declines) => settle.declines(replica, declines),
@@ -210,11 +203,12 @@ impl Driver {
                 }
             }
         }
-        let Settle { events, now, .. } = settle;
-        let ended = events.iter().filter(|event| !matches!(event, Event::Receipts { .. })).count();
+        let mut receipts = self.receipts.lock();
+        let told = settle.finish(&mut receipts);
+        let ended = told.events.iter().filter(|it| !matches!(it, Event::Receipts { .. })).count();
         self.counts.pending.fetch_sub(ended, Relaxed);
-        if let (Ok(permit), false) = (permit, events.is_empty()) {
-            permit.send(Events { at: now, events });
+        if let (Ok(permit), false) = (permit, told.events.is_empty()) {
+            permit.send(told);
         }
     }
 }

@@ -1,35 +1,60 @@
 //! Turns what a ledger has proven, or enough of its replicas have said, into a session's events.
 //! Assumes that blocks and receipts have been verified.
 
-use std::time::Instant;
+use std::{ops::Range, time::Instant};
 
-use tidewater_books::{Entry, Receipt, Verdict};
-use tidewater_proof::{Digest, Header, Lane, MessageId, quorum};
+use tidewater_books::{Applied, Entry, Receipt, Verdict};
+use tidewater_proof::{Digest, Header, Lane, MessageId, Sequence, quorum};
 use tidewater_wire::{
     Unanswered,
     pb::{self, Declined},
 };
 
 use super::{
-    Event,
+    Event, Events,
     dispatch::{Dispatch, Parcel},
     receipts::Receipts,
 };
 use crate::{FinalBlock, replicas::Replicas};
 
 pub struct Settle<'a> {
-    pub dispatch: &'a mut Dispatch,
-    pub receipts: &'a mut Receipts,
-    pub replicas: &'a Replicas,
-    pub now: Instant,
-    pub events: Vec<Event>,
+    dispatch: &'a mut Dispatch,
+    replicas: &'a Replicas,
+    now: Instant,
+    events: Vec<Event>,
+    notes: Vec<Note>,
 }
 
-impl Settle<'_> {
+/// News for [`Receipts`]. All ledgers share those, so it is gathered first and told at once.
+enum Note {
+    Accepted(Lane, Range<Sequence>),
+    Applied(Box<(Header, Applied)>),
+    EndOfBlock(Box<Header>),
+    Pruned(MessageId),
+}
+
+impl<'a> Settle<'a> {
+    pub fn new(dispatch: &'a mut Dispatch, replicas: &'a Replicas, now: Instant) -> Self {
+        Self { dispatch, replicas, now, events: Vec::new(), notes: Vec::new() }
+    }
+
+    pub fn finish(self, receipts: &mut Receipts) -> Events {
+        let Self { mut events, notes, .. } = self;
+        for note in notes {
+            match note {
+                Note::Accepted(lane, sequences) => receipts.expect(lane, sequences),
+                Note::Applied(it) => receipts.on_applied(&it.0, it.1, &mut events),
+                Note::EndOfBlock(header) => receipts.on_block(&header, &mut events),
+                Note::Pruned(id) => receipts.abandon(id),
+            }
+        }
+        Events { at: Instant::now(), events }
+    }
+
     pub fn block(&mut self, block: FinalBlock) {
         let header = block.finality.header();
         block.entries.into_iter().for_each(|entry| self.entry(header, entry));
-        self.receipts.on_block(header, &mut self.events);
+        self.notes.push(Note::EndOfBlock(header.clone().into()));
     }
 
     pub fn declines(&mut self, replica: usize, declines: Vec<pb::Decline>) {
@@ -67,7 +92,7 @@ impl Settle<'_> {
             Ok(Receipt { finality, entry, .. }) => self.entry(&finality.header, entry),
             Err(Unanswered::Pruned) => {
                 tracing::warn!(message = %id, "applied, but its receipt was pruned before we saw it");
-                self.receipts.abandon(id);
+                self.notes.push(Note::Pruned(id));
             }
             Err(_) => {}
         }
@@ -75,7 +100,9 @@ impl Settle<'_> {
 
     fn entry(&mut self, header: &Header, entry: Entry) {
         match entry {
-            Entry::Applied(applied) => self.receipts.on_applied(header, applied, &mut self.events),
+            Entry::Applied(applied) => {
+                self.notes.push(Note::Applied((header.clone(), applied).into()))
+            }
             Entry::Transaction { id, verdict, .. } => {
                 if let Some(parcel) = self.dispatch.on_final(&id, self.now) {
                     self.verdict(header, parcel, verdict);
@@ -90,7 +117,7 @@ impl Settle<'_> {
         if let Verdict::Accepted(spans) = &verdict {
             for span in spans {
                 let lane = Lane { source: ledger, destination: span.destination };
-                self.receipts.expect(lane, span.sequences.clone());
+                self.notes.push(Note::Accepted(lane, span.sequences.clone()));
             }
         }
         let verdicts = std::iter::repeat_n(verdict, parcel.tags.len());
