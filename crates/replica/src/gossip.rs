@@ -17,7 +17,7 @@ use crate::order::pace;
 use crate::pool::{Origin, limit};
 
 /// So many transactions are worth a frame whatever the time, and are checked together.
-const BUNDLE: usize = 192;
+const BUNDLE: usize = 768;
 
 /// Transactions whose signatures are checked together.
 pub struct Bundle {

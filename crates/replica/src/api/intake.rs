@@ -25,7 +25,7 @@ const OVERHEAD: usize = 256;
 /// So few bytes are parsed sooner than another thread wakes.
 const INLINE: usize = 128 << 10;
 /// Fewer transactions than this cost much more each to check.
-const FEW: usize = 16;
+const FEW: usize = 128;
 /// So many bytes hold a few committees, whose keys take milliseconds to decode.
 const FEW_KEYS: usize = 32 << 10;
 
