@@ -2,9 +2,8 @@
 
 mod rig;
 
-use rig::{Desk, PATIENTLY, SMALL, eventually};
+use rig::{Desk, SMALL, eventually};
 use tidewater_books::{Block, Entry, Item, Receipt, entries_head};
-use tidewater_deploy::Site;
 use tidewater_proof::{
     Bytes, ConsistencyProof, Decode, Encode, Epoch, Finality, Header, LedgerId, Recovery,
     Submission, Term,
@@ -15,7 +14,7 @@ use tidewater_wire::{Channel, Dialer, Network};
 use tokio::runtime::Runtime;
 
 fn pay(desk: &Desk) {
-    desk.run(&format!("send transfer --from 0/1 --to 1/2 --amount 1 --wait {PATIENTLY}"));
+    desk.send("transfer --from 0/1 --to 1/2 --amount 1");
 }
 
 fn read<T: Decode>(bytes: &Bytes) -> T {
@@ -29,7 +28,7 @@ fn header(finality: &Bytes) -> Header {
 /// Pays once, and returns a client of a replica of ledger 0 that has sealed the payment.
 fn connect(desk: &Desk, runtime: &Runtime) -> (Network, LedgerClient<Channel>) {
     pay(desk);
-    let network = Network::load(desk.path(".tidewater/network.toml")).expect("a network");
+    let network = desk.site().network().clone();
     let contact = &network.replica_contacts(LedgerId(0))[0];
     let mut client =
         runtime.block_on(async { LedgerClient::new(Dialer::anonymous().channel(contact)) });
@@ -145,7 +144,7 @@ fn a_ledger_brings_a_handovers_finality_back_into_its_books_unasked() {
     let _up = desk.up(SMALL);
     let (network, mut client) = connect(&desk, &runtime);
     let (genesis, ledger) = (network.genesis(), LedgerId(0));
-    let faucet = Site::open(desk.path(".tidewater")).unwrap().faucet().unwrap();
+    let faucet = desk.site().faucet().unwrap();
     let mut recovery = Recovery::new(ledger, Epoch(0), genesis.committee.clone());
     for index in 0..genesis.ledgers[0].governor_quorum {
         recovery.approve(genesis.network, index, &faucet.governor(ledger, index));

@@ -1,15 +1,10 @@
 //! Byzantine ledger replicas, as real processes on small networks.
-#![allow(clippy::unwrap_used)]
 
-use std::process::Command;
-
-use serde_json::Value;
+mod rig;
 
 /// Replica 0 of both ledgers misbehaves throughout. Meanwhile another of ledger 0 loses its disk.
 /// The run passes only if the audit is clean and each attacker did something.
 fn play_beside_a_wiped_replica(behaviour: &str) {
-    let under = tempfile::tempdir().unwrap();
-    let file = under.path().join("scenario.toml");
     let scenario = format!(
         "network = {{ ledgers = 2, validators = 4, relayers = 1 }}
         traffic = {{ accounts = 100, refused = 0.05, invalid = 0.05, polls = 0.2 }}
@@ -20,11 +15,7 @@ fn play_beside_a_wiped_replica(behaviour: &str) {
         ]
         expect.evidence = 0"
     );
-    std::fs::write(&file, scenario).unwrap();
-    let mut bench = Command::new(env!("CARGO_BIN_EXE_tidewater"));
-    let output = bench.args(["bench", "--json", "--under"]).arg(under.path()).arg(file).output();
-    let report: Value = serde_json::from_slice(&output.unwrap().stdout).unwrap();
-    assert!(report["passed"] == true, "{report:#}");
+    rig::play(&scenario);
 }
 
 #[test]

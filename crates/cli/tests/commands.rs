@@ -9,18 +9,14 @@ use std::process::Stdio;
 use rig::{Desk, OPENING, PATIENTLY, SMALL};
 use serde_json::{Value, json};
 
-fn send(desk: &Desk, what: &str) -> Value {
-    desk.run(&format!("send {what} --wait {PATIENTLY}"))
-}
-
 #[test]
 fn a_transfer_arrives_once_is_refunded_if_refused_and_can_be_proven_offline() {
     let desk = Desk::new();
     let up = desk.up(SMALL);
     let pay = "transfer --from 0/1 --to 1/2 --amount 250 --memo rent --nonce 7";
-    let paid = send(&desk, pay);
+    let paid = desk.send(pay);
     assert_eq!((&paid["message"], &paid["stage"]), (&json!("0/1/0"), &json!("applied")));
-    assert_eq!(send(&desk, pay), paid);
+    assert_eq!(desk.send(pay), paid);
     desk.awaits("balance 1/2", "/balances/0", OPENING + 250);
     desk.awaits("status 0/1/0", "/acknowledged", true);
 
@@ -58,11 +54,11 @@ fn a_new_account_deploys_a_contract_whose_answer_arrives_as_a_notice() {
     let deploy = format!("deploy netting.wat --from 1/101 --key mine.key {PATIENTLY}");
     assert_eq!(desk.run(&deploy)["contract"], "1/102");
 
-    send(&desk, "notice --from 1/101 --key mine.key --to 0/3 --text hello");
+    desk.send("notice --from 1/101 --key mine.key --to 0/3 --text hello");
     let mut follower =
         desk.command("notices 0/3 --follow --json").stdout(Stdio::piped()).spawn().unwrap();
-    send(&desk, "call --from 0/3 --to 1/102 --hex 0100000000000000fa");
-    assert_eq!(send(&desk, "call --from 0/3 --to 1/102 --hex 02")["receipt"]["reply"], "1/0/1");
+    desk.send("call --from 0/3 --to 1/102 --hex 0100000000000000fa");
+    assert_eq!(desk.send("call --from 0/3 --to 1/102 --hex 02")["receipt"]["reply"], "1/0/1");
 
     let lines = BufReader::new(follower.stdout.take().unwrap()).lines().take(2);
     let followed: Vec<Value> =

@@ -7,8 +7,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use rig::{Desk, OPENING, PATIENTLY, SMALL, Up};
-use tidewater_deploy::{Host, Site};
+use rig::{Desk, OPENING, SMALL, Up};
+use tidewater_deploy::Host;
 use tidewater_wire::NodeName;
 
 const VICTIM: &str = "ledger/0/0";
@@ -18,7 +18,7 @@ fn victim() -> NodeName {
 }
 
 fn pay(desk: &Desk) {
-    desk.run(&format!("send transfer --from 0/1 --to 1/1 --amount 1 --wait {PATIENTLY}"));
+    desk.send("transfer --from 0/1 --to 1/1 --amount 1");
 }
 
 /// A network that has carried three payments, with the victim stopped.
@@ -26,7 +26,7 @@ fn prepare(desk: &Desk) -> (Up, Host) {
     let up = desk.up(SMALL);
     (0..3).for_each(|_| pay(desk));
     desk.run(&format!("nodes stop {VICTIM}"));
-    (up, Site::open(desk.path(".tidewater")).unwrap().local().unwrap())
+    (up, desk.host())
 }
 
 /// Starts the victim and then stops another, so that nothing is final without the victim's vote.

@@ -2,11 +2,9 @@
 
 mod rig;
 
-use rig::Desk;
 use serde_json::Value;
 
 fn survives(faults: &str) -> Value {
-    let desk = Desk::new();
     let scenario = format!(
         "network = {{ ledgers = 2, validators = 4, relayers = 2 }}
          traffic.accounts = 200
@@ -14,8 +12,7 @@ fn survives(faults: &str) -> Value {
          expect.evidence = 0
          fault = [{faults}]"
     );
-    std::fs::write(desk.path("scenario.toml"), scenario).expect("the folder is writable");
-    desk.run("bench scenario.toml --under .")
+    rig::play(&scenario)
 }
 
 #[test]

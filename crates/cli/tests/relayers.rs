@@ -1,19 +1,8 @@
 //! Honest and Byzantine relayers, as real processes on small networks.
-#![allow(clippy::unwrap_used)]
 
-use std::process::Command;
+mod rig;
 
-use serde_json::Value;
-
-fn play(scenario: &str) {
-    let under = tempfile::tempdir().unwrap();
-    let file = under.path().join("scenario.toml");
-    std::fs::write(&file, scenario).unwrap();
-    let mut bench = Command::new(env!("CARGO_BIN_EXE_tidewater"));
-    let output = bench.args(["bench", "--json", "--under"]).arg(under.path()).arg(file).output();
-    let report: Value = serde_json::from_slice(&output.unwrap().stdout).unwrap();
-    assert!(report["passed"] == true, "{report:#}");
-}
+use rig::play;
 
 #[test]
 fn one_honest_relayer_delivers_everything_past_nine_attackers() {

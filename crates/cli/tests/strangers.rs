@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use futures::stream;
-use rig::{Desk, PATIENTLY, SMALL, eventually};
+use rig::{Desk, SMALL, eventually};
 use tidewater_proof::Bytes;
 use tidewater_wire::pb::{self, ledger_client::LedgerClient, lookup_request::Subject};
-use tidewater_wire::{Channel, Dialer, MAX_ITEMS, Network};
+use tidewater_wire::{Channel, Dialer, MAX_ITEMS};
 use tokio::runtime::Builder;
 
 /// Has `flood` repeated on so many connections to each replica, while payments must go through.
@@ -22,10 +22,9 @@ fn withstands<F>(
 {
     let desk = Desk::new();
     let _up = desk.up(SMALL);
-    let pay =
-        || desk.run(&format!("send transfer --from 0/1 --to 1/2 --amount 1 --wait {PATIENTLY}"));
+    let pay = || desk.send("transfer --from 0/1 --to 1/2 --amount 1");
     pay();
-    let network = Network::load(desk.path(".tidewater/network.toml")).unwrap();
+    let network = desk.site().network().clone();
     let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
     let rounds = Arc::new(AtomicUsize::new(0));
     for contact in network.ledgers().flat_map(|ledger| network.replica_contacts(ledger)) {

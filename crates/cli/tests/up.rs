@@ -10,6 +10,7 @@ use rustix::process::Signal;
 use tidewater_deploy::{Shape, Topology};
 use tidewater_proof::VerifyingKey;
 
+const SHAPE: Shape = Shape { ledgers: 2, replicas: 4, validators: 4, relayers: 1, accounts: 2 };
 const PAY: &str = "send transfer --from 0/0 --to 1/0 --amount 1";
 
 #[test]
@@ -72,8 +73,7 @@ fn under_load_a_node_that_dies_is_started_again_and_a_port_in_use_is_named() {
 
 #[test]
 fn two_hosts_make_one_network_though_one_operator_keeps_its_keys_to_itself() {
-    let shape = Shape { ledgers: 2, replicas: 4, validators: 4, relayers: 1, accounts: 2 };
-    let ports = free_run_of_ports(shape);
+    let ports = free_run_of_ports();
     let desk = Desk::new();
     desk.run("keys host theirs ledger/1/0..3 validator/2..3");
     let [owner, governors @ ..] = ["owner", "a", "b"]
@@ -122,10 +122,10 @@ fn two_hosts_make_one_network_though_one_operator_keeps_its_keys_to_itself() {
     assert_eq!(desk.run(&format!("{pay_back} --key owner.key"))["stage"], "applied");
 }
 
-/// The first of two ports for each of the shape's nodes, all in a row, and reserved.
-fn free_run_of_ports(shape: Shape) -> u16 {
+/// The first of two ports for each node, all in a row, and reserved.
+fn free_run_of_ports() -> u16 {
     loop {
-        let local = Topology::local(shape, Ipv4Addr::LOCALHOST.into()).expect("ports");
+        let local = Topology::local(SHAPE, Ipv4Addr::LOCALHOST.into()).expect("ports");
         let places = local.nodes().into_values();
         let ports: Vec<_> = places.flat_map(|it| [it.listen.port(), it.metrics.port()]).collect();
         if ports.is_sorted_by(|port, next| port + 1 == *next) {
@@ -153,9 +153,9 @@ fn a_node_refuses_the_data_of_another_network() {
 #[test]
 fn a_node_refuses_the_description_of_another_network_even_before_it_has_any_data() {
     let desk = Desk::new();
-    let shape = Shape { ledgers: 2, replicas: 4, validators: 4, relayers: 1, accounts: 2 };
+
     for folder in ["ours", "theirs"] {
-        let topology = Topology::local(shape, Ipv4Addr::LOCALHOST.into()).unwrap();
+        let topology = Topology::local(SHAPE, Ipv4Addr::LOCALHOST.into()).unwrap();
         tidewater_deploy::init(&topology, &desk.path(folder)).unwrap();
     }
     let host = "ours/hosts/local";

@@ -4,7 +4,6 @@ use std::process::Command;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use tidewater_deploy::Site;
 
 use crate::rig::{Desk, signal};
 use crate::traitors::Traitors;
@@ -14,7 +13,7 @@ const TWINS: [&str; 2] = ["ledger/0/0", "ledger/0/1"];
 
 /// Copies each twin's disk aside, or back.
 fn copy_disks(desk: &Desk, back: bool) {
-    let host = Site::open(desk.path(".tidewater")).unwrap().local().unwrap();
+    let host = desk.host();
     for twin in TWINS {
         let disk = host.data(twin.parse().unwrap());
         let aside = disk.with_extension("aside");
@@ -70,7 +69,7 @@ fn a_relayer_proves_a_forked_ledger_against_its_replicas_and_no_validator() {
     assert_names_the_twins(&verified["evidence"][0]);
 
     // The replica that holds the first branch starts afresh, as its operator would have it.
-    let host = Site::open(desk.path(".tidewater")).unwrap().local().unwrap();
+    let host = desk.host();
     std::fs::remove_dir_all(host.data("ledger/0/2".parse().unwrap())).unwrap();
     let _up = desk.up("");
     desk.awaits("evidence list", "/evidence/0", listed);

@@ -1,3 +1,5 @@
+//! A quorum of validators forges, the lanes freeze, and the governors put it right.
+
 use serde_json::{Value, json};
 use tidewater_proof::{Attestation, Checkpoint, Decode, Epoch, Evidence, Height, Seat, Submission};
 use tidewater_wire::Relayed;

@@ -1,3 +1,5 @@
+//! The committee replaces itself, with rival proposals and with a ledger away.
+
 use serde_json::Value;
 use tidewater_proof::{Checkpoint, Height};
 use tidewater_wire::Relayed;

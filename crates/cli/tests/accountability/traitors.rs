@@ -21,7 +21,7 @@ pub struct Traitors {
 
 impl Traitors {
     pub fn of(desk: &Desk) -> Self {
-        let network = Network::load(desk.path(".tidewater/network.toml")).unwrap();
+        let network = desk.site().network().clone();
         let keys = [0, 1, 2].map(|it| keyfile::read_vote_key(&desk.path(vote_key(it))).unwrap());
         let runtime = Runtime::new().unwrap();
         let (sources, destinations) =

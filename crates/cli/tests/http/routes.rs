@@ -25,7 +25,7 @@ fn every_outcome_can_be_checked_without_trusting_the_gateway() {
     let desk = Desk::new();
     let up = desk.up(SMALL);
     let (gateway, key) = (Gateway::of(&up), SigningKey::from_seed([7; 32]));
-    let network = Network::load(desk.path(".tidewater/network.toml")).unwrap();
+    let network = desk.site().network().clone();
     let applicant = json!({ "ledger": 0, "key": key.verifying_key() });
     let account = gateway.post("/v1/faucet/accounts", &applicant).ok()["account"].as_u64().unwrap();
     let own = format!("/v1/ledgers/0/accounts/{account}");
@@ -63,7 +63,7 @@ fn pages_and_streams_resume_where_they_left_off() {
     let desk = Desk::new();
     let up = desk.up(SMALL);
     let gateway = &Gateway::of(&up);
-    let site = tidewater_deploy::Site::open(desk.path(".tidewater")).unwrap();
+    let site = desk.site();
     let key = site.faucet().unwrap().key(LedgerId(0), 3);
     let send = |nonces: std::ops::Range<u64>| {
         let signed = nonces.map(|nonce| notice(site.network(), 3, nonce, "hello", &key));

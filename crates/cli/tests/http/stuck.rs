@@ -5,7 +5,6 @@ use std::time::SystemTime;
 
 use serde_json::{Value, json};
 use tidewater_books::{AccountId, Action, Order, Payload, Transaction};
-use tidewater_deploy::Site;
 use tidewater_proof::LedgerId;
 
 use crate::client::Gateway;
@@ -31,7 +30,7 @@ fn awaits_steps(desk: &Desk, subject: &str, field: &str, expected: Value) -> Vec
 
 /// So many notices from 0/3 to 1/9, in one transaction.
 fn notices(desk: &Desk, count: usize) -> Transaction {
-    let (site, ledger) = (Site::open(desk.path(".tidewater")).expect("a network"), LedgerId(0));
+    let (site, ledger) = (desk.site(), LedgerId(0));
     let payload = Payload::Notice { text: "hello".into() };
     let order = Order { destination: LedgerId(1), to: AccountId(9), expires_ms: None, payload };
     let (action, key) =
@@ -158,11 +157,7 @@ fn a_message_behind_others_is_told_how_many_and_how_long() {
 
     // An honest relayer would be done before anybody could ask. This one brings a message at a time.
     std::fs::write(desk.path("nobody.toml"), "validators = []").unwrap();
-    let config = Site::open(desk.path(".tidewater"))
-        .unwrap()
-        .local()
-        .unwrap()
-        .config("relayer/0".parse().unwrap());
+    let config = desk.host().config("relayer/0".parse().unwrap());
     let mut nibbler =
         desk.command("attack relayer --behaviour nibble --conspiracy nobody.toml --tally tally");
     let _nibbler =

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
+use tidewater_deploy::{Host, Site};
 
 pub const SMALL: &str = "--ledgers 2 --validators 4 --relayers 1 --accounts 200";
 /// What each funded account starts with.
@@ -37,6 +38,15 @@ impl Desk {
         self.0.path().join(file)
     }
 
+    /// The network that `up` made here.
+    pub fn site(&self) -> Site {
+        Site::open(self.path(".tidewater")).expect("a network")
+    }
+
+    pub fn host(&self) -> Host {
+        self.site().local().expect("a local network")
+    }
+
     pub fn command(&self, line: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
         command.args(line.split_whitespace()).current_dir(&self.0).env_remove("TIDEWATER_DIR");
@@ -56,6 +66,11 @@ impl Desk {
         let (succeeded, result) = self.attempt(line);
         assert!(succeeded, "`{line}` failed: {result}");
         result
+    }
+
+    /// Sends something, and waits until it is applied.
+    pub fn send(&self, what: &str) -> Value {
+        self.run(&format!("send {what} --wait {PATIENTLY}"))
     }
 
     /// Checks that a command fails, and says these words.
@@ -98,6 +113,15 @@ impl Drop for Up {
             let _ = self.process.wait();
         }
     }
+}
+
+/// Plays a scenario, which must pass, and returns its report.
+pub fn play(scenario: &str) -> Value {
+    let desk = Desk::new();
+    std::fs::write(desk.path("scenario.toml"), scenario).expect("the folder is writable");
+    let report = desk.run("bench scenario.toml --under .");
+    assert!(report["passed"] == true, "{report:#}");
+    report
 }
 
 /// Signals a process that this test started.
