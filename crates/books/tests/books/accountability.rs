@@ -1,3 +1,5 @@
+//! What evidence freezes, and how governors resume it.
+
 use tidewater_books::*;
 use tidewater_proof::testing::{adoption, committee, finalize, vote};
 use tidewater_proof::*;
@@ -10,7 +12,12 @@ fn accuse(first: impl Into<Attestation>, second: impl Into<Attestation>) -> Subm
     Submission::Evidence(Evidence { first, second, clash: Clash::SameHeight, handovers: vec![] })
 }
 
-/// A's governors install `next`. Returns the handover for others to adopt.
+/// 500 from nowhere for Alice on B, as the first message from A.
+fn forged_payment(net: &Network) -> Delivery {
+    net.forge(&[transfer(B, ALICE, 500).body(ALICE).to_bytes()])
+}
+
+/// The ledger's governors install `next`. Returns the handover for others to adopt.
 fn recover(net: &mut Network, ledger: LedgerId, next: &Committee) -> Handover {
     let recovery = net.keys.recovery(ledger, net.of(ledger).trust().epoch(), next);
     let header = net.execute(ledger, Submission::Recovery(recovery)).header;
@@ -22,7 +29,7 @@ fn recover(net: &mut Network, ledger: LedgerId, next: &Committee) -> Handover {
 fn a_fork_freezes_a_lane_until_governors_resume_it_and_cannot_freeze_it_again() {
     let mut net = Network::new();
     net.send(A, [transfer(B, BOB, 1)]);
-    let forged = net.forge(&[transfer(B, ALICE, 500).body(ALICE).to_bytes()]);
+    let forged = forged_payment(&net);
     let evidence = accuse(net.certificate(A), forged.certificate.clone());
     net.execute(B, Submission::Delivery(forged));
     assert_eq!(net.execute(B, evidence.clone()).entries.last(), Some(&Entry::Frozen { source: A }));
@@ -44,7 +51,7 @@ fn a_fork_freezes_a_lane_until_governors_resume_it_and_cannot_freeze_it_again() 
 #[test]
 fn a_recovery_applies_the_displaced_messages_and_no_true_one_twice() {
     let mut net = Network::new();
-    let forged = net.forge(&[transfer(B, ALICE, 500).body(ALICE).to_bytes()]);
+    let forged = forged_payment(&net);
     net.execute(B, Submission::Delivery(forged));
     net.send(A, [transfer(B, BOB, 1), transfer(B, BOB, 10)]);
     net.carry(A, B);
@@ -62,7 +69,7 @@ fn a_recovery_applies_the_displaced_messages_and_no_true_one_twice() {
 fn a_source_knows_that_its_past_is_disputed_until_after_its_recovery() {
     let mut net = Network::new();
     net.send(A, [transfer(B, BOB, 1)]);
-    let forged = net.forge(&[transfer(B, ALICE, 500).body(ALICE).to_bytes()]);
+    let forged = forged_payment(&net);
     let evidence = accuse(net.certificate(A), forged.certificate);
     assert!(!net.of(A).trust().is_disputed_since(0));
     net.execute(A, evidence.clone());

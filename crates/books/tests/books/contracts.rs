@@ -1,3 +1,5 @@
+//! What a contract can do, and what no contract or caller can.
+
 use tidewater_books::*;
 use tidewater_proof::*;
 

@@ -1,3 +1,5 @@
+//! The bytes of transactions, entries and blocks.
+
 use proptest::prelude::*;
 use tidewater_books::*;
 use tidewater_proof::*;

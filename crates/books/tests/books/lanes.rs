@@ -1,3 +1,5 @@
+//! Each message is applied once and in order, or refused and refunded.
+
 use proptest::prelude::*;
 use tidewater_books::*;
 use tidewater_proof::{testing::certify_by, *};

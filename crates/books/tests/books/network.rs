@@ -54,7 +54,7 @@ pub fn reasons(executed: &Executed) -> Vec<Reason> {
 
 pub struct Network {
     pub keys: Testnet,
-    pub books: Vec<Books>,
+    books: Vec<Books>,
     pub time_ms: u64,
     /// What each ledger has sent.
     outboxes: Vec<TestSource>,

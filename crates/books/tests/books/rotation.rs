@@ -1,3 +1,5 @@
+//! How a committee is replaced, on the ordering ledger and on the others.
+
 use tidewater_proof::testing::{certify_by, committee, finalize};
 use tidewater_proof::*;
 

@@ -1,3 +1,5 @@
+//! What an account can have its own ledger do, and the receipt for it.
+
 use tidewater_books::*;
 use tidewater_proof::{testing::finalize, testing::finalize_by, *};
 
