@@ -11,7 +11,7 @@ use tidewater_proof::testing::fuzz::{FORGED, LANE};
 use tidewater_proof::testing::{self, Outcome, TestSource, Testnet};
 use tidewater_proof::*;
 
-use crate::world::{TO, changed, forge, name, source};
+use crate::world::{TO, changed, forge, name, run, source};
 
 static NET: LazyLock<Testnet> = LazyLock::new(|| Testnet::new(40, 6));
 
@@ -52,12 +52,6 @@ impl Target {
     }
 }
 
-fn run(first: u64, bodies: &[&[u8]]) -> Run {
-    let mut run = RunBuilder::new(LANE, Sequence(first));
-    bodies.iter().for_each(|body| _ = run.push(body));
-    run.finish()
-}
-
 #[test]
 fn the_honest_delivery_is_applied() {
     let target = Target::new();
@@ -86,7 +80,7 @@ fn nomad_no_root_is_trusted_by_default_even_after_a_restart() {
 #[test]
 fn bnb_a_forged_leaf_cannot_join_a_valid_range() {
     let target = Target::new();
-    let padded = run(0, &[b"message 0", b"message 1", b"message 2", FORGED]);
+    let padded = run(LANE, 0, &[b"message 0", b"message 1", b"message 2", FORGED]);
     target.refuses("ProofShape", |d| d.excerpt.run = padded.clone());
     let proof = target.source.excerpt(TO, 0..4, 11).proof;
     target.refuses("WrongRoot", |d| d.excerpt = Excerpt { run: padded, proof });
@@ -106,7 +100,7 @@ fn bnb_no_single_bit_of_a_delivery_can_be_flipped() {
 fn dragonberry_bytes_cannot_move_between_neighbours() {
     let target = Target::new();
     target.refuses("WrongRoot", |d| {
-        d.excerpt.run = run(0, &[b"message 0m", b"essage 1", b"message 2"])
+        d.excerpt.run = run(LANE, 0, &[b"message 0m", b"essage 1", b"message 2"])
     });
     target.refuses("ProofShape", |d| d.excerpt.proof.left.push(d.excerpt.proof.right.remove(0)));
 
@@ -123,9 +117,9 @@ fn dragonberry_bytes_cannot_move_between_neighbours() {
 fn hyperbridge_the_root_is_no_proof_for_a_leaf_outside_the_tree() {
     let head = source(&NET, 1).tree(TO).head();
     let proof = RangeProof { left: vec![head.root], right: vec![] };
-    let past_the_end = Excerpt { run: run(1, &[FORGED]), proof: proof.clone() };
+    let past_the_end = Excerpt { run: run(LANE, 1, &[FORGED]), proof: proof.clone() };
     assert_eq!(past_the_end.verify(&head), Err(Refusal::OutsideTree { range: 1..2, size: 1 }));
-    let no_leaves = Excerpt { run: run(1, &[]), proof };
+    let no_leaves = Excerpt { run: run(LANE, 1, &[]), proof };
     assert_eq!(no_leaves.verify(&head), Err(Refusal::OutsideTree { range: 1..1, size: 1 }));
 }
 
@@ -157,10 +151,13 @@ fn bitcoin_an_inner_node_is_not_a_leaf() {
 fn cometbft_a_proof_for_one_index_proves_no_other() {
     let target = Target::new();
     let second = target.source.excerpt(TO, 1..2, 11);
-    target
-        .refuses("ProofShape", |d| d.excerpt = Excerpt { run: run(0, &[b"message 1"]), ..second });
+    target.refuses("ProofShape", |d| {
+        d.excerpt = Excerpt { run: run(LANE, 0, &[b"message 1"]), ..second }
+    });
     let first = target.source.excerpt(TO, 0..1, 11);
-    target.refuses("WrongRoot", |d| d.excerpt = Excerpt { run: run(0, &[b"message 1"]), ..first });
+    target.refuses("WrongRoot", |d| {
+        d.excerpt = Excerpt { run: run(LANE, 0, &[b"message 1"]), ..first }
+    });
 }
 
 #[test]

@@ -45,6 +45,13 @@ fn secret_keys_are_never_printed() {
     assert!(!printed.contains(&hex::encode(&identity.seed()[..4])));
 }
 
+#[test]
+fn a_reader_checks_no_more_keys_than_it_has_time_for() {
+    let bytes = vec![testing::committee(0..4); 2].to_bytes();
+    assert!(Vec::<Committee>::with_keys_up_to(8, bytes.clone()).is_ok());
+    assert_eq!(Vec::<Committee>::with_keys_up_to(7, bytes), Err(Malformed::TooManyKeys));
+}
+
 proptest! {
     #[test]
     fn a_run_splits_anywhere_and_keeps_its_messages(
@@ -67,11 +74,4 @@ proptest! {
         let id = MessageId { lane, sequence: Sequence(sequence) };
         prop_assert_eq!(id.leaf_hash(&body), leaf_hash(&[&id.to_bytes()[..], &body].concat()));
     }
-}
-
-#[test]
-fn a_reader_checks_no_more_keys_than_it_has_time_for() {
-    let bytes = vec![testing::committee(0..4); 2].to_bytes();
-    assert!(Vec::<Committee>::with_keys_up_to(8, bytes.clone()).is_ok());
-    assert_eq!(Vec::<Committee>::with_keys_up_to(7, bytes), Err(Malformed::TooManyKeys));
 }

@@ -5,15 +5,11 @@ use serde_json::Value;
 use tidewater_proof::testing::fuzz;
 use tidewater_proof::*;
 
-use crate::golden::path;
+use crate::golden::read;
 
 fn cases(list: &Value) -> Vec<Bytes> {
     let bytes = |case: &Value| hex::decode(case["bytes"].as_str().unwrap()).unwrap().into();
     list.as_array().unwrap().iter().map(bytes).collect()
-}
-
-fn read(file: &str) -> Value {
-    serde_json::from_slice(&std::fs::read(path(file)).unwrap()).unwrap()
 }
 
 fn stories() -> Vec<Vec<Bytes>> {

@@ -28,6 +28,13 @@ pub fn forge(source: &TestSource, count: u64) -> TestSource {
     fork
 }
 
+/// Any bodies, numbered from `first`.
+pub fn run(lane: Lane, first: u64, bodies: &[&[u8]]) -> Run {
+    let mut run = RunBuilder::new(lane, Sequence(first));
+    bodies.iter().for_each(|body| _ = run.push(body));
+    run.finish()
+}
+
 /// A copy of `value` with a change.
 pub fn changed<T: Clone>(value: &T, change: impl FnOnce(&mut T)) -> T {
     let mut value = value.clone();

@@ -1,3 +1,5 @@
+//! `vectors/evidence.json`. What convicts whom, and what only looks as if it did.
+
 use serde_json::json;
 use tidewater_proof::testing::fuzz::network;
 use tidewater_proof::testing::{certify, certify_by, committee, finalize, finalize_by, vote};

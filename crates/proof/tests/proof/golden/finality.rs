@@ -1,3 +1,5 @@
+//! `vectors/finality.json`. Which signatures make a header final.
+
 use serde_json::json;
 use tidewater_proof::testing::fuzz::network;
 use tidewater_proof::testing::{finalize, finalize_by};

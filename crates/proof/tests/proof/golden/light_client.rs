@@ -1,3 +1,5 @@
+//! `vectors/light_client.json`. Three stories, each told to a new light client.
+
 use serde_json::{Value, json};
 use tidewater_proof::testing::fuzz::{LANE, SENT, network};
 use tidewater_proof::testing::{

@@ -1,16 +1,12 @@
+//! `vectors/message_proofs.json`. One message, proved offline from genesis.
+
 use serde_json::json;
 use tidewater_proof::testing::fuzz::{FORGED, LANE, network};
 use tidewater_proof::testing::{certify, certify_by, committee, member, vote, vote_key};
 use tidewater_proof::*;
 
 use super::{Cases, pin};
-use crate::world::{TO, changed, source, unchecked_committee};
-
-fn run(lane: Lane, first: u64, bodies: &[&[u8]]) -> Run {
-    let mut run = RunBuilder::new(lane, Sequence(first));
-    bodies.iter().for_each(|body| _ = run.push(body));
-    run.finish()
-}
+use crate::world::{TO, changed, run, source, unchecked_committee};
 
 #[test]
 fn message_proofs_keep_their_bytes_and_verdicts() {

@@ -15,8 +15,13 @@ use tidewater_proof::*;
 
 use crate::world::name;
 
-pub fn path(file: &str) -> PathBuf {
+fn path(file: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../vectors").join(file)
+}
+
+/// The vectors that are pinned in `file`.
+pub fn read(file: &str) -> Value {
+    serde_json::from_slice(&std::fs::read(path(file)).unwrap()).unwrap()
 }
 
 fn pin(file: &str, vectors: Value) {
@@ -24,8 +29,7 @@ fn pin(file: &str, vectors: Value) {
     if std::env::var_os("TIDEWATER_BLESS").is_some() {
         std::fs::write(path(file), text).unwrap();
     } else {
-        let pinned: Value = serde_json::from_slice(&std::fs::read(path(file)).unwrap()).unwrap();
-        assert!(pinned == vectors, "the bytes of vectors/{file} have changed");
+        assert!(read(file) == vectors, "the bytes of vectors/{file} have changed");
     }
 }
 

@@ -1,3 +1,5 @@
+//! `vectors/tree.json`. A lane's leaves, heads and proofs.
+
 use serde_json::json;
 use tidewater_proof::testing::fuzz::{LANE, body};
 use tidewater_proof::*;
