@@ -5,6 +5,7 @@ use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use tidewater_books::*;
+use tidewater_proof::testing::{Testnet, certify, finalize};
 use tidewater_proof::*;
 use tidewater_store::{Disk, MemoryDisk, Options, Result, Store};
 
@@ -14,14 +15,7 @@ pub const PARTNER: LedgerId = LedgerId(1);
 pub const STUCK: LedgerId = LedgerId(2);
 pub const RETENTION_MS: u64 = 8_000;
 
-pub static GENESIS: LazyLock<Genesis> = LazyLock::new(|| {
-    let member = Member::new("only".into(), &vote_key(), key(0).verifying_key(), "here:1".into());
-    let keys = |seeds: std::ops::Range<u8>| seeds.map(|seed| key(seed).verifying_key()).collect();
-    let ledger = LedgerKeys { replicas: keys(0..4), governors: keys(4..6), governor_quorum: 2 };
-    let (network, committee) =
-        (NetworkId(Digest::of(b"test")), Committee::new(vec![member]).unwrap());
-    Genesis { network, committee, ledgers: vec![ledger; 3], ordering: LedgerId(0) }
-});
+pub static GENESIS: LazyLock<Genesis> = LazyLock::new(|| Testnet::new(1, 3).genesis);
 
 static CHAIN: LazyLock<Vec<Step>> = LazyLock::new(|| {
     let (mut ours, mut partner) = (Ledger::new(LedgerId(0)), Ledger::new(PARTNER));
@@ -92,12 +86,9 @@ pub fn played(to: u64) -> (MemoryDisk, Store) {
     (disk, store)
 }
 
-fn key(seed: u8) -> SigningKey {
-    SigningKey::from_seed([seed; 32])
-}
-
-fn vote_key() -> VoteKey {
-    VoteKey::from_seed([1; 32])
+/// The key of every account.
+fn payer() -> SigningKey {
+    SigningKey::from_seed([9; 32])
 }
 
 struct Ledger {
@@ -108,7 +99,7 @@ struct Ledger {
 
 impl Ledger {
     fn new(id: LedgerId) -> Self {
-        let keys = key(9).verifying_key().0.repeat(ACCOUNTS as usize).into();
+        let keys = payer().verifying_key().0.repeat(ACCOUNTS as usize).into();
         let books = Books::new(Charter::new(GENESIS.clone(), id, keys));
         Self { books, trees: (0..3).map(|_| MemoryTree::new()).collect(), sent: Vec::new() }
     }
@@ -124,7 +115,7 @@ impl Ledger {
         let orders = sends.iter().flat_map(|&(to, count)| (0..count).map(move |n| order(to, n)));
         let (account, action) = (AccountId(height.0 % ACCOUNTS), Action::Send(orders.collect()));
         let signed =
-            Transaction::sign(last.network, last.ledger, account, height.0, action, &key(9));
+            Transaction::sign(last.network, last.ledger, account, height.0, action, &payer());
         let mut items = vec![Item::Transaction(signed.unwrap())];
         items.extend(
             inbound.map(|delivery| Item::Submission(Submission::Delivery(delivery).into())),
@@ -138,8 +129,7 @@ impl Ledger {
                 .for_each(|leaf| self.trees[run.lane().destination.index()].append(leaf));
         }
         self.sent = executed.sent.clone();
-        let signatures = (0..3).map(|n| (n.into(), executed.header.sign(&key(n)))).collect();
-        let finality = Finality { header: executed.header.clone(), signatures };
+        let finality = finalize(&executed.header);
         let snapshot = height.0.is_multiple_of(10).then(|| self.books.snapshot());
         Step { block, executed, finality, snapshot }
     }
@@ -148,10 +138,7 @@ impl Ledger {
     fn delivery(&self, to: LedgerId) -> Option<Delivery> {
         let run = self.sent.iter().find(|run| run.lane().destination == to)?.clone();
         let tree = &self.trees[to.index()];
-        let vote = Vote::sign(self.books.header().checkpoint(), Seat(0), &vote_key());
-        let votes = [(vote.seat, &vote.signature)];
-        let certificate =
-            Certificate::aggregate(vote.checkpoint, &GENESIS.committee, votes).ok()?;
+        let certificate = certify(&self.books.header().checkpoint(), &GENESIS.committee);
         Some(Delivery { certificate, excerpt: Excerpt::build(tree, run, tree.size())? })
     }
 }

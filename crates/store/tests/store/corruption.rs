@@ -45,7 +45,7 @@ fn damage_before_a_later_write_is_not_taken_for_a_torn_tail() {
 }
 
 #[test]
-fn nor_is_damage_in_the_middle_of_the_newest_file() {
+fn damage_in_the_middle_of_the_newest_file_is_not_taken_for_a_torn_tail() {
     let ((unsettled, store), (committed, _)) = (played(0), played(3));
     (1..=3).for_each(|height| store.keep_block(&step(height).block).unwrap());
     for (disk, kind) in [(unsettled, "blocks"), (committed, "history")] {

@@ -78,7 +78,7 @@ fn a_power_failure_at_any_step_breaks_no_promise() {
 }
 
 #[test]
-fn nor_does_a_second_one_during_recovery() {
+fn a_second_power_failure_during_recovery_breaks_no_promise() {
     at_every_step(Fault::Crash, |at, disk, promised| {
         disk.crash(!at);
         disk.fail_after(at % 29, Fault::Crash);
@@ -104,6 +104,6 @@ fn a_full_disk_stops_the_store_before_it_confirms_anything() {
 }
 
 #[test]
-fn so_does_a_failed_write_or_sync() {
+fn a_failed_write_or_sync_stops_the_store_before_it_confirms_anything() {
     at_every_step(Fault::Broken, |at, disk, _| disk.crash(at));
 }

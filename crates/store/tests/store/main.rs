@@ -8,5 +8,6 @@ mod corruption;
 mod crashes;
 mod keeping;
 mod peers;
+mod reading;
 mod retention;
 mod transfer;
