@@ -1,82 +1,12 @@
-//! The journal, on a disk that can lose power at any moment.
-
-use std::{cell::RefCell, io, rc::Rc, sync::Arc};
+//! What the journal keeps through a power cut, and what it refuses to open.
 
 use tidewater_committee::*;
 use tidewater_proof::*;
 
-use crate::world::*;
-
-#[derive(Clone, Debug)]
-pub struct Disk(Rc<RefCell<Platters>>);
-
-#[derive(Debug)]
-struct Platters {
-    cached: Vec<u8>,
-    synced: Vec<u8>,
-    syncs: usize,
-    failing: bool,
-}
-
-impl Disk {
-    pub fn new() -> Self {
-        let zeros = vec![0; journal_length(2)];
-        let platters = Platters { cached: zeros.clone(), synced: zeros, syncs: 0, failing: false };
-        Self(Rc::new(platters.into()))
-    }
-
-    /// Of the unsynced bytes, only the first `kept` reach the disk.
-    pub fn lose_power(&self, kept: usize) {
-        let Platters { cached, synced, failing, .. } = &mut *self.0.borrow_mut();
-        let unsynced = synced.iter_mut().zip(&*cached).filter(|(old, new)| **old != **new);
-        unsynced.take(kept).for_each(|(old, new)| *old = *new);
-        (*cached, *failing) = (synced.clone(), false);
-    }
-}
-
-impl Medium for Disk {
-    fn read(&mut self) -> io::Result<Vec<u8>> {
-        Ok(self.0.borrow().cached.clone())
-    }
-
-    fn write(&mut self, offset: usize, bytes: &[u8]) -> io::Result<()> {
-        self.0.borrow_mut().cached[offset..][..bytes.len()].copy_from_slice(bytes);
-        Ok(())
-    }
-
-    fn sync(&mut self) -> io::Result<()> {
-        let platters = &mut *self.0.borrow_mut();
-        if platters.failing {
-            return Err(io::Error::other("the power is going"));
-        }
-        platters.synced.clone_from(&platters.cached);
-        platters.syncs += 1;
-        Ok(())
-    }
-}
-
-/// A validator's core on such a disk.
-pub struct Core {
-    pub signer: Signer,
-    pub journal: Journal<Disk>,
-}
-
-impl Core {
-    pub fn start(genesis: &Arc<Genesis>, number: u16, disk: &Disk) -> Self {
-        let journal = Journal::open(disk.clone(), genesis).unwrap();
-        Self { signer: Signer::new(genesis, vote_key(number), &journal), journal }
-    }
-
-    pub fn flush(&mut self) -> Vec<Vote> {
-        let Some(batch) = self.signer.take_batch() else { return Vec::new() };
-        batch.sign().release(self.journal.record(&batch).unwrap())
-    }
-
-    fn record(&mut self, block: &Final) -> io::Result<Durable> {
-        self.signer.on_final(block, Lineage::Pruned).unwrap();
-        self.journal.record(&self.signer.take_batch().unwrap())
-    }
-}
+use crate::{
+    disk::{Core, Disk},
+    world::*,
+};
 
 #[test]
 fn all_votes_that_are_ready_share_one_sync() {

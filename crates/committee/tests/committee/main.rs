@@ -2,6 +2,8 @@
 #![allow(clippy::unwrap_used)]
 
 mod collector;
+mod disk;
+mod handovers;
 mod journal;
 mod ledger;
 mod process;
