@@ -1,4 +1,4 @@
-//! All times here are on the stage's own clock.
+//! A courier delivers everything, and seldom twice. All times here are on the stage's own clock.
 
 use std::{collections::BTreeSet, time::Duration};
 

@@ -1,5 +1,5 @@
 //! The relayer's core, against ledgers that are played in memory on a clock of their own.
-#![cfg(test)]
+#![allow(clippy::unwrap_used)]
 
 mod courier;
 mod stage;

@@ -36,15 +36,15 @@ pub enum Mood {
 }
 
 pub struct Stage {
-    pub net: Testnet,
+    net: Testnet,
     pub source: TestSource,
     pub client: LightClient,
     pub couriers: Vec<Courier>,
     pub mood: Mood,
     pub latency: Duration,
     pub now: Duration,
-    /// Everything that was uploaded, and by whom.
-    pub uploads: Vec<(usize, Submission)>,
+    /// Everything that was uploaded.
+    pub uploads: Vec<Submission>,
     pub reads: usize,
     cut_at: u64,
     held: Vec<(Proven, Certified)>,
@@ -111,7 +111,7 @@ impl Stage {
     }
 
     pub fn deliveries(&self) -> impl Iterator<Item = &Delivery> {
-        self.uploads.iter().filter_map(|(_, upload)| match upload {
+        self.uploads.iter().filter_map(|upload| match upload {
             Submission::Delivery(delivery) => Some(delivery),
             _ => None,
         })
@@ -153,11 +153,11 @@ impl Stage {
         self.now - began
     }
 
-    pub fn poll(&mut self) {
+    fn poll(&mut self) {
         for (index, courier) in self.couriers.iter_mut().enumerate() {
             for errand in courier.poll(self.now) {
                 if let Errand::Submit(_, submission) = &errand {
-                    self.uploads.push((index, (**submission).clone()));
+                    self.uploads.push((**submission).clone());
                 }
                 self.events.push((self.now + self.latency, Event::Arrives(index, errand)));
             }

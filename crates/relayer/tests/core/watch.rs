@@ -1,3 +1,5 @@
+//! Every false certificate that a destination accepts becomes evidence, and no true one does.
+
 use std::{sync::Arc, time::Duration};
 
 use tidewater_proof::{
