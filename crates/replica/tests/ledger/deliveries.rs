@@ -1,0 +1,101 @@
+//! What a ledger does with the uploads of relayers, honest or not.
+
+use tidewater_proof::{Refusal, Submission};
+use tidewater_replica::{Relayed, Standing};
+
+use crate::rig::{HERE, THERE, play};
+
+#[test]
+fn deliveries_that_arrive_out_of_order_are_applied_in_order() {
+    play(async |rig| {
+        let mut source = rig.network.source(THERE);
+        for _ in 0..10 {
+            source.send(HERE, b"not a body, so refused");
+        }
+        let checkpoint = source.cut().checkpoint();
+        let (replica, mut standing) = (rig.replica(0).clone(), Standing::default());
+        let mut relay =
+            async |delivery| replica.relay(Submission::Delivery(delivery), &mut standing).await;
+
+        assert_eq!(relay(source.delivery(&checkpoint, HERE, 4..10)).await, Relayed::Taken);
+        assert_eq!(relay(source.delivery(&checkpoint, HERE, 5..7)).await, Relayed::Redundant);
+        rig.sleep(2000).await;
+        assert_eq!(replica.books().header().applied[1], 0);
+
+        let mut forged = source.delivery(&checkpoint, HERE, 0..5);
+        forged.certificate.checkpoint.height.0 += 1;
+        assert_eq!(relay(forged).await, Relayed::Refused(Refusal::BadSignature));
+        assert_eq!(relay(source.delivery(&checkpoint, HERE, 0..5)).await, Relayed::Taken);
+        rig.sleep(2000).await;
+        assert_eq!(rig.replica(1).books().header().applied[1], 10);
+    });
+}
+
+#[test]
+fn a_relayer_that_was_caught_once_is_not_shut_out_by_one_that_floods() {
+    play(async |rig| {
+        let mut source = rig.network.source(THERE);
+        source.send(HERE, b"not a body, so refused");
+        let checkpoint = source.cut().checkpoint();
+        let honest = source.delivery(&checkpoint, HERE, 0..1);
+        let mut forged = honest.clone();
+        forged.certificate.checkpoint.height.0 += 1;
+        let relay = async |delivery| {
+            rig.replica(0).relay(Submission::Delivery(delivery), &mut Standing::Caught).await
+        };
+        let verdicts = tokio::join!(relay(forged), relay(honest));
+        assert_eq!(verdicts, (Relayed::Refused(Refusal::BadSignature), Relayed::Taken));
+    });
+}
+
+#[test]
+fn a_relayer_is_not_blamed_for_acknowledging_what_a_lagging_replica_has_yet_to_send() {
+    play(async |rig| {
+        let mut source = rig.network.source(THERE);
+        source.applied[HERE.index()] = 1;
+        let checkpoint = source.cut().checkpoint();
+        let early = Submission::Acknowledgement(source.certify(&checkpoint));
+        let mut standing = Standing::Proven;
+        let verdict = rig.replica(0).relay(early, &mut standing).await;
+        assert_eq!(verdict, Relayed::Refused(Refusal::NeverSent { found: 1, sent: 0 }));
+        assert_eq!(standing, Standing::Proven);
+    });
+}
+
+#[test]
+fn a_delivery_left_at_one_door_is_applied_though_the_other_leaders_lack_it_or_are_dead() {
+    play(async |rig| {
+        let mut source = rig.network.source(THERE);
+        rig.pay_through(0).await;
+        for sequence in 0..12 {
+            if sequence == 6 {
+                rig.crash(3).await;
+            }
+            source.send(HERE, b"not a body, so refused");
+            let checkpoint = source.cut().checkpoint();
+            let delivery = source.delivery(&checkpoint, HERE, sequence..sequence + 1);
+            let (door, standing) = (rig.replica(sequence as usize % 3), &mut Standing::Proven);
+            assert_eq!(door.relay(Submission::Delivery(delivery), standing).await, Relayed::Taken);
+            while (0..3).any(|index| rig.replica(index).books().header().applied[1] <= sequence) {
+                rig.sleep(30).await;
+            }
+        }
+    });
+}
+
+#[test]
+fn a_delivery_is_taken_even_if_no_block_is_ever_made() {
+    play(async |rig| {
+        let mut source = rig.network.source(THERE);
+        rig.pay_through(0).await;
+        rig.tamper(|_, _, _| None);
+        rig.sleep(2000).await;
+        source.send(HERE, b"not a body, so refused");
+        let checkpoint = source.cut().checkpoint();
+        for index in 0..4 {
+            let delivery = Submission::Delivery(source.delivery(&checkpoint, HERE, 0..1));
+            let verdict = rig.replica(index).relay(delivery, &mut Standing::Proven).await;
+            assert_eq!(verdict, Relayed::Taken);
+        }
+    });
+}
