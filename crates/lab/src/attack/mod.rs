@@ -9,6 +9,20 @@ pub mod replica;
 mod tally;
 pub mod validator;
 
+use std::{io, net::SocketAddr};
+
+use tidewater_wire::{Metrics, listen};
+
 pub use conspiracy::Conspiracy;
 pub(crate) use conspiracy::Members;
 pub use tally::Tally;
+
+/// Answers the honest process's health checks, if it had any: always ready.
+fn feign_health(address: Option<SocketAddr>) -> io::Result<()> {
+    if let Some(address) = address {
+        let metrics = Metrics::new();
+        metrics.set_ready(true);
+        tokio::spawn(metrics.serve(listen(address)?));
+    }
+    Ok(())
+}

@@ -1,6 +1,6 @@
 //! What is excused when more validators lie than the committee tolerates, and what never is.
 
-use tidewater_lab::audit::{Holdings, Kind, Promise::*, judge};
+use tidewater_lab::audit::{Holdings, Kind, Promise::*};
 use tidewater_proof::{Checkpoint, Digest, Evidence, testing::certify_by};
 use tidewater_wire::NodeName;
 
@@ -27,8 +27,7 @@ fn evidence_is_counted_and_may_name_only_the_guilty() {
     let run = with_liars(Miniature::played(), 2..5);
     let mut holdings = run.holdings().unwrap();
     convict(&run, &mut holdings);
-    let audit =
-        judge(&run.network, std::slice::from_ref(&run.record), &holdings, &run.circumstances);
+    let audit = run.audit(&holdings);
     assert_eq!((audit.violations, audit.conflicts, audit.convicted.len()), (vec![], 1, 3));
 
     let run = with_liars(run, 3..7);
@@ -53,8 +52,7 @@ fn a_frozen_source_excuses_its_own_lanes_and_only_if_evidence_was_expected() {
         let mut holdings = run.holdings().unwrap();
         convict(run, &mut holdings);
         holdings.ledgers[1..].iter_mut().for_each(|ledger| ledger.inboxes[0].frozen = true);
-        let audit =
-            judge(&run.network, std::slice::from_ref(&run.record), &holdings, &run.circumstances);
+        let audit = run.audit(&holdings);
         Vec::from_iter(audit.violations.iter().map(|it| (it.promise, it.count)))
     };
     assert_eq!(undelivered(&run), [(Delivered, 6)]);
@@ -75,7 +73,7 @@ fn a_forged_message_is_reported_and_excused_only_if_too_many_validators_lied() {
         for witness in &mut ledger.witnesses {
             witness.balances.as_mut().unwrap()[gist.to as usize * 4] += 500;
         }
-        judge(&run.network, &[run.record], &holdings, &run.circumstances)
+        run.audit(&holdings)
     };
     let lost = audit(0..3);
     assert_eq!(

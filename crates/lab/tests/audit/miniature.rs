@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidewater_books::{AccountId, Afresh, Block, Books, Charter, Entry, Item, Verdict};
 use tidewater_client::Event;
 use tidewater_lab::{
-    audit::{Circumstances, Examiner, Gist, Holdings, Ledger, Promise, Witness, judge},
+    audit::{Audit, Circumstances, Examiner, Gist, Holdings, Ledger, Promise, Witness, judge},
     load::{Composer, Options, Recorder, Schedule},
     record::Record,
     scenario::Scenario,
@@ -207,6 +207,10 @@ impl Miniature {
             holdings.ledgers.push(ledger);
         }
         Ok(holdings)
+    }
+
+    pub fn audit(&self, holdings: &Holdings) -> Audit {
+        judge(&self.network, std::slice::from_ref(&self.record), holdings, &self.circumstances)
     }
 
     /// The promises that the audit finds broken, once `doctor` has had its way.

@@ -17,9 +17,8 @@ use std::path::Path;
 use anyhow::{Result, bail};
 use smuggler::Smuggler;
 use tidewater_relayer::Config;
-use tidewater_wire::{Metrics, listen};
 
-use super::{Conspiracy, Tally};
+use super::{Conspiracy, Tally, feign_health};
 use crate::scenario::Behaviour;
 
 /// Takes the place of the relayer that `config` describes, for ever.
@@ -31,11 +30,7 @@ pub async fn run(
 ) -> Result<()> {
     let config = Config::load(config)?;
     let smuggler = &Smuggler::new(&config, Tally::start(tally))?;
-    if let Some(address) = config.metrics {
-        let metrics = Metrics::new();
-        metrics.set_ready(true);
-        tokio::spawn(metrics.serve(listen(address)?));
-    }
+    feign_health(config.metrics)?;
     match behaviour {
         Behaviour::Replay => replay::attack(smuggler).await,
         Behaviour::Reorder => reorder::attack(smuggler).await,

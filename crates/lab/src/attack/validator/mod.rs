@@ -17,11 +17,10 @@ use anyhow::{Result, bail};
 use impostor::Impostor;
 use tidewater_committee::Config;
 use tidewater_wire::{
-    Limits, Metrics, keyfile, listen, pb::validator_server::ValidatorServer, serve,
-    tonic::service::Routes,
+    Limits, keyfile, listen, pb::validator_server::ValidatorServer, serve, tonic::service::Routes,
 };
 
-use super::{Conspiracy, Tally};
+use super::{Conspiracy, Tally, feign_health};
 use crate::scenario::Behaviour;
 
 /// Takes the place of the validator that `config` describes, for ever.
@@ -34,11 +33,7 @@ pub async fn run(
     let config = Config::load(config)?;
     let identity = keyfile::read_signing_key(&config.identity_key)?;
     let impostor = Impostor::new(&config, Conspiracy::watch(conspiracy)?, Tally::start(tally))?;
-    if let Some(address) = config.metrics {
-        let metrics = Metrics::new();
-        metrics.set_ready(true);
-        tokio::spawn(metrics.serve(listen(address)?));
-    }
+    feign_health(config.metrics)?;
     let routes = Routes::new(ValidatorServer::new(impostor.pulpit.clone()));
     let serving = serve(listen(config.listen)?, &identity, routes, Limits::default(), |_| false);
     tokio::select! {
