@@ -51,21 +51,6 @@ pub struct Rules {
     pub traitors: BTreeSet<(LedgerId, u16)>,
 }
 
-pub struct World {
-    clock: Context,
-    pub dice: Dice,
-    pub rules: Rules,
-    pub genesis: Arc<Genesis>,
-    pub net: Mutex<Net>,
-    /// The replicas that are running.
-    pub replicas: Mutex<BTreeMap<Name, Replica>>,
-    /// What no honest replica would put in a block, and a traitor will, by ledger.
-    pub contraband: Mutex<[Vec<Submission>; 2]>,
-    pub referee: Mutex<Referee>,
-    pub tally: Mutex<Tally>,
-    broken: Mutex<Option<anyhow::Error>>,
-}
-
 impl Rules {
     pub fn charter(&self, ledger: LedgerId) -> Charter {
         let keys = payer().verifying_key().0.to_vec().into();
@@ -79,6 +64,21 @@ impl Rules {
         let options = Options::new(NETWORK.genesis.network, ledger, LEDGERS.len() as u16);
         Options { retention_ms: self.retention_ms, segment_bytes: self.segment_bytes, ..options }
     }
+}
+
+pub struct World {
+    clock: Context,
+    pub dice: Dice,
+    pub rules: Rules,
+    pub genesis: Arc<Genesis>,
+    pub net: Mutex<Net>,
+    /// The replicas that are running.
+    pub replicas: Mutex<BTreeMap<Name, Replica>>,
+    /// What no honest replica would put in a block, and a traitor will, by ledger.
+    pub contraband: Mutex<[Vec<Submission>; LEDGERS.len()]>,
+    pub referee: Mutex<Referee>,
+    pub tally: Mutex<Tally>,
+    broken: Mutex<Option<anyhow::Error>>,
 }
 
 impl World {

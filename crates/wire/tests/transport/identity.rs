@@ -1,3 +1,5 @@
+//! Each end of a connection is known by its key.
+
 use futures::stream;
 use tidewater_wire::{
     Contact, Dialer, Limits,

@@ -1,3 +1,5 @@
+//! Whatever strangers open or leave half sent is rationed, and keeps nobody else out.
+
 use std::convert::Infallible;
 
 use bytes::Bytes;
