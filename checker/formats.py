@@ -20,7 +20,8 @@ Adoption = namedtuple("Adoption", "destination handover displaced approvals")
 Evidence = namedtuple("Evidence", "first second clash details chain")
 Order = namedtuple("Order", "destination to expires_ms kind asset amount data")
 Transaction = namedtuple("Transaction", "ledger account nonce key orders signature")
-Outline = namedtuple("Outline", "parent time_ms items transaction_bytes hashed")
+Body = namedtuple("Body", "sender to expires_ms kind of asset amount data")
+Outline = namedtuple("Outline", "parent height time_ms cut greetings ids transaction_bytes fields")
 Outcome = namedtuple("Outcome", "account nonce id verdict detail")
 Applied = namedtuple("Applied", "source start end certified head refusals replies")
 Frozen = namedtuple("Frozen", "source")
@@ -32,6 +33,12 @@ ACCEPTED, DEPLOYED, OPENED, REJECTED = range(4)
 
 def digest(data):
     return sha256(data).digest()
+
+
+def flip(data, at=-1):
+    data = bytearray(data)
+    data[at] ^= 1
+    return bytes(data)
 
 
 def tagged(name, data, version="/1"):
@@ -153,23 +160,34 @@ class Reader:
         amount = self.number({TRANSFER: 8, NOTICE: 0, CALL: 4}[kind])  # a call's amount is its fuel
         return Order(*start, kind, asset, amount, self.blob())
 
+    def body(self):
+        """Any but a reply's. A call's fuel and hops are skipped."""
+        *start, kind = self.u64(), self.u64(), self.maybe(self.u64), self.u8()
+        of = self.u64() if kind == REFUND else None
+        value = (self.u16(), self.u64()) if kind in (TRANSFER, REFUND) else (None, None)
+        self.take(4 + 1 if kind == CALL else 0)
+        return Body(*start, kind, of, *value, self.take(len(self.data) - self.at))
+
     def transaction(self):
         start = self.u16(), self.u64(), self.u64(), self.hash()
         orders = self.choice(lambda: self.many(self.order), self.blob, self.hash)
         return Transaction(*start, orders if isinstance(orders, tuple) else (), self.take(64))
 
     def block(self):
-        """Its submissions, and an outline of the whole. Transactions are too many to keep."""
-        parent, _, _, time_ms, *_ = self.hash(), self.u64(), self.u64(), self.u64(), self.u8(), self.many(self.u64)
-        hashed, submissions, transaction_bytes = [self.data[: self.at]], [], 0
+        """Its submissions, and an outline of the whole. Transactions are too many to keep, but for their ids."""
+        parent, height, _view, time_ms, cut = self.hash(), self.u64(), self.u64(), self.u64(), self.u8()
+        greetings, fields = self.many(self.u64), self.data[: self.at]
+        ids, submissions, transaction_bytes = [], [], 0
         for _ in range(self.number(4)):
             start, item = self.at, self.choice(self.transaction, self.submission)
-            hashed.append(self.data[start : start + 1] + digest(self.data[start + 1 : self.at]))
+            data = self.data[start + 1 : self.at]
             if isinstance(item, Transaction):
-                transaction_bytes += self.at - start - 1
+                ids.append(b"\0" + digest(data))
+                transaction_bytes += len(data)
             else:
+                ids.append(b"\1" + (delivery_id(*item) if isinstance(item, Delivery) else tagged("submission", data)))
                 submissions.append(item)
-        return submissions, Outline(parent, time_ms, len(hashed) - 1, transaction_bytes, b"".join(hashed))
+        return submissions, Outline(parent, height, time_ms, cut, greetings, ids, transaction_bytes, fields)
 
     def entry(self):
         return self.choice(
@@ -182,11 +200,20 @@ class Reader:
             lambda: Acknowledged(self.u16(), self.u64(), self.u64()),
         )
 
+    def receipt(self):
+        """Its finality proof, index, entry as bytes, and path."""
+        finality, index, start = self.finality(), self.u64(), self.at
+        self.entry()
+        return finality, index, self.data[start : self.at], self.path()
+
     def outcome(self):
         start = self.u64(), self.u64(), self.hash(), self.u8()
         if start[3] == ACCEPTED:
             return Outcome(*start, self.many(lambda: (self.u16(), *self.span())))
-        return Outcome(*start, self.take(len(self.data) - self.at) if start[3] == REJECTED else self.u64())
+        return Outcome(*start, self.rejection() if start[3] == REJECTED else self.u64())
+
+    def rejection(self):
+        return self.choice(lambda: self.take(2 + 8), lambda: self.take(2), bytes, bytes)
 
     def applied(self):
         start = self.u16(), self.u64(), self.u64(), self.u64(), self.head()
@@ -248,6 +275,11 @@ def certificate_bytes(certificate):
 def delivery_submission(certificate, e):
     excerpt = pack(">HHQ", *e[:3]) + blob(e.packed) + listed(e.left) + listed(e.right)
     return b"\0" + certificate_bytes(certificate) + excerpt
+
+
+def delivery_id(certificate, e):
+    span = pack(">HHQQ", *e[:3], e.first + sum(1 for _ in bodies(e)))
+    return tagged("delivery", certificate_bytes(certificate) + span + listed(e.left) + listed(e.right))
 
 
 def same_height_submission(first, second):

@@ -15,6 +15,7 @@ from .formats import (
     digest,
     read,
 )  # fmt: skip
+from .trust import committee_digest
 
 Block = namedtuple("Block", "finality leaves entries submissions outline")
 Answer = namedtuple("Answer", "time node ledger request reply")
@@ -37,6 +38,7 @@ class History:
         self.ledgers = range(len(self.genesis.ledgers))
         self.lanes = [(source, to) for source in self.ledgers for to in self.ledgers if source != to]
         self.scenes = {scene: time for time, scene, _ in self.notes["scene"]}
+        _, self.timed, self.rate = self.notes["began"][0]
         self.stolen = {key for _, keys in self.notes["stolen"] for key in keys}
         self.forged = {checkpoint for _, checkpoint in self.notes["forged"]}
         self.impostors = {name for _, names in self.notes["impostors"] for name in names}
@@ -114,6 +116,11 @@ class History:
 
     def handovers(self):
         return {a.ledger: [read("handover", data) for data in a.reply.certified] for a in self.at_rest("Handovers")}
+
+    def committees(self):
+        """Every committee that sat, by its digest."""
+        later = (handover.next for chain in self.handovers().values() for handover in chain)
+        return {committee_digest(committee): committee for committee in (self.genesis.committee, *later)}
 
     def evidence(self):
         return [(a.ledger, read("evidence", data)) for a in self.at_rest("Evidence") for data in a.reply.evidence]

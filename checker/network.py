@@ -67,15 +67,20 @@ class Network:
     def actor(self, name, module, *arguments):
         self.spawn(name, sys.executable, "-m", f"checker.actors.{module}", *arguments)
 
+    async def attempt(self, *arguments):
+        """Runs `tidewater`, and gives its exit code, its output and its log."""
+        pipes = dict(stdout=subprocess.PIPE, stderr=subprocess.PIPE, preexec_fn=die_with_parent)
+        process = await asyncio.create_subprocess_exec(self.binary, *arguments, **pipes)
+        out, log = await process.communicate()
+        return process.returncode, out, log
+
     async def command(self, *arguments):
         """Any failure is a violation. The command is repeated only so that the play can go on to show more."""
         line = [*map(str, arguments), "--json", "--dir", str(self.folder / "net")]
-        pipes = dict(stdout=subprocess.PIPE, stderr=subprocess.PIPE, preexec_fn=die_with_parent)
         for _ in range(5):
-            process = await asyncio.create_subprocess_exec(self.binary, *line, **pipes)
-            out, log = await process.communicate()
-            self.record("command", line, process.returncode, out, log)
-            if not process.returncode:
+            code, out, log = await self.attempt(*line)
+            self.record("command", line, code, out, log)
+            if not code:
                 return out
             await asyncio.sleep(1)
         raise RuntimeError(f"`tidewater {' '.join(line[:2])}` kept failing")
@@ -97,8 +102,8 @@ class Network:
         self.actor(f"cable/{name}", "cable", *routes)
 
     def start(self, *names):
-        self.record("fault", "start", names)
         for name in names:
+            self.record("fault", "start", (name,))
             role = name.split("/")[0].replace("ledger", "replica")
             self.spawn(name, self.binary, role, "--config", next(self.folder.glob(f"net/**/{stem(name)}.toml")))
 

@@ -2,7 +2,6 @@
 
 import asyncio
 from collections import namedtuple
-from contextlib import contextmanager
 
 from . import forgery
 from .actors.courier import cursor_at, offer
@@ -33,15 +32,6 @@ class Play:
 
     async def cut_off(self, count, *names):
         await self.lasting(count, self.network.pause, self.network.resume, *(f"cable/{name}" for name in names))
-
-    @contextmanager
-    def excusing(self, sources=None, destinations=None):
-        """The promise of ten seconds does not apply to these lanes meanwhile, and their clocks stand still."""
-        began = asyncio.get_running_loop().time()
-        try:
-            yield
-        finally:
-            self.network.record("excused", began, sources, destinations)
 
     def steal(self, seats):
         self.network.record("stolen", [member.key for member in self.network.genesis.committee[:seats]])
@@ -75,9 +65,8 @@ class Liars(Play):
             self.lasting(2, net.restore, net.start, "ledger/0/1"), self.lasting(2, net.wipe, net.start, "ledger/1/1")
         )
         await self.beats(6)
-        with self.excusing():
-            # With no honest relayer to beat it, the courier's tricks reach the cursor.
-            await self.lasting(5 / self.size.beat, net.kill, net.start, "relayer/0")
+        # With no honest relayer to beat it, the courier's tricks reach the cursor.
+        await self.lasting(5 / self.size.beat, net.kill, net.start, "relayer/0")
         await self.beats(10)
         net.kill("impostor", "courier")
         net.start("ledger/2/3")
@@ -93,19 +82,15 @@ class Outage(Play):
         net = self.network
         net.kill(*self.faulty)
         await self.beats(3)
-        with self.excusing():
-            await self.cut_off(5, self.last)
+        await self.cut_off(5, self.last)
         await self.beats(4)
-        with self.excusing():
-            await self.lasting(1, net.wipe, net.start, self.last)
+        await self.lasting(1, net.wipe, net.start, self.last)
         await self.beats(4)
         net.start(*self.faulty)
         down = [name for name in net.replicas if name.startswith("ledger/1/")]
-        with self.excusing(sources=[1]), self.excusing(destinations=[1]):
-            await asyncio.gather(self.lasting(15, net.kill, net.start, *down), self.rotate())
+        await asyncio.gather(self.lasting(15, net.kill, net.start, *down), self.rotate())
         await self.beats(12)
-        with self.excusing():
-            await self.lasting(1, net.kill, net.start, *net.replicas, *net.validators, *net.relayers)
+        await self.lasting(1, net.kill, net.start, *net.replicas, *net.validators, *net.relayers)
         await self.beats(12)
         keys = [net.host / f"keys/{name.replace('/', '-')}.vote.key" for name in self.faulty]
         while any(key.exists() for key in keys):
@@ -130,19 +115,16 @@ class Fork(Play):
         self.steal(traitors)
         keys = [forgery.stolen_key(net.folder, seat) for seat in range(traitors)]
         await self.beats(8)
-        with self.excusing(sources=[0, 1]):
-            await self.forge(keys, 0, 1, ahead=0)
-            with self.excusing():
-                # The honest relayers would else expose this forgery before it was applied.
-                net.pause(*net.relayers)
-                await self.forge(keys, 1, 2, ahead=20)
-                net.resume(*net.relayers)
-            for ledger in self.customers.ledgers:
-                while not await self.frozen(ledger) >= {0, 1} - {ledger}:
-                    await self.beats(0.5)
-            await self.beats(5)
-            with self.excusing():
-                await self.recover(net.validators[:traitors])
+        await self.forge(keys, 0, 1, ahead=0)
+        # The honest relayers would else expose this forgery before it was applied.
+        net.pause(*net.relayers)
+        await self.forge(keys, 1, 2, ahead=20)
+        net.resume(*net.relayers)
+        for ledger in self.customers.ledgers:
+            while not await self.frozen(ledger) >= {0, 1} - {ledger}:
+                await self.beats(0.5)
+        await self.beats(5)
+        await self.recover(net.validators[:traitors])
         await self.haunt(keys, source=2, destination=0)
         await self.beats(8)
 

@@ -5,6 +5,7 @@ import os
 
 from .actors.customers import Customers
 from .actors.enquirer import enquire
+from .formats import read
 from .network import Network
 
 
@@ -20,6 +21,17 @@ async def perform(play, binary, folder, size, seed):
         network.record("stuck", f"while {scene}: {str(error) or f'not done within {size.deadline} s'}")
     finally:
         network.kill(*network.processes)
+
+
+async def acknowledged(link):
+    """Waits until a replica knows that all that its ledger sent has been applied."""
+    while True:
+        if status := await link.ask("Status"):
+            header = read("finality", status.finality).header
+            lanes = (lane for lane in status.inbound if lane.source != header.ledger)
+            if all(lane.acknowledged == header.outbound[lane.source].size for lane in lanes):
+                return
+        await asyncio.sleep(0.2)
 
 
 async def scenes(play, network, seed):
@@ -60,8 +72,11 @@ async def scenes(play, network, seed):
     while (now := await lanes()) != before or any(sent != applied for sent, applied in now):
         before = await asyncio.sleep(2, now)
 
+    yield "awaiting acknowledgements"
+    await asyncio.gather(*(acknowledged(link) for link in sum(customers.links, [])))
+
     yield "taking stock"
-    await asyncio.gather(enquire(network, customers.settled), *map(customers.take_stock, customers.ledgers))
+    await asyncio.gather(enquire(network, customers), *map(customers.take_stock, customers.ledgers))
     await asyncio.sleep(2)  # for the watchers to finish
     for link in sum(customers.links, []):
         link.close()

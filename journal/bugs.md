@@ -152,6 +152,25 @@ The others rename or move code.
 
 **Those two tightenings (`5f4c243`): read by somebody else, and accepted.** Each only adds a way to fail. The other lanes' messages are counted as before.
 
+**The checker's checks 21 to 24 (`e410a72`): right, but each weaker than its promise; made strict.** They were read by somebody who had written
+neither them nor the system, from the documents alone. That commit's other changes loosen nothing.
+
+- Check 21 recomputed no digest of a block that held a submission, so for those the parent, the time and the deliveries were only a replica's word.
+  It now recomputes all, and holds a block's height and outcomes to it too.
+- Check 22 believed `is_checkpoint`. It now demands a checkpoint exactly when the rule gives one. The offer of a ledger's own trail could fail to be made
+  and nobody would know, as could any other trick of check 8: at full size each must now have been refused.
+- Checks 23 and 24 passed a play in which nothing was asked, a timeline in any order, a rejection told as accepted, any body, any bytes as a receipt, and any time up to the present
+  for an unsigned step. They asked only about the first message of a span, and never about a refund. A ledger that acknowledged nothing passed every check.
+  The play now waits for the acknowledgements, and check 17 demands them.
+
+The first draft of the stricter check 24 failed a small `fork` by its own fault. It expected the signers of a message's delivery to remember when it was certified,
+but a message that waited out a freeze had been certified first by the committee that was replaced. There the gateway rightly gives a bound.
+
+**The stops of the ten-second clock (check 4): a little too wide; made strict.** Each kind of stop was beyond the promise's conditions, but a play declared its own, and three
+outlasted their cause. A ledger's outage was excused until the rotation's commands had returned too, even if the ledger was back. Source 1 was excused from the forgery
+against source 0. And every lane was excused until the last ledger's governors had finished. Messages that came and went within a stop counted as instant, which diluted the
+percentile, as did any whose source the checker had not heard. The stops are now derived for each lane from the recorded faults, the first kind of message is left out, and the second counts as late.
+
 ## Found by reading the trail
 
 Nothing can be sent, delivered, claimed or acknowledged on a ledger's lane to itself, and the trail is pruned and restored as any acknowledged lane is.

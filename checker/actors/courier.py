@@ -14,6 +14,8 @@ from ..trust import quorum
 
 # These may be taken, and then must do no harm. All other tricks must be turned away.
 VALID = ("nibble", "replay", "gap", "quorum")
+INVALID = ("too few signers", "padded bitmap", "repeated signers", "grafted signature", "invented messages")
+INVALID += ("uncertified truth", "tamper", "renumber", "misroute", "readdress", "trail")
 
 
 async def offer(peer, record, trick, certificate, excerpt):

@@ -14,7 +14,7 @@ from nacl.signing import SigningKey
 
 from .. import genesis
 from ..api import HERE, ROOT, Link
-from ..formats import ACCEPTED, CALL, NOTICE, TRANSFER, Order, listed, order_bytes, read, tagged
+from ..formats import ACCEPTED, CALL, NOTICE, TRANSFER, Order, digest, flip, listed, order_bytes, read, tagged
 
 NOBODY = 1 << 50
 
@@ -25,7 +25,8 @@ class Customers:
         self.ledgers = range(len(network.genesis.ledgers))
         self.links = [[Link(p, self.record) for p in genesis.replicas(network.genesis, n)] for n in self.ledgers]
         self.accounts, self.contracts = [{} for _ in self.ledgers], {}
-        self.nonces, self.errands, self.receipts, self.settled = itertools.count(), [], [], []
+        self.nonces, self.errands, self.receipts = itertools.count(), [], []
+        self.signed, self.settled, self.refunded = {}, [], []
 
     async def insist(self, ledger, method, **fields):
         while (reply := await random.choice(self.links[ledger]).ask(method, **fields)) is None:
@@ -37,8 +38,7 @@ class Customers:
 
     def sign(self, ledger, account, key, action, nonce):
         unsigned = pack(">HQQ", ledger, account, nonce) + bytes(key.verify_key) + action
-        digest = tagged("transaction", self.network.genesis.network + unsigned)
-        return unsigned + key.sign(b"\0" + digest).signature
+        return unsigned + key.sign(b"\0" + tagged("transaction", self.network.genesis.network + unsigned)).signature
 
     async def receipt(self, ledger, subject, meanwhile):
         for wait in itertools.chain([0.3, 0.5, 1], itertools.repeat(2)):
@@ -51,6 +51,7 @@ class Customers:
     async def settle(self, *rivals):
         """Sends transactions with one nonce, each to any replica, until one has an outcome. Awaits its messages."""
         ledger, account, nonce, *_ = read("transaction", rivals[0])
+        self.signed |= {digest(rival): rival for rival in rivals}
 
         async def submit(wait):
             links = random.sample(self.links[ledger], len(rivals))
@@ -59,9 +60,11 @@ class Customers:
 
         outcome = await self.receipt(ledger, dict(nonce=dict(account=account, nonce=nonce)), submit)
         self.settled.append((ledger, outcome))
-        for destination, _, end in outcome.detail if outcome.verdict == ACCEPTED else ():
+        for destination, start, end in outcome.detail if outcome.verdict == ACCEPTED else ():
             subject = dict(inbound=dict(ledger=ledger, sequence=end - 1), with_certificate=True)
-            await self.receipt(destination, subject, asyncio.sleep)
+            applied = await self.receipt(destination, subject, asyncio.sleep)
+            if any(start <= sequence < end and refund is not None for sequence, _, refund in applied.refusals):
+                self.refunded.append((ledger, outcome))
         return outcome
 
     async def move_in(self, ledger):
@@ -158,4 +161,18 @@ class Customers:
             name, file = (place["ledger"], ledger, place["sequence"]), self.network.folder / f"{ledger}.proof"
             await self.network.command("proof", "/".join(map(str, name)), "--out", file)
             self.record("proof", name, file.read_bytes())
+            await self.verify_offline(file)
             file.unlink()
+
+    async def verify_offline(self, file):
+        """Shows `tidewater verify` a proof as it is, and then with a bit of its message or its signature flipped."""
+        true = file.read_bytes()
+        certificate, excerpt = read("message_proof", true)[1]
+        ends = dict(message=excerpt.packed, signature=certificate.signature)
+        places = {part: true.rindex(data) + len(data) - 1 for part, data in ends.items()}
+        for part, data in [(None, true), *((part, flip(true, at)) for part, at in places.items())]:
+            file.write_bytes(data)
+            code, *_ = await self.network.attempt(
+                "verify", file, "--network", self.network.folder / "record/network.toml"
+            )
+            self.record("verified", part, code)

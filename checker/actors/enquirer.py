@@ -2,36 +2,81 @@
 
 import asyncio
 import http.client
+import json
 import time
 from contextlib import closing
 
-from ..formats import ACCEPTED
+from ..formats import ACCEPTED, REJECTED
 
-SAMPLE = 60
+SAMPLE, RARE_SAMPLE = 60, 5
+STREAMED = [(2, 0), (2, 1)]  # No play forges on these lanes, and one wipes a replica at the end of each.
 
 
-def get(port, path):
+def exchange(port, path, body=None, until=None):
+    """A reply's status and body. Of a stream, the events up to the one whose id is `until`."""
     with closing(http.client.HTTPConnection("127.0.0.1", port, timeout=40)) as connection:
-        connection.request("GET", path)
-        response = connection.getresponse()
-        return response.status, response.read()
+        connection.request(
+            "POST" if body else "GET", path, body and json.dumps(body), {"Content-Type": "application/json"}
+        )
+        response, lines = connection.getresponse(), []
+        for line in response:
+            lines.append(line)
+            if line == b"\n" and f"id: {until}\n".encode() in lines[-4:]:
+                break
+        return response.status, b"".join(lines)
 
 
-async def enquire(network, settled):
+def sample(customers):
+    """Transactions from all through the play, and some that were rejected or refunded, lest chance leave those out."""
+    settled = customers.settled
+    rejected = [(ledger, outcome) for ledger, outcome in settled if outcome.verdict == REJECTED]
+    return {*settled[:: max(1, len(settled) // SAMPLE)], *rejected[:RARE_SAMPLE], *customers.refunded[:RARE_SAMPLE]}
+
+
+async def enquire(network, customers):
     port, turns = next(network.ports), asyncio.Semaphore(8)
     network.spawn("gateway", network.binary, "explorer", "--http", f"127.0.0.1:{port}", "--dir", network.folder / "net")
 
-    async def ask(kind, subject, path):
+    async def ask(kind, subject, path, **how):
         while True:
             try:
                 async with turns:
-                    return network.record(kind, subject, *await asyncio.to_thread(get, port, path), time.time())
+                    code, body = await asyncio.to_thread(exchange, port, f"/v1/{path}", **how)
+                network.record(kind, subject, code, body, time.time())
+                return body
             except OSError:
                 await asyncio.sleep(0.2)
 
-    async with asyncio.TaskGroup() as tasks:
-        for ledger, outcome in settled[:: max(1, len(settled) // SAMPLE)]:
-            tasks.create_task(ask("transaction status", outcome.id, f"/v1/transactions/{outcome.id.hex()}/status"))
-            for destination, start, _ in outcome.detail if outcome.verdict == ACCEPTED else ():
-                name = ledger, destination, start
-                tasks.create_task(ask("message status", name, "/v1/messages/{}/{}/{}".format(*name)))
+    async def about_message(name):
+        status = json.loads(await ask("message status", name, "messages/{}/{}/{}".format(*name)))
+        for refusal in (status.get("receipt") or {}).get("refusals", ()):
+            if refusal["sequence"] == name[2] and refusal["refund"]:
+                await about_message(tuple(map(int, refusal["refund"].split("/"))))
+
+    async def about_transaction(ledger, outcome):
+        await ask("transaction status", outcome.id, f"transactions/{outcome.id.hex()}/status")
+        again = dict(transaction=customers.signed[outcome.id].hex())
+        await ask("sent again", outcome.id, "transactions", body=again)
+        for destination, start, end in outcome.detail if outcome.verdict == ACCEPTED else ():
+            for sequence in range(start, end):
+                await about_message((ledger, destination, sequence))
+
+    async def about_lane(source, destination):
+        size = (await customers.header(source)).outbound[destination].size
+        span = source, destination, max(0, size - 5000), size
+        await ask("stream", span, "lanes/{}/{}/receipts?from={}".format(*span), until=size)
+        for route in ("", "/receipt", "/proof"):
+            await ask("unsent", route, f"messages/{source}/{destination}/{size}{route}")
+
+    theft = {"source": 0, "from": 0, "destination": 1, "to": 0, "asset": 0, "amount": 1, "memo": ""}
+    await asyncio.gather(
+        ask("faucet", "transfers", "faucet/transfers", body=theft),
+        ask(
+            "faucet",
+            "accounts",
+            "faucet/accounts",
+            body=dict(ledger=0, key=network.genesis.ledgers[0].replicas[0].hex()),
+        ),
+        *(about_lane(*lane) for lane in STREAMED),
+        *(about_transaction(*settled) for settled in sample(customers)),
+    )

@@ -1,6 +1,6 @@
 """Each check is a function of a history and a tally, named for the claim that it tests."""
 
-from . import accountability, books, durability, lanes, liveness, statuses, trail
+from . import accountability, books, durability, gateway, lanes, liveness, statuses, trail
 
 CHECKS = [
     lanes.only_certified_final_messages_are_applied,
@@ -27,6 +27,11 @@ CHECKS = [
     trail.the_trail_lists_each_checkpoint,
     statuses.a_transactions_status_is_its_blocks,
     statuses.a_messages_stages_are_its_blocks,
+    gateway.sending_again_gives_the_same_receipt,
+    gateway.a_stream_of_receipts_has_no_gap,
+    gateway.the_gateway_invents_nothing_and_gives_nothing_away,
+    lanes.the_verifier_takes_true_proofs_and_no_others,
+    liveness.a_freeze_reaches_every_ledger_within_two_seconds,
 ]
 
 

@@ -1,14 +1,13 @@
 """What destinations apply: every message of every lane, the background load's too."""
 
 from .. import trust
-from ..actors.courier import VALID
+from ..actors.courier import INVALID, VALID
 from ..api import REFUSED, TAKEN
 from ..formats import ACCEPTED, Applied, Frozen, Outcome, bodies, checkpoint_of, read
 
 
 def only_certified_final_messages_are_applied(history, tally):
-    committees = [history.genesis.committee, *(h.next for chain in history.handovers().values() for h in chain)]
-    committees = {trust.committee_digest(committee): committee for committee in committees}
+    committees = history.committees()
     for (source, destination), arrivals in history.arrivals.items():
         for arrival in arrivals:
             entry, _, delivery = arrival
@@ -77,9 +76,12 @@ def invalid_deliveries_are_never_taken(history, tally):
     offers = [(trick, node, verdict) for _, trick, node, verdict in history.notes["trick"] if trick not in VALID]
     for trick, node, verdict in offers:
         tally.expect(verdict != TAKEN, node, "took a delivery with the trick:", trick)
+    refused = {trick for trick, _, verdict in offers if verdict == REFUSED}
+    # An offer that came too late or met no answer shows nothing. A small run may be too slow to make each in time.
+    for trick in INVALID if history.timed and history.impostors else ():
+        tally.expect(trick in refused, "no replica was seen to refuse the trick:", trick)
     if offers:
         taken = sum(verdict == TAKEN for _, trick, _, verdict in history.notes["trick"] if trick in VALID)
-        refused = {trick for trick, _, verdict in offers if verdict == REFUSED}
         tally.figures = f"{len(offers):,} offers, {len(refused)} kinds refused outright; {taken} valid ones taken"
 
 
@@ -89,3 +91,8 @@ def a_message_proof_needs_only_genesis(history, tally):
         _, body = history.arrival(*name)
         tally.expect(excerpt[:3] == name and [*bodies(excerpt)] == [body], "the proof of", name, "is another's")
         tally.verify(f"the proof of {name}", trust.check_message, chain, certificate, excerpt, history.genesis)
+
+
+def the_verifier_takes_true_proofs_and_no_others(history, tally):
+    for _, altered, code in history.notes["verified"]:
+        tally.expect(code == (1 if altered else 0), "`tidewater verify` gave", code, "with this altered:", altered)

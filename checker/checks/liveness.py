@@ -1,44 +1,27 @@
 """That messages arrive, and how soon, by the checker's own clock.
 
 A message is final when the first replica of its source announces its block, and applied when a second replica of
-its destination does. Every message is timed. The clock stands still only while a play says that it is beyond what
-the promise covers. A small run shows its figures without being held to them, since it may share a busy machine.
+its destination does. Every message is timed. The clock stands still only while the promise does not cover its lane,
+as `cover` says. A small run shows its figures without being held to them, since it may share a busy machine.
 """
 
 from bisect import bisect_right
-from collections import defaultdict
 from math import inf
 
-LIMIT_S = 10
+from ..formats import Acknowledged, Frozen
+from .cover import running, stops, times, without_relayers
+
+LIMIT_S, FREEZE_LIMIT_S = 10, 2
 SHARE_OF_LOAD = 0.95
 
 
-def times(history, ledger, witnesses):
-    """By height, when so many replicas had announced it or a later one."""
-    reached, when = defaultdict(int), [-inf]
-    for time, node, finality in history.announced:
-        if finality.header.ledger == ledger:
-            reached[node] = max(reached[node], finality.header.height)
-            height = ([*sorted(reached.values(), reverse=True), 0, 0])[witnesses - 1]
-            when += [time] * (height + 1 - len(when))
-    return when + [inf] * len(history.chains[ledger])
-
-
-def excuses(history, source, destination):
-    spans = []
-    for end, start, sources, destinations in sorted(history.notes["excused"], key=lambda note: note[1]):
-        if source in (sources or [source]) and destination in (destinations or [destination]):
-            spans.append((max([start, *(earlier for _, earlier in spans)]), end))
-    return spans
-
-
 def waits(history):
-    """A wait with excuses, the same without, how many messages waited so long, and since when."""
+    """A wait with stops, the same without, how many messages waited so long, and since when."""
     final = [times(history, ledger, 1) for ledger in history.ledgers]
     stored = [times(history, ledger, 2) for ledger in history.ledgers]
     for source, destination in history.lanes:
         sizes = [0] + [block.finality.header.outbound[destination].size for block in history.chains[source]]
-        excused, runs = excuses(history, source, destination), history.genuine[source, destination]
+        stopped, runs = stops(history, source, destination), history.genuine[source, destination]
         spans = [
             (run.entry.start, run.entry.end, stored[destination][run.block.finality.header.height]) for run in runs
         ]
@@ -46,8 +29,10 @@ def waits(history):
             while start < min(end, sizes[-1]):
                 height = bisect_right(sizes, start)
                 began, count = final[source][height], min(end, sizes[height]) - start
-                wait = inf if applied == inf else max(0, applied - began)
-                yield wait - sum(max(0, min(b, applied) - max(a, began)) for a, b in excused), wait, count, began
+                # One whose source was not heard counts as late. One that came and went during a stop does not count.
+                until = max(began, applied)
+                if not any(a <= began and until <= b < inf for a, b in stopped):
+                    yield running(began, until, stopped), running(began, until, ()), count, began
                 start += count
 
 
@@ -66,13 +51,24 @@ def messages_arrive_within_ten_seconds(history, tally):
     second = max(measured)[-1] - history.scenes.get("playing", 0) if measured else 0
     tally.figures = f"p50 {median:.2f} s, p99 {p99:.2f} s, worst {worst:.1f} s in second {second:.0f}"
     tally.figures += f"; with no stops, p99 {unexcused:.1f} s"
-    _, timed, _ = history.notes["began"][0]
-    tally.expect(p99 <= LIMIT_S or not timed, f"the 99th percentile is {p99:.1f} s")
+    tally.expect(p99 <= LIMIT_S or not history.timed, f"the 99th percentile is {p99:.1f} s")
+
+
+def a_freeze_reaches_every_ledger_within_two_seconds(history, tally):
+    """From the first ledger's freeze, since when a node saw the conflict cannot be told. It takes a relayer."""
+    frozen, slowest = {}, 0
+    for ledger, chain in history.chains.items():
+        for height, block in enumerate(chain, 1):
+            for entry in (entry for entry in block.entries if isinstance(entry, Frozen)):
+                frozen.setdefault(entry.source, []).append(times(history, ledger, 1)[height])
+    for source, when in frozen.items():
+        slowest = max(slowest, took := running(min(when), max(when), without_relayers(history)))
+        tally.expect(took <= FREEZE_LIMIT_S or not history.timed, f"the freeze of source {source} took {took:.1f} s")
+        tally.figures = f"{slowest:.2f} s at worst"
 
 
 def the_full_load_is_carried(history, tally):
     """Of the messages offered during the play, how many were final by the time that the load stopped."""
-    _, timed, rate = history.notes["began"][0]
     if "draining" in history.scenes:
         start, end, sent = history.scenes["playing"], history.scenes["draining"], 0
         for ledger in history.ledgers:
@@ -82,7 +78,8 @@ def the_full_load_is_carried(history, tally):
                 sent += sum(last.outbound[to].size - first.outbound[to].size for to in history.ledgers if to != ledger)
         carried = sent / (end - start)
         tally.figures = f"{carried:,.0f}/s for {end - start:.0f} s"
-        tally.expect(carried >= SHARE_OF_LOAD * rate or not timed, f"only {carried:,.0f} of {rate:,} a second")
+        enough = carried >= SHARE_OF_LOAD * history.rate
+        tally.expect(enough or not history.timed, f"only {carried:,.0f} of {history.rate:,} a second")
 
 
 def nothing_is_left_behind(history, tally):
@@ -93,6 +90,9 @@ def nothing_is_left_behind(history, tally):
         applied = sum(run.entry.end - run.entry.start for run in history.genuine[source, destination])
         sent = history.tip(source).outbound[destination].size
         tally.expect(applied == sent, f"lane {source}/{destination} applied", applied, "of", sent)
+        entries = (entry for block in history.chains[source] for entry in block.entries)
+        known = max((e.count for e in entries if isinstance(e, Acknowledged) and e.source == destination), default=0)
+        tally.expect(known == sent, f"lane {source}/{destination} has", known, "acknowledged of", sent)
 
 
 def an_operators_commands_work_at_the_first_try(history, tally):

@@ -1,51 +1,89 @@
 """What the gateway says has become of a transaction or a message, against what the ledgers' own blocks say."""
 
-import json
+from collections import namedtuple
 
-from ..formats import Acknowledged, Outcome
+from .. import trust
+from ..formats import Acknowledged, Outcome, read
+from .cover import out_between, times
+from .gateway import answers, check_message_receipt, check_transaction_receipt, origins
 
 SLACK_MS = 5  # for rounding, and for reading two clocks one after the other
+KINDS = ("transfer", "notice", "call", "refund")
+
+# A step that no block signs: whose clock tells it, its bounds in Unix milliseconds, and whether it may be forgotten.
+Unsigned = namedtuple("Unsigned", "stage clock earliest latest forgettable")
 
 
 def step(stage, header):
     return dict(stage=stage, ledger=header.ledger, height=header.height, time_ms=header.time_ms, clock="block")
 
 
-def origins(history):
-    """The entry and the header of each of our transactions, by its id."""
-    blocks = (block for chain in history.chains.values() for block in chain)
-    entries = ((entry, block.finality.header) for block in blocks for entry in block.entries)
-    return {e.id: (e, header) for e, header in entries if isinstance(e, Outcome) and e.id in history.sent}
+def unsigned(history, answer, stage, clock, witnesses, since, effect):
+    """If none of the witnesses has been out since, they remember the step, and it came before its effect was heard.
+
+    In a small run, which may share a busy machine, any of them may seem silent to the gateway.
+    """
+    forgettable = not (history.timed and witnesses)
+    forgettable |= any(out_between(history, name, since, answer.time) for name in witnesses)
+    latest = answer.time if forgettable else min(answer.time, effect)
+    return Unsigned(stage, clock, answer.ms(since), answer.ms(latest), forgettable)
 
 
-def answers(history, tally, kind):
-    """Each status, when it came in Unix milliseconds, and what turns the record's other times into those."""
-    for time, subject, code, body, wall in history.notes[kind] if "done" in history.scenes else ():
-        if tally.expect(code == 200, "the status of", subject, "is the error", body):
-            yield subject, json.loads(body), 1000 * wall, lambda then, ahead=wall - time: 1000 * (then + ahead)
+def submitted(history, answer, id, header, final):
+    replicas = [name for name in history.genesis.peers if name.startswith(f"ledger/{header.ledger}/")]
+    return unsigned(history, answer, "submitted", "replica", replicas, history.first_sent[id], final[header.height])
 
 
-def check_timeline(tally, name, timeline, due, earliest, now_ms):
-    """A step is either `due`, from a block, or unsigned, and then no earlier than its cause nor in the future."""
-    listed, stages = [s["stage"] for s in timeline], [*earliest, *(s["stage"] for s in due)]
-    tally.expect(sorted(listed) == sorted(stages), name, "lists the stages", listed, "and not", stages)
-    for told in timeline:
-        if told["stage"] in earliest:
-            possible = earliest[told["stage"]] - SLACK_MS <= told["time_ms"] <= now_ms + SLACK_MS
-            tally.expect(possible and told["clock"] != "block", name, "has the impossible step", told)
+def certified(history, answer, header, run, applied):
+    certificate = run.delivery.certificate
+    committee = history.committees()[certificate.checkpoint.committee]
+    signers = [committee[seat].name.decode() for seat in trust.check_signers(certificate, committee)]
+    if certificate.checkpoint.committee != header.committee:
+        signers = []  # An earlier committee may have certified it first, and the record does not say by whose votes.
+    since = answer.time + (header.time_ms - answer.ms(answer.time)) / 1000
+    return unsigned(history, answer, "certified", "votes", signers, since, applied[run.block.finality.header.height])
+
+
+def check_timeline(tally, name, answer, due):
+    """The steps come in the order that is `due`, except that an acknowledgement and a refund may change places."""
+    timeline = list(answer.told["timeline"])
+    if [told["stage"] for told in timeline[-2:]] == ["refunded", "acknowledged"]:
+        timeline[-2:] = timeline[:-3:-1]
+    listed, stages = [s["stage"] for s in timeline], [s.stage if isinstance(s, Unsigned) else s["stage"] for s in due]
+    tally.expect(answer.told["waiting"] is None, name, "is said to wait:", answer.told["waiting"])
+    if not tally.expect(listed == stages, name, "lists the stages", listed, "and not", stages):
+        return
+    for told, true, following in zip(timeline, due, [*timeline[1:], None]):
+        if not isinstance(true, Unsigned):
+            possible = told == true
+        elif told["clock"] == "bound":
+            possible = true.forgettable and told["time_ms"] == following["time_ms"]
         else:
-            tally.expect(told in due, name, "has the step", told, "and not one of", due)
+            possible = (
+                told["clock"] == true.clock and true.earliest - SLACK_MS <= told["time_ms"] <= true.latest + SLACK_MS
+            )
+        tally.expect(possible, name, "has the step", told, "and not", true)
 
 
 def a_transactions_status_is_its_blocks(history, tally):
-    final = origins(history)
-    for id, status, now_ms, wall in answers(history, tally, "transaction status"):
-        (outcome, header), name = final[id], f"transaction {id.hex()[:8]}"
+    origin, final = origins(history), [times(history, ledger, 1) for ledger in history.ledgers]
+    for answer in answers(history, tally, "transaction status"):
+        id, status = answer.subject, answer.told
+        (outcome, header), name = origin[id], f"transaction {id.hex()[:8]}"
         tally.expect((status["transaction"], status["stage"]) == (id.hex(), "final"), name, "is told as", status)
-        told = [(status["receipt"] or {}).get(field) for field in ("ledger", "account", "nonce", "height")]
-        tally.expect(told == [header.ledger, *outcome[:2], header.height], name, "has the receipt of", told)
-        earliest = dict(submitted=wall(history.first_sent[id]))
-        check_timeline(tally, name, status["timeline"], [step("final", header)], earliest, now_ms)
+        check_transaction_receipt(history, tally, status["receipt"], outcome, header)
+        due = [submitted(history, answer, id, header, final[header.ledger]), step("final", header)]
+        check_timeline(tally, name, answer, due)
+
+
+def birth(history, source, destination, sequence):
+    """The header that gave a message its number, and the id of its transaction, which a refund has not."""
+    block = next(b for b in history.chains[source] if b.finality.header.outbound[destination].size > sequence)
+    for entry in block.entries:
+        for to, start, end in entry.detail if isinstance(entry, Outcome) and isinstance(entry.detail, tuple) else ():
+            if to == destination and start <= sequence < end:
+                return block.finality.header, entry.id
+    return block.finality.header, None
 
 
 def acknowledgement(history, source, destination, sequence, applied):
@@ -56,26 +94,36 @@ def acknowledgement(history, source, destination, sequence, applied):
                 return block.finality.header
 
 
+def body_as_told(source, destination, data):
+    body = read("body", data)
+    told = {"kind": KINDS[body.kind], "from": body.sender, "to": body.to, "expires_ms": body.expires_ms}
+    of = None if body.of is None else f"{destination}/{source}/{body.of}"
+    return told | dict(asset=body.asset, amount=body.amount, of=of, data=body.data.hex())
+
+
 def a_messages_stages_are_its_blocks(history, tally):
-    final, refused = origins(history), 0
-    spans = ((e, header) for e, header in final.values() if isinstance(e.detail, tuple))
-    sender = {(header.ledger, to, start): e.id for e, header in spans for to, start, _ in e.detail}
-    for name, status, now_ms, wall in answers(history, tally, "message status"):
-        (source, destination, sequence), (run, _) = name, history.arrival(*name)
-        if not tally.expect(run and status["transaction"] == sender[name].hex(), name, "is told as", status):
+    """Every replica had every acknowledgement before the gateway was asked."""
+    heard, stages = [times(history, ledger, 1) for ledger in history.ledgers], []
+    for answer in answers(history, tally, "message status"):
+        (source, destination, sequence), status = answer.subject, answer.told
+        name, (run, body) = "/".join(map(str, answer.subject)), history.arrival(*answer.subject)
+        (header, id), applied = birth(history, *answer.subject), run and run.block.finality.header
+        first = run and acknowledgement(history, *answer.subject, applied.height)
+        if not tally.expect(first, name, "was not applied and acknowledged"):
             continue
-        header = final[sender[name]][1]
         refusal = next((refusal for refusal in run.entry.refusals if refusal[0] == sequence), None)
-        due = [step("final", header), step("refused" if refusal else "applied", run.block.finality.header)]
+        stage = "refused" if refusal else "applied"
+        due = [submitted(history, answer, id, header, heard[source])] if id else []
+        due += [step("final", header), certified(history, answer, header, run, heard[destination])]
+        due += [step(stage, applied), step("acknowledged", first)]
         if refusal and refusal[2] is not None and (back := history.arrival(destination, source, refusal[2])[0]):
-            due.append(step("refunded", back.block.finality.header))
-        tally.expect(status["stage"] == due[-1]["stage"], name, "is", status["stage"], "and not", due[-1]["stage"])
-        # An acknowledgement that came after the traffic had ended may have come after the question too.
-        first = acknowledgement(history, *name, run.block.finality.header.height)
-        old = first and first.time_ms < wall(history.scenes["draining"])
-        tally.expect(first if status["acknowledged"] else not old, name, "has `acknowledged`", status["acknowledged"])
-        due += [step("acknowledged", first)] if first and status["acknowledged"] else []
-        earliest = dict(submitted=wall(history.first_sent[sender[name]]), certified=header.time_ms)
-        check_timeline(tally, name, status["timeline"], due, earliest, now_ms)
-        refused += bool(refusal)
-    tally.figures = f"{len(history.notes['message status'])} messages, {refused} refused"
+            due.append(step(stage := "refunded", back.block.finality.header))
+        true = dict(message=name, transaction=id and id.hex(), stage=stage, acknowledged=True)
+        for field, value in (true | dict(body=body_as_told(source, destination, body))).items():
+            tally.expect(status[field] == value, name, f"has the {field}", status[field], "and not", value)
+        check_message_receipt(history, tally, status["receipt"], run)
+        check_timeline(tally, name, answer, due)
+        stages.append(stage)
+    if "done" in history.scenes:
+        tally.expect({"applied", "refunded"} <= set(stages), "the messages asked about were only", set(stages))
+    tally.figures = f"{len(stages)} messages, {stages.count('refused')} refused, {stages.count('refunded')} refunded"

@@ -2,7 +2,7 @@
 
 from struct import pack
 
-from ..formats import digest, tagged
+from ..formats import Outcome, digest, tagged
 
 MOST_ITEMS, MOST_SUBMISSIONS, MOST_TRANSACTION_BYTES = 8192, 96, 4 << 20
 
@@ -13,14 +13,31 @@ def blocks_descend_and_keep_their_limits(history, tally):
         for block in chain:
             header, outline = block.finality.header, block.outline
             name = f"block {ledger}@{header.height}"
-            if not block.submissions:  # The documents do not say what a submission's id is.
-                tally.expect(tagged("block", outline.hashed) == header.block, name, "is not its header's")
-            if before:
-                tally.expect(outline.parent == before.block, name, "does not name the block before")
-                tally.expect(header.time_ms == max(outline.time_ms, before.time_ms), name, "has another time")
-            small = outline.items <= MOST_ITEMS and outline.transaction_bytes <= MOST_TRANSACTION_BYTES
+            own = tagged("block", outline.fields + b"".join(outline.ids)) == header.block
+            tally.expect(own and outline.height == header.height, name, "is not its header's")
+            tally.expect(not before or outline.parent == before.block, name, "does not name the block before")
+            tally.expect(
+                header.time_ms == max(outline.time_ms, before.time_ms if before else 0), name, "has another time"
+            )
+            small = len(outline.ids) <= MOST_ITEMS and outline.transaction_bytes <= MOST_TRANSACTION_BYTES
             tally.expect(small and len(block.submissions) <= MOST_SUBMISSIONS, name, "is too large")
+            remaining, outcomes = iter(outline.ids), (entry for entry in block.entries if isinstance(entry, Outcome))
+            ordered = all(b"\0" + outcome.id in remaining for outcome in outcomes)
+            tally.expect(ordered, name, "has outcomes that are not its transactions', in their order")
             before = header
+
+
+def checkpoints_are_cut_when_there_is_news(history, tally, ledger):
+    """Before its first checkpoint a ledger has nothing to compare with, so that one may come at any cut."""
+    told, greeted = None, False
+    for block in history.chains[ledger]:
+        header, greeted = block.finality.header, greeted or bool(block.outline.greetings)
+        state = [head.size for to, head in enumerate(header.outbound) if to != ledger], header.applied, header.epoch
+        due = bool(header.next or block.outline.cut and (greeted or state != told))
+        if told or header.cut:
+            tally.expect(header.cut == due, f"header {ledger}@{header.height} has `is_checkpoint`", header.cut)
+        if header.cut:
+            told, greeted = state, False
 
 
 def the_trail_lists_each_checkpoint(history, tally):
@@ -38,5 +55,6 @@ def the_trail_lists_each_checkpoint(history, tally):
                     root = digest(b"\1" + peak + root)
             tally.expect(header.outbound[ledger] == (size, root), f"header {ledger}@{header.height} has another trail")
         tally.expect(not history.arrivals.get((ledger, ledger)), "ledger", ledger, "applied its own trail")
+        checkpoints_are_cut_when_there_is_news(history, tally, ledger)
         checkpoints += size
     tally.figures = f"{checkpoints:,} checkpoints"

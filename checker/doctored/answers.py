@@ -1,0 +1,99 @@
+"""False answers from the gateway."""
+
+import json
+
+from ..checks import gateway, statuses
+from ..formats import flip
+from .scalpel import caught_by, swap
+
+
+def reword(history, kind, change):
+    """Changes each of the gateway's answers of one kind."""
+    for note in list(history.notes[kind]):
+        time, subject, code, body, wall = note
+        change(told := json.loads(body))
+        swap(history.notes[kind], note, (time, subject, code, json.dumps(told), wall))
+
+
+def retell(history, kind, stage, **fields):
+    """Changes one step of each status."""
+    reword(history, kind, lambda told: [step.update(fields) for step in told["timeline"] if step["stage"] == stage])
+
+
+@caught_by(statuses.a_transactions_status_is_its_blocks)
+def a_transaction_is_final_at_another_height(history):
+    retell(history, "transaction status", "final", height=0)
+
+
+@caught_by(statuses.a_transactions_status_is_its_blocks)
+def a_transaction_arrives_before_it_is_sent(history):
+    retell(history, "transaction status", "submitted", time_ms=history.header(0, 1).time_ms - 1000)
+
+
+@caught_by(statuses.a_messages_stages_are_its_blocks)
+def a_message_is_applied_at_another_time(history):
+    retell(history, "message status", "applied", time_ms=history.tip(0).time_ms + 1)
+
+
+@caught_by(statuses.a_messages_stages_are_its_blocks)
+def a_message_is_certified_before_it_is_final(history):
+    retell(history, "message status", "certified", time_ms=history.header(0, 1).time_ms - 1000)
+
+
+@caught_by(statuses.a_messages_stages_are_its_blocks)
+def a_message_is_acknowledged_in_another_block(history):
+    retell(history, "message status", "acknowledged", height=1)
+
+
+@caught_by(statuses.a_transactions_status_is_its_blocks)
+def no_status_is_asked(history):
+    history.notes["transaction status"].clear()
+
+
+@caught_by(statuses.a_transactions_status_is_its_blocks, "fork")
+def a_transaction_arrives_after_it_is_final(history):
+    history.timed = True
+    retell(history, "transaction status", "submitted", time_ms=int(1000 * history.notes["transaction status"][0][-1]))
+
+
+@caught_by(statuses.a_transactions_status_is_its_blocks, "fork")
+def replicas_that_never_stopped_forget(history):
+    history.timed = True
+    forget = lambda told: told["timeline"][0].update(clock="bound", time_ms=told["timeline"][1]["time_ms"])
+    reword(history, "transaction status", forget)
+
+
+@caught_by(statuses.a_transactions_status_is_its_blocks)
+def a_rejection_is_told_as_accepted(history):
+    reword(history, "transaction status", lambda told: told["receipt"].update(outcome="accepted"))
+
+
+@caught_by(statuses.a_messages_stages_are_its_blocks)
+def a_timeline_runs_backwards(history):
+    reword(history, "message status", lambda told: told["timeline"].reverse())
+
+
+@caught_by(statuses.a_messages_stages_are_its_blocks)
+def a_message_is_told_with_another_amount(history):
+    reword(history, "message status", lambda told: told["body"].update(amount=0))
+
+
+@caught_by(statuses.a_messages_stages_are_its_blocks)
+def a_refusal_is_left_out_of_its_receipt(history):
+    reword(history, "message status", lambda told: told["receipt"].update(refusals=[]))
+
+
+@caught_by(gateway.sending_again_gives_the_same_receipt)
+def a_receipts_bytes_prove_nothing(history):
+    reword(history, "sent again", lambda told: told.update(receipt=flip(bytes.fromhex(told["receipt"])).hex()))
+
+
+@caught_by(gateway.a_stream_of_receipts_has_no_gap)
+def a_stream_skips_a_receipt(history):
+    time, subject, code, body, wall = history.notes["stream"][0]
+    history.notes["stream"][0] = time, subject, code, body[body.index(b"event: receipt", body.index(b"data:")) :], wall
+
+
+@caught_by(gateway.the_gateway_invents_nothing_and_gives_nothing_away)
+def a_stranger_gets_at_the_faucet(history):
+    history.notes["faucet"].append((0, "transfers", 200, b"{}", 0))

@@ -1,0 +1,66 @@
+"""Records in which something comes late, or never."""
+
+from ..checks import cover, liveness
+from ..formats import Acknowledged
+from .scalpel import caught_by
+
+
+@caught_by(liveness.messages_arrive_within_ten_seconds)
+def one_ledger_is_a_minute_late(history):
+    history.timed = True
+    history.announced = [(time + 60 * (f.header.ledger == 1), node, f) for time, node, f in history.announced]
+
+
+def stall(history, since):
+    """Holds the play to the promised speed, and makes a minute pass at one moment."""
+    history.timed = True
+    history.announced = [(time + 60 * (time > since), *rest) for time, *rest in history.announced]
+    history.notes["fault"] = [(time + 60 * (time > since), *rest) for time, *rest in history.notes["fault"]]
+
+
+def when(history, fault, prefix):
+    return next(time for time, kind, names in history.notes["fault"] if kind == fault and names[0].startswith(prefix))
+
+
+@caught_by(liveness.messages_arrive_within_ten_seconds, "outage")
+def a_stall_outlasts_its_partition(history):
+    stall(history, when(history, "SIGCONT", "cable/"))
+
+
+@caught_by(liveness.messages_arrive_within_ten_seconds, "outage")
+def tolerated_faults_stall_the_lanes(history):
+    stall(history, when(history, "SIGCONT", "cable/") - 0.001)
+    history.notes["fault"] = [note for note in history.notes["fault"] if not note[2][0].startswith("cable/")]
+
+
+@caught_by(liveness.messages_arrive_within_ten_seconds, "fork")
+def a_lane_stalls_once_it_is_recovered(history):
+    stall(history, cover.adopted(history, 0, 1))
+
+
+@caught_by(liveness.a_freeze_reaches_every_ledger_within_two_seconds, "fork")
+def one_ledger_freezes_a_minute_late(history):
+    history.timed = True
+    history.announced = [(time + 60 * (f.header.ledger == 2), node, f) for time, node, f in history.announced]
+
+
+@caught_by(liveness.nothing_is_left_behind)
+def a_lane_is_never_acknowledged(history):
+    for block in history.chains[0]:
+        block.entries[:] = [entry for entry in block.entries if not isinstance(entry, Acknowledged)]
+
+
+@caught_by(liveness.the_full_load_is_carried)
+def twice_the_load_was_offered(history):
+    history.timed, history.rate = True, 2 * history.rate
+
+
+@caught_by(liveness.nothing_is_left_behind)
+def the_last_run_never_arrives(history):
+    entry, block, _ = history.arrivals[0, 1][-1]
+    block.entries.remove(entry)
+
+
+@caught_by(liveness.an_operators_commands_work_at_the_first_try)
+def a_command_fails(history):
+    history.notes["command"].append((0, ["committee", "approve"], 1, b"", b""))
