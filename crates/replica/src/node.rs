@@ -13,6 +13,7 @@ use tokio::sync::{Notify, broadcast, mpsc, watch};
 
 use crate::certificates::Certificates;
 use crate::engine::{Decision, Inlets, Journal, View};
+use crate::order::pace::Stride;
 use crate::order::{Link, Outlook};
 use crate::peers::Peers;
 use crate::pool::Pool;
@@ -65,6 +66,7 @@ pub struct Progress {
     pub joined_at: (View, Height),
     /// The view of the newest executed block.
     pub executed_in: View,
+    pub stride: Stride,
     /// The peers' greetings that no executed block carries yet.
     pub greetings: BTreeMap<u16, (u64, bool)>,
 }

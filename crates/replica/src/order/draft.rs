@@ -32,6 +32,7 @@ pub enum Draft {
 
 pub fn draft(node: &Node, branch: &Branch, turn: &mut Turn, now_ms: u64) -> Draft {
     let (parent, greetings) = (branch.end, node.greetings());
+    let stride = node.progress.lock().stride;
     let pool = node.pool.lock();
     let pending = branch.blocks.iter().filter(|candidate| candidate.block.height > pool.executed());
     let pending: Vec<Arc<Block>> = pending.map(|candidate| candidate.block.clone()).collect();
@@ -47,7 +48,7 @@ pub fn draft(node: &Node, branch: &Branch, turn: &mut Turn, now_ms: u64) -> Draf
     let is_urgent = !items.is_empty() || !greetings.is_empty();
     let work = if !is_urgent {
         Work::Outbound
-    } else if pool.expects_more(&items, |moved_ms| pace::is_expected(moved_ms, now_ms)) {
+    } else if pool.expects_more(&items, |moved_ms| stride.expects(moved_ms, now_ms)) {
         Work::Partial { since_ms: *turn.loaded_ms.get_or_insert(now_ms) }
     } else {
         Work::Inbound
@@ -56,7 +57,7 @@ pub fn draft(node: &Node, branch: &Branch, turn: &mut Turn, now_ms: u64) -> Draf
         return wait;
     }
     // A liar who takes the first turn of each beat may not cut in it, or cut and leave everybody out.
-    let cut = pace::cuts(pool.cut_ms(&pending).min(parent_ms), now_ms);
+    let cut = stride.cuts(pool.cut_ms(&pending).min(parent_ms), now_ms);
     let is_overdue = pool.transactions.oldest_ms().is_some_and(|it| pace::is_overdue(it, now_ms));
     if cut || is_overdue || pool.transactions.len() >= CROWD {
         pool.select_transactions(&pending, &mut items);

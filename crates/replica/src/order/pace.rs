@@ -3,7 +3,8 @@
 //! A block is cheap, and a checkpoint is not: every validator signs it. So deliveries get a block at
 //! once, while checkpoints keep to a beat, at most one in each. On a quiet ledger a beat has nearly
 //! always passed, and nothing waits. On busy ledgers all cut at the same instant, so a validator
-//! journals and sends all its votes together. See journal/pace.md.
+//! journals and sends all its votes together. Where the cores have run out, a ledger cuts in every
+//! second beat only, which leaves more of them to the traffic. See journal/pace.md.
 //!
 //! This is the leader's choice alone: no replica refuses a block for its pace.
 
@@ -18,6 +19,8 @@ const LATE_MS: u64 = 3;
 const DOOR_MS: u64 = 20;
 /// An idle ledger still makes blocks, or its followers would take the leader for dead.
 const IDLE_MS: u64 = 200;
+/// A replica that usually takes longer to execute and store a final block is short of cores or disk.
+const STRAIN_MS: u64 = 16;
 
 /// The most pressing thing that the next block would do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,11 +47,6 @@ pub fn due_ms(parent_ms: u64, work: Work) -> u64 {
     }
 }
 
-/// Whether a lane that last moved at `moved_ms` is likely to move in this beat.
-pub fn is_expected(moved_ms: u64, now_ms: u64) -> bool {
-    now_ms < moved_ms + 2 * BEAT_MS
-}
-
 /// When to pass transactions on next: most of them early enough to be checked before the beat's
 /// block is made, and the rest just in time for it.
 pub fn gossip_ms(now_ms: u64) -> u64 {
@@ -68,12 +66,62 @@ pub fn door_pause_ms(tip_ms: u64, now_ms: u64) -> u64 {
     needed_ms.saturating_sub(now_ms).min(DOOR_MS)
 }
 
-/// Whether a block cuts, if the last that did was made at `cut_ms`: one does in each beat.
-pub fn cuts(cut_ms: u64, time_ms: u64) -> bool {
-    time_ms >= due_ms(cut_ms, Work::Outbound)
-}
-
 /// Whether a transaction that came at `arrived_ms` has been left out of a cut.
 pub fn is_overdue(arrived_ms: u64, now_ms: u64) -> bool {
     now_ms >= arrived_ms + 2 * BEAT_MS
+}
+
+/// How often this replica would have its ledger cut.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stride {
+    /// A running mean of how long a block takes from final to stored.
+    delay_us: u64,
+}
+
+impl Stride {
+    /// No one block counts for much, so a moment's stall changes nothing.
+    pub fn on_stored(&mut self, delay_us: u64) {
+        self.delay_us = (self.delay_us * 15 + delay_us.min(BEAT_MS * 1000)) / 16;
+    }
+
+    fn ms(self) -> u64 {
+        if self.delay_us > STRAIN_MS * 1000 { 2 * BEAT_MS } else { BEAT_MS }
+    }
+
+    /// Whether a block cuts, if the last that did was made at `cut_ms`: one does in each stride.
+    pub fn cuts(self, cut_ms: u64, time_ms: u64) -> bool {
+        time_ms >= (cut_ms + 1).next_multiple_of(self.ms())
+    }
+
+    /// Whether a lane that last moved at `moved_ms` is likely to move in this stride.
+    pub fn expects(self, moved_ms: u64, now_ms: u64) -> bool {
+        now_ms < moved_ms + 2 * self.ms()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn cuts_in_ten_beats(stride: Stride) -> usize {
+        let mut cut_ms = 0;
+        let cuts = |&time_ms: &u64| {
+            let cuts = stride.cuts(cut_ms, time_ms);
+            cut_ms = if cuts { time_ms } else { cut_ms };
+            cuts
+        };
+        (1..=10 * BEAT_MS).filter(cuts).count()
+    }
+
+    #[test]
+    fn a_ledger_cuts_half_as_often_only_while_its_blocks_keep_being_slow() {
+        let mut stride = Stride::default();
+        (0..100).for_each(|_| stride.on_stored(5_000));
+        stride.on_stored(10_000_000);
+        assert_eq!(cuts_in_ten_beats(stride), 10);
+        (0..16).for_each(|_| stride.on_stored(40_000));
+        assert_eq!(cuts_in_ten_beats(stride), 5);
+        (0..16).for_each(|_| stride.on_stored(5_000));
+        assert_eq!(cuts_in_ten_beats(stride), 10);
+    }
 }
