@@ -108,6 +108,8 @@ impl Blocks {
         let mut places = Vec::with_capacity(new.len());
         for (digest, block) in new {
             let offset = log.push_with(|payload| {
+                let runs = block.deliveries().map(|it| it.excerpt.run.packed().len());
+                payload.reserve(runs.sum::<usize>() * 9 / 8);
                 (block.height, digest).encode(payload);
                 block.encode(payload);
             });

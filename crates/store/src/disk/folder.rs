@@ -13,6 +13,8 @@ use super::{Disk, File};
 use crate::{Error, Result};
 
 const LOCK: &str = "lock";
+/// A large write goes in such pieces, so that the drive takes one while the next is copied.
+const PIECE: usize = 1 << 20;
 
 /// The [`Disk`] of a running replica.
 #[derive(Debug)]
@@ -100,7 +102,13 @@ impl File for fs::File {
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.write_all_at(bytes, offset)
+        for (piece, offset) in bytes.chunks(PIECE).zip((offset..).step_by(PIECE)) {
+            self.write_all_at(piece, offset)?;
+            if bytes.len() > 2 * PIECE {
+                release(self, offset, piece.len() as u64);
+            }
+        }
+        Ok(())
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
@@ -111,9 +119,15 @@ impl File for fs::File {
         self.sync_data()
     }
 
-    #[cfg(target_os = "linux")]
     fn retire(&self) {
-        // Only advice: nothing is lost if it is not taken.
-        let _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::DontNeed);
+        release(self, 0, 0);
     }
+}
+
+/// Starts writing what is unwritten of `length` bytes, or of all if that is 0, and drops the rest
+/// from the cache. Only advice: nothing is lost if it is not taken.
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+fn release(file: &fs::File, offset: u64, length: u64) {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::fadvise(file, offset, length.try_into().ok(), rustix::fs::Advice::DontNeed);
 }
