@@ -62,6 +62,7 @@ pub struct Run {
 impl Run {
     /// Checks that `packed` holds whole bodies, none too long.
     pub fn from_packed(lane: Lane, first: Sequence, packed: Bytes) -> Result<Self, Malformed> {
+        prefetch(&packed);
         let mut reader = Reader::new(packed.clone());
         let mut end = first.0;
         while reader.remaining() > 0 {
@@ -139,8 +140,16 @@ impl Run {
     }
 }
 
+/// Each body's place depends on the length before it, so a walk waits for memory at every step.
+/// These reads depend on nothing, and so wait together.
+fn prefetch(bytes: &[u8]) {
+    core::hint::black_box(bytes.chunks(64).fold(0, |sum, line| sum ^ line[0]));
+}
+
 impl Encode for Run {
     fn encode(&self, out: &mut Vec<u8>) {
+        // With room for the proof that follows, or that would copy all the bodies once more.
+        out.reserve(self.packed.len() + self.packed.len() / 64);
         (self.lane, self.first(), &self.packed).encode(out);
     }
 }
@@ -156,6 +165,13 @@ impl Decode for Run {
 pub struct Bodies<'a> {
     sequences: Range<u64>,
     packed: &'a [u8],
+}
+
+impl Bodies<'_> {
+    /// Brings the next `bytes` into the processor's cache, ahead of a walk through them.
+    pub fn prefetch(&self, bytes: usize) {
+        prefetch(self.packed.get(..bytes).unwrap_or(self.packed));
+    }
 }
 
 impl<'a> Iterator for Bodies<'a> {

@@ -12,6 +12,8 @@ use crate::{AccountId, Applied, Asset, Body, Content, Entry, Reason, Refused, Ve
 /// Once one source's calls have burned this much in a block, its other messages wait for the next.
 const LANE_FUEL: u64 = 100_000_000;
 const LOOK_AHEAD: usize = 64;
+/// About what so many transfers take.
+const LOOK_AHEAD_BYTES: usize = 12 << 10;
 
 impl Execution<'_> {
     pub(super) fn deliver(&mut self, delivery: &Delivery, verifier: &mut impl Verifier) {
@@ -63,6 +65,7 @@ impl Execution<'_> {
     /// Reads the balances that the next messages will change, and changes nothing. In so short a
     /// loop the cache misses overlap, where applying would wait for each in turn.
     fn fetch_balances(&self, ahead: &mut Bodies) {
+        ahead.prefetch(LOOK_AHEAD_BYTES);
         let mut wanted = [(AccountId(0), Asset(0)); LOOK_AHEAD];
         for (place, (_, bytes)) in wanted.iter_mut().zip(ahead) {
             if let Some(Body { to, content: Content::Transfer { asset, .. }, .. }) =
