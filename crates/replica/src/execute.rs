@@ -104,7 +104,11 @@ impl<R: Runtime> Executor<R> {
         let node = &*self.node;
         let mut verifier = candidate.check(node);
         let mut books = node.books.write();
+        // Or the door would stand still, and a backlog's next blocks be short of what waits there.
+        let is_heavy = Candidate::is_heavy(&candidate.block);
+        *node.trust_meanwhile.lock() = is_heavy.then(|| books.trust().clone());
         let executed: Executed = books.execute(&candidate.block, &mut verifier);
+        *node.trust_meanwhile.lock() = None;
         let books = parking_lot::RwLockWriteGuard::downgrade(books);
         if proof.as_ref().is_some_and(|proof| *proof.header() != executed.header) {
             return Err(Failure::Diverged(candidate.block.height));

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
-use tidewater_books::{Block, Books, Charter};
+use tidewater_books::{Block, Books, Charter, Trust};
 use tidewater_proof::{
     Checkpoint, Committee, Digest, Final, Genesis, Height, LedgerId, Refusal, SigningKey,
 };
@@ -29,6 +29,8 @@ pub struct Node {
     pub store: Store,
     pub journal: Journal,
     pub books: RwLock<Books>,
+    /// Stands in for the books' own while a heavy block keeps them locked.
+    pub trust_meanwhile: Mutex<Option<Trust>>,
     pub pool: Mutex<Pool>,
     pub certificates: Certificates,
     pub peers: Peers,
@@ -95,9 +97,12 @@ impl Node {
 
     /// The committee whose certificate for this checkpoint the books would believe.
     pub fn committee_for(&self, checkpoint: &Checkpoint) -> Result<Committee, Refusal> {
-        let books = self.books.read();
-        let unknown = Refusal::UnknownLedger { ledger: checkpoint.source };
-        books.light_client(checkpoint.source).ok_or(unknown)?.committee_for(checkpoint).cloned()
+        let by = |trust: &Trust| {
+            let unknown = Refusal::UnknownLedger { ledger: checkpoint.source };
+            trust.light_client(checkpoint.source).ok_or(unknown)?.committee_for(checkpoint).cloned()
+        };
+        let meanwhile = self.trust_meanwhile.lock().as_ref().map(by);
+        meanwhile.unwrap_or_else(|| by(self.books.read().trust()))
     }
 
     pub fn stored_proof(&self, height: Height) -> Result<Option<Final>, Failure> {

@@ -98,6 +98,7 @@ impl Replica {
             store,
             journal,
             books: RwLock::new(books),
+            trust_meanwhile: Mutex::default(),
             pool: Mutex::new(Pool::new(&header)),
             certificates: Certificates::new(Digest(secret)),
             peers,
