@@ -22,17 +22,25 @@ const REST_WHEN_UNANSWERED: Duration = Duration::from_millis(100);
 
 /// How long an upload without a verdict counts as a sign that the destination is busy.
 const VERDICT_WITHIN: Duration = Duration::from_secs(2);
+/// And from when on as a sign that others' uploads are held up too: half the time that a claim lasts.
+const LATE: Duration = Duration::from_millis(200);
 
 /// A chunk that is being read, or was uploaded.
 #[derive(Debug, Default)]
 struct Flight {
     bytes: usize,
     unanswered_since: Option<Duration>,
+    /// Its upload may have reached nobody.
+    is_in_doubt: bool,
 }
 
 impl Flight {
     fn is_unanswered(&self, now: Duration) -> bool {
         self.unanswered_since.is_some_and(|since| now < since + VERDICT_WITHIN)
+    }
+
+    fn is_late(&self, now: Duration) -> bool {
+        self.is_unanswered(now) && self.unanswered_since.is_some_and(|since| since + LATE <= now)
     }
 }
 
@@ -67,8 +75,10 @@ impl Backlog {
         self.in_flight.clear();
     }
 
-    pub fn on_verdict(&mut self, end: Sequence) {
-        self.in_flight.entry(end).and_modify(|flight| flight.unanswered_since = None);
+    pub fn on_verdict(&mut self, end: Sequence, is_in_doubt: bool) {
+        if let Some(flight) = self.in_flight.get_mut(&end) {
+            (flight.unanswered_since, flight.is_in_doubt) = (None, is_in_doubt);
+        }
     }
 
     pub fn on_cursor(&mut self, cursor: Sequence) {
@@ -106,10 +116,11 @@ impl Backlog {
     }
 
     /// An overdue chunk is granted to anybody, its own carrier too. While our upload of a later
-    /// one has not arrived either, the way is more likely slow than its carrier idle.
+    /// one is late too, the way is more likely slow than its carrier idle. One that has only just
+    /// left says nothing: grants come out of order, and nobody carries one that is passed over.
     fn is_likely_on_its_way(&self, now: Duration, chunk: &Range<Sequence>) -> bool {
         let mut later = self.in_flight.range(chunk.end..);
-        later.any(|(end, flight)| *end == chunk.end || flight.is_unanswered(now))
+        later.any(|(end, flight)| (*end == chunk.end && !flight.is_in_doubt) || flight.is_late(now))
     }
 
     /// The lowest chunk that is wanted and not yet applied, if it can be read now.
@@ -124,7 +135,7 @@ impl Backlog {
         self.wanted.pop_first();
         let chunk = first_of(start.max(cursor)..end, CHUNK);
         self.want(chunk.end..end);
-        self.in_flight.entry(chunk.end).or_default();
+        self.in_flight.entry(chunk.end).or_default().is_in_doubt = false;
         self.open_reads += 1;
         Some(chunk)
     }
@@ -151,4 +162,42 @@ impl Backlog {
 /// The first `count` of `sequences`, or all if they are fewer.
 pub(super) fn first_of(sequences: Range<Sequence>, count: u64) -> Range<Sequence> {
     sequences.start..sequences.end.min(Sequence(sequences.start.0.saturating_add(count)))
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_proof::{Lane, LedgerId, RunBuilder};
+
+    use super::*;
+
+    /// Whether the chunk that holds this one message is uploaded when it is granted.
+    fn carries(backlog: &mut Backlog, now: Duration, message: u64) -> bool {
+        let grant = Grant::Chunk(Sequence(message)..Sequence(message + 1));
+        backlog.on_claim(now, grant, Sequence(0)..Sequence(9));
+        let Some(chunk) = backlog.next_read(now, Sequence(0)) else { return false };
+        let lane = Lane { source: LedgerId(0), destination: LedgerId(1) };
+        let mut run = RunBuilder::new(lane, chunk.start);
+        run.push(b"body");
+        backlog.on_read(now, chunk, Some(&run.finish()));
+        true
+    }
+
+    #[test]
+    fn a_grant_that_a_later_one_overtook_is_carried_unless_uploads_are_late() {
+        let backlog = &mut Backlog::default();
+        assert!(carries(backlog, Duration::ZERO, 2));
+        assert!(carries(backlog, LATE / 2, 1));
+        assert!(!carries(backlog, LATE, 0));
+    }
+
+    #[test]
+    fn a_chunk_is_carried_twice_only_if_its_upload_may_have_been_lost() {
+        let backlog = &mut Backlog::default();
+        assert!(carries(backlog, Duration::ZERO, 0));
+        backlog.on_verdict(Sequence(1), true);
+        assert!(carries(backlog, Duration::ZERO, 0));
+        assert!(!carries(backlog, Duration::ZERO, 0));
+        backlog.on_verdict(Sequence(1), false);
+        assert!(!carries(backlog, Duration::ZERO, 0));
+    }
 }

@@ -88,7 +88,7 @@ impl Route {
     }
 
     pub fn on_verdict(&mut self, sequences: &Range<Sequence>, verdict: &Relayed) {
-        self.backlog.on_verdict(sequences.end);
+        self.backlog.on_verdict(sequences.end, *verdict == Relayed::TryLater);
         let adjoins = sequences.start <= self.held.max(self.awaited().start);
         if adjoins && matches!(verdict, Relayed::Taken | Relayed::Redundant) {
             self.held = self.held.max(sequences.end);
