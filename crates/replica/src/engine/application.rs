@@ -11,7 +11,7 @@ use commonware_cryptography::sha256;
 use tidewater_proof::Digest;
 use tokio::sync::{mpsc, oneshot, watch};
 
-use super::{Decision, View};
+use super::{Alarm, Decision, View};
 
 /// A question of the engine's. It drops the reply's other end when it no longer cares.
 pub enum Request {
@@ -120,12 +120,18 @@ impl Relay for Application {
     }
 }
 
-impl Reporter for Application {
+/// Those who hear what the engine has seen.
+#[derive(Clone)]
+pub(super) struct Reports(pub Application, pub Alarm);
+
+impl Reporter for Reports {
     type Activity = Activity<Scheme, sha256::Digest>;
 
     fn report(&mut self, activity: Self::Activity) -> Feedback {
+        let Self(application, alarm) = self;
+        alarm.hear(&activity);
         if let Activity::Finalization(finalization) = activity {
-            self.decide(Decision(finalization));
+            application.decide(Decision(finalization));
         }
         Feedback::Ok
     }

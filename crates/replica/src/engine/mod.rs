@@ -4,9 +4,11 @@
 //! Assumes that it is started only when the replica may vote (see [`crate::join`]).
 //! Never sees a block: making, fetching and keeping those is [`crate::order`]'s work.
 
+mod alarm;
 mod application;
 mod channels;
 mod journal;
+mod patience;
 mod seats;
 
 use std::time::Duration;
@@ -21,6 +23,8 @@ use commonware_runtime::buffer::paged::{CacheRef, page_size};
 use commonware_utils::{NZDuration, NZUsize};
 use tidewater_proof::Digest;
 
+use alarm::Alarm;
+use application::Reports;
 pub use application::{Application, Request};
 pub use channels::{Channel, Inlets};
 pub use journal::Journal;
@@ -33,7 +37,9 @@ use crate::node::Node;
 /// One leader's turn. Views that end in a timeout have no block, so views outrun heights.
 pub type View = u64;
 
-/// How long a leader may keep the others waiting for its block.
+type Leaders = RoundRobin<Sha256>;
+
+/// The longest that a leader may keep the others waiting for its block. See also [`patience`].
 pub const LEADER_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// Where the engine begins, unless its journal has come further.
@@ -52,13 +58,14 @@ pub fn start(
     application: Application,
     start: Start,
 ) -> Handle<()> {
+    let alarm = Alarm::new(seats, node.workers.clone());
     let config = simplex::Config {
         scheme: seats.scheme().clone(),
-        elector: RoundRobin::<Sha256>::default(),
+        elector: Leaders::default(),
         blocker: channels::NeverBlock,
         automaton: application.clone(),
         relay: application.clone(),
-        reporter: application,
+        reporter: Reports(application, alarm.clone()),
         track_historical_votes: false,
         strategy: Sequential,
         partition: "votes".into(),
@@ -84,9 +91,6 @@ pub fn start(
         forward: ForwardPolicy::Disabled,
     };
     let [votes, certificates, repairs] = Channel::ALL.map(|it| channels::open(it, seats, node));
-    simplex::Engine::new(Journalled(context, node.journal.clone()), config).start(
-        votes,
-        certificates,
-        repairs,
-    )
+    let context = Journalled::new(context, node.journal.clone(), alarm);
+    simplex::Engine::new(context, config).start(votes, certificates, repairs)
 }

@@ -9,7 +9,7 @@
 //! This is the leader's choice alone: no replica refuses a block for its pace.
 
 /// The least time from one checkpoint to the next, on average.
-const BEAT_MS: u64 = 76;
+pub const BEAT_MS: u64 = 76;
 /// How long a delivery waits for those of other lanes that are expected in the same beat.
 const GAP_MS: u64 = 20;
 /// How long before each beat transactions are passed on.

@@ -1,4 +1,4 @@
-//! Any runtime, with a [`Journal`] for its storage. All but the storage is passed through.
+//! Any runtime, with a [`Journal`] for its storage and an [`Alarm`] for its voter. All else is passed through.
 
 use std::ops::RangeInclusive;
 use std::time::{Duration, SystemTime};
@@ -12,8 +12,20 @@ use rand_core::{TryCryptoRng, TryRng};
 
 use super::{Blob, Journal};
 use crate::Runtime;
+use crate::engine::Alarm;
 
-pub struct Journalled<R>(pub R, pub Journal);
+pub struct Journalled<R> {
+    inner: R,
+    journal: Journal,
+    alarm: Alarm,
+    is_voter: bool,
+}
+
+impl<R> Journalled<R> {
+    pub fn new(inner: R, journal: Journal, alarm: Alarm) -> Self {
+        Self { inner, journal, alarm, is_voter: false }
+    }
+}
 
 impl<R: Runtime> Storage for Journalled<R> {
     type Blob = Blob;
@@ -24,41 +36,42 @@ impl<R: Runtime> Storage for Journalled<R> {
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(Blob, u64, BlobVersion), Error> {
-        let (blob, size) = self.1.blob(partition, name);
+        let (blob, size) = self.journal.blob(partition, name);
         Ok((blob, size, *versions.end()))
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
-        self.1.remove(partition, name);
+        self.journal.remove(partition, name);
         Ok(())
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
-        Ok(self.1.names(partition))
+        Ok(self.journal.names(partition))
     }
 }
 
 impl<R: Runtime> Supervisor for Journalled<R> {
     fn name(&self) -> Name {
-        self.0.name()
+        self.inner.name()
     }
 
     fn child(&self, label: &'static str) -> Self {
-        Self(self.0.child(label), self.1.clone())
+        let (journal, alarm) = (self.journal.clone(), self.alarm.clone());
+        Self { inner: self.inner.child(label), journal, alarm, is_voter: label == "voter" }
     }
 
     fn with_attribute(self, key: &'static str, value: impl std::fmt::Display) -> Self {
-        Self(self.0.with_attribute(key, value), self.1)
+        Self { inner: self.inner.with_attribute(key, value), ..self }
     }
 }
 
 impl<R: Runtime> Spawner for Journalled<R> {
     fn shared(self, blocking: bool) -> Self {
-        Self(self.0.shared(blocking), self.1)
+        Self { inner: self.inner.shared(blocking), ..self }
     }
 
     fn dedicated(self) -> Self {
-        Self(self.0.dedicated(), self.1)
+        Self { inner: self.inner.dedicated(), ..self }
     }
 
     fn spawn<F, Fut, T>(self, task: F) -> Handle<T>
@@ -67,15 +80,16 @@ impl<R: Runtime> Spawner for Journalled<R> {
         Fut: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        self.0.spawn(|context| task(Self(context, self.1)))
+        let Self { inner, journal, alarm, is_voter } = self;
+        inner.spawn(move |inner| task(Self { inner, journal, alarm, is_voter }))
     }
 
     async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {
-        self.0.stop(value, timeout).await
+        self.inner.stop(value, timeout).await
     }
 
     fn stopped(&self) -> Signal {
-        self.0.stopped()
+        self.inner.stopped()
     }
 }
 
@@ -86,25 +100,34 @@ impl<R: Runtime> Metrics for Journalled<R> {
         help: H,
         metric: M,
     ) -> Registered<M> {
-        self.0.register(name, help, metric)
+        self.inner.register(name, help, metric)
     }
 
     fn encode(&self) -> String {
-        self.0.encode()
+        self.inner.encode()
     }
 }
 
 impl<R: Runtime> Clock for Journalled<R> {
     fn current(&self) -> SystemTime {
-        self.0.current()
+        self.inner.current()
     }
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<R> {
-        self.0.sleep(duration)
+        self.inner.sleep(duration)
     }
 
     fn sleep_until(&self, at: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<R> {
-        self.0.sleep_until(at)
+        let (timeout, alarm) =
+            (self.inner.sleep_until(at), self.is_voter.then(|| self.alarm.clone()));
+        async move {
+            let Some(alarm) = alarm else { return timeout.await };
+            tokio::select! {
+                biased;
+                () = timeout => {}
+                () = alarm.ring() => {}
+            }
+        }
     }
 }
 
@@ -122,15 +145,15 @@ impl<R: Runtime> TryRng for Journalled<R> {
     type Error = R::Error;
 
     fn try_next_u32(&mut self) -> Result<u32, R::Error> {
-        self.0.try_next_u32()
+        self.inner.try_next_u32()
     }
 
     fn try_next_u64(&mut self) -> Result<u64, R::Error> {
-        self.0.try_next_u64()
+        self.inner.try_next_u64()
     }
 
     fn try_fill_bytes(&mut self, bytes: &mut [u8]) -> Result<(), R::Error> {
-        self.0.try_fill_bytes(bytes)
+        self.inner.try_fill_bytes(bytes)
     }
 }
 
