@@ -28,7 +28,7 @@ use super::{
 use crate::{FinalBlock, MessageStatus, blocks::blocks, replicas::Replicas};
 
 /// After sending, what comes next is gathered for this long: a frame costs more than a transaction.
-const LINGER: Duration = Duration::from_millis(3);
+const LINGER: Duration = Duration::from_millis(7);
 const TICK: Duration = Duration::from_millis(25);
 /// Sending waits this long at most for the first block, so that no outcome passes unseen.
 const WARM_UP: Duration = Duration::from_secs(1);
