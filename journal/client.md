@@ -17,6 +17,16 @@ With the last, 1,000 pending transactions on a stalled ledger cause 4 resends a 
 
 A replica that censors only some accounts is not shunned. Each of their transactions costs one timeout.
 
+## A probe that answered itself
+
+On a ledger that was seconds behind, a session sent up to 69% of its transactions again. The probe was the *oldest* late transaction, which in a slow queue is about to be final anyway. A block does not
+say which sending brought a transaction, so that looked like a second sending that had gone through at once, and had overtaken everything in flight. Each resending then did the same.
+TCP has known this as the retransmission ambiguity since 1987; we took RACK's rule and left out its safeguards.
+
+Now the probe is the newest, any other resending is timed from its first, and an overtaker must have taken less than half as long. In a model of four queues at 160% load (`a_ledger_that_falls_many_seconds_behind_gets_few_transactions_twice`),
+7,200 transactions caused 17,032 resendings before and 496 after. We found this by reading; the one real run that we instrumented before the change did not storm. After it, runs near the ceiling resent 0.1 and 2.4%:
+a replica that falls far behind its peers is still left, with all that it holds.
+
 ## Receipts
 
 A ten-minute outage leaves 12 million messages waiting. A map entry for each would take hundreds of megabytes, so a session keeps ranges of sequence numbers for each lane, which merge,

@@ -77,8 +77,37 @@ So a millisecond of beat is a millisecond of p99, and each checkpoint a second s
 hour. It cannot fit in 14 cores, and leaves too little for a flood or a busy host. **We took 76 ms**, about the shortest that fits. That gives up some 12 ms
 of the main number against 64, and 25 to 30 against 48. Where each operator has machines of its own, 48 would be the better choice: it is one constant in `order/pace.rs`.
 
+## Looking for the next millisecond
+
+Eight seconds at 20,000 a second on a shared machine, one or two runs each. Its speed varied by a fifth, so cost is given as the replicas' cores for each of the validators',
+which none of this touches. A tenth of that ratio is a third of a core.
+
+| | ratio | send to receipt p50, p99 | |
+| --- | --- | --- | --- |
+| As it was | 2.85, 2.94, 2.97, 2.97 | 79 to 85, 118 to 126 | |
+| A proposal names the transactions that peers passed on (`named-transactions.patch`) | 3.03, 2.97 | 80, 120 at best | no gain |
+| A session uses two of a ledger's replicas, not four | 2.85, 2.85 | 81, 120 at best | too little to see |
+| It uses one, with both named transactions and a third round of gossip | 2.62 | 80, 119 | one failure would hit all its traffic, and nothing would overtake a censor |
+| **A session gathers transactions for 7 ms, not 3** | 2.84, 2.83 | 83 and 84, 124 and 126 | kept: 0.45 cores for 2 ms, where the beat asks nearly 4 |
+
+The profile had promised 0.3 cores for named transactions; looking each up in the pool seems to cost what decoding it did. The patch would also have blinded
+three attackers, which recognise a proposal only when it is whole.
+
+**A head start for the busiest ledger** did nothing either. That ledger is sealed 8 ms after the others, and every destination waits for it. With its clock set 8 or 5 ms ahead, the main job's p50 was
+95 and 94 ms against 100 and 95: its own messages, a third of all, take as long as before. A profile folded over the beat showed why so little moves. From 16 ms after the beat until the receipt, 13 to 26
+of the 32 hardware threads are busy, on half as many real cores. The pipeline is waiting for cores, so only less work shortens it.
+
+## When the cores run out
+
+Checkpoints cost the same at any load, some 9 cores, and near the ceiling the traffic needs those. A replica now keeps a running mean of how long a block takes from final to stored.
+Above 16 ms it cuts in every second beat when it leads (`Stride`). In a main job the mean stayed under 8 ms in all but 16 of 11,000 blocks, and none reached 12. At 100,000 a second without AVX-512 it was above 16 in four blocks of five,
+checkpoints fell from 12 a second to 8, and p99 from 1,305 ms to 920 (one run each).
+
+We chose that signal because it is local. Time until a block is sealed, or until its messages are acknowledged, also grows with distance, where a longer beat only adds waiting; and the
+size of a block says nothing about the machine. Its price: a disk whose syncs take 15 ms gets the longer stride too.
+
 ## Not tried
 
 - A beat that each ledger shortens while relaying is quick. It would take every core that it found.
-- A head start for the busiest ledger, whose block is sealed some 5 ms after the others'.
-- A proposal that names its transactions instead of repeating them. By the profile it would save 0.3 cores and a millisecond.
+- One signature for all six ledgers' checkpoints of a beat. By the profile it would save 2.6 cores, and so some 25 ms. But all 27 honest validators would have to agree on which six, one slow ledger would
+  hold up the others until a second way took over, and certificates and evidence would change.

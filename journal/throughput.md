@@ -54,14 +54,24 @@ A client's window for a replica used to double with each round after "try later"
 resent as often as it sent. It now grows by an eighth for three seconds. We did not see that storm again either before or after
 (0.1 to 2% were resent), so only a unit test shows the change.
 
-## Not built
-
-- Sending each flush to one replica, not to each account's own. At 20,000 a second the door checks batches of two or three; by
-  arithmetic, batches of ten save 0.4 cores. An account's transactions would no longer tend to keep their order.
-- Proposals that name transactions by id. Copying and hashing together are about a tenth of a replica, and it would save part of that.
-
 ## Without AVX-512
 
 On a 32-core AMD EPYC without it, `headroom.toml` is missed: 87,000 to 99,000 a second in three runs, and 63,000 to 90,000 in six with a busy host. We suspected a replica's
 single threads for sockets, but no thread used over 0.37 of a core, and only one to four cores were idle. **The resending is back there**: 0.25 to 2.3 million of 3.3 million
 transactions were sent again, so the slower window did not cure it. Every audit was clean. We have not separated answers of "try later" from timeouts.
+
+### Three causes
+
+We reproduced it on the first machine by making it use zebra: 14 s at 100,000 a second, one run for each row, shared with other work.
+
+| | carried | send to receipt p99 | applied to receipt p50 | cores, with the load |
+| --- | --- | --- | --- | --- |
+| As it was | 85,600 | 6,910 ms | 485 ms | 27.6 |
+| The client settles outside its lock and probes with the newest; batches of up to 768 signatures | 99,800 | 1,305 ms | 35 ms | 30.8 |
+| And [a checkpoint in every second beat](pace.md#when-the-cores-run-out) | 101,000 | 920 ms | 18 ms | 29.7 |
+
+- **The client was the first limit, not the cores.** No replica ever said "try later", and half a second passed between a message's being applied and its receipt's being read. A session settled a whole block
+  under the one lock that its six ledgers share. Whenever the holder lost its core, all six stood still. That is why a few cores were idle, and why "no thread is busy" had misled us.
+- **The resending was a probe that answered itself.** See [client.md](client.md#a-probe-that-answered-itself).
+- **Large batches do help**, though the table above says not. It used a new key for each signature. Real senders recur, and zebra handles each key once in a batch. With that change the replicas' Ed25519 fell from 8.4 cores at
+  85,600 a second to 7.4 at 99,800.
