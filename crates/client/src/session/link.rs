@@ -32,6 +32,8 @@ pub struct Link {
     /// Of those that became final through it, the one that was sent last.
     pub newest_trip: Option<Trip>,
     pub probed: Option<Instant>,
+    /// It turned the last probe away as the others did, which says nothing of what else it holds.
+    pub was_probed_in_vain: bool,
     pub in_flight: usize,
     window: usize,
     paused_until: Option<Instant>,
@@ -46,6 +48,7 @@ impl Default for Link {
             sendings: VecDeque::new(),
             newest_trip: None,
             probed: None,
+            was_probed_in_vain: false,
             in_flight: 0,
             window: WINDOW,
             paused_until: None,

@@ -82,7 +82,7 @@ impl<'a> Settle<'a> {
             Err(Unanswered::NotYet) if said_used == self.replicas.len() => "the nonce is retired",
             Err(_) => return,
         };
-        if let Some(parcel) = self.dispatch.give_up(&id) {
+        if let Some(parcel) = self.dispatch.give_up(&id, self.now) {
             self.turn_away(parcel, Declined::NonceUsed, detail);
         }
     }

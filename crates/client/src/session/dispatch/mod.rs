@@ -149,7 +149,7 @@ impl Dispatch {
 
     /// A block holds this transaction. Returns it, if it is ours.
     pub fn on_final(&mut self, id: &Digest, now: Instant) -> Option<Parcel> {
-        let parcel = self.give_up(id)?;
+        let parcel = self.remove(id)?;
         if let Some((replica, sent)) = parcel.carrier {
             let timed_from = parcel.timed_from.unwrap_or(sent);
             let trip = Trip { sent: timed_from, took: now - timed_from };
@@ -161,7 +161,20 @@ impl Dispatch {
         Some(parcel)
     }
 
-    pub fn give_up(&mut self, id: &Digest) -> Option<Parcel> {
+    /// No block will hold this transaction. If it was a probe, the replica should have said so.
+    pub fn give_up(&mut self, id: &Digest, now: Instant) -> Option<Parcel> {
+        let parcel = self.remove(id)?;
+        match parcel.ignored_by {
+            Some(replica) if parcel.was_declined_by(replica) => {
+                self.links[replica].was_probed_in_vain = true;
+            }
+            Some(censor) => self.shun(censor, now),
+            None => {}
+        }
+        Some(parcel)
+    }
+
+    fn remove(&mut self, id: &Digest) -> Option<Parcel> {
         let parcel = self.parcels.remove(id)?;
         if let Some((replica, _)) = parcel.carrier {
             self.links[replica].in_flight -= parcel.bytes.len();
@@ -192,11 +205,7 @@ impl Dispatch {
             if parcel.declines.len() - parcel.declined(Declined::NonceUsed)
                 > faults(self.links.len())
             {
-                let parcel = self.give_up(id)?;
-                if let Some(censor) = parcel.ignored_by.filter(|r| !parcel.was_declined_by(*r)) {
-                    self.shun(censor, now);
-                }
-                return Some(parcel);
+                return self.give_up(id, now);
             }
         }
         if is_carrier {
@@ -232,14 +241,18 @@ impl Dispatch {
 
     /// Tries the newest sending through `replica` elsewhere. The oldest is about to be final anyway
     /// if the ledger is only slow, and would then seem to have overtaken all the others.
+    /// It has its turn after a probe that showed nothing, or invalid traffic could hide it for ever.
     fn probe(&mut self, replica: usize, now: Instant, patience: Duration) {
         let link = &self.links[replica];
+        let mut standing = link.sendings.iter().filter(|it| self.stands(replica, it));
         if link.probed.is_none_or(|probed| now - probed >= patience)
-            && let Some(&(_, id)) = link.sendings.iter().rfind(|it| self.stands(replica, it))
+            && let Some(&(_, id)) =
+                if link.was_probed_in_vain { standing.next() } else { standing.next_back() }
             && let Some(parcel) = self.parcels.get_mut(&id)
         {
             (parcel.ignored_by, parcel.timed_from) = (Some(replica), None);
             self.links[replica].probed = Some(now);
+            self.links[replica].was_probed_in_vain = false;
             self.recall(&id);
         }
     }

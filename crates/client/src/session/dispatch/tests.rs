@@ -124,6 +124,37 @@ fn a_censor_that_holds_only_invalid_transactions_loses_them_all_after_one_probe(
 }
 
 #[test]
+fn a_censor_cannot_hide_a_transaction_behind_invalid_ones_that_it_turns_away() {
+    let (mut dispatch, start) = four_replicas();
+    submit(&mut dispatch, 0, 0);
+    sent_to(&mut dispatch, start);
+    let mut probes = (1..=2).map(|second| {
+        let now = start + second * SECOND;
+        let invalid = submit(&mut dispatch, 0, second.into());
+        assert_eq!(sent_to(&mut dispatch, now), [0]);
+        dispatch.on_tick(now);
+        let (_, probe) = dispatch.next(now).unwrap();
+        (0..2).for_each(|r| _ = dispatch.on_decline(r, &invalid, Declined::BadSignature, now));
+        probe
+    });
+    assert!(probes.any(|probe| probe == transaction(0, 0).bytes()));
+}
+
+#[test]
+fn a_censor_loses_all_that_it_holds_once_a_probes_nonce_proves_used() {
+    let (mut dispatch, start) = four_replicas();
+    let ids = Vec::from_iter((0..100).map(|nonce| submit(&mut dispatch, 0, nonce)));
+    sent_to(&mut dispatch, start);
+
+    let now = start + SECOND;
+    dispatch.on_tick(now);
+    assert_eq!(sent_to(&mut dispatch, now), [1], "a probe");
+    dispatch.on_decline(1, &ids[99], Declined::NonceUsed, now);
+    dispatch.give_up(&ids[99], now).unwrap();
+    assert_eq!(sent_to(&mut dispatch, now), [1; 99]);
+}
+
+#[test]
 fn a_near_replica_gets_every_accounts_transactions_until_it_censors() {
     let (mut dispatch, start) = four_replicas();
     dispatch.on_round_trips(&round_trips([220, 220, 1, 80]));
