@@ -171,6 +171,17 @@ outlasted their cause. A ledger's outage was excused until the rotation's comman
 against source 0. And every lane was excused until the last ledger's governors had finished. Messages that came and went within a stop counted as instant, which diluted the
 percentile, as did any whose source the checker had not heard. The stops are now derived for each lane from the recorded faults, the first kind of message is left out, and the second counts as late.
 
+**That tightening (`da38ba0`): read by somebody else; stricter but for two places, which are mended.** A message that came and went within a stop had counted as instant,
+so leaving it out can only raise the percentile, and a play in which nothing is timed fails. But a stop now ends by something that the checker must find in the record. Had it missed
+a destination's adoption of the new committee, those lanes' clocks would have stood still for good, and every later message passed. A stop that never ends now excuses nothing, and a doctored
+record shows it. And a step told as a `bound` was no longer held to come after its cause. It is again.
+
+**Probing with the newest transaction (`2dc5e12`): the test is as strict, but the change had a hole; mended.** `a_near_replica_gets_every_accounts_transactions_until_it_censors` still demands
+exactly one probe, and then that all the rest leave the censor at the same moment as before. Only which of the four is the probe differs. But a censor could now keep a valid transaction for as long as
+only invalid ones followed it: it turned those away like any replica, each probe was one of them, and none showed anything. After such a probe the oldest now has its turn.
+A probe whose nonce proved used by another transaction showed nothing either, so a censor gave those up one at a time. It now exposes the censor, as any other refusal does.
+Settling outside the shared lock (`9b2e421`) keeps the order of all that touches receipts, and the larger bundles (`e42fae9`) stay within a peer's share of the pool. Both were judged by reading alone.
+
 ## Found by reading the trail
 
 Nothing can be sent, delivered, claimed or acknowledged on a ledger's lane to itself, and the trail is pruned and restored as any acknowledged lane is.

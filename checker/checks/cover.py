@@ -55,7 +55,7 @@ def adopted(history, source, destination):
 
 
 def stops(history, source, destination):
-    """The spans of time in which the promise does not cover a lane."""
+    """The spans of time in which the promise does not cover a lane. One that never ends excuses nothing."""
     genesis, recovered = history.genesis, adopted(history, source, destination)
     replaced = {name for _, names in history.notes["rotated"] for name in names} if recovered < inf else set()
     spans = without_relayers(history)
@@ -67,7 +67,7 @@ def stops(history, source, destination):
             spans.append((time, until))
         elif too_many(out):
             spans.append((time, min(until, recovered)))
-    return merged(spans)
+    return [(start, end) for start, end in merged(spans) if end < inf]
 
 
 def merged(spans):

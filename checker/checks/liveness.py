@@ -31,7 +31,7 @@ def waits(history):
                 began, count = final[source][height], min(end, sizes[height]) - start
                 # One whose source was not heard counts as late. One that came and went during a stop does not count.
                 until = max(began, applied)
-                if not any(a <= began and until <= b < inf for a, b in stopped):
+                if not any(a <= began and until <= b for a, b in stopped):
                     yield running(began, until, stopped), running(began, until, ()), count, began
                 start += count
 

@@ -57,7 +57,7 @@ def check_timeline(tally, name, answer, due):
         if not isinstance(true, Unsigned):
             possible = told == true
         elif told["clock"] == "bound":
-            possible = true.forgettable and told["time_ms"] == following["time_ms"]
+            possible = true.forgettable and true.earliest - SLACK_MS <= told["time_ms"] == following["time_ms"]
         else:
             possible = (
                 told["clock"] == true.clock and true.earliest - SLACK_MS <= told["time_ms"] <= true.latest + SLACK_MS

@@ -1,7 +1,7 @@
 """Records in which something comes late, or never."""
 
 from ..checks import cover, liveness
-from ..formats import Acknowledged
+from ..formats import Acknowledged, Adoption
 from .scalpel import caught_by
 
 
@@ -36,6 +36,13 @@ def tolerated_faults_stall_the_lanes(history):
 @caught_by(liveness.messages_arrive_within_ten_seconds, "fork")
 def a_lane_stalls_once_it_is_recovered(history):
     stall(history, cover.adopted(history, 0, 1))
+
+
+@caught_by(liveness.messages_arrive_within_ten_seconds, "fork")
+def a_stall_hides_in_a_stop_that_never_ends(history):
+    stall(history, cover.adopted(history, 0, 1))
+    for block in (block for chain in history.chains.values() for block in chain):
+        block.submissions[:] = [item for item in block.submissions if not isinstance(item, Adoption)]
 
 
 @caught_by(liveness.a_freeze_reaches_every_ledger_within_two_seconds, "fork")
