@@ -106,7 +106,7 @@ impl Behaviour {
             NodeName::Relayer(_) => {
                 &[Replay, Reorder, Skip, Tamper, Misroute, Forge, Nibble, Stall, Flood]
             }
-            NodeName::Replica { .. } => &[Equivocate, Lie, Censor],
+            NodeName::Replica { .. } => &[Equivocate, Lie, Censor, Flood],
         }
     }
 }

@@ -96,6 +96,10 @@ impl Author {
     fn byzantine(&mut self, who: &str, role: NodeName) {
         self.fault("byzantine", who, false);
         let mut behaviours = Behaviour::open_to(role).to_vec();
+        if matches!(role, NodeName::Replica { .. }) {
+            // It takes cores and gigabytes from whatever else plays on the machine.
+            behaviours.retain(|behaviour| *behaviour != Behaviour::Flood);
+        }
         behaviours.shuffle(&mut self.draws);
         let names: Vec<_> = behaviours.iter().map(Behaviour::to_string).collect();
         self.line(format_args!("behaviour = {names:?}"));

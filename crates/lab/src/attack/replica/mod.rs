@@ -4,6 +4,7 @@
 mod booth;
 mod censor;
 mod equivocate;
+mod flood;
 mod lie;
 
 use std::path::Path;
@@ -11,6 +12,7 @@ use std::path::Path;
 use anyhow::{Result, bail};
 use censor::Censor;
 use equivocate::Equivocator;
+use flood::Flooder;
 use lie::Liar;
 use tidewater_replica::{Config, run_with};
 use tidewater_wire::{Network, keyfile};
@@ -29,6 +31,10 @@ pub fn run(config: &Path, behaviour: Behaviour, tally: &Path) -> Result<()> {
         }
         Behaviour::Lie => run_with(&config, &Liar::new(key, tally)),
         Behaviour::Censor => run_with(&config, &Censor(tally)),
+        Behaviour::Flood => {
+            let replicas = genesis.ledger(config.ledger)?.replicas.len().try_into()?;
+            run_with(&config, &Flooder::new(replicas, &key, tally)?)
+        }
         other => bail!("a replica cannot behave as `{other}`"),
     };
     Err(failure.into())
