@@ -32,3 +32,8 @@ fn a_lying_replica_misleads_no_client_validator_relayer_or_peer() {
 fn a_censor_keeps_nothing_out_of_its_ledger() {
     play_beside_a_wiped_replica("censor");
 }
+
+#[test]
+fn a_flood_of_the_largest_frames_stalls_no_ledger_and_no_replica_that_catches_up() {
+    play_beside_a_wiped_replica("flood");
+}

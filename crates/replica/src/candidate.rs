@@ -113,7 +113,7 @@ impl Candidate {
                 }
             }
         }
-        bundles.extend(Bundle::all_of(&unknown));
+        bundles.extend(Bundle::all_of(&unknown, None));
         let network = node.genesis().network;
         let unchecked = Vec::from_iter(bundles.iter().filter(|bundle| !bundle.is_checked()));
         spread(&unchecked, BUNDLES_A_THREAD, |share| {

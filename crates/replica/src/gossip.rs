@@ -15,6 +15,7 @@ use crate::frame::Frame;
 use crate::node::Node;
 use crate::order::pace;
 use crate::pool::{Origin, limit};
+use crate::share::Lease;
 
 /// So many transactions are worth a frame whatever the time, and are checked together.
 const BUNDLE: usize = 768;
@@ -23,11 +24,20 @@ const BUNDLE: usize = 768;
 pub struct Bundle {
     transactions: Vec<Transaction>,
     badly_signed: OnceLock<HashSet<Digest>>,
+    /// For the frame that they came in, which lives as long as any of them does.
+    _lease: Option<Arc<Lease>>,
 }
 
 impl Bundle {
-    pub fn all_of(transactions: &[Transaction]) -> impl Iterator<Item = Arc<Self>> {
-        let bundle = |few: &[_]| Self { transactions: few.into(), badly_signed: OnceLock::new() };
+    pub fn all_of(
+        transactions: &[Transaction],
+        lease: Option<Arc<Lease>>,
+    ) -> impl Iterator<Item = Arc<Self>> {
+        let bundle = move |few: &[_]| Self {
+            transactions: few.into(),
+            badly_signed: OnceLock::new(),
+            _lease: lease.clone(),
+        };
         transactions.chunks(BUNDLE).map(bundle).map(Arc::new)
     }
 
@@ -45,10 +55,16 @@ impl Bundle {
 }
 
 /// Puts a peer's transactions in the pool, and returns the work of checking them.
-pub fn hear(node: &Node, peer: u16, transactions: Vec<Transaction>) -> impl FnOnce(&Node) + use<> {
+pub fn hear(
+    node: &Node,
+    peer: u16,
+    transactions: Vec<Transaction>,
+    lease: Lease,
+) -> impl FnOnce(&Node) + use<> {
     let now_ms = node.time_ms();
     let pool = &mut node.pool.lock().transactions;
-    let bundles = Vec::from_iter(Bundle::all_of(&pool.news(Origin::Peer(peer), transactions)));
+    let news = pool.news(Origin::Peer(peer), transactions);
+    let bundles = Vec::from_iter(Bundle::all_of(&news, Some(lease.into())));
     for bundle in &bundles {
         for transaction in &bundle.transactions {
             pool.insert(transaction.clone(), Origin::Peer(peer), Some(bundle.clone()), now_ms);

@@ -33,6 +33,7 @@ mod process;
 mod replica;
 mod router;
 mod seal;
+mod share;
 mod toll;
 mod witness;
 mod workers;

@@ -57,6 +57,11 @@ impl Outline {
         Some(Self { rest, gaps })
     }
 
+    /// Whether what it does hold would fit in a block.
+    pub(crate) fn fits(&self) -> bool {
+        limit::fits(&self.rest)
+    }
+
     /// The whole block, if the pool has all that is left out.
     pub(crate) fn fill(&self, pool: &Pool) -> Option<Block> {
         let run = |gap: &Gap| pool.run(gap.certificate.checkpoint.source, &gap.range);

@@ -151,7 +151,6 @@ impl<'a> Process<'a> {
         let contacts = network.replica_contacts(config.ledger);
         let me = contacts.iter().position(|contact| contact.identity == key.verifying_key());
         let me = me.ok_or(Failure::ForeignKey(config.ledger))? as u16;
-        let peers = (contacts.iter().map(|contact| contact.identity).collect(), Handle::current());
         let listen = |at| {
             let _there = world.enter();
             tidewater_wire::listen(at).map_err(|error| Failure::Listen(at, error))
@@ -165,6 +164,7 @@ impl<'a> Process<'a> {
         let journal = Journal::open(&Folder::open(&votes)?).map_err(|e| Failure::File(votes, e))?;
         let dialer = Dialer::new(key).through(config.proxy.clone());
         let (mesh, inbox, peer_service) = Mesh::start(&dialer, contacts, me);
+        let peers = (mesh.turns(), Handle::current());
         let (charter, links, timings) = (charter.clone(), front.links(mesh), timings(config)?);
         let setup = Setup { charter, key: key.clone(), store, journal, links, inbox, timings };
         let (replica, failure) = Replica::start(Host::new(), setup)?;

@@ -1,7 +1,7 @@
 //! Takes each frame from a peer to the part of the replica that it is for.
 //!
 //! Never waits for any of them: what a part has no room for is dropped, as the link might have done.
-//! The work that one peer can cause is bounded apart from the other peers'.
+//! The work that one peer can cause is bounded apart from the other peers', by its [`Share`].
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,35 +11,31 @@ use bytes::Bytes;
 use tidewater_books::Block;
 use tidewater_proof::{Decode, Digest, Height, Malformed};
 use tidewater_store::transfer;
-use tokio::sync::{Semaphore, mpsc};
+use tidewater_wire::{MAX_FRAME, MAX_ITEMS};
+use tokio::sync::mpsc;
 
 use crate::candidate::Candidate;
-use crate::engine::{Cast, Channel, Decision, View};
+use crate::engine::{Channel, Decision};
 use crate::frame::{Answer, Frame, Outline, Question, Status};
 use crate::node::Node;
 use crate::order::Arrival;
 use crate::pool::limit;
-use crate::toll::Toll;
+use crate::share::{Lease, Share};
+use crate::toll::SMALL;
 use crate::{gossip, seal};
 
-/// How many threads one peer may keep busy.
-const CHORES: usize = 6;
-/// And how many more with its gossip. What finds none is checked when it is in a block.
-const CHECKS: usize = 2;
+/// A frame on another thread counts for at least this much, which bounds those threads.
+const LEAST_READ: usize = MAX_FRAME / 8;
+/// No honest gossip is longer: a few transactions, and one batch of a client's.
+const MOST_GOSSIP: usize = 2 * MAX_ITEMS;
 const FILL_PAUSE: Duration = Duration::from_millis(2);
 const FILL_TRIES: usize = 20;
-
-type Decoded = Result<Frame, Malformed>;
 
 pub struct Router {
     node: Arc<Node>,
     orderer: mpsc::Sender<Arrival>,
     sealer: mpsc::Sender<seal::Input>,
-    chores: BTreeMap<u16, Arc<Semaphore>>,
-    checks: BTreeMap<u16, Arc<Semaphore>>,
-    tolls: BTreeMap<u16, Toll>,
-    /// Each peer's newest vote, which it will ask for if it restarts.
-    votes: BTreeMap<u16, ((View, View), Bytes)>,
+    shares: BTreeMap<u16, Arc<Share>>,
 }
 
 impl Router {
@@ -47,81 +43,64 @@ impl Router {
         node: Arc<Node>,
         orderer: mpsc::Sender<Arrival>,
         sealer: mpsc::Sender<seal::Input>,
-    ) -> Self {
-        let each = |turns| {
-            node.peers.others().map(|peer| (peer, Arc::new(Semaphore::new(turns)))).collect()
-        };
-        let (chores, checks) = (each(CHORES), each(CHECKS));
-        Self {
-            chores,
-            checks,
-            tolls: BTreeMap::new(),
-            node,
-            orderer,
-            sealer,
-            votes: BTreeMap::new(),
-        }
+    ) -> Arc<Self> {
+        let shares = node.peers.others().map(|peer| (peer, Share::new(peer).into())).collect();
+        Arc::new(Self { node, orderer, sealer, shares })
     }
 
-    pub async fn run(mut self, mut inbox: mpsc::Receiver<(u16, Bytes)>) {
-        let (decoded, mut slow) = mpsc::channel(CHORES);
-        loop {
-            let (peer, frame) = tokio::select! {
-                biased;
-                Some(arrival) = slow.recv() => arrival,
-                arrival = inbox.recv() => {
-                    let Some((peer, bytes)) = arrival else { return };
-                    let Some(frame) = self.decode(peer, bytes, &decoded) else { continue };
-                    (peer, frame)
-                }
-            };
-            match frame {
-                Ok(frame) => self.route(peer, frame),
-                Err(error) => tracing::debug!(peer, %error, "a peer sent a malformed frame"),
+    pub async fn run(self: Arc<Self>, mut inbox: mpsc::Receiver<(u16, Bytes)>) {
+        while let Some((peer, bytes)) = inbox.recv().await {
+            if let Some(share) = self.shares.get(&peer) {
+                self.read(share, bytes);
             }
         }
     }
 
-    /// Keys are slow to decode, so a frame that has any comes `later`, and holds up no other.
-    fn decode(
-        &self,
-        peer: u16,
-        bytes: Bytes,
-        later: &mpsc::Sender<(u16, Decoded)>,
-    ) -> Option<Decoded> {
-        self.chores.get(&peer)?;
-        let quick = Frame::with_keys_up_to(0, bytes.clone());
-        if !matches!(quick, Err(Malformed::TooManyKeys)) {
-            return Some(quick);
+    /// A frame that is large, or holds keys, is slow to decode. It goes to a thread, and holds up no other.
+    fn read(self: &Arc<Self>, share: &Arc<Share>, bytes: Bytes) {
+        let size = bytes.len();
+        let is_paid = share.toll.lock().reads(self.node.workers.now(), size);
+        match is_paid.then(|| Frame::with_keys_up_to(0, bytes.clone())) {
+            None if size <= SMALL => {}
+            None | Some(Err(Malformed::TooManyKeys)) => {
+                let Some(lease) = share.reading.lease(size.max(LEAST_READ)) else { return };
+                let (router, share) = (self.clone(), share.clone());
+                self.node.workers.start(move || {
+                    router.route(&share, Frame::from_bytes(bytes), size);
+                    drop(lease);
+                });
+            }
+            Some(frame) => self.route(share, frame, size),
         }
-        let later = later.clone();
-        self.chore(peer, move |_| drop(later.try_send((peer, Frame::from_bytes(bytes)))));
-        None
     }
 
-    fn route(&mut self, peer: u16, frame: Frame) {
-        if !self.tolls.entry(peer).or_default().admits(self.node.workers.now(), &frame) {
-            return;
-        }
+    fn route(&self, share: &Arc<Share>, frame: Result<Frame, Malformed>, size: usize) {
+        let peer = share.peer;
+        let frame = match frame {
+            Ok(frame) if share.toll.lock().admits(self.node.workers.now(), &frame) => frame,
+            Ok(_) => return,
+            Err(error) => return tracing::debug!(peer, %error, "a peer sent a malformed frame"),
+        };
         match frame {
             Frame::Engine(channel, message) => {
                 // A copy, so that what the engine keeps does not pin the link's whole buffer.
                 let message = Bytes::copy_from_slice(&message[..message.len().min(1 << 16)]);
                 if channel == Channel::Votes {
-                    self.remember_vote(peer, &message);
+                    share.remember_vote(&message);
                 }
                 self.node.inlets.deliver(channel, peer, message);
             }
+            Frame::Gossip(transactions) if transactions.len() > MOST_GOSSIP => {}
             Frame::Gossip(transactions) => {
-                let check = gossip::hear(&self.node, peer, transactions);
-                self.start(&self.checks[&peer], check);
+                let Some(lease) = share.gossip.lease(size) else { return };
+                share.checks.start(&self.node, gossip::hear(&self.node, peer, transactions, lease));
             }
-            Frame::Block(block) => self.on_block(peer, Arc::unwrap_or_clone(block)),
-            Frame::Outline(digest, outline) => self.on_outline(peer, digest, *outline),
-            Frame::Wanted(digest) => self.send_block(peer, digest),
+            Frame::Block(block) => self.on_block(share, Arc::unwrap_or_clone(block), size),
+            Frame::Outline(digest, outline) => self.on_outline(share, digest, *outline, size),
+            Frame::Wanted(digest) => self.send_block(share, digest),
             Frame::Signature { height, signature, again } => {
                 if again && height <= self.node.sealed_height() {
-                    self.send_proof(peer, height);
+                    self.send_proof(share, height);
                 }
                 let _ = self.sealer.try_send(seal::Input::Signature(peer, height, signature));
             }
@@ -129,77 +108,78 @@ impl Router {
                 let _ = self.sealer.try_send(seal::Input::Proof(proof));
             }
             Frame::Ask(number, Question::Status(greeting)) => {
-                let status = Answer::Status(self.status(peer, greeting));
+                let status = Answer::Status(self.status(share, greeting));
                 self.node.peers.send([peer], &Frame::Answer(number, status));
             }
-            Frame::Ask(number, Question::Transfer(request)) => self.chore(peer, move |node| {
-                match transfer::serve(&node.store, &request).map(Answer::Transfer) {
-                    Ok(answer) => node.peers.send([peer], &Frame::Answer(number, answer)),
-                    Err(error) => node.fail(error),
-                }
-            }),
+            Frame::Ask(number, Question::Transfer(request)) => {
+                share.chores.start(&self.node, move |node| {
+                    match transfer::serve(&node.store, &request).map(Answer::Transfer) {
+                        Ok(answer) => node.peers.send([peer], &Frame::Answer(number, answer)),
+                        Err(error) => node.fail(error),
+                    }
+                })
+            }
             Frame::Answer(number, answer) => self.node.peers.on_answer(peer, number, answer),
         }
     }
 
-    fn remember_vote(&mut self, peer: u16, vote: &Bytes) {
-        if let Some(cast) = Cast::claimed_by(vote.clone())
-            && let rank = (cast.view(), cast.journalled())
-            && self.votes.get(&peer).is_none_or(|(newest, _)| *newest < rank)
-        {
-            self.votes.insert(peer, (rank, vote.clone()));
-        }
-    }
-
-    fn on_block(&self, peer: u16, block: Block) {
+    fn on_block(&self, share: &Share, block: Block, size: usize) {
+        let (peer, Some(lease)) = (share.peer, share.blocks.lease(size)) else { return };
         let (orderer, is_heavy) = (self.orderer.clone(), Candidate::is_heavy(&block));
-        let offer = move |node: &Node| offer(node, &orderer, peer, block);
-        if is_heavy { self.chore(peer, offer) } else { offer(&self.node) }
+        let offer = move |node: &Node| offer(node, &orderer, peer, block, lease);
+        if is_heavy { share.chores.start(&self.node, offer) } else { offer(&self.node) }
     }
 
     /// The orderer forgets a block once it is executed. But until a quorum has executed it there is
     /// no finality proof to catch up by, so those whom its leader left out must get it from here.
-    fn send_block(&self, peer: u16, digest: Digest) {
-        let orderer = self.orderer.clone();
-        self.chore(peer, move |node| match node.store.block(&digest) {
-            Ok(Some(block)) => node.peers.send([peer], &Frame::Block(block.into())),
-            Ok(None) => drop(orderer.try_send(Arrival::Wanted(peer, digest))),
+    fn send_block(&self, share: &Arc<Share>, digest: Digest) {
+        let (orderer, asker) = (self.orderer.clone(), share.clone());
+        share.chores.start(&self.node, move |node| match node.store.block(&digest) {
+            Ok(Some(block)) => node.peers.send([asker.peer], &Frame::Block(block.into())),
+            Ok(None) => drop(orderer.try_send(Arrival::Wanted(asker, digest))),
             Err(error) => node.fail(error),
         });
     }
 
     /// The messages are most often here, or a moment away. If not, the leader sends the whole block.
-    fn on_outline(&self, peer: u16, digest: Digest, outline: Outline) {
-        let Ok(turn) = self.chores[&peer].clone().try_acquire_owned() else { return };
-        let (node, orderer) = (self.node.clone(), self.orderer.clone());
+    fn on_outline(&self, share: &Share, digest: Digest, outline: Outline, size: usize) {
+        let leases = share.chores.lease(1).zip(share.blocks.lease(size));
+        let Some((turn, lease)) = leases.filter(|_| outline.fits()) else { return };
+        let (node, orderer, peer) = (self.node.clone(), self.orderer.clone(), share.peer);
         self.node.workers.spawn(async move {
-            let _turn = turn;
+            let (_turn, mut unfilled) = (turn, (outline, lease));
             for _ in 0..FILL_TRIES {
-                let block = outline.fill(&node.pool.lock());
-                if let Some(block) = block {
-                    let workers = node.workers.clone();
-                    return workers.run(move || offer(&node, &orderer, peer, block)).await;
-                }
+                let (its_node, orderer) = (node.clone(), orderer.clone());
+                let fill = node.workers.run(move || {
+                    let Some(block) = unfilled.0.fill(&its_node.pool.lock()) else {
+                        return Some(unfilled);
+                    };
+                    offer(&its_node, &orderer, peer, block, unfilled.1);
+                    None
+                });
+                let Some(again) = fill.await else { return };
+                unfilled = again;
                 node.workers.sleep(FILL_PAUSE).await;
             }
             node.peers.send([peer], &Frame::Wanted(digest));
         });
     }
 
-    fn send_proof(&self, peer: u16, height: Height) {
-        self.chore(peer, move |node| match node.stored_proof(height) {
+    fn send_proof(&self, share: &Share, height: Height) {
+        let peer = share.peer;
+        share.chores.start(&self.node, move |node| match node.stored_proof(height) {
             Ok(Some(proof)) => node.peers.send([peer], &Frame::Proof(proof.proof().clone().into())),
             Ok(None) => {}
             Err(error) => node.fail(error),
         });
     }
 
-    fn status(&self, peer: u16, greeting: Option<u64>) -> Status {
+    fn status(&self, share: &Share, greeting: Option<u64>) -> Status {
         let node = &self.node;
-        node.on_greeting(peer, greeting);
+        node.on_greeting(share.peer, greeting);
         let decision =
             greeting.and_then(|_| node.decisions.borrow().as_ref().map(Decision::to_bytes));
-        let your_vote = greeting.and(self.votes.get(&peer)).map(|(_, vote)| vote.clone());
+        let your_vote = greeting.and_then(|_| share.vote());
         Status {
             sealed: node.sealed_height(),
             snapshot: node.store.snapshot_height().unwrap_or_default(),
@@ -209,28 +189,14 @@ impl Router {
             your_vote: your_vote.unwrap_or_default(),
         }
     }
-
-    fn chore(&self, peer: u16, work: impl FnOnce(&Node) + Send + 'static) {
-        self.start(&self.chores[&peer], work);
-    }
-
-    fn start(&self, turns: &Arc<Semaphore>, work: impl FnOnce(&Node) + Send + 'static) {
-        if let Ok(turn) = turns.clone().try_acquire_owned() {
-            let node = self.node.clone();
-            self.node.workers.start(move || {
-                work(&node);
-                drop(turn);
-            });
-        }
-    }
 }
 
-fn offer(node: &Node, orderer: &mpsc::Sender<Arrival>, peer: u16, block: Block) {
+fn offer(node: &Node, orderer: &mpsc::Sender<Arrival>, peer: u16, block: Block, lease: Lease) {
     if !limit::fits(&block) {
         return tracing::debug!(peer, "a peer sent a block that is too large");
     }
     match Candidate::new(node, block) {
-        Ok(candidate) => drop(orderer.try_send(Arrival::Offered(peer, Arc::new(candidate)))),
+        Ok(candidate) => drop(orderer.try_send(Arrival::Offered(peer, candidate.into(), lease))),
         Err(refusal) => tracing::debug!(peer, %refusal, "a peer sent a false block"),
     }
 }

@@ -1,9 +1,10 @@
-//! How often one peer may put something in a queue that all peers share.
+//! How often one peer may put something in a queue that all peers share, and how much of the
+//! router's time it may take.
 //!
 //! Promises that a flood of small frames neither fills such a queue nor keeps its reader busy: the
 //! engine reads no vote while a certificate waits, and a false one costs it a signature check.
 //! Assumes that an honest peer stays far below these rates, and repeats what is lost.
-//! Does not weigh frames, so it is no defence against a peer that sends large ones.
+//! What frames hold on to afterwards is for the peer's [`Share`](crate::share::Share) to bound.
 
 use std::time::Duration;
 
@@ -12,12 +13,20 @@ use crate::frame::Frame;
 
 /// How much unused time a peer can save up.
 const BURST: Duration = Duration::from_millis(64);
+/// Votes, signatures and questions are no larger, and never pay for the frames that are.
+pub const SMALL: usize = 1024;
 
 /// One peer's account: for each queue, the time until which its frames have paid.
 #[derive(Default)]
-pub struct Toll([Duration; 5]);
+pub struct Toll([Duration; 7]);
 
 impl Toll {
+    /// Whether the router itself may decode a frame of `size` bytes: 20,000 small ones a second, and
+    /// 16 MB of others, none above 1 MiB.
+    pub fn reads(&mut self, now: Duration, size: usize) -> bool {
+        if size <= SMALL { self.pay(now, 5, 50) } else { self.pay(now, 6, size as u64 / 16) }
+    }
+
     /// Whether `frame` may pass.
     pub fn admits(&mut self, now: Duration, frame: &Frame) -> bool {
         let (queue, price_us) = match frame {
@@ -28,6 +37,10 @@ impl Toll {
             Frame::Block(_) | Frame::Outline(..) | Frame::Wanted(_) => (4, 1500),
             Frame::Gossip(_) | Frame::Ask(..) | Frame::Answer(..) => return true,
         };
+        self.pay(now, queue, price_us)
+    }
+
+    fn pay(&mut self, now: Duration, queue: usize, price_us: u64) -> bool {
         let paid_until = self.0[queue].max(now) + Duration::from_micros(price_us);
         let admits = paid_until <= now + BURST;
         if admits {

@@ -13,7 +13,7 @@ use hyper::{
     body::Incoming,
     client::conn::http2::{Builder, SendRequest},
 };
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use tonic::{Status, body::Body};
 
@@ -70,7 +70,7 @@ impl Channel {
 
 async fn open(route: &Route) -> Result<SendRequest<Body>, tonic::codegen::StdError> {
     let window = route.window.unwrap_or(WINDOW);
-    let (sender, connection) = Builder::new(TokioExecutor::new())
+    let (sender, connection) = Builder::new(route.turns.clone())
         .timer(TokioTimer::new())
         .initial_connection_window_size(window.saturating_mul(2))
         .initial_stream_window_size(window)

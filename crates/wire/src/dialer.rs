@@ -15,7 +15,7 @@ use tokio::{
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
-use crate::{Channel, Contact, NodeName, silence::Watched, tls};
+use crate::{Channel, Contact, NodeName, Turns, silence::Watched, tls};
 
 /// TCP sends a lost SYN again after a second or more, so we send fresh ones instead.
 const OVERLAP: Duration = Duration::from_millis(200);
@@ -40,6 +40,7 @@ pub struct Dialer {
     credentials: Option<Arc<SingleCertAndKey>>,
     proxy: Option<Proxy>,
     window: Option<u32>,
+    turns: Turns,
 }
 
 impl Dialer {
@@ -63,6 +64,10 @@ impl Dialer {
         Self { window: Some(bytes), ..self }
     }
 
+    pub(crate) fn taking(self, turns: Turns) -> Self {
+        Self { turns, ..self }
+    }
+
     /// A channel with a connection of its own, which is opened when first used.
     pub fn channel(&self, contact: &Contact) -> Channel {
         let serves = |proxy: &&Proxy| {
@@ -71,6 +76,7 @@ impl Dialer {
         Channel::new(Route {
             contact: contact.clone(),
             window: self.window,
+            turns: self.turns.clone(),
             proxy: self.proxy.as_ref().filter(serves).map(|proxy| proxy.address.clone()),
             tls: Arc::new(tls::client(self.credentials.clone(), contact.identity)).into(),
         })
@@ -81,6 +87,7 @@ impl Dialer {
 pub(crate) struct Route {
     pub contact: Contact,
     pub window: Option<u32>,
+    pub turns: Turns,
     proxy: Option<String>,
     tls: TlsConnector,
 }

@@ -21,6 +21,7 @@ mod serve;
 mod silence;
 mod source;
 mod tls;
+mod turns;
 
 pub use async_trait::async_trait;
 pub use channel::Channel;
@@ -36,3 +37,4 @@ pub use resume::{REOPEN, Resumed, resume};
 pub use serve::{Caller, Limits, MAX_MESSAGE, Ration, Tab, listen, serve, serve_with_peers};
 pub use source::{AwaitedHandover, Finalized, Handovers, Source, Unanswered};
 pub use tonic;
+pub use turns::Turns;

@@ -1,16 +1,20 @@
 //! One-way links among a ledger's replicas. A frame that arrives was sent by the peer that it names.
 //! Frames of one class to one peer keep their order, but are lost when a link is down or too slow.
+//! Each peer has one place in the line for the inbox, so no frame waits behind another peer's flood.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::BoxStream};
 use tidewater_proof::VerifyingKey;
-use tokio::{sync::mpsc, task::JoinSet};
+use tokio::{
+    sync::{Mutex, mpsc},
+    task::JoinSet,
+};
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::{
-    Caller, Channel, Contact, Dialer, Resumed, SendQueue,
+    Caller, Channel, Contact, Dialer, Resumed, SendQueue, Turns,
     pb::{
         Frame, Nothing,
         peer_client::PeerClient,
@@ -21,7 +25,6 @@ use crate::{
 
 /// The largest frame that a peer accepts.
 pub const MAX_FRAME: usize = 64 << 20;
-const INBOX: usize = 256;
 
 /// Bulk has its own connection, so that a vote never waits behind a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,6 +45,7 @@ type Queues = [Arc<SendQueue<Frame>>; 2];
 pub struct Mesh {
     /// By peer. We have no link to ourselves.
     queues: Arc<[Option<Queues>]>,
+    turns: Arc<[(VerifyingKey, Turns)]>,
     _links: Arc<JoinSet<()>>,
 }
 
@@ -54,21 +58,29 @@ impl Mesh {
         me: u16,
     ) -> (Self, mpsc::Receiver<(u16, Bytes)>, PeerServer<MeshInlet>) {
         let mut links = JoinSet::new();
-        let mut link = |peer: &Contact, budget| {
-            let queue = SendQueue::new(budget);
-            links.spawn(carry(dialer.channel(peer), queue.clone()));
+        let turns: Arc<[_]> = peers.iter().map(|it| (it.identity, Turns::of_a_peer())).collect();
+        let mut link = |peer: usize, budget| {
+            let (queue, turns) = (SendQueue::new(budget), turns[peer].1.clone());
+            let channel = dialer.clone().taking(turns.clone()).channel(&peers[peer]);
+            links.spawn(turns.take(carry(channel, queue.clone())));
             queue
         };
-        let queues = (0..)
-            .zip(&peers)
-            .map(|(index, peer)| {
-                (index != me).then(|| [link(peer, MAX_FRAME / 4), link(peer, MAX_FRAME)])
+        let queues = (0..peers.len())
+            .map(|peer| {
+                (peer != usize::from(me))
+                    .then(|| [link(peer, MAX_FRAME / 4), link(peer, MAX_FRAME)])
             })
             .collect();
-        let (inbox, arrivals) = mpsc::channel(INBOX);
-        let inlet = MeshInlet { peers: peers.iter().map(|peer| peer.identity).collect(), inbox };
+        let (inbox, arrivals) = mpsc::channel(1);
+        let place = |peer: &Contact| (peer.identity, Arc::new(Mutex::new(inbox.clone())));
+        let inlet = MeshInlet { peers: peers.iter().map(place).collect() };
         let service = PeerServer::new(inlet).max_decoding_message_size(MAX_FRAME + 16);
-        (Self { queues, _links: Arc::new(links) }, arrivals, service)
+        (Self { queues, turns, _links: Arc::new(links) }, arrivals, service)
+    }
+
+    /// Each replica's turns on this thread, for [`serve_with_peers`](crate::serve_with_peers).
+    pub fn turns(&self) -> Vec<(VerifyingKey, Turns)> {
+        self.turns.to_vec()
     }
 
     /// Queues a frame, and never blocks. One that is too large or for no peer is dropped.
@@ -102,10 +114,12 @@ async fn carry(channel: Channel, queue: Arc<SendQueue<Frame>>) {
     }
 }
 
+/// The way into the inbox that all of one peer's calls share.
+type Place = Arc<Mutex<mpsc::Sender<(u16, Bytes)>>>;
+
 /// The receiving half of the links.
 pub struct MeshInlet {
-    peers: Vec<VerifyingKey>,
-    inbox: mpsc::Sender<(u16, Bytes)>,
+    peers: Vec<(VerifyingKey, Place)>,
 }
 
 #[async_trait::async_trait]
@@ -117,14 +131,14 @@ impl Peer for MeshInlet {
         request: Request<Streaming<Frame>>,
     ) -> Result<Response<Self::CarryStream>, Status> {
         let caller = Caller::of(&request).and_then(|caller| caller.identity);
-        let (peer, _) = (0..)
+        let (peer, (_, place)) = (0..)
             .zip(&self.peers)
-            .find(|(_, identity)| Some(**identity) == caller)
+            .find(|(_, (identity, _))| Some(*identity) == caller)
             .ok_or_else(|| Status::permission_denied("only this ledger's replicas may call"))?;
-        let (mut frames, inbox) = (request.into_inner(), self.inbox.clone());
+        let (mut frames, place) = (request.into_inner(), place.clone());
         let receive = async move {
             while let Some(frame) = frames.message().await? {
-                if inbox.send((peer, frame.payload)).await.is_err() {
+                if place.lock().await.send((peer, frame.payload)).await.is_err() {
                     break;
                 }
             }

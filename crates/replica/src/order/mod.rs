@@ -28,6 +28,7 @@ use crate::execute::Job;
 use crate::frame::{Frame, Outline};
 use crate::node::Node;
 use crate::pool::limit;
+use crate::share::{Lease, Share};
 use crate::{Runtime, unix_us};
 
 /// How many final blocks may await execution and signatures before this replica stops voting.
@@ -41,11 +42,11 @@ const TICK_MS: u64 = 200;
 /// A block from the network.
 pub enum Arrival {
     /// A peer proposed it, or sent it when asked.
-    Offered(u16, Arc<Candidate>),
+    Offered(u16, Arc<Candidate>, Lease),
     /// It came with its finality proof.
     Final(Arc<Candidate>, Final),
     /// A peer asks for it.
-    Wanted(u16, Digest),
+    Wanted(Arc<Share>, Digest),
 }
 
 pub struct Orderer<R> {
@@ -118,13 +119,15 @@ impl<R: Runtime> Orderer<R> {
 
     fn on_arrival(&mut self, arrival: Arrival) {
         match arrival {
-            Arrival::Offered(peer, candidate) => self.tree.offer(peer, candidate),
+            Arrival::Offered(peer, candidate, _lease) => self.tree.offer(peer, candidate),
             Arrival::Final(candidate, proof) => {
                 self.settle(&candidate, Some(proof));
             }
-            Arrival::Wanted(peer, digest) => {
+            Arrival::Wanted(share, digest) => {
                 if let Some(candidate) = self.tree.get(&digest) {
-                    self.node.peers.send([peer], &Frame::Block(candidate.block.clone()));
+                    // A large block is slow to encode, and a peer can ask for it again and again.
+                    let (peer, block) = (share.peer, Frame::Block(candidate.block.clone()));
+                    share.chores.start(&self.node, move |node| node.peers.send([peer], &block));
                 }
             }
         }

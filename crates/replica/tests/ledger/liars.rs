@@ -51,6 +51,22 @@ fn badly_signed_gossip_never_counts_and_holds_up_nothing() {
     });
 }
 
+#[test]
+fn a_few_small_transactions_cannot_keep_many_large_frames_in_memory() {
+    play(async |rig| {
+        rig.pay_through(0).await;
+        rig.tamper(|_, _, _| None);
+        let padding = vec![rig.transfer_with(vec![0; 60 << 10].into()); 280];
+        for _ in 0..8 {
+            let gossip = [vec![rig.transfer()], padding.clone()].concat();
+            rig.inject(LIAR, &Frame::Gossip(gossip));
+            rig.sleep(100).await;
+        }
+        // The padding, and one transaction from each of the three frames that fit in 64 MiB.
+        assert_eq!(rig.replica(0).pending(), 4);
+    });
+}
+
 /// The liar greets without end, so that the others hurry through their turns, and each beat falls
 /// in its own. Its blocks hold no transaction, and cut only if it `cuts`.
 async fn a_payment_is_checkpointed_though_a_liar_takes_every_beat(rig: &mut Rig, cuts: bool) {

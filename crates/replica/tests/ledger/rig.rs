@@ -181,7 +181,11 @@ impl Rig {
     }
 
     pub fn transfer(&mut self) -> Transaction {
-        let payload = Payload::Transfer { asset: Asset(0), amount: 1, memo: Bytes::new() };
+        self.transfer_with(Bytes::new())
+    }
+
+    pub fn transfer_with(&mut self, memo: Bytes) -> Transaction {
+        let payload = Payload::Transfer { asset: Asset(0), amount: 1, memo };
         let order = Order { destination: THERE, to: AccountId(0), expires_ms: None, payload };
         self.nonce += 1;
         let (network, action) = (self.charter.genesis.network, Action::Send(vec![order]));

@@ -15,7 +15,7 @@ use std::{
 };
 
 use hyper::{body::Incoming, server::conn::http2::Builder, service::service_fn};
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioIo, TokioTimer};
 use tidewater_proof::{SigningKey, VerifyingKey};
 use tokio::{
     io::Interest,
@@ -34,6 +34,7 @@ use self::{
     meter::{MeteredBody, MeteredSocket},
 };
 use crate::{
+    Turns,
     channel::{FRAME, WINDOW},
     tls,
 };
@@ -127,13 +128,14 @@ pub async fn serve(
 }
 
 /// The same, but the connections of `peers` are served by their runtime, where no crowd delays them.
+/// There each takes its own turns, which [`Mesh::turns`](crate::Mesh::turns) gives.
 pub async fn serve_with_peers(
     listener: TcpListener,
     key: &SigningKey,
     routes: Routes,
     limits: Limits,
     known: impl Fn(&VerifyingKey) -> bool + Send + Sync + 'static,
-    peers: (Vec<VerifyingKey>, Handle),
+    peers: (Vec<(VerifyingKey, Turns)>, Handle),
 ) {
     if let Err(error) = rlimit::increase_nofile_limit(1 << 16) {
         tracing::warn!(%error, "strangers may be able to use up this process's file descriptors");
@@ -171,7 +173,7 @@ struct Server {
     routes: Routes,
     limits: Limits,
     known: Box<dyn Fn(&VerifyingKey) -> bool + Send + Sync>,
-    peers: (Vec<VerifyingKey>, Handle),
+    peers: (Vec<(VerifyingKey, Turns)>, Handle),
 }
 
 impl Server {
@@ -193,17 +195,17 @@ impl Server {
 
         let caller = Caller { identity, address, connection: pass.number() };
         let (peers, runtime) = self.peers.clone();
-        if !identity.is_some_and(|identity| peers.contains(&identity)) {
-            return self.answer(stream, caller, pass).await;
-        }
-        let (pass, mut apart) = (pass.clone(), JoinSet::new());
+        let Some((_, turns)) = peers.into_iter().find(|(peer, _)| Some(*peer) == identity) else {
+            return self.answer(stream, caller, pass, Turns::default()).await;
+        };
+        let (pass, calls, mut apart) = (pass.clone(), turns.clone(), JoinSet::new());
         let moved = async move {
             // A socket is watched by the runtime in which it was made.
             let socket = stream.get_mut().0;
             *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
-            self.answer(stream, caller, &pass).await
+            self.answer(stream, caller, &pass, calls).await
         };
-        apart.spawn_on(moved, &runtime);
+        apart.spawn_on(turns.take(moved), &runtime);
         apart.join_next().await.map_or(Ok(()), |ended| ended?)
     }
 
@@ -212,6 +214,7 @@ impl Server {
         stream: TlsStream<TcpStream>,
         caller: Caller,
         pass: &Arc<Pass>,
+        turns: Turns,
     ) -> io::Result<()> {
         let service = service_fn(|mut request: http::Request<Incoming>| {
             request.extensions_mut().insert(caller);
@@ -220,7 +223,7 @@ impl Server {
             let (response, pass) = (self.routes.clone().call(request), pass.clone());
             async move { response.await.map(|r| r.map(|body| MeteredBody::reply(body, pass))) }
         });
-        Builder::new(TokioExecutor::new())
+        Builder::new(turns)
             .timer(TokioTimer::new())
             .initial_connection_window_size(2 * WINDOW)
             .initial_stream_window_size(WINDOW)

@@ -1,11 +1,13 @@
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::StreamExt;
-use tidewater_wire::{Class, Dialer, Limits, MAX_FRAME, Proxy, SendQueue};
+use tidewater_wire::{Class, Dialer, Limits, MAX_FRAME, Mesh, Proxy, SendQueue};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional},
     net::{TcpListener, TcpStream},
     sync::watch,
-    time::timeout,
+    time::{sleep, timeout},
 };
 
 use crate::{EVENTUALLY, Receiver, key};
@@ -58,6 +60,35 @@ async fn the_largest_frame_arrives_whole() {
     let frame = Bytes::from(vec![7; MAX_FRAME]);
     mesh.send(0, Class::Bulk, frame.clone());
     assert!(timeout(EVENTUALLY, receiver.inbox.recv()).await.unwrap() == Some((1, frame)));
+}
+
+#[tokio::test]
+async fn a_peer_that_floods_on_many_links_has_one_place_in_the_line() {
+    let mut receiver = Receiver::start(Limits::default(), true);
+    let honest = receiver.sender(&Dialer::new(&key(1)));
+    receiver.hears(&honest, "before").await;
+    let flooder = |_| Mesh::start(&Dialer::new(&key(2)), receiver.peers.clone(), 2).0;
+    let flooders = Vec::from_iter((0..15).map(flooder));
+    for (link, mesh) in (0..).zip(&flooders).cycle().take(600) {
+        for class in [Class::Urgent, Class::Bulk] {
+            mesh.send(0, class, vec![link; 1024].into());
+        }
+    }
+    let mut heard = std::collections::BTreeSet::new();
+    while heard.len() < flooders.len() {
+        let (peer, frame) = timeout(EVENTUALLY, receiver.inbox.recv()).await.unwrap().unwrap();
+        heard.extend((peer == 2).then(|| frame[0]));
+        sleep(Duration::from_millis(1)).await;
+    }
+
+    honest.send(0, Class::Urgent, "after".into());
+    for _ in 0..10 {
+        sleep(Duration::from_millis(50)).await;
+        if receiver.inbox.recv().await == Some((1, "after".into())) {
+            return;
+        }
+    }
+    panic!("it waits behind the flood");
 }
 
 #[tokio::test]

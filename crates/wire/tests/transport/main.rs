@@ -23,7 +23,7 @@ fn contact(index: u8, address: &str) -> Contact {
     Contact { name, address: address.into(), identity }
 }
 
-/// Replica 0 of a ledger of two, listening.
+/// Replica 0 of a ledger of three, listening.
 struct Receiver {
     peers: Vec<Contact>,
     inbox: mpsc::Receiver<(u16, Bytes)>,
@@ -35,7 +35,8 @@ impl Receiver {
     fn start(limits: Limits, known: bool) -> Self {
         let listener = listen(([127, 0, 0, 1], 0).into()).expect("a free port");
         let address = listener.local_addr().expect("an address").to_string();
-        let peers = vec![contact(0, &address), contact(1, "127.0.0.1:1")];
+        let peers =
+            vec![contact(0, &address), contact(1, "127.0.0.1:1"), contact(2, "127.0.0.1:1")];
         let (_, inbox, service) = Mesh::start(&Dialer::new(&key(0)), peers.clone(), 0);
         let server = tokio::spawn(async move {
             serve(listener, &key(0), Routes::new(service), limits, move |_| known).await;
