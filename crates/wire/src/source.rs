@@ -70,7 +70,7 @@ pub trait Source: Send + Sync {
     async fn final_at(&self, height: Height) -> Result<Final, Unanswered>;
 
     /// Proof that the lane to `destination` at `new` extends the same lane at `old`.
-    /// There is none if either head is not the ledger's own.
+    /// There is none if either head is not the ledger's own. It is `Pruned` only if a quorum says so.
     async fn consistency(
         &self,
         destination: LedgerId,

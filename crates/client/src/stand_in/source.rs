@@ -1,7 +1,10 @@
 //! The stand-in as a [`Source`]. Each answer is checked against what the caller already trusts,
 //! so one honest replica is enough.
 
-use std::ops::Range;
+use std::{
+    ops::Range,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+};
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
@@ -51,13 +54,23 @@ impl Source for StandIn {
         let destination = destination.0.into();
         let request =
             pb::ConsistencyRequest { destination, old_size: old.size, new_size: new.size };
+        let pruned = &AtomicUsize::new(0);
         let question = |mut stub: Stub| async move {
-            let reply = stub.consistency(request).await?;
+            let reply =
+                stub.consistency(request).await.map_err(Miss::from).inspect_err(|miss| {
+                    pruned.fetch_add(matches!(miss, Miss::Pruned).into(), Relaxed);
+                })?;
             let proof = ConsistencyProof::from_bytes(reply.into_inner().proof)?;
             proof.verify(&old, &new)?;
             Ok(proof)
         };
-        self.replicas.ask(Route::Near, question).await
+        match self.replicas.ask(Route::Near, question).await {
+            // A validator then signs without the proof, and f + 1 replicas are enough to fork a ledger.
+            Err(Unanswered::Pruned) if pruned.load(Relaxed) < quorum(self.replicas.len()) => {
+                Err(Unanswered::Unavailable("too few replicas say that it is pruned".into()))
+            }
+            answer => answer,
+        }
     }
 
     async fn read(

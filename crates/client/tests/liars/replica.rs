@@ -28,6 +28,8 @@ pub enum Conduct {
     Censor,
     /// Refuses what is submitted to it, and alters all that it serves.
     Forger,
+    /// Says that it has pruned what consistency proofs are made of. So many replicas do.
+    Pruned(u16),
 }
 
 #[derive(Clone)]
@@ -159,6 +161,11 @@ serving! {{
         self.reply(pb::FinalAtReply { finality }).await
     }
 
+    async fn consistency(&self, _: Request<pb::ConsistencyRequest>) -> Reply<pb::ConsistencyReply> {
+        let Conduct::Pruned(_) = self.1 else { return Err(Status::out_of_range("not yet")) };
+        Err(Status::not_found("pruned"))
+    }
+
     async fn read(&self, request: Request<pb::ReadRequest>) -> Reply<pb::ReadReply> {
         let span = request.get_ref().sequences.unwrap_or_default();
         let run = self.0.run(span.start + u64::from(self.1 == Conduct::Forger), span.end);
@@ -182,7 +189,6 @@ serving! {{
     contract(pb::ContractRequest) -> pb::ContractReply;
     notices(pb::NoticesRequest) -> pb::NoticesReply;
     status(pb::StatusRequest) -> pb::StatusReply;
-    consistency(pb::ConsistencyRequest) -> pb::ConsistencyReply;
     handovers(pb::HandoversRequest) -> pb::HandoversReply;
     relay(Streaming<pb::RelayRequest>) -> Self::RelayStream;
     inbound(pb::InboundRequest) -> Self::InboundStream;

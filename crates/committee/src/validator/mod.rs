@@ -121,6 +121,7 @@ pub async fn run(
         sources,
         destinations,
     });
+    node.dossier.forks().into_iter().for_each(|fork| node.voter.on_fork(fork));
     let listener = listen(config.listen).map_err(Error::Listen)?;
     let metrics_listener = config.metrics.map(listen).transpose().map_err(Error::Listen)?;
     let (dialer, metrics) = (config.dialer()?, Metrics::new());
@@ -199,6 +200,7 @@ impl Node {
 
     async fn keep_evidence(&self, mut found: mpsc::Receiver<Evidence>) -> io::Result<()> {
         while let Some(evidence) = found.recv().await {
+            dossier::fork(&evidence).into_iter().for_each(|fork| self.voter.on_fork(fork));
             self.dossier.keep(evidence)?;
         }
         Ok(())

@@ -38,6 +38,8 @@ pub(super) struct Voter {
     ready: Notify,
     /// When each source's stream last brought a checkpoint.
     heard: Mutex<BTreeMap<LedgerId, Instant>>,
+    /// The greatest height by which each source was seen to have forked.
+    forks: Mutex<BTreeMap<LedgerId, Height>>,
     pub votes: Bulletin,
     pub diary: Mutex<Diary>,
 }
@@ -48,6 +50,7 @@ impl Voter {
             signer: Mutex::new(signer),
             ready: Notify::new(),
             heard: Mutex::default(),
+            forks: Mutex::default(),
             votes: Bulletin::new(),
             diary: Mutex::default(),
         }
@@ -64,6 +67,16 @@ impl Voter {
 
     pub fn forget_key(&self) {
         self.signer.lock().take();
+    }
+
+    /// Until it has signed beyond that height, the source's word does not stand in for a proof.
+    pub fn on_fork(&self, (source, height): (LedgerId, Height)) {
+        self.forks.lock().entry(source).and_modify(|it| *it = height.max(*it)).or_insert(height);
+    }
+
+    fn is_at_a_fork(&self, source: LedgerId) -> bool {
+        let fork = self.forks.lock().get(&source).copied();
+        self.newest(source) <= fork
     }
 
     /// Journals, signs and posts, until the disk fails.
@@ -206,7 +219,9 @@ impl Voter {
         });
         match try_join_all(fetches).await {
             Ok(fetched) => proofs.extend(fetched),
-            Err(Unanswered::Pruned) => return Ok(self.offer(block, Lineage::Pruned)),
+            Err(Unanswered::Pruned) if !self.is_at_a_fork(source.ledger()) => {
+                return Ok(self.offer(block, Lineage::Pruned));
+            }
             Err(error) => return Err(error),
         }
         Ok(self.offer(block, Lineage::Proven(&proofs)))
