@@ -2,10 +2,13 @@
 //!
 //! Promises that each was named by the one before it, by the source's governors, or by a final block.
 //! A certified handover in it is valid, but only the source can say that it holds it.
+//! Only a decree takes anything back, and never an earlier decree.
 
 use std::sync::Arc;
 
-use tidewater_proof::{Committee, Epoch, Final, Genesis, Handover, LedgerId, PublicKey, Term};
+use tidewater_proof::{
+    Checkpoint, Committee, Epoch, Final, Genesis, Handover, LedgerId, PublicKey, Term,
+};
 use tidewater_wire::{AwaitedHandover, Handovers};
 
 /// How an epoch ended.
@@ -33,6 +36,16 @@ impl Roster {
 
     /// Takes in whatever continues the chain, and ignores the rest.
     pub fn update(&mut self, Handovers { certified, awaited }: Handovers) {
+        // After a fork, the governors may have ended an epoch that the other branch ended too.
+        let overrules = |it: &&Handover| {
+            it.is_decreed()
+                && (self.recovered()..self.epoch()).contains(&it.epoch())
+                && self.is_ended_by(it.epoch(), it)
+        };
+        if let Some(decree) = certified.iter().find(overrules) {
+            self.endings.truncate(decree.epoch().0 as usize);
+            self.endings.push(Ending::Complete(decree.clone()));
+        }
         for index in self.settled().0 as usize.. {
             let (epoch, known) = (Epoch(index as u64), self.endings.get(index));
             if matches!(known, Some(Ending::Complete(_))) {
@@ -120,6 +133,11 @@ impl Roster {
 
     pub(crate) fn has_seated(&self, key: &PublicKey) -> bool {
         self.committees().any(|committee| committee.seat_of(key).is_some())
+    }
+
+    /// Whether `checkpoint` names the committee that its epoch is known to have.
+    pub(crate) fn knows(&self, checkpoint: &Checkpoint) -> bool {
+        self.committee(checkpoint.epoch).is_some_and(|it| it.digest() == checkpoint.committee)
     }
 
     /// The epoch that the last recovery began, or else the first.

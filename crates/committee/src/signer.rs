@@ -83,7 +83,9 @@ impl Signer {
         let checkpoint = header.checkpoint();
         // Governors may have chosen the other branch of a fork. Even so, no height is signed twice.
         let overruled = |old: &Checkpoint| {
-            old.height < height && (old.epoch.next()..=epoch).contains(&roster.recovered())
+            let decreed = roster.recovered();
+            let was_displaced = old.epoch == decreed && !roster.knows(old);
+            old.height < height && decreed <= epoch && (old.epoch < decreed || was_displaced)
         };
         if !pledges.newest().is_some_and(overruled) {
             pledges.permit(&checkpoint, lineage)?;
@@ -104,7 +106,8 @@ impl Signer {
         let Some(Watched { roster, .. }) = self.sources.get_mut(&newer.source()) else {
             return Vec::new();
         };
-        if newer.epoch() >= roster.epoch() && newer.settled() >= roster.settled() {
+        let goes_on = newer.epoch() >= roster.epoch() && newer.settled() >= roster.settled();
+        if (newer.recovered(), goes_on) >= (roster.recovered(), true) {
             *roster = newer;
         }
         roster.owed_by(&self.public).cloned().collect()

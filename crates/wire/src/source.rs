@@ -88,6 +88,6 @@ pub trait Source: Send + Sync {
         max_bytes: usize,
     ) -> Result<Excerpt, Unanswered>;
 
-    /// The handovers that end epoch `from` or a later one.
+    /// The handovers that end epoch `from` or a later one, and the last decree, whichever it ends.
     async fn handovers(&self, from: Epoch) -> Result<Handovers, Unanswered>;
 }

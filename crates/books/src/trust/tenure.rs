@@ -27,6 +27,11 @@ pub struct Ending {
 canonical!(struct Ending { header, next, finality, certificate, decree });
 
 impl Ending {
+    /// Whether the governors ended the epoch.
+    pub fn is_decreed(&self) -> bool {
+        self.decree.is_some()
+    }
+
     /// Whether the outgoing committee's certificate is still missing. A recovery needs none.
     pub fn awaits_certificate(&self) -> bool {
         self.decree.is_none() && self.certificate.is_none()
@@ -67,7 +72,7 @@ impl Tenure {
     }
 
     pub fn last_decree(&self) -> Option<&Header> {
-        self.endings.iter().rfind(|ending| ending.decree.is_some()).map(|ending| &ending.header)
+        self.endings.iter().rfind(|ending| ending.is_decreed()).map(|ending| &ending.header)
     }
 
     /// Takes note of a conviction about this ledger, and says whether it is the first to freeze.

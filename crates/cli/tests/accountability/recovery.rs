@@ -103,6 +103,7 @@ fn a_fork_freezes_its_source_and_governors_bring_every_true_message_home_once() 
     assert_eq!(sound["differences"], json!([]));
 
     recover(desk);
+    eventually(|| traitors.handovers(Epoch(2)).iter().any(|it| it.is_decreed()));
     assert_eq!(traitors.show(&Submission::Evidence(evidence)), Relayed::Redundant);
     assert_eq!(desk.run("evidence list")["evidence"][0]["effect"], "recovered");
     let relapse = traitors.forged_delivery(&Checkpoint { epoch: Epoch(0), ..traitors.truth() });

@@ -35,6 +35,11 @@ impl Traitors {
         self.runtime.block_on(tip).unwrap().header().checkpoint()
     }
 
+    /// What ledger 0 tells a reader who takes every epoch before `from` to be over.
+    pub fn handovers(&self, from: Epoch) -> Vec<Handover> {
+        self.runtime.block_on(self.sources[0].handovers(from)).unwrap_or_default().certified
+    }
+
     /// A million from nowhere for account 1/0, as the message after the last of `truth`.
     pub fn forged_delivery(&self, truth: &Checkpoint) -> Submission {
         self.delivery(&forgery::checkpoint(truth), forgery::excerpt(truth, LedgerId(1)))

@@ -110,7 +110,7 @@ impl Source for StandIn {
         let testimony = Testimony::of(&self.replicas, replies.len());
         let lists = replies.iter().map(|reply| reply.certified.clone());
         let mut certified = testimony.sift(lists.collect(), Handover::is_decreed);
-        certified.retain(|handover| handover.epoch() >= from);
+        certified.retain(|handover| handover.epoch() >= from || handover.is_decreed());
         certified.sort_by_key(Handover::epoch);
 
         let nexts = replies.iter().map(|r| r.awaited.iter().map(|a| a.next.clone()).collect());

@@ -38,7 +38,7 @@ pub(super) struct Desk {
     found: mpsc::Sender<Finding>,
     roster: Roster,
     collectors: BTreeMap<Epoch, Collector>,
-    /// Each sender's last vote for an epoch that is not known yet.
+    /// Each sender's last vote for a committee that is not known yet.
     early: BTreeMap<VerifyingKey, Vote>,
     /// Certificates of handovers that the source may lack.
     handovers: BTreeMap<Epoch, Certified>,
@@ -115,22 +115,26 @@ impl Desk {
 
     fn on_vote(&mut self, from: VerifyingKey, vote: Vote) {
         let (epoch, known) = (vote.checkpoint.epoch, self.roster.epoch());
-        if epoch > known || epoch == known && vote.checkpoint.next.is_some() {
+        let is_early = !self.roster.knows(&vote.checkpoint) && epoch >= self.roster.recovered();
+        if is_early || epoch == known && vote.checkpoint.next.is_some() {
             self.hints.insert(from);
         }
-        if let Some(collector) = self.collectors.get_mut(&epoch) {
+        if is_early {
+            self.early.insert(from, vote);
+        } else if let Some(collector) = self.collectors.get_mut(&epoch) {
             let member = self.roster.committee(epoch).and_then(|it| it.member(vote.seat));
             if member.is_some_and(|member| member.identity == from) {
                 collector.on_vote(vote.seat, vote);
             }
-        } else if epoch > known {
-            self.early.insert(from, vote);
         }
     }
 
     async fn on_roster(&mut self, roster: Roster) {
-        let (source, known) = (self.source.ledger(), self.roster.epoch());
-        self.roster = roster;
+        let (source, known) = (self.source.ledger(), std::mem::replace(&mut self.roster, roster));
+        // A decree can displace the committees of a fork's other branch.
+        let stands = |epoch: &Epoch| known.committee(*epoch) == self.roster.committee(*epoch);
+        self.collectors.retain(|epoch, _| stands(epoch));
+        self.handovers.retain(|epoch, _| stands(epoch));
         self.collectors = self.collectors.split_off(&self.roster.settled());
         self.handovers = self.handovers.split_off(&self.roster.settled());
         for (epoch, committee) in self.roster.serving() {
@@ -138,7 +142,7 @@ impl Desk {
             self.collectors.entry(epoch).or_insert_with(collector);
         }
         self.links.need(&self.roster);
-        if self.roster.epoch() > known {
+        if (self.roster.recovered(), self.roster.epoch()) > (known.recovered(), known.epoch()) {
             self.hints.clear();
             std::mem::take(&mut self.early)
                 .into_iter()

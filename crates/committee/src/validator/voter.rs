@@ -168,15 +168,21 @@ impl Voter {
         block: &Final,
         proofs: Vec<(LedgerId, ConsistencyProof)>,
     ) -> Result<(), Unanswered> {
-        let lacks_handovers = |outcome: &Result<(), Declined>| {
-            matches!(outcome, Err(Declined::UnknownCommittee(_) | Declined::HandoverFirst(_)))
+        let mut outcome = self.pledge(source, block, proofs).await;
+        let lacks_handovers = match outcome {
+            Ok(Err(Declined::UnknownCommittee(_) | Declined::HandoverFirst(_))) => true,
+            // A new epoch that does not continue the last may have begun with a decree.
+            Err(_) | Ok(Err(Declined::Conflict(_) | Declined::Unproven(_))) => {
+                let signed = self.with_signer(|it| Some(it.newest(source.ledger())?.epoch));
+                signed.is_some_and(|epoch| epoch < block.header().epoch)
+            }
+            Ok(_) => false,
         };
-        let mut outcome = self.pledge(source, block, proofs).await?;
-        if lacks_handovers(&outcome) {
+        if lacks_handovers {
             self.read_handovers(source).await?;
-            outcome = self.pledge(source, block, Vec::new()).await?;
+            outcome = self.pledge(source, block, Vec::new()).await;
         }
-        match outcome {
+        match outcome? {
             Err(reason @ Declined::Conflict(_)) => {
                 let (source, height) = (source.ledger().0, block.header().height.0);
                 tracing::error!(source, height, %reason, "not signing: the source has forked");

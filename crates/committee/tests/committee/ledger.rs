@@ -18,12 +18,15 @@ pub struct Ledger {
     pub evidence: Arc<Mutex<Vec<Evidence>>>,
     /// The height at which its stream of checkpoints hangs, if it does.
     pub hangs_at: Option<usize>,
+    /// Whether it says that every consistency proof is pruned.
+    pub has_pruned: bool,
 }
 
 impl Ledger {
     pub fn new(history: History) -> Self {
         let history = watch::Sender::new(history);
-        Self { history, handovers: Arc::default(), evidence: Arc::default(), hangs_at: None }
+        let (handovers, evidence) = Default::default();
+        Self { history, handovers, evidence, hangs_at: None, has_pruned: false }
     }
 
     /// Adds a block, and returns its checkpoint.
@@ -59,8 +62,11 @@ impl Source for Ledger {
         old: TreeHead,
         new: TreeHead,
     ) -> Result<ConsistencyProof, Unanswered> {
-        ConsistencyProof::build(&self.history.borrow().lane, old.size, new.size)
-            .ok_or(Unanswered::NotYet)
+        if self.has_pruned {
+            return Err(Unanswered::Pruned);
+        }
+        let proof = ConsistencyProof::build(&self.history.borrow().lane, old.size, new.size);
+        proof.filter(|proof| proof.verify(&old, &new).is_ok()).ok_or(Unanswered::NotYet)
     }
 
     async fn read(
@@ -76,7 +82,8 @@ impl Source for Ledger {
     async fn handovers(&self, from: Epoch) -> Result<Handovers, Unanswered> {
         let certified = self.handovers.lock().clone();
         let awaited = self.history.borrow().awaited[certified.len()..].to_vec();
-        Ok(Handovers { certified: certified.into_iter().skip(from.0 as usize).collect(), awaited })
+        let is_asked_for = |it: &Handover| it.epoch() >= from || it.is_decreed();
+        Ok(Handovers { certified: certified.into_iter().filter(is_asked_for).collect(), awaited })
     }
 }
 

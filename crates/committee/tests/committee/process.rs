@@ -293,3 +293,73 @@ async fn a_relayer_that_alters_a_handovers_addresses_hides_no_validator() {
     other.grow(|history| history.hand_over(committee(&hidden.collect::<Vec<_>>())));
     await_certificate(&mut follower, &other.grow(|history| history.send("a"))).await;
 }
+
+/// The source certifies a handover to members 1 to 4, and a checkpoint after it if `goes_on`. Then
+/// it turns out to have forked, and on the other branch its governors end that epoch by `decreed`.
+async fn a_decree_displaces_a_handover(goes_on: bool, decreed: std::ops::Range<usize>) {
+    let site = Site::new();
+    let (_running, mut follower) = (site.start([0, 1, 2, 3, 4, 5]), site.follow());
+    await_certificate(&mut follower, &site.send(1)).await;
+    let ledger = &site.ledgers[0];
+    let mut chosen = ledger.history.borrow().clone();
+    let committee = |members| Committee::new(Vec::from(&site.members[members])).unwrap();
+    await_certificate(&mut follower, &site.send(1)).await;
+    ledger.grow(|history| history.hand_over(committee(1..5)));
+    until(async || ledger.handovers.lock().len() == 1).await;
+    if goes_on {
+        await_certificate(&mut follower, &site.send(1)).await;
+    } else {
+        // Time for everybody to read that the handover is complete.
+        tokio::time::sleep(Duration::from_secs(3)).await;
+    }
+
+    (0..4).for_each(|_| drop(chosen.send("chosen")));
+    *ledger.handovers.lock() = vec![chosen.decree(committee(decreed))];
+    let tip = chosen.send("recovered").header().checkpoint();
+    ledger.history.send_replace(chosen);
+    await_certificate(&mut follower, &tip).await;
+}
+
+#[tokio::test]
+async fn running_validators_and_followers_give_up_a_losing_branchs_committee_for_the_decreed_one() {
+    a_decree_displaces_a_handover(true, 2..6).await;
+}
+
+#[tokio::test]
+async fn a_decree_is_learned_though_it_seats_the_same_committee_as_the_losing_branch() {
+    a_decree_displaces_a_handover(false, 1..5).await;
+}
+
+#[tokio::test]
+async fn a_validator_that_has_seen_a_fork_does_not_cross_it_for_being_told_that_proofs_are_pruned()
+{
+    let mut site = Site::new();
+    site.ledgers[0].has_pruned = true;
+    let mut other = site.ledgers[0].history.borrow().clone();
+    let signs = async |height| loop {
+        if let Ok(reply) = site.client(0).sign(pb::SignRequest { source: 0, height }).await {
+            break !reply.into_inner().votes.is_empty();
+        }
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    };
+    let [validator] = site.start([0]);
+    site.send(1);
+    until(async || signs(1).await).await;
+    site.send(1);
+    until(async || signs(2).await).await;
+    // Its stream has then brought that checkpoint too.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+
+    (0..2).for_each(|_| drop(other.send("other")));
+    site.ledgers[0].history.send_replace(other);
+    until(async || !site.ledgers[1].evidence.lock().is_empty()).await;
+    site.send(1);
+    for _ in 0..10 {
+        assert!(!signs(3).await);
+    }
+    stop(validator).await;
+    let _again = site.start([0]);
+    for _ in 0..10 {
+        assert!(!signs(3).await);
+    }
+}

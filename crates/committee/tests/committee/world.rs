@@ -65,6 +65,20 @@ impl History {
         finality
     }
 
+    /// Ends the epoch by the governors' decree.
+    pub fn decree(&mut self, next: Committee) -> Handover {
+        let mut recovery = Recovery::new(self.ledger, self.epoch, next.clone());
+        for index in 0..2 {
+            recovery.approve(
+                self.genesis.network,
+                index,
+                &testing::governor_key(self.ledger, index),
+            );
+        }
+        let finality = self.hand_over(next).proof().clone();
+        Handover::decreed(recovery, finality)
+    }
+
     pub fn handovers(&self) -> Handovers {
         Handovers { certified: Vec::new(), awaited: self.awaited.clone() }
     }

@@ -21,6 +21,11 @@ impl Lobby {
         self.streamed = height;
     }
 
+    /// The next certificate is news, however far a fork's other branch had come.
+    pub fn on_decree(&mut self) {
+        self.newest = None;
+    }
+
     pub fn on_certified(&mut self, now: Duration, certified: Certified) {
         // The epoch comes first: after a recovery, forged heights of the old committee count for nothing.
         let place = Some((certified.checkpoint().epoch, certified.checkpoint().height));

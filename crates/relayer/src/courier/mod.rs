@@ -75,11 +75,19 @@ impl Courier {
         }
     }
 
-    /// A source handed over to its next committee.
+    /// A source handed over to its next committee. A decree displaces what a fork's other branch did.
     pub fn on_handover(&mut self, handover: Handover) {
-        if let Some(depot) = self.depots.get_mut(&handover.source()) {
-            depot.handovers.insert(handover.epoch(), handover);
+        let Some(Depot { lobby, handovers, .. }) = self.depots.get_mut(&handover.source()) else {
+            return;
+        };
+        if handovers.get(&handover.epoch()).is_some_and(Handover::is_decreed) {
+            return;
         }
+        if handover.is_decreed() {
+            handovers.retain(|epoch, _| *epoch < handover.epoch());
+            lobby.on_decree();
+        }
+        handovers.insert(handover.epoch(), handover);
     }
 
     /// `destination` told where one of its inbound lanes stands.

@@ -8,7 +8,7 @@ use tidewater_proof::{Epoch, LedgerId, Submission};
 use tidewater_wire::{Dialer, Inbound};
 use tokio::{
     sync::{Notify, watch},
-    time::sleep,
+    time::{sleep, timeout},
 };
 
 use super::{
@@ -18,6 +18,8 @@ use super::{
 
 /// How often a source is asked for a handover that its headers have shown.
 const ASK_AGAIN: Duration = Duration::from_millis(100);
+/// How often otherwise: no epoch shows a decree that has displaced a handover of a fork's other branch.
+const ROUTINE: Duration = Duration::from_secs(2);
 
 pub(super) async fn to_committee(context: Arc<Context>, dialer: Dialer) {
     let mut follower = follow(context.genesis.clone(), dialer, context.sources.clone(), Pace::Live);
@@ -71,18 +73,19 @@ pub(super) async fn to_source(context: Arc<Context>, ledger: LedgerId) {
     }
 }
 
-/// Fetches every handover up to the epoch that the source's headers show.
+/// Fetches every handover up to the epoch that the source's headers show, and any decree.
 async fn follow_handovers(
     context: &Context,
     roster: &watch::Sender<Roster>,
     mut epochs: watch::Receiver<Epoch>,
 ) {
-    while epochs.wait_for(|shown| *shown > roster.borrow().settled()).await.is_ok() {
+    loop {
+        timeout(ROUTINE, epochs.wait_for(|shown| *shown > roster.borrow().settled())).await.ok();
         let known = roster.borrow().clone();
-        let (source, told) = (context.source(known.source()), known.handovers().len());
+        let (source, told) = (context.source(known.source()), known.handovers());
         if let Ok(newer) = read_roster(known, &**source).await {
-            for handover in &newer.handovers()[told..] {
-                let news = News::Handover(Box::new(handover.clone()));
+            for handover in newer.handovers().into_iter().filter(|it| !told.contains(it)) {
+                let news = News::Handover(Box::new(handover));
                 context.courier.send(news.clone()).await.ok();
                 context.watch.send(news).await.ok();
             }

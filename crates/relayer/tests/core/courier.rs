@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use tidewater_proof::{Delivery, Submission, testing::committee};
+use tidewater_proof::{
+    Delivery, Submission,
+    testing::{Testnet, adoption, committee},
+};
 use tidewater_relayer::Grant;
 
 use crate::stage::{LANE, Mood, STEP, Stage};
@@ -209,4 +212,28 @@ fn a_destination_that_was_away_follows_every_handover_in_order() {
     stage.mood = Mood::Honest;
     assert!(stage.drain() < SECOND);
     assert_eq!(stage.client.epoch().0, 3);
+}
+
+#[test]
+fn a_decree_makes_a_courier_forget_the_handovers_and_heights_of_the_losing_branch() {
+    let mut stage = Stage::new(1);
+    stage.mood = Mood::Down;
+    let net = Testnet::new(4, 2);
+    let mut losing = net.source(LANE.source);
+    for first in 1..=2 {
+        stage.couriers[0].on_handover(losing.hand_over(&committee(first..first + 4)));
+    }
+    let checkpoint = losing.cut().checkpoint();
+    let certified = losing.certify(&checkpoint).verify(losing.committee()).unwrap();
+    stage.couriers[0].on_certified(stage.now, certified);
+
+    let decree = stage.source.recover(&committee(4..8));
+    stage.couriers[0].on_handover(decree.clone());
+    let adoption = adoption(LANE.destination, &decree, []);
+    stage.client.adopt(&adoption, &net.genesis).unwrap();
+    stage.mood = Mood::Honest;
+    stage.publish(10);
+    stage.run(SECOND);
+    assert!(stage.is_drained());
+    assert!(!stage.uploads.iter().any(|upload| matches!(upload, Submission::Handover(_))));
 }

@@ -84,12 +84,15 @@ impl Parts {
         visitor: &Visitor,
         request: pb::HandoversRequest,
     ) -> Answer<pb::HandoversReply> {
-        if request.from_epoch >= self.tip()?.finality.header().next_epoch().0 {
+        if self.tip()?.finality.header().next_epoch().0 == 0 {
             return Ok(pb::HandoversReply::default());
         }
         let asked = self.settled(Desk::Signers, visitor, move |books| {
-            let endings = books.trust().endings().iter().skip(request.from_epoch as usize);
-            Vec::from_iter(endings.take(HANDOVERS).cloned())
+            let all = books.trust().endings();
+            let (known, asked) = all.split_at(all.len().min(request.from_epoch as usize));
+            // What the caller knows may be of a fork's other branch, which only a decree displaces.
+            let decree = known.iter().rfind(|ending| ending.is_decreed());
+            Vec::from_iter(decree.into_iter().chain(asked.iter().take(HANDOVERS)).cloned())
         });
         let (_, endings) = asked.await?;
         self.at(Desk::Signers, visitor, |parts| parts.describe(endings)).await?
