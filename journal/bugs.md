@@ -44,6 +44,10 @@
 | By the same hurrying, a liar that did *not* cut stopped all checkpoints, as the next leader took that beat for served | the same review, then a test | a leader looks at the last block that cut, not at the parent |
 | A peer's gossip of one transaction 192 times over took one place in its share of the pool, and cost 192 signature checks before a block that held it could be executed | the same review | copies are dropped before they are bundled |
 | A validator whose publishing task panicked went on running and never voted again, in a build that unwinds | the same review | it stops |
+| One replica could stall its ledger with frames of 64 MiB. They were read and decoded on the thread that carries all votes, and 256 of them could wait in one inbox | a list of known holes, then the `flood` replica | turns on that thread, a place in the line and a share of memory for each peer ([floods.md](floods.md)) |
+| One small transaction kept the whole frame that it came in alive, outside any share of the pool. A peer could also make the ordering thread encode a large block hundreds of times a second | reading for what a large frame leaves behind | the frame counts against its sender for as long as it lives; blocks are encoded on the asker's threads |
+| After a fork, a validator or relayer that held the losing branch's handover never heard of the decree for that epoch. A validator that had signed for the displaced committee would not have signed for the decreed one even after a restart | a list of known holes; the second while writing its test | every answer holds the last decree, which displaces the other branch ([recovery.md](recovery.md)) |
+| Two replicas that forked their ledger could lead every honest validator onto the second branch, and so have it named, by saying that the proofs were pruned, or by waiting until they were | working out what a known limit could cost | it takes a quorum, and a validator that has proved the fork waits ([simulation.md](simulation.md)) |
 
 ## Tests that were changed
 

@@ -40,3 +40,8 @@ day longer while a lane to or from its ledger is frozen, and for a day after its
 displaced message is stale by definition, so the second half of a conflict was thrown away unread. Verifying every stale
 certificate would give floods a pairing each. Comparing its checkpoint with its two neighbours among those already
 verified needs no cryptography, and only one that clashes is checked, at the usual penalty if it is false.
+
+**A decree on the other branch of a fork.** A reader asks only for the handovers after those that it holds, so it never heard of a decree that ended
+an epoch which it took to be over. Asking from the start each time would decode every committee's keys every two seconds. Asking from the start only on a sign of trouble
+needs a sign, and a collector has none: it is not connected to the decreed committee, whose votes would tell it. So each answer also holds the last decree, and
+a roster lets a decree displace anything but a decree. After a recovery that costs one committee's keys a question. Reasoned about, not measured.

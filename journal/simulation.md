@@ -104,5 +104,8 @@ objects to *any* certificate on each branch, with or without messages.
 With the trail, 1,500 seeds of that stricter story passed, the four among them, and so did 700 with 14 twins, the kept seeds and the first 200.
 The one thing that it broke was the load's wait for empty lanes, which had paired each ledger with itself.
 
-What is left: a validator signs without proofs when more replicas than may lie say that they have pruned them and no other has one.
-Two lying replicas of four can say so. The story's twins run the honest code, and do not.
+That left one way across: a validator signed without proofs when `f + 1` replicas said that they had pruned them, and the two who fork a ledger can say so.
+Even if they did not, it came true ten minutes later, and every validator that had stopped at the fork would then have signed the second branch and could have been named.
+It now takes a quorum, and a validator that has proved the fork waits regardless. Never signing without proofs would close the rest, but a needed validator that was away
+for ten minutes would then stall every lane for good; keeping every proof for ever would cost disk without bound. Both were only reasoned about.
+The story's twins run the honest code, so tests on real sockets play this.
