@@ -47,3 +47,26 @@ Send to receipt, in ms, at 20,000 messages a second with ten validators silent. 
 | paused | 554 | 202 | 665 | 316 | 607 | 166 |
 | cut off | 589 | 210 | 699 | 307 | 641 | 229 |
 
+The whole file went from a p99 of 672 and a maximum of 987 to 240 and 420. The second run had a load average of 80, and its seconds without a fault had 130 to 230.
+
+Does it give up on leaders that are only slow? These count the certificates of skipped views and of final blocks that all replicas sent, from start to stop. The machine was too busy for the latencies to say more than that nothing broke.
+
+| | skipped, of final: before | after | p99 before | after |
+| --- | --- | --- | --- | --- |
+| no fault, 20,000 a second | not run | 72 of 8,835 | | 140 |
+| `three-continents.toml`, shortened | 12 of 18,892 | 60 of 18,944 | 386 | 392 |
+| 130,000 a second, which is too many | 56 of 5,556 | 24 of 6,832 | 3,080 | 1,434 |
+| three ledgers overloaded on two shared cores | 48 of 2,512 | 0 of 2,812 | 11,944 | 12,730 |
+
+So a healthy ledger skipped two or three views in a run. The first rule must guess wrong twice when traffic stops and views lengthen to 200 ms; we did not check that these were the ones.
+
+## Ledgers that span 300 ms
+
+We put 150 ms each way between one replica and its three peers in two ledgers, and between two and two in a third, at 3,000 messages a second. We expected no change.
+But the old code stalled from the first second, and its last messages took 115 s. The new code had a p99 of 1.0 s. A round trip there is as long as the leader's timeout, so votes split, which we take the third rule to have cured.
+
+## What is left
+
+- When we then killed a near replica, so that the far one was needed for every vote, the p99 was 3.2 s. The timeouts never *grow* beyond 300 and 900 ms, and such a ledger would want them to.
+- A payer can still meet the one wait twice, at the source and at the destination, when both ledgers fail at once.
+- A client leaves a paused or cut-off replica only after its own wait of 200 ms or more. That should be why the slowest transactions took about 310 ms to be final there, and 163 after a kill.
