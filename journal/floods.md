@@ -33,6 +33,9 @@ Two ledgers, four validators and development builds, on a shared 32-core machine
 | 6,000 a second, and no fault | 65, 104 | 66, 105 |
 | 3,000 a second of about 20 KB, while a wiped replica catches up | 193, 874 | 159, 653 |
 
+The second row was then run twice more on each side. The threads that serve replicas took 7.6 and 7.8 s of CPU before, and 8.2 and 7.7 s after: no difference that
+this machine can show. We think that what is left of the first row is the flooder's own turns as leader, whose blocks it loses behind its flood, but did not measure that apart.
+
 ## Limits
 
 - A step cannot be interrupted, so an honest frame can wait while one of the flooder's is copied.
