@@ -13,7 +13,7 @@ No limit on size or rate would do. An honest block can be 44 MiB, and a replica 
 | what is shared | one peer's share | where |
 | --- | --- | --- |
 | the thread that serves replicas | Half of its time, by the clock, for all connections to and from that peer. Beyond that its tasks wait, and lose nothing | `wire/src/turns.rs` |
-| the inbox | One place in the line for an inbox of one frame, however many links it opens | `wire/src/mesh.rs` |
+| the inbox | One place in the line, however many links it opens. The inbox holds a frame for each replica, as a peer that waits for its turn keeps its slot | `wire/src/mesh.rs` |
 | the router's time | 20,000 small frames a second, and 16 MB of others. More, or any above 1 MiB, is decoded on one of eight threads | `replica/src/toll.rs` |
 | memory | 64 MiB of frames each for decoding, for gossip in the pool, and for blocks on their way to the orderer. Beyond that frames are dropped, as a link may | `replica/src/share.rs` |
 

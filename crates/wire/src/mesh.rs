@@ -71,9 +71,7 @@ impl Mesh {
                     .then(|| [link(peer, MAX_FRAME / 4), link(peer, MAX_FRAME)])
             })
             .collect();
-        let (inbox, arrivals) = mpsc::channel(1);
-        let place = |peer: &Contact| (peer.identity, Arc::new(Mutex::new(inbox.clone())));
-        let inlet = MeshInlet { peers: peers.iter().map(place).collect() };
+        let (inlet, arrivals) = MeshInlet::new(peers.iter().map(|peer| peer.identity));
         let service = PeerServer::new(inlet).max_decoding_message_size(MAX_FRAME + 16);
         (Self { queues, turns, _links: Arc::new(links) }, arrivals, service)
     }
@@ -122,6 +120,17 @@ pub struct MeshInlet {
     peers: Vec<(VerifyingKey, Place)>,
 }
 
+impl MeshInlet {
+    fn new(
+        peers: impl ExactSizeIterator<Item = VerifyingKey>,
+    ) -> (Self, mpsc::Receiver<(u16, Bytes)>) {
+        // A peer that waits for its turn keeps the slot that it was given, so there is one for each.
+        let (inbox, arrivals) = mpsc::channel(peers.len().max(1));
+        let place = |peer| (peer, Arc::new(Mutex::new(inbox.clone())));
+        (Self { peers: peers.map(place).collect() }, arrivals)
+    }
+}
+
 #[async_trait::async_trait]
 impl Peer for MeshInlet {
     type CarryStream = BoxStream<'static, Result<Nothing, Status>>;
@@ -145,5 +154,25 @@ impl Peer for MeshInlet {
             Err(Status::unavailable("the link has closed"))
         };
         Ok(Response::new(futures::stream::once(receive).boxed()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_peer_that_waits_for_its_turn_keeps_nobody_out_of_the_inbox() {
+        let (inlet, mut arrivals) = MeshInlet::new((0..4).map(|key| VerifyingKey([key; 32])));
+        let send = async |peer: u16| {
+            let (_, place) = &inlet.peers[usize::from(peer)];
+            place.lock().await.send((peer, Bytes::new())).await
+        };
+        let mut flood = std::pin::pin!(async { while send(1).await.is_ok() {} });
+        assert_eq!(flood.as_mut().now_or_never(), None);
+        while arrivals.try_recv().is_ok() {}
+        assert_eq!(send(2).now_or_never(), Some(Ok(())));
     }
 }
