@@ -39,11 +39,6 @@ pub fn draft(node: &Node, branch: &Branch, turn: &mut Turn, now_ms: u64) -> Draf
 
     // A parent from the future must not make us miss our turn.
     let parent_ms = parent.time_ms.min(turn.since_ms);
-    let wait_for = |work| {
-        let due_ms = pace::due_ms(parent_ms, work);
-        let is_idle = work == Work::Nothing;
-        (now_ms < due_ms).then_some(Draft::NotBefore { due_ms, is_idle })
-    };
     let mut items = pool.select_submissions(&pending);
     let is_urgent = !items.is_empty() || !greetings.is_empty();
     let work = if !is_urgent {
@@ -53,11 +48,13 @@ pub fn draft(node: &Node, branch: &Branch, turn: &mut Turn, now_ms: u64) -> Draf
     } else {
         Work::Inbound
     };
-    if let Some(wait) = wait_for(work) {
-        return wait;
+    let due_ms = pace::due_ms(parent_ms, work);
+    if now_ms < due_ms {
+        return Draft::NotBefore { due_ms, is_idle: false };
     }
     // A liar who takes the first turn of each beat may not cut in it, or cut and leave everybody out.
-    let cut = stride.cuts(pool.cut_ms(&pending).min(parent_ms), now_ms);
+    let cut_ms = pool.cut_ms(&pending).min(parent_ms);
+    let cut = stride.cuts(cut_ms, now_ms);
     let is_overdue = pool.transactions.oldest_ms().is_some_and(|it| pace::is_overdue(it, now_ms));
     if cut || is_overdue || pool.transactions.len() >= CROWD {
         pool.select_transactions(&pending, &mut items);
@@ -66,12 +63,9 @@ pub fn draft(node: &Node, branch: &Branch, turn: &mut Turn, now_ms: u64) -> Draf
         Some(newest) => !newest.cut,
         None => pool.is_uncut(),
     };
-    if !is_urgent
-        && items.is_empty()
-        && !is_uncut
-        && let Some(wait) = wait_for(Work::Nothing)
-    {
-        return wait;
+    let due_ms = stride.idles_until_ms(cut_ms, parent_ms, now_ms);
+    if !is_urgent && items.is_empty() && !is_uncut && now_ms < due_ms {
+        return Draft::NotBefore { due_ms, is_idle: true };
     }
     let (view, time_ms) = (turn.view, now_ms.max(parent.time_ms));
     let height = parent.height.next();

@@ -88,9 +88,21 @@ impl Stride {
         if self.delay_us > STRAIN_MS * 1000 { 2 * BEAT_MS } else { BEAT_MS }
     }
 
+    fn next_cut_ms(self, cut_ms: u64) -> u64 {
+        (cut_ms + 1).next_multiple_of(self.ms())
+    }
+
     /// Whether a block cuts, if the last that did was made at `cut_ms`: one does in each stride.
     pub fn cuts(self, cut_ms: u64, time_ms: u64) -> bool {
-        time_ms >= (cut_ms + 1).next_multiple_of(self.ms())
+        time_ms >= self.next_cut_ms(cut_ms)
+    }
+
+    /// Until when a leader holds back an empty block. Transactions may be waiting for the next cut.
+    pub fn idles_until_ms(self, cut_ms: u64, parent_ms: u64, now_ms: u64) -> u64 {
+        match self.cuts(cut_ms, now_ms) {
+            true => due_ms(parent_ms, Work::Nothing),
+            false => self.next_cut_ms(cut_ms),
+        }
     }
 
     /// Whether a lane that last moved at `moved_ms` is likely to move in this stride.
@@ -123,5 +135,13 @@ mod tests {
         assert_eq!(cuts_in_ten_beats(stride), 5);
         (0..16).for_each(|_| stride.on_stored(5_000));
         assert_eq!(cuts_in_ten_beats(stride), 10);
+    }
+
+    #[test]
+    fn a_leader_that_lets_a_beat_pass_looks_again_in_the_next() {
+        let (strained, parent_ms) = (Stride { delay_us: 2 * STRAIN_MS * 1000 }, BEAT_MS - 1);
+        let idles_until_ms = |now_ms| strained.idles_until_ms(parent_ms, parent_ms, now_ms);
+        assert_eq!(idles_until_ms(BEAT_MS), 2 * BEAT_MS);
+        assert_eq!(idles_until_ms(2 * BEAT_MS), parent_ms + IDLE_MS);
     }
 }
