@@ -48,6 +48,8 @@
 | One small transaction kept the whole frame that it came in alive, outside any share of the pool. A peer could also make the ordering thread encode a large block hundreds of times a second | reading for what a large frame leaves behind | the frame counts against its sender for as long as it lives; blocks are encoded on the asker's threads |
 | After a fork, a validator or relayer that held the losing branch's handover never heard of the decree for that epoch. A validator that had signed for the displaced committee would not have signed for the decreed one even after a restart | a list of known holes; the second while writing its test | every answer holds the last decree, which displaces the other branch ([recovery.md](recovery.md)) |
 | Two replicas that forked their ledger could lead every honest validator onto the second branch, and so have it named, by saying that the proofs were pruned, or by waiting until they were | working out what a known limit could cost | it takes a quorum, and a validator that has proved the fork waits ([simulation.md](simulation.md)) |
+| A flooder that had used up its turns could keep every peer out of the inbox. The one slot went to the first in line, and stayed with it for as long as it was made to wait | review of those turns | a slot for each replica |
+| A strained leader that let a beat pass took its ledger for idle, so unless another transaction woke it, those that it held waited up to 123 ms beyond the next cut | review of the longer stride | it looks again when that cut is due |
 
 ## Tests that were changed
 
@@ -185,6 +187,12 @@ exactly one probe, and then that all the rest leave the censor at the same momen
 only invalid ones followed it: it turned those away like any replica, each probe was one of them, and none showed anything. After such a probe the oldest now has its turn.
 A probe whose nonce proved used by another transaction showed nothing either, so a censor gave those up one at a time. It now exposes the censor, as any other refusal does.
 Settling outside the shared lock (`9b2e421`) keeps the order of all that touches receipts, and the larger bundles (`e42fae9`) stay within a peer's share of the pool. Both were judged by reading alone.
+
+**One runner for the command's fault tests (`b4e3b88`), and the store's tests on the network with known keys (`ef530d9`): read by somebody else, and accepted.** No scenario, limit or seed changed.
+The runner demands both the exit code and `passed`, where each test had asked for one. The store's chain has other keys and the same shape, and the tests that moved are the same.
+
+**The tests that came with the peers' shares and the decrees (`0eec08e`, `7547108`, `1f9458c`): read by somebody else, and accepted.** The old ones keep their claims, and one has gained a demand.
+The validators' ledger now withholds a consistency proof that does not verify and lists every decree, as the real source does. The transport's tests have a third peer, for the one that floods.
 
 ## Found by reading the trail
 

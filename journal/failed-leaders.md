@@ -70,3 +70,8 @@ But the old code stalled from the first second, and its last messages took 115 s
 - When we then killed a near replica, so that the far one was needed for every vote, the p99 was 3.2 s. The timeouts never *grow* beyond 300 and 900 ms, and such a ledger would want them to.
 - A payer can still meet the one wait twice, at the source and at the destination, when both ledgers fail at once.
 - A client leaves a paused or cut-off replica only after its own wait of 200 ms or more. That should be why the slowest transactions took about 310 ms to be final there, and 163 after a kill.
+
+Somebody who did not write this read it against the engine's source, and found no vote that it could make unsafe. They reasoned out two more costs:
+
+- A liar that keeps each of its blocks from the same honest replica keeps that one behind, and so has its turns skipped. Two others must have the block, and they keep their turns.
+- A replica that is too far away to vote before the others have finished may never lead again. It votes, and so leads, as soon as it is needed.
