@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail};
 use futures::{Stream, stream};
 use tidewater_proof::{Committee, Decode, Evidence, Excerpt, Finality, Handover, Header, LedgerId};
 use tidewater_wire::{
-    Channel, Dialer, MAX_MESSAGE, Network, NodeName,
+    Channel, Dialer, MAX_FRAME, Network, NodeName,
     pb::{self, ledger_client::LedgerClient},
     tonic::{Code, Response, Status, Streaming},
 };
@@ -41,7 +41,7 @@ impl Replica {
             let NodeName::Replica(ledger, index) = name else { return None };
             let contacts = network.replica_contacts(ledger);
             let channel = Dialer::anonymous().channel(contacts.get(usize::from(index))?);
-            let client = LedgerClient::new(channel).max_decoding_message_size(MAX_MESSAGE);
+            let client = LedgerClient::new(channel).max_decoding_message_size(MAX_FRAME);
             Some(Self { name, ledger, client })
         };
         names.iter().filter_map(dial).collect()
