@@ -42,14 +42,64 @@ gains those 100 ms.
 | one relayer | 199, 203 | 1.8, 2.9; eleven more runs took 1.9 to 3.1 |
 | eight | 269, 236, 223 | 1.9, 2.0, 2.4 |
 
-In the slowest runs a lone relayer's lane stood still for half a second, twice. We did not catch that with logging on.
+In the slowest runs a lone relayer's lane stood still for half a second, twice. [Below](#the-lone-relayers-stalls) is why.
 
 In `bulk-files.toml` the busiest lane's median was 349 ms, and the others' about 80. It gains too much with each checkpoint to be streamed,
 so it goes by claims; and a chunk that had been granted in part counted as claimed, so its rest waited out the hedge. A claim now has
 an end. Final to applied went from a p99 of 451 ms to 208.
 
-## Where it stands
+## The first twelve million
 
 `outage-short.toml` took 2.8 s, in one run. Twelve million messages, queued in 30 s instead of ten minutes, took 18.6 s and 8.5 GB, with
 the other lanes at a p99 of 197 ms. No core was idle during that drain, which ran at 700,000 a second; with cores to spare it reached
 1.1 million. A block of 12 MB then takes 30 to 80 ms to reach the disk, and the next view waits for that.
+
+## The lone relayer's stalls
+
+Three traced runs of 1.2 million showed none. With 3.6 million and the other lanes busy, the first run had three, of 1.0 to 1.1 s.
+Each was a chunk that the replica had granted and the relayer never read, so that nobody had it until the claim or the hedge ran out.
+
+Our first guess was the rule above, which passed over a grant below any unanswered upload, however fresh. It did that to grants of hoarded chunks, and could to one that
+was overtaken. Now the upload must be 200 ms old, and a chunk whose own upload may have been lost is carried again. The next run still stalled, for 0.7 s.
+
+The cause was two equal limits. A replica grants until it holds 24 MB of a lane, and a relayer stopped reading at 24 MB in flight, which counts what is still on its way.
+So the last grant waited for room, and a probe, or the news that the ledger was back, made the relayer forget it. With its room full of uploads behind that hole,
+it could not even claim the chunk again. The relayer's limit is now 40 MB. One run since had no stall and took 3.9 s, against 4.8 and 5.3; that is too few to call it proved.
+We take the half-second stalls for the same fault, but never traced one of those.
+
+The resend timer, the pool's refusals and the leader's timeout were all suspected, and had no part in these.
+
+## Where a drain's cores go
+
+Each message of a backlog cost about 2.2 µs on each of the destination's four replicas, 2 on the relayers and 1.5 on the source. The other lanes, at 20,000 a second,
+take half of the machine. The disk gets 162 bytes a message on each replica, once, and those are mostly random memos. It took 1.4 GB a second when asked, and a drain asks for 0.5 to 0.9.
+
+| what we found | the change | before | after |
+| --- | --- | --- | --- |
+| The door needed the books for a chunk's committee, and execution locks them half of the time | It reads a copy meanwhile | 52 to 61 ms at the door, p90 | 15 to 17 |
+| The drive idled while a block was copied to the cache | It is handed each MiB at once | 39 to 48 ms for 12 MiB, in a test of four writers | 27 to 35, and half the time in the kernel |
+| Counting a chunk's messages missed the cache at every length | The bytes are read ahead | 130 ns a message | 50 |
+| Buffers doubled as a chunk or a block was encoded | They are reserved | not measured apart | |
+
+In alternating runs of `drain-under-load.toml`, both builds traced and without link-time optimisation, with compilers paused but others' tests running:
+
+| | seconds from the restart | thousands a second, once voting |
+| --- | --- | --- |
+| before | 6.4, 6.4, 6.4 | 708, 714, 716 |
+| after | 6.2, 4.8, 5.2 | 708, 1,000, 912 |
+
+The first of each ran beside our own tests. The best run of all, before the last two changes, took 4.3 s. Twelve million took 16.2 s with compilers taking all that was left of the machine.
+**We have no run of twelve million on a quiet machine, and none that reaches 10 s.** That needs 1.35 million a second after the wait to vote.
+
+## Not taken
+
+- **Blocks of 24 MB**, with a wider window: 4.9 s against 4.3 in one pair of runs. The audit failed, which was its own fault: it could not read a block above 16 MB, though a valid one may have 40. It now can.
+- **Waiting 300 ms for a claim's answer, and granting a hoarded chunk again sooner.** On a starved machine eight relayers upload 1.3 times the backlog, and we blamed claims that move to another replica.
+  With both changes it was 1.25, in 18.0 s, and a pair of short runs did not differ.
+- Only reasoned about: hashing several leaves at once (a twentieth of the drain's cores, and a new library in `proof`), and one sync for several executed blocks.
+
+## What is left
+
+Two single threads on each replica, which get only their share of a machine with no idle core. The executor takes 0.55 µs a message, a third of it for the one in twenty that calls a contract,
+and falls up to eight blocks behind. The thread that serves the world takes as much, to decrypt and copy uploads. Relayers go by the verdicts of the two quickest replicas, so a slow one
+falls further behind, asks for whole blocks, and then misses its own turn: all lanes stand still for 0.4 s. A hoarded chunk still holds up its own lane for about as long.
