@@ -91,6 +91,10 @@ In alternating runs of `drain-under-load.toml`, both builds traced and without l
 The first of each ran beside our own tests. The best run of all, before the last two changes, took 4.3 s. Twelve million took 16.2 s with compilers taking all that was left of the machine.
 **We have no run of twelve million on a quiet machine, and none that reaches 10 s.** That needs 1.35 million a second after the wait to vote.
 
+**That live traffic is no slower is not shown.** In six pairs of `experiments/pace/short.toml` on the shared machine, the p99 was 123, 285, 134, 131, 135 and 126 ms before,
+and 187, 195, 186, 148, 230 and 136 after; the cores' median was 15.2 against 16.0. A build with only the last three rows of changes gave 193, and one with all four 132.
+We know of no way in which they would slow small blocks, but it needs measuring on a quiet machine.
+
 ## Not taken
 
 - **Blocks of 24 MB**, with a wider window: 4.9 s against 4.3 in one pair of runs. The audit failed, which was its own fault: it could not read a block above 16 MB, though a valid one may have 40. It now can.
