@@ -194,6 +194,10 @@ The runner demands both the exit code and `passed`, where each test had asked fo
 **The tests that came with the peers' shares and the decrees (`0eec08e`, `7547108`, `1f9458c`): read by somebody else, and accepted.** The old ones keep their claims, and one has gained a demand.
 The validators' ledger now withholds a consistency proof that does not verify and lists every decree, as the real source does. The transport's tests have a third peer, for the one that floods.
 
+**The explorer's test of evidence had a race.** It started a liar and sent one message at once, and failed one run at `d49dbc4` with nothing on record. The liar speaks only about new checkpoints,
+and only to those who are connected, and one message's checkpoints are over in a quarter of a second. In twelve trials with various delays, it was named both times that it had a listener,
+and its own count shows that it sent nothing in the other ten. The test now sends until that count is above zero, and then stops and demands the evidence as before.
+
 ## Found by reading the trail
 
 Nothing can be sent, delivered, claimed or acknowledged on a ledger's lane to itself, and the trail is pruned and restored as any acknowledged lane is.

@@ -4,11 +4,13 @@ usage: browse.py TIDEWATER URL [FOLDER FOR SCREENSHOTS]
 The network in $TIDEWATER_DIR must be a local one with 4 validators.
 """
 
+import json
 import os
 import re
 import shutil
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 from playwright.sync_api import expect, sync_playwright
@@ -98,8 +100,13 @@ def evidence_names_its_validator_and_verifies(page):
     attack = "attack validator --behaviour equivocate --conspiracy nobody.toml --tally tally --config"
     with subprocess.Popen([binary, *attack.split(), config]) as liar:
         try:
-            send(page)
-            sees(page, "took effect")
+            # It lies only about new checkpoints, and only to those who have connected by then.
+            for _ in range(20):
+                send(page)
+                sees(page, "took effect")
+                time.sleep(1)
+                if Path("tally").exists() and json.loads(Path("tally").read_text())["sent"]:
+                    break
             page.get_by_role("link", name="Evidence").click()
             sees(page, "validator/3", "evidence")
         finally:
