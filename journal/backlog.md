@@ -34,7 +34,7 @@ Our first attempt changed nothing: it opened the door to deliveries, and the str
 
 Eight relayers uploaded 1.6 to 1.7 times what one did. Each overdue chunk was granted to all seven rivals at once, and a new rule
 of ours made chunks overdue: it passed over a grant while a later chunk was being read, and grants can arrive out of order.
-Now only an unanswered upload counts, and an overdue chunk goes to one relayer 100 ms before it goes to all. A hoarder
+Now only an unanswered upload counts ([later](#the-lone-relayers-stalls), one that is 200 ms old), and an overdue chunk goes to one relayer 100 ms before it goes to all. A hoarder
 gains those 100 ms.
 
 | 1.2 million messages, 195 MB | uploaded, MB | seconds from the restart |

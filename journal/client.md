@@ -13,7 +13,7 @@ cannot wait long. But a stalled or overloaded ledger looks just the same from ou
 4. **Resend only what has been overtaken**, as TCP's RACK does. If a transaction that was sent later is final, the ledger works and this replica does not. With no such evidence, send one probe for each replica and timeout.
 
 With the last, 1,000 pending transactions on a stalled ledger cause 4 resends a timeout (`a_stalled_ledger_gets_probes_and_no_storm`), and a censor loses all that it holds after one timeout of
-200 ms or more. It is then passed over for 5 s and starts again with one transaction at a time. "Try later" halves a replica's window of bytes in flight.
+200 ms or more ([the rule has since been tightened](#a-probe-that-answered-itself)). It is then passed over for 5 s and starts again with one transaction at a time. "Try later" halves a replica's window of bytes in flight.
 
 A replica that censors only some accounts is not shunned. Each of their transactions costs one timeout.
 
@@ -23,7 +23,7 @@ On a ledger that was seconds behind, a session sent up to 69% of its transaction
 say which sending brought a transaction, so that looked like a second sending that had gone through at once, and had overtaken everything in flight. Each resending then did the same.
 TCP has known this as the retransmission ambiguity since 1987; we took RACK's rule and left out its safeguards.
 
-Now the probe is the newest, any other resending is timed from its first, and an overtaker must have taken less than half as long. In a model of four queues at 160% load (`a_ledger_that_falls_many_seconds_behind_gets_few_transactions_twice`),
+Now the probe is the newest, any other resending is timed from its first, and an overtaker must have taken less than half as long. (After a probe that showed nothing, [the oldest has its turn](bugs.md#tests-that-were-changed).) In a model of four queues at 160% load (`a_ledger_that_falls_many_seconds_behind_gets_few_transactions_twice`),
 7,200 transactions caused 17,032 resendings before and 496 after. We found this by reading; the one real run that we instrumented before the change did not storm. After it, runs near the ceiling resent 0.1 and 2.4%:
 a replica that falls far behind its peers is still left, with all that it holds.
 

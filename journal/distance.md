@@ -54,6 +54,8 @@ building this costs a few questions at the start and changes nothing. It saves a
 - We blamed the first seconds, whose p99 is 2 to 7 s, on the leader's timeout, and then on the kernel's pacing. Neither cured them. Most of that time is between
   final and applied, while the relayers' connections are new. We have not found the cause. It wears off in 10 to 15 s.
 
+How long replicas wait for a leader [has changed since](failed-leaders.md).
+
 ## Not tried
 
 - Signing the header along with the vote to finalize, which would save two crossings. Replicas would have to execute blocks that may never be final, and

@@ -22,7 +22,7 @@ the rate of blocks or with the neighbours:
 | A runtime of our own | Chosen. |
 
 `host.rs` and `engine/journal/` implement the engine's five traits on plain tokio. The engine's blobs are a few hundred bytes each
-and live in memory; every sync appends the changed ones to one of two files of 2 MiB that were written once
+and live in memory; every sync ([now one a view](one-sync-a-view.md)) appends the changed ones to one of two files of 2 MiB that were written once
 and are reused, so a sync has one page to write and no metadata. A lap begins with all live blobs, which
 frees the other file. The clock is monotonic, so setting the machine's does not fire or freeze a timeout.
 

@@ -11,6 +11,7 @@ The same happened once on our own machine, beginning at the moment that a profil
 
 Retries: a slow ledger makes clients send again, which makes it slower. But the client sends again only what a
 later transaction has overtaken, so a ledger that is slow throughout gets no retries to speak of.
+(That was [not true until later](client.md#a-probe-that-answered-itself).)
 
 ## The cause, as far as we showed it
 
@@ -19,7 +20,7 @@ checked singly, two locks, a wake-up. That is a fixed cost for each transaction,
 the windows were so large that the client never felt the queue and never began to batch.
 
 Now a replica takes every frame that has already arrived as one batch, so it gets cheaper as it falls behind,
-and the client gathers for 3 ms after each frame that it sends (41aa2bb). The first transaction after a pause
+and the client gathers for 3 ms after each frame that it sends (41aa2bb; [now 7](pace.md#looking-for-the-next-millisecond)). The first transaction after a pause
 still leaves at once. Both changes were made together, and we did not measure them apart.
 
 Since then no run has shown it, at load averages up to 260 on 32 cores. Offered 300,000 a second, the network

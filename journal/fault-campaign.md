@@ -17,7 +17,7 @@ the cores waited 400 s in all, against 13,700 s of work.
 | cores | 25.9, of which the replicas took 17.0 | |
 
 The backlog drained at under 300,000 messages a second on average, and at 510,000 to 740,000 in the last three seconds,
-once the other lanes' traffic had ended. Honest relayers uploaded 3.8 GB to deliver 2.1 GB.
+once the other lanes' traffic had ended. Honest relayers uploaded 3.8 GB to deliver 2.1 GB. [backlog.md](backlog.md) goes on from here.
 
 ## `tidewater bench --random`
 

@@ -41,7 +41,7 @@ one more message between replicas, and buys a good deal:
 - A header is a function of the chain, so a replica that lost its disk can only sign the same again.
 - Voting checks a block's shape and nothing else. Signatures are checked while the votes travel, in
   one batch, and execution skips what is badly signed. A transaction that a peer passed on is not
-  checked before that at all.
+  checked before that at all. (It now is, [on arrival](checking-late.md).)
 - A long execution overlaps the next view.
 
 What we had to write in `marshal`'s place is `order/`: a tree of the few unexecuted blocks, and a

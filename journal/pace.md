@@ -20,7 +20,7 @@ From two paces, about 6 cores go to the traffic itself, and 0.7 to each checkpoi
 
 Blocks and checkpoints are now separate things (`order/pace.rs`).
 
-- A checkpoint is cut in the first block of each *beat*, or in the next if a liar leads that one. On a quiet ledger a beat has passed already, so nothing waits:
+- A checkpoint is cut in the first block of each *beat* ([later](#when-the-cores-run-out), of every second one under strain), or in the next if a liar leads that one. On a quiet ledger a beat has passed already, so nothing waits:
   at five messages a second, send to receipt was 26 ms at the median and 72 ms at p99 (beat of 50 ms).
 - A delivery gets a block at once. It waits up to a quarter of a beat only for other lanes that moved lately. Without
   that wait a ledger made 56 blocks a second instead of 39.

@@ -13,7 +13,7 @@ found by trying the binary, and the documents now say them:
 - The formats of key, proof and evidence files; what `refund` and `call` number; the vectors' `outcome` values.
 
 One gap is left: no document says how the network id follows from `network.toml`. So this client takes an encoded
-`Genesis`, from a gateway that its user runs, and cannot start from that file.
+`Genesis`, from a gateway that its user runs, and cannot start from that file. ([ledger.md](../docs/ledger.md) has since said how.)
 
 Its tests also found a bug: a gateway hung for good on a ledger's seventeenth transaction (fixed in 2b0c4d5). The first
 guess, the handover just before it, was wrong; a plain loop of sends showed the count.

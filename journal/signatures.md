@@ -51,7 +51,7 @@ and every audit was clean. Times are in milliseconds. Cores include the attacker
 | | short BLS | **362, 371, 347** | 618, 702, 1,143 | 374, 504, 715 | 25.7, 25.4, 25.5 | 11.4, 11.2, 11.4 |
 
 - At 40, lists save 1.8 cores in the replicas, 1.6 in the validators and 0.3 in the relayers. A healthy p99 does not move:
-  the 80 ms beat sets it.
+  the 80 ms beat ([since 76](pace.md#again-after-the-blocks-became-cheap)) sets it.
 - The attack begins with the measured seconds, so its onset weighs more here than in the full `main-job.toml`, where
   BLS has a p99 of 173. The onset is the likely cause of the gap: it is when a collector checks votes singly.
 - **200 validators overload one machine**, whatever the scheme. The ledgers cut 9.7 to 11.6 checkpoints a second where
@@ -90,5 +90,5 @@ reconsider before a network's keys exist.
 
 These were only reasoned about. Half-aggregation would halve a list's bytes and keep its cost, but the signatures
 could no longer be taken out singly. Tables precomputed for each key might take a sixth off a list's verification.
-Checking a block's five aggregates in one multi-pairing should give BLS back about one core.
+Checking a block's five aggregates in one multi-pairing should give BLS back about one core ([since built](checking-late.md#certificates-later-and-together)).
 Commit d12d59f has since given transactions a faster Ed25519 library, which lists could use too. No figure here includes it.

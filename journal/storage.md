@@ -73,7 +73,7 @@ At commit 76bea49, at a load average of 20 to 100, reading from the page cache:
 | `keep_block` of 16 MB, p50 / a commit meanwhile, p50 and p99 | 67 ms / 2.6 and 12 ms |
 | finding an old message's height / an unknown transaction id | 0.46 / 0.59 ms |
 
-A commit shares no lock with a large block, but it does queue behind it in the disk.
+A commit shares no lock with a large block, but it does queue behind it in the disk. [backlog.md](backlog.md) has how large blocks have been written since.
 
 ## How the tests were tested
 

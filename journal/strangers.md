@@ -13,7 +13,7 @@ for every client and must be remembered for each new list. One codec under all s
 
 **Keys are the one thing that is slow to decode.** Checking them lazily would have changed which error the specification
 and its vectors give for a bad key. A reader now takes an allowance of keys. The replica's router allows none, and
-gives a frame that has some to that peer's own threads.
+gives a frame that has some to that peer's own threads. Large frames [have since followed](floods.md).
 
 **A lone report of an accepted certificate.** Waiting for f + 1 replicas is simplest, but a liar could then vouch for
 heights and withhold the certificates while only one honest replica is in reach. Hence credit: a lone report is passed

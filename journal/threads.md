@@ -22,6 +22,7 @@ of 372 ms in 20.3 cores, and two gave 512 ms in 23.1. An earlier try at one thre
 engine ran on it too. Now the engine and the orderer share a thread of their own.
 
 Commit `1871a2a` has the single thread, and its parent the two that share. We took the last row. It costs no more than one thread, and no crowd of strangers can delay a vote between replicas.
+A peer still could, until each got [its turns on that thread](floods.md).
 
 ## Smaller things
 

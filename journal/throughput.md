@@ -18,7 +18,7 @@ Four replicas check each transaction, and that was the largest part of the profi
 
 We expected dalek's AVX-512 backend to be the answer, and it gave about a tenth. It spreads one point over four lanes and
 decompresses points one at a time; commonware's gives each of eight signatures a lane. Larger batches were the other wrong
-guess: beyond 16, zebra gains little.
+guess: beyond 16, zebra gains little. (With real senders [it does](#three-causes).)
 
 The price is threefold. That library signs only after a namespace's length, so a transaction's signature is now over a zero
 byte and its digest. Its authors mark it as alpha, so it checks only the stand-in's accounts: finality proofs and everything else
@@ -48,7 +48,7 @@ was clean, and the surplus waited in the client. The disk wrote 300 to 550 MB a 
 Two things set it, close together. The cores: the network and the load take 26 to 31 of the 32. And the load's one session, which reads
 all receipts under one lock and sends nothing to a ledger while that ledger's blocks wait to be read; the busiest ledger was seen
 to idle for a third of each second. The patch makes it send all the same. No core was idle then, but receipts were read 3 to 6 s late and
-p99 rose from 5 or 6 s to 8, so we left it out.
+p99 rose from 5 or 6 s to 8, so we left it out. The lock has [since been narrowed](#three-causes).
 
 A client's window for a replica used to double with each round after "try later", which would explain the runs in which it
 resent as often as it sent. It now grows by an eighth for three seconds. We did not see that storm again either before or after
