@@ -198,6 +198,15 @@ The validators' ledger now withholds a consistency proof that does not verify an
 and only to those who are connected, and one message's checkpoints are over in a quarter of a second. In twelve trials with various delays, it was named both times that it had a listener,
 and its own count shows that it sent nothing in the other ten. The test now sends until that count is above zero, and then stops and demands the evidence as before.
 
+**That change (`14e7bc8`): read by somebody else, and accepted.** The old test was wrong: nothing can name a liar whom nobody heard. The demands and their time limits are the same,
+and a liar that is never heard still fails the test. Up to twenty messages are not twenty chances, since the sending stops at the first that was lied about. That rests on the count being
+written within the second's pause. In one trial by hand it stayed at 0 after the first message, with no evidence, and was 12 a quarter of a second after the next, which got the liar named.
+The test no longer fails if a relayer is slow to reconnect, which it had demanded only by accident.
+
+**The endless stop and the `bound` (`23642d1`): read by somebody else, and accepted; stricter.** The same messages are timed as before and stops are only taken away, so no wait
+can come out shorter. On a small `fork` the old and the new check 4 gave the same figures. With the new doctoring the old one passed, at a p99 of 0.04 s, and the new one failed, at 64.9 s.
+The `bound` only gains a condition, though no doctored record tries it. Check 29 still lets an endless absence of relayers stop its clock, as it did before; check 4 no longer does.
+
 ## Found by reading the trail
 
 Nothing can be sent, delivered, claimed or acknowledged on a ledger's lane to itself, and the trail is pruned and restored as any acknowledged lane is.
