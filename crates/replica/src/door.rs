@@ -15,7 +15,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use crate::Replica;
 use crate::candidate::Cached;
 use crate::node::Node;
-use crate::order::pace;
+use crate::order::{MAX_LAG, pace};
 use crate::outline::is_large;
 use crate::pool::{Origin, Room};
 
@@ -231,6 +231,16 @@ impl Replica {
     /// for a ledger that stands still.
     pub fn knows_its_lanes(&self) -> bool {
         self.node.tip.borrow().is_some() || self.node.progress.lock().is_ledger_still
+    }
+
+    /// Whether the ledger has gone on without this replica, whose grants would then be of messages
+    /// that are long applied.
+    pub fn is_lagging(&self) -> bool {
+        let executed = self.node.executed.borrow().height;
+        self.node
+            .peers
+            .vouched(|status| status.sealed)
+            .is_some_and(|it| it.0 > executed.0 + MAX_LAG)
     }
 
     /// Which messages a relayer that can prove `size` of them from `source` should bring next.

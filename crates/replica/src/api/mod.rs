@@ -211,7 +211,7 @@ impl Ledger for Api {
     }
 
     async fn claim(&self, request: Request<pb::ClaimRequest>) -> Reply<pb::ClaimReply> {
-        if !self.0.replica.knows_its_lanes() {
+        if !self.0.replica.knows_its_lanes() || self.0.replica.is_lagging() {
             return Err(behind());
         }
         let request = request.into_inner();

@@ -2,6 +2,8 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use tidewater_replica::frame::{Answer, Frame};
+
 use crate::rig::{FLOODER, play};
 
 #[test]
@@ -114,5 +116,22 @@ fn a_replica_that_floods_crowds_out_no_other_replicas_signature() {
         for index in 0..3 {
             rig.pay_through(index).await;
         }
+    });
+}
+
+#[test]
+fn a_replica_that_its_ledger_has_left_behind_knows_it_until_it_has_caught_up() {
+    play(async |rig| {
+        rig.pay_through(0).await;
+        let is_status = |it: &Frame| matches!(it, Frame::Answer(_, Answer::Status(_)));
+        rig.tamper(move |_, to, frame| (to != 3 || is_status(&frame)).then_some(frame));
+        rig.sleep(6000).await;
+        assert_eq!(
+            [0, 1, 2, 3].map(|it| rig.replica(it).is_lagging()),
+            [false, false, false, true]
+        );
+        rig.tamper(|_, _, frame| Some(frame));
+        rig.sleep(6000).await;
+        assert!(!rig.replica(3).is_lagging());
     });
 }
