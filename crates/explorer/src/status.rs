@@ -114,11 +114,13 @@ impl Observer {
 
         let (transaction, submitted) = submission.unzip();
         let reverse = from.as_ref().and_then(|it| it.inbound(lane.destination));
+        // What was acknowledged under a waiting message's number was a forgery.
+        let is_waiting = matches!(found, Ok(MessageStatus::Pending { .. }));
         let mut status = Status {
             message,
             transaction,
             stage: Stage::Final,
-            acknowledged: reverse.is_some_and(|it| it.acknowledged > sequence.0),
+            acknowledged: !is_waiting && reverse.is_some_and(|it| it.acknowledged > sequence.0),
             timeline: Vec::from_iter(submitted),
             waiting: signs.as_ref().map(|signs| signs.explain(message)),
             body,
@@ -145,7 +147,7 @@ impl Observer {
         let (message, receipt) = (status.message, status.receipt.as_ref());
         let refund = receipt.and_then(|it| it.refusal(message.sequence)?.refund);
         if status.acknowledged {
-            let step = async { self.acknowledged(message, receipt?.time_ms, tip?).await }.await;
+            let step = async { self.acknowledged(message, receipt?, tip?).await }.await;
             status.reach(step.unwrap_or(Step::by(
                 Stage::Acknowledged,
                 message.lane.source,

@@ -6,11 +6,12 @@
 use std::{sync::Arc, time::Duration};
 
 use serde::Serialize;
+use tidewater_books::Entry;
 use tidewater_proof::{Digest, Header, LedgerId, MessageId};
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
-use crate::Observer;
+use crate::{MessageReceipt, Observer};
 
 /// How long to search for an acknowledgement. It is nearly always a block or two away.
 const SEARCH: Duration = Duration::from_secs(2);
@@ -98,14 +99,22 @@ impl Observer {
     pub(crate) async fn acknowledged(
         &self,
         message: MessageId,
-        applied_ms: u64,
+        applied: &MessageReceipt,
         tip: &Arc<Header>,
     ) -> Option<Step> {
         let search = async {
             let chain = &self.ledger(tip.ledger).ok()?.chain;
-            let first = chain.first(tip, |it| it.time_ms + SKEW_MS >= applied_ms).await;
-            let first = first.map_or(tip.height, |it| it.height);
-            self.client.acknowledgement(message, first, tip.height).await.ok()
+            let first = chain.first(tip, |it| it.time_ms + SKEW_MS >= applied.time_ms).await;
+            let mut first = first.map_or(tip.height, |it| it.height);
+            loop {
+                let receipt = self.client.acknowledgement(message, first, tip.height).await.ok()?;
+                // One from before the message was applied is of a forgery that had its number.
+                if matches!(receipt.entry, Entry::Acknowledged { certified, .. } if certified.0 >= applied.height)
+                {
+                    return Some(receipt);
+                }
+                first = first.max(receipt.finality.header.height).next();
+            }
         };
         let receipt = timeout(SEARCH, search).await.ok()??;
         Some(Step::at(Stage::Acknowledged, &receipt.finality.header))
