@@ -95,12 +95,24 @@ The first of each ran beside our own tests. The best run of all, before the last
 and 187, 195, 186, 148, 230 and 136 after; the cores' median was 15.2 against 16.0. A build with only the last three rows of changes gave 193, and one with all four 132.
 We know of no way in which they would slow small blocks, but it needs measuring on a quiet machine.
 
+There, with these and other changes, `steady.toml` had a p99 of 127 ms in 13.6 cores, against 124 in 13.9, and [a longer gathering](pace.md#looking-for-the-next-millisecond) explains two of the three milliseconds.
+`outage.toml` took [11.4 to 14.6 s](../docs/performance.md#twelve-million-messages).
+
 ## Not taken
 
 - **Blocks of 24 MB**, with a wider window: 4.9 s against 4.3 in one pair of runs. The audit failed, which was its own fault: it could not read a block above 16 MB, though a valid one may have 40. It now can.
 - **Waiting 300 ms for a claim's answer, and granting a hoarded chunk again sooner.** On a starved machine eight relayers upload 1.3 times the backlog, and we blamed claims that move to another replica.
   With both changes it was 1.25, in 18.0 s, and a pair of short runs did not differ.
 - Only reasoned about: hashing several leaves at once (a twentieth of the drain's cores, and a new library in `proof`), and one sync for several executed blocks.
+
+## A slow replica at the meeting place
+
+On separate machines one drain of three took 28.6 s. Its blocks' times showed replica 0 needing up to a second for each heavy block, and falling 15 s behind. The others went on without it, and then stood
+at 8.2 million for seven seconds. Two lanes' relayers claim their chunks at replica 0, which granted what it lacked itself, and the ledger had long applied. Only the hedge moved those lanes.
+
+We first blamed the new skipping of slow leaders, which no longer holds a ledger to its slowest replica. But with one disk held to 60 MiB a second, the older code was as slow: 36 s against 37.
+Now a replica refuses claims while f + 1 peers are more than eight blocks ahead, and relayers go to the next. With that disk, the other three then took 8.7 s. A replica that *lies* about claims is still
+left to the hedge, and one that is far behind still [catches up slowly](../docs/machines.md#a-backlog-of-12-million), for a reason that we have not found.
 
 ## What is left
 

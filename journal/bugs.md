@@ -50,6 +50,9 @@
 | Two replicas that forked their ledger could lead every honest validator onto the second branch, and so have it named, by saying that the proofs were pruned, or by waiting until they were | working out what a known limit could cost | it takes a quorum, and a validator that has proved the fork waits ([simulation.md](simulation.md)) |
 | A flooder that had used up its turns could keep every peer out of the inbox. The one slot went to the first in line, and stayed with it for as long as it was made to wait | review of those turns | a slot for each replica |
 | A strained leader that let a beat pass took its ledger for idle, so unless another transaction woke it, those that it held waited up to 123 ms beyond the next cut | review of the longer stride | it looks again when that cut is due |
+| On a ledger that was seconds behind, a session sent up to 69% of its transactions again | the load's count of resendings, then reading | in part: [the probe is the newest](client.md#a-probe-that-answered-itself), but [a starved ledger still gets up to a third twice](throughput.md#what-is-left) |
+| One replica with a slow disk held a whole backlog to its pace, by granting chunks that were long applied | one drain of 28 s on separate machines, and its blocks' times | [a replica that is behind sends claims on](backlog.md#a-slow-replica-at-the-meeting-place) |
+| After a recovery, the gateway could give a forgery's acknowledgement as that of the message which it had displaced | the outside checker, at `34748fb` | an acknowledgement counts only if it was certified at or after the block that applied the message |
 
 ## Tests that were changed
 

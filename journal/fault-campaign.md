@@ -97,3 +97,7 @@ seconds, and its p99 includes that. Replay one with `tidewater bench --random --
 | 77452932862354 | clean | 4,031 | 87 | 115 | 1.0 | 2.3 |
 | 7104245411647 | clean | 402,891 | 7,012 | 7,373 | 0.7 | 5.5 |
 | 276012555231564 | clean | 349,025 | 849 | 2,206 | 0.2 | 5.1 |
+
+## Ten more
+
+At `63835f1`, after the changes to leaders' timeouts, to peers' shares and to the client's probe, ten more random scenarios were played beside the tests. Every audit was clean.

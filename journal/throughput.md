@@ -75,3 +75,10 @@ We reproduced it on the first machine by making it use zebra: 14 s at 100,000 a 
 - **The resending was a probe that answered itself.** See [client.md](client.md#a-probe-that-answered-itself).
 - **Large batches do help**, though the table above says not. It used a new key for each signature. Real senders recur, and zebra handles each key once in a batch. With that change the replicas' Ed25519 fell from 8.4 cores at
   85,600 a second to 7.4 at 99,800.
+
+### What is left
+
+That cured it where we had reproduced it, and not on the EPYC. Six runs there carried 89,000 to 100,000 a second, and the three in which we counted sent 20 to 34% of their transactions again.
+Our machine with zebra on 28 cores met the file, and resent 0.3%. On 20 cores it carried 74,000 and resent 25%, and we counted why: no "try later" at all; 19 times a replica was left, with 451,000
+transactions; and 491,000 more were taken back singly, having been overtaken by far. So the probe was one cause, and not the only one. Starved replicas work through queues of many seconds at
+different speeds, and the client cannot tell the slowest from a censor. It should keep such a queue itself, by bounding what it has in flight in time and not in bytes. Not built.
