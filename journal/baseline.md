@@ -19,3 +19,8 @@ Times are in milliseconds, as p50 / p99 / max. Every audit was clean.
 
 An earlier commit, 84da4fc, passed `smoke.toml` and failed `promise.toml` on its rate five times out of five, on machines
 that were short of CPU. [falling-behind.md](falling-behind.md) has what that taught us.
+
+## The second round
+
+`aace26a` is the commit that the second round is measured against. Its figures are in `docs/performance.md` as of that commit:
+a p99 of 137 ms from send to receipt on `main-job.toml`, in 14 cores.
