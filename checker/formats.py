@@ -6,10 +6,11 @@ from struct import pack
 
 Head = namedtuple("Head", "size root")
 Header = namedtuple(
-    "Header", "network ledger height parent time_ms block entries epoch committee next outbound applied cut digest"
+    "Header",
+    "network ledger height parent time_ms block entries era epoch committee next outbound applied adopted cut digest",
 )
 Finality = namedtuple("Finality", "header approvals")
-Checkpoint = namedtuple("Checkpoint", "network source height block epoch committee outbound applied next")
+Checkpoint = namedtuple("Checkpoint", "network source height block era epoch committee outbound applied adopted next")
 Vote = namedtuple("Vote", "checkpoint seat signature")
 Certificate = namedtuple("Certificate", "checkpoint bitmap signature")
 Excerpt = namedtuple("Excerpt", "source destination first packed left right")
@@ -94,15 +95,18 @@ class Reader:
     def approvals(self, width=64):
         return self.many(lambda: (self.u16(), self.take(width)))
 
+    def lanes(self):
+        return self.many(self.head), self.many(self.u64), self.many(self.u64)
+
     def finality(self):
         start = self.at
         fields = (self.hash(), self.u16(), self.u64(), self.hash(), self.u64(), self.hash(), self.head(), self.u64())
-        fields += (self.hash(), self.maybe(self.hash), self.many(self.head), self.many(self.u64), self.u8())
+        fields += (self.u64(), self.hash(), self.maybe(self.hash), *self.lanes(), self.u8())
         return Finality(Header(*fields, tagged("header", self.data[start : self.at])), self.approvals())
 
     def checkpoint(self):
-        fields = (self.hash(), self.u16(), self.u64(), self.hash(), self.u64(), self.hash())
-        return Checkpoint(*fields, self.many(self.head), self.many(self.u64), self.maybe(self.hash))
+        fields = (self.hash(), self.u16(), self.u64(), self.hash(), self.u64(), self.u64(), self.hash())
+        return Checkpoint(*fields, *self.lanes(), self.maybe(self.hash))
 
     def vote(self):
         return Vote(self.checkpoint(), self.u16(), self.take(192))
@@ -239,7 +243,8 @@ def checkpoint_of(proof):
     h = proof[0] if not isinstance(proof, Header) else proof
     if isinstance(h, Checkpoint):
         return h
-    return Checkpoint(h.network, h.ledger, h.height, h.digest, h.epoch, h.committee, h.outbound, h.applied, h.next)
+    lanes = h.outbound, h.applied, h.adopted
+    return Checkpoint(h.network, h.ledger, h.height, h.digest, h.era, h.epoch, h.committee, *lanes, h.next)
 
 
 def blob(data):
@@ -256,15 +261,16 @@ def optional(data):
 
 
 def lanes_bytes(c):
-    return listed(pack(">Q32s", *head) for head in c.outbound) + listed(pack(">Q", count) for count in c.applied)
+    applied, adopted = (listed(pack(">Q", number) for number in numbers) for numbers in (c.applied, c.adopted))
+    return listed(pack(">Q32s", *head) for head in c.outbound) + applied + adopted
 
 
 def checkpoint_bytes(c):
-    return pack(">32sHQ32sQ32s", *c[:6]) + lanes_bytes(c) + optional(c.next)
+    return pack(">32sHQ32sQQ32s", *c[:7]) + lanes_bytes(c) + optional(c.next)
 
 
 def header_bytes(h):
-    fixed = pack(">32sHQ32sQ32sQ32sQ32s", *h[:6], *h.entries, h.epoch, h.committee)
+    fixed = pack(">32sHQ32sQ32sQ32sQQ32s", *h[:6], *h.entries, h.era, h.epoch, h.committee)
     return fixed + optional(h.next) + lanes_bytes(h) + bytes([h.cut])
 
 

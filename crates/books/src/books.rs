@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use tidewater_proof::{
-    Digest, Encode, Epoch, Frontier, Header, Height, LedgerId, LightClient, MessageId, Run,
+    Digest, Encode, Epoch, Era, Frontier, Header, Height, LedgerId, LightClient, MessageId, Run,
     TreeHead, VerifyingKey, canonical,
 };
 
@@ -86,11 +86,13 @@ impl Books {
             time_ms: 0,
             block: Self::first_parent(&charter),
             entries: TreeHead::empty(),
+            era: Era(0),
             epoch: Epoch(0),
             committee: charter.genesis.committee.digest(),
             next: None,
             outbound: vec![TreeHead::empty(); ledgers],
             applied: vec![0; ledgers],
+            adopted: vec![Era(0); ledgers],
             is_checkpoint: false,
         };
         Self {

@@ -8,7 +8,8 @@ use tidewater_client::stand_ins;
 use tidewater_committee::Config;
 use tidewater_deploy::{Shape, Topology};
 use tidewater_proof::{
-    Decode, Digest, Encode, Epoch, Finality, Header, Height, LedgerId, SigningKey, TreeHead, Vote,
+    Decode, Digest, Encode, Epoch, Era, Finality, Header, Height, LedgerId, SigningKey, TreeHead,
+    Vote,
 };
 use tidewater_wire::{
     Contact, Dialer, Limits, NodeName, Resumed, async_trait, keyfile, listen,
@@ -91,11 +92,13 @@ async fn no_vote_appears_for_a_block_without_a_valid_finality_proof() {
         time_ms: 0,
         block: Digest::default(),
         entries: TreeHead::empty(),
+        era: Era(0),
         epoch: Epoch(0),
         committee: network.genesis().committee.digest(),
         next: None,
         outbound: vec![TreeHead::empty(); 2],
         applied: vec![0; 2],
+        adopted: vec![Era(0); 2],
         is_checkpoint: true,
     };
     let signed = |height, signers: &[(u16, &SigningKey)]| Finality {

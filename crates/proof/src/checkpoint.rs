@@ -4,8 +4,8 @@
 use alloc::vec::Vec;
 
 use crate::{
-    Committee, Digest, Encode, Epoch, Height, LedgerId, MAX_LEDGERS, NetworkId, Refusal, TreeHead,
-    canonical,
+    Committee, Digest, Encode, Epoch, Era, Height, LedgerId, MAX_LEDGERS, NetworkId, Refusal,
+    TreeHead, canonical,
 };
 
 /// The state of all of a source's lanes at one height.
@@ -19,6 +19,8 @@ pub struct Checkpoint {
     pub height: Height,
     /// The digest of the block's header.
     pub block: Digest,
+    /// The source's era.
+    pub era: Era,
     /// How many handovers came before this height.
     pub epoch: Epoch,
     /// The digest of the committee that answers for this height.
@@ -27,12 +29,15 @@ pub struct Checkpoint {
     pub outbound: Vec<TreeHead>,
     /// How many messages of each inbound lane have been applied, by source.
     pub applied: Vec<u64>,
+    /// The era of each source to which its count in `applied` refers.
+    pub adopted: Vec<Era>,
     /// At a handover, the digest of the committee that answers for later heights.
     pub next: Option<Digest>,
 }
 
 canonical!(struct Checkpoint {
-    network, source, height, block, epoch, committee, outbound <= MAX_LEDGERS, applied <= MAX_LEDGERS, next
+    network, source, height, block, era, epoch, committee,
+    outbound <= MAX_LEDGERS, applied <= MAX_LEDGERS, adopted <= MAX_LEDGERS, next
 });
 
 impl Checkpoint {

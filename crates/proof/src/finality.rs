@@ -7,7 +7,7 @@ use alloc::vec::Vec;
 
 use crate::genesis::verify_quorum;
 use crate::{
-    Checkpoint, Digest, Encode, Epoch, Genesis, Height, LedgerId, MAX_LEDGERS, MAX_MEMBERS,
+    Checkpoint, Digest, Encode, Epoch, Era, Genesis, Height, LedgerId, MAX_LEDGERS, MAX_MEMBERS,
     NetworkId, Refusal, Signature, SigningKey, TreeHead, VerifyingKey, canonical, quorum,
 };
 
@@ -28,6 +28,8 @@ pub struct Header {
     pub block: Digest,
     /// The tree of the block's outcomes.
     pub entries: TreeHead,
+    /// The ledger's era.
+    pub era: Era,
     /// How many handovers came before this height.
     pub epoch: Epoch,
     /// The digest of the committee that answers for this height.
@@ -39,13 +41,15 @@ pub struct Header {
     pub outbound: Vec<TreeHead>,
     /// How many messages of each inbound lane have been applied, by source.
     pub applied: Vec<u64>,
+    /// The era of each source to which its count in `applied` refers.
+    pub adopted: Vec<Era>,
     /// Whether validators sign this height.
     pub is_checkpoint: bool,
 }
 
 canonical!(struct Header {
-    network, ledger, height, parent, time_ms, block, entries, epoch, committee, next,
-    outbound <= MAX_LEDGERS, applied <= MAX_LEDGERS, is_checkpoint
+    network, ledger, height, parent, time_ms, block, entries, era, epoch, committee, next,
+    outbound <= MAX_LEDGERS, applied <= MAX_LEDGERS, adopted <= MAX_LEDGERS, is_checkpoint
 });
 
 impl Header {
@@ -61,10 +65,12 @@ impl Header {
             source: self.ledger,
             height: self.height,
             block: self.digest(),
+            era: self.era,
             epoch: self.epoch,
             committee: self.committee,
             outbound: self.outbound.clone(),
             applied: self.applied.clone(),
+            adopted: self.adopted.clone(),
             next: self.next,
         }
     }

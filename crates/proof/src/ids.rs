@@ -51,6 +51,11 @@ number! {
     Sequence(u64)
 }
 number! {
+    /// A period of one source's history: 0 at genesis, raised only by a governance recovery.
+    /// Nothing in one era conflicts with anything in another.
+    Era(u64)
+}
+number! {
     /// How many handovers a source has made.
     Epoch(u64)
 }

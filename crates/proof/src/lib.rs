@@ -53,7 +53,7 @@ pub use evidence::{Attestation, Clash, Conviction, Culprit, Evidence, Prefix};
 pub use finality::{Final, Finality, Header};
 pub use genesis::{Genesis, LedgerKeys, MAX_LEDGERS};
 pub use handover::{Authority, Handover, MAX_HANDOVERS};
-pub use ids::{Epoch, Height, Lane, LedgerId, MessageId, NetworkId, Seat, Sequence};
+pub use ids::{Epoch, Era, Height, Lane, LedgerId, MessageId, NetworkId, Seat, Sequence};
 pub use light_client::{Admission, LightClient};
 pub use message::{Bodies, MAX_BODY, Message, Run, RunBuilder};
 pub use message_proof::MessageProof;

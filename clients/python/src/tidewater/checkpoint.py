@@ -23,10 +23,12 @@ class Checkpoint:
     source: U16
     height: U64
     block: Digest
+    era: U64
     epoch: U64
     committee: Digest
     outbound: Heads
     applied: Counts
+    adopted: Counts
     next: Digest | None
 
     def digest(self) -> bytes:

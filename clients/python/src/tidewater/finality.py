@@ -21,11 +21,13 @@ class Header:
     time_ms: U64
     block: Digest
     entries: TreeHead
+    era: U64
     epoch: U64
     committee: Digest
     next: Digest | None
     outbound: Heads
     applied: Counts
+    adopted: Counts
     is_checkpoint: bool
 
     def digest(self) -> bytes:
@@ -45,10 +47,12 @@ class Finality:
             source=header.ledger,
             height=header.height,
             block=header.digest(),
+            era=header.era,
             epoch=header.epoch,
             committee=header.committee,
             outbound=header.outbound,
             applied=header.applied,
+            adopted=header.adopted,
             next=header.next,
         )
 

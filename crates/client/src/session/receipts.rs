@@ -115,10 +115,11 @@ mod tests {
     const LANE: Lane = Lane { source: LedgerId(0), destination: LedgerId(1) };
 
     fn header(ledger: LedgerId, count: u64) -> Header {
-        let (network, height, parent, block, entries, epoch, committee) = Default::default();
+        let (network, height, parent, block, entries, era, epoch, committee) = Default::default();
         Header {
             outbound: vec![TreeHead { size: count, root: block }; 2],
             applied: vec![count; 2],
+            adopted: vec![era; 2],
             time_ms: 0,
             next: None,
             is_checkpoint: true,
@@ -128,6 +129,7 @@ mod tests {
             parent,
             block,
             entries,
+            era,
             epoch,
             committee,
         }

@@ -90,6 +90,7 @@ impl Collector {
         let belongs = vote.seat == from
             && (checkpoint.network, checkpoint.source) == (self.network, self.source)
             && (checkpoint.epoch, checkpoint.committee) == (self.epoch, self.committee.digest())
+            && checkpoint.adopted.len() == checkpoint.applied.len()
             && (checkpoint.outbound.len(), checkpoint.applied.len())
                 == (self.ledgers, self.ledgers);
         let Some(record) = self.records.get_mut(&from).filter(|_| belongs) else { return };

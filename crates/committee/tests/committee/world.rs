@@ -108,11 +108,13 @@ impl History {
             time_ms: 0,
             block: self.lane.head().root,
             entries: TreeHead::empty(),
+            era: Era(0),
             epoch: self.epoch,
             committee: self.committee,
             next,
             outbound: vec![TreeHead::empty(), self.lane.head()],
             applied: vec![0, 0],
+            adopted: vec![Era(0); 2],
             is_checkpoint: true,
         });
         self.blocks.push(block.clone());

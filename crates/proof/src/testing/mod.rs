@@ -150,11 +150,13 @@ impl Testnet {
             time_ms: 0,
             block: Digest::default(),
             entries: TreeHead::empty(),
+            era: Era(0),
             epoch: Epoch(0),
             committee: self.genesis.committee.digest(),
             next: None,
             outbound: vec![TreeHead::empty(); ledgers],
             applied: vec![0; ledgers],
+            adopted: vec![Era(0); ledgers],
             is_checkpoint: false,
         };
         TestSource {

@@ -38,6 +38,7 @@ impl TestSource {
             next: None,
             outbound: self.lanes.iter().map(|(tree, _)| tree.head()).collect(),
             applied: self.applied.clone(),
+            adopted: self.header.adopted.clone(),
             is_checkpoint: true,
             ..self.header
         };
