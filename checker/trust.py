@@ -20,6 +20,11 @@ def require(condition, complaint):
         raise ValueError(complaint)
 
 
+def one_lane_each(genesis, signed):
+    lengths = {len(signed.outbound), len(signed.applied), len(signed.adopted)}
+    require(lengths == {len(genesis.ledgers)}, "not one lane for each ledger")
+
+
 def tolerated(signers):
     return (signers - 1) // 3
 
@@ -97,6 +102,7 @@ def check_approvals(approvals, keys, needed, message):
 def check_finality(finality, genesis):
     header = finality.header
     require(header.network == genesis.network and header.ledger < len(genesis.ledgers), "another network's header")
+    one_lane_each(genesis, header)
     keys = genesis.ledgers[header.ledger].replicas
     return check_approvals(finality.approvals, keys, quorum(len(keys)), header.digest)
 
@@ -147,6 +153,7 @@ def follow(chain, source, genesis):
     for handover in chain:
         last = checkpoint_of(handover.proof)
         require((last.network, last.source) == (genesis.network, source), "another source's handover")
+        one_lane_each(genesis, last)
         if isinstance(handover.proof, Certificate):
             require(last.epoch == epoch and last.height > began, "a handover out of turn")
             check_signers(handover.proof, committee)
@@ -165,6 +172,7 @@ def follow(chain, source, genesis):
 def check_message(chain, certificate, excerpt, genesis):
     checkpoint, (epoch, committee) = certificate.checkpoint, follow(chain, excerpt.source, genesis)
     require(checkpoint[:2] == (genesis.network, excerpt.source) and checkpoint.epoch == epoch, "another term's")
+    one_lane_each(genesis, checkpoint)
     require(not chain or checkpoint.height > checkpoint_of(chain[-1].proof).height, "before the handover")
     check_signers(certificate, committee)
     head = checkpoint.outbound[excerpt.destination]
@@ -192,6 +200,8 @@ def guilty(evidence, genesis):
     both = evidence.first, evidence.second
     a, b = map(checkpoint_of, both)
     require(a.network == b.network == genesis.network and a.source == b.source, "no clash")
+    one_lane_each(genesis, a)
+    one_lane_each(genesis, b)
     check_clash(evidence, a, b)
     replicas = [check_finality(proof, genesis) for proof in both if isinstance(proof, Finality)]
     if len(replicas) == 2:

@@ -51,8 +51,20 @@ impl Checkpoint {
         self.outbound.get(destination.index())
     }
 
+    /// Checks that each list has exactly one entry for each of the network's `ledgers`.
+    /// This gives all checkpoints of a network the same size, whatever a source signs.
+    pub fn check_lane_count(&self, ledgers: usize) -> Result<(), Refusal> {
+        check_lane_count(&[self.outbound.len(), self.applied.len(), self.adopted.len()], ledgers)
+    }
+
     pub(crate) fn check_committee(&self, committee: &Committee) -> Result<(), Refusal> {
         let (found, expected) = (self.committee, committee.digest());
         (found == expected).then_some(()).ok_or(Refusal::WrongCommittee { found, expected })
     }
+}
+
+/// Checks that every one of `lengths` is `expected`.
+pub(crate) fn check_lane_count(lengths: &[usize], expected: usize) -> Result<(), Refusal> {
+    let wrong = lengths.iter().find(|&&found| found != expected);
+    wrong.map_or(Ok(()), |&found| Err(Refusal::LaneCount { found, expected }))
 }

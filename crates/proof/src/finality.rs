@@ -5,6 +5,7 @@
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
+use crate::checkpoint::check_lane_count;
 use crate::genesis::verify_quorum;
 use crate::{
     Checkpoint, Digest, Encode, Epoch, Era, Genesis, Height, LedgerId, MAX_LEDGERS, MAX_MEMBERS,
@@ -86,6 +87,11 @@ impl Header {
         heads.filter(|(destination, _)| *destination != self.ledger)
     }
 
+    /// Checks that each list has exactly one entry for each of the network's `ledgers`.
+    pub fn check_lane_count(&self, ledgers: usize) -> Result<(), Refusal> {
+        check_lane_count(&[self.outbound.len(), self.applied.len(), self.adopted.len()], ledgers)
+    }
+
     /// A replica's signature.
     pub fn sign(&self, key: &SigningKey) -> Signature {
         key.sign_digest(&self.digest())
@@ -112,6 +118,7 @@ impl Finality {
     /// Checks that a quorum of the ledger's replicas signed the header.
     pub fn verify(&self, genesis: &Genesis) -> Result<Final, Refusal> {
         genesis.check_network(self.header.network)?;
+        self.header.check_lane_count(genesis.ledgers.len())?;
         let replicas = &genesis.ledger(self.header.ledger)?.replicas;
         verify_quorum(replicas, quorum(replicas.len()), &self.header.digest(), &self.signatures)?;
         Ok(Final(Arc::new(self.clone())))

@@ -45,6 +45,8 @@ pub enum Refusal {
 
     #[error("it is for another network, {found}")]
     WrongNetwork { found: NetworkId },
+    #[error("it lists {found} lanes, and the network has {expected} ledgers")]
+    LaneCount { found: usize, expected: usize },
     #[error("there is no ledger {ledger}")]
     UnknownLedger { ledger: LedgerId },
     #[error("it is for ledger {found}, not {expected}")]

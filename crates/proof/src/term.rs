@@ -11,6 +11,8 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Term {
     network: NetworkId,
+    /// How many ledgers the network has.
+    ledgers: u16,
     source: LedgerId,
     epoch: Epoch,
     committee: Committee,
@@ -18,13 +20,14 @@ pub struct Term {
     recovered: Option<Height>,
 }
 
-canonical!(struct Term { network, source, epoch, committee, began, recovered });
+canonical!(struct Term { network, ledgers, source, epoch, committee, began, recovered });
 
 impl Term {
     /// Epoch 0 of `source`.
     pub fn first(genesis: &Genesis, source: LedgerId) -> Self {
         let (network, committee) = (genesis.network, genesis.committee.clone());
-        Self { network, source, epoch: Epoch(0), committee, began: None, recovered: None }
+        let ledgers = genesis.ledgers.len() as u16;
+        Self { network, ledgers, source, epoch: Epoch(0), committee, began: None, recovered: None }
     }
 
     /// The term that `handovers` lead to. Only the first may be a recovery, which needs no past.
@@ -114,6 +117,7 @@ impl Term {
         if checkpoint.network != self.network {
             return Err(Refusal::WrongNetwork { found: checkpoint.network });
         }
+        checkpoint.check_lane_count(self.ledgers.into())?;
         let (found, expected) = (checkpoint.source, self.source);
         (found == expected).then_some(()).ok_or(Refusal::WrongLedger { found, expected })
     }

@@ -87,6 +87,7 @@ class Evidence:
     def verify(self, genesis: Genesis) -> Conviction:
         a, b = self.first.checkpoint, self.second.checkpoint
         genesis.verify_network(a.network)
+        genesis.verify_lane_count(a.outbound, a.applied, a.adopted, b.outbound, b.applied, b.adopted)
         require((a.network, a.source) == (b.network, b.source), "NoClash", "two sources")
         require(self.clash.holds(a, b), "NoClash", type(self.clash).__name__)
 

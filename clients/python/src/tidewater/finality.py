@@ -59,5 +59,6 @@ class Finality:
     def verify(self, genesis: Genesis) -> set[int]:
         """The replicas that signed, which are a quorum."""
         genesis.verify_network(self.header.network)
+        genesis.verify_lane_count(self.header.outbound, self.header.applied, self.header.adopted)
         replicas = genesis.ledger(self.header.ledger).replicas
         return approvers(self.signatures, quorum(len(replicas)), replicas, self.header.digest())

@@ -5,6 +5,7 @@ can deceive you.
 """
 
 import re
+from collections.abc import Sized
 from dataclasses import dataclass
 from typing import Annotated
 
@@ -86,6 +87,11 @@ class Genesis:
 
     def verify_network(self, network: bytes) -> None:
         require(network == self.network, "WrongNetwork", network.hex())
+
+    def verify_lane_count(self, *lists: Sized) -> None:
+        """Each list of a header or a checkpoint has one entry for each ledger."""
+        for entries in lists:
+            require(len(entries) == len(self.ledgers), "LaneCount", len(entries))
 
     def name_of(self, member: Member) -> str:
         """A name that a forged handover cannot have borrowed from a founder."""

@@ -91,6 +91,7 @@ class Term:
 
     def _verify_source(self, checkpoint: Checkpoint) -> None:
         self.genesis.verify_network(checkpoint.network)
+        self.genesis.verify_lane_count(checkpoint.outbound, checkpoint.applied, checkpoint.adopted)
         require(checkpoint.source == self.source, "WrongLedger", checkpoint.source)
 
     def _after(self, handover: Handover) -> "Term":

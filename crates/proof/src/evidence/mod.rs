@@ -49,6 +49,8 @@ impl Evidence {
     pub fn verify(&self, genesis: &Genesis) -> Result<Conviction, Refusal> {
         let (first, second) = (self.first.checkpoint(), self.second.checkpoint());
         genesis.check_network(first.network)?;
+        first.check_lane_count(genesis.ledgers.len())?;
+        second.check_lane_count(genesis.ledgers.len())?;
         if !self.first.is_comparable(&self.second) || !self.clash.holds(&first, &second) {
             return Err(Refusal::NoClash);
         }

@@ -75,6 +75,11 @@ fn in_order(net: &Testnet) -> Vec<Value> {
         &acknowledge(&changed(&new, |c| c.applied[TO.index()] = SENT + 1)),
     );
     story.refused(
+        "more applied counts than ledgers",
+        "LaneCount",
+        &acknowledge(&changed(&new, |c| c.applied.push(0))),
+    );
+    story.refused(
         "another source's",
         "WrongLedger",
         &acknowledge(&net.source(LedgerId(2)).cut().checkpoint()),
