@@ -1,14 +1,13 @@
 //! All that a contract can see and do. Nothing here touches the books: writes and the outgoing
 //! message are collected, and take effect only if the call returns.
 
+use super::host_failure::InstanceLimits;
 use super::storage::{Draft, MAX_KEY, MAX_VALUE};
 use crate::{AccountId, MAX_DATA};
 use bytes::Bytes;
 use tidewater_proof::LedgerId;
-use wasmi::{Caller, Engine, Error, Linker, Memory, StoreLimits, StoreLimitsBuilder, TrapCode};
+use wasmi::{Caller, Engine, Error, Linker, Memory, TrapCode};
 
-const MAX_MEMORY: usize = 2 << 20;
-const MAX_TABLE: usize = 1024;
 /// The price of a host function that moves bytes, before a unit for every eight of them.
 const CALL_FUEL: u64 = 100;
 
@@ -25,12 +24,11 @@ pub(crate) struct Host {
     pub storage: Draft,
     pub outgoing: Option<Outgoing>,
     pub memory: Option<Memory>,
-    pub limits: StoreLimits,
+    pub limits: InstanceLimits,
 }
 
 impl Default for Host {
     fn default() -> Self {
-        let limits = StoreLimitsBuilder::new().memory_size(MAX_MEMORY).table_elements(MAX_TABLE);
         Self {
             caller: (LedgerId(0), AccountId(0)),
             time_ms: 0,
@@ -38,7 +36,7 @@ impl Default for Host {
             storage: Draft::default(),
             outgoing: None,
             memory: None,
-            limits: limits.tables(1).build(),
+            limits: InstanceLimits,
         }
     }
 }

@@ -3,6 +3,7 @@
 //! committee. Its time, memory and storage are bounded, and a failed call changes nothing.
 
 mod host;
+mod host_failure;
 mod program;
 mod storage;
 

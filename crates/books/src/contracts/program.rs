@@ -2,6 +2,7 @@
 //! What a call costs and how it ends depend on nothing but the code, the storage and the call.
 
 use super::host::{self, Host};
+use super::host_failure::deterministic;
 use crate::Reason;
 use bytes::Bytes;
 use wasmi::{CompilationMode, Config, EnforcedLimits, Engine, Linker, Module, Store, TrapCode};
@@ -45,13 +46,14 @@ impl Program {
         let engine = Engine::new(&rules());
         // All of it first: wasmi's translator otherwise meets an operator before its validator does.
         Module::validate(&engine, code).map_err(invalid)?;
-        let module = Module::new(&engine, code).map_err(invalid)?;
+        let module = Module::new(&engine, code).map_err(deterministic).map_err(invalid)?;
         let memory = module.get_export("memory").and_then(|export| export.memory().copied());
         let pages = memory.ok_or_else(|| invalid("it exports no `memory`"))?.minimum();
         let linker = host::linker(&engine).map_err(invalid)?;
         let setup_fuel = pages * PAGE_FUEL + code.len() as u64 / CODE_PER_FUEL;
         let program = Self { code: Bytes::copy_from_slice(code), module, linker, setup_fuel };
-        program.instantiate(&mut Store::new(&engine, Host::default())).map_err(invalid)?;
+        let mut store = Store::new(&engine, Host::default());
+        program.instantiate(&mut store).map_err(deterministic).map_err(invalid)?;
         Ok(program)
     }
 
@@ -66,7 +68,7 @@ impl Program {
             handle.call(&mut store, ())
         });
         let burned = fuel - store.get_fuel().unwrap_or(0);
-        let outcome = match ended {
+        let outcome = match ended.map_err(deterministic) {
             Ok(()) => Ok(store.into_data()),
             Err(error) if error.as_trap_code() == Some(TrapCode::OutOfFuel) => {
                 Err(Reason::OutOfFuel)

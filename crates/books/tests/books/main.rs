@@ -3,6 +3,7 @@
 mod accountability;
 mod contracts;
 mod formats;
+mod host_failure;
 mod lanes;
 mod network;
 mod rotation;

@@ -88,13 +88,17 @@ impl Desk {
 
     /// Starts `tidewater up`, and waits until it says that it is ready.
     pub fn up(&self, flags: &str) -> Up {
-        let mut command = self.command(&format!("up --json {flags}"));
+        Self::start(self.command(&format!("up --json {flags}")))
+    }
+
+    /// The same, for a command that the test has prepared.
+    pub fn start(mut command: Command) -> Up {
         let process = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn();
         let mut up = Up { process: process.expect("the binary runs"), ready: Value::Null };
         let stdout = up.process.stdout.take().expect("a pipe");
         let line = BufReader::new(stdout).lines().next().expect("a line").expect("text");
         up.ready = serde_json::from_str(&line).expect("JSON");
-        assert!(up.ready["error"].is_null(), "`up {flags}` failed: {line}");
+        assert!(up.ready["error"].is_null(), "{command:?} failed: {line}");
         up
     }
 }
