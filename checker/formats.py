@@ -17,7 +17,7 @@ Excerpt = namedtuple("Excerpt", "source destination first packed left right")
 Delivery = namedtuple("Delivery", "certificate excerpt")
 Member = namedtuple("Member", "name key possession identity address")
 Handover = namedtuple("Handover", "proof approvals next")
-Adoption = namedtuple("Adoption", "destination handover displaced approvals")
+Adoption = namedtuple("Adoption", "destination handover resumption approvals")
 Evidence = namedtuple("Evidence", "first second clash details chain")
 Order = namedtuple("Order", "destination to expires_ms kind asset amount data")
 Transaction = namedtuple("Transaction", "ledger account nonce key orders signature")
@@ -150,9 +150,14 @@ class Reader:
             self.evidence,
             lambda: (self.u64(), self.committee(), self.approvals(192)),
             lambda: (self.u16(), self.u64(), self.committee(), self.approvals()),
-            lambda: Adoption(self.u16(), self.handover(), self.many(self.span), self.approvals()),
+            lambda: Adoption(self.u16(), self.handover(), self.resumption(), self.approvals()),
             self.finality,
         )
+
+    def resumption(self):
+        """The size at which the lane resumes, and how many numbers it opens again."""
+        head, _, leaves, _ = self.head(), self.many(self.hash), self.many(self.hash), self.path()
+        return head.size, len(leaves)
 
     def span(self):
         return self.u64(), self.u64()

@@ -120,10 +120,13 @@ def test_evidence_names_whom_the_reference_names(case: Any) -> None:
 
 def submit(client: LightClient, sent: int, submission: bytes) -> object:
     tag, data, outcome = submission[0], submission[1:], "Accepted"
+    applied = list[int]()
     if tag == 0:
         delivery = decode(Delivery, data)
-        idle = "Gap" if delivery.run.first > client.cursor else "AlreadyApplied"
-        outcome = "Applied" if client.deliver(delivery) else idle
+        before = client.cursor
+        idle = "Gap" if delivery.run.first > before else "AlreadyApplied"
+        applied = [message.id.sequence for message in client.deliver(delivery)]
+        outcome = "Applied" if client.cursor > before else idle
     elif tag == 1:
         client.acknowledge(decode(Certificate, data), sent)
     elif tag == 2:
@@ -134,6 +137,7 @@ def submit(client: LightClient, sent: int, submission: bytes) -> object:
         assert tag == 6
         client.adopt(decode(Adoption, data))
     state = {key: getattr(client, key) for key in ("cursor", "acknowledged", "frozen")}
+    state |= {"applied": applied, "root": client.applied.root.hex()}
     return {"outcome": outcome, "epoch": client.term.epoch, **state}
 
 

@@ -10,7 +10,10 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, future::ready, stream};
 use tidewater_books::{Applied, Entry, Refused};
-use tidewater_proof::{Height, Lane, LedgerId, Sequence, Submission, TreeHead};
+use tidewater_proof::{
+    ConsistencyProof, Era, Excerpt, Height, Lane, LedgerId, MAX_REOPENED, MemoryTree, Resumption,
+    Sequence, Submission, TreeHead,
+};
 use tidewater_wire::{Destination, Source, Unanswered};
 
 use crate::{Client, Error, FinalBlock, stand_in::StandIn};
@@ -32,7 +35,7 @@ pub struct Difference {
 }
 
 /// What became of one lane.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub struct Examination {
     /// The lane.
     pub lane: Lane,
@@ -44,23 +47,39 @@ pub struct Examination {
     pub differences: BTreeMap<Sequence, Difference>,
     /// The end of the greatest run that has been counted.
     seen: Sequence,
+    /// The destination's tree from some number on, while all that it applied since then came under
+    /// heads that are not the source's.
+    suffix: Option<(Sequence, MemoryTree)>,
 }
 
 impl Examination {
     fn new(lane: Lane, applied: u64) -> Self {
-        Self { lane, applied, compared: 0, differences: BTreeMap::new(), seen: Sequence(0) }
+        Self {
+            lane,
+            applied,
+            compared: 0,
+            differences: BTreeMap::new(),
+            seen: Sequence(0),
+            suffix: None,
+        }
     }
 
-    /// The numbers that differ, as an [`Adoption`](tidewater_proof::Adoption) lists them.
-    pub fn displaced(&self) -> Vec<Range<Sequence>> {
-        let numbers = Vec::from_iter(self.differences.keys().copied());
-        let runs = numbers.chunk_by(|a, b| a.next() == *b);
-        runs.map(|run| run[0]..run[run.len() - 1].next()).collect()
+    /// The destination's tree, continued by the messages of `excerpt` before `end`.
+    fn extended(&mut self, excerpt: &Excerpt, end: Sequence) -> Option<(Sequence, MemoryTree)> {
+        let Excerpt { run, proof } = excerpt;
+        let (start, mut tree) = match self.suffix.take() {
+            Some((start, tree)) if (run.first().0..end.0).contains(&tree.size()) => (start, tree),
+            _ => (run.first(), MemoryTree::resume(proof.frontier(run.first().0)?)),
+        };
+        let added = run.split_at(end).0.skip_to(Sequence(tree.size()));
+        added.leaf_hashes().for_each(|leaf| tree.append(leaf));
+        Some((start, tree))
     }
 
     /// Takes in one entry. Of a number that was applied twice, the last time counts.
     fn add(&mut self, finding: Finding) {
-        let Finding { sequences, differences, is_compared } = finding;
+        let Finding { sequences, differences, is_compared, excerpt } = finding;
+        self.suffix = excerpt.and_then(|excerpt| self.extended(&excerpt, sequences.end));
         self.differences.extract_if(sequences.clone(), |_, _| true).for_each(drop);
         let is_applied = |sequence: &Sequence| sequence.0 < self.applied;
         self.differences.extend(differences.into_iter().filter(|(number, _)| is_applied(number)));
@@ -75,6 +94,8 @@ struct Finding {
     sequences: Range<Sequence>,
     differences: Vec<(Sequence, Difference)>,
     is_compared: bool,
+    /// The delivery's messages, if they came in the lane's current era under a false head.
+    excerpt: Option<Excerpt>,
 }
 
 struct Ends {
@@ -82,6 +103,8 @@ struct Ends {
     destination: StandIn,
     /// The lane as the source has it now.
     truth: TreeHead,
+    /// The era of the source that the destination is in.
+    adopted: Era,
 }
 
 impl Client {
@@ -101,6 +124,7 @@ impl Client {
                 source: stand_in(source)?,
                 destination: stand_in(destination)?,
                 truth,
+                adopted: tip.adopted[source.index()],
             });
             examinations
                 .push(Examination::new(Lane { source, destination }, tip.applied[source.index()]));
@@ -126,6 +150,32 @@ impl Client {
         if last == tip.height { Ok(examinations) } else { Err(Unanswered::Pruned.into()) }
     }
 
+    /// Where the examined lane should resume, given its head `sent` in the recovery's header: at the
+    /// first forgery, or as near it as an adoption can go.
+    pub async fn resumption(
+        &self,
+        examination: &Examination,
+        sent: TreeHead,
+    ) -> Result<Resumption, Error> {
+        let Examination { lane, applied, differences, suffix, .. } = examination;
+        let end = sent.size.min(*applied);
+        let suffix = suffix.as_ref().filter(|(_, tree)| tree.size() == *applied);
+        let forged = suffix.and_then(|(start, _)| differences.range(start..).next());
+        let earliest = end.saturating_sub(MAX_REOPENED as u64);
+        let first = Sequence(forged.map_or(end, |(first, _)| first.0.clamp(earliest, end)));
+        if first.0 == sent.size {
+            return Ok(Resumption::at(sent, ConsistencyProof::default()));
+        }
+        let source = StandIn::new(self.ledger(lane.source)?.clone());
+        let excerpt = source.read(lane.destination, first..first.next(), sent, 0).await?;
+        let resumption = excerpt.prefix(&sent).map(|(from, proof)| Resumption::at(from, proof));
+        let resumption = match suffix {
+            Some((_, tree)) => resumption.and_then(|it| it.reopening(tree, *applied, sent.size)),
+            None => resumption,
+        };
+        Ok(resumption.expect("the excerpt was verified, and the tree holds its suffix"))
+    }
+
     async fn oldest_block(&self, ledger: LedgerId, tip: Height) -> Result<Height, Error> {
         let (mut pruned, mut held, mut probe) = (0, tip.0, 1);
         while pruned + 1 < held {
@@ -144,7 +194,8 @@ impl Ends {
     async fn judge(&self, height: Height, applied: Applied) -> Result<Finding, Unanswered> {
         let to = Source::ledger(&self.destination);
         let sequences = applied.sequences.clone();
-        let mut finding = Finding { sequences, differences: Vec::new(), is_compared: true };
+        let mut finding =
+            Finding { sequences, differences: Vec::new(), is_compared: true, excerpt: None };
         let claimed = self.source.final_at(applied.certified).await;
         if claimed.is_ok_and(|block| block.header().outbound[to.index()] == applied.head) {
             return Ok(finding);
@@ -154,12 +205,19 @@ impl Ends {
             sent => sent?.into_iter(),
         };
         let submissions = self.destination.submissions(height).await?;
-        let run = submissions.iter().find_map(|submission| match submission {
-            Submission::Delivery(it) if applied.is_carried_by(it, to) => Some(&it.excerpt.run),
+        let delivery = submissions.iter().find_map(|submission| match submission {
+            Submission::Delivery(it)
+                if applied.is_carried_by(it, to) && it.excerpt.verify(&applied.head).is_ok() =>
+            {
+                Some(it)
+            }
             _ => None,
         });
-        let run =
-            run.ok_or_else(|| Unanswered::Unavailable("a block lacks its delivery".into()))?;
+        let delivery =
+            delivery.ok_or_else(|| Unanswered::Unavailable("a block lacks its delivery".into()))?;
+        let is_current = delivery.certificate.checkpoint.era == self.adopted;
+        finding.excerpt = is_current.then(|| delivery.excerpt.clone());
+        let run = &delivery.excerpt.run;
         for (sequence, body) in run.iter().filter(|(it, _)| applied.sequences.contains(it)) {
             let displaced = sent.next();
             if displaced.as_deref() != Some(body) {

@@ -3,11 +3,13 @@
 //! The light client insists on both.
 
 use alloc::sync::Arc;
+use alloc::vec::Vec;
 use core::ops::Range;
 
+use crate::tree::Revealed;
 use crate::{
-    Certificate, Checkpoint, Digest, Encode, Lane, Nodes, RangeProof, Refusal, Run, Sequence,
-    TreeHead, canonical,
+    Certificate, Checkpoint, ConsistencyProof, Digest, Encode, Frontier, Lane, Nodes, RangeProof,
+    Refusal, Run, Sequence, TreeHead, canonical,
 };
 
 /// A run of messages and the proof of its place in a lane.
@@ -29,14 +31,33 @@ impl Excerpt {
 
     /// Checks that the messages are in the lane whose head is `head`.
     pub fn verify(&self, head: &TreeHead) -> Result<(), Refusal> {
-        self.proof.verify(self.run.first().0..self.run.end().0, self.run.leaf_hashes(), head)
+        self.walk(head).map(drop)
+    }
+
+    /// The head of the messages before these, and the proof that it begins `head`, if they verify.
+    pub fn prefix(&self, head: &TreeHead) -> Option<(TreeHead, ConsistencyProof)> {
+        self.prefix_at(self.run.first(), head)
+    }
+
+    fn prefix_at(&self, end: Sequence, head: &TreeHead) -> Option<(TreeHead, ConsistencyProof)> {
+        let leaves = Vec::from_iter(self.run.leaf_hashes());
+        let revealed = Revealed::new(*head, self.run.first().0, &leaves, &self.proof)?;
+        revealed.prefix(end.0).map(|(root, proof)| (TreeHead { size: end.0, root }, proof))
+    }
+
+    fn walk(&self, head: &TreeHead) -> Result<Frontier, Refusal> {
+        self.proof.walk(self.run.first().0..self.run.end().0, self.run.leaf_hashes(), head)
     }
 
     /// Checks that the messages are in their lane as `checkpoint` has it.
     pub fn verify_under(&self, checkpoint: &Checkpoint) -> Result<(), Refusal> {
+        self.verify(self.head_in(checkpoint)?)
+    }
+
+    fn head_in<'a>(&self, checkpoint: &'a Checkpoint) -> Result<&'a TreeHead, Refusal> {
         let lane = self.run.lane();
         let head = checkpoint.lane(lane.destination).filter(|_| lane.source == checkpoint.source);
-        self.verify(head.ok_or(Refusal::WrongLane { found: lane })?)
+        head.ok_or(Refusal::WrongLane { found: lane })
     }
 }
 
@@ -71,28 +92,58 @@ impl Delivery {
 
     /// Checks that the messages are under the certificate's checkpoint, but not its signature.
     pub fn prove(self) -> Result<Proven, Refusal> {
-        self.excerpt.verify_under(&self.certificate.checkpoint)?;
-        Ok(Proven(Arc::new(self)))
+        let head = *self.excerpt.head_in(&self.certificate.checkpoint)?;
+        let frontier = self.excerpt.walk(&head)?;
+        Ok(Proven(Arc::new(Walked { delivery: self, head, frontier })))
     }
 }
 
 /// A delivery whose messages are known to be under its checkpoint. Cloning is cheap.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Proven(Arc<Delivery>);
+pub struct Proven(Arc<Walked>);
+
+#[derive(Debug, PartialEq, Eq)]
+struct Walked {
+    delivery: Delivery,
+    /// The lane's head in the checkpoint.
+    head: TreeHead,
+    /// The lane's frontier after the last message.
+    frontier: Frontier,
+}
 
 impl Proven {
     /// The delivery.
     pub fn delivery(&self) -> &Delivery {
-        &self.0
+        &self.0.delivery
     }
 
     /// Its messages.
     pub fn run(&self) -> &Run {
-        &self.0.excerpt.run
+        &self.delivery().excerpt.run
     }
 
     /// The checkpoint that they are under.
     pub fn checkpoint(&self) -> &Checkpoint {
-        &self.0.certificate.checkpoint
+        &self.delivery().certificate.checkpoint
+    }
+
+    /// The head of the lane's messages before `sequence`, which is within the run or at its end.
+    /// Hashes only those of the run that come before it.
+    pub(crate) fn head_at(&self, sequence: Sequence) -> Option<TreeHead> {
+        let mut frontier = self.delivery().excerpt.proof.frontier(self.run().first().0)?;
+        let before = sequence.0.checked_sub(frontier.size())?;
+        self.run().leaf_hashes().take(before as usize).for_each(|leaf| frontier.append(leaf));
+        Some(frontier.head())
+    }
+
+    /// The same head, with the proof that it begins the checkpoint's lane.
+    /// Hashes no message if `end` is the end of the run.
+    pub(crate) fn prefix(&self, end: Sequence) -> Option<(TreeHead, ConsistencyProof)> {
+        let Walked { delivery, head, frontier } = &*self.0;
+        let Excerpt { run, proof } = &delivery.excerpt;
+        if end == run.end() {
+            return Some((frontier.head(), frontier.consistency(&proof.right, head.size)?));
+        }
+        delivery.excerpt.prefix_at(end, head)
     }
 }

@@ -1,13 +1,17 @@
 //! A destination's view of one source. It admits each sequence number once, after the one before
-//! it, and only under a certificate of the committee that answers for that height.
+//! it, and only under a certificate of the committee that answers for that height. Each delivery's
+//! tree must begin with all that was applied, so whatever was forged is a suffix of the lane.
 //! Assumes that its owner stores it together with the messages' effects. A refusal changes nothing.
 
+use alloc::collections::BTreeSet;
+use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::ops::Range;
 
 use crate::{
-    Adoption, Certified, Checkpoint, Committee, Conviction, Epoch, Genesis, Handover, Lane, Proven,
-    Refusal, Sequence, Term, canonical,
+    Adoption, Certificate, Certified, Checkpoint, Committee, ConsistencyProof, Conviction, Digest,
+    Epoch, Genesis, Handover, Lane, MessageId, Proven, Refusal, Sequence, Term, TreeHead,
+    canonical,
 };
 
 /// Where a run of messages stands against the cursor.
@@ -24,6 +28,20 @@ pub enum Admission {
     },
 }
 
+/// The messages that a light client has applied, and the certificate that it last took them from.
+/// If any of them was forged, this conflicts with every true checkpoint that has as many.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CertifiedPrefix {
+    /// The certificate.
+    pub certificate: Certificate,
+    /// The size and root of the applied messages.
+    pub head: TreeHead,
+    /// The proof that `head` begins the lane in the certificate's checkpoint.
+    pub proof: ConsistencyProof,
+}
+
+canonical!(struct CertifiedPrefix { certificate, head, proof });
+
 /// The state of one inbound lane. Its decoder is for reading back one's own state.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LightClient {
@@ -32,15 +50,21 @@ pub struct LightClient {
     /// The term before, whose handover's checkpoint is still good for deliveries.
     outgoing: Option<Term>,
     handovers: Vec<Handover>,
-    cursor: Sequence,
-    /// What was truly applied before a recovery moved the cursor back. The next to pass is last.
-    settled: Vec<Range<Sequence>>,
+    /// The tree of the messages before the cursor.
+    applied: TreeHead,
+    last_applied: Option<Arc<CertifiedPrefix>>,
+    /// The leaves that had been applied where an adoption moved the cursor back.
+    reopened: Arc<BTreeSet<Digest>>,
+    /// All of those leaves have lower numbers than this.
+    reopened_end: Sequence,
     acknowledged: u64,
+    last_acknowledgement: Option<Arc<Certificate>>,
     frozen: bool,
 }
 
 canonical!(struct LightClient {
-    lane, term, outgoing, handovers, cursor, settled, acknowledged, frozen
+    lane, term, outgoing, handovers, applied, last_applied, reopened, reopened_end,
+    acknowledged, last_acknowledgement, frozen
 });
 
 impl LightClient {
@@ -51,9 +75,12 @@ impl LightClient {
             term: Term::first(genesis, lane.source),
             outgoing: None,
             handovers: Vec::new(),
-            cursor: Sequence(0),
-            settled: Vec::new(),
+            applied: TreeHead::empty(),
+            last_applied: None,
+            reopened: Arc::default(),
+            reopened_end: Sequence(0),
             acknowledged: 0,
+            last_acknowledgement: None,
             frozen: false,
         }
     }
@@ -65,7 +92,31 @@ impl LightClient {
 
     /// The next message to apply, which is also how many have been.
     pub fn cursor(&self) -> Sequence {
-        self.cursor
+        Sequence(self.applied.size)
+    }
+
+    /// The tree of the messages before the cursor.
+    pub fn applied(&self) -> TreeHead {
+        self.applied
+    }
+
+    /// The certificate under which the cursor last moved forward, unless a recovery was adopted since.
+    pub fn last_applied(&self) -> Option<&CertifiedPrefix> {
+        self.last_applied.as_deref()
+    }
+
+    /// The certificate that last raised [`acknowledged`](Self::acknowledged), unless a recovery was
+    /// adopted since.
+    pub fn last_acknowledgement(&self) -> Option<&Certificate> {
+        self.last_acknowledgement.as_deref()
+    }
+
+    /// Whether this very message was applied before an adoption moved the cursor back over it.
+    /// The cursor then passes it, and the caller must not apply it again.
+    #[inline]
+    pub fn was_applied(&self, sequence: Sequence, body: &[u8]) -> bool {
+        sequence < self.reopened_end
+            && self.reopened.contains(&MessageId { lane: self.lane, sequence }.leaf_hash(body))
     }
 
     /// How many messages of the reverse lane the source is known to have applied.
@@ -100,11 +151,11 @@ impl LightClient {
 
     /// Where `range` stands against the cursor. No cryptography.
     pub fn place(&self, range: Range<Sequence>) -> Admission {
-        if range.start > self.cursor {
-            Admission::Gap { awaited: self.cursor }
-        } else if range.end > self.cursor {
-            let limit = self.settled.last().map_or(range.end, |settled| settled.start);
-            Admission::Fresh(self.cursor..range.end.min(limit))
+        let cursor = self.cursor();
+        if range.start > cursor {
+            Admission::Gap { awaited: cursor }
+        } else if range.end > cursor {
+            Admission::Fresh(cursor..range.end)
         } else {
             Admission::AlreadyApplied
         }
@@ -121,7 +172,8 @@ impl LightClient {
         term.check(checkpoint).map(|()| term.committee())
     }
 
-    /// Moves the cursor past a delivery's fresh messages, which the caller must then apply.
+    /// Moves the cursor past a delivery's fresh messages, which the caller must then apply, except
+    /// each that [`was_applied`](Self::was_applied).
     pub fn admit(&mut self, proven: &Proven, certified: &Certified) -> Result<Admission, Refusal> {
         self.admit_before(proven.run().end(), proven, certified)
     }
@@ -133,6 +185,19 @@ impl LightClient {
         proven: &Proven,
         certified: &Certified,
     ) -> Result<Admission, Refusal> {
+        self.check(proven, certified)?;
+        let admission = self.place(proven.run().first()..proven.run().end().min(end));
+        if let Admission::Fresh(fresh) = &admission {
+            let (head, proof) = proven.prefix(fresh.end).ok_or(Refusal::ProofShape)?;
+            let certificate = certified.certificate().clone();
+            self.applied = head;
+            self.last_applied = Some(Arc::new(CertifiedPrefix { certificate, head, proof }));
+        }
+        Ok(admission)
+    }
+
+    /// Makes every check of [`admit`](Self::admit), and changes nothing.
+    pub fn check(&self, proven: &Proven, certified: &Certified) -> Result<(), Refusal> {
         let run = proven.run();
         if run.lane() != self.lane {
             return Err(Refusal::WrongLane { found: run.lane() });
@@ -142,12 +207,12 @@ impl LightClient {
         }
         // A `Certified` was signed by the committee that it names, so the name is all there is to check.
         self.committee_for(certified.checkpoint())?;
-        let admission = self.place(run.first()..run.end().min(end));
-        if let Admission::Fresh(fresh) = &admission {
-            let passed = self.settled.pop_if(|settled| settled.start == fresh.end);
-            self.cursor = passed.map_or(fresh.end, |settled| settled.end);
+        // The delivery's tree must begin with what was applied.
+        let is_fresh = matches!(self.place(run.range()), Admission::Fresh(_));
+        if is_fresh && proven.head_at(self.cursor()) != Some(self.applied) {
+            return Err(Refusal::Diverges { cursor: self.cursor() });
         }
-        Ok(admission)
+        Ok(())
     }
 
     /// Learns how much of the reverse lane, on which `sent` messages have been sent, the source has
@@ -161,7 +226,10 @@ impl LightClient {
             return Err(Refusal::NeverSent { found, sent });
         }
         let is_news = found > self.acknowledged;
-        self.acknowledged = self.acknowledged.max(found);
+        if is_news {
+            self.acknowledged = found;
+            self.last_acknowledgement = Some(Arc::new(certified.certificate().clone()));
+        }
         Ok(is_news)
     }
 
@@ -199,22 +267,17 @@ impl LightClient {
         }
         adoption.verify(genesis)?;
         let term = self.term.recover(&adoption.handover, genesis)?;
-        self.reopen(&adoption.displaced)?;
+        let sent = adoption.handover.checkpoint().lane(expected).copied();
+        let sent = sent.ok_or(Refusal::WrongLane { found: self.lane })?;
+        let resumption = &adoption.resumption;
+        let reopened = resumption.verify(&self.applied, &sent)?;
+
+        self.applied = resumption.from;
+        Arc::make_mut(&mut self.reopened).extend(&resumption.reopened);
+        self.reopened_end = self.reopened_end.max(reopened.end);
+        (self.last_applied, self.last_acknowledgement) = (None, None);
         self.handovers.push(adoption.handover.clone());
         (self.term, self.outgoing, self.frozen) = (term, None, false);
-        Ok(())
-    }
-
-    /// Moves the cursor back to the first of `displaced`, and notes what lies between them.
-    fn reopen(&mut self, displaced: &[Range<Sequence>]) -> Result<(), Refusal> {
-        let bounds = displaced.iter().flat_map(|run| [run.start, run.end]);
-        if !bounds.clone().is_sorted_by(|a, b| a < b) || bounds.max() > Some(self.cursor) {
-            return Err(Refusal::CannotReopen { cursor: self.cursor });
-        }
-        for run in displaced.iter().rev() {
-            self.settled.extend(Some(run.end..self.cursor).filter(|settled| !settled.is_empty()));
-            self.cursor = run.start;
-        }
         Ok(())
     }
 

@@ -3,12 +3,11 @@
 //! Governors are trusted to judge. It takes several, never one, and needs no freeze beforehand.
 
 use alloc::vec::Vec;
-use core::ops::Range;
 
 use crate::genesis::verify_quorum;
 use crate::{
     Committee, Digest, Encode, Epoch, Genesis, Handover, LedgerId, MAX_MEMBERS, NetworkId, Refusal,
-    Sequence, Signature, SigningKey, canonical,
+    Resumption, Signature, SigningKey, canonical,
 };
 
 /// A source's governors' order to replace its committee. The source answers with a handover.
@@ -58,24 +57,24 @@ pub struct Adoption {
     pub destination: LedgerId,
     /// The source's decreed handover.
     pub handover: Handover,
-    /// The numbers that forgeries took, ascending. The true messages with those numbers are then
-    /// applied after all, and no other is applied again.
-    pub displaced: Vec<Range<Sequence>>,
+    /// Where the lane goes on.
+    pub resumption: Resumption,
     /// The destination's governors' indices, ascending, and their signatures.
     pub approvals: Vec<(u16, Signature)>,
 }
 
-canonical!(struct Adoption { destination, handover, displaced, approvals <= MAX_MEMBERS });
+canonical!(struct Adoption { destination, handover, resumption, approvals <= MAX_MEMBERS });
 
 impl Adoption {
     /// An order that nobody has approved yet.
-    pub fn new(destination: LedgerId, handover: Handover, displaced: Vec<Range<Sequence>>) -> Self {
-        Self { destination, handover, displaced, approvals: Vec::new() }
+    pub fn new(destination: LedgerId, handover: Handover, resumption: Resumption) -> Self {
+        Self { destination, handover, resumption, approvals: Vec::new() }
     }
 
     /// What a governor signs. The handover's checkpoint names the network and the new committee.
     pub fn digest(&self) -> Digest {
-        let order = (self.destination, self.handover.checkpoint().digest(), &self.displaced);
+        let order =
+            (self.destination, self.handover.checkpoint().digest(), self.resumption.from.size);
         Digest::tagged("tidewater/adoption/1", &order.to_bytes())
     }
 

@@ -70,8 +70,12 @@ pub enum Refusal {
     NotAdopted,
     #[error("only a recovery can be adopted")]
     NotARecovery,
-    #[error("displaced messages must be in ascending runs, apart, and before number {cursor}")]
+    #[error(
+        "the lane must resume at or before number {cursor}, and list what was applied from there"
+    )]
     CannotReopen { cursor: Sequence },
+    #[error("its lane does not begin with the {cursor} messages that were applied")]
+    Diverges { cursor: Sequence },
     #[error("it acknowledges {found} messages, and {sent} were sent")]
     NeverSent { found: u64, sent: u64 },
     #[error("the lanes from ledger {ledger} are frozen")]
@@ -92,6 +96,7 @@ impl Refusal {
             Self::EpochOver { .. }
                 | Self::EpochAhead { .. }
                 | Self::Frozen { .. }
+                | Self::Diverges { .. }
                 | Self::NotAdopted
                 | Self::NeverSent { .. }
         )

@@ -4,27 +4,43 @@ A refusal changes nothing. Keeps its state in memory only, and fetches nothing.
 """
 
 from dataclasses import dataclass
-from itertools import pairwise
 from typing import Annotated
 
 from .checkpoint import Certificate
 from .delivery import Delivery, Message
 from .ed25519 import Approvals
-from .encoding import U16, AtMost, encode, tagged
+from .encoding import U16, U64, AtMost, Digest, encode, sha256, tagged
 from .evidence import Evidence
 from .genesis import Genesis
 from .handover import Handover, Term
 from .refusal import require
-from .tree import Span
+from .tree import Consistency, RangeProof, TreeHead, verify_consistency
 
-Spans = Annotated[tuple[Span, ...], AtMost()]
+
+@dataclass(frozen=True)
+class Resumption:
+    """Where a lane goes on after a recovery."""
+
+    start: TreeHead
+    proof: Consistency
+    reopened: Annotated[tuple[Digest, ...], AtMost(50_000)]
+    reopened_proof: RangeProof
+
+    def verify(self, applied: TreeHead, sent: TreeHead) -> None:
+        verify_consistency(self.start, sent, self.proof)
+        end = self.start.size + len(self.reopened)
+        require(end == min(applied.size, sent.size), "CannotReopen", applied.size)
+        if self.reopened:
+            self.reopened_proof.verify(applied, self.start.size, self.reopened)
+        else:
+            require(self.reopened_proof == RangeProof((), ()), "ProofShape", "too many hashes")
 
 
 @dataclass(frozen=True)
 class Adoption:
     destination: U16
     handover: Handover
-    displaced: Spans
+    resumption: Resumption
     approvals: Approvals
 
     def digest(self) -> bytes:
@@ -32,7 +48,7 @@ class Adoption:
             "tidewater/adoption/1",
             encode(self.destination, U16),
             self.handover.how.checkpoint.digest(),
-            encode(self.displaced, Spans),
+            encode(self.resumption.start.size, U64),
         )
 
 
@@ -40,11 +56,15 @@ class LightClient:
     def __init__(self, genesis: Genesis, source: int, destination: int) -> None:
         self.term = Term.reached(genesis, source)
         self.destination = destination
-        self.cursor = 0
+        self.applied = TreeHead(0, sha256(b""))
         self.acknowledged = 0
         self.frozen = False
-        self._settled: list[Span] = []
+        self._reopened = set[bytes]()
         self._outgoing: tuple[Term, Handover] | None = None
+
+    @property
+    def cursor(self) -> int:
+        return self.applied.size
 
     def deliver(self, delivery: Delivery) -> list[Message]:
         """The messages to apply now: none after a gap, and none that came out before."""
@@ -56,12 +76,11 @@ class LightClient:
             return []
         delivery.verify_range()
         self._verify_good(delivery.certificate)
-        end = min([end, *(span.start for span in self._settled)])
-        fresh = run.messages[self.cursor - run.first : end - run.first]
-        self.cursor = end
-        while self._settled and self._settled[0].start == self.cursor:
-            self.cursor = self._settled.pop(0).end
-        return fresh
+        leaves, stale = [message.leaf() for message in run.messages], self.cursor - run.first
+        before = delivery.proof.head_after(run.first, leaves[:stale])
+        require(before == self.applied, "Diverges", self.cursor)
+        self.applied = delivery.proof.head_after(run.first, leaves)
+        return [message for message in run.messages[stale:] if message.leaf() not in self._reopened]
 
     def acknowledge(self, certificate: Certificate, sent: int) -> None:
         """`sent` is the size of the reverse lane."""
@@ -85,14 +104,11 @@ class LightClient:
         governors = self.term.genesis.ledger(self.destination)
         governors.verify_governed(adoption.approvals, adoption.digest())
         term = self.term.recover(adoption.handover)
-        bounds = [bound for span in adoption.displaced for bound in (span.start, span.end)]
-        rising = all(a < b for a, b in pairwise([*bounds, self.cursor + 1]))
-        require(rising, "CannotReopen", f"{bounds} with the cursor at {self.cursor}")
-
-        bounds.append(self.cursor)
-        between = (Span(a, b) for a, b in zip(bounds[1::2], bounds[2::2], strict=True) if a < b)
-        self._settled = [*between, *self._settled]
-        self.cursor, self.term, self.frozen, self._outgoing = bounds[0], term, False, None
+        lanes, resumption = adoption.handover.how.checkpoint.outbound, adoption.resumption
+        require(self.destination < len(lanes), "WrongLane", self.destination)
+        resumption.verify(self.applied, lanes[self.destination])
+        self._reopened.update(resumption.reopened)
+        self.applied, self.term, self.frozen, self._outgoing = resumption.start, term, False, None
 
     def _verify_good(self, certificate: Certificate) -> None:
         require(not self.frozen, "Frozen", self.term.source)

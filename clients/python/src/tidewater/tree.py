@@ -49,27 +49,39 @@ def _next(hashes: Iterator[bytes]) -> bytes:
     return found
 
 
+def _walk(
+    size: int, start: int, leaves: Sequence[bytes], left: Iterator[bytes], right: Iterator[bytes]
+) -> bytes:
+    def walk(a: int, b: int) -> bytes:
+        # With no leaves, the tree's ragged end is still given as its perfect subtrees.
+        if b <= start and (b - a).bit_count() == 1:
+            return _next(left)
+        if a >= start + len(leaves) and b > start:
+            return _next(right)
+        if b - a == 1:
+            return leaves[a - start]
+        middle = a + _split(b - a)
+        return node(walk(a, middle), walk(middle, b))
+
+    return walk(0, size)
+
+
 @dataclass(frozen=True)
 class RangeProof:
     left: Annotated[tuple[Digest, ...], AtMost(64)]
     right: Annotated[tuple[Digest, ...], AtMost(64)]
 
+    def head_after(self, start: int, leaves: Sequence[bytes]) -> TreeHead:
+        """Of the leaves before `start` and then `leaves`, given that the proof verifies."""
+        size = start + len(leaves)
+        root = _walk(size, start, leaves, iter(self.left), iter(())) if size else sha256(b"")
+        return TreeHead(size, root)
+
     def verify(self, head: TreeHead, start: int, leaves: Sequence[bytes]) -> None:
         end = start + len(leaves)
         require(start < end <= head.size, "OutsideTree", f"{start}..{end} of {head.size}")
         left, right = iter(self.left), iter(self.right)
-
-        def walk(a: int, b: int) -> bytes:
-            if b <= start:
-                return _next(left)
-            if a >= end:
-                return _next(right)
-            if b - a == 1:
-                return leaves[a - start]
-            middle = a + _split(b - a)
-            return node(walk(a, middle), walk(middle, b))
-
-        root = walk(0, head.size)
+        root = _walk(head.size, start, leaves, left, right)
         require(not [*left, *right], "ProofShape", "too many hashes")
         require(root == head.root, "WrongRoot", root.hex())
 

@@ -2,9 +2,7 @@
 //! either has its effect, or is refused with a reason and its value sent back.
 //! Trusts no field of a body, not even a certified one.
 
-use std::ops::Range;
-
-use tidewater_proof::{Admission, Bodies, Delivery, MessageId, Run, Sequence};
+use tidewater_proof::{Bodies, Delivery, MessageId, Run, Sequence};
 
 use super::Execution;
 use crate::{AccountId, Applied, Asset, Body, Content, Entry, Reason, Refused, Verifier};
@@ -21,9 +19,7 @@ impl Execution<'_> {
         let (run, checkpoint) = (proven.run(), certified.checkpoint());
         let lane = run.lane();
         let client = &self.trust.light_clients()[lane.source.index()];
-        let Admission::Fresh(Range { start: first, end }) = client.place(run.range()) else {
-            return;
-        };
+        let first = client.cursor();
         let mut applied = Applied {
             source: lane.source,
             sequences: first..first,
@@ -38,7 +34,11 @@ impl Execution<'_> {
             if count % LOOK_AHEAD == 0 {
                 self.fetch_balances(&mut ahead);
             }
-            if sequence == end || self.fuel[lane.source.index()] >= LANE_FUEL {
+            if self.trust.light_clients()[lane.source.index()].was_applied(sequence, bytes) {
+                self.pass_over(&mut applied);
+                continue;
+            }
+            if self.fuel[lane.source.index()] >= LANE_FUEL {
                 break;
             }
             let (id, body) = (MessageId { lane, sequence }, Body::parse(bytes));
@@ -55,10 +55,25 @@ impl Execution<'_> {
             }
             applied.sequences.end = sequence.next();
         }
-        if !applied.sequences.is_empty() {
+        if applied.sequences.end > first {
             let acknowledged = self.trust.advance(applied.sequences.end, &proven, &certified);
-            self.effects.entries.push(Entry::Applied(applied));
+            self.record(applied);
             self.effects.entries.extend(acknowledged);
+        }
+    }
+
+    /// Ends `applied` before a message that was applied before an adoption, and whose receipt is
+    /// the one from then. `applied` goes on after that message.
+    fn pass_over(&mut self, applied: &mut Applied) {
+        let next = applied.sequences.end.next();
+        let (refusals, replies) = Default::default();
+        let rest = Applied { sequences: next..next, refusals, replies, ..*applied };
+        self.record(std::mem::replace(applied, rest));
+    }
+
+    fn record(&mut self, applied: Applied) {
+        if !applied.sequences.is_empty() {
+            self.effects.entries.push(Entry::Applied(applied));
         }
     }
 

@@ -156,7 +156,7 @@ impl Trust {
         let committee = client.committee_for(&delivery.certificate.checkpoint)?;
         let certified = verifier.certify(&delivery.certificate, committee)?;
         let proven = verifier.prove(delivery)?;
-        client.clone().admit(&proven, &certified)?;
+        client.check(&proven, &certified)?;
         Ok(Some((proven, certified)))
     }
 

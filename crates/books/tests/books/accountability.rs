@@ -31,6 +31,7 @@ fn a_fork_freezes_a_lane_until_governors_resume_it_and_cannot_freeze_it_again() 
     net.send(A, [transfer(B, BOB, 1)]);
     let forged = forged_payment(&net);
     let evidence = accuse(net.certificate(A), forged.certificate.clone());
+    let applied = forged.excerpt.run.leaf_hashes().collect();
     net.execute(B, Submission::Delivery(forged));
     assert_eq!(net.execute(B, evidence.clone()).entries.last(), Some(&Entry::Frozen { source: A }));
 
@@ -41,7 +42,7 @@ fn a_fork_freezes_a_lane_until_governors_resume_it_and_cannot_freeze_it_again() 
 
     let decree = recover(&mut net, A, &committee(4..8));
     assert!(net.wants(B, &Submission::Handover(decree.clone())).is_err());
-    let adopted = Submission::Adoption(adoption(B, &decree, Some(0..1)));
+    let adopted = Submission::Adoption(adoption(B, &decree, net.resumption(0, &applied)));
     net.execute(B, adopted.clone());
     net.carry(A, B);
     assert_eq!([net.wants(B, &evidence), net.wants(B, &adopted)], [Ok(false), Ok(false)]);
@@ -49,20 +50,43 @@ fn a_fork_freezes_a_lane_until_governors_resume_it_and_cannot_freeze_it_again() 
 }
 
 #[test]
+fn no_true_message_is_applied_after_a_forgery() {
+    let mut net = Network::new();
+    net.execute(B, Submission::Delivery(forged_payment(&net)));
+    net.send(A, [transfer(B, BOB, 1), transfer(B, BOB, 10)]);
+    let refusal = Refusal::Diverges { cursor: Sequence(1) };
+    for first in [0, 1] {
+        assert_eq!(net.wants(B, &net.delivery(A, B, first..2)), Err(refusal.clone()));
+    }
+    assert_eq!(net.carry(A, B).entries, []);
+}
+
+#[test]
 fn a_recovery_applies_the_displaced_messages_and_no_true_one_twice() {
     let mut net = Network::new();
-    let forged = forged_payment(&net);
+    let orders = [1, 10, 100, 1].map(|amount| transfer(B, BOB, amount));
+    net.send(A, orders.clone());
+    // The forger copies the first and third messages, and runs ahead of the source.
+    let mut bodies = Vec::from_iter(orders.iter().map(|order| order.body(ALICE).to_bytes()));
+    let lie = transfer(B, ALICE, 500).body(ALICE).to_bytes();
+    (bodies[1], bodies[3]) = (lie.clone(), lie.clone());
+    bodies.push(lie);
+    let forged = net.forge(&bodies);
+    let applied = forged.excerpt.run.leaf_hashes().collect();
     net.execute(B, Submission::Delivery(forged));
-    net.send(A, [transfer(B, BOB, 1), transfer(B, BOB, 10)]);
-    net.carry(A, B);
-    assert_eq!(net.balance(B, BOB), OPENING + 10);
+    assert_eq!(net.balance(B, BOB), OPENING + 101);
 
+    // The governors go back further than they need to.
     let decree = recover(&mut net, A, &committee(4..8));
-    net.execute(B, Submission::Adoption(adoption(B, &decree, Some(0..1))));
-    net.send(A, [transfer(B, BOB, 100)]);
-    assert_eq!(net.carry(A, B).header.applied[A.index()], 2);
-    net.carry(A, B);
-    assert_eq!((net.balance(B, BOB), net.in_flight()), (OPENING + 111, -500));
+    net.execute(B, Submission::Adoption(adoption(B, &decree, net.resumption(0, &applied))));
+    net.send(A, [transfer(B, BOB, 200)]);
+    let entries = net.carry(A, B).entries;
+    let runs = entries.iter().filter_map(|entry| match entry {
+        Entry::Applied(applied) => Some((applied.sequences.start.0, applied.sequences.end.0)),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(runs), [(1, 2), (3, 5)]);
+    assert_eq!((net.balance(B, BOB), net.in_flight()), (OPENING + 312, -1500));
 }
 
 #[test]

@@ -169,6 +169,11 @@ impl Network {
         forger.delivery(&checkpoint, B, 0..bodies.len() as u64)
     }
 
+    /// Resumes the lane from A to B at `from`, where B has applied these leaves.
+    pub fn resumption(&self, from: u64, applied: &MemoryTree) -> Resumption {
+        self.outboxes[A.index()].resumption(B, from, applied)
+    }
+
     pub fn sent(&self, source: LedgerId, destination: LedgerId) -> u64 {
         self.of(source).header().outbound[destination.index()].size
     }

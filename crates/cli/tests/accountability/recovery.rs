@@ -25,7 +25,7 @@ fn binds(attestation: &Attestation, seat: u16) -> bool {
     }
 }
 
-/// Ledger 1 applies a true message, a forgery in place of the second, and the true third.
+/// Ledger 1 applies a true message, and a forgery in place of the second. It refuses the true third.
 fn fork(desk: &Desk, traitors: &Traitors) {
     pay(desk, 0, 1, 1, "--wait");
     desk.run("nodes stop relayer/0");
@@ -36,8 +36,8 @@ fn fork(desk: &Desk, traitors: &Traitors) {
     );
     desk.awaits("lanes", "/lanes/0/applied", 2);
     pay(desk, 0, 1, 100, "");
-    traitors.show(&traitors.true_delivery(&traitors.truth()));
-    desk.awaits("lanes", "/lanes/0/applied", 3);
+    let verdict = traitors.show(&traitors.true_delivery(&traitors.truth()));
+    assert!(matches!(verdict, Relayed::Refused(_)), "{verdict:?}");
     desk.run("nodes start relayer/0");
 }
 
@@ -97,7 +97,7 @@ fn a_fork_freezes_its_source_and_governors_bring_every_true_message_home_once() 
     assert!(each(&desk.run("evidence list")["evidence"], "id").contains(&&json!(id)));
     let examined = desk.run("recovery examine 1");
     let [forged, sound] = [0, 1].map(|lane| &examined["lanes"][lane]);
-    assert_eq!([&forged["applied"], &forged["compared"], &sound["compared"]], [3, 3, 1]);
+    assert_eq!([&forged["applied"], &forged["compared"], &sound["compared"]], [2, 2, 1]);
     assert_eq!(each(&forged["differences"], "forged")[0]["message"], "0/1/1");
     assert_eq!(forged["worth"], json!({ "0": { "forged": "1000000", "displaced": "10" } }));
     assert_eq!(sound["differences"], json!([]));

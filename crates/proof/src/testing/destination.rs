@@ -1,12 +1,14 @@
 //! A destination reduced to one light client: section 7 of the protocol, step by step.
 
+use alloc::vec::Vec;
+
 use crate::*;
 
 /// What a submission did.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Outcome {
     /// These messages were applied.
-    Applied(Run),
+    Applied(Vec<Message>),
     /// The delivery was wholly behind the cursor.
     AlreadyApplied,
     /// The delivery was beyond the cursor.
@@ -49,11 +51,13 @@ fn deliver(client: &mut LightClient, delivery: Delivery) -> Result<Outcome, Refu
         Admission::Fresh(fresh) => {
             let proven = delivery.prove()?;
             client.admit(&proven, &certified(client, &proven.delivery().certificate)?)?;
-            let mut applied = RunBuilder::new(client.lane(), fresh.start);
-            for (_, body) in proven.run().iter().filter(|(sequence, _)| fresh.contains(sequence)) {
-                applied.push(body);
-            }
-            Ok(Outcome::Applied(applied.finish()))
+            let run = proven.run().skip_to(fresh.start);
+            let new = run.iter().filter(|&(sequence, body)| !client.was_applied(sequence, body));
+            let applied = new.map(|(sequence, body)| Message {
+                id: MessageId { lane: run.lane(), sequence },
+                body: run.packed().slice_ref(body),
+            });
+            Ok(Outcome::Applied(applied.collect()))
         }
     }
 }

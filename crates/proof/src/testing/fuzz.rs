@@ -42,30 +42,39 @@ pub fn decoders(data: &[u8]) {
 }
 
 /// A light client fed a series of byte strings applies only certified messages, each once and in
-/// order, and a refusal leaves it as it was. It skips nothing, and repeats only what governors reopen.
+/// order, and a refusal leaves it as it was. It applies no true message twice, whatever governors sign.
 pub fn light_client(genesis: &Genesis, data: &[u8]) {
     let mut reader = Reader::new(Bytes::copy_from_slice(data));
     let mut client = LightClient::new(genesis, LANE);
     let mut applied = BTreeSet::new();
     while let Ok(submission) = reader.read::<Bytes>() {
         let before = client.clone();
-        match submit(&mut client, genesis, SENT, submission.clone()) {
-            Ok(Outcome::Applied(run)) => {
+        match submit(&mut client, genesis, SENT, submission) {
+            Ok(Outcome::Applied(messages)) => {
                 assert!(!before.is_frozen());
-                assert_eq!((run.lane(), run.first()), (LANE, before.cursor()));
-                assert!(run.iter().all(|(sequence, _)| applied.insert(sequence)));
-                assert!(run.iter().all(|(sequence, b)| b == body(sequence.0) || b == FORGED));
+                let mut messages = messages.into_iter().peekable();
+                for sequence in (before.cursor().0..client.cursor().0).map(Sequence) {
+                    match messages.next_if(|it| it.id == MessageId { lane: LANE, sequence }) {
+                        Some(message) if message.body == FORGED => {}
+                        Some(message) => {
+                            assert!(message.body == body(sequence.0) && applied.insert(sequence));
+                        }
+                        None => assert!(
+                            applied.contains(&sequence) || before.was_applied(sequence, FORGED)
+                        ),
+                    }
+                }
+                assert_eq!(messages.next(), None);
             }
             Ok(Outcome::Accepted) => {
                 assert!(client.cursor() <= before.cursor() && client.acknowledged() <= SENT);
-                if let Ok(Submission::Adoption(it)) = Submission::from_bytes(submission) {
-                    applied.retain(|number| it.displaced.iter().all(|run| !run.contains(number)));
-                }
             }
             _ => assert_eq!(client, before),
         }
-        let first_missing = (0..).map(Sequence).find(|number| !applied.contains(number));
-        assert_eq!(Some(client.cursor()), first_missing);
+        if let Some(CertifiedPrefix { certificate, head, proof }) = client.last_applied() {
+            assert_eq!(*head, client.applied());
+            assert_eq!(proof.verify(head, &certificate.checkpoint.outbound[1]), Ok(()));
+        }
     }
 }
 

@@ -104,13 +104,8 @@ pub fn finalize_by(header: &Header, replicas: impl IntoIterator<Item = u16>) -> 
 }
 
 /// An adoption that two of the destination's governors approved.
-pub fn adoption(
-    destination: LedgerId,
-    handover: &Handover,
-    displaced: impl IntoIterator<Item = core::ops::Range<u64>>,
-) -> Adoption {
-    let displaced = displaced.into_iter().map(|run| Sequence(run.start)..Sequence(run.end));
-    let mut adoption = Adoption::new(destination, handover.clone(), displaced.collect());
+pub fn adoption(destination: LedgerId, handover: &Handover, resumption: Resumption) -> Adoption {
+    let mut adoption = Adoption::new(destination, handover.clone(), resumption);
     (0..2).for_each(|index| adoption.approve(index, &governor_key(destination, index)));
     adoption
 }

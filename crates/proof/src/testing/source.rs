@@ -80,6 +80,16 @@ impl TestSource {
         &self.lanes[destination.index()].0
     }
 
+    /// Resumes the lane to `destination` at `from`, where the leaves of `applied` were applied.
+    pub fn resumption(&self, destination: LedgerId, from: u64, applied: &MemoryTree) -> Resumption {
+        let sent = self.tree(destination);
+        let prefix = sent.head_at(from).zip(ConsistencyProof::build(sent, from, sent.size()));
+        let (from, proof) = prefix.expect("a number within the lane");
+        let resumption =
+            Resumption::at(from, proof).reopening(applied, applied.size(), sent.size());
+        resumption.expect("the whole tree")
+    }
+
     /// Some messages to `destination`, proved under the lane's head at `size`.
     pub fn excerpt(&self, destination: LedgerId, range: Range<u64>, size: u64) -> Excerpt {
         let (tree, bodies) = &self.lanes[destination.index()];

@@ -2,7 +2,10 @@
 
 use alloc::vec::Vec;
 
-use super::{MAX_DEPTH, Nodes, Sibling, TreeHead, node_hash, path, peaks};
+use super::range::spans_after;
+use super::{
+    ConsistencyProof, MAX_DEPTH, Nodes, Sibling, TreeHead, node_hash, path, peaks, subtree_root,
+};
 use crate::{Decode, Digest, Encode, Malformed, Reader};
 
 /// The roots of the perfect subtrees that make up a tree, largest first.
@@ -65,6 +68,14 @@ impl Frontier {
     pub fn head(&self) -> TreeHead {
         let root = self.peaks.iter().copied().rev().reduce(|right, left| node_hash(&left, &right));
         root.map_or_else(TreeHead::empty, |root| TreeHead { size: self.size, root })
+    }
+
+    /// The proof that this tree begins one of `size` leaves, in which the subtrees `right` follow it.
+    pub(crate) fn consistency(&self, right: &[Digest], size: u64) -> Option<ConsistencyProof> {
+        ConsistencyProof::assemble(self.size, size, |leaves| match leaves.end <= self.size {
+            true => subtree_root(self, leaves),
+            false => right.get(spans_after(self.size, size).position(|it| it == leaves)?).copied(),
+        })
     }
 
     /// Whether this tree, which is not empty, followed by the subtrees `right` makes `head`.

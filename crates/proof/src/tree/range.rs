@@ -37,6 +37,16 @@ impl RangeProof {
         leaves: impl IntoIterator<Item = Digest>,
         head: &TreeHead,
     ) -> Result<(), Refusal> {
+        self.walk(range, leaves, head).map(drop)
+    }
+
+    /// Like [`verify`](Self::verify), and returns the tree's frontier at the end of the range.
+    pub(crate) fn walk(
+        &self,
+        range: Range<u64>,
+        leaves: impl IntoIterator<Item = Digest>,
+        head: &TreeHead,
+    ) -> Result<Frontier, Refusal> {
         if range.is_empty() || range.end > head.size {
             return Err(Refusal::OutsideTree { range, size: head.size });
         }
@@ -48,7 +58,7 @@ impl RangeProof {
         if frontier.size() != range.end || leaves.next().is_some() {
             return Err(Refusal::ProofShape);
         }
-        frontier.grows_into(&self.right, head).then_some(()).ok_or(Refusal::WrongRoot)
+        frontier.grows_into(&self.right, head).then_some(frontier).ok_or(Refusal::WrongRoot)
     }
 
     /// The tree's frontier at `start`, the range's first leaf. It is as trusted as the proof.

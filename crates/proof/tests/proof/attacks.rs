@@ -55,7 +55,12 @@ impl Target {
 #[test]
 fn the_honest_delivery_is_applied() {
     let target = Target::new();
-    let applied = Outcome::Applied(target.honest.excerpt.run.clone());
+    let run = &target.honest.excerpt.run;
+    let message = |(sequence, body)| Message {
+        id: MessageId { lane: run.lane(), sequence },
+        body: Bytes::copy_from_slice(body),
+    };
+    let applied = Outcome::Applied(run.iter().map(message).collect());
     assert_eq!(target.verdict(&target.honest_bytes()), Ok(applied));
 }
 

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use tidewater_proof::{
-    Delivery, Submission,
+    Delivery, Nodes, Submission,
     testing::{Testnet, adoption, committee},
 };
 use tidewater_relayer::Grant;
@@ -229,7 +229,11 @@ fn a_decree_makes_a_courier_forget_the_handovers_and_heights_of_the_losing_branc
 
     let decree = stage.source.recover(&committee(4..8));
     stage.couriers[0].on_handover(decree.clone());
-    let adoption = adoption(LANE.destination, &decree, []);
+    let sent = stage.source.tree(LANE.destination);
+    let cursor = stage.client.cursor().0;
+    let applied = (0..cursor).filter_map(|index| sent.node(0, index)).collect();
+    let resumption = stage.source.resumption(LANE.destination, cursor, &applied);
+    let adoption = adoption(LANE.destination, &decree, resumption);
     stage.client.adopt(&adoption, &net.genesis).unwrap();
     stage.mood = Mood::Honest;
     stage.publish(10);

@@ -1,6 +1,6 @@
 //! `tidewater recovery adopt`: one governor's signature on every decree that a ledger has yet to adopt.
 //!
-//! What is signed lists the displaced messages as this governor found them, so two governors'
+//! What is signed says where the lane resumes, as this governor found it, so two governors'
 //! signatures count together only if both were shown the same.
 
 use std::fmt;
@@ -9,7 +9,7 @@ use anyhow::Result;
 use serde::Serialize;
 use serde_json::json;
 use tidewater_client::Client;
-use tidewater_proof::{Adoption, Lane, Submission};
+use tidewater_proof::{Adoption, Lane, Resumption, Submission};
 use tidewater_wire::Relayed;
 
 use super::Signing;
@@ -50,7 +50,8 @@ pub async fn all(signing: &Signing, ledgers: &Ledgers, client: &Client, out: Out
     let examinations =
         if open.is_empty() { Vec::new() } else { client.examine(destination, &sources).await? };
     for (mut adoption, examination) in open.into_iter().zip(examinations) {
-        adoption.displaced = examination.displaced();
+        let sent = adoption.handover.checkpoint().outbound[destination.index()];
+        adoption.resumption = client.resumption(&examination, sent).await?;
         adoption.approvals = plan.sign(&governor, adoption.digest());
         plan.save(&signing.plan)?;
         let (signed, needed) = (adoption.approvals.len(), governor.quorum);
@@ -77,7 +78,7 @@ async fn to_adopt(lane: Lane, plan: &Plan, ledgers: &Ledgers) -> Result<Adoption
     let roster = ledgers.roster(lane.source).await;
     let roster = roster.map_err(|error| Stage::Unanswered { why: error.to_string() })?;
     let decree = plan.decree_in(&roster).ok_or(Stage::Undecreed)?;
-    let adoption = Adoption::new(lane.destination, decree, Vec::new());
+    let adoption = Adoption::new(lane.destination, decree, Resumption::default());
     // The lane's epoch may be a forger's choice. But a ledger that has adopted a decree says so
     // before it looks for signatures.
     match ledgers.submit(lane.destination, Submission::Adoption(adoption.clone())).await {

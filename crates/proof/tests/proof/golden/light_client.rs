@@ -16,13 +16,18 @@ fn story(net: &Testnet) -> Cases<impl FnMut(Bytes) -> Result<Value, Refusal>> {
     Cases::new(move |bytes| {
         let before = client.clone();
         let outcome = submit(&mut client, &net.genesis, SENT, bytes);
+        let mut applied = Vec::new();
         let outcome = match outcome.inspect_err(|_| assert_eq!(client, before))? {
-            Outcome::Applied(_) => "Applied".to_owned(),
+            Outcome::Applied(messages) => {
+                applied.extend(messages.iter().map(|message| message.id.sequence));
+                "Applied".to_owned()
+            }
             other => format!("{other:?}"),
         };
         assert_eq!(LightClient::from_bytes(client.to_bytes()).as_ref(), Ok(&client));
         Ok(json!({
-            "outcome": outcome, "cursor": client.cursor(), "acknowledged": client.acknowledged(),
+            "outcome": outcome, "applied": applied, "cursor": client.cursor(),
+            "root": client.applied().root, "acknowledged": client.acknowledged(),
             "epoch": client.epoch(), "frozen": client.is_frozen(),
         }))
     })
@@ -149,12 +154,19 @@ fn recovery(net: &Testnet) -> Vec<Value> {
             ["cursor"],
         4
     );
+    let honest = Checkpoint { outbound: truth.outbound.clone(), ..forged.clone() };
+    for (about, first) in [("a true message after a forged one", 4), ("and with an overlap", 1)] {
+        let excerpt = source.excerpt(TO, first..5, 5);
+        let delivery = Delivery { certificate: fork.certify(&honest), excerpt };
+        story.refused(about, "Diverges", &Submission::Delivery(delivery));
+    }
     assert_eq!(story.valid("evidence", &evidence)["frozen"], true);
     story.refused("a frozen lane", "Frozen", &Submission::Acknowledgement(fork.certify(&forged)));
 
     let decree = source.recover(&committee(10..14));
     let adopt = |adoption| Submission::Adoption(adoption);
-    let good = adoption(TO, &decree, [0..1, 2..4]);
+    let resume = |from| source.resumption(TO, from, fork.tree(TO));
+    let good = adoption(TO, &decree, resume(1));
     story.refused("a decree that nobody adopted", "Frozen", &Submission::Handover(decree.clone()));
     story.refused(
         "one governor",
@@ -167,32 +179,38 @@ fn recovery(net: &Testnet) -> Vec<Value> {
     story.refused(
         "another destination's",
         "WrongLedger",
-        &adopt(adoption(LedgerId(2), &decree, None)),
+        &adopt(adoption(LedgerId(2), &decree, resume(1))),
+    );
+    let altered =
+        |change: &dyn Fn(&mut Resumption)| adopt(changed(&good, |a| change(&mut a.resumption)));
+    story.refused("another place to resume", "BadSignature", &altered(&|r| *r = resume(2)));
+    story.refused(
+        "going back without the leaves",
+        "CannotReopen",
+        &altered(&|r| r.reopened.clear()),
     );
     story.refused(
-        "other displaced messages",
-        "BadSignature",
-        &adopt(changed(&good, |a| a.displaced.clear())),
+        "a true leaf passed off as forged",
+        "WrongRoot",
+        &altered(&|r| r.reopened[0].0[0] ^= 1),
     );
-    story.refused("skipping a message", "CannotReopen", &adopt(adoption(TO, &decree, Some(2..5))));
-    story.refused("runs out of order", "CannotReopen", &adopt(adoption(TO, &decree, [2..4, 0..1])));
-    story.refused("no decree", "NotARecovery", &adopt(adoption(TO, &usurpations[0], None)));
+    story.refused(
+        "a beginning that is not the source's",
+        "WrongRoot",
+        &altered(&|r| r.from.root.0[0] ^= 1),
+    );
+    story.refused("skipping a message", "CannotReopen", &adopt(adoption(TO, &decree, resume(5))));
+    story.refused("no decree", "NotARecovery", &adopt(adoption(TO, &usurpations[0], resume(1))));
     let thawed = story.valid("the adoption", &adopt(good.clone()));
     assert_eq!(
         (&thawed["frozen"], &thawed["epoch"], &thawed["cursor"]),
-        (&json!(false), &json!(1), &json!(0))
+        (&json!(false), &json!(1), &json!(1))
     );
 
     let resumed = source.cut().checkpoint();
     let all = Submission::Delivery(source.delivery(&resumed, TO, 0..5));
-    assert_eq!(story.valid("a displaced message, but not the settled one", &all)["cursor"], 2);
-    assert_eq!(
-        story.valid(
-            "the displaced messages",
-            &Submission::Delivery(source.delivery(&resumed, TO, 2..5))
-        )["cursor"],
-        5
-    );
+    let delivered = story.valid("the displaced messages, and no true one again", &all);
+    assert_eq!(delivered["applied"], json!([2, 3, 4]));
     story.refused("the adoption replayed", "BeforeHandover", &adopt(good));
     story.refused("the usurpers", "WrongCommittee", &Submission::Handover(usurpations[1].clone()));
     assert_eq!(story.valid("the old evidence", &evidence)["frozen"], false);
