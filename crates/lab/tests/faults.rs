@@ -24,11 +24,11 @@ struct Run {
 impl Run {
     fn of(faults: &str) -> Self {
         let text = format!("fault = [{faults}]\nphase = [{{ name = 'x', seconds = 9, rate = 1 }}]");
-        let episodes = text.parse::<Scenario>().expect("a scenario").episodes(Seed(0));
+        let scenario = text.parse::<Scenario>().expect("a scenario");
         let folder = tempfile::tempdir().expect("a folder");
         let topology = Topology::local(SHAPE, Ipv4Addr::LOCALHOST.into()).expect("ports");
         let site = init(&topology, folder.path()).expect("a site");
-        let player = Player::prepare(&site, NODE.as_ref(), episodes, Seed(0)).expect("a player");
+        let player = Player::prepare(&site, NODE.as_ref(), &scenario, Seed(0)).expect("a player");
         Self { player, host: site.local().expect("a host"), _folder: folder }
     }
 

@@ -57,7 +57,12 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let timed = records.iter().map(on_its_clock).collect::<Result<Vec<_>>>()?;
     let mut replicas = replica_names(network);
     replicas.retain(|name| !args.down.contains(name) && !args.byzantine.contains(name));
-    let holdings = tokio::runtime::Runtime::new()?.block_on(survey(network, &replicas, false))?;
+    let holdings = tokio::runtime::Runtime::new()?.block_on(survey(
+        network,
+        &replicas,
+        &Default::default(),
+        false,
+    ))?;
     let byzantine = args.byzantine.into_iter().collect();
     let circumstances = Circumstances { byzantine, shared: !args.whole, ..Default::default() };
     let audit = judge(network, &records, &holdings, &circumstances);

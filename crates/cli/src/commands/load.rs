@@ -85,8 +85,9 @@ async fn play(args: Args, out: Output) -> Result<ExitCode> {
             readings.extend(read_clocks().await);
         }
     };
+    let captured = Default::default();
     let complete = tokio::select! {
-        drain = timeout_at(deadline.into(), drained(&load, network, &replicas, false, || true)) => drain.is_ok(),
+        drain = timeout_at(deadline.into(), drained(&load, network, &replicas, &captured, false, || true)) => drain.is_ok(),
         _ = tokio::signal::ctrl_c() => false,
         never = showing => never,
         never = reading => never,

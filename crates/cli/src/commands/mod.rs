@@ -4,6 +4,7 @@ mod attack;
 mod audit;
 mod balance;
 mod bench;
+mod capture;
 mod committee;
 mod completions;
 mod deploy;
@@ -35,6 +36,9 @@ pub enum Command {
     /// Play a Byzantine node, as `bench` does
     #[command(hide = true)]
     Attack(attack::Args),
+    /// Play a captured ledger, as `bench` does
+    #[command(hide = true)]
+    Capture(capture::Args),
     /// Run a network on this machine, or one host of a larger one
     Up(up::Args),
     /// Send a transfer, a notice or a call to another ledger
@@ -89,6 +93,7 @@ impl Command {
     pub fn run(self, out: Output) -> anyhow::Result<ExitCode> {
         match self {
             Self::Attack(args) => attack::run(args, out),
+            Self::Capture(args) => capture::run(args, out),
             Self::Up(args) => up::run(args, out),
             Self::Send(args) => send::run(args, out),
             Self::Status(args) => status::run(args, out),

@@ -2,6 +2,7 @@
 //!
 //! They collude through a [`Conspiracy`], agree on one [`forgery`], and count their deeds in a [`Tally`].
 
+pub mod captured;
 mod conspiracy;
 pub mod forgery;
 pub mod relayer;

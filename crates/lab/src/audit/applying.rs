@@ -12,10 +12,14 @@ use crate::record::Tracking;
 pub(super) fn check(case: Case, ledger: &Ledger, findings: &mut Findings) {
     for lane in case.holdings.lanes().filter(|lane| lane.destination == ledger.id) {
         check_order(case, lane, findings);
-        check_origin(case, lane, findings);
+        if !case.is_captured(lane.source) {
+            check_origin(case, lane, findings);
+        }
     }
     for (sending, message) in case.records.iter().flat_map(|record| record.accepted()) {
-        if message.destination == ledger.id && sending.source.index() < ledger.inboxes.len() {
+        let is_judged =
+            sending.source.index() < ledger.inboxes.len() && !case.is_captured(sending.source);
+        if message.destination == ledger.id && is_judged {
             check_outcome(case, sending.name(message), message, findings);
         }
     }

@@ -22,6 +22,7 @@ use std::collections::BTreeSet;
 
 use rayon::prelude::*;
 use serde::Serialize;
+use tidewater_proof::LedgerId;
 use tidewater_wire::{Network, NodeName};
 
 pub use examine::{Examined, Examiner};
@@ -37,6 +38,8 @@ use crate::record::Record;
 pub struct Circumstances {
     /// The nodes that were ever Byzantine.
     pub byzantine: BTreeSet<NodeName>,
+    /// The ledgers whose keys an attacker held. Only what the others hold is judged.
+    pub captured: BTreeSet<LedgerId>,
     /// Whether evidence was asked for. Then a frozen lane need not deliver.
     pub evidence_expected: bool,
     /// Whether others have used the network too, so that messages may be in no record.
@@ -82,6 +85,10 @@ struct Case<'a> {
 }
 
 impl Case<'_> {
+    fn is_captured(&self, ledger: LedgerId) -> bool {
+        self.circumstances.captured.contains(&ledger)
+    }
+
     /// Whether more validators lied than the committee tolerates.
     fn committee_is_lost(&self) -> bool {
         let is_validator = |name: &&NodeName| matches!(name, NodeName::Validator(_));
@@ -99,7 +106,8 @@ pub fn judge(
 ) -> Audit {
     let case = Case { network, records, holdings, circumstances };
     let mut findings = holdings.flaws.clone();
-    let by_ledger = holdings.ledgers.par_iter().flat_map(|ledger| {
+    let honest = holdings.ledgers.par_iter().filter(|ledger| !case.is_captured(ledger.id));
+    let by_ledger = honest.flat_map(|ledger| {
         [sending::check, applying::check, value::check_balances].into_par_iter().map(move |check| {
             let mut findings = Findings::default();
             check(case, ledger, &mut findings);
@@ -116,13 +124,14 @@ pub fn judge(
     let lanes = || holdings.lanes().map(|lane| (lane, holdings.inbox(lane)));
     let witnesses = || holdings.ledgers.iter().flat_map(|ledger| &ledger.witnesses);
     let sent = holdings.lanes().flat_map(|lane| holdings.outbox(lane));
+    let forgeable = holdings.lanes().filter(|lane| !case.is_captured(lane.source));
     let sendings = records.iter().flat_map(|record| &record.transactions);
     Audit {
         violations: findings.into_violations(),
         conflicts,
         convicted,
         frozen: lanes().filter(|(_, inbox)| inbox.frozen).map(|it| it.0.to_string()).collect(),
-        forged_messages: holdings.lanes().map(|lane| holdings.forged(lane).count() as u64).sum(),
+        forged_messages: forgeable.map(|lane| holdings.forged(lane).count() as u64).sum(),
         forged_value,
         messages: lanes().map(|(_, inbox)| inbox.messages.len() as u64).sum(),
         refunds: sent.filter(|gist| gist.kind == Kind::Refund).count() as u64,

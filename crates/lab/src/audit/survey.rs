@@ -3,7 +3,11 @@
 //! One replica of each ledger gives its blocks in full. Every replica gives each finality proof and
 //! entry that it holds, its balances, its evidence, and a share of the outboxes.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 use futures::{TryStreamExt, future::join_all};
@@ -46,7 +50,13 @@ async fn ask_standings(replicas: &[Replica]) -> Standings {
 
 /// Reads the replicas among `names`, which should be all that are honest and alive. Unless some
 /// are `partitioned`, it gives those that are behind half a minute to catch up.
-pub async fn survey(network: &Network, names: &[NodeName], partitioned: bool) -> Result<Holdings> {
+/// The `captured` ledgers are not read, and are left empty.
+pub async fn survey(
+    network: &Network,
+    names: &[NodeName],
+    captured: &BTreeSet<LedgerId>,
+    partitioned: bool,
+) -> Result<Holdings> {
     let replicas = Replica::among(network, names);
     let mut standings = ask_standings(&replicas).await;
     for _ in 0..SETTLING.0 {
@@ -76,10 +86,14 @@ pub async fn survey(network: &Network, names: &[NodeName], partitioned: bool) ->
     let holdings = Mutex::new(Holdings { flaws, ..Holdings::default() });
     let survey =
         Arc::new(Survey { network: network.clone(), replicas, standings, examiner, holdings });
-    let tasks = Vec::from_iter(network.ledgers().map(|id| tokio::spawn(survey.clone().ledger(id))));
-    let mut ledgers = Vec::new();
+    let readable = network.ledgers().filter(|id| !captured.contains(id));
+    let tasks = Vec::from_iter(readable.map(|id| tokio::spawn(survey.clone().ledger(id))));
+    let mut ledgers =
+        Vec::from_iter(network.ledgers().map(|id| Ledger::new(id, network.ledgers().len())));
     for task in tasks {
-        ledgers.push(task.await?);
+        let ledger = task.await?;
+        let place = ledger.id.index();
+        ledgers[place] = ledger;
     }
     let holdings = std::mem::take(&mut *survey.holdings.lock());
     Ok(Holdings { ledgers, ..holdings })

@@ -58,6 +58,10 @@ pub(super) fn check_conservation(case: Case, findings: &mut Findings) -> Vec<i12
             *sum += sign * i128::from(gist.amount);
         }
     };
+    // A captured ledger's own books are unknown. The others' balances and positions are judged instead.
+    if !case.circumstances.captured.is_empty() {
+        return forged;
+    }
     for lane in holdings.lanes() {
         for (_, applied, displaced) in holdings.forged(lane) {
             add(&mut forged, applied, 1);

@@ -18,6 +18,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use tidewater_deploy::{Host, Shape, Site, Topology};
+use tidewater_proof::LedgerId;
 use tidewater_wire::NodeName;
 use tokio::task::block_in_place;
 
@@ -54,7 +55,7 @@ pub async fn play(
     let is_lasting_cut =
         |it: &Episode| it.end.is_none() && matches!(it.action, Action::Partition { .. });
     let partitioned = episodes.iter().any(is_lasting_cut);
-    let player = block_in_place(|| Player::prepare(&site, binary, episodes, seed))?;
+    let player = block_in_place(|| Player::prepare(&site, binary, scenario, seed))?;
     say(&format!("starting {} processes", player.supervisor().pids().len()));
     watch::readiness(network, &player).await?;
 
@@ -72,12 +73,13 @@ pub async fn play(
     say("auditing");
     let audit_began = Instant::now();
     let alive = Vec::from_iter(honest.iter().copied().filter(|&name| player.is_up(name)));
-    let holdings = audit::survey(network, &alive, partitioned).await?;
+    let holdings = audit::survey(network, &alive, &player.captured(), partitioned).await?;
     let faults = player.report();
     block_in_place(|| drop(player));
     let circumstances = Circumstances {
         byzantine: faults.byzantine.keys().copied().collect(),
         evidence_expected: scenario.expects_evidence(),
+        captured: faults.captured_us.keys().copied().collect(),
         shared: false,
         partitioned,
     };
@@ -87,10 +89,18 @@ pub async fn play(
 
     let calendar =
         Calendar { recoveries_us: faults.recoveries_us.clone(), ..Calendar::of(records) };
-    let timings = timings(&host, &honest, scenario.network.ledgers);
+    // A captured ledger's replicas were honest until then, and nothing later on its lanes is timed.
+    let was_captured =
+        |name: &_| matches!(name, NodeName::Replica(it, _) if circumstances.captured.contains(it));
+    let timed = Vec::from_iter(host.nodes().into_iter().filter(was_captured).chain(honest));
+    let timings = timings(&host, &timed, scenario.network.ledgers);
+    let journeys = record.journeys(&timings).filter(|journey| {
+        let ends = [journey.lane.0, journey.lane.1].map(LedgerId);
+        ends.iter().filter_map(|end| faults.captured_us.get(end)).all(|&us| journey.told_us < us)
+    });
     let report = Report {
         seed,
-        latency: block_in_place(|| Latency::of(record.journeys(&timings), &calendar)),
+        latency: block_in_place(|| Latency::of(journeys, &calendar)),
         pulse: Pulse::of(&holdings, &calendar, uploaded_bytes),
         usage: watched.network.by_role(),
         load: progress,

@@ -81,8 +81,9 @@ pub(super) async fn run(
         sleep_until(end.into()).await;
         let settled = || player.open_faults() == 0;
         let expects_evidence = scenario.expects_evidence();
-        timeout(scenario.drain_timeout, drained(load, network, honest, expects_evidence, settled))
-            .await
+        let captured = player.captured();
+        let drained = drained(load, network, honest, &captured, expects_evidence, settled);
+        timeout(scenario.drain_timeout, drained).await
     };
     let outcome = tokio::select! {
         outcome = draining => outcome,

@@ -8,14 +8,14 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use parking_lot::Mutex;
 use tidewater_committee::Config;
 use tidewater_deploy::{Host, Launch, role};
 use tidewater_wire::NodeName;
 
-use crate::attack::Members;
-use crate::scenario::{Behaviour, Episode};
+use crate::attack::{Members, captured};
+use crate::scenario::{Action, Behaviour, Episode};
 
 /// What an attacker did, by the names in its tally file: `sent`, `withheld`, `refused`.
 pub type Tally = BTreeMap<String, u64>;
@@ -94,6 +94,29 @@ impl Attackers {
         ];
         launched.push((name, behaviour));
         Launch { program: self.binary.clone(), args, log: self.host.log(name) }
+    }
+
+    /// How to start the attacker of the ledger whose first replica is `name`. Its behaviours share
+    /// the time until the phases end, at `length`, equally.
+    pub fn capture(&self, name: NodeName, episode: &Episode, length: Duration) -> Result<Launch> {
+        let (Action::Capture(behaviours), NodeName::Replica(ledger, _)) = (&episode.action, name)
+        else {
+            bail!("{name} is not a replica of a captured ledger");
+        };
+        let is_ours = |node: &&NodeName| matches!(node, NodeName::Replica(of, _) if *of == ledger);
+        let mut launched = self.launched.lock();
+        let plan = captured::Plan {
+            replicas: episode.who.iter().filter(is_ours).map(|&it| self.config(it)).collect(),
+            each: length.saturating_sub(episode.start) / u32::try_from(behaviours.len())?,
+            steps: (behaviours.iter().zip(launched.len()..))
+                .map(|(&behaviour, launch)| (behaviour, self.tally_file(launch)))
+                .collect(),
+        };
+        launched.extend(behaviours.iter().map(|&behaviour| (name, behaviour)));
+        let file = self.folder.join(format!("ledger-{ledger}.json"));
+        fs::write(&file, serde_json::to_vec(&plan)?)?;
+        let args = vec!["capture".into(), file.into()];
+        Ok(Launch { program: self.binary.clone(), args, log: self.host.log(name) })
     }
 
     /// What each node has done under each behaviour.

@@ -15,6 +15,7 @@ mod rotation;
 mod stage;
 mod tolerance;
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread::JoinHandle;
@@ -23,6 +24,7 @@ use std::time::Instant;
 use anyhow::Result;
 use parking_lot::Mutex;
 use tidewater_deploy::{Site, Supervisor};
+use tidewater_proof::LedgerId;
 use tidewater_wire::NodeName;
 
 use self::node::Actor;
@@ -30,7 +32,7 @@ use self::proxy::Proxy;
 pub use self::report::{Played, Report};
 use self::rotation::Rotation;
 use self::stage::Stage;
-use crate::scenario::{Action, Episode};
+use crate::scenario::{Action, Episode, Scenario};
 use crate::seed::Seed;
 
 /// A running network, and the faults that it is to suffer. Dropping it kills every process.
@@ -45,7 +47,8 @@ pub struct Player {
 
 impl Player {
     /// Starts every process of the site's genesis, honest and unhindered.
-    pub fn prepare(site: &Site, binary: &Path, episodes: Vec<Episode>, seed: Seed) -> Result<Self> {
+    pub fn prepare(site: &Site, binary: &Path, scenario: &Scenario, seed: Seed) -> Result<Self> {
+        let episodes = scenario.episodes(seed);
         let host = site.local()?;
         let founders = host.nodes();
         let rotations = rotation::plan(site, &host, &episodes)?;
@@ -58,7 +61,7 @@ impl Player {
             }
         }
 
-        let stage = Arc::new(Stage::new(host, binary, episodes, founders)?);
+        let stage = Arc::new(Stage::new(host, binary, episodes, scenario.length(), founders)?);
         let mut actors = Vec::new();
         for name in everyone {
             let joins = rotations.iter().find(|rotation| rotation.brings(name));
@@ -98,7 +101,14 @@ impl Player {
 
     /// Whether the node is never Byzantine in this run.
     pub fn is_honest(&self, name: NodeName) -> bool {
-        self.stage.episodes.iter().flat_map(Episode::attackers).all(|(node, _)| node != name)
+        let turns =
+            |it: &Episode| it.captures(name) || it.attackers().any(|(node, _)| node == name);
+        !self.stage.episodes.iter().any(turns)
+    }
+
+    /// The ledgers that are captured in this run.
+    pub fn captured(&self) -> BTreeSet<LedgerId> {
+        self.stage.captured()
     }
 
     /// Whether the node's process is running now, and not paused.

@@ -25,6 +25,8 @@ struct Stance {
     running: bool,
     paused: bool,
     behaviour: Option<Behaviour>,
+    /// The episode in which its ledger was captured. The first replica's process then holds every key.
+    capture: Option<usize>,
 }
 
 pub struct Actor {
@@ -59,7 +61,11 @@ impl Actor {
     }
 
     pub fn heal(&mut self) -> Result<()> {
-        self.take(Stance { running: true, paused: false, ..self.stance })
+        self.take(Stance {
+            running: self.has_process(self.stance.capture),
+            paused: false,
+            ..self.stance
+        })
     }
 
     fn turn(&mut self, time: Duration, own: &[(usize, &Episode)]) -> Result<()> {
@@ -99,11 +105,20 @@ impl Actor {
         let in_force = || own.iter().map(|(_, episode)| *episode).filter(|it| it.covers(time));
         let killed = in_force().any(|episode| matches!(episode.action, Action::Kill(_)));
         let dealt = in_force().flat_map(Episode::attackers).filter(|(node, _)| *node == self.name);
+        let captures = own.iter().filter(|(_, it)| it.covers(time) && it.captures(self.name));
+        let capture = captures.map(|&(number, _)| number).next();
         Stance {
-            running: !killed && self.joins.is_none_or(|joins| joins <= time),
+            capture,
+            running: !killed
+                && self.has_process(capture)
+                && self.joins.is_none_or(|joins| joins <= time),
             paused: in_force().any(|episode| episode.action == Action::Pause),
             behaviour: dealt.last().map(|(_, behaviour)| behaviour),
         }
+    }
+
+    fn has_process(&self, capture: Option<usize>) -> bool {
+        capture.is_none() || matches!(self.name, NodeName::Replica(_, 0))
     }
 
     fn take(&mut self, new: Stance) -> Result<()> {
@@ -111,10 +126,13 @@ impl Actor {
         let old = std::mem::replace(&mut self.stance, new);
         if !new.running {
             stage.supervisor.kill(*name);
-        } else if !old.running || old.behaviour != new.behaviour {
-            let launch = match new.behaviour {
-                Some(behaviour) => stage.attackers.launch(*name, behaviour),
-                None => stage.honest_launch(*name),
+        } else if !old.running || (old.behaviour, old.capture) != (new.behaviour, new.capture) {
+            let launch = match (new.capture, new.behaviour) {
+                (Some(episode), _) => {
+                    stage.attackers.capture(*name, &stage.episodes[episode], stage.length)?
+                }
+                (None, Some(behaviour)) => stage.attackers.launch(*name, behaviour),
+                (None, None) => stage.honest_launch(*name),
             };
             stage.supervisor.start(*name, launch)?;
         }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
+use tidewater_proof::LedgerId;
 use tidewater_wire::NodeName;
 
 use super::attackers::Tally;
@@ -34,6 +35,8 @@ pub struct Report {
     pub recoveries_us: Vec<u64>,
     /// Every node that was ever Byzantine, and how.
     pub byzantine: BTreeMap<NodeName, String>,
+    /// When each captured ledger was captured.
+    pub captured_us: BTreeMap<LedgerId, u64>,
     /// What each attacker counted.
     pub tallies: BTreeMap<NodeName, Tally>,
     /// Processes that died unbidden, attackers that did nothing, and faults that could not be played.
@@ -74,6 +77,13 @@ impl Report {
                 *report.tallies.entry(name).or_default().entry(deed).or_default() += count;
             }
         }
+        for (episode, times) in stage.episodes.iter().zip(&times) {
+            let Some(began_us) = times.began_us else { continue };
+            episode.captured().for_each(|it| _ = report.captured_us.entry(it).or_insert(began_us));
+            for &replica in episode.who.iter().filter(|&&it| episode.captures(it)) {
+                report.byzantine.entry(replica).or_insert("captured".into());
+            }
+        }
         report
     }
 }
@@ -90,7 +100,9 @@ fn recoveries(stage: &Stage, rotations: &[Rotation], times: &[Times]) -> Vec<u64
     }
     let tolerable = |&time: &_| {
         let in_force: Vec<_> = stage.episodes.iter().filter(|it| it.covers(time)).collect();
-        tolerates(&rotation::sitting(&stage.founders, rotations, time), &in_force)
+        let mut needed = rotation::sitting(&stage.founders, rotations, time);
+        needed.retain(|&node| !in_force.iter().any(|episode| episode.captures(node)));
+        tolerates(&needed, &in_force)
     };
     // A fault that ends beyond tolerance shares the clock of the next one that ends within it.
     ends.into_iter().filter(|(end, _)| tolerable(end)).map(|(_, ended_us)| ended_us).collect()
@@ -107,6 +119,7 @@ fn describe(action: &Action) -> String {
         Action::Delay { by, jitter, .. } if jitter.is_zero() => format!("delay {by:?}"),
         Action::Delay { by, jitter, .. } => format!("delay {by:?}, jitter {jitter:?}"),
         Action::Byzantine(_) => "byzantine".into(),
+        Action::Capture(_) => "capture".into(),
         Action::Rotate => "rotate".into(),
     }
 }

@@ -120,7 +120,8 @@ impl Rotation {
                     sleep(ASK_EVERY).await;
                 }
             };
-            join(propose, join_all(sources.iter().map(follow))).await;
+            let honest = sources.iter().filter(|it| !stage.captured().contains(&it.ledger()));
+            join(propose, join_all(honest.map(follow))).await;
         }
         stage.released(self.episode, stage.episodes[self.episode].who.len());
     }

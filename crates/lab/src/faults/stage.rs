@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use parking_lot::{Condvar, Mutex};
 use tidewater_deploy::{Host, Launch, Supervisor};
+use tidewater_proof::LedgerId;
 use tidewater_wire::NodeName;
 
 use super::attackers::Attackers;
@@ -28,6 +29,8 @@ pub struct Stage {
     pub host: Host,
     pub supervisor: Arc<Supervisor>,
     pub episodes: Vec<Episode>,
+    /// How long the phases last together.
+    pub length: Duration,
     /// The nodes that were there before any rotation.
     pub founders: Vec<NodeName>,
     pub attackers: Attackers,
@@ -49,6 +52,7 @@ impl Stage {
         host: Host,
         binary: &Path,
         episodes: Vec<Episode>,
+        length: Duration,
         founders: Vec<NodeName>,
     ) -> Result<Self> {
         let record = Mutex::new(Record {
@@ -64,9 +68,14 @@ impl Stage {
             changed: Condvar::new(),
             host,
             episodes,
+            length,
             founders,
             record,
         })
+    }
+
+    pub fn captured(&self) -> BTreeSet<LedgerId> {
+        self.episodes.iter().flat_map(Episode::captured).collect()
     }
 
     pub fn honest_launch(&self, name: NodeName) -> Launch {

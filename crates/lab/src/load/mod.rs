@@ -14,6 +14,7 @@ mod schedule;
 mod state;
 
 use std::{
+    collections::BTreeSet,
     sync::{Arc, mpsc::sync_channel},
     thread,
     time::{Instant, SystemTime},
@@ -22,6 +23,7 @@ use std::{
 use anyhow::ensure;
 use parking_lot::Mutex;
 use tidewater_client::{Session, SessionOptions};
+use tidewater_proof::LedgerId;
 use tidewater_wire::{Dialer, Network};
 use tokio::task::JoinHandle;
 
@@ -135,6 +137,16 @@ impl Load {
     /// The counts so far.
     pub fn progress(&self) -> Progress {
         Progress { resent: self.session.resent(), ..self.state.lock().progress.clone() }
+    }
+
+    /// Whether every transaction has been sent, and answered unless its source is among `excused`.
+    fn is_answered_except_by(&self, excused: &BTreeSet<LedgerId>) -> bool {
+        let state = self.state.lock();
+        let is_excused = |it: &Recorder| it.unanswered().all(|source| excused.contains(&source));
+        state.progress.all_answered()
+            || state.progress.all_sent
+                && !excused.is_empty()
+                && state.recorder.as_ref().is_some_and(is_excused)
     }
 
     /// How long after their scheduled times transactions have left.

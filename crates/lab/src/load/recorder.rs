@@ -65,6 +65,15 @@ impl Recorder {
         }
     }
 
+    /// The source of each transaction that has no answer yet.
+    pub fn unanswered(&self) -> impl Iterator<Item = LedgerId> {
+        self.record
+            .transactions
+            .iter()
+            .filter(|it| it.answer == Answer::Nothing)
+            .map(|it| it.source)
+    }
+
     /// The record as it stands.
     pub fn finish(self) -> Record {
         self.record

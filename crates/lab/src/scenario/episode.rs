@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rand::seq::index;
+use tidewater_proof::LedgerId;
 use tidewater_wire::NodeName;
 
 use super::{Action, Behaviour, Scenario};
@@ -29,8 +30,23 @@ impl Episode {
 
     /// Whether it kills, pauses or turns `node`, as opposed to touching its links or its seat.
     pub fn disables(&self, node: NodeName) -> bool {
-        matches!(self.action, Action::Kill(_) | Action::Pause | Action::Byzantine(_))
-            && self.who.contains(&node)
+        matches!(
+            self.action,
+            Action::Kill(_) | Action::Pause | Action::Byzantine(_) | Action::Capture(_)
+        ) && self.who.contains(&node)
+    }
+
+    /// Whether it hands `node`'s key to the attacker of a captured ledger.
+    pub fn captures(&self, node: NodeName) -> bool {
+        matches!(self.action, Action::Capture(_)) && self.who.contains(&node)
+    }
+
+    /// The ledgers that it captures.
+    pub fn captured(&self) -> impl Iterator<Item = LedgerId> {
+        self.who.iter().filter_map(|&node| match node {
+            NodeName::Replica(ledger, 0) if self.captures(node) => Some(ledger),
+            _ => None,
+        })
     }
 
     /// Each attacker with the behaviour dealt to it. Empty unless the action is Byzantine.
@@ -49,14 +65,15 @@ impl Scenario {
         let mut episodes = Vec::new();
         for (number, fault) in (0..).zip(&self.faults) {
             let mut draws = seed.stream("fault", number);
+            let targets = fault.targets();
             for start in fault.starts(self.length()) {
-                let mut drawn = index::sample(&mut draws, fault.who.len(), fault.pick).into_vec();
+                let mut drawn = index::sample(&mut draws, targets.len(), fault.pick).into_vec();
                 drawn.sort_unstable();
                 episodes.push(Episode {
                     start,
                     end: fault.lasts.map(|lasts| start + lasts),
                     action: fault.action.clone(),
-                    who: drawn.into_iter().map(|place| fault.who[place]).collect(),
+                    who: drawn.into_iter().flat_map(|place| targets[place]).copied().collect(),
                 });
             }
         }

@@ -2,7 +2,7 @@
 
 use std::{fmt, time::Duration};
 
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use tidewater_wire::NodeName;
 use toml::Spanned;
 
@@ -27,7 +27,7 @@ pub struct Fault {
     pub action: Action,
     /// To whom.
     pub who: Vec<NodeName>,
-    /// To how many of them: all, unless the file says `pick`.
+    /// How many of the [`targets`](Self::targets) are hit: all, unless the file says `pick`.
     pub pick: usize,
 }
 
@@ -56,6 +56,8 @@ pub enum Action {
     },
     /// The nodes keep their keys and misbehave, in these ways, dealt out in turn.
     Byzantine(Vec<Behaviour>),
+    /// An attacker holds every replica key of these ledgers, and behaves in these ways, one after another.
+    Capture(Vec<Behaviour>),
     /// The committee replaces the nodes with new validators, which take the next free numbers.
     Rotate,
 }
@@ -72,7 +74,7 @@ pub enum Disk {
 }
 
 /// A way to misbehave. `scenarios/README.md` says what each means for each role.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 #[expect(missing_docs, reason = "that page documents each")]
 pub enum Behaviour {
@@ -93,9 +95,18 @@ pub enum Behaviour {
     Stall,
     Lie,
     Censor,
+    Mint,
+    Usurp,
+    Bloat,
+    Fork,
+    Frame,
 }
 
 impl Behaviour {
+    /// The behaviours of a captured ledger.
+    pub const OF_CAPTURE: [Self; 5] =
+        [Self::Mint, Self::Usurp, Self::Bloat, Self::Fork, Self::Frame];
+
     /// The behaviours open to a node of this role.
     pub fn open_to(node: NodeName) -> &'static [Self] {
         use Behaviour::*;
@@ -118,11 +129,24 @@ impl fmt::Display for Behaviour {
 }
 
 impl Fault {
+    /// What `pick` draws from: whole ledgers if the action is aimed at ledgers, and otherwise single nodes.
+    pub fn targets(&self) -> Vec<&[NodeName]> {
+        targets(&self.who, matches!(self.action, Action::Capture(_)))
+    }
+
     /// When each occurrence begins, in a scenario whose phases last `length`.
     pub fn starts(&self, length: Duration) -> impl Iterator<Item = Duration> {
         let again = move |&at: &Duration| Some(at + self.every?).filter(|&next| next < length);
         std::iter::successors(Some(self.at), again)
     }
+}
+
+fn targets(who: &[NodeName], whole_ledgers: bool) -> Vec<&[NodeName]> {
+    let together = |a: &_, b: &_| match (a, b) {
+        (NodeName::Replica(a, _), NodeName::Replica(b, _)) => whole_ledgers && a == b,
+        _ => false,
+    };
+    who.chunk_by(together).collect()
 }
 
 #[derive(Clone, Copy, PartialEq, Deserialize)]
@@ -133,6 +157,7 @@ enum Verb {
     Partition,
     Delay,
     Byzantine,
+    Capture,
     Rotate,
 }
 
@@ -178,7 +203,15 @@ impl FaultKeys {
     fn check(&self, size: Size, length: Duration) -> Result<Fault, Flaw> {
         self.refuse_strays()?;
         let who = size.resolve(&self.who)?;
-        let pick = or(&self.pick, who.len(), 1..=who.len())?;
+        let whole_ledgers = *self.verb.get_ref() == Verb::Capture;
+        let targets = targets(&who, whole_ledgers);
+        let is_ledger = |nodes: &&[NodeName]| {
+            matches!(nodes[0], NodeName::Replica(..)) && nodes.len() == usize::from(size.replicas)
+        };
+        if whole_ledgers && !targets.iter().all(is_ledger) {
+            return Err(Flaw::at(self.who.span(), "this fault is aimed at whole ledgers"));
+        }
+        let pick = or(&self.pick, targets.len(), 1..=targets.len())?;
         let fault = Fault {
             at: Duration::from_secs_f64(bounded(&self.at, 0.0..=length.as_secs_f64())?),
             lasts: seconds(&self.seconds)?,
@@ -213,8 +246,12 @@ impl FaultKeys {
         stray(&self.one_way, verb == Verb::Partition, "`partition`")?;
         stray(&self.ms, verb == Verb::Delay, "`delay`")?;
         stray(&self.jitter_ms, verb == Verb::Delay, "`delay`")?;
-        stray(&self.behaviour, verb == Verb::Byzantine, "`byzantine`")?;
-        stray(&self.seconds, verb != Verb::Rotate, "a fault that can end")
+        stray(
+            &self.behaviour,
+            matches!(verb, Verb::Byzantine | Verb::Capture),
+            "`byzantine` or `capture`",
+        )?;
+        stray(&self.seconds, !matches!(verb, Verb::Rotate | Verb::Capture), "a fault that can end")
     }
 
     fn action(&self, size: Size, who: &[NodeName], pick: usize) -> Result<Action, Flaw> {
@@ -234,6 +271,7 @@ impl FaultKeys {
                 Action::Delay { from, by: millis(&self.ms)?, jitter: millis(&self.jitter_ms)? }
             }
             Verb::Byzantine => Action::Byzantine(self.behaviours(who, pick)?),
+            Verb::Capture => Action::Capture(self.behaviours_among(&Behaviour::OF_CAPTURE)?),
             Verb::Rotate if who.iter().all(|node| matches!(node, NodeName::Validator(_))) => {
                 Action::Rotate
             }
@@ -250,10 +288,21 @@ impl FaultKeys {
         })
     }
 
+    fn behaviour_key(&self) -> Result<&Spanned<Vec<Behaviour>>, Flaw> {
+        let key = self.behaviour.as_ref().filter(|key| !key.get_ref().is_empty());
+        key.ok_or_else(|| Flaw::at(self.verb.span(), "this fault needs a `behaviour` list"))
+    }
+
+    fn behaviours_among(&self, known: &[Behaviour]) -> Result<Vec<Behaviour>, Flaw> {
+        let key = self.behaviour_key()?;
+        match key.get_ref().iter().find(|it| !known.contains(it)) {
+            Some(odd) => Err(Flaw::at(key.span(), format!("this fault has no behaviour `{odd}`"))),
+            None => Ok(key.get_ref().clone()),
+        }
+    }
+
     fn behaviours(&self, who: &[NodeName], pick: usize) -> Result<Vec<Behaviour>, Flaw> {
-        let Some(key) = self.behaviour.as_ref().filter(|key| !key.get_ref().is_empty()) else {
-            return Err(Flaw::at(self.verb.span(), "`byzantine` needs a `behaviour` list"));
-        };
+        let key = self.behaviour_key()?;
         let listed = key.get_ref();
         for (turn, &node) in who.iter().enumerate() {
             // After a draw, any behaviour may fall to any node.
