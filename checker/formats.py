@@ -10,7 +10,9 @@ Header = namedtuple(
     "network ledger height parent time_ms block entries era epoch committee next outbound applied adopted cut digest",
 )
 Finality = namedtuple("Finality", "header approvals")
-Checkpoint = namedtuple("Checkpoint", "network source height block era epoch committee outbound applied adopted next")
+Checkpoint = namedtuple(
+    "Checkpoint", "network source height time_ms block era epoch committee outbound applied adopted next"
+)
 Vote = namedtuple("Vote", "checkpoint seat signature")
 Certificate = namedtuple("Certificate", "checkpoint bitmap signature")
 Excerpt = namedtuple("Excerpt", "source destination first packed left right")
@@ -105,7 +107,7 @@ class Reader:
         return Finality(Header(*fields, tagged("header", self.data[start : self.at])), self.approvals())
 
     def checkpoint(self):
-        fields = (self.hash(), self.u16(), self.u64(), self.hash(), self.u64(), self.u64(), self.hash())
+        fields = (self.hash(), self.u16(), self.u64(), self.u64(), self.hash(), self.u64(), self.u64(), self.hash())
         return Checkpoint(*fields, *self.lanes(), self.maybe(self.hash))
 
     def vote(self):
@@ -139,7 +141,14 @@ class Reader:
         def diverge():
             return "diverge", (self.u16(), self.u64(), [(self.hash(), self.many(self.hash)) for _ in range(2)])
 
-        clash = self.choice(lambda: ("height", None), lambda: ("past", None), lambda: ("shrank", self.u16()), diverge)
+        clash = self.choice(
+            lambda: ("height", None),
+            lambda: ("past", None),
+            lambda: ("shrank", self.u16()),
+            diverge,
+            lambda: ("time", None),
+            lambda: ("epochs", None),
+        )
         return Evidence(first, second, *clash, self.many(self.handover))
 
     def submission(self):
@@ -249,7 +258,7 @@ def checkpoint_of(proof):
     if isinstance(h, Checkpoint):
         return h
     lanes = h.outbound, h.applied, h.adopted
-    return Checkpoint(h.network, h.ledger, h.height, h.digest, h.era, h.epoch, h.committee, *lanes, h.next)
+    return Checkpoint(h.network, h.ledger, h.height, h.time_ms, h.digest, h.era, h.epoch, h.committee, *lanes, h.next)
 
 
 def blob(data):
@@ -271,7 +280,7 @@ def lanes_bytes(c):
 
 
 def checkpoint_bytes(c):
-    return pack(">32sHQ32sQQ32s", *c[:7]) + lanes_bytes(c) + optional(c.next)
+    return pack(">32sHQQ32sQQ32s", *c[:8]) + lanes_bytes(c) + optional(c.next)
 
 
 def header_bytes(h):

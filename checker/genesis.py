@@ -25,7 +25,8 @@ def load(path):
         ledgers.append(Ledger(keys, [*map(unhex, ledger["governors"])], ledger["governor_quorum"], ledger["accounts"]))
     rules = file["parameters"]
     named = pack(">HH", file["ordering"], rules["assets"])
-    named += listed(pack(">Q", rules[name]) for name in ("opening_balance", "lane_limit", "snapshot_ms"))
+    numbers = ("opening_balance", "lane_limit", "snapshot_ms", "max_clock_skew_ms")
+    named += listed(pack(">Q", rules[name]) for name in numbers)
     named += pack(">Q", len(ledgers))
     for ledger, described in zip(ledgers, file["ledgers"]):
         named += pack(">Q", ledger.accounts) + unhex(described["keys_digest"])

@@ -185,6 +185,10 @@ def check_clash(evidence, a, b):
     require(a.height < b.height, "no clash")
     if evidence.clash == "past":
         return require(a.next and a.epoch == b.epoch, "no clash")
+    if evidence.clash == "time":
+        return require(a.time_ms > b.time_ms, "no clash")
+    if evidence.clash == "epochs":
+        return require(a.epoch > b.epoch or a.epoch == b.epoch and a.committee != b.committee, "no clash")
     lane = evidence.details if evidence.clash == "shrank" else evidence.details[0]
     require(lane < min(len(a.outbound), len(b.outbound)), "no such lane")
     if evidence.clash == "shrank":
@@ -196,7 +200,7 @@ def check_clash(evidence, a, b):
 
 
 def guilty(evidence, genesis):
-    """The keys that evidence convicts: validators' or, for two finality proofs, replicas'."""
+    """The keys that evidence convicts: validators' or, for two finality proofs, replicas'. A dispute has none."""
     both = evidence.first, evidence.second
     a, b = map(checkpoint_of, both)
     require(a.network == b.network == genesis.network and a.source == b.source, "no clash")
@@ -208,7 +212,11 @@ def guilty(evidence, genesis):
         require(not evidence.chain, "a needless chain")
         return {genesis.ledgers[a.source].replicas[index] for index in set.intersection(*replicas)}
     epoch, committee = follow(evidence.chain, a.source, genesis)
-    require(a.epoch == b.epoch == epoch and a.committee == b.committee, "not one committee")
-    seats = frozenset.intersection(*(check_signers(p, committee) for p in both if not isinstance(p, Finality)))
+    signed = [proof for proof in both if not isinstance(proof, Finality)]
+    require(all(proof.checkpoint.epoch == epoch for proof in signed), "another epoch than the chain's")
+    seats = frozenset.intersection(*(check_signers(proof, committee) for proof in signed))
+    if replicas:
+        require(isinstance(signed[0], Certificate), "a vote against a finality proof")
+        return set()
     require(seats, "no culprit")
     return {committee[seat].key for seat in seats}

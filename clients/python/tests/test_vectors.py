@@ -113,24 +113,29 @@ def test_evidence_names_whom_the_reference_names(case: Any) -> None:
     def verify(data: bytes) -> object:
         found = decode(Evidence, data).verify(GENESIS)
         guilty = {key: list(getattr(found, key)) for key in ("seats", "names", "replicas")}
-        return {"freezes": found.freezes, **guilty}
+        return {"offence": found.offence, "freezes": found.freezes, **guilty}
 
     agree(case, verify)
 
 
-def submit(client: LightClient, sent: int, submission: bytes) -> object:
+def submit(client: LightClient, sent: int, now_ms: int, submission: bytes) -> object:
     tag, data, outcome = submission[0], submission[1:], "Accepted"
     applied = list[int]()
     if tag == 0:
         delivery = decode(Delivery, data)
+        client.verify_time(delivery.certificate, now_ms)
         before = client.cursor
         idle = "Gap" if delivery.run.first > before else "AlreadyApplied"
         applied = [message.id.sequence for message in client.deliver(delivery)]
         outcome = "Applied" if client.cursor > before else idle
     elif tag == 1:
+        client.verify_time(decode(Certificate, data), now_ms)
         client.acknowledge(decode(Certificate, data), sent)
     elif tag == 2:
-        client.follow(decode(Handover, data))
+        handover = decode(Handover, data)
+        if isinstance(handover.how, Certificate):
+            client.verify_time(handover.how, now_ms)
+        client.follow(handover)
     elif tag == 3:
         client.hear(decode(Evidence, data))
     else:
@@ -145,4 +150,4 @@ def submit(client: LightClient, sent: int, submission: bytes) -> object:
 def test_a_light_client_goes_through_the_references_states(case: Any) -> None:
     client = LightClient(GENESIS, *map(int, case["lane"].split("/")))
     for step in case["steps"]:
-        agree(step, partial(submit, client, case["sent"]))
+        agree(step, partial(submit, client, case["sent"], case["now_ms"]))

@@ -138,7 +138,9 @@ impl Books {
 
         // A replica that has just started may hold no checkpoint to show, so its greeting earns one.
         let has_moved = !sent.is_empty() || header.applied != self.header.applied;
-        let dirty = self.dirty || has_moved || !block.greetings.is_empty();
+        // So does evidence: a later true certificate turns a dispute into names.
+        let has_evidence = entries.iter().any(|entry| matches!(entry, Entry::Convicted { .. }));
+        let dirty = self.dirty || has_moved || has_evidence || !block.greetings.is_empty();
         header.is_checkpoint = (block.cut && dirty) || header.next.is_some();
         // A recovery has no certificate, so what came before it needs the new committee's.
         self.dirty = (dirty && !block.cut) || header.next.is_some();

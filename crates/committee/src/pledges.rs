@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_proof::{Checkpoint, ConsistencyProof, Epoch, Height, LedgerId, TreeHead};
+use tidewater_proof::{Checkpoint, Clash, ConsistencyProof, Epoch, Height, LedgerId, TreeHead};
 
 /// How many of a source's newest checkpoints are remembered.
 pub(crate) const WINDOW: usize = 64;
@@ -115,10 +115,9 @@ fn may_follow(earlier: &Checkpoint, later: &Checkpoint) -> bool {
         Some(_) => earlier.epoch < later.epoch,
         None => earlier.epoch <= later.epoch,
     };
-    let grows = |(old, new): (&TreeHead, &TreeHead)| old.size < new.size || old == new;
     epochs
+        && Clash::between(earlier, later).is_none()
         && earlier.outbound.len() == later.outbound.len()
-        && earlier.outbound.iter().zip(&later.outbound).all(grows)
 }
 
 fn continues(earlier: &Checkpoint, later: &Checkpoint, lineage: Lineage) -> Result<(), Declined> {

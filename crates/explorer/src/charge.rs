@@ -4,7 +4,7 @@ use serde::Serialize;
 use tidewater_committee::Roster;
 use tidewater_proof::{
     Attestation, Bytes, Conviction, Culprit, Digest, Encode, Evidence, Genesis, Handover, LedgerId,
-    Refusal,
+    Offence, Refusal,
 };
 use tidewater_wire::NodeName;
 use utoipa::ToSchema;
@@ -22,6 +22,9 @@ pub struct Charge {
     pub epoch: u64,
     /// The height at which they clash.
     pub height: u64,
+    /// What happened: `equivocation`, `dispute`, `fork` or `guilty-committee`.
+    #[schema(value_type = String)]
+    pub offence: Offence,
     /// What contradicts what.
     pub kind: &'static str,
     /// How.
@@ -32,10 +35,6 @@ pub struct Charge {
     pub replicas: Vec<Guilty>,
     /// Whether it is grave enough to freeze the source's lanes, until they are recovered.
     pub freezes: bool,
-    /// Whether it holds only if the source has not forked.
-    pub assumes_no_fork: bool,
-    /// Whether other evidence proves that fork. Then this names nobody.
-    pub void: bool,
     /// The ledgers that have it on record.
     #[schema(value_type = Vec<u16>)]
     pub held_by: Vec<LedgerId>,
@@ -57,7 +56,7 @@ pub struct Guilty {
 }
 
 impl Charge {
-    /// Verifies `evidence`, as if there were no other.
+    /// Verifies `evidence`.
     pub fn new(evidence: &Evidence, genesis: &Genesis) -> Result<Self, Refusal> {
         let conviction = evidence.verify(genesis)?;
         let source = conviction.source();
@@ -71,13 +70,12 @@ impl Charge {
             source,
             epoch: conviction.epoch().0,
             height: conviction.height().0,
+            offence: conviction.offence(),
             kind: kind(evidence),
             clash: conviction.clash().to_string(),
             validators: conviction.guilty().iter().map(validator).collect(),
             replicas: replicas.collect(),
             freezes: conviction.freezes(),
-            assumes_no_fork: conviction.assumes_no_fork(),
-            void: false,
             held_by: Vec::new(),
             evidence: evidence.to_bytes(),
             conviction,
@@ -89,16 +87,6 @@ impl Charge {
         let last = roster.handovers().into_iter().rfind(Handover::is_decreed);
         self.conviction.recovered() < last.map(|decree| decree.height())
     }
-
-    /// Clears those whom a charge names only by assuming what another disproves.
-    pub fn weigh_together(charges: &mut [Self]) {
-        let all = Vec::from_iter(charges.iter().map(|charge| charge.conviction.clone()));
-        for charge in charges.iter_mut() {
-            if all.iter().any(|other| charge.conviction.is_voided_by(other)) {
-                (charge.void, charge.freezes, charge.validators) = (true, false, Vec::new());
-            }
-        }
-    }
 }
 
 fn kind(evidence: &Evidence) -> &'static str {
@@ -108,7 +96,6 @@ fn kind(evidence: &Evidence) -> &'static str {
         (Certificate(_), Certificate(_)) => "two certificates",
         (Finality(_), Finality(_)) => "two finality proofs",
         (Vote(_), Certificate(_)) | (Certificate(_), Vote(_)) => "a vote and a certificate",
-        (Vote(_), _) | (_, Vote(_)) => "a vote and a finality proof",
         _ => "a certificate and a finality proof",
     }
 }

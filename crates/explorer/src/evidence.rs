@@ -1,4 +1,4 @@
-//! The evidence that the ledgers have on record, each piece verified and weighed against the rest.
+//! The evidence that the ledgers have on record, each piece verified.
 //! A piece that proves nothing is left out.
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -48,6 +48,5 @@ fn weigh(held: Vec<Result<Vec<Evidence>, Unanswered>>, genesis: &Genesis) -> Rec
             place.iter().for_each(|&place| charges[place].held_by.push(ledger));
         }
     }
-    Charge::weigh_together(&mut charges);
     Record { charges, silent }
 }

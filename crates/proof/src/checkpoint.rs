@@ -17,6 +17,8 @@ pub struct Checkpoint {
     pub source: LedgerId,
     /// The block's height.
     pub height: Height,
+    /// The block's time, in milliseconds of Unix time. It never falls as heights rise.
+    pub time_ms: u64,
     /// The digest of the block's header.
     pub block: Digest,
     /// The source's era.
@@ -36,7 +38,7 @@ pub struct Checkpoint {
 }
 
 canonical!(struct Checkpoint {
-    network, source, height, block, era, epoch, committee,
+    network, source, height, time_ms, block, era, epoch, committee,
     outbound <= MAX_LEDGERS, applied <= MAX_LEDGERS, adopted <= MAX_LEDGERS, next
 });
 

@@ -65,6 +65,7 @@ impl Header {
             network: self.network,
             source: self.ledger,
             height: self.height,
+            time_ms: self.time_ms,
             block: self.digest(),
             era: self.era,
             epoch: self.epoch,

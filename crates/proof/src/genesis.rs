@@ -21,9 +21,11 @@ pub struct Genesis {
     pub ledgers: Vec<LedgerKeys>,
     /// The ledger that decides between proposals for the next committee.
     pub ordering: LedgerId,
+    /// How far a certificate's time may be ahead of the block that accepts it, in milliseconds.
+    pub max_clock_skew_ms: u64,
 }
 
-canonical!(struct Genesis { network, committee, ledgers <= MAX_LEDGERS, ordering });
+canonical!(struct Genesis { network, committee, ledgers <= MAX_LEDGERS, ordering, max_clock_skew_ms });
 
 /// Who speaks for one ledger.
 #[derive(Clone, Debug, PartialEq, Eq)]

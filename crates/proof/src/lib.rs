@@ -50,7 +50,7 @@ pub use committee::{Committee, MAX_MEMBERS, Member, faults, quorum};
 pub use delivery::{Delivery, Excerpt, Proven};
 pub use digest::Digest;
 pub use ed25519::{Signature, SigningKey, VerifyingKey, verify_batch};
-pub use evidence::{Attestation, Clash, Conviction, Culprit, Evidence, Prefix};
+pub use evidence::{Attestation, Clash, Conviction, Culprit, Evidence, Offence, Prefix};
 pub use finality::{Final, Finality, Header};
 pub use genesis::{Genesis, LedgerKeys, MAX_LEDGERS};
 pub use handover::{Authority, Handover, MAX_HANDOVERS};

@@ -62,6 +62,8 @@ pub enum Refusal {
     EpochOver { found: Epoch, current: Epoch },
     #[error("not yet: epoch {found} needs the handover of epoch {current} first")]
     EpochAhead { found: Epoch, current: Epoch },
+    #[error("not yet: the certificate's time is {found_ms} ms, and this ledger's is {now_ms} ms")]
+    TimeAhead { found_ms: u64, now_ms: u64 },
     #[error("height {found} is not above the handover at {handover}")]
     BeforeHandover { found: Height, handover: Height },
     #[error("the checkpoint does not hand over to this committee")]
@@ -95,6 +97,7 @@ impl Refusal {
             self,
             Self::EpochOver { .. }
                 | Self::EpochAhead { .. }
+                | Self::TimeAhead { .. }
                 | Self::Frozen { .. }
                 | Self::Diverges { .. }
                 | Self::NotAdopted

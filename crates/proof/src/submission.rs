@@ -2,8 +2,8 @@
 //! it does not matter.
 
 use crate::{
-    Adoption, Certificate, Delivery, Digest, Encode, Evidence, Finality, Handover, Recovery,
-    Succession, canonical,
+    Adoption, Certificate, Delivery, Digest, Encode, Evidence, Finality, Genesis, Handover,
+    Recovery, Refusal, Succession, canonical,
 };
 
 /// Something for a ledger to check and act on.
@@ -47,6 +47,20 @@ impl Submission {
             Self::Acknowledgement(certificate) => Some(certificate),
             Self::Handover(handover) => handover.certificate(),
             _ => None,
+        }
+    }
+
+    /// Checks that its certificate, if any, is not from the future of a block at `now_ms`.
+    ///
+    /// A ledger checks this before anything else. The source's clock therefore soon passes the time
+    /// of any certificate that was accepted, and a forged height that the source has not reached
+    /// by then is a [`Clash::TimeFell`](crate::Clash::TimeFell).
+    pub fn check_time(&self, genesis: &Genesis, now_ms: u64) -> Result<(), Refusal> {
+        match self.certificate().map(|certificate| certificate.checkpoint.time_ms) {
+            Some(found_ms) if found_ms > now_ms.saturating_add(genesis.max_clock_skew_ms) => {
+                Err(Refusal::TimeAhead { found_ms, now_ms })
+            }
+            _ => Ok(()),
         }
     }
 

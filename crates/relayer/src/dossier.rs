@@ -4,47 +4,30 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_proof::{Conviction, Encode, Epoch, Evidence, LedgerId};
+use tidewater_proof::{Conviction, Digest, Evidence};
 
-/// Evidence that freezes is taken up to twice this many pieces, and all other up to this many.
-const ROOM: usize = 2048;
-
-/// What one piece proves against one key.
-#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
-struct Charge {
-    source: LedgerId,
-    epoch: Epoch,
-    freezes: bool,
-    assumes_no_fork: bool,
-    key: Vec<u8>,
-}
+/// How many pieces it takes for one source and one kind of offence.
+const ROOM: usize = 256;
 
 /// Verified evidence, oldest first.
 #[derive(Debug, Default)]
 pub struct Dossier {
     pieces: Vec<(Evidence, Conviction)>,
-    charges: BTreeSet<Charge>,
+    findings: BTreeSet<Digest>,
 }
 
 impl Dossier {
-    /// Takes `evidence` if it names somebody new, or on stronger grounds. Says whether it did.
+    /// Takes `evidence` if it proves something new. Says whether it did.
     pub fn file(&mut self, evidence: &Evidence, conviction: &Conviction) -> bool {
-        if self.pieces.len() >= if conviction.freezes() { 2 * ROOM } else { ROOM } {
+        let kind = |it: &Conviction| (it.source(), it.offence());
+        let held = self.pieces.iter().filter(|(_, it)| kind(it) == kind(conviction)).count();
+        let is_new = conviction.findings().any(|finding| !self.findings.contains(&finding));
+        if held >= ROOM || !is_new {
             return false;
         }
-        let validators = conviction.guilty().iter().map(|culprit| culprit.key.to_bytes().to_vec());
-        let replicas = conviction.replicas().iter().map(|(_, key)| key.0.to_vec());
-        let before = self.charges.len();
-        self.charges.extend(validators.chain(replicas).map(|key| Charge {
-            source: conviction.source(),
-            epoch: conviction.epoch(),
-            freezes: conviction.freezes(),
-            assumes_no_fork: conviction.assumes_no_fork(),
-            key,
-        }));
-        let is_news = self.charges.len() > before;
-        self.pieces.extend(is_news.then(|| (evidence.clone(), conviction.clone())));
-        is_news
+        self.findings.extend(conviction.findings());
+        self.pieces.push((evidence.clone(), conviction.clone()));
+        true
     }
 
     /// All that it has taken.

@@ -277,6 +277,8 @@ fn outcome(room: Room) -> Relayed {
 }
 
 fn take(node: &Node, submission: Submission) -> Result<Relayed, Refusal> {
+    // The next block's time is the later of the two.
+    submission.check_time(node.genesis(), node.time_ms().max(node.executed.borrow().time_ms))?;
     if let Submission::Delivery(delivery) = submission {
         return take_delivery(node, delivery);
     }

@@ -29,6 +29,8 @@ pub struct Parameters {
     pub lane_limit: u64,
     /// The least block time from one snapshot to the next.
     pub snapshot_ms: u64,
+    /// How far a source's clock may be ahead of a destination's before deliveries have to wait.
+    pub max_clock_skew_ms: u64,
 }
 
 impl Default for Parameters {
@@ -38,6 +40,7 @@ impl Default for Parameters {
             opening_balance: 1_000_000_000_000,
             lane_limit: 16_000_000,
             snapshot_ms: 20_000,
+            max_clock_skew_ms: 2000,
         }
     }
 }
@@ -84,10 +87,11 @@ pub struct Description {
 
 impl Description {
     fn id(&self) -> NetworkId {
-        let Parameters { assets, opening_balance, lane_limit, snapshot_ms } = self.parameters;
+        let Parameters { assets, opening_balance, lane_limit, snapshot_ms, max_clock_skew_ms } =
+            self.parameters;
         let mut bytes = Vec::new();
         (self.ordering, assets).encode(&mut bytes);
-        [opening_balance, lane_limit, snapshot_ms].to_vec().encode(&mut bytes);
+        [opening_balance, lane_limit, snapshot_ms, max_clock_skew_ms].to_vec().encode(&mut bytes);
         (self.ledgers.len() as u64).encode(&mut bytes);
         for ledger in &self.ledgers {
             (ledger.accounts, ledger.keys_digest, ledger.keys()).encode(&mut bytes);
@@ -155,6 +159,7 @@ impl Network {
             committee,
             ledgers: description.ledgers.iter().map(LedgerInfo::keys).collect(),
             ordering: description.ordering,
+            max_clock_skew_ms: description.parameters.max_clock_skew_ms,
         };
         genesis.check().map_err(invalid)?;
         Ok(Self { description: Arc::new(description), genesis: Arc::new(genesis) })

@@ -22,6 +22,7 @@ class Checkpoint:
     network: Digest
     source: U16
     height: U64
+    time_ms: U64
     block: Digest
     era: U64
     epoch: U64

@@ -1,10 +1,10 @@
 """Section 8: two attestations that cannot both be honest, and whom they name.
 
-Needs only genesis. Evidence that pairs a finality proof with validators' signatures assumes that
-the source has not forked.
+Needs only genesis. Only a key's own two signatures name it.
 """
 
 from dataclasses import dataclass
+from typing import Literal
 
 from .checkpoint import Certificate, Checkpoint, Vote
 from .encoding import U16, U64, Digest
@@ -66,22 +66,39 @@ class LanesDiverge:
 
 
 @dataclass(frozen=True)
+class TimeFell:
+    def holds(self, a: Checkpoint, b: Checkpoint) -> bool:
+        return a.height < b.height and a.time_ms > b.time_ms
+
+
+@dataclass(frozen=True)
+class EpochsDisagree:
+    def holds(self, a: Checkpoint, b: Checkpoint) -> bool:
+        two_committees = a.epoch == b.epoch and a.committee != b.committee
+        return a.height < b.height and (a.epoch > b.epoch or two_committees)
+
+
+@dataclass(frozen=True)
 class Conviction:
-    """What valid evidence proves: against validators, or else against the source's replicas."""
+    """What valid evidence proves. A dispute names nobody, and a fork only the source's replicas."""
 
     source: int
+    offence: Literal["equivocation", "dispute", "fork", "guilty-committee"]
     seats: tuple[int, ...] = ()
     names: tuple[str, ...] = ()
     replicas: tuple[int, ...] = ()
-    freezes: bool = False
     recovered: int = NEVER
+
+    @property
+    def freezes(self) -> bool:
+        return self.offence != "equivocation"
 
 
 @dataclass(frozen=True)
 class Evidence:
     first: Vote | Certificate | Finality
     second: Vote | Certificate | Finality
-    clash: SameHeight | PastHandover | LaneShrank | LanesDiverge
+    clash: SameHeight | PastHandover | LaneShrank | LanesDiverge | TimeFell | EpochsDisagree
     handovers: Chain
 
     def verify(self, genesis: Genesis) -> Conviction:
@@ -94,25 +111,26 @@ class Evidence:
         if isinstance(self.first, Finality) and isinstance(self.second, Finality):
             require(not self.handovers, "Malformed", "replicas have no handovers")
             replicas = self.first.verify(genesis) & self.second.verify(genesis)
-            return Conviction(a.source, replicas=tuple(sorted(replicas)))
+            return Conviction(a.source, "fork", replicas=tuple(sorted(replicas)))
 
         require((a.epoch, a.committee) == (b.epoch, b.committee), "NoClash", "two committees")
+        both = self.first, self.second
+        signed = [it for it in both if not isinstance(it, Finality)]
+        lone_vote = len(signed) == 1 and isinstance(signed[0], Vote)
+        require(not lone_vote, "NoClash", "a vote against a finality proof")
         term = Term.reached(genesis, a.source, self.handovers)
-        require(term.epoch == a.epoch, "Malformed", f"a chain to epoch {term.epoch}")
-        seats = tuple(sorted(_bound(self.first, term) & _bound(self.second, term)))
+        require(term.epoch == signed[0].checkpoint.epoch, "Malformed", f"a chain to {term.epoch}")
+        seats = tuple(sorted(set.intersection(*(it.verify(term.committee) for it in signed))))
+        for finality in both:
+            if isinstance(finality, Finality):
+                finality.verify(genesis)
+                return Conviction(a.source, "dispute", recovered=term.recovered)
+
         require(len(seats) > 0, "NoCulprit", "nobody signed both")
         return Conviction(
             a.source,
+            "guilty-committee" if len(seats) > faulty(len(term.committee)) else "equivocation",
             seats=seats,
             names=tuple(genesis.name_of(term.committee.members[seat]) for seat in seats),
-            freezes=len(seats) > faulty(len(term.committee)),
             recovered=term.recovered,
         )
-
-
-def _bound(attestation: Vote | Certificate | Finality, term: Term) -> set[int]:
-    """The seats that may not contradict it."""
-    if isinstance(attestation, Finality):
-        attestation.verify(term.genesis)
-        return set(range(len(term.committee)))
-    return attestation.verify(term.committee)

@@ -46,6 +46,7 @@ class Finality:
             network=header.network,
             source=header.ledger,
             height=header.height,
+            time_ms=header.time_ms,
             block=header.digest(),
             era=header.era,
             epoch=header.epoch,

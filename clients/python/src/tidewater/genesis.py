@@ -12,7 +12,7 @@ from typing import Annotated
 from . import bls
 from .bls import BlsCompact, BlsKey
 from .ed25519 import Approvals, EdKey, approvers
-from .encoding import U16, U32, AtMost, Digest, encode, tagged
+from .encoding import U16, U32, U64, AtMost, Digest, encode, tagged
 from .refusal import require
 
 
@@ -80,6 +80,7 @@ class Genesis:
     committee: Committee
     ledgers: Annotated[tuple[LedgerKeys, ...], AtMost(1024)]
     ordering: U16
+    max_clock_skew_ms: U64
 
     def ledger(self, ledger: int) -> LedgerKeys:
         require(ledger < len(self.ledgers), "UnknownLedger", ledger)

@@ -66,6 +66,11 @@ class LightClient:
     def cursor(self) -> int:
         return self.applied.size
 
+    def verify_time(self, certificate: Certificate, now_ms: int) -> None:
+        """Call this first, for every certificate of a delivery, acknowledgement or handover."""
+        time_ms = certificate.checkpoint.time_ms
+        require(time_ms <= now_ms + self.term.genesis.max_clock_skew_ms, "TimeAhead", time_ms)
+
     def deliver(self, delivery: Delivery) -> list[Message]:
         """The messages to apply now: none after a gap, and none that came out before."""
         run = delivery.run

@@ -66,6 +66,9 @@ pub(crate) fn execute(
 
 impl Execution<'_> {
     fn submit(&mut self, submission: &Submission, verifier: &mut impl Verifier) {
+        if submission.check_time(&self.charter.genesis, self.time_ms).is_err() {
+            return;
+        }
         match submission {
             Submission::Delivery(delivery) => self.deliver(delivery, verifier),
             other => _ = self.trust.apply(other, verifier, &mut self.effects.entries),

@@ -1,19 +1,19 @@
 //! Whom a ledger trusts: a light client for each source, its own committee, and the evidence.
 //! Only submissions change any of it, never a transaction or a message. A refusal changes nothing.
 
-mod docket;
+mod evidence_log;
 mod tenure;
 
 use std::sync::Arc;
 
 use tidewater_proof::{
     Admission, Adoption, Authority, Certificate, Certified, Committee, Delivery, Encode, Epoch,
-    Evidence, Handover, Header, Lane, LedgerId, LightClient, Malformed, Proven, Reader, Refusal,
-    Sequence, Submission,
+    Evidence, Handover, Header, Lane, LedgerId, LightClient, Malformed, Offence, Proven, Reader,
+    Refusal, Sequence, Submission,
 };
 
 use crate::{Applied, Block, Charter, Entry, Verifier};
-use docket::Docket;
+use evidence_log::EvidenceLog;
 pub use tenure::Ending;
 use tenure::Tenure;
 
@@ -26,7 +26,11 @@ pub struct Trust {
     /// The size of each outbound lane when the last block ended.
     sent: Vec<u64>,
     tenure: Tenure,
-    docket: Arc<Docket>,
+    evidence_log: Arc<EvidenceLog>,
+    /// The time of the last block with evidence that extends the retention.
+    disputed_ms: Option<u64>,
+    /// Whether the block in hand has such evidence.
+    extends_retention: bool,
 }
 
 impl Trust {
@@ -37,7 +41,9 @@ impl Trust {
             clients: lanes.map(|lane| LightClient::new(genesis, lane)).collect(),
             sent: vec![0; genesis.ledgers.len()],
             tenure: Tenure::default(),
-            docket: Arc::default(),
+            evidence_log: Arc::default(),
+            disputed_ms: None,
+            extends_retention: false,
             charter,
         }
     }
@@ -69,14 +75,13 @@ impl Trust {
 
     /// The evidence on record, oldest first.
     pub fn evidence(&self) -> &[Evidence] {
-        &self.docket.evidence
+        &self.evidence_log.evidence
     }
 
-    /// Whether governors may still need old messages: a lane to or from here is frozen, or this
-    /// ledger replaced its committee at `time_ms` or later, and others may have yet to adopt that.
+    /// Whether a recovery may still need old messages, because at `time_ms` or later this ledger's
+    /// outbound lanes were frozen or recovered, or its committee was convicted.
     pub fn is_disputed_since(&self, time_ms: u64) -> bool {
-        self.clients.iter().any(LightClient::is_frozen)
-            || self.tenure.is_disgraced
+        self.disputed_ms >= Some(time_ms)
             || self.tenure.last_decree().is_some_and(|decree| decree.time_ms >= time_ms)
     }
 
@@ -216,13 +221,18 @@ impl Trust {
 
     fn convict(&mut self, evidence: &Evidence, entries: &mut Vec<Entry>) -> Result<bool, Refusal> {
         let conviction = evidence.verify(&self.charter.genesis)?;
-        if self.docket.voids(&conviction) {
-            return Ok(false);
-        }
         let source = conviction.source();
         let froze = self.client(source).is_ok_and(|client| client.freeze(&conviction));
         let disgraced = source == self.charter.ledger && self.tenure.disgrace(&conviction);
-        let filed = self.docket.file(evidence, &conviction, froze || disgraced);
+        // A dispute may have frozen the lane first. Governors still need the names that follow.
+        let convicts_ours = conviction.offence() == Offence::GuiltyCommittee
+            && conviction.committee() == self.committee().digest()
+            && self.clients[source.index()].term().recovered() == conviction.recovered()
+            && !self.evidence_log.has_offence(&conviction);
+        let is_essential = froze || disgraced || convicts_ours;
+        let filed = self.evidence_log.record(evidence, &conviction, is_essential);
+        // What another ledger can cause by itself must not make this one keep more.
+        self.extends_retention |= disgraced || convicts_ours;
         entries.extend(filed.then(|| Entry::Convicted { source, evidence: evidence.id() }));
         entries.extend(froze.then_some(Entry::Frozen { source }));
         Ok(filed || froze || disgraced)
@@ -248,16 +258,22 @@ impl Trust {
     pub(crate) fn record(&mut self, header: &Header) {
         self.sent = header.outbound.iter().map(|head| head.size).collect();
         self.tenure.record(header);
+        if std::mem::take(&mut self.extends_retention) {
+            self.disputed_ms = Some(header.time_ms);
+        }
     }
 
     pub(crate) fn save(&self, out: &mut Vec<u8>) {
-        (&self.clients, &self.sent, &self.tenure, &self.docket).encode(out);
+        (&self.clients, &self.sent, &self.tenure, &self.evidence_log).encode(out);
+        self.disputed_ms.encode(out);
     }
 
     pub(crate) fn load(charter: Arc<Charter>, reader: &mut Reader) -> Result<Self, Malformed> {
-        let (clients, sent, tenure, docket): (Vec<_>, Vec<_>, _, _) = reader.read()?;
+        let (clients, sent, tenure, evidence_log): (Vec<_>, Vec<_>, _, _) = reader.read()?;
         let fits = [clients.len(), sent.len()] == [charter.genesis.ledgers.len(); 2];
-        let trust = Self { charter, clients, sent, tenure, docket };
+        let (disputed_ms, extends_retention) = (reader.read()?, false);
+        let trust =
+            Self { charter, clients, sent, tenure, evidence_log, disputed_ms, extends_retention };
         fits.then_some(trust).ok_or(Malformed::Invalid("number of lanes"))
     }
 }

@@ -90,18 +90,32 @@ fn a_recovery_applies_the_displaced_messages_and_no_true_one_twice() {
 }
 
 #[test]
-fn a_source_knows_that_its_past_is_disputed_until_after_its_recovery() {
+fn a_guilty_committee_extends_every_ledgers_retention_for_a_bounded_time() {
     let mut net = Network::new();
     net.send(A, [transfer(B, BOB, 1)]);
-    let forged = forged_payment(&net);
-    let evidence = accuse(net.certificate(A), forged.certificate);
-    assert!(!net.of(A).trust().is_disputed_since(0));
-    net.execute(A, evidence.clone());
-    assert!(net.of(A).trust().is_disputed_since(u64::MAX));
+    let evidence = accuse(net.certificate(A), forged_payment(&net).certificate);
+    for ledger in [A, B] {
+        assert!(!net.of(ledger).trust().is_disputed_since(0));
+        let header = net.execute(ledger, evidence.clone()).header;
+        let since = |ms| net.of(ledger).trust().is_disputed_since(ms);
+        assert_eq!([header.time_ms, header.time_ms + 1].map(since), [true, false]);
+        assert!(header.is_checkpoint, "evidence earns a checkpoint");
+    }
+}
 
-    recover(&mut net, A, &committee(4..8));
-    net.execute(A, evidence);
-    assert_eq!([0, u64::MAX].map(|ms| net.of(A).trust().is_disputed_since(ms)), [true, false]);
+#[test]
+fn a_certificate_from_the_future_waits_until_the_destinations_clock_is_near() {
+    let net = Network::new();
+    let mut early = forged_payment(&net);
+    let checkpoint = Checkpoint { time_ms: 1 << 50, ..early.certificate.checkpoint };
+    early.certificate = testing::certify(&checkpoint, &committee(0..4));
+    let mut books = net.of(B).clone();
+    let mut applied_at = |time_ms| {
+        let items = vec![Submission::Delivery(early.clone()).into()];
+        let block = Block { time_ms, items, ..Block::default() };
+        books.execute(&block, &mut net.verifier()).header.applied[A.index()]
+    };
+    assert_eq!([2001, 2000].map(|skew_ms| applied_at(checkpoint.time_ms - skew_ms)), [0, 1]);
 }
 
 #[test]
@@ -137,12 +151,22 @@ fn a_serial_equivocator_is_recorded_once_and_freezes_nothing() {
 }
 
 #[test]
-fn once_a_source_is_known_to_have_forked_its_finality_convicts_no_validator() {
+fn a_source_that_signs_two_histories_freezes_itself_and_costs_others_one_record_of_each_kind() {
     let mut net = Network::new();
     let header = net.send(A, [transfer(B, BOB, 1)]).header;
-    let branch = Header { time_ms: 5, ..header.clone() };
-    let unjust = accuse(net.certificate(A), finalize(&branch));
-    assert_eq!(net.wants(B, &unjust), Ok(true));
-    net.execute(B, accuse(finalize(&header), finalize(&branch)));
-    assert_eq!(net.wants(B, &unjust), Ok(false));
+    let branch = |ms| finalize(&Header { time_ms: header.time_ms + ms, ..header.clone() });
+    let forked = net.execute(C, accuse(finalize(&header), branch(1)));
+    assert_eq!(forked.entries.last(), Some(&Entry::Frozen { source: A }));
+    for ms in 1..4 {
+        net.execute(B, accuse(net.certificate(A), branch(ms)));
+        net.execute(B, accuse(finalize(&header), branch(ms)));
+    }
+    let trust = net.of(B).trust();
+    assert!(trust.light_client(A).unwrap().is_frozen() && !trust.is_disputed_since(0));
+    let verdict = |evidence: &Evidence| {
+        let conviction = evidence.verify(&net.keys.genesis).unwrap();
+        (conviction.offence(), conviction.guilty().len())
+    };
+    let verdicts = Vec::from_iter(trust.evidence().iter().map(verdict));
+    assert_eq!(verdicts, [(Offence::Dispute, 0), (Offence::Fork, 0)]);
 }

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail};
 use futures::future::{join, join_all};
 use serde_json::json;
 use tidewater_explorer::{Charge, Observer, Record};
-use tidewater_proof::{Decode, Evidence};
+use tidewater_proof::{Decode, Evidence, Offence};
 use tidewater_wire::Network;
 
 use crate::ledgers::Ledgers;
@@ -42,7 +42,7 @@ enum Task {
     },
     /// Check evidence offline, and name the guilty
     Verify {
-        /// What `export` wrote, or a relayer kept. Pieces given together are weighed together
+        /// What `export` wrote, or a relayer kept
         #[arg(required = true)]
         files: Vec<PathBuf>,
         /// The description to trust [default: network.toml in --dir]
@@ -70,21 +70,20 @@ async fn list(network: &Network, observer: &Observer, place: &Place, out: Output
         ledgers.genesis.ledger_ids().map(async |ledger| ledgers.roster(ledger).await.ok());
     let (record, rosters) = join(observer.evidence(), join_all(rosters)).await;
     let record = record?;
-    let heading = ["id", "ledger", "epoch", "height", "between", "guilty", "effect", "held by"];
+    let heading = ["id", "ledger", "epoch", "height", "offence", "guilty", "effect", "held by"];
     let (mut table, mut rows) = (Table::new(heading).left_aligned(), Vec::new());
     for charge in &record.charges {
         let is_overtaken = rosters[charge.source.index()].iter().any(|it| charge.is_overtaken(it));
         let effect = match charge {
-            Charge { void: true, .. } => "void",
             Charge { freezes: true, .. } if is_overtaken => "recovered",
             Charge { freezes: true, .. } => "freezes",
             _ => "recorded",
         };
-        let Charge { id, source, epoch, height, kind, held_by, .. } = charge;
+        let Charge { id, source, epoch, height, offence, held_by, .. } = charge;
         let place =
             [format!("{id:.16}"), source.to_string(), epoch.to_string(), height.to_string()];
         table.row(place.into_iter().chain([
-            kind.to_string(),
+            offence.to_string(),
             guilty(charge),
             effect.into(),
             listed(held_by),
@@ -108,6 +107,7 @@ async fn list(network: &Network, observer: &Observer, place: &Place, out: Output
 
 fn guilty(charge: &Charge) -> String {
     match &charge.validators {
+        _ if charge.offence == Offence::Dispute => "nobody".into(),
         many if many.len() > NAMED => format!("{} validators", many.len()),
         few => listed(few.iter().chain(&charge.replicas).map(|guilty| &guilty.name)),
     }
@@ -144,8 +144,7 @@ fn verify(files: &[PathBuf], network: &Network, out: Output) -> Result<()> {
             .with_context(|| format!("{file} is not evidence"))?;
         Charge::new(&evidence, network.genesis()).with_context(|| format!("{file} proves nothing"))
     };
-    let mut charges = files.iter().map(|file| judge(file)).collect::<Result<Vec<_>>>()?;
-    Charge::weigh_together(&mut charges);
+    let charges = files.iter().map(|file| judge(file)).collect::<Result<Vec<_>>>()?;
     let text = Vec::from_iter(charges.iter().map(in_words)).join("\n");
     out.result(&json!({ "valid": true, "evidence": charges }), text)
 }
@@ -156,21 +155,19 @@ fn in_words(charge: &Charge) -> String {
         "Evidence {id:.16} is valid: {kind} contradict each other.\n\
          They show {clash}, for ledger {source} at height {height} of epoch {epoch}.\n"
     );
-    if charge.void {
-        return format!(
-            "{text}It names nobody, because ledger {source} is proven to have forked.\n"
-        );
+    if charge.offence != Offence::Dispute {
+        let mut table = Table::new(["guilty", "key"]).left_aligned();
+        let guilty = charge.validators.iter().chain(&charge.replicas);
+        guilty.for_each(|it| table.row([&it.name, &it.key]));
+        text += &format!("\n{table}\n");
     }
-    let mut table = Table::new(["guilty", "key"]).left_aligned();
-    charge.validators.iter().chain(&charge.replicas).for_each(|it| table.row([&it.name, &it.key]));
-    text += &format!("\n{table}\n");
-    if charge.assumes_no_fork {
-        text += &format!("This holds unless ledger {source}'s own replicas have forked it.\n");
-    }
-    match charge.freezes {
-        true => format!(
-            "{text}That is more than may be faulty: it freezes ledger {source}'s lanes, until they are recovered.\n"
-        ),
-        false => text + "It freezes nothing.\n",
-    }
+    let reason = match charge.offence {
+        Offence::Equivocation => return text + "It freezes nothing.\n",
+        Offence::Dispute => {
+            "Either the ledger or the validators lied, so this dispute names nobody"
+        }
+        Offence::Fork => "The ledger has forked",
+        Offence::GuiltyCommittee => "That is more than may be faulty",
+    };
+    format!("{text}{reason}: it freezes ledger {source}'s lanes, until they are recovered.\n")
 }

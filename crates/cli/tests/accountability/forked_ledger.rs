@@ -51,7 +51,7 @@ fn fork(desk: &Desk, role: &str, others: &str) {
 fn assert_names_the_twins(charge: &Value) {
     assert_eq!(charge["kind"], "two finality proofs");
     assert_eq!(each(&charge["replicas"], "name"), TWINS);
-    assert_eq!((&charge["validators"], &charge["freezes"]), (&json!([]), &json!(false)));
+    assert_eq!((&charge["validators"], &charge["freezes"]), (&json!([]), &json!(true)));
 }
 
 #[test]
@@ -61,7 +61,8 @@ fn a_relayer_proves_a_forked_ledger_against_its_replicas_and_no_validator() {
     fork(desk, "relayer", "validator/0..3");
     let listed = desk.run("evidence list")["evidence"][0].clone();
     assert_names_the_twins(&listed);
-    assert_eq!(listed["effect"], "recorded");
+    assert_eq!(listed["effect"], "freezes");
+    (0..2).for_each(|lane| desk.awaits("lanes", &format!("/lanes/{lane}/frozen"), true));
     desk.run(&format!("evidence export {} --out fork.evidence", listed["id"].as_str().unwrap()));
 
     drop(up);

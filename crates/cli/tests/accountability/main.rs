@@ -8,7 +8,7 @@ mod rig;
 mod rotation;
 mod traitors;
 
-use rig::{Desk, PATIENTLY};
+use rig::{Desk, PATIENTLY, eventually};
 use serde_json::Value;
 
 const THREE_LEDGERS: &str = "--ledgers 3 --validators 4 --relayers 1 --accounts 300";
@@ -26,4 +26,16 @@ fn pay(desk: &Desk, from: u16, to: u16, amount: u64, flags: &str) -> Value {
 /// The `key` of each item in `list`.
 fn each<'a>(list: &'a Value, key: &str) -> Vec<&'a Value> {
     list.as_array().unwrap().iter().map(|item| &item[key]).collect()
+}
+
+/// The first evidence of this offence, once a ledger has recorded any.
+fn await_offence(desk: &Desk, offence: &str) -> Value {
+    let mut found = None;
+    eventually(|| {
+        let listed = desk.attempt("evidence list").1;
+        let mut pieces = listed["evidence"].as_array().into_iter().flatten();
+        found = pieces.find(|piece| piece["offence"] == offence).cloned();
+        found.is_some()
+    });
+    found.unwrap()
 }

@@ -6,7 +6,7 @@ use tidewater_wire::Relayed;
 
 use crate::rig::{Desk, OPENING, PATIENTLY, eventually};
 use crate::traitors::Traitors;
-use crate::{THREE_LEDGERS, each, pay, vote_key};
+use crate::{THREE_LEDGERS, await_offence, each, pay, vote_key};
 
 /// In what `lanes` prints: the lanes from ledger 0.
 const FROZEN: [&str; 2] = ["/lanes/0/frozen", "/lanes/1/frozen"];
@@ -21,7 +21,7 @@ fn binds(attestation: &Attestation, seat: u16) -> bool {
     match attestation {
         Attestation::Vote(vote) => vote.seat == Seat(seat),
         Attestation::Certificate(certificate) => certificate.signers.contains(Seat(seat)),
-        Attestation::Finality(_) => true,
+        Attestation::Finality(_) => false,
     }
 }
 
@@ -69,8 +69,8 @@ fn a_fork_freezes_its_source_and_governors_bring_every_true_message_home_once() 
     pay(desk, 0, 1, 1000, "");
     pay(desk, 2, 1, 10_000, "--wait");
 
-    let listed = desk.run("evidence list");
-    let id = listed["evidence"][0]["id"].as_str().unwrap();
+    let id = &await_offence(desk, "guilty-committee")["id"].clone();
+    let id = id.as_str().unwrap();
     desk.awaits("status 0/1/3", "/waiting/cause", "frozen");
     eventually(|| {
         let reason = desk.attempt("status 0/1/3").1["waiting"]["reason"].to_string();

@@ -30,8 +30,6 @@ pub enum Outcome {
     Fork(Certified, Certified),
     /// One validator's two votes for one height. Each seat is accused once at most.
     Equivocation(Vote, Vote),
-    /// A vote against a certified checkpoint. The source's finality proof tells who is wrong.
-    Dissent(Vote),
     /// Honest validators have voted, but not on one height: ask them all to sign the source's tip.
     Stalled,
 }
@@ -44,7 +42,7 @@ struct Record {
     suspect: bool,
     /// It was a suspect once, so it is the first to be checked when an aggregate fails.
     offended: bool,
-    /// A height at which it seems to contradict itself or a certificate.
+    /// A height at which it seems to contradict itself.
     disputed: Option<Height>,
     accused: bool,
 }
@@ -96,8 +94,7 @@ impl Collector {
         let Some(record) = self.records.get_mut(&from).filter(|_| belongs) else { return };
         let Some(ballot @ (height, _)) = self.ballots.cast(vote) else { return };
         record.highest = record.highest.max(Some(height));
-        let dissents = self.certified.get(&height).is_some_and(|(won, _)| *won != ballot);
-        if dissents || self.ballots.cast_by(from, height).count() > 1 {
+        if self.ballots.cast_by(from, height).count() > 1 {
             record.disputed = Some(height);
         }
         if self.ballots.size(ballot) >= self.committee.quorum() {
@@ -156,11 +153,6 @@ impl Collector {
         self.certified.insert(ballot.0, (ballot, certified.clone()));
         if self.certified.len() > SHELF {
             self.certified.pop_first();
-        }
-        for rival in self.ballots.at(ballot.0).filter(|rival| *rival != ballot) {
-            for vote in self.ballots.votes(rival) {
-                self.records.entry(vote.seat).or_default().disputed = Some(ballot.0);
-            }
         }
         Some(certified)
     }
@@ -231,10 +223,7 @@ impl Collector {
             return None;
         }
         let mut votes = self.ballots.cast_by(seat, height).cloned();
-        let outcome = match (votes.next()?, votes.next()) {
-            (one, Some(other)) => Outcome::Equivocation(one, other),
-            (one, None) => Outcome::Dissent(one),
-        };
+        let outcome = Outcome::Equivocation(votes.next()?, votes.next()?);
         self.records.entry(seat).or_default().accused = true;
         Some(outcome)
     }

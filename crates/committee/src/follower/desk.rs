@@ -178,9 +178,8 @@ impl Desk {
                         self.offer_handovers().await;
                     }
                 }
-                Outcome::Fork(one, other) => self.accuse((&one).into(), Some((&other).into())),
-                Outcome::Equivocation(one, other) => self.accuse(one.into(), Some(other.into())),
-                Outcome::Dissent(vote) => self.accuse(vote.into(), None),
+                Outcome::Fork(one, other) => self.accuse((&one).into(), (&other).into()),
+                Outcome::Equivocation(one, other) => self.accuse(one.into(), other.into()),
                 Outcome::Stalled => self.line_up(),
             }
         }
@@ -210,12 +209,7 @@ impl Desk {
         });
     }
 
-    fn accuse(&mut self, one: Attestation, other: Option<Attestation>) {
-        self.errands.spawn(self.prosecutor.clone().accuse(
-            self.source.clone(),
-            self.roster.clone(),
-            one,
-            other,
-        ));
+    fn accuse(&mut self, one: Attestation, other: Attestation) {
+        self.errands.spawn(self.prosecutor.clone().accuse(self.roster.clone(), one, other));
     }
 }

@@ -1,19 +1,15 @@
 //! Turns a collector's accusations into evidence that anybody can check.
 //!
 //! Yields one piece against each validator, whichever source it lied about, and one for each fork.
-//! Gives up on a dissenting vote if the source will not show its block for some seconds.
 
 use std::{collections::BTreeSet, sync::Arc};
 
 use parking_lot::Mutex;
-use tidewater_proof::{Attestation, Evidence, Genesis, Height, PublicKey};
-use tidewater_wire::Source;
+use tidewater_proof::{Attestation, Evidence, Genesis, PublicKey};
 use tokio::sync::mpsc;
 
 use super::Finding;
-use crate::{PATIENCE, Roster};
-
-const ATTEMPTS: usize = 20;
+use crate::Roster;
 
 pub(super) struct Prosecutor {
     genesis: Arc<Genesis>,
@@ -26,14 +22,8 @@ impl Prosecutor {
         Arc::new(Self { genesis, accused: Mutex::default(), found })
     }
 
-    /// Looks for evidence between `one` and `other`, or else what is final at its height.
-    pub async fn accuse(
-        self: Arc<Self>,
-        source: Arc<dyn Source>,
-        roster: Roster,
-        one: Attestation,
-        other: Option<Attestation>,
-    ) {
+    /// Looks for evidence between `one` and `other`.
+    pub async fn accuse(self: Arc<Self>, roster: Roster, one: Attestation, other: Attestation) {
         let checkpoint = one.checkpoint();
         let voter = match (&one, roster.committee(checkpoint.epoch)) {
             (Attestation::Vote(vote), Some(committee)) => {
@@ -46,27 +36,10 @@ impl Prosecutor {
             return;
         }
         let genesis = self.genesis.clone();
-        let search = async {
-            let other = match other {
-                Some(other) => other,
-                None => final_at(&*source, checkpoint.height).await?,
-            };
-            let find = move || Evidence::find(&genesis, one, other, &roster.handovers(), &[]);
-            tokio::task::spawn_blocking(find).await.ok()?
-        };
-        match search.await {
+        let find = move || Evidence::find(&genesis, one, other, &roster.handovers(), &[]);
+        match tokio::task::spawn_blocking(find).await.ok().flatten() {
             Some((evidence, _)) => drop(self.found.send(Finding::Evidence(evidence)).await),
             None => self.accused.lock().retain(|key| Some(*key) != voter),
         }
     }
-}
-
-async fn final_at(source: &dyn Source, height: Height) -> Option<Attestation> {
-    for _ in 0..ATTEMPTS {
-        match source.final_at(height).await {
-            Ok(block) => return Some((&block).into()),
-            Err(_) => tokio::time::sleep(PATIENCE).await,
-        }
-    }
-    None
 }

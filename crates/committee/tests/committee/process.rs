@@ -233,14 +233,24 @@ async fn the_whole_committee_is_replaced_in_two_steps_with_no_relayer_and_erases
 }
 
 #[tokio::test]
-async fn a_vote_against_finality_becomes_evidence_that_outlives_a_restart_and_reaches_every_ledger()
-{
+async fn two_votes_of_one_validator_become_evidence_that_outlives_a_restart_and_reaches_every_ledger()
+ {
     let site = Site::new();
     let fork = Ledger::new(site.ledgers[0].history.borrow().clone());
     fork.grow(|history| history.send("false"));
     site.send(1);
+    // Validator 0 has made a certificate, so it has the vote of each of these three.
+    let [collector, other, liar] = site.start([0, 1, 3]);
+    let request = pb::CertificatesRequest::default();
+    until(async || {
+        let Ok(stream) = site.client(0).certificates(request.clone()).await else { return false };
+        let next = timeout(Duration::from_secs(1), stream.into_inner().message()).await;
+        matches!(next, Ok(Ok(Some(batch))) if !batch.certificates.is_empty())
+    })
+    .await;
+    stop(liar).await;
+    std::fs::remove_dir_all(site.config(3).data).unwrap();
     let _liar = site.start_on(3, vec![Arc::new(fork), Arc::new(site.ledgers[1].clone())]);
-    let [collector, other, _] = site.start([0, 1, 2]);
     let has_evidence = async |number| {
         let reply = site.client(number).evidence(pb::EvidenceRequest { skip: 0 }).await;
         reply.is_ok_and(|reply| !reply.get_ref().evidence.is_empty())

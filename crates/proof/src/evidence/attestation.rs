@@ -33,21 +33,25 @@ impl Attestation {
         matches!(self, Self::Finality(_))
     }
 
-    /// Whether one signer's rules cover both. A validator's end with its epoch: after a recovery
-    /// from a fork it may rightly sign a history that contradicts the one it signed before.
+    /// Whether a clash between the two would be evidence.
     pub(super) fn is_comparable(&self, other: &Self) -> bool {
         let (a, b) = (self.checkpoint(), other.checkpoint());
         let same_term = (a.epoch, a.committee) == (b.epoch, b.committee);
         (a.network, a.source) == (b.network, b.source)
-            && (same_term || self.is_finality() && other.is_finality())
+            && match (self, other) {
+                (Self::Finality(_), Self::Finality(_)) => true,
+                // The source may have signed both sides, and one validator must not freeze it.
+                (Self::Finality(_), Self::Vote(_)) | (Self::Vote(_), Self::Finality(_)) => false,
+                _ => same_term,
+            }
     }
 
-    /// Whether the validator in `seat` is bound by this. All are bound by what is final.
-    pub(super) fn binds(&self, seat: Seat) -> bool {
+    /// Whether it holds the signature of the validator in `seat`.
+    pub(super) fn is_signed_by(&self, seat: Seat) -> bool {
         match self {
             Self::Vote(vote) => vote.seat == seat,
             Self::Certificate(certificate) => certificate.signers.contains(seat),
-            Self::Finality(_) => true,
+            Self::Finality(_) => false,
         }
     }
 

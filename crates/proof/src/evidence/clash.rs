@@ -1,5 +1,5 @@
-//! The four ways in which two checkpoints of a source cannot both be true.
-//! These are exactly the rules that a validator must keep within an epoch.
+//! The ways in which two checkpoints of a source cannot both be true.
+//! These are exactly the rules that a validator must keep.
 
 use core::fmt;
 
@@ -28,6 +28,10 @@ pub enum Clash {
         /// Their root according to the second.
         second: Prefix,
     },
+    /// The time is earlier at the greater height.
+    TimeFell,
+    /// The epoch is lower at the greater height, or one epoch has two committees.
+    EpochsDisagree,
 }
 
 canonical!(enum Clash {
@@ -35,6 +39,8 @@ canonical!(enum Clash {
     1 => PastHandover,
     2 => LaneShrank { destination },
     3 => LanesDiverge { destination, size, first, second },
+    4 => TimeFell,
+    5 => EpochsDisagree,
 });
 
 /// The root of a lane's first messages, and the proof that a checkpoint's lane begins with them.
@@ -72,8 +78,8 @@ impl Clash {
             let (first, second) = (Prefix::whole(old), Prefix::whole(new));
             Self::LanesDiverge { destination, size: old.size, first, second }
         });
-        let mut candidates = [Self::SameHeight, Self::PastHandover].into_iter().chain(by_lane);
-        candidates.find(|clash| clash.holds(first, second))
+        let whole = [Self::SameHeight, Self::PastHandover, Self::TimeFell, Self::EpochsDisagree];
+        whole.into_iter().chain(by_lane).find(|clash| clash.holds(first, second))
     }
 
     /// Whether two checkpoints of one source clash in this way.
@@ -83,6 +89,10 @@ impl Clash {
             Self::SameHeight => a.height == b.height && a != b,
             _ if a.height >= b.height => false,
             Self::PastHandover => a.next.is_some() && a.epoch == b.epoch,
+            Self::TimeFell => a.time_ms > b.time_ms,
+            Self::EpochsDisagree => {
+                a.epoch > b.epoch || (a.epoch == b.epoch && a.committee != b.committee)
+            }
             Self::LaneShrank { destination } => {
                 heads(destination).is_some_and(|(old, new)| old.size > new.size)
             }
@@ -101,6 +111,8 @@ impl fmt::Display for Clash {
         match self {
             Self::SameHeight => write!(f, "two checkpoints at one height"),
             Self::PastHandover => write!(f, "a checkpoint after its epoch's handover"),
+            Self::TimeFell => write!(f, "an earlier time at a greater height"),
+            Self::EpochsDisagree => write!(f, "an epoch that fell, or has two committees"),
             Self::LaneShrank { destination } => {
                 write!(f, "the lane to ledger {destination} shrank")
             }

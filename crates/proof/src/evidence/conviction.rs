@@ -4,11 +4,12 @@
 use alloc::format;
 use alloc::string::String;
 use alloc::vec::Vec;
+use core::fmt;
 
 use super::{Clash, Evidence};
 use crate::{
-    Checkpoint, Committee, Epoch, Final, Genesis, Height, LedgerId, Member, NetworkId, PublicKey,
-    Refusal, Seat, Term, VerifyingKey,
+    Checkpoint, Committee, Digest, Encode, Epoch, Final, Genesis, Height, LedgerId, Member,
+    NetworkId, PublicKey, Refusal, Seat, Term, VerifyingKey,
 };
 
 /// A guilty validator.
@@ -37,15 +38,41 @@ impl Culprit {
     }
 }
 
-/// The verdict on valid [`Evidence`]: it names validators or replicas, never both.
+/// What valid evidence shows to have happened, from the least grave to the most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[cfg_attr(feature = "serde", derive(serde::Serialize), serde(rename_all = "kebab-case"))]
+pub enum Offence {
+    /// At most f validators each signed two conflicting checkpoints. It freezes nothing.
+    Equivocation,
+    /// A certificate conflicts with a finality proof. Either the source or the signers lied, so it
+    /// names nobody.
+    Dispute,
+    /// The source's replicas finalized two conflicting headers.
+    Fork,
+    /// More than f members of one committee each signed two conflicting checkpoints.
+    GuiltyCommittee,
+}
+
+impl fmt::Display for Offence {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Equivocation => "equivocation",
+            Self::Dispute => "dispute",
+            Self::Fork => "fork",
+            Self::GuiltyCommittee => "guilty committee",
+        })
+    }
+}
+
+/// The verdict on valid [`Evidence`]. It names only keys that signed both attestations.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Conviction {
-    first: Checkpoint,
+    /// See [`Evidence::subject`].
+    subject: Checkpoint,
     clash: Clash,
+    offence: Offence,
     guilty: Vec<Culprit>,
     replicas: Vec<(u16, VerifyingKey)>,
-    freezes: bool,
-    assumes_no_fork: bool,
     recovered: Option<Height>,
 }
 
@@ -58,19 +85,16 @@ impl Conviction {
         let Evidence { first, second, .. } = evidence;
         let committee = term.committee();
         let guilty: Vec<_> = (committee.seats().zip(committee.members()))
-            .filter(|&(seat, _)| first.binds(seat) && second.binds(seat))
+            .filter(|&(seat, _)| first.is_signed_by(seat) && second.is_signed_by(seat))
             .map(|(seat, member)| Culprit::new(seat, member, &genesis.committee))
             .collect();
-        if guilty.is_empty() {
-            return Err(Refusal::NoCulprit);
-        }
-        Ok(Self {
-            freezes: guilty.len() > committee.faults(),
-            guilty,
-            assumes_no_fork: first.is_finality() || second.is_finality(),
-            recovered: term.recovered(),
-            ..Self::of_nobody(evidence)
-        })
+        let offence = match guilty.len() {
+            _ if first.is_finality() || second.is_finality() => Offence::Dispute,
+            0 => return Err(Refusal::NoCulprit),
+            named if named <= committee.faults() => Offence::Equivocation,
+            _ => Offence::GuiltyCommittee,
+        };
+        Ok(Self { guilty, recovered: term.recovered(), ..Self::of_nobody(evidence, offence) })
     }
 
     pub(super) fn of_replicas(
@@ -82,42 +106,45 @@ impl Conviction {
         let signed = |by: &Final, index| by.proof().signatures.iter().any(|(i, _)| *i == index);
         let keys = genesis.ledger(a.header().ledger)?.replicas.iter().copied();
         let replicas = (0..=u16::MAX).zip(keys).filter(|&(i, _)| signed(a, i) && signed(b, i));
-        Ok(Self { replicas: replicas.collect(), ..Self::of_nobody(evidence) })
+        Ok(Self { replicas: replicas.collect(), ..Self::of_nobody(evidence, Offence::Fork) })
     }
 
-    fn of_nobody(evidence: &Evidence) -> Self {
-        Self {
-            first: evidence.first.checkpoint(),
-            clash: evidence.clash.clone(),
-            guilty: Vec::new(),
-            replicas: Vec::new(),
-            freezes: false,
-            assumes_no_fork: false,
-            recovered: None,
-        }
+    fn of_nobody(evidence: &Evidence, offence: Offence) -> Self {
+        let (subject, clash) = (evidence.subject(), evidence.clash.clone());
+        Self { subject, clash, offence, guilty: Vec::new(), replicas: Vec::new(), recovered: None }
     }
 
     /// The network.
     pub fn network(&self) -> NetworkId {
-        self.first.network
+        self.subject.network
     }
 
     /// The ledger that was lied about.
     pub fn source(&self) -> LedgerId {
-        self.first.source
+        self.subject.source
     }
 
-    /// The epoch of the first attestation.
+    /// The epoch of the validators who signed. At a fork, that of the first header.
     pub fn epoch(&self) -> Epoch {
-        self.first.epoch
+        self.subject.epoch
     }
 
-    /// The lower of the two heights.
+    /// The digest of that epoch's committee.
+    pub fn committee(&self) -> Digest {
+        self.subject.committee
+    }
+
+    /// What happened.
+    pub fn offence(&self) -> Offence {
+        self.offence
+    }
+
+    /// The lower of the two heights. In a dispute, that of the certificate.
     pub fn height(&self) -> Height {
-        self.first.height
+        self.subject.height
     }
 
-    /// What the guilty did.
+    /// How the two attestations conflict.
     pub fn clash(&self) -> &Clash {
         &self.clash
     }
@@ -132,10 +159,10 @@ impl Conviction {
         &self.replicas
     }
 
-    /// Whether it names more of one committee than may be faulty. A light client that has adopted
+    /// Whether it shows more faults than the protocol tolerates. A light client that has adopted
     /// a later recovery ignores it all the same.
     pub fn freezes(&self) -> bool {
-        self.freezes
+        self.offence > Offence::Equivocation
     }
 
     /// The height of the last recovery before the accused committee.
@@ -143,14 +170,20 @@ impl Conviction {
         self.recovered
     }
 
-    /// Whether it rests on a finality proof, and so could be unjust if the source has forked.
-    pub fn assumes_no_fork(&self) -> bool {
-        self.assumes_no_fork
+    /// Identifies the offence, whatever heights and signers show it. A source that signs a
+    /// thousand forks in one era has committed one offence, whichever epochs its headers claim.
+    pub fn summary(&self) -> Digest {
+        let is_by_validators = !self.guilty.is_empty();
+        let committee = is_by_validators.then(|| (self.epoch(), self.committee()));
+        Digest::of(&(self.source(), self.recovered, self.offence as u8, committee).to_bytes())
     }
 
-    /// Whether `other` proves the fork that this assumes away. Heights do not matter: a proof of
-    /// a fork does not show how early the branches parted.
-    pub fn is_voided_by(&self, other: &Self) -> bool {
-        self.assumes_no_fork && !other.replicas.is_empty() && self.source() == other.source()
+    /// Identifies each thing that it proves: the offence, and each key's part in it. A store of
+    /// evidence needs no piece whose findings it has already.
+    pub fn findings(&self) -> impl Iterator<Item = Digest> {
+        let summary = self.summary();
+        let validators = self.guilty.iter().map(move |it| (summary, it.key).to_bytes());
+        let replicas = self.replicas.iter().map(move |(_, key)| (summary, key).to_bytes());
+        validators.chain(replicas).map(|bytes| Digest::of(&bytes)).chain([summary])
     }
 }

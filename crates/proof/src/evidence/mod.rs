@@ -1,8 +1,8 @@
 //! Evidence: two attestations that no honest signer would both have made, checkable from genesis.
 //!
-//! Validators are judged only within one source, epoch and committee, by rules that each can keep
-//! from its own journal. So two votes or certificates never name an honest one, even if the source
-//! forks. Against a finality proof that holds only while the source has not forked.
+//! Only a key's own two signatures name it, and a validator's only within one source, epoch and
+//! committee, by rules that it can keep from its own journal. So no evidence names an honest
+//! validator, whatever a source signs. [`Offence`] lists what evidence can show.
 
 mod attestation;
 mod clash;
@@ -13,10 +13,11 @@ use alloc::vec::Vec;
 
 pub use attestation::Attestation;
 pub use clash::{Clash, Prefix};
-pub use conviction::{Conviction, Culprit};
+pub use conviction::{Conviction, Culprit, Offence};
 
 use crate::{
-    Digest, Encode, Genesis, Handover, LedgerId, MAX_HANDOVERS, Malformed, Refusal, Term, canonical,
+    Checkpoint, Digest, Encode, Genesis, Handover, LedgerId, MAX_HANDOVERS, Malformed, Refusal,
+    Term, canonical,
 };
 
 /// An accusation. [`Evidence::find`] makes one.
@@ -28,7 +29,7 @@ pub struct Evidence {
     pub second: Attestation,
     /// Why they cannot both be true.
     pub clash: Clash,
-    /// The handovers that lead to the accused committee. None if replicas are accused.
+    /// The handovers that lead to the committee that signed. None for two finality proofs.
     pub handovers: Vec<Handover>,
 }
 
@@ -43,6 +44,12 @@ impl Evidence {
     /// The ledger that the attestations speak of.
     pub fn source(&self) -> LedgerId {
         self.first.checkpoint().source
+    }
+
+    /// The first checkpoint that validators signed, or else the first header's.
+    fn subject(&self) -> Checkpoint {
+        let only_second = self.first.is_finality() && !self.second.is_finality();
+        if only_second { &self.second } else { &self.first }.checkpoint()
     }
 
     /// Checks the accusation, and names those who are guilty.
@@ -66,7 +73,7 @@ impl Evidence {
             );
         }
         let term = Term::reached(genesis, first.source, &self.handovers)?;
-        if term.epoch() != first.epoch {
+        if term.epoch() != self.subject().epoch {
             return Err(Malformed::Invalid("handovers that end in another epoch").into());
         }
         self.first.verify(genesis, term.committee())?;

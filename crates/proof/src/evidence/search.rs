@@ -55,10 +55,12 @@ impl Evidence {
         let clash = Clash::between(&old, &new).or_else(|| {
             excerpts.iter().find_map(|e| divergence(&old, &new, e.run.lane().destination, excerpts))
         })?;
-        let against_replicas = first.is_finality() && second.is_finality();
-        let handovers =
-            if against_replicas { Vec::new() } else { Handover::leading_to(&old, known)? };
-        Some(Self { first: first.clone(), second: second.clone(), clash, handovers })
+        let (first, second) = (first.clone(), second.clone());
+        let mut evidence = Self { first, second, clash, handovers: Vec::new() };
+        if !(a.is_finality() && b.is_finality()) {
+            evidence.handovers = Handover::leading_to(&evidence.subject(), known)?;
+        }
+        Some(evidence)
     }
 }
 

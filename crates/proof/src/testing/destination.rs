@@ -19,6 +19,9 @@ pub enum Outcome {
     Ignored,
 }
 
+/// The block time at which every submission is judged.
+pub const NOW_MS: u64 = 60_000;
+
 /// Hands `client` the bytes of a submission. `sent` is the size of the reverse lane.
 pub fn submit(
     client: &mut LightClient,
@@ -26,7 +29,9 @@ pub fn submit(
     sent: u64,
     bytes: Bytes,
 ) -> Result<Outcome, Refusal> {
-    match Submission::from_bytes(bytes)? {
+    let submission = Submission::from_bytes(bytes)?;
+    submission.check_time(genesis, NOW_MS)?;
+    match submission {
         Submission::Delivery(delivery) => return deliver(client, delivery),
         Submission::Acknowledgement(certificate) => {
             client.acknowledge(&certified(client, &certificate)?, sent)?;

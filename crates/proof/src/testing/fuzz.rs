@@ -79,7 +79,7 @@ pub fn light_client(genesis: &Genesis, data: &[u8]) {
 }
 
 /// No message proof proves a message that was never certified, and whatever evidence verifies
-/// names somebody and can be found again from its attestations.
+/// names whom its offence allows, and can be found again from its attestations.
 pub fn offline(genesis: &Genesis, data: &[u8]) {
     let bytes = Bytes::copy_from_slice(data);
     if let Ok(Ok((message, _))) = MessageProof::from_bytes(bytes.clone()).map(|p| p.verify(genesis))
@@ -91,7 +91,13 @@ pub fn offline(genesis: &Genesis, data: &[u8]) {
     let Evidence { first, second, clash, handovers } = evidence;
     let found = Evidence::find(genesis, second, first, &handovers, &[]);
     if let Ok(conviction) = verdict {
-        assert_ne!(conviction.guilty().is_empty(), conviction.replicas().is_empty());
+        let named = (!conviction.guilty().is_empty(), !conviction.replicas().is_empty());
+        let expected = match conviction.offence() {
+            Offence::Equivocation | Offence::GuiltyCommittee => (true, false),
+            Offence::Dispute => (false, false),
+            Offence::Fork => (false, true),
+        };
+        assert_eq!(named, expected);
         assert!(found.is_some() || matches!(clash, Clash::LanesDiverge { .. }));
     }
 }

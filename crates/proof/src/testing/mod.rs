@@ -23,7 +23,7 @@ mod source;
 use alloc::vec::Vec;
 use alloc::{format, vec};
 
-pub use destination::{Outcome, submit};
+pub use destination::{NOW_MS, Outcome, submit};
 pub use source::TestSource;
 
 use crate::*;
@@ -130,6 +130,7 @@ impl Testnet {
             committee: committee(0..validators),
             ledgers: (0..ledgers).map(LedgerId).map(keys).collect(),
             ordering: LedgerId(0),
+            max_clock_skew_ms: 2000,
         };
         Self { genesis }
     }

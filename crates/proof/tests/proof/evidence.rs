@@ -82,7 +82,7 @@ fn two_committees_for_one_epoch_convict_the_committee_that_named_both() {
 }
 
 #[test]
-fn a_forged_handover_is_convicted_by_the_sources_next_header() {
+fn a_forged_handover_is_disputed_by_the_sources_next_header() {
     let mut source = source(&NET, 3);
     let mut fork = source.clone();
     let forged = [fork.hand_over(&committee(100..104))];
@@ -90,7 +90,7 @@ fn a_forged_handover_is_convicted_by_the_sources_next_header() {
     source.header.height = Height(50);
     let quiet = changed(&source.cut(), |header| header.is_checkpoint = false);
     let conviction = convict(fork.certify(&accepted), finalize(&quiet), &forged, &[]).unwrap();
-    assert_eq!((seats(&conviction), conviction.assumes_no_fork()), (vec![0, 1, 2, 3, 4], true));
+    assert_eq!((seats(&conviction), conviction.offence()), (vec![], Offence::Dispute));
 }
 
 #[test]
@@ -119,22 +119,38 @@ fn a_forgery_at_a_far_height_is_convicted_as_soon_as_the_source_contradicts_it()
 }
 
 #[test]
-fn a_proof_of_a_fork_voids_what_rested_on_finality_and_nothing_else() {
+fn a_second_header_for_a_certified_height_freezes_its_source_and_names_no_validator() {
     let founders = &NET.genesis.committee;
-    let mut source = source(&NET, 3);
-    let mut fork = forge(&source, 1);
-    let (left, right) = (source.cut(), fork.cut());
-    let honest = vote(&left.checkpoint(), founders, 6);
-    let unjust = convict(honest.clone(), finalize(&right), &[], &[]).unwrap();
-    let just = convict(honest, vote(&right.checkpoint(), founders, 6), &[], &[]).unwrap();
-    let forked =
-        convict(finalize(&source.cut()), finalize_by(&fork.cut(), 1..4), &[], &[]).unwrap();
+    let header = source(&NET, 3).cut();
+    let second = finalize_by(&changed(&header, |header| header.time_ms += 1), 1..4);
+    assert_eq!(convict(vote(&header.checkpoint(), founders, 6), second.clone(), &[], &[]), None);
 
-    assert_eq!(forked.replicas().iter().map(|(index, _)| *index).collect::<Vec<_>>(), [1, 2]);
-    assert!(forked.guilty().is_empty() && !forked.freezes());
-    assert!(
-        unjust.is_voided_by(&forked) && !just.is_voided_by(&forked) && !unjust.is_voided_by(&just)
-    );
+    let dispute =
+        convict(certify(&header.checkpoint(), founders), second.clone(), &[], &[]).unwrap();
+    let fork = convict(finalize(&header), second, &[], &[]).unwrap();
+    assert_eq!([dispute.offence(), fork.offence()], [Offence::Dispute, Offence::Fork]);
+    assert!(dispute.replicas().is_empty());
+    assert_eq!(fork.replicas().iter().map(|(index, _)| *index).collect::<Vec<_>>(), [1, 2]);
+    for conviction in [dispute, fork] {
+        assert!(conviction.guilty().is_empty());
+        assert!(LightClient::new(&NET.genesis, LANE).freeze(&conviction));
+    }
+}
+
+#[test]
+fn a_handover_at_a_height_that_never_comes_is_convicted_once_the_sources_clock_passes_it() {
+    let mut source = source(&NET, 3);
+    let mut fork = source.clone();
+    (fork.header.height, fork.header.time_ms) = (Height(1 << 60), 2000);
+    let forged = fork.hand_over(&committee(100..107)).attestation();
+    let mut at = |time_ms| {
+        source.header.time_ms = time_ms;
+        let truth = source.cut().checkpoint();
+        convict(forged.clone(), source.certify(&truth), &[], &[])
+    };
+    assert_eq!(at(2000), None);
+    let conviction = at(2001).unwrap();
+    assert_eq!((conviction.clash(), seats(&conviction)), (&Clash::TimeFell, vec![0, 1, 2, 3, 4]));
 }
 
 #[test]

@@ -17,7 +17,7 @@ pub use inquiry::{Exhibits, Inquiry};
 use record::Record;
 use tidewater_proof::{
     Attestation, Certificate, Certified, Checkpoint, Conviction, Digest, Epoch, Evidence, Excerpt,
-    Genesis, Handover, Height, LedgerId,
+    Genesis, Handover, Height, LedgerId, Offence,
 };
 use tidewater_wire::Finalized;
 
@@ -220,7 +220,8 @@ impl Watch {
         let found =
             witnesses.find_map(|witness| self.accuse(&suspect.certified, witness, &excerpts));
         drop(witnesses);
-        let settled = found.as_ref().is_some_and(|(_, conviction)| !conviction.assumes_no_fork());
+        let settled =
+            found.as_ref().is_some_and(|(_, conviction)| conviction.offence() != Offence::Dispute);
         suspect.contradicted |= found.is_some();
         self.found.extend(found);
         settled

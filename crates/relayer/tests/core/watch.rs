@@ -133,12 +133,12 @@ fn two_certificates_are_preferred_and_name_only_those_who_signed_both() {
 }
 
 #[test]
-fn a_forgery_is_convicted_by_finality_alone_and_again_when_a_true_certificate_comes() {
+fn a_forgery_is_disputed_by_finality_alone_and_convicted_when_a_true_certificate_comes() {
     let mut post = Post::new();
     let forged = post.forge(2, 0);
     post.finalize(1);
     post.show(forged);
-    assert_eq!(post.guilty(), [2, 3, 4, 5, 6]);
+    assert!(post.guilty().is_empty());
     post.certify(5);
     assert_eq!(post.guilty(), [2, 3, 4]);
     let inquiries = post.inquiries;

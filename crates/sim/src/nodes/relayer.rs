@@ -8,8 +8,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tidewater_committee::{Outcome, Roster};
 use tidewater_proof::{
-    Attestation, Conviction, Epoch, Evidence, Excerpt, Final, Handover, Height, Lane, LedgerId,
-    Submission, Vote,
+    Attestation, Conviction, Epoch, Evidence, Excerpt, Handover, Height, Lane, LedgerId, Submission,
 };
 use tidewater_relayer::{Courier, Dossier, Errand, Exhibits, Grant, Inquiry, Reading, TICK, Watch};
 use tidewater_store::Held;
@@ -25,7 +24,6 @@ enum Answer {
     Claim(Lane, Grant),
     Roster(Roster),
     Exhibits(Box<Inquiry>, Exhibits),
-    Dissent(Box<Vote>, Final),
 }
 
 /// What a relayer knows of one ledger.
@@ -133,7 +131,6 @@ impl Relayer {
                 let source = inquiry.suspect.checkpoint().source;
                 self.ledgers[source.index()].watch.on_exhibits(now, &inquiry, exhibits);
             }
-            Answer::Dissent(vote, finality) => self.accuse((*vote).into(), (&finality).into()),
         }
     }
 
@@ -179,10 +176,6 @@ impl Relayer {
                 }
                 Outcome::Fork(one, other) => self.accuse((&one).into(), (&other).into()),
                 Outcome::Equivocation(one, other) => self.accuse(one.into(), other.into()),
-                Outcome::Dissent(vote) => self.call(async move |caller| {
-                    let finality = caller.final_at(source, vote.checkpoint.height).await.ok()?;
-                    Some(Answer::Dissent(vote.into(), finality))
-                }),
                 Outcome::Stalled => {
                     world.post(me, Name::is_validator, Letter::Sign(source, followed.checkpoint));
                 }

@@ -141,17 +141,15 @@ impl Referee {
         Ok(())
     }
 
-    /// Evidence verifies and names no honest validator, unless it assumes away a fork that is real.
+    /// Evidence verifies and names no honest validator.
     pub fn on_evidence(&mut self, evidence: &Evidence) -> Result<()> {
         if !self.evidence.insert(evidence.id()) {
             return Ok(());
         }
         let conviction = evidence.verify(&NETWORK.genesis)?;
-        if !(conviction.assumes_no_fork() && self.forked == Some(conviction.source())) {
-            let innocent = conviction.guilty().iter().find(|it| !self.corrupt.contains(&it.name));
-            ensure!(innocent.is_none(), "evidence names an honest validator: {innocent:?}");
-            self.convictions.push(conviction);
-        }
+        let innocent = conviction.guilty().iter().find(|it| !self.corrupt.contains(&it.name));
+        ensure!(innocent.is_none(), "evidence names an honest validator: {innocent:?}");
+        self.convictions.push(conviction);
         Ok(())
     }
 }

@@ -14,7 +14,7 @@ fn accuse(first: impl Into<Attestation>, second: impl Into<Attestation>, clash: 
 
 #[test]
 fn evidence_keeps_its_bytes_and_verdicts() {
-    use Clash::{LaneShrank, PastHandover, SameHeight};
+    use Clash::{EpochsDisagree, LaneShrank, PastHandover, SameHeight, TimeFell};
     let net = network();
     let founders = &net.genesis.committee;
     let mut cases = Cases::new(|bytes| {
@@ -24,6 +24,7 @@ fn evidence_keeps_its_bytes_and_verdicts() {
             "seats": seats(&conviction),
             "names": conviction.guilty().iter().map(|culprit| &culprit.name).collect::<Vec<_>>(),
             "replicas": replicas,
+            "offence": conviction.offence(),
             "freezes": conviction.freezes(),
         }))
     });
@@ -65,18 +66,9 @@ fn evidence_keeps_its_bytes_and_verdicts() {
         &[1],
         &accuse(low(&true_1), cast(&false_1, 1), SameHeight),
     );
-    convicts(
-        "a vote against finality",
-        &[6],
-        &accuse(finalize(&true_1), cast(&false_1, 6), SameHeight),
-    );
-    convicts(
-        "a certificate against finality",
-        &[2, 3, 4, 5, 6],
-        &accuse(finalize(&true_1), high(&false_1), SameHeight),
-    );
+    let later = changed(&true_1, |header| header.time_ms = 1);
+    convicts("time fell", &[2, 3, 4], &accuse(low(&later), high(&true_2), TimeFell));
     let forked = accuse(finalize(&true_1), finalize_by(&false_1, 1..4), SameHeight);
-    convicts("two finality proofs", &[], &forked);
 
     let next = committee(3..10);
     let handover = honest.hand_over(&next);
@@ -89,6 +81,33 @@ fn evidence_keeps_its_bytes_and_verdicts() {
         &changed(&bare, |e| e.handovers.push(handover.clone())),
     );
 
+    let mut freezes = |about, offence, replicas: &[u16], evidence: &Evidence| {
+        let named = json!({ "seats": [], "names": [], "replicas": replicas, "offence": offence, "freezes": true });
+        assert_eq!(cases.valid(about, evidence), named);
+    };
+    let dispute = accuse(finalize(&true_1), high(&false_1), SameHeight);
+    freezes("a certificate against finality", "dispute", &[], &dispute);
+    freezes("two finality proofs", "fork", &[1, 2], &forked);
+    let ahead = changed(&true_1, |header| header.epoch = Epoch(1));
+    let fell = accuse(finalize(&ahead), finalize(&true_2), EpochsDisagree);
+    freezes("an epoch that fell", "fork", &[0, 1, 2], &fell);
+    let swapped = changed(&true_2, |header| header.committee = next.digest());
+    let two = accuse(finalize(&true_1), finalize(&swapped), EpochsDisagree);
+    freezes("two committees in one epoch", "fork", &[0, 1, 2], &two);
+
+    let lone = accuse(finalize(&true_1), cast(&false_1, 6), SameHeight);
+    cases.refused("a vote against finality", "NoClash", &lone);
+    cases.refused(
+        "one time at two heights",
+        "NoClash",
+        &accuse(low(&true_1), high(&true_2), TimeFell),
+    );
+    let rose = accuse(
+        finalize(&true_1),
+        finalize(&changed(&true_2, |h| h.epoch = Epoch(1))),
+        EpochsDisagree,
+    );
+    cases.refused("an epoch that rose", "NoClash", &rose);
     cases.refused("without its handover", "Malformed", &bare);
     cases.refused(
         "replicas, with a handover",

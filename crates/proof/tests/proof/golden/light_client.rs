@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 use tidewater_proof::testing::fuzz::{LANE, SENT, network};
 use tidewater_proof::testing::{
-    Outcome, Testnet, adoption, certify, committee, governor_key, submit,
+    NOW_MS, Outcome, Testnet, adoption, certify, committee, governor_key, submit,
 };
 use tidewater_proof::*;
 
@@ -38,8 +38,7 @@ fn the_light_client_keeps_its_verdicts() {
     let net = network();
     let stories =
         [("in order", in_order(&net)), ("handover", handover(&net)), ("recovery", recovery(&net))];
-    let story =
-        |(about, steps)| json!({ "about": about, "lane": LANE, "sent": SENT, "steps": steps });
+    let story = |(about, steps)| json!({ "about": about, "lane": LANE, "sent": SENT, "now_ms": NOW_MS, "steps": steps });
     pin("light_client.json", stories.map(story).to_vec().into());
 }
 
@@ -71,6 +70,11 @@ fn in_order(net: &Testnet) -> Vec<Value> {
         d.excerpt = forge(&crate::world::source(net, 9), 1).excerpt(TO, 6..10, 10)
     });
     story.refused("a forged last message", "WrongRoot", &Submission::Delivery(forged));
+    let latest_ms = NOW_MS + net.genesis.max_clock_skew_ms;
+    let [timely, early] = [0, 1].map(|ms| changed(&new, |c| c.time_ms = latest_ms + ms));
+    story.refused("a delivery from the future", "TimeAhead", &deliver(&early, 6..7));
+    story.refused("an acknowledgement from the future", "TimeAhead", &acknowledge(&early));
+    assert_eq!(story.valid("at the edge of the skew", &deliver(&timely, 6..7))["cursor"], 7);
     assert_eq!(story.valid("the rest", &deliver(&new, 6..10))["cursor"], 10);
     assert_eq!(story.valid("an acknowledgement", &acknowledge(&new))["acknowledged"], 3);
     assert_eq!(story.valid("an older one", &acknowledge(&old))["acknowledged"], 3);
@@ -106,6 +110,9 @@ fn handover(net: &Testnet) -> Vec<Value> {
     let follow = |handover: &Handover| Submission::Handover(handover.clone());
 
     story.refused("the new committee, too early", "EpochAhead", &deliver(&after, 0..6));
+    let early = source.certify(&changed(&first.checkpoint(), |c| c.time_ms = u64::MAX));
+    let early = Handover::certified(early, first.next.clone());
+    story.refused("a handover from the future", "TimeAhead", &follow(&early));
     story.refused("a handover skipped", "EpochAhead", &follow(&second));
     assert_eq!(story.valid("the handover", &follow(&first))["epoch"], 1);
     story.refused("the handover replayed", "EpochOver", &follow(&first));
