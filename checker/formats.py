@@ -26,7 +26,7 @@ Transaction = namedtuple("Transaction", "ledger account nonce key orders signatu
 Body = namedtuple("Body", "sender to expires_ms kind of asset amount data")
 Outline = namedtuple("Outline", "parent height time_ms cut greetings ids transaction_bytes fields")
 Outcome = namedtuple("Outcome", "account nonce id verdict detail")
-Applied = namedtuple("Applied", "source start end certified head refusals replies")
+Applied = namedtuple("Applied", "source start end certified head refusals replies held")
 Frozen = namedtuple("Frozen", "source")
 Acknowledged = namedtuple("Acknowledged", "source certified count")
 
@@ -161,12 +161,16 @@ class Reader:
             lambda: (self.u16(), self.u64(), self.committee(), self.approvals()),
             lambda: Adoption(self.u16(), self.handover(), self.resumption(), self.approvals()),
             self.finality,
+            lambda: (self.u16(), self.u16(), self.u64(), self.limit_change(), self.approvals()),
         )
 
     def resumption(self):
         """The size at which the lane resumes, and how many numbers it opens again."""
         head, _, leaves, _ = self.head(), self.many(self.hash), self.many(self.hash), self.path()
         return head.size, len(leaves)
+
+    def limit_change(self):
+        return self.choice(lambda: self.take(2 + 16 + 16 + 4), bytes, bytes, self.span, self.span)
 
     def span(self):
         return self.u64(), self.u64()
@@ -216,6 +220,8 @@ class Reader:
             lambda: (self.u16(), self.hash()),
             lambda: Frozen(self.u16()),
             lambda: Acknowledged(self.u16(), self.u64(), self.u64()),
+            lambda: (self.u16(), self.u64(), self.hash(), self.maybe(self.refused)),
+            lambda: (self.u16(), self.u64(), self.limit_change()),
         )
 
     def receipt(self):
@@ -231,12 +237,15 @@ class Reader:
         return Outcome(*start, self.rejection() if start[3] == REJECTED else self.u64())
 
     def rejection(self):
-        return self.choice(lambda: self.take(2 + 8), lambda: self.take(2), bytes, bytes)
+        return self.choice(lambda: self.take(2 + 8), lambda: self.take(2), bytes, bytes, lambda: self.take(2 + 2 + 8))
+
+    def refused(self):
+        return self.u64(), self.u8(), self.maybe(self.u64)
 
     def applied(self):
         start = self.u16(), self.u64(), self.u64(), self.u64(), self.head()
-        refusals = self.many(lambda: (self.u64(), self.u8(), self.maybe(self.u64)))
-        return Applied(*start, refusals, self.many(lambda: (self.u64(), self.u16(), self.u16(), self.u64())))
+        refusals, replies = self.many(self.refused), self.many(lambda: (self.u64(), self.u16(), self.u16(), self.u64()))
+        return Applied(*start, refusals, replies, self.many(self.u64))
 
 
 def read(kind, data):

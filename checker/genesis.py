@@ -27,6 +27,7 @@ def load(path):
     named = pack(">HH", file["ordering"], rules["assets"])
     numbers = ("opening_balance", "lane_limit", "snapshot_ms", "max_clock_skew_ms")
     named += listed(pack(">Q", rules[name]) for name in numbers)
+    named += pack(">QQII", *(rules["limits"][name] for name in ("cap", "rate", "period_ms", "max_held")))
     named += pack(">Q", len(ledgers))
     for ledger, described in zip(ledgers, file["ledgers"]):
         named += pack(">Q", ledger.accounts) + unhex(described["keys_digest"])

@@ -1,7 +1,7 @@
 //! What a message says. A body is read in place, without allocating, and any bytes at all may
 //! arrive as one: a committee that has been bought can certify anything.
 
-use tidewater_proof::{Encode, MAX_BODY, Sequence};
+use tidewater_proof::{Encode, MAX_BODY, Rate, Sequence};
 
 use crate::{AccountId, Asset};
 
@@ -35,6 +35,8 @@ pub enum Content<'a> {
     Refund { of: Sequence, asset: Asset, amount: u64 },
     /// Answers message `of` on the reverse lane. It is a notice, and to a contract also a call.
     Reply { of: Sequence, fuel: u32, hops: u8, data: &'a [u8] },
+    /// Announces the rate limit that its sender's governors have set on the reverse lane.
+    RateLimit { asset: Asset, rate: Rate },
 }
 
 impl<'a> Body<'a> {
@@ -63,6 +65,7 @@ impl Encode for Body<'_> {
             Content::Call { fuel, hops, .. } => (2u8, fuel, hops).encode(out),
             Content::Refund { of, asset, amount } => (3u8, of, asset, amount).encode(out),
             Content::Reply { of, fuel, hops, .. } => (4u8, of, fuel, hops).encode(out),
+            Content::RateLimit { asset, rate } => (5u8, asset, rate).encode(out),
         }
         out.extend_from_slice(self.content.data());
     }
@@ -81,7 +84,7 @@ impl<'a> Content<'a> {
             | Self::Notice { text: data }
             | Self::Call { input: data, .. }
             | Self::Reply { data, .. } => data,
-            Self::Refund { .. } => &[],
+            Self::Refund { .. } | Self::RateLimit { .. } => &[],
         }
     }
 }
@@ -102,6 +105,11 @@ impl<'a> Fields<'a> {
             4 => {
                 let (of, fuel, hops) = (Sequence(self.u64()?), self.u32()?, self.u8()?);
                 Content::Reply { of, fuel, hops, data: self.0 }
+            }
+            5 => {
+                let (asset, amount) = (self.asset()?, u128::from_be_bytes(self.take()?));
+                let rate = Rate { amount, period_ms: self.u32()? };
+                self.0.is_empty().then_some(Content::RateLimit { asset, rate })?
             }
             _ => return None,
         })

@@ -11,6 +11,7 @@ use tidewater_proof::{
 use crate::accounts::Accounts;
 use crate::contracts::{Contracts, Program};
 use crate::execution::{self, Effects};
+use crate::limits::{Limits, Pause};
 use crate::snapshot::SinceSnapshot;
 use crate::{
     AccountId, Asset, Block, Charter, Contract, Entry, Totals, Transaction, Trust, TurnedAway,
@@ -28,6 +29,7 @@ pub struct Books {
     /// The outbound lanes, by destination.
     pub(crate) frontiers: Vec<Frontier>,
     pub(crate) trust: Trust,
+    pub(crate) limits: Limits,
     pub(crate) accounts: Accounts,
     pub(crate) contracts: Contracts,
 }
@@ -101,6 +103,7 @@ impl Books {
             since_snapshot: SinceSnapshot::default(),
             frontiers: vec![Frontier::new(); ledgers],
             trust: Trust::new(charter.clone()),
+            limits: Limits::new(charter.limits, charter.ledger, ledgers, charter.assets),
             accounts,
             contracts,
             charter,
@@ -181,6 +184,17 @@ impl Books {
     /// The light clients, the committees and the evidence.
     pub fn trust(&self) -> &Trust {
         &self.trust
+    }
+
+    /// The positions, caps, rate limits and held transfers.
+    pub fn limits(&self) -> &Limits {
+        &self.limits
+    }
+
+    /// Why the lane from `source` is paused, if it is.
+    pub fn pause(&self, source: LedgerId) -> Option<Pause> {
+        let sent = self.header.outbound.get(source.index())?.size;
+        execution::pause(&self.charter, &self.limits, self.light_client(source)?, sent)
     }
 
     /// As [`Trust::light_client`].

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tidewater_proof::{Genesis, LedgerId, VerifyingKey};
 
-use crate::{AccountId, netting};
+use crate::{AccountId, limits::LimitsConfig, netting};
 
 /// One ledger's genesis and its rules.
 #[derive(Clone, Debug)]
@@ -22,6 +22,8 @@ pub struct Charter {
     pub opening_balance: u64,
     /// How many unacknowledged messages a lane may hold. Only refunds go beyond it.
     pub lane_limit: u64,
+    /// The limits with which every inbound lane starts, here and on the other ledgers.
+    pub limits: LimitsConfig,
     /// When snapshots are taken.
     pub snapshots: SnapshotPace,
 }
@@ -55,6 +57,7 @@ impl Charter {
             assets: 4,
             opening_balance: 1_000_000_000_000,
             lane_limit: 16_000_000,
+            limits: LimitsConfig::default(),
             snapshots: SnapshotPace::default(),
         }
     }

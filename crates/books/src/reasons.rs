@@ -40,10 +40,16 @@ pub enum Rejection {
     InvalidContract,
     #[error("the ledger has no room for another account or contract")]
     NoRoom,
+    #[error(
+        "the rate limit of ledger {destination} lets this account send only {allowance} of asset \
+         {asset} now: send less, or later, under a new nonce"
+    )]
+    RateLimited { destination: LedgerId, asset: Asset, allowance: u64 },
 }
 
 canonical!(enum Rejection {
-    0 => Overdraft { asset, balance }, 1 => LaneFull { destination }, 2 => InvalidContract, 3 => NoRoom
+    0 => Overdraft { asset, balance }, 1 => LaneFull { destination }, 2 => InvalidContract, 3 => NoRoom,
+    4 => RateLimited { destination, asset, allowance },
 });
 
 /// Why a destination refused a message.
@@ -66,9 +72,13 @@ pub enum Reason {
     Trapped,
     #[error("the contract ran out of fuel")]
     OutOfFuel,
+    #[error("it was held, and the destination's governors cancelled it")]
+    Cancelled,
+    #[error("it was held, and the destination's governors discarded it as a forgery")]
+    Discarded,
 }
 
 canonical!(enum Reason {
     0 => Malformed, 1 => Expired, 2 => UnknownRecipient, 3 => WrongRecipient, 4 => UnknownAsset,
-    5 => Overflow, 6 => Trapped, 7 => OutOfFuel
+    5 => Overflow, 6 => Trapped, 7 => OutOfFuel, 8 => Cancelled, 9 => Discarded,
 });

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewater_proof::{Encode, Frontier, Header, Malformed, Reader, canonical};
 
+use crate::limits::Limits;
 use crate::{Block, Books, Charter, SnapshotPace, Trust, accounts::Accounts, contracts::Contracts};
 
 const VERSION: u8 = 1;
@@ -51,6 +52,7 @@ impl Books {
         let mut out = Vec::new();
         (VERSION, &self.header, self.dirty, self.since_snapshot, &self.frontiers).encode(&mut out);
         self.trust.save(&mut out);
+        self.limits.encode(&mut out);
         self.accounts.save(&self.charter, &mut out);
         self.contracts.save(&mut out);
         out.into()
@@ -72,9 +74,23 @@ impl Books {
             return Err(Malformed::Invalid("snapshot for this ledger"));
         }
         let trust = Trust::load(charter.clone(), &mut reader)?;
+        let limits: Limits = reader.read()?;
+        if !limits.is_well_formed(frontiers.len(), charter.assets) {
+            return Err(Malformed::Invalid("limits"));
+        }
         let accounts = Accounts::load(&charter, &mut reader)?;
         let contracts = Contracts::load(&mut reader)?;
         reader.finish()?;
-        Ok(Self { charter, header, dirty, since_snapshot, frontiers, trust, accounts, contracts })
+        Ok(Self {
+            charter,
+            header,
+            dirty,
+            since_snapshot,
+            frontiers,
+            trust,
+            limits,
+            accounts,
+            contracts,
+        })
     }
 }

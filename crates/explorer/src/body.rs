@@ -15,6 +15,7 @@ pub enum Kind {
     Call,
     Refund,
     Reply,
+    RateLimit,
 }
 
 /// A message's body.
@@ -72,6 +73,7 @@ impl MessageBody {
                 (Kind::Refund, Some((asset, amount)), Some(of))
             }
             Content::Reply { of, .. } => (Kind::Reply, None, Some(of)),
+            Content::RateLimit { .. } => (Kind::RateLimit, None, None),
         };
         Some(Self {
             kind,

@@ -83,6 +83,13 @@ pub enum Refusal {
     #[error("the lanes from ledger {ledger} are frozen")]
     Frozen { ledger: LedgerId },
 
+    #[error("the lane from ledger {ledger} is paused")]
+    Paused { ledger: LedgerId },
+    #[error("it is order {found} for its lane, and the next is order {expected}")]
+    OrderNumber { found: u64, expected: u64 },
+    #[error("a limit needs a known asset, amounts below 2^96 and a period above zero")]
+    InvalidLimit,
+
     #[error("the two attestations do not clash in the way that is claimed")]
     NoClash,
     #[error("nobody signed both attestations")]
@@ -100,6 +107,8 @@ impl Refusal {
                 | Self::TimeAhead { .. }
                 | Self::Frozen { .. }
                 | Self::Diverges { .. }
+                | Self::Paused { .. }
+                | Self::OrderNumber { .. }
                 | Self::NotAdopted
                 | Self::NeverSent { .. }
         )

@@ -3,7 +3,7 @@
 
 use crate::{
     Adoption, Certificate, Delivery, Digest, Encode, Evidence, Finality, Genesis, Handover,
-    Recovery, Refusal, Succession, canonical,
+    LimitOrder, Recovery, Refusal, Succession, canonical,
 };
 
 /// Something for a ledger to check and act on.
@@ -26,6 +26,8 @@ pub enum Submission {
     Adoption(Adoption),
     /// The finality proof of one of this ledger's own handovers, to keep.
     Finality(Finality),
+    /// This ledger's governors change its limits on one inbound lane.
+    LimitOrder(LimitOrder),
 }
 
 canonical!(enum Submission {
@@ -37,6 +39,7 @@ canonical!(enum Submission {
     5 => Recovery(recovery),
     6 => Adoption(adoption),
     7 => Finality(finality),
+    8 => LimitOrder(order),
 });
 
 impl Submission {

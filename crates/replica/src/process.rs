@@ -119,6 +119,10 @@ impl<'a> Process<'a> {
         charter.assets = rules.assets;
         charter.opening_balance = rules.opening_balance;
         charter.lane_limit = rules.lane_limit;
+        charter.limits.cap = rules.limits.cap.into();
+        charter.limits.rate.amount = rules.limits.rate.into();
+        charter.limits.rate.period_ms = rules.limits.period_ms.get();
+        charter.limits.max_held = rules.limits.max_held.get();
         charter.snapshots.ms = rules.snapshot_ms;
         let disk = Arc::new(Folder::open(config.data.join("store"))?);
         Ok(Self { config, network, charter, key, disk })

@@ -31,7 +31,9 @@ pub use dialer::{Dialer, Proxy};
 pub use mesh::{Class, MAX_FRAME, Mesh, MeshInlet};
 pub use metrics::{Counter, Gauge, Labelled, Metrics};
 pub use name::{BadName, Contact, NodeName};
-pub use network::{Description, LedgerInfo, Network, NetworkError, Parameters, ReplicaInfo};
+pub use network::{
+    Description, InitialLimits, LedgerInfo, Network, NetworkError, Parameters, ReplicaInfo,
+};
 pub use queue::SendQueue;
 pub use resume::{REOPEN, Resumed, resume};
 pub use serve::{Caller, Limits, MAX_MESSAGE, Ration, Tab, listen, serve, serve_with_peers};

@@ -4,6 +4,7 @@
 
 use std::{
     fs, io,
+    num::NonZeroU32,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -31,6 +32,33 @@ pub struct Parameters {
     pub snapshot_ms: u64,
     /// How far a source's clock may be ahead of a destination's before deliveries have to wait.
     pub max_clock_skew_ms: u64,
+    /// The limits with which every lane and asset starts.
+    pub limits: InitialLimits,
+}
+
+/// The limits on value with which every lane and asset starts (docs/limits.md).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct InitialLimits {
+    /// The highest position with one source that a credit may lead to.
+    pub cap: u64,
+    /// The most that is credited from one source at once, or replenished in one period.
+    pub rate: u64,
+    /// The rate limit's period.
+    pub period_ms: NonZeroU32,
+    /// How many transfers from one source may be held before its lane pauses.
+    pub max_held: NonZeroU32,
+}
+
+impl Default for InitialLimits {
+    fn default() -> Self {
+        Self {
+            cap: 1_000_000_000_000,
+            rate: 250_000_000_000,
+            period_ms: const { NonZeroU32::new(600_000).unwrap() },
+            max_held: const { NonZeroU32::new(10_000).unwrap() },
+        }
+    }
 }
 
 impl Default for Parameters {
@@ -41,6 +69,7 @@ impl Default for Parameters {
             lane_limit: 16_000_000,
             snapshot_ms: 20_000,
             max_clock_skew_ms: 2000,
+            limits: InitialLimits::default(),
         }
     }
 }
@@ -87,11 +116,18 @@ pub struct Description {
 
 impl Description {
     fn id(&self) -> NetworkId {
-        let Parameters { assets, opening_balance, lane_limit, snapshot_ms, max_clock_skew_ms } =
-            self.parameters;
+        let Parameters {
+            assets,
+            opening_balance,
+            lane_limit,
+            snapshot_ms,
+            max_clock_skew_ms,
+            limits,
+        } = self.parameters;
         let mut bytes = Vec::new();
         (self.ordering, assets).encode(&mut bytes);
         [opening_balance, lane_limit, snapshot_ms, max_clock_skew_ms].to_vec().encode(&mut bytes);
+        (limits.cap, limits.rate, limits.period_ms.get(), limits.max_held.get()).encode(&mut bytes);
         (self.ledgers.len() as u64).encode(&mut bytes);
         for ledger in &self.ledgers {
             (ledger.accounts, ledger.keys_digest, ledger.keys()).encode(&mut bytes);

@@ -42,6 +42,7 @@ fn a_networks_id_follows_its_keys_and_rules_but_not_its_addresses() {
     assert_ne!(original, id(|d| d.ledgers[0].replicas[0].identity = identity(9)));
     assert_ne!(original, id(|d| d.validators[0].identity = identity(9)));
     assert_ne!(original, id(|d| d.parameters.lane_limit += 1));
+    assert_ne!(original, id(|d| d.parameters.limits.cap += 1));
 }
 
 #[test]

@@ -5,7 +5,7 @@ Its memo, text or input is a stranger's bytes.
 
 from dataclasses import dataclass
 
-from .encoding import U8, U16, U32, U64, Rest
+from .encoding import U8, U16, U32, U64, U128, Rest
 
 
 @dataclass(frozen=True)
@@ -43,8 +43,15 @@ class Reply:
 
 
 @dataclass(frozen=True)
+class RateLimit:
+    asset: U16
+    amount: U128
+    period_ms: U32
+
+
+@dataclass(frozen=True)
 class Body:
     sender: U64
     to: U64
     expires_ms: U64 | None
-    content: Transfer | Notice | Call | Refund | Reply
+    content: Transfer | Notice | Call | Refund | Reply | RateLimit

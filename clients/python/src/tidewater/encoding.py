@@ -33,6 +33,7 @@ U8 = Annotated[int, Width(1)]
 U16 = Annotated[int, Width(2)]
 U32 = Annotated[int, Width(4)]
 U64 = Annotated[int, Width(8)]
+U128 = Annotated[int, Width(16)]
 Digest = Annotated[bytes, Width(32)]
 Rest = Annotated[bytes, Width(None)]
 

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from typing import Annotated
 
 from .delivery import MessageId
-from .encoding import U8, U16, U64, AtMost, Digest, encode
+from .encoding import U8, U16, U32, U64, U128, AtMost, Digest, encode
 from .finality import Finality
 from .genesis import Genesis
 from .refusal import require
@@ -37,6 +37,13 @@ class NoRoom:
 
 
 @dataclass(frozen=True)
+class RateLimited:
+    destination: U16
+    asset: U16
+    allowance: U64
+
+
+@dataclass(frozen=True)
 class LaneSpan:
     destination: U16
     sequences: Span
@@ -59,7 +66,7 @@ class Opened:
 
 @dataclass(frozen=True)
 class Rejected:
-    why: Overdraft | LaneFull | InvalidContract | NoRoom
+    why: Overdraft | LaneFull | InvalidContract | NoRoom | RateLimited
 
 
 Verdict = Accepted | Deployed | Opened | Rejected
@@ -84,6 +91,8 @@ REASONS = (
     "Overflow",
     "Trapped",
     "OutOfFuel",
+    "Cancelled",
+    "Discarded",
 )
 
 
@@ -111,6 +120,7 @@ class Applied:
     head: TreeHead
     refusals: Annotated[tuple[Refused, ...], AtMost()]
     replies: Annotated[tuple[Replied, ...], AtMost()]
+    held: Annotated[tuple[U64, ...], AtMost()]
 
 
 @dataclass(frozen=True)
@@ -143,7 +153,62 @@ class Acknowledged:
     count: U64
 
 
-Entry = Executed | Applied | HandedOver | Followed | Convicted | Frozen | Acknowledged
+@dataclass(frozen=True)
+class Resolved:
+    """How a held transfer ended: it was credited if `refused` is `None`."""
+
+    source: U16
+    sequence: U64
+    leaf: Digest
+    refused: Refused | None
+
+
+@dataclass(frozen=True)
+class SetLimit:
+    asset: U16
+    cap: U128
+    rate: U128
+    period_ms: U32
+
+
+@dataclass(frozen=True)
+class Pause:
+    pass
+
+
+@dataclass(frozen=True)
+class Resume:
+    pass
+
+
+@dataclass(frozen=True)
+class Cancel:
+    sequences: Span
+
+
+@dataclass(frozen=True)
+class Discard:
+    sequences: Span
+
+
+@dataclass(frozen=True)
+class LimitsChanged:
+    source: U16
+    number: U64
+    change: SetLimit | Pause | Resume | Cancel | Discard
+
+
+Entry = (
+    Executed
+    | Applied
+    | HandedOver
+    | Followed
+    | Convicted
+    | Frozen
+    | Acknowledged
+    | Resolved
+    | LimitsChanged
+)
 
 
 @dataclass(frozen=True)

@@ -1,5 +1,5 @@
 //! Inbound messages. Each takes its number whatever it says, so none can block its lane: it
-//! either has its effect, or is refused with a reason and its value sent back.
+//! has its effect, or is held by a limit, or is refused with a reason and its value sent back.
 //! Trusts no field of a body, not even a certified one.
 
 use tidewater_proof::{Bodies, Delivery, MessageId, Run, Sequence};
@@ -13,8 +13,18 @@ const LOOK_AHEAD: usize = 64;
 /// About what so many transfers take.
 const LOOK_AHEAD_BYTES: usize = 12 << 10;
 
+/// What became of a message that was not refused.
+enum Received {
+    /// It had its effect. A contract may have sent a message in turn.
+    Done(Option<MessageId>),
+    Held,
+}
+
 impl Execution<'_> {
     pub(super) fn deliver(&mut self, delivery: &Delivery, verifier: &mut impl Verifier) {
+        if self.is_paused(delivery.lane().source) {
+            return;
+        }
         let Ok(Some((proven, certified))) = self.trust.check(delivery, verifier) else { return };
         let (run, checkpoint) = (proven.run(), certified.checkpoint());
         let lane = run.lane();
@@ -27,6 +37,7 @@ impl Execution<'_> {
             head: checkpoint.outbound[lane.destination.index()],
             refusals: Vec::new(),
             replies: Vec::new(),
+            held: Vec::new(),
         };
         let fresh = run.skip_to(first);
         let mut ahead = fresh.iter();
@@ -43,17 +54,23 @@ impl Execution<'_> {
             }
             let (id, body) = (MessageId { lane, sequence }, Body::parse(bytes));
             let readable = body.as_ref().ok_or(Reason::Malformed);
+            applied.sequences.end = sequence.next();
             match readable.and_then(|body| Ok((body, self.receive(id, body, run)?))) {
-                Ok((body, reply)) => {
+                Ok((body, Received::Done(reply))) => {
                     applied.replies.extend(reply.map(|reply| (sequence, reply)));
                     self.effects.notices.extend(body.content.is_notice().then_some((body.to, id)));
+                    continue;
                 }
+                Ok((_, Received::Held)) => applied.held.push(sequence),
                 Err(reason) => {
                     let refund = body.and_then(|body| self.refund(id, &body));
                     applied.refusals.push(Refused { sequence, reason, refund });
                 }
             }
-            applied.sequences.end = sequence.next();
+            // Only a hold or a refund can pause the lane.
+            if self.is_paused(lane.source) {
+                break;
+            }
         }
         if applied.sequences.end > first {
             let acknowledged = self.trust.advance(applied.sequences.end, &proven, &certified);
@@ -66,8 +83,8 @@ impl Execution<'_> {
     /// the one from then. `applied` goes on after that message.
     fn pass_over(&mut self, applied: &mut Applied) {
         let next = applied.sequences.end.next();
-        let (refusals, replies) = Default::default();
-        let rest = Applied { sequences: next..next, refusals, replies, ..*applied };
+        let (refusals, replies, held) = Default::default();
+        let rest = Applied { sequences: next..next, refusals, replies, held, ..*applied };
         self.record(std::mem::replace(applied, rest));
     }
 
@@ -94,47 +111,59 @@ impl Execution<'_> {
         std::hint::black_box(balances.fold(0, u64::wrapping_add));
     }
 
-    /// Gives a message its effect, and returns the message that a contract sent in turn.
+    /// Gives a message its effect, unless a limit holds it.
     #[inline]
-    fn receive(
-        &mut self,
-        id: MessageId,
-        body: &Body,
-        run: &Run,
-    ) -> Result<Option<MessageId>, Reason> {
+    fn receive(&mut self, id: MessageId, body: &Body, run: &Run) -> Result<Received, Reason> {
         let expired = body.expires_ms.is_some_and(|last| self.time_ms > last);
         let to_key = self.accounts.has_key(body.to);
         match body.content {
-            Content::Refund { asset, amount, .. } => self.restore(body.to, asset, amount)?,
+            Content::Refund { asset, amount, .. } => {
+                // Only a forged refund can name no balance.
+                self.accounts.balance(body.to, asset).ok_or(Reason::Malformed)?;
+                return self.credit_or_hold(id, body, asset, amount);
+            }
+            Content::RateLimit { asset, rate } => {
+                self.limits.set_outbound(id.lane.source, asset.0, rate).ok_or(Reason::Malformed)?;
+            }
             _ if expired => return Err(Reason::Expired),
             _ if body.to.index() >= self.accounts.len() => return Err(Reason::UnknownRecipient),
             Content::Transfer { asset, .. } if asset.0 >= self.charter.assets => {
                 return Err(Reason::UnknownAsset);
             }
             Content::Transfer { asset, amount, .. } if to_key => {
-                self.accounts.mint(body.to, asset, amount).ok_or(Reason::Overflow)?;
+                return self.credit_or_hold(id, body, asset, amount);
             }
             Content::Notice { .. } | Content::Reply { .. } if to_key => {}
             Content::Call { fuel, hops, input }
             | Content::Reply { fuel, hops, data: input, .. } => {
-                return self.call(id, body, run.packed().slice_ref(input), fuel, hops);
+                let input = run.packed().slice_ref(input);
+                return self.call(id, body, input, fuel, hops).map(Received::Done);
             }
             Content::Transfer { .. } | Content::Notice { .. } => {
                 return Err(Reason::WrongRecipient);
             }
         }
-        Ok(None)
+        Ok(Received::Done(None))
     }
 
-    /// Credits a refund. Only a forged one can name no balance, and only forged value can fill one.
-    fn restore(&mut self, to: AccountId, asset: Asset, amount: u64) -> Result<(), Reason> {
-        let room = self.accounts.balance(to, asset).map(|balance| u64::MAX - balance);
-        room.and_then(|room| self.accounts.mint(to, asset, amount.min(room)))
-            .ok_or(Reason::Malformed)
+    /// Credits a transfer or refund, or holds it if it exceeds a limit.
+    #[inline]
+    fn credit_or_hold(
+        &mut self,
+        id: MessageId,
+        body: &Body,
+        asset: Asset,
+        amount: u64,
+    ) -> Result<Received, Reason> {
+        if self.limits.inbound_mut(id.lane.source).admits(asset.0, amount.into()) {
+            return self.credit(id.lane.source, body).map(|()| Received::Done(None));
+        }
+        self.hold(id, body, asset, amount);
+        Ok(Received::Held)
     }
 
     /// Sends a refused transfer's value back, however full the lane is.
-    fn refund(&mut self, id: MessageId, refused: &Body) -> Option<Sequence> {
+    pub(super) fn refund(&mut self, id: MessageId, refused: &Body) -> Option<Sequence> {
         let Content::Transfer { asset, amount, .. } = refused.content else { return None };
         let content = Content::Refund { of: id.sequence, asset, amount };
         let refund = Body { from: refused.to, to: refused.from, expires_ms: None, content };

@@ -2,12 +2,14 @@
 //! invalid is skipped. The work is bounded by the block's size, [`MAX_SUBMISSIONS`] and fuel.
 
 mod calls;
+mod held;
 mod inbox;
 mod outbox;
 mod transactions;
 
-use tidewater_proof::{LedgerId, MessageId, Run, Submission};
+use tidewater_proof::{LedgerId, LightClient, MessageId, Run, Submission};
 
+use crate::limits::{Limits, Pause};
 use crate::{
     AccountId, Books, Charter, Entry, Item, Trust, Verifier, accounts::Accounts,
     contracts::Contracts,
@@ -31,6 +33,7 @@ struct Execution<'a> {
     accounts: &'a mut Accounts,
     contracts: &'a mut Contracts,
     trust: &'a mut Trust,
+    limits: &'a mut Limits,
     outbox: Outbox<'a>,
     time_ms: u64,
     /// What each source's calls have burned in this block.
@@ -44,12 +47,13 @@ pub(crate) fn execute(
     time_ms: u64,
     verifier: &mut impl Verifier,
 ) -> Effects {
-    let Books { charter, accounts, contracts, trust, frontiers, .. } = books;
+    let Books { charter, accounts, contracts, trust, limits, frontiers, .. } = books;
+    limits.advance(time_ms);
     let fuel = vec![0; frontiers.len()];
     let outbox = Outbox::open(charter.ledger, frontiers);
     let effects = Effects { entries: Vec::with_capacity(items.len()), ..Effects::default() };
     let mut execution =
-        Execution { charter, accounts, contracts, trust, outbox, time_ms, fuel, effects };
+        Execution { charter, accounts, contracts, trust, limits, outbox, time_ms, fuel, effects };
     let mut submissions = 0;
     for item in items {
         match item {
@@ -61,7 +65,23 @@ pub(crate) fn execute(
             Item::Submission(_) => {}
         }
     }
+    execution.release_held();
     Effects { sent: execution.outbox.close(), ..execution.effects }
+}
+
+/// Why the lane of `client` is paused, when `sent` messages have been sent on its reverse lane.
+pub(crate) fn pause(
+    charter: &Charter,
+    limits: &Limits,
+    client: &LightClient,
+    sent: u64,
+) -> Option<Pause> {
+    // Refunds are exempt from the lane limit, so a source could fill the disk with them. Two honest
+    // ledgers cannot both reach this bound, and so never wait for each other (docs/limits.md).
+    let bound = charter.lane_limit.saturating_add(charter.limits.max_held.into()).saturating_mul(2);
+    let is_flooded = sent.saturating_sub(client.acknowledged()) > bound;
+    let pause = limits.inbound(client.lane().source)?.pause();
+    pause.or(is_flooded.then_some(Pause::UnacknowledgedRefunds))
 }
 
 impl Execution<'_> {
@@ -71,8 +91,15 @@ impl Execution<'_> {
         }
         match submission {
             Submission::Delivery(delivery) => self.deliver(delivery, verifier),
+            Submission::LimitOrder(order) => self.execute_limit_order(order),
             other => _ = self.trust.apply(other, verifier, &mut self.effects.entries),
         }
+    }
+
+    fn is_paused(&self, source: LedgerId) -> bool {
+        self.trust.light_client(source).is_some_and(|client| {
+            pause(self.charter, self.limits, client, self.outbox.next(source).0).is_some()
+        })
     }
 
     /// Whether there is a lane to `destination`, with room for so many more `messages`.

@@ -110,21 +110,34 @@ impl Execution<'_> {
         spans.collect()
     }
 
-    /// Burns what `orders` transfer, if the account holds all of it.
+    /// Burns what `orders` transfer, if the account holds all of it and the rate limits allow it.
     fn debit(&mut self, from: AccountId, orders: &[Order]) -> Result<(), Rejection> {
         let mut sums = BTreeMap::<_, u128>::new();
         for order in orders {
             if let Payload::Transfer { asset, amount, .. } = order.payload {
-                *sums.entry(asset).or_default() += u128::from(amount);
+                *sums.entry((asset, order.destination)).or_default() += u128::from(amount);
             }
         }
-        for (&asset, &sum) in &sums {
+        let sums = Vec::from_iter(sums.into_iter().map(|((asset, to), sum)| (asset, to, sum)));
+        for of_asset in sums.chunk_by(|a, b| a.0 == b.0) {
+            let asset = of_asset[0].0;
             let balance = self.accounts.balance(from, asset).unwrap_or(0);
-            if sum > balance.into() {
+            if of_asset.iter().map(|(.., sum)| sum).sum::<u128>() > balance.into() {
                 return Err(Rejection::Overdraft { asset, balance });
             }
         }
-        sums.into_iter().for_each(|(asset, sum)| self.accounts.burn(from, asset, sum as u64));
+        for &(asset, destination, sum) in &sums {
+            let rate = self.limits.outbound(destination, asset.0);
+            let allowance = rate.map_or(0, |rate| rate.allowance(from.0));
+            if sum > allowance {
+                let allowance = allowance as u64;
+                return Err(Rejection::RateLimited { destination, asset, allowance });
+            }
+        }
+        for (asset, destination, sum) in sums {
+            self.accounts.burn(from, asset, sum as u64);
+            self.limits.record_debit(destination, asset.0, from.0, sum);
+        }
         Ok(())
     }
 

@@ -145,6 +145,8 @@ impl Trust {
                 self.tenure.recover(recovery, genesis).map(|()| true)
             }
             Submission::Adoption(adoption) => self.adopt(adoption, entries),
+            // It changes no trust: `Limits::check_order` judges it.
+            Submission::LimitOrder(_) => Ok(false),
         }
     }
 

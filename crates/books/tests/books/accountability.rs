@@ -7,7 +7,7 @@ use tidewater_proof::*;
 use crate::network::*;
 use crate::rotation::rotate;
 
-fn accuse(first: impl Into<Attestation>, second: impl Into<Attestation>) -> Submission {
+pub fn accuse(first: impl Into<Attestation>, second: impl Into<Attestation>) -> Submission {
     let (first, second) = (first.into(), second.into());
     Submission::Evidence(Evidence { first, second, clash: Clash::SameHeight, handovers: vec![] })
 }

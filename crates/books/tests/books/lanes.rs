@@ -125,7 +125,8 @@ fn a_cut_makes_a_checkpoint_only_when_there_is_news() {
 
 #[test]
 fn a_bought_committee_can_neither_overflow_a_balance_nor_block_a_lane() {
-    let mut net = Network::new();
+    let mut net =
+        Network::with(|it| (it.limits.cap, it.limits.rate.amount) = (MAX_LIMIT, MAX_LIMIT));
     let body = |to, content| Body { from: ALICE, to, expires_ms: None, content }.to_bytes();
     let pay =
         |asset, amount| body(BOB, Content::Transfer { asset: Asset(asset), amount, memo: &[] });

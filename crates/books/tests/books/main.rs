@@ -5,6 +5,7 @@ mod contracts;
 mod formats;
 mod host_failure;
 mod lanes;
+mod limits;
 mod network;
 mod rotation;
 mod signatures;

@@ -147,6 +147,7 @@ mod tests {
                 refund: None,
             }],
             replies: Vec::new(),
+            held: Vec::new(),
         }
     }
 

@@ -81,7 +81,9 @@ impl Examiner {
                 Entry::HandedOver { .. }
                 | Entry::Followed { .. }
                 | Entry::Convicted { .. }
-                | Entry::Acknowledged { .. } => {}
+                | Entry::Acknowledged { .. }
+                | Entry::Resolved(_)
+                | Entry::LimitsChanged { .. } => {}
             }
         }
         Ok(Examined { header, rulings, applied, frozen, carried: weigh(&deliveries) })

@@ -91,7 +91,9 @@ impl Chain {
                 Entry::HandedOver { .. }
                 | Entry::Followed { .. }
                 | Entry::Convicted { .. }
-                | Entry::Acknowledged { .. } => {}
+                | Entry::Acknowledged { .. }
+                | Entry::Resolved(_)
+                | Entry::LimitsChanged { .. } => {}
             }
         }
         let claimed = header.applied[source.header().ledger.index()];
