@@ -17,8 +17,8 @@ Vote = namedtuple("Vote", "checkpoint seat signature")
 Certificate = namedtuple("Certificate", "checkpoint bitmap signature")
 Excerpt = namedtuple("Excerpt", "source destination first packed left right")
 Delivery = namedtuple("Delivery", "certificate excerpt")
-Member = namedtuple("Member", "name key possession identity address")
-Handover = namedtuple("Handover", "proof approvals next")
+Member = namedtuple("Member", "name key possession identity")
+Handover = namedtuple("Handover", "proof addresses approvals next")
 Adoption = namedtuple("Adoption", "destination handover resumption approvals")
 Evidence = namedtuple("Evidence", "first second clash details chain")
 Order = namedtuple("Order", "destination to expires_ms kind asset amount data")
@@ -129,10 +129,16 @@ class Reader:
         return self.many(self.handover), self.delivery()
 
     def committee(self):
-        return self.many(lambda: Member(self.blob(), self.take(48), self.take(96), self.hash(), self.blob()))
+        return self.many(lambda: Member(self.blob(), self.take(48), self.take(96), self.hash()))
+
+    def committee_change(self):
+        proposal = self.u64(), self.hash(), self.committee(), self.many(self.blob)
+        return proposal, self.take(4), self.blob(), self.take(96)
 
     def handover(self):
-        how = self.choice(lambda: (self.certificate(), None), lambda: (self.finality(), self.approvals()))
+        how = self.choice(
+            lambda: (self.certificate(), None, None), lambda: (self.finality(), self.many(self.blob), self.approvals())
+        )
         return Handover(*how, self.committee())
 
     def evidence(self):
@@ -157,8 +163,8 @@ class Reader:
             self.certificate,
             self.handover,
             self.evidence,
-            lambda: (self.u64(), self.committee(), self.approvals(192)),
-            lambda: (self.u16(), self.u64(), self.committee(), self.approvals()),
+            self.committee_change,
+            lambda: (self.u16(), self.u64(), self.committee(), self.many(self.blob), self.approvals()),
             lambda: Adoption(self.u16(), self.handover(), self.resumption(), self.approvals()),
             self.finality,
             lambda: (self.u16(), self.u16(), self.u64(), self.limit_change(), self.approvals()),

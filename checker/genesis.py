@@ -6,7 +6,7 @@ from struct import pack
 
 from .formats import Member, blob, listed, tagged
 
-Genesis = namedtuple("Genesis", "network committee ledgers assets opening_balance peers")
+Genesis = namedtuple("Genesis", "network committee ledgers assets opening_balance peers min_committee")
 Ledger = namedtuple("Ledger", "replicas governors governor_quorum accounts")
 Peer = namedtuple("Peer", "name address identity")
 
@@ -15,7 +15,7 @@ def load(path):
     file, unhex = tomllib.loads(path.read_text()), bytes.fromhex
     peers = [Peer(v["name"], v["address"], unhex(v["identity"])) for v in file["validators"]]
     committee = tuple(
-        Member(peer.name.encode(), unhex(v["key"]), unhex(v["possession"]), peer.identity, peer.address.encode())
+        Member(peer.name.encode(), unhex(v["key"]), unhex(v["possession"]), peer.identity)
         for peer, v in zip(peers, file["validators"])
     )
     ledgers = []
@@ -24,7 +24,8 @@ def load(path):
         peers += [Peer(f"ledger/{number}/{i}", r["address"], keys[i]) for i, r in enumerate(ledger["replicas"])]
         ledgers.append(Ledger(keys, [*map(unhex, ledger["governors"])], ledger["governor_quorum"], ledger["accounts"]))
     rules = file["parameters"]
-    named = pack(">HH", file["ordering"], rules["assets"])
+    minimum = rules.get("min_committee", (len(committee) - 1) // 3 * 3 + 1)
+    named = pack(">HQH", minimum, rules["handover_deadline_ms"], rules["assets"])
     numbers = ("opening_balance", "lane_limit", "snapshot_ms", "max_clock_skew_ms")
     named += listed(pack(">Q", rules[name]) for name in numbers)
     named += pack(">QQII", *(rules["limits"][name] for name in ("cap", "rate", "period_ms", "max_held")))
@@ -32,9 +33,10 @@ def load(path):
     for ledger, described in zip(ledgers, file["ledgers"]):
         named += pack(">Q", ledger.accounts) + unhex(described["keys_digest"])
         named += listed(ledger.replicas) + listed(ledger.governors) + pack(">H", ledger.governor_quorum)
-    named += b"".join(blob(m.name) + m.key + m.possession + m.identity + blob(b"") for m in committee)
+    named += b"".join(blob(m.name) + m.key + m.possession + m.identity for m in committee)
     network = tagged("network", named, version="")
-    return Genesis(network, committee, ledgers, rules["assets"], rules["opening_balance"], {p.name: p for p in peers})
+    peers = {peer.name: peer for peer in peers}
+    return Genesis(network, committee, ledgers, rules["assets"], rules["opening_balance"], peers, minimum)
 
 
 def replicas(genesis, ledger):

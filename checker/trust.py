@@ -159,11 +159,13 @@ def follow(chain, source, genesis):
             check_signers(handover.proof, committee)
         else:
             check_finality(handover.proof, genesis)
-            members = listed(blob(m.name) + m.key + m.possession + m.identity + blob(m.address) for m in handover.next)
+            members = listed(blob(m.name) + m.key + m.possession + m.identity for m in handover.next)
+            members += listed(map(blob, handover.addresses))
             decree = tagged("recovery", last.network + pack(">HQ", source, last.epoch) + members)
             ledger = genesis.ledgers[source]
             check_approvals(handover.approvals, ledger.governors, max(2, ledger.governor_quorum), decree)
         require(last.next == committee_digest(handover.next), "the handover names another committee")
+        require(len(handover.next) >= genesis.min_committee, "the next committee is too small")
         check_committee(handover.next)
         epoch, committee, began = last.epoch + 1, handover.next, last.height
     return epoch, committee

@@ -163,7 +163,7 @@ impl Books {
 
     /// Whether an empty block with `cut` set might still make a checkpoint or a handover.
     pub fn is_dirty(&self) -> bool {
-        self.dirty || self.trust.lags()
+        self.dirty
     }
 
     /// Whether `transaction`, if it is properly signed, would make an entry in the next block.

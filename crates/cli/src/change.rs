@@ -6,7 +6,8 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use tidewater_deploy::Names;
-use tidewater_proof::{Committee, Member};
+use tidewater_proof::{Member, faults, quorum};
+use tidewater_wire::ValidatorInfo;
 
 use crate::table::Table;
 
@@ -23,33 +24,34 @@ pub struct Wish {
 
 impl Wish {
     /// Newcomers take the leavers' seats first, so that the others keep theirs.
-    pub fn applied_to(&self, sitting: &Committee) -> Result<Committee> {
+    pub fn applied_to(&self, sitting: &[ValidatorInfo]) -> Result<Vec<ValidatorInfo>> {
         let leavers =
             Vec::from_iter(self.remove.iter().flat_map(|it| &it.0).map(ToString::to_string));
         for name in &leavers {
-            let sits = sitting.members().iter().any(|member| member.name == *name);
+            let sits = sitting.iter().any(|it| it.member.name == *name);
             ensure!(sits, "{name} has no seat: `tidewater committee show` lists those who have");
         }
-        let read = |file: &PathBuf| -> Result<Member> {
+        let read = |file: &PathBuf| -> Result<ValidatorInfo> {
             let parse = || anyhow::Ok(toml::from_str(&std::fs::read_to_string(file)?)?);
             parse().with_context(|| format!("cannot read a candidate from {}", file.display()))
         };
         let mut newcomers = self.add.iter().map(read).collect::<Result<Vec<_>>>()?.into_iter();
-        let seat = |member: &Member| match leavers.contains(&member.name) {
+        let seat = |it: &ValidatorInfo| match leavers.contains(&it.member.name) {
             true => newcomers.next(),
-            false => Some(member.clone()),
+            false => Some(it.clone()),
         };
-        let mut members = Vec::from_iter(sitting.members().iter().filter_map(seat));
+        let mut members = Vec::from_iter(sitting.iter().filter_map(seat));
         members.extend(newcomers);
-        Committee::new(members).context("that would be no committee")
+        ValidatorInfo::split(&members).context("that would be no committee")?;
+        Ok(members)
     }
 }
 
 /// All that differs between two committees. A member with another key or address leaves and joins.
 #[derive(Serialize)]
 pub struct Change {
-    leave: Vec<Member>,
-    join: Vec<Member>,
+    leave: Vec<ValidatorInfo>,
+    join: Vec<ValidatorInfo>,
     members: usize,
     quorum: usize,
     #[serde(skip)]
@@ -57,16 +59,16 @@ pub struct Change {
 }
 
 impl Change {
-    pub fn between(old: &Committee, new: &Committee) -> Self {
-        let only_in = |one: &Committee, other: &Committee| {
-            one.members().iter().filter(|it| !other.members().contains(it)).cloned().collect()
+    pub fn between(old: &[ValidatorInfo], new: &[ValidatorInfo]) -> Self {
+        let only_in = |one: &[ValidatorInfo], other: &[ValidatorInfo]| {
+            one.iter().filter(|it| !other.contains(it)).cloned().collect()
         };
         Self {
             leave: only_in(old, new),
             join: only_in(new, old),
             members: new.len(),
-            quorum: new.quorum(),
-            faults: [old.faults(), new.faults()],
+            quorum: quorum(new.len()),
+            faults: [faults(old.len()), faults(new.len())],
         }
     }
 }
@@ -76,7 +78,7 @@ impl fmt::Display for Change {
         let Self { leave, join, members, quorum, faults: [before, after] } = self;
         let mut table = Table::new(["", "name", "address", "key"]).left_aligned();
         for (verb, members) in [("leaves", leave), ("joins", join)] {
-            for Member { name, address, key, .. } in members {
+            for ValidatorInfo { member: Member { name, key, .. }, address } in members {
                 table.row([verb, name, address, &key.to_string()]);
             }
         }

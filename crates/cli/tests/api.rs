@@ -145,7 +145,8 @@ fn a_ledger_brings_a_handovers_finality_back_into_its_books_unasked() {
     let (network, mut client) = connect(&desk, &runtime);
     let (genesis, ledger) = (network.genesis(), LedgerId(0));
     let faucet = desk.site().faucet().unwrap();
-    let mut recovery = Recovery::new(ledger, Epoch(0), genesis.committee.clone());
+    let mut recovery =
+        Recovery::new(ledger, Epoch(0), genesis.committee.clone(), genesis.addresses.clone());
     for index in 0..genesis.ledgers[0].governor_quorum {
         recovery.approve(genesis.network, index, &faucet.governor(ledger, index));
     }

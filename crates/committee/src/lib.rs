@@ -7,7 +7,7 @@
 //!
 //! The shells act: [`run`] is a validator's process, and [`follow`] gives anybody the committee's
 //! certificates. A [`Sentry`] proves that a source has forked.
-//! A [`Proposal`] carries a change of members from one operator to the next.
+//! A [`ProposalFile`] carries a change of members from one operator to the next.
 
 mod collector;
 mod durable_file;
@@ -25,7 +25,7 @@ pub use collector::{Collector, Outcome, PATIENCE};
 pub use follower::{Finding, Follower, Pace, follow};
 pub use journal::{Durable, Journal, JournalError, JournalFile, Medium, journal_length};
 pub use pledges::{Declined, Lineage, Pledges};
-pub use proposal::{Proposal, ProposalError};
+pub use proposal::{ProposalError, ProposalFile};
 pub use reading::read_roster;
 pub use roster::Roster;
 pub use sentry::Sentry;

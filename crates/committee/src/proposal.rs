@@ -2,8 +2,8 @@
 //!
 //! The file is TOML, so that an operator can read exactly what an approval covers.
 //! Promises that only a member approves, and only a sound committee for this network.
-//! Assumes that the caller knows the sitting committee. Nothing takes effect until the ordering
-//! ledger has finalized the [`Succession`].
+//! Assumes that the caller knows the sitting committee. Nothing takes effect until the validators
+//! have decided on it.
 
 use std::{
     fs, io,
@@ -12,8 +12,10 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tidewater_proof::{
-    Committee, CompactSignature, Epoch, Member, NetworkId, Refusal, Seat, Succession, VoteKey,
+    Committee, CommitteeChange, CompactSignature, Epoch, Genesis, NetworkId, Proposal,
+    QuorumSignature, Refusal, Seat, VoteKey,
 };
+use tidewater_wire::ValidatorInfo;
 
 /// Why a proposal cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -29,7 +31,7 @@ pub enum ProposalError {
     OtherEpoch {
         /// The epoch that it would end.
         proposed: Epoch,
-        /// The ordering ledger's epoch.
+        /// The newest epoch.
         current: Epoch,
     },
     /// The approver has no say.
@@ -43,13 +45,13 @@ pub enum ProposalError {
 /// A proposed committee, and the approvals so far.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Proposal {
+pub struct ProposalFile {
     /// The network.
     pub network: NetworkId,
-    /// The ordering ledger's epoch that is to end.
+    /// The epoch that is to end.
     pub epoch: Epoch,
     /// The proposed members, by seat.
-    pub members: Vec<Member>,
+    pub members: Vec<ValidatorInfo>,
     #[serde(default)]
     approvals: Vec<Approval>,
 }
@@ -61,10 +63,10 @@ struct Approval {
     signature: CompactSignature,
 }
 
-impl Proposal {
-    /// Proposes that `next` succeed the committee of `epoch`.
-    pub fn new(network: NetworkId, epoch: Epoch, next: &Committee) -> Self {
-        Self { network, epoch, members: next.members().to_vec(), approvals: Vec::new() }
+impl ProposalFile {
+    /// Proposes that `members` succeed the committee of `epoch`.
+    pub fn new(network: NetworkId, epoch: Epoch, members: Vec<ValidatorInfo>) -> Self {
+        Self { network, epoch, members, approvals: Vec::new() }
     }
 
     /// Reads a proposal's file.
@@ -80,7 +82,7 @@ impl Proposal {
             .map_err(|error| ProposalError::File(path.into(), error))
     }
 
-    /// Checks that it is meant for this network and for the ordering ledger's `current` epoch.
+    /// Checks that it is meant for this network and for the `current` epoch.
     pub fn check(&self, network: NetworkId, current: Epoch) -> Result<(), ProposalError> {
         if self.network != network {
             return Err(ProposalError::OtherNetwork(self.network));
@@ -91,16 +93,25 @@ impl Proposal {
 
     /// Adds the approval of the member of `sitting` who holds `key`, and returns its seat.
     /// Drops the approvals that are invalid, so that no one member can spoil the others'.
-    pub fn approve(&mut self, sitting: &Committee, key: &VoteKey) -> Result<Seat, ProposalError> {
+    pub fn approve(
+        &mut self,
+        genesis: &Genesis,
+        sitting: &Committee,
+        key: &VoteKey,
+    ) -> Result<Seat, ProposalError> {
         let seat = sitting.seat_of(&key.public_key()).ok_or(ProposalError::NotAMember)?;
-        let mut succession = self.unverified()?;
-        succession.next.check_possession()?;
-        let digest = succession.digest(self.network);
-        succession.approvals.retain(|(seat, it)| sitting.verify(&digest, [*seat], it).is_ok());
-        succession.approve(self.network, seat, key);
-        let approvals = succession.approvals.iter();
-        self.approvals =
-            approvals.map(|&(seat, it)| Approval { seat, signature: it.compact() }).collect();
+        let digest = CommitteeChange::commit_digest(
+            self.proposal(genesis, sitting)?.digest(self.network),
+            0,
+        );
+        self.approvals.retain(|it| {
+            let verified =
+                it.signature.expand().and_then(|by| sitting.verify(&digest, [it.seat], &by));
+            it.seat != seat && verified.is_ok()
+        });
+        self.approvals.push(Approval { seat, signature: key.sign(&digest).compact() });
+        self.approvals.sort_by_key(|it| it.seat);
+        self.approvals.dedup_by_key(|it| it.seat);
         Ok(seat)
     }
 
@@ -109,19 +120,28 @@ impl Proposal {
         self.approvals.iter().map(|approval| approval.seat)
     }
 
-    /// What to submit to the ordering ledger, if a quorum of `sitting` has validly approved.
-    pub fn succession(&self, sitting: &Committee) -> Result<Succession, ProposalError> {
-        let succession = self.unverified()?;
-        succession.verify(self.network, sitting)?;
-        Ok(succession)
+    /// What it proposes, if that committee may succeed `sitting`.
+    pub fn proposal(&self, genesis: &Genesis, sitting: &Committee) -> Result<Proposal, Refusal> {
+        let (next, addresses) = ValidatorInfo::split(&self.members)?;
+        let proposal = Proposal { epoch: self.epoch, sitting: sitting.digest(), next, addresses };
+        proposal.check(genesis, sitting).map(|()| proposal)
     }
 
-    fn unverified(&self) -> Result<Succession, Refusal> {
-        let approvals = self.approvals.iter().map(|it| Ok((it.seat, it.signature.expand()?)));
-        Ok(Succession {
-            epoch: self.epoch,
-            next: Committee::new(self.members.clone())?,
-            approvals: approvals.collect::<Result<_, Refusal>>()?,
-        })
+    /// What to hand to the validators, if a quorum of `sitting` has validly approved.
+    pub fn approved(
+        &self,
+        genesis: &Genesis,
+        sitting: &Committee,
+    ) -> Result<CommitteeChange, Refusal> {
+        let signed = self.approvals.iter().map(|it| Ok((it.seat, it.signature.expand()?)));
+        let signed = signed.collect::<Result<Vec<_>, Refusal>>()?;
+        let approvals =
+            QuorumSignature::aggregate(sitting, signed.iter().map(|(seat, it)| (*seat, it)))?;
+        let approved = CommitteeChange {
+            proposal: self.proposal(genesis, sitting)?,
+            attempt: 0,
+            commits: approvals,
+        };
+        approved.verify(genesis, sitting).map(|()| approved)
     }
 }

@@ -1,15 +1,16 @@
 //! One source's committees, epoch by epoch.
 //!
-//! Promises that each was named by the one before it, by the source's governors, or by a final block.
+//! Promises that each was named by the one before it, in a valid [`CommitteeChange`], or by the source's governors.
 //! A certified handover in it is valid, but only the source can say that it holds it.
 //! Only a decree takes anything back, and never an earlier decree.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use tidewater_proof::{
-    Checkpoint, Committee, Epoch, Final, Genesis, Handover, LedgerId, PublicKey, Term,
+    Authority, Checkpoint, Committee, CommitteeChange, Epoch, Final, Genesis, Handover, LedgerId,
+    PublicKey, Term,
 };
-use tidewater_wire::{AwaitedHandover, Handovers};
+use tidewater_wire::{AwaitedHandover, Handovers, ValidatorInfo};
 
 /// How an epoch ended.
 #[derive(Clone, Debug)]
@@ -26,16 +27,18 @@ pub struct Roster {
     source: LedgerId,
     /// By epoch.
     endings: Vec<Ending>,
+    /// By epoch, the validators' decisions that those endings carry out.
+    changes: BTreeMap<Epoch, CommitteeChange>,
 }
 
 impl Roster {
     /// Knows only the founding committee.
     pub fn new(genesis: Arc<Genesis>, source: LedgerId) -> Self {
-        Self { genesis, source, endings: Vec::new() }
+        Self { genesis, source, endings: Vec::new(), changes: BTreeMap::new() }
     }
 
     /// Takes in whatever continues the chain, and ignores the rest.
-    pub fn update(&mut self, Handovers { certified, awaited }: Handovers) {
+    pub fn update(&mut self, Handovers { certified, awaited, changes }: Handovers) {
         // After a fork, the governors may have ended an epoch that the other branch ended too.
         let overrules = |it: &&Handover| {
             it.is_decreed()
@@ -43,6 +46,7 @@ impl Roster {
                 && self.is_ended_by(it.epoch(), it)
         };
         if let Some(decree) = certified.iter().find(overrules) {
+            self.changes.split_off(&decree.epoch());
             self.endings.truncate(decree.epoch().0 as usize);
             self.endings.push(Ending::Complete(decree.clone()));
         }
@@ -51,11 +55,21 @@ impl Roster {
             if matches!(known, Some(Ending::Complete(_))) {
                 continue;
             }
-            let complete = certified.iter().find(|handover| self.is_ended_by(epoch, handover));
+            let is_valid = |it: &&CommitteeChange| {
+                it.proposal.epoch == epoch
+                    && self.committee(epoch).is_some_and(|by| it.verify(&self.genesis, by).is_ok())
+            };
+            let change =
+                self.changes.get(&epoch).or_else(|| changes.iter().find(is_valid)).cloned();
+            let is_decided = |next: &Committee| change.iter().any(|it| it.proposal.next == *next);
+            let complete = certified.iter().find(|it| {
+                (it.is_decreed() || is_decided(&it.next)) && self.is_ended_by(epoch, it)
+            });
             let awaited = awaited.iter().find(|AwaitedHandover { finality, next }| {
                 let header = finality.header();
-                (header.ledger, header.epoch, header.next)
-                    == (self.source, epoch, Some(next.digest()))
+                is_decided(next)
+                    && (header.ledger, header.epoch, header.next)
+                        == (self.source, epoch, Some(next.digest()))
             });
             match (known, complete, awaited) {
                 (Some(_), Some(handover), _) => {
@@ -68,10 +82,20 @@ impl Roster {
                 }
                 (None, None, None) => return,
             }
-            if let Some(outgoing) = self.committee(epoch) {
-                self.endings[index].next().inherit_possession(outgoing);
+            if let Some(change) = change {
+                self.endings[index].next().inherit_possession(&change.proposal.next);
+                self.changes.insert(epoch, change);
             }
         }
+    }
+
+    /// Of several sources' rosters, one whose committee the most have reached or passed through.
+    /// Among the committees that half have, it is the newest. So no one ledger decides it.
+    pub fn prevailing(all: &[Self]) -> Option<&Self> {
+        all.iter().max_by_key(|roster| {
+            let shares = |it: &&Self| it.committee(roster.epoch()) == Some(roster.sitting());
+            (all.iter().filter(shares).count().min(all.len().div_ceil(2)), roster.epoch())
+        })
     }
 
     /// The ledger whose committees these are.
@@ -99,6 +123,27 @@ impl Roster {
     /// The committee of `epoch`.
     pub fn committee(&self, epoch: Epoch) -> Option<&Committee> {
         self.committees().nth(epoch.0.try_into().ok()?)
+    }
+
+    /// The members of that committee with their addresses, or nobody if it is not known.
+    pub fn validators(&self, epoch: Epoch) -> Vec<ValidatorInfo> {
+        let Some(ended) = epoch.0.checked_sub(1).map(Epoch) else {
+            return ValidatorInfo::join(&self.genesis.committee, &self.genesis.addresses);
+        };
+        match (self.handover(ended), self.changes.get(&ended)) {
+            (Some(Handover { how: Authority::Decreed { addresses, .. }, next }), _) => {
+                ValidatorInfo::join(next, addresses)
+            }
+            (_, Some(change)) => {
+                ValidatorInfo::join(&change.proposal.next, &change.proposal.addresses)
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// The verified decisions that the source has carried out, oldest first.
+    pub fn changes(&self) -> impl Iterator<Item = &CommitteeChange> {
+        self.changes.values()
     }
 
     /// The committees whose votes may still be needed, oldest first.

@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use serde::Deserialize;
-use tidewater_proof::Member;
+use tidewater_wire::ValidatorInfo;
 use tidewater_wire::{NodeName, Proxy};
 
 use crate::config::{self, ReplicaSettings};
@@ -131,12 +131,12 @@ impl Host {
     }
 
     /// Makes the keys and configuration of a validator that is not in genesis, on a free local port.
-    pub fn add_validator(&self, number: u16) -> Result<Member> {
+    pub fn add_validator(&self, number: u16) -> Result<ValidatorInfo> {
         self.add_validator_at(number, &Placement::free(Ipv4Addr::LOCALHOST.into(), 1)?[0])
     }
 
     /// Makes the keys and configuration of a validator that is not in genesis.
-    pub fn add_validator_at(&self, number: u16, place: &Placement) -> Result<Member> {
+    pub fn add_validator_at(&self, number: u16, place: &Placement) -> Result<ValidatorInfo> {
         let name = NodeName::Validator(number);
         let keys = PublicKeys::make(&self.folder, [name])?;
         files::write(&self.config(name), config::text(name, place, ReplicaSettings::default()))?;

@@ -7,8 +7,10 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::Path;
 
-use tidewater_proof::{Digest, LedgerId, Member, VerifyingKey};
-use tidewater_wire::{Description, LedgerInfo, Network, NodeName, ReplicaInfo, keyfile};
+use tidewater_proof::{Digest, LedgerId, VerifyingKey};
+use tidewater_wire::{
+    Description, LedgerInfo, Network, NodeName, ReplicaInfo, ValidatorInfo, keyfile,
+};
 
 use crate::config::{self, ReplicaSettings};
 use crate::error::{At, Error, Result};
@@ -28,7 +30,7 @@ pub fn init(topology: &Topology, folder: &Path) -> Result<Site> {
     let faucet = Faucet::create(&folder.join(FAUCET_FOLDER))?;
 
     let mut replicas: BTreeMap<NodeName, ReplicaInfo> = BTreeMap::new();
-    let mut validators: BTreeMap<NodeName, Member> = BTreeMap::new();
+    let mut validators: BTreeMap<NodeName, ValidatorInfo> = BTreeMap::new();
     for host in &topology.hosts {
         let keys = match &host.public_keys {
             Some(keys) => keys.clone(),
@@ -55,7 +57,6 @@ pub fn init(topology: &Topology, folder: &Path) -> Result<Site> {
         found_ledger(topology, id, own.map(|(_, info)| info.clone()).collect(), &faucet, folder)
     };
     let network = Network::new(Description {
-        ordering: LedgerId(0),
         parameters: topology.parameters,
         ledgers: topology.ledger_ids().into_iter().map(ledger).collect::<Result<_>>()?,
         validators: validators.into_values().collect(),

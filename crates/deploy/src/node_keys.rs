@@ -5,7 +5,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use tidewater_proof::{CompactSignature, Member, PublicKey, SigningKey, VerifyingKey, VoteKey};
-use tidewater_wire::{NodeName, ReplicaInfo, keyfile};
+use tidewater_wire::{NodeName, ReplicaInfo, ValidatorInfo, keyfile};
 
 use crate::error::{At, Error, Result};
 use crate::files;
@@ -63,10 +63,13 @@ impl PublicKeys {
     }
 
     /// A validator as a committee lists it.
-    pub fn member(&self, name: NodeName, address: &str) -> Result<Member> {
+    pub fn member(&self, name: NodeName, address: &str) -> Result<ValidatorInfo> {
         let Public { identity, key, possession } = self.of(name)?.clone();
         let (key, possession) = key.zip(possession).ok_or_else(|| missing(name))?;
-        Ok(Member { name: name.to_string(), key, possession, identity, address: address.into() })
+        Ok(ValidatorInfo {
+            member: Member { name: name.to_string(), key, possession, identity },
+            address: address.into(),
+        })
     }
 
     pub(crate) fn replica(&self, name: NodeName, address: &str) -> Result<ReplicaInfo> {

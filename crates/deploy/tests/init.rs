@@ -78,7 +78,7 @@ fn an_operator_who_hands_in_public_keys_shares_no_secret() {
     let site = init(&topology(ours.path(), &text).unwrap(), ours.path()).unwrap();
     assert!(!site.host("b").unwrap().folder().join("keys").exists());
     let handed_in = keys.member(NodeName::Validator(3), "").unwrap();
-    assert_eq!(site.network().genesis().committee.members()[3].key, handed_in.key);
+    assert_eq!(site.network().genesis().committee.members()[3].key, handed_in.member.key);
 }
 
 #[test]

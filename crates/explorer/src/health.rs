@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use futures::future::{join, join_all};
 use serde::Serialize;
+use tidewater_committee::Roster;
 use tidewater_proof::{Header, Height, Member};
 use utoipa::ToSchema;
 
@@ -20,7 +21,7 @@ use crate::{
 pub struct Health {
     /// When it was read.
     pub time_ms: u64,
-    /// The epoch of the ordering ledger's committee.
+    /// The epoch of the committee that answers for the most ledgers.
     pub epoch: u64,
     /// How many validators must sign.
     pub quorum: usize,
@@ -53,12 +54,17 @@ impl Observer {
 
     async fn survey(&self) -> Arc<Health> {
         let standings = self.standings().await;
-        let (time_ms, ordering) = (now_ms(), self.network.genesis().ordering);
-        let tip = standings[ordering.index()].as_ref().map(|it| &*it.tip);
-        let roster = self.roster(ordering, tip).await;
+        let time_ms = now_ms();
+        let tips = self.network.ledgers().zip(standings.iter());
+        let rosters =
+            join_all(tips.map(|(id, it)| self.roster(id, it.as_ref().map(|it| &*it.tip)))).await;
+        let roster = Roster::prevailing(&rosters).expect("a network has a ledger");
         let committee = roster.sitting();
-        let (Lanes { ledgers, lanes }, answers) =
-            join(self.lanes_between(&standings), self.roll.call(committee, None)).await;
+        let (Lanes { ledgers, lanes }, answers) = join(
+            self.lanes_between(&standings),
+            self.roll.call(&roster.validators(roster.epoch()), None),
+        )
+        .await;
 
         let lags =
             join_all(standings.iter().flatten().map(|it| self.lags(&it.tip, &answers))).await;

@@ -6,9 +6,9 @@ use std::{collections::BTreeMap, time::Duration};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tidewater_committee::Roster;
-use tidewater_proof::{Certificate, Committee, Decode, Header, Height, LedgerId, Member};
+use tidewater_proof::{Certificate, Decode, Header, Height, LedgerId};
 use tidewater_wire::{
-    Channel, Contact, Dialer,
+    Channel, Dialer, ValidatorInfo,
     pb::{self, validator_client::ValidatorClient},
 };
 use tokio::time::timeout;
@@ -46,14 +46,22 @@ impl Roll {
     }
 
     /// By seat; none for a member that is silent, or has retired.
-    pub async fn call(&self, committee: &Committee, about: Option<&Header>) -> Vec<Option<Answer>> {
+    pub async fn call(
+        &self,
+        validators: &[ValidatorInfo],
+        about: Option<&Header>,
+    ) -> Vec<Option<Answer>> {
         let block =
             about.map(|it| pb::SignRequest { source: it.ledger.0.into(), height: it.height.0 });
         let request = pb::ValidatorStatusRequest { block };
-        join_all(committee.members().iter().map(|member| self.ask(member, request))).await
+        join_all(validators.iter().map(|member| self.ask(member, request))).await
     }
 
-    async fn ask(&self, member: &Member, request: pb::ValidatorStatusRequest) -> Option<Answer> {
+    async fn ask(
+        &self,
+        member: &ValidatorInfo,
+        request: pb::ValidatorStatusRequest,
+    ) -> Option<Answer> {
         let mut stub = self.stub(member);
         let status = timeout(PATIENCE, stub.status(request)).await;
         Some(Answer(status.ok()?.ok()?.into_inner())).filter(|answer| !answer.0.retired)
@@ -62,7 +70,7 @@ impl Roll {
     /// Whether `member` can show a valid certificate of the roster's source, at `height` or above.
     pub async fn shows_certificate(
         &self,
-        member: &Member,
+        member: &ValidatorInfo,
         roster: &Roster,
         height: Height,
     ) -> bool {
@@ -82,13 +90,13 @@ impl Roll {
         })
     }
 
-    fn stub(&self, member: &Member) -> ValidatorClient<Channel> {
+    fn stub(&self, member: &ValidatorInfo) -> ValidatorClient<Channel> {
         let mut channels = self.channels.lock();
         if channels.len() == CHANNELS {
             channels.clear();
         }
-        let channel = channels.entry((member.identity.0, member.address.clone()));
-        let dial = || self.dialer.channel(&Contact::of_member(member));
+        let channel = channels.entry((member.member.identity.0, member.address.clone()));
+        let dial = || self.dialer.channel(&member.contact());
         ValidatorClient::new(channel.or_insert_with(dial).clone())
     }
 }

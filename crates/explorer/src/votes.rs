@@ -19,7 +19,7 @@ impl Observer {
     pub(crate) async fn certified_ms(&self, block: &Header, tip: &Header) -> Option<u64> {
         let roster = self.roster(tip.ledger, Some(tip)).await;
         let committee = roster.committee(block.epoch)?;
-        let answers = self.roll.call(committee, Some(block)).await;
+        let answers = self.roll.call(&roster.validators(block.epoch), Some(block)).await;
         let mut times = Vec::from_iter(answers.iter().flatten().filter_map(Answer::voted_ms));
         times.sort_unstable();
         times.get(committee.quorum() - 1).map(|time_ms| block.time_ms.max(*time_ms))
@@ -29,21 +29,22 @@ impl Observer {
     pub(crate) async fn shortfall(&self, block: &Header, tip: &Header) -> Option<Shortfall> {
         let (source, roster) = (tip.ledger, self.roster(tip.ledger, Some(tip)).await);
         // Until a handover is certified, it is the outgoing committee that everything waits for.
-        let (committee, height) = match roster.awaited().next().map(|it| it.finality.header()) {
-            Some(last) => (roster.committee(last.epoch)?, last.height.min(block.height)),
-            None => (roster.sitting(), block.height),
+        let (epoch, height) = match roster.awaited().next().map(|it| it.finality.header()) {
+            Some(last) => (last.epoch, last.height.min(block.height)),
+            None => (roster.epoch(), block.height),
         };
-        let (answers, quorum) = (self.roll.call(committee, None).await, committee.quorum());
+        let (committee, validators) = (roster.committee(epoch)?, roster.validators(epoch));
+        let (answers, quorum) = (self.roll.call(&validators, None).await, committee.quorum());
         let (mut missing, mut shown) = (Vec::new(), Vec::new());
-        for (member, answer) in committee.members().iter().zip(&answers) {
+        for (validator, answer) in validators.iter().zip(&answers) {
             match answer {
                 Some(answer) if answer.certified(source) >= height => {
-                    shown.push(self.roll.shows_certificate(member, &roster, height))
+                    shown.push(self.roll.shows_certificate(validator, &roster, height))
                 }
                 _ => {}
             }
             if answer.as_ref().is_none_or(|answer| answer.signed(source) < height) {
-                missing.push(member.name.clone());
+                missing.push(validator.member.name.clone());
             }
         }
         let votes = committee.len() - missing.len();

@@ -12,7 +12,7 @@ use tidewater_proof::{
     Vote,
 };
 use tidewater_wire::{
-    Contact, Dialer, Limits, NodeName, Resumed, async_trait, keyfile, listen,
+    Dialer, Limits, NodeName, Resumed, async_trait, keyfile, listen,
     pb::{
         self, ledger_server::Ledger, ledger_server::LedgerServer, validator_client::ValidatorClient,
     },
@@ -123,7 +123,7 @@ async fn no_vote_appears_for_a_block_without_a_valid_finality_proof() {
     let routes = Routes::new(LedgerServer::new(Liar(served.into())));
     let config = Config::load(host.config(NodeName::Validator(0))).unwrap();
     let (sources, destinations) = stand_ins(network, &config.dialer().unwrap(), 0);
-    let validator = Contact::of_member(&network.genesis().committee.members()[0]);
+    let validator = network.description().validators[0].contact();
     let client = ValidatorClient::new(Dialer::anonymous().channel(&validator));
     let mut votes = resume(move || {
         let mut client = client.clone();

@@ -38,6 +38,16 @@ impl Signers {
         self.0.iter().map(|byte| byte.count_ones() as usize).sum()
     }
 
+    /// Checks that this is a bitmap for `committee`, with a quorum's bits set.
+    pub(crate) fn check_quorum(&self, committee: &Committee) -> Result<(), Refusal> {
+        let (found, expected) = (self.0.len(), committee.len().div_ceil(8));
+        if found != expected {
+            return Err(Refusal::BitmapLength { found, expected });
+        }
+        let (found, needed) = (self.count(), committee.quorum());
+        (found >= needed).then_some(()).ok_or(Refusal::TooFewSigners { found, needed })
+    }
+
     /// The seats, ascending.
     pub fn iter(&self) -> impl Iterator<Item = Seat> {
         (0..=u16::MAX).take(self.0.len() * 8).map(Seat).filter(|&seat| self.contains(seat))
@@ -102,14 +112,7 @@ impl Certificate {
         committee: &'a Committee,
     ) -> Result<(VoteSignature, Digest, Vec<&'a PublicKey>), Refusal> {
         self.checkpoint.check_committee(committee)?;
-        let (found, expected) = (self.signers.0.len(), committee.len().div_ceil(8));
-        if found != expected {
-            return Err(Refusal::BitmapLength { found, expected });
-        }
-        let (found, needed) = (self.signers.count(), committee.quorum());
-        if found < needed {
-            return Err(Refusal::TooFewSigners { found, needed });
-        }
+        self.signers.check_quorum(committee)?;
         let signature = self.signature.expand()?;
         Ok((signature, self.checkpoint.digest(), committee.possessed_keys(self.signers.iter())?))
     }

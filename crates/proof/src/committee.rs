@@ -17,7 +17,6 @@ use crate::{
 /// The most seats that a committee may have.
 pub const MAX_MEMBERS: usize = 1024;
 const MAX_NAME: usize = 64;
-const MAX_ADDRESS: usize = 255;
 
 /// How many of `n` may be faulty: 13 of 40.
 pub const fn faults(n: usize) -> usize {
@@ -45,24 +44,19 @@ pub struct Member {
     pub possession: CompactSignature,
     /// The key of its connections.
     pub identity: VerifyingKey,
-    /// Where it listens. Only a hint: the committee's digest leaves it out.
-    pub address: String,
 }
 
-canonical!(struct Member { name, key, possession, identity, address });
+canonical!(struct Member { name, key, possession, identity });
 
 impl Member {
     /// The member who holds `key`.
-    pub fn new(name: String, key: &VoteKey, identity: VerifyingKey, address: String) -> Self {
-        Self { name, key: key.public_key(), possession: key.possession(), identity, address }
+    pub fn new(name: String, key: &VoteKey, identity: VerifyingKey) -> Self {
+        Self { name, key: key.public_key(), possession: key.possession(), identity }
     }
 
     fn is_legible(&self) -> bool {
         let printable = |text: &str| text.bytes().all(|byte| (b' '..=b'~').contains(&byte));
-        (1..=MAX_NAME).contains(&self.name.len())
-            && self.address.len() <= MAX_ADDRESS
-            && printable(&self.name)
-            && printable(&self.address)
+        (1..=MAX_NAME).contains(&self.name.len()) && printable(&self.name)
     }
 }
 
@@ -90,8 +84,6 @@ impl Committee {
             return Err(Refusal::CommitteeSize { found: members.len() });
         }
         let (mut keys, mut names) = (BTreeSet::new(), BTreeSet::new());
-        let mut bytes = Vec::new();
-        (members.len() as u32).encode(&mut bytes);
         for (seat, member) in (0..).map(Seat).zip(&members) {
             if !member.is_legible() {
                 return Err(Refusal::IllegibleMember { seat });
@@ -99,11 +91,16 @@ impl Committee {
             if !keys.insert(member.key.unsigned()) || !names.insert(&member.name) {
                 return Err(Refusal::SeatedTwice { seat });
             }
-            (&member.name, member.key, member.possession, member.identity).encode(&mut bytes);
         }
-        let digest = Digest::tagged("tidewater/committee/1", &bytes);
+        let digest = Digest::tagged("tidewater/committee/1", &members.to_bytes());
         let possessed = members.iter().map(|_| AtomicBool::new(false)).collect();
         Ok(Self(Arc::new(Seated { members, digest, possessed })))
+    }
+
+    /// Checks that it has at least the `minimum` number of seats that genesis names.
+    pub fn check_size(&self, minimum: u16) -> Result<(), Refusal> {
+        let found = self.len();
+        (found >= minimum.into()).then_some(()).ok_or(Refusal::CommitteeTooSmall { found, minimum })
     }
 
     /// Checks every proof of possession, once in this value's life.
@@ -198,7 +195,7 @@ impl Committee {
 
 impl PartialEq for Committee {
     fn eq(&self, other: &Self) -> bool {
-        self.members() == other.members()
+        self.digest() == other.digest()
     }
 }
 

@@ -4,7 +4,9 @@
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 
-use crate::{Committee, Digest, LedgerId, NetworkId, Refusal, Signature, VerifyingKey, canonical};
+use crate::{
+    Addresses, Committee, Digest, LedgerId, NetworkId, Refusal, Signature, VerifyingKey, canonical,
+};
 
 /// The most ledgers that a network may have.
 pub const MAX_LEDGERS: usize = 1024;
@@ -17,15 +19,21 @@ pub struct Genesis {
     pub network: NetworkId,
     /// The committee of epoch 0, for every source.
     pub committee: Committee,
+    /// Where its members listen. The network's id does not depend on them.
+    pub addresses: Addresses,
     /// Each ledger's keys, by id.
     pub ledgers: Vec<LedgerKeys>,
-    /// The ledger that decides between proposals for the next committee.
-    pub ordering: LedgerId,
+    /// The fewest seats that any committee may have.
+    pub min_committee: u16,
+    /// How long a validator that has lost its seat keeps its key for sources that have not handed over.
+    pub handover_deadline_ms: u64,
     /// How far a certificate's time may be ahead of the block that accepts it, in milliseconds.
     pub max_clock_skew_ms: u64,
 }
 
-canonical!(struct Genesis { network, committee, ledgers <= MAX_LEDGERS, ordering, max_clock_skew_ms });
+canonical!(struct Genesis {
+    network, committee, addresses, ledgers <= MAX_LEDGERS, min_committee, handover_deadline_ms, max_clock_skew_ms
+});
 
 /// Who speaks for one ledger.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -55,7 +63,9 @@ impl Genesis {
     /// Checks that no key counts twice and that every quorum can be met.
     pub fn check(&self) -> Result<(), Refusal> {
         let distinct = |keys: &[_]| BTreeSet::<&VerifyingKey>::from_iter(keys).len() == keys.len();
-        self.ledger(self.ordering)?;
+        self.ledger(LedgerId(0))?;
+        self.committee.check_size(self.min_committee)?;
+        self.addresses.check(&self.committee)?;
         for (ledger, keys) in self.ledger_ids().zip(&self.ledgers) {
             let sound = ledger.index() < MAX_LEDGERS
                 && !keys.replicas.is_empty()

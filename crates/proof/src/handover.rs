@@ -4,8 +4,8 @@
 use alloc::vec::Vec;
 
 use crate::{
-    Attestation, Certificate, Checkpoint, Committee, Digest, Epoch, Finality, Height, LedgerId,
-    Recovery, Signature, canonical,
+    Addresses, Attestation, Certificate, Checkpoint, Committee, Digest, Epoch, Finality, Height,
+    LedgerId, Recovery, Signature, canonical,
 };
 
 /// The most handovers that one proof or piece of evidence may carry.
@@ -31,12 +31,14 @@ pub enum Authority {
     Decreed {
         /// The header in which the [`Recovery`] took effect.
         finality: Finality,
+        /// That recovery's addresses.
+        addresses: Addresses,
         /// That recovery's approvals.
         approvals: Vec<(u16, Signature)>,
     },
 }
 
-canonical!(enum Authority { 0 => Certified(certificate), 1 => Decreed { finality, approvals } });
+canonical!(enum Authority { 0 => Certified(certificate), 1 => Decreed { finality, addresses, approvals } });
 
 impl Handover {
     /// An ordinary handover.
@@ -46,8 +48,8 @@ impl Handover {
 
     /// The handover that `recovery` made in the header of `finality`.
     pub fn decreed(recovery: Recovery, finality: Finality) -> Self {
-        let Recovery { next, approvals, .. } = recovery;
-        Self { how: Authority::Decreed { finality, approvals }, next }
+        let Recovery { next, addresses, approvals, .. } = recovery;
+        Self { how: Authority::Decreed { finality, addresses, approvals }, next }
     }
 
     /// Whether governors made it, and not the outgoing committee.

@@ -12,11 +12,13 @@ extern crate alloc;
 #[cfg(feature = "std")]
 extern crate std;
 
+mod addresses;
 mod bls;
 mod certificate;
 mod checkpoint;
 mod codec;
 mod committee;
+mod committee_change;
 mod delivery;
 mod digest;
 mod ed25519;
@@ -34,7 +36,6 @@ mod recovery;
 mod refusal;
 mod resumption;
 mod submission;
-mod succession;
 mod term;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -42,12 +43,14 @@ mod text;
 mod tree;
 mod vote;
 
+pub use addresses::Addresses;
 pub use bls::{CompactSignature, PublicKey, VoteKey, VoteSignature};
 pub use bytes::Bytes;
 pub use certificate::{Certificate, Certified, Signers};
 pub use checkpoint::Checkpoint;
 pub use codec::{Decode, Encode, Malformed, Reader};
 pub use committee::{Committee, MAX_MEMBERS, Member, faults, quorum};
+pub use committee_change::{ApprovedProposal, CommitteeChange, Proposal, QuorumSignature};
 pub use delivery::{Delivery, Excerpt, Proven};
 pub use digest::Digest;
 pub use ed25519::{Signature, SigningKey, VerifyingKey, verify_batch};
@@ -64,7 +67,6 @@ pub use recovery::{Adoption, Recovery};
 pub use refusal::Refusal;
 pub use resumption::{MAX_REOPENED, Resumption};
 pub use submission::Submission;
-pub use succession::Succession;
 pub use term::Term;
 pub use text::Unreadable;
 pub use tree::{

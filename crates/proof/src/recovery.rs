@@ -6,8 +6,8 @@ use alloc::vec::Vec;
 
 use crate::genesis::verify_quorum;
 use crate::{
-    Committee, Digest, Encode, Epoch, Genesis, Handover, LedgerId, MAX_MEMBERS, NetworkId, Refusal,
-    Resumption, Signature, SigningKey, canonical,
+    Addresses, Committee, Digest, Encode, Epoch, Genesis, Handover, LedgerId, MAX_MEMBERS,
+    NetworkId, Refusal, Resumption, Signature, SigningKey, canonical,
 };
 
 /// A source's governors' order to replace its committee. The source answers with a handover.
@@ -19,21 +19,23 @@ pub struct Recovery {
     pub epoch: Epoch,
     /// The new committee.
     pub next: Committee,
+    /// Where its members listen.
+    pub addresses: Addresses,
     /// The source's governors' indices, ascending, and their signatures.
     pub approvals: Vec<(u16, Signature)>,
 }
 
-canonical!(struct Recovery { source, epoch, next, approvals <= MAX_MEMBERS });
+canonical!(struct Recovery { source, epoch, next, addresses, approvals <= MAX_MEMBERS });
 
 impl Recovery {
     /// An order that nobody has approved yet.
-    pub fn new(source: LedgerId, epoch: Epoch, next: Committee) -> Self {
-        Self { source, epoch, next, approvals: Vec::new() }
+    pub fn new(source: LedgerId, epoch: Epoch, next: Committee, addresses: Addresses) -> Self {
+        Self { source, epoch, next, addresses, approvals: Vec::new() }
     }
 
     /// What a governor signs.
     pub fn digest(&self, network: NetworkId) -> Digest {
-        let order = (network, self.source, self.epoch, &self.next);
+        let order = (network, self.source, self.epoch, (&self.next, &self.addresses));
         Digest::tagged("tidewater/recovery/1", &order.to_bytes())
     }
 
@@ -46,6 +48,8 @@ impl Recovery {
     /// Checks that enough of the source's governors approved, and that the committee is sound.
     pub fn verify(&self, genesis: &Genesis) -> Result<(), Refusal> {
         verify_governors(genesis, self.source, &self.digest(genesis.network), &self.approvals)?;
+        self.next.check_size(genesis.min_committee)?;
+        self.addresses.check(&self.next)?;
         self.next.check_possession()
     }
 }

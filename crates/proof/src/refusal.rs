@@ -21,7 +21,11 @@ pub enum Refusal {
 
     #[error("a committee cannot have {found} members")]
     CommitteeSize { found: usize },
-    #[error("the name or address in seat {seat} is too short, too long or not printable ASCII")]
+    #[error("a committee needs at least {minimum} members, and this one has {found}")]
+    CommitteeTooSmall { found: usize, minimum: u16 },
+    #[error("each member needs one address, of at most 255 printable ASCII characters")]
+    BadAddresses,
+    #[error("the name in seat {seat} is too short, too long or not printable ASCII")]
     IllegibleMember { seat: Seat },
     #[error("the name or key in seat {seat} already has a seat")]
     SeatedTwice { seat: Seat },

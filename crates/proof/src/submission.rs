@@ -2,8 +2,8 @@
 //! it does not matter.
 
 use crate::{
-    Adoption, Certificate, Delivery, Digest, Encode, Evidence, Finality, Genesis, Handover,
-    LimitOrder, Recovery, Refusal, Succession, canonical,
+    Adoption, Certificate, CommitteeChange, Delivery, Digest, Encode, Evidence, Finality, Genesis,
+    Handover, LimitOrder, Recovery, Refusal, canonical,
 };
 
 /// Something for a ledger to check and act on.
@@ -18,8 +18,8 @@ pub enum Submission {
     Handover(Handover),
     /// Evidence to keep, which may freeze a source.
     Evidence(Evidence),
-    /// An approved proposal, for the ordering ledger.
-    Succession(Succession),
+    /// The validators' decision on the next committee, to which this ledger is to hand over.
+    CommitteeChange(CommitteeChange),
     /// This ledger's governors replace its committee.
     Recovery(Recovery),
     /// This ledger's governors accept another's recovery.
@@ -35,7 +35,7 @@ canonical!(enum Submission {
     1 => Acknowledgement(certificate),
     2 => Handover(handover),
     3 => Evidence(evidence),
-    4 => Succession(succession),
+    4 => CommitteeChange(change),
     5 => Recovery(recovery),
     6 => Adoption(adoption),
     7 => Finality(finality),

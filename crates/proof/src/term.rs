@@ -14,20 +14,30 @@ pub struct Term {
     /// How many ledgers the network has.
     ledgers: u16,
     source: LedgerId,
+    min_committee: u16,
     epoch: Epoch,
     committee: Committee,
     began: Option<Height>,
     recovered: Option<Height>,
 }
 
-canonical!(struct Term { network, ledgers, source, epoch, committee, began, recovered });
+canonical!(struct Term { network, ledgers, source, min_committee, epoch, committee, began, recovered });
 
 impl Term {
     /// Epoch 0 of `source`.
     pub fn first(genesis: &Genesis, source: LedgerId) -> Self {
         let (network, committee) = (genesis.network, genesis.committee.clone());
-        let ledgers = genesis.ledgers.len() as u16;
-        Self { network, ledgers, source, epoch: Epoch(0), committee, began: None, recovered: None }
+        let min_committee = genesis.min_committee;
+        Self {
+            network,
+            ledgers: genesis.ledgers.len() as u16,
+            source,
+            min_committee,
+            epoch: Epoch(0),
+            committee,
+            began: None,
+            recovered: None,
+        }
     }
 
     /// The term that `handovers` lead to. Only the first may be a recovery, which needs no past.
@@ -100,7 +110,7 @@ impl Term {
     /// The term that a recovery begins. It overrules whatever was followed since the recovery
     /// before, since any of that may have been forged, with any epoch and height.
     pub fn recover(&self, handover: &Handover, genesis: &Genesis) -> Result<Self, Refusal> {
-        let Authority::Decreed { finality, approvals } = &handover.how else {
+        let Authority::Decreed { finality, addresses, approvals } = &handover.how else {
             return Err(Refusal::NotARecovery);
         };
         let checkpoint = finality.header.checkpoint();
@@ -108,8 +118,14 @@ impl Term {
         check_above(checkpoint.height, self.recovered)?;
         finality.verify(genesis)?;
         let (next, approvals) = (handover.next.clone(), approvals.clone());
-        Recovery { source: self.source, epoch: checkpoint.epoch, next, approvals }
-            .verify(genesis)?;
+        Recovery {
+            source: self.source,
+            epoch: checkpoint.epoch,
+            next,
+            addresses: addresses.clone(),
+            approvals,
+        }
+        .verify(genesis)?;
         self.succeed(&checkpoint, &handover.next, Some(checkpoint.height))
     }
 
@@ -131,6 +147,7 @@ impl Term {
         if last.next != Some(next.digest()) || last.epoch.next() == last.epoch {
             return Err(Refusal::NotAHandover);
         }
+        next.check_size(self.min_committee)?;
         next.inherit_possession(&self.committee);
         next.check_possession()?;
         let (epoch, committee) = (last.epoch.next(), next.clone());

@@ -85,8 +85,9 @@ fn a_validator_keeps_to_its_branch_though_the_lanes_of_both_are_the_same() {
 fn after_a_bare_handover_of_one_branch_nobody_signs_the_other() {
     let (net, next) = (Testnet::new(4, 2), committee(1..5));
     let (mut chosen, mut other) = (Branch::trunk(&net), Branch::trunk(&net));
-    let succession = net.succession(Epoch(0), &net.genesis.committee, &next);
-    let succession = || vec![Submission::Succession(succession.clone()).into()];
+    let succession = net.change(Epoch(0), &net.genesis.committee, &next);
+    let changes = vec![succession.clone()];
+    let succession = || vec![Submission::CommitteeChange(succession.clone()).into()];
     let last = chosen.cut(1, succession());
     other.cut(2, succession());
     let (forked, later) = (other.cut(2, Vec::new()), chosen.cut(1, Vec::new()));
@@ -94,7 +95,7 @@ fn after_a_bare_handover_of_one_branch_nobody_signs_the_other() {
     let certificate = testing::certify(&last.header().checkpoint(), &net.genesis.committee);
     let mut roster = Roster::new(Arc::new(net.genesis.clone()), SOURCE);
     let certified = vec![Handover::certified(certificate, next)];
-    roster.update(Handovers { certified, awaited: Vec::new() });
+    roster.update(Handovers { certified, awaited: Vec::new(), changes });
 
     let (mut stayer, newcomer) = (signer(&net, 1), signer(&net, 4));
     chosen.offer(&last, &mut stayer).unwrap();

@@ -33,6 +33,7 @@ pub use metrics::{Counter, Gauge, Labelled, Metrics};
 pub use name::{BadName, Contact, NodeName};
 pub use network::{
     Description, InitialLimits, LedgerInfo, Network, NetworkError, Parameters, ReplicaInfo,
+    ValidatorInfo,
 };
 pub use queue::SendQueue;
 pub use resume::{REOPEN, Resumed, resume};

@@ -4,7 +4,7 @@
 use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
-use tidewater_proof::{LedgerId, Member, VerifyingKey};
+use tidewater_proof::{LedgerId, VerifyingKey};
 
 /// A node's name: `ledger/2/1`, `validator/7` or `relayer/0`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -72,15 +72,4 @@ pub struct Contact {
     pub address: String,
     /// The key that it must prove in TLS.
     pub identity: VerifyingKey,
-}
-
-impl Contact {
-    /// A member of a committee.
-    pub fn of_member(member: &Member) -> Self {
-        Self {
-            name: member.name.clone(),
-            address: member.address.clone(),
-            identity: member.identity,
-        }
-    }
 }

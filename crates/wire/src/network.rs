@@ -12,8 +12,8 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_proof::{
-    Committee, Digest, Encode, Genesis, LedgerId, LedgerKeys, Member, NetworkId, Refusal,
-    VerifyingKey,
+    Addresses, Committee, Digest, Encode, Genesis, LedgerId, LedgerKeys, Member, NetworkId,
+    Refusal, VerifyingKey, faults,
 };
 
 use crate::{Contact, NodeName};
@@ -34,6 +34,10 @@ pub struct Parameters {
     pub max_clock_skew_ms: u64,
     /// The limits with which every lane and asset starts.
     pub limits: InitialLimits,
+    /// The fewest seats that a committee may have. By default 3f + 1, for the founders' f.
+    pub min_committee: Option<u16>,
+    /// How long a validator that has lost its seat keeps its key for ledgers that have not handed over.
+    pub handover_deadline_ms: u64,
 }
 
 /// The limits on value with which every lane and asset starts (docs/limits.md).
@@ -70,6 +74,8 @@ impl Default for Parameters {
             snapshot_ms: 20_000,
             max_clock_skew_ms: 2000,
             limits: InitialLimits::default(),
+            min_committee: None,
+            handover_deadline_ms: 7 * 24 * 3_600_000,
         }
     }
 }
@@ -82,6 +88,39 @@ pub struct ReplicaInfo {
     pub identity: VerifyingKey,
     /// Where it listens, as `host:port`.
     pub address: String,
+}
+
+/// One member of a committee, and where it listens.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ValidatorInfo {
+    /// Its name and keys.
+    #[serde(flatten)]
+    pub member: Member,
+    /// Where it listens, as `host:port`.
+    pub address: String,
+}
+
+impl ValidatorInfo {
+    /// The members of `committee` with their addresses, by seat.
+    pub fn join(committee: &Committee, addresses: &Addresses) -> Vec<Self> {
+        let pairs = committee.members().iter().cloned().zip(addresses.0.iter().cloned());
+        pairs.map(|(member, address)| Self { member, address }).collect()
+    }
+
+    /// The committee that `validators` make, and its addresses.
+    pub fn split(validators: &[Self]) -> Result<(Committee, Addresses), Refusal> {
+        let (members, addresses) =
+            validators.iter().cloned().map(|it| (it.member, it.address)).unzip();
+        let (committee, addresses) = (Committee::new(members)?, Addresses(addresses));
+        addresses.check(&committee).map(|()| (committee, addresses))
+    }
+
+    /// How to dial it.
+    pub fn contact(&self) -> Contact {
+        let Member { name, identity, .. } = &self.member;
+        Contact { name: name.clone(), address: self.address.clone(), identity: *identity }
+    }
 }
 
 /// One ledger.
@@ -104,17 +143,19 @@ pub struct LedgerInfo {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Description {
-    /// The ledger that orders changes of committee.
-    pub ordering: LedgerId,
     /// The ledgers' rules.
     pub parameters: Parameters,
     /// The ledgers, by id.
     pub ledgers: Vec<LedgerInfo>,
     /// The first committee, by seat.
-    pub validators: Vec<Member>,
+    pub validators: Vec<ValidatorInfo>,
 }
 
 impl Description {
+    fn min_committee(&self) -> u16 {
+        self.parameters.min_committee.unwrap_or((3 * faults(self.validators.len()) + 1) as u16)
+    }
+
     fn id(&self) -> NetworkId {
         let Parameters {
             assets,
@@ -123,17 +164,18 @@ impl Description {
             snapshot_ms,
             max_clock_skew_ms,
             limits,
+            ..
         } = self.parameters;
         let mut bytes = Vec::new();
-        (self.ordering, assets).encode(&mut bytes);
+        (self.min_committee(), self.parameters.handover_deadline_ms, assets).encode(&mut bytes);
         [opening_balance, lane_limit, snapshot_ms, max_clock_skew_ms].to_vec().encode(&mut bytes);
         (limits.cap, limits.rate, limits.period_ms.get(), limits.max_held.get()).encode(&mut bytes);
         (self.ledgers.len() as u64).encode(&mut bytes);
         for ledger in &self.ledgers {
             (ledger.accounts, ledger.keys_digest, ledger.keys()).encode(&mut bytes);
         }
-        for member in &self.validators {
-            Member { address: String::new(), ..member.clone() }.encode(&mut bytes);
+        for validator in &self.validators {
+            validator.member.encode(&mut bytes);
         }
         NetworkId(Digest::tagged("tidewater/network", &bytes))
     }
@@ -189,13 +231,16 @@ impl Network {
             return Err(NetworkError::Invalid(format!("{why}: lower `opening_balance`")));
         }
         let invalid = |refusal: Refusal| NetworkError::Invalid(refusal.to_string());
-        let committee = Committee::new(description.validators.clone()).map_err(invalid)?;
+        let (committee, addresses) =
+            ValidatorInfo::split(&description.validators).map_err(invalid)?;
         let genesis = Genesis {
             network: description.id(),
             committee,
+            addresses,
             ledgers: description.ledgers.iter().map(LedgerInfo::keys).collect(),
-            ordering: description.ordering,
             max_clock_skew_ms: description.parameters.max_clock_skew_ms,
+            min_committee: description.min_committee(),
+            handover_deadline_ms: description.parameters.handover_deadline_ms,
         };
         genesis.check().map_err(invalid)?;
         Ok(Self { description: Arc::new(description), genesis: Arc::new(genesis) })
@@ -289,7 +334,7 @@ impl Network {
     /// Whether `identity` is a replica's, or that of a member of the first committee.
     pub fn knows(&self, identity: &VerifyingKey) -> bool {
         let Description { ledgers, validators, .. } = self.description();
-        validators.iter().any(|member| member.identity == *identity)
+        validators.iter().any(|it| it.member.identity == *identity)
             || ledgers.iter().flat_map(|l| &l.replicas).any(|r| r.identity == *identity)
     }
 }

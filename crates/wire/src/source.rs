@@ -7,8 +7,8 @@ use std::ops::Range;
 use async_trait::async_trait;
 use futures::stream::BoxStream;
 use tidewater_proof::{
-    Committee, ConsistencyProof, Epoch, Excerpt, Final, Handover, Height, LedgerId, Sequence,
-    TreeHead,
+    Committee, CommitteeChange, ConsistencyProof, Epoch, Excerpt, Final, Handover, Height,
+    LedgerId, Sequence, TreeHead,
 };
 
 /// Why a ledger gave no answer. Every call gives up within seconds.
@@ -54,6 +54,8 @@ pub struct Handovers {
     pub certified: Vec<Handover>,
     /// Those that await their certificate, oldest first.
     pub awaited: Vec<AwaitedHandover>,
+    /// The validators' decisions that those handovers carry out. **Not verified**, as above.
+    pub changes: Vec<CommitteeChange>,
 }
 
 /// A ledger that sends messages.

@@ -22,10 +22,12 @@ fn description() -> Description {
     };
     let key = VoteKey::from_seed([4; 32]);
     Description {
-        ordering: LedgerId(0),
         parameters: Parameters::default(),
         ledgers: vec![ledger],
-        validators: vec![Member::new("validator/0".into(), &key, identity(4), "b:1".into())],
+        validators: vec![tidewater_wire::ValidatorInfo {
+            member: Member::new("validator/0".into(), &key, identity(4)),
+            address: "b:1".into(),
+        }],
     }
 }
 
@@ -40,7 +42,7 @@ fn a_networks_id_follows_its_keys_and_rules_but_not_its_addresses() {
     assert_eq!(original, id(|d| d.ledgers[0].replicas[0].address = "c:2".into()));
     assert_eq!(original, id(|d| d.validators[0].address = "c:2".into()));
     assert_ne!(original, id(|d| d.ledgers[0].replicas[0].identity = identity(9)));
-    assert_ne!(original, id(|d| d.validators[0].identity = identity(9)));
+    assert_ne!(original, id(|d| d.validators[0].member.identity = identity(9)));
     assert_ne!(original, id(|d| d.parameters.lane_limit += 1));
     assert_ne!(original, id(|d| d.parameters.limits.cap += 1));
 }

@@ -12,8 +12,10 @@ from typing import Annotated
 from . import bls
 from .bls import BlsCompact, BlsKey
 from .ed25519 import Approvals, EdKey, approvers
-from .encoding import U16, U32, U64, AtMost, Digest, encode, tagged
+from .encoding import U16, U64, AtMost, Digest, encode, tagged
 from .refusal import require
+
+Addresses = Annotated[tuple[str, ...], AtMost(1024)]
 
 
 def faulty(signers: int) -> int:
@@ -30,11 +32,9 @@ class Member:
     key: BlsKey
     possession: BlsCompact
     identity: EdKey
-    address: str
 
     def __post_init__(self) -> None:
         require(bool(re.fullmatch("[ -~]{1,64}", self.name)), "Malformed", "a member's name")
-        require(bool(re.fullmatch("[ -~]{0,255}", self.address)), "Malformed", "an address")
         require(bls.is_key(self.key), "Malformed", f"the key of {self.name}")
 
 
@@ -51,8 +51,11 @@ class Committee:
         return len(self.members)
 
     def digest(self) -> bytes:
-        members = (encode(m.name) + m.key + m.possession + m.identity for m in self.members)
-        return tagged("tidewater/committee/1", encode(len(self), U32), *members)
+        return tagged("tidewater/committee/1", encode(self))
+
+    def verify_addresses(self, addresses: Addresses) -> None:
+        printable = all(re.fullmatch("[ -~]{0,255}", address) for address in addresses)
+        require(printable and len(addresses) == len(self), "BadAddresses", addresses)
 
     def verify_possession(self) -> None:
         for member in self.members:
@@ -78,8 +81,10 @@ class LedgerKeys:
 class Genesis:
     network: Digest
     committee: Committee
+    addresses: Addresses
     ledgers: Annotated[tuple[LedgerKeys, ...], AtMost(1024)]
-    ordering: U16
+    min_committee: U16
+    handover_deadline_ms: U64
     max_clock_skew_ms: U64
 
     def ledger(self, ledger: int) -> LedgerKeys:

@@ -10,13 +10,14 @@ from .checkpoint import Certificate, Checkpoint
 from .ed25519 import Approvals
 from .encoding import U16, U64, U64_MAX, AtMost, encode, tagged
 from .finality import Finality
-from .genesis import Committee, Genesis
+from .genesis import Addresses, Committee, Genesis
 from .refusal import Refusal, require
 
 
 @dataclass(frozen=True)
 class Decree:
     finality: Finality
+    addresses: Addresses
     approvals: Approvals
 
     @property
@@ -85,8 +86,10 @@ class Term:
             encode(self.source, U16),
             encode(checkpoint.epoch, U64),
             encode(handover.next),
+            encode(handover.how.addresses, Addresses),
         )
         self.genesis.ledger(self.source).verify_governed(handover.how.approvals, digest)
+        handover.next.verify_addresses(handover.how.addresses)
         return replace(self._after(handover), recovered=checkpoint.height)
 
     def _verify_source(self, checkpoint: Checkpoint) -> None:
@@ -98,5 +101,7 @@ class Term:
         last = handover.how.checkpoint
         names_it = last.next == handover.next.digest()
         require(names_it and last.epoch < U64_MAX, "NotAHandover", f"at height {last.height}")
+        size = len(handover.next)
+        require(size >= self.genesis.min_committee, "CommitteeTooSmall", size)
         handover.next.verify_possession()
         return replace(self, epoch=last.epoch + 1, committee=handover.next, began=last.height)

@@ -136,10 +136,7 @@ impl Trust {
             Submission::Handover(Handover { how: Authority::Decreed { finality, .. }, .. })
             | Submission::Finality(finality) => self.tenure.keep_finality(finality, genesis),
             Submission::Evidence(evidence) => self.convict(evidence, entries),
-            Submission::Succession(succession) => {
-                expect_ledger(*ledger, genesis.ordering)?;
-                self.tenure.succeed(succession, genesis).map(|()| true)
-            }
+            Submission::CommitteeChange(change) => self.tenure.change(change, genesis),
             Submission::Recovery(recovery) => {
                 expect_ledger(recovery.source, *ledger)?;
                 self.tenure.recover(recovery, genesis).map(|()| true)
@@ -245,15 +242,9 @@ impl Trust {
         client.ok_or(Refusal::UnknownLedger { ledger: source })
     }
 
-    /// Whether the next block has one of the ordering ledger's handovers to consider.
-    pub(crate) fn lags(&self) -> bool {
-        self.tenure.lags(self.clients[self.charter.genesis.ordering.index()].handovers())
-    }
-
     /// Makes `header` a handover if one is due.
-    pub(crate) fn close(&mut self, header: &mut Header) {
-        let genesis = &self.charter.genesis;
-        self.tenure.close(header, self.clients[genesis.ordering.index()].handovers(), genesis);
+    pub(crate) fn close(&self, header: &mut Header) {
+        self.tenure.close(header);
     }
 
     /// Takes note of the finished `header`.

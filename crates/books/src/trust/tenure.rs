@@ -2,14 +2,29 @@
 //! epoch. Each ending is kept for ever with what proves it, since that cannot be made again.
 
 use tidewater_proof::{
-    Authority, Certificate, Committee, Conviction, Epoch, Finality, Genesis, Handover, Header,
-    Recovery, Refusal, Signature, Succession, canonical,
+    Certificate, Committee, CommitteeChange, Conviction, Epoch, Finality, Genesis, Handover,
+    Header, Recovery, Refusal, canonical,
 };
 
 use crate::Verifier;
 
-/// The governors' approvals of a recovery.
-type Decree = Vec<(u16, Signature)>;
+/// Why an epoch ends.
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum Cause {
+    Change(CommitteeChange),
+    Recovery(Recovery),
+}
+
+canonical!(enum Cause { 0 => Change(change), 1 => Recovery(recovery) });
+
+impl Cause {
+    fn next(&self) -> &Committee {
+        match self {
+            Self::Change(change) => &change.proposal.next,
+            Self::Recovery(recovery) => &recovery.next,
+        }
+    }
+}
 
 /// The end of one of this ledger's epochs, and as much of its proof as has come back in blocks.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,29 +36,38 @@ pub struct Ending {
     /// The header's finality proof, once a replica has submitted it.
     pub finality: Option<Finality>,
     certificate: Option<Certificate>,
-    decree: Option<Decree>,
+    cause: Cause,
 }
 
-canonical!(struct Ending { header, next, finality, certificate, decree });
+canonical!(struct Ending { header, next, finality, certificate, cause });
 
 impl Ending {
     /// Whether the governors ended the epoch.
     pub fn is_decreed(&self) -> bool {
-        self.decree.is_some()
+        matches!(self.cause, Cause::Recovery(_))
+    }
+
+    /// The validators' decision that ended the epoch, unless the governors did.
+    pub fn change(&self) -> Option<&CommitteeChange> {
+        match &self.cause {
+            Cause::Change(change) => Some(change),
+            Cause::Recovery(_) => None,
+        }
     }
 
     /// Whether the outgoing committee's certificate is still missing. A recovery needs none.
     pub fn awaits_certificate(&self) -> bool {
-        self.decree.is_none() && self.certificate.is_none()
+        !self.is_decreed() && self.certificate.is_none()
     }
 
     /// The handover for others to follow or adopt, once it is complete.
     pub fn handover(&self) -> Option<Handover> {
-        let how = match self.decree.clone() {
-            Some(approvals) => Authority::Decreed { finality: self.finality.clone()?, approvals },
-            None => Authority::Certified(self.certificate.clone()?),
-        };
-        Some(Handover { how, next: self.next.clone() })
+        Some(match &self.cause {
+            Cause::Change(_) => Handover::certified(self.certificate.clone()?, self.next.clone()),
+            Cause::Recovery(recovery) => {
+                Handover::decreed(recovery.clone(), self.finality.clone()?)
+            }
+        })
     }
 }
 
@@ -51,15 +75,13 @@ impl Ending {
 pub(super) struct Tenure {
     /// By epoch.
     pub endings: Vec<Ending>,
-    /// How many of the ordering ledger's handovers have been considered.
-    considered: u64,
     /// What the block in hand has decided.
-    chosen: Option<(Committee, Option<Decree>)>,
+    chosen: Option<Cause>,
     /// Whether evidence has frozen this ledger's outbound lanes since its last decree.
     pub is_disgraced: bool,
 }
 
-canonical!(struct Tenure { endings, considered, chosen, is_disgraced });
+canonical!(struct Tenure { endings, chosen, is_disgraced });
 
 impl Tenure {
     pub fn epoch(&self) -> Epoch {
@@ -81,17 +103,21 @@ impl Tenure {
         conviction.freezes() && is_current && !std::mem::replace(&mut self.is_disgraced, true)
     }
 
-    pub fn succeed(&mut self, succession: &Succession, genesis: &Genesis) -> Result<(), Refusal> {
-        self.check_can_end(succession.epoch)?;
-        succession.verify(genesis.network, self.committee(self.epoch(), genesis))?;
-        self.chosen = Some((succession.next.clone(), None));
-        Ok(())
+    /// Has the block in hand end the epoch by `change`. Says whether that epoch was still to end.
+    pub fn change(&mut self, change: &CommitteeChange, genesis: &Genesis) -> Result<bool, Refusal> {
+        match self.check_can_end(change.proposal.epoch) {
+            Err(Refusal::EpochOver { .. }) => return Ok(false),
+            other => other?,
+        }
+        change.verify(genesis, self.committee(self.epoch(), genesis))?;
+        self.chosen = Some(Cause::Change(change.clone()));
+        Ok(true)
     }
 
     pub fn recover(&mut self, recovery: &Recovery, genesis: &Genesis) -> Result<(), Refusal> {
         self.check_can_end(recovery.epoch)?;
         recovery.verify(genesis)?;
-        self.chosen = Some((recovery.next.clone(), Some(recovery.approvals.clone())));
+        self.chosen = Some(Cause::Recovery(recovery.clone()));
         Ok(())
     }
 
@@ -106,32 +132,17 @@ impl Tenure {
         }
     }
 
-    /// Whether some of the ordering ledger's handovers have yet to be considered.
-    pub fn lags(&self, ordered: &[Handover]) -> bool {
-        (self.considered as usize) < ordered.len()
-    }
-
-    /// Ends the epoch at `header` if the block chose to, or else if the ordering ledger has.
-    /// Only the sitting committee's own certificate can unseat it: were it otherwise, a committee
-    /// that governors have thrown out could come back by way of the ordering ledger.
-    pub fn close(&mut self, header: &mut Header, ordered: &[Handover], genesis: &Genesis) {
-        let sitting = self.committee(self.epoch(), genesis).digest();
-        while self.chosen.is_none() && self.lags(ordered) {
-            let handover = &ordered[self.considered as usize];
-            self.considered += 1;
-            if handover.certificate().is_some_and(|by| by.checkpoint.committee == sitting) {
-                self.chosen = Some((handover.next.clone(), None));
-            }
-        }
-        header.next = self.chosen.as_ref().map(|(next, _)| next.digest());
+    /// Ends the epoch at `header` if the block chose to.
+    pub fn close(&self, header: &mut Header) {
+        header.next = self.chosen.as_ref().map(|cause| cause.next().digest());
     }
 
     /// Begins the next epoch, if [`close`](Self::close) made `header` a handover.
     pub fn record(&mut self, header: &Header) {
-        if let Some((next, decree)) = self.chosen.take() {
-            self.is_disgraced &= decree.is_none();
-            let header = header.clone();
-            self.endings.push(Ending { header, next, finality: None, certificate: None, decree });
+        if let Some(cause) = self.chosen.take() {
+            self.is_disgraced &= matches!(cause, Cause::Change(_));
+            let (header, next) = (header.clone(), cause.next().clone());
+            self.endings.push(Ending { header, next, finality: None, certificate: None, cause });
         }
     }
 

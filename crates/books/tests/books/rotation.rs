@@ -1,58 +1,66 @@
-//! How a committee is replaced, on the ordering ledger and on the others.
+//! How a ledger carries out the validators' decisions on the next committee.
 
 use tidewater_proof::testing::{certify_by, committee, finalize};
 use tidewater_proof::*;
 
 use crate::network::*;
 
-/// The sitting committee approves `next` on the ordering ledger, and certifies the handover.
+fn change(net: &Network, epoch: u64, sitting: &Committee, next: &Committee) -> Submission {
+    Submission::CommitteeChange(net.keys.change(Epoch(epoch), sitting, next))
+}
+
+/// The sitting committee decides on `next`, and certifies ledger A's handover.
 pub fn rotate(net: &mut Network, next: &Committee) -> Submission {
     let trust = net.of(A).trust();
-    net.execute(
-        A,
-        Submission::Succession(net.keys.succession(trust.epoch(), trust.committee(), next)),
-    );
+    net.execute(A, change(net, trust.epoch().0, trust.committee(), next));
     Submission::Handover(Handover::certified(net.certificate(A), next.clone()))
 }
 
 #[test]
-fn of_two_approved_proposals_only_the_first_takes_effect() {
-    let mut net = Network::new();
-    let (sitting, rivals) = (committee(0..4), [committee(1..5), committee(2..6)]);
-    let [first, second] = rivals
-        .each_ref()
-        .map(|next| Submission::Succession(net.keys.succession(Epoch(0), &sitting, next)));
-    assert!(matches!(net.wants(B, &first), Err(Refusal::WrongLedger { .. })));
-    let header = net.execute_block(A, false, vec![first.into(), second.clone().into()]).header;
-    assert_eq!(
-        (header.epoch, header.next, header.is_checkpoint),
-        (Epoch(0), Some(rivals[0].digest()), true)
-    );
-    let header = net.execute(A, second).header;
-    assert_eq!((header.epoch, header.committee, header.next), (Epoch(1), rivals[0].digest(), None));
-}
-
-#[test]
-fn a_minority_cannot_change_the_committee() {
-    let mut net = Network::new();
-    let mut succession = net.keys.succession(Epoch(0), &committee(0..4), &committee(1..5));
-    succession.approvals.pop();
-    assert_eq!(net.execute(A, Submission::Succession(succession)).header.next, None);
-}
-
-#[test]
-fn a_ledger_that_was_away_for_three_handovers_makes_each_in_turn() {
-    let mut net = Network::new();
-    let committees = [committee(1..5), committee(0..4), committee(2..6)];
-    let handovers = committees.iter().map(|next| rotate(&mut net, next).into()).collect();
-    net.send(A, [transfer(B, BOB, 1)]);
-    let mut made = vec![net.execute_block(B, false, handovers).header];
-    while net.of(B).is_dirty() {
-        made.push(net.execute_block(B, true, vec![]).header);
+fn every_ledger_hands_over_on_a_change_and_only_once() {
+    let (mut net, next) = (Network::new(), committee(1..5));
+    let change = change(&net, 0, &committee(0..4), &next);
+    for ledger in [B, A] {
+        let twice = vec![change.clone().into(), change.clone().into()];
+        let header = net.execute_block(ledger, false, twice).header;
+        let made = (header.epoch, header.next, header.is_checkpoint);
+        assert_eq!(made, (Epoch(0), Some(next.digest()), true));
+        assert_eq!(net.wants(ledger, &change), Ok(false));
+        let header = net.execute(ledger, change.clone()).header;
+        assert_eq!((header.epoch, header.committee, header.next), (Epoch(1), next.digest(), None));
     }
-    let named = made.iter().filter_map(|header| header.next);
-    assert!(named.eq(committees.iter().map(Committee::digest)));
-    assert_eq!(reasons(&net.carry(A, B)), []);
+}
+
+#[test]
+fn another_ledgers_handover_changes_no_committee_here() {
+    let mut net = Network::new();
+    let handover = rotate(&mut net, &committee(1..5));
+    assert_eq!(net.execute(B, handover).header.next, None);
+    assert_eq!(net.execute_block(B, true, vec![]).header.next, None);
+}
+
+#[test]
+fn only_the_sitting_quorums_commit_votes_seat_a_committee_and_never_a_small_one() {
+    let net = Network::new();
+    let (sitting, next) = (committee(0..4), committee(1..5));
+    let mut approved = net.keys.change(Epoch(0), &sitting, &next);
+    let approval = approved.proposal.digest(net.keys.genesis.network);
+    approved.commits = testing::quorum_signature(&sitting, &approval);
+    assert_eq!(net.wants(A, &Submission::CommitteeChange(approved)), Err(Refusal::BadSignature));
+    let foreign = net.wants(A, &change(&net, 0, &committee(4..8), &next));
+    assert!(matches!(foreign, Err(Refusal::WrongCommittee { .. })));
+    let small = net.wants(A, &change(&net, 0, &sitting, &committee(0..3)));
+    assert_eq!(small, Err(Refusal::CommitteeTooSmall { found: 3, minimum: 4 }));
+}
+
+#[test]
+fn a_ledger_that_was_away_for_three_changes_makes_each_in_turn() {
+    let mut net = Network::new();
+    let chain = [committee(0..4), committee(1..5), committee(0..4), committee(2..6)];
+    let changes = [0, 1, 2].map(|it| change(&net, it as u64, &chain[it], &chain[it + 1]));
+    assert!(matches!(net.wants(B, &changes[1]), Err(Refusal::EpochAhead { .. })));
+    let named = changes.map(|change| net.execute(B, change).header.next);
+    assert!(named.into_iter().flatten().eq(chain[1..].iter().map(Committee::digest)));
 }
 
 #[test]

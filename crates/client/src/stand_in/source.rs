@@ -113,6 +113,9 @@ impl Source for StandIn {
         certified.retain(|handover| handover.epoch() >= from || handover.is_decreed());
         certified.sort_by_key(Handover::epoch);
 
+        let lists = replies.iter().map(|reply| reply.changes.clone());
+        let changes = testimony.sift(lists.collect(), |_| true);
+
         let nexts = replies.iter().map(|r| r.awaited.iter().map(|a| a.next.clone()).collect());
         let nexts: Vec<Committee> = testimony.sift(nexts.collect(), |_| false);
         let mut awaited = Vec::<AwaitedHandover>::new();
@@ -125,7 +128,7 @@ impl Source for StandIn {
         }
         awaited.retain(|handover| handover.finality.header().epoch >= from);
         awaited.sort_by_key(|handover| handover.finality.header().epoch);
-        Ok(Handovers { certified, awaited })
+        Ok(Handovers { certified, awaited, changes })
     }
 }
 

@@ -1,8 +1,7 @@
 //! Sifts the replicas' lists of things that hold committees, before any is decoded.
 //!
-//! Keys are slow to decode, and no certificate covers a committee's addresses. So what f + 1 replicas
-//! list comes first, and of the rest only a few small items are read. Once a quorum has answered,
-//! the true items will be listed by f + 1, now or soon, and no liar's addresses are taken at all.
+//! Keys are slow to decode. So what f + 1 replicas list comes first, and of the rest only a few
+//! small items are read. Once a quorum has answered, the true items will be listed by f + 1, now or soon.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -59,21 +58,25 @@ mod tests {
         Testimony { witnesses: 2, is_quorate: lists.len() >= 3, keys: 8 }.sift(lists, |_| false)
     }
 
-    fn moved(to: usize) -> Bytes {
+    fn renamed(to: usize) -> Bytes {
         let members = committee(0..4).members().to_vec().into_iter();
-        Vec::from_iter(members.map(|it| Member { address: format!("liar:{to}"), ..it })).to_bytes()
+        Vec::from_iter(members.map(|it| Member { name: format!("{}/{to}", it.name), ..it }))
+            .to_bytes()
     }
 
     #[test]
-    fn a_liar_cannot_move_a_committee_while_an_honest_replica_lags() {
+    fn a_liar_cannot_alter_a_committee_while_an_honest_replica_lags() {
         let truth = committee(0..4).to_bytes();
-        assert_eq!(sift(vec![vec![moved(0)], vec![truth.clone()], vec![]]), []);
-        assert_eq!(sift(vec![vec![moved(0)], vec![truth.clone()], vec![truth]]), [committee(0..4)]);
+        assert_eq!(sift(vec![vec![renamed(0)], vec![truth.clone()], vec![]]), []);
+        assert_eq!(
+            sift(vec![vec![renamed(0)], vec![truth.clone()], vec![truth]]),
+            [committee(0..4)]
+        );
     }
 
     #[test]
     fn a_liar_gets_only_a_few_small_committees_decoded() {
-        assert_eq!(sift(vec![(0..20).map(moved).collect()]).len(), LONE);
+        assert_eq!(sift(vec![(0..20).map(renamed).collect()]).len(), LONE);
         assert_eq!(sift(vec![vec![committee(0..9).to_bytes()]]), []);
     }
 }

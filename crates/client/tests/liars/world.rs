@@ -50,10 +50,12 @@ impl World {
         let port = |_| listen(([127, 0, 0, 1], 0).into()).expect("a free port");
         let ledgers = [0, 1].map(|ledger| (LedgerId(ledger), [0; 4].map(port)));
         let description = Description {
-            ordering: LedgerId(0),
             parameters: Parameters::default(),
             ledgers: ledgers.iter().map(|(id, ports)| describe(*id, ports, conduct)).collect(),
-            validators: (0..4).map(testing::member).collect(),
+            validators: tidewater_wire::ValidatorInfo::join(
+                &testing::committee(0..4),
+                &testing::addresses(&testing::committee(0..4)),
+            ),
         };
         let network = Network::new(description).expect("a valid network");
         let keys = Bytes::from(owner().verifying_key().0.repeat(ACCOUNTS as usize));

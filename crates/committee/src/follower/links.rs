@@ -3,15 +3,11 @@
 //! Promises that a vote reaches its source's inbox with the identity that TLS proved, and that a
 //! validator who floods slows only its own stream. Checks no signature.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tidewater_proof::{Committee, Decode, Genesis, Height, LedgerId, VerifyingKey, Vote};
+use tidewater_proof::{Decode, Genesis, Height, LedgerId, VerifyingKey, Vote};
 use tidewater_wire::{
     Contact, Dialer, Resumed, Source,
     pb::{self, validator_client::ValidatorClient},
@@ -39,7 +35,6 @@ pub(super) type Arrival = (VerifyingKey, Vote);
 
 pub(super) struct Links {
     dialer: Dialer,
-    ordering: LedgerId,
     routes: Arc<Routes>,
     asks: broadcast::Sender<pb::SignRequest>,
     open: Mutex<Open>,
@@ -48,9 +43,6 @@ pub(super) struct Links {
 #[derive(Default)]
 struct Open {
     needed: BTreeMap<LedgerId, Vec<Contact>>,
-    /// Everybody who ever sat, as the ordering ledger has them. Its addresses were approved, whereas
-    /// another ledger's are those of whichever relayer brought it the handover.
-    approved: Vec<Contact>,
     /// Each set holds one task, which ends when the set is dropped.
     tasks: Vec<(Contact, JoinSet<()>)>,
 }
@@ -73,25 +65,15 @@ impl Links {
         let inboxes = sources.iter().map(|source| source.ledger()).zip(senders).collect();
         let routes = Arc::new(Routes { inboxes, ledgers: genesis.ledgers.len(), pace });
         let asks = broadcast::Sender::new(2 * genesis.ledgers.len().max(8));
-        (
-            Self { dialer, ordering: genesis.ordering, routes, asks, open: Mutex::default() },
-            receivers,
-        )
+        (Self { dialer, routes, asks, open: Mutex::default() }, receivers)
     }
 
     /// Says whom one source needs from now on.
     pub fn need(&self, roster: &Roster) {
-        let Open { needed, approved, tasks } = &mut *self.open.lock();
-        let serving = roster.serving().flat_map(|(_, committee)| committee.members());
-        needed.insert(roster.source(), serving.map(Contact::of_member).collect());
-        if roster.source() == self.ordering {
-            *approved =
-                roster.committees().flat_map(Committee::members).map(Contact::of_member).collect();
-        }
-        let mut wanted: Vec<_> = needed.values().flatten().collect();
-        let identities: BTreeSet<_> = wanted.iter().map(|contact| contact.identity).collect();
-        let newest = |identity| approved.iter().rfind(|contact| contact.identity == identity);
-        wanted.extend(identities.into_iter().filter_map(newest));
+        let Open { needed, tasks } = &mut *self.open.lock();
+        let serving = roster.serving().flat_map(|(epoch, _)| roster.validators(epoch));
+        needed.insert(roster.source(), serving.map(|it| it.contact()).collect());
+        let wanted: Vec<_> = needed.values().flatten().collect();
         tasks.retain(|(contact, _)| wanted.contains(&contact));
         for contact in wanted {
             if !tasks.iter().any(|(open, _)| open == contact) {

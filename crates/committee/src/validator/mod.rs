@@ -5,6 +5,7 @@
 //! Stops at the first failed write, before the vote that depended on it leaves.
 
 mod bulletin;
+mod change_sender;
 mod config;
 mod diary;
 mod dossier;
@@ -163,6 +164,7 @@ pub async fn run(
         tokio::join!(
             serving,
             node.clone().watch_sources(&metrics, forks),
+            change_sender::send_changes(&node),
             passing::pass_on(&node, &dialer),
             standby::stand_by(&node, &dialer, &missed),
             node.dossier.pass_on(&node.destinations)
@@ -207,7 +209,7 @@ impl Node {
     }
 
     fn is_member(&self, identity: &VerifyingKey) -> bool {
-        let sits = self.voter.with_roster(self.genesis.ordering, |roster| {
+        let sits = self.voter.with_roster(tidewater_proof::LedgerId(0), |roster| {
             roster.serving().flat_map(|(_, it)| it.members()).any(|it| it.identity == *identity)
         });
         sits == Some(true)

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 use futures::future::join_all;
 use tidewater_proof::{Certificate, Checkpoint, Decode, Encode, LedgerId};
 use tidewater_wire::{
-    Channel, Contact, Dialer,
+    Channel, Dialer,
     pb::{self, validator_client::ValidatorClient},
 };
 use tokio::{
@@ -29,13 +29,13 @@ const ROUND: Duration = Duration::from_secs(1);
 pub(super) async fn pass_on(node: &Node, dialer: &Dialer) {
     let dialer = dialer.clone().with_window(1 << 18);
     let needed = || {
-        let line = || node.voter.with_signer(|signer| first_in_line(signer, node.genesis.ordering));
+        let line = || node.voter.with_signer(|signer| first_in_line(signer, LedgerId(0)));
         (node.second_hand.receiver_count() > 0).then(line).flatten()
     };
     loop {
         sleep(BEAT).await;
         let Some(collectors) = needed() else { continue };
-        let channels = collectors.iter().map(|member| dialer.channel(&Contact::of_member(member)));
+        let channels = collectors.iter().map(|member| dialer.channel(&member.contact()));
         let rounds = Rounds { began: Instant::now(), turn: Mutex::new(()) };
         let unchanged = async {
             sleep(TIMEOUT).await;

@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use tidewater_proof::{Certificate, Decode, Height, LedgerId, Member, VerifyingKey};
+use tidewater_proof::{Certificate, Decode, Height, LedgerId, VerifyingKey};
 use tidewater_wire::{
-    Channel, Contact, Dialer,
+    Channel, Dialer,
     pb::{self, validator_client::ValidatorClient},
 };
 use tokio::{
@@ -28,13 +28,13 @@ pub(super) async fn stand_by(node: &Node, dialer: &Dialer, missed: &watch::Sende
     let mut channels = BTreeMap::<VerifyingKey, Channel>::new();
     for source in node.sources.iter().map(|source| source.ledger()).cycle() {
         let deadline = Instant::now() + TIMEOUT;
-        let ahead = node.voter.with_signer(|signer| ahead_of(signer, node.genesis.ordering));
-        let ahead: Vec<Member> = ahead.unwrap_or_default();
-        channels.retain(|identity, _| ahead.iter().any(|member| member.identity == *identity));
+        let ahead = node.voter.with_signer(|signer| ahead_of(signer, LedgerId(0)));
+        let ahead = ahead.unwrap_or_default();
+        channels.retain(|identity, _| ahead.iter().any(|it| it.member.identity == *identity));
         for member in &ahead {
             channels
-                .entry(member.identity)
-                .or_insert_with(|| dialer.channel(&Contact::of_member(member)));
+                .entry(member.member.identity)
+                .or_insert_with(|| dialer.channel(&member.contact()));
         }
         if let Some(height) = node.voter.votes.height(source) {
             let checks =

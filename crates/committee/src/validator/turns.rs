@@ -6,8 +6,8 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use tidewater_proof::{Encode, Height, LedgerId, Member, Seat, Submission};
-use tidewater_wire::Dialer;
+use tidewater_proof::{Encode, Height, LedgerId, Seat, Submission};
+use tidewater_wire::{Dialer, ValidatorInfo};
 use tokio::{
     sync::watch,
     task::JoinSet,
@@ -36,24 +36,27 @@ fn rank_for(signer: &Signer, source: LedgerId, height: Height) -> Option<u32> {
 }
 
 /// Whom this validator stands by for. Nobody, if so many are ahead of it that one must be honest.
-pub(super) fn ahead_of(signer: &Signer, ordering: LedgerId) -> Option<Vec<Member>> {
+pub(super) fn ahead_of(signer: &Signer, ordering: LedgerId) -> Option<Vec<ValidatorInfo>> {
     let height = signer.newest(ordering).map(|newest| newest.height).unwrap_or_default();
     let own = rank_for(signer, ordering, height)?;
-    let (_, committee) = signer.roster(ordering)?.serving().next()?;
+    let (epoch, committee) = signer.roster(ordering)?.serving().next()?;
+    let validators = signer.roster(ordering)?.validators(epoch);
     let ahead = committee.seats().filter(|&seat| rank(seat, committee.len(), height) < own);
-    let ahead: Vec<_> = ahead.filter_map(|seat| committee.member(seat).cloned()).collect();
+    let ahead: Vec<_> = ahead.filter_map(|seat| validators.get(seat.index()).cloned()).collect();
     (ahead.len() <= committee.faults()).then_some(ahead)
 }
 
 /// The other seats that are first to collect: more than may be faulty.
-pub(super) fn first_in_line(signer: &Signer, ordering: LedgerId) -> Option<Vec<Member>> {
+pub(super) fn first_in_line(signer: &Signer, ordering: LedgerId) -> Option<Vec<ValidatorInfo>> {
     let height = signer.newest(ordering).map(|newest| newest.height).unwrap_or_default();
-    let (_, committee) = signer.roster(ordering)?.serving().next()?;
+    let (epoch, committee) = signer.roster(ordering)?.serving().next()?;
+    let validators = signer.roster(ordering)?.validators(epoch);
     let is_early = |&seat: &Seat| {
         rank(seat, committee.len(), height) as usize * AT_A_TIME <= committee.faults()
     };
-    let members = committee.seats().filter(is_early).filter_map(|seat| committee.member(seat));
-    Some(members.filter(|member| member.key != signer.public_key()).cloned().collect())
+    let members =
+        committee.seats().filter(is_early).filter_map(|seat| validators.get(seat.index()));
+    Some(members.filter(|it| it.member.key != signer.public_key()).cloned().collect())
 }
 
 /// Collects whenever it should, until the disk fails.
@@ -99,7 +102,7 @@ pub(super) async fn take_turns(
 
 /// Whether to collect now. Notes in `settled_at` when no handover last awaited its certificate.
 fn is_due(node: &Node, missed: u32, settled_at: &mut Instant) -> bool {
-    let ordering = node.genesis.ordering;
+    let ordering = LedgerId(0);
     let due = node.voter.with_signer(|signer| {
         let height = signer.newest(ordering).map(|newest| newest.height).unwrap_or_default();
         let awaits = |source: &LedgerId| {

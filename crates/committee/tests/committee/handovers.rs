@@ -9,7 +9,7 @@ use crate::{disk::*, world::*};
 /// The founders' certificate for the handover in `last`, as a source tells of it.
 fn certified(genesis: &Genesis, last: &Final, next: Committee) -> Handovers {
     let certificate = testing::certify(&last.header().checkpoint(), &genesis.committee);
-    Handovers { certified: vec![Handover::certified(certificate, next)], awaited: Vec::new() }
+    Handovers { certified: vec![Handover::certified(certificate, next)], ..Handovers::default() }
 }
 
 #[test]
@@ -69,52 +69,6 @@ fn a_newcomer_signs_only_what_continues_the_certified_handover() {
 }
 
 #[test]
-fn in_a_committee_that_shrank_even_those_who_stay_keep_to_the_certified_handover() {
-    let genesis = genesis(4);
-    let (mut chosen, next) = (History::new(&genesis, SOURCE), committee(1..2));
-    let mut other = chosen.clone();
-    chosen.send("a");
-    let last = chosen.hand_over(next.clone());
-    other.send("b");
-    let rival = other.hand_over(next.clone());
-    let forked = other.send("c");
-
-    let (mut core, mut roster) = (Core::start(&genesis, 1, &Disk::new()), other.roster());
-    core.signer.on_roster(roster.clone());
-    core.signer.on_final(&rival, NO_PROOFS).unwrap();
-    assert_eq!(
-        core.signer.on_final(&forked, Lineage::Pruned),
-        Err(Declined::UnknownCommittee(Epoch(1)))
-    );
-
-    roster.update(certified(&chosen.genesis, &last, next));
-    core.signer.on_roster(roster);
-    assert_eq!(core.signer.on_final(&forked, Lineage::Pruned), Err(Declined::Conflict(Height(2))));
-}
-
-#[test]
-fn one_who_stays_in_a_committee_that_shrank_never_contradicts_its_vote_on_the_other_branch() {
-    let genesis = genesis(4);
-    let (mut chosen, next) = (History::new(&genesis, SOURCE), committee(1..2));
-    let mut other = chosen.clone();
-    chosen.send("a");
-    let last = chosen.hand_over(next.clone());
-    let later = chosen.send("c");
-    let mut roster = chosen.roster();
-    roster.update(certified(&chosen.genesis, &last, next));
-
-    let mut core = Core::start(&genesis, 1, &Disk::new());
-    core.signer.on_final(&other.send("b"), NO_PROOFS).unwrap();
-    core.signer.on_roster(roster);
-    for block in [later, last] {
-        assert_eq!(
-            core.signer.on_final(&block, Lineage::Pruned),
-            Err(Declined::Conflict(Height(1)))
-        );
-    }
-}
-
-#[test]
 fn no_height_is_filled_in_once_a_later_epoch_was_signed() {
     let (mut history, mut core, _) = start();
     let (first, skipped) = (history.send("a"), history.send("b"));
@@ -162,13 +116,13 @@ fn a_validator_retires_only_when_the_last_source_has_certified_its_handover() {
     let (history, mut core, _) = start();
     let (genesis, next) = (&history.genesis, committee(2..6));
     for (source, is_last) in [(SOURCE, false), (DESTINATION, true)] {
-        let checkpoint =
-            History::new(genesis, source).hand_over(next.clone()).header().checkpoint();
+        let mut history = History::new(genesis, source);
+        let checkpoint = history.hand_over(next.clone()).header().checkpoint();
         let by = |seats| testing::certify_by(&checkpoint, &genesis.committee, seats);
         for (certificate, retired) in [(by(0..2), false), (by(0..3), is_last)] {
             let mut roster = Roster::new(genesis.clone(), source);
             let certified = vec![Handover::certified(certificate, next.clone())];
-            roster.update(Handovers { certified, awaited: Vec::new() });
+            roster.update(Handovers { certified, ..history.handovers() });
             core.signer.on_roster(roster);
             assert_eq!(core.signer.is_retired(), retired);
         }
@@ -185,9 +139,11 @@ fn a_recovery_frees_a_validator_from_a_losing_fork_and_from_a_handover_that_nobo
     let mut source = testing::Testnet::new(4, 2).source(SOURCE);
     let next = source.hand_over(&committee(1..5)).next;
     let awaited = vec![AwaitedHandover { finality: history.finalize(source.header.clone()), next }];
-    let certified = vec![source.recover(&committee(1..3))];
+    let changes =
+        vec![testing::Testnet::new(4, 2).change(Epoch(0), &committee(0..4), &committee(1..5))];
+    let certified = vec![source.recover(&committee([1, 5, 6, 7]))];
     let mut roster = history.roster();
-    roster.update(Handovers { certified, awaited });
+    roster.update(Handovers { certified, awaited, changes });
 
     assert!(core.signer.on_roster(roster).is_empty());
     source.send(DESTINATION, b"won");

@@ -83,7 +83,11 @@ impl Source for Ledger {
         let certified = self.handovers.lock().clone();
         let awaited = self.history.borrow().awaited[certified.len()..].to_vec();
         let is_asked_for = |it: &Handover| it.epoch() >= from || it.is_decreed();
-        Ok(Handovers { certified: certified.into_iter().filter(is_asked_for).collect(), awaited })
+        Ok(Handovers {
+            certified: certified.into_iter().filter(is_asked_for).collect(),
+            awaited,
+            changes: self.history.borrow().changes.clone(),
+        })
     }
 }
 

@@ -16,7 +16,7 @@ const FOR_EVER: Duration = Duration::from_secs(120);
 struct Site {
     folder: TempDir,
     genesis: Arc<Genesis>,
-    members: Vec<Member>,
+    members: Vec<ValidatorInfo>,
     ledgers: [Ledger; 2],
     /// Bound but not listening, so that nobody else is given these ports.
     _ports: Vec<TcpSocket>,
@@ -47,7 +47,6 @@ impl Site {
             }
         };
         let network = Network::new(Description {
-            ordering: SOURCE,
             parameters: Parameters::default(),
             ledgers: [SOURCE, DESTINATION].map(describe).into(),
             validators: members[..4].to_vec(),
@@ -98,9 +97,7 @@ impl Site {
     }
 
     fn client(&self, number: usize) -> ValidatorClient<Channel> {
-        ValidatorClient::new(
-            Dialer::anonymous().channel(&Contact::of_member(&self.members[number])),
-        )
+        ValidatorClient::new(Dialer::anonymous().channel(&self.members[number].contact()))
     }
 
     /// Adds so many blocks to the source, and returns the last one's checkpoint.
@@ -110,9 +107,9 @@ impl Site {
     }
 
     fn hand_over(&self, members: std::ops::Range<usize>) {
-        let next = Committee::new(self.members[members].to_vec()).unwrap();
+        let (next, addresses) = ValidatorInfo::split(&self.members[members]).unwrap();
         for ledger in &self.ledgers {
-            ledger.grow(|history| history.hand_over(next.clone()));
+            ledger.grow(|history| history.hand_over_to(addresses.clone(), next.clone()));
         }
     }
 }
@@ -287,23 +284,6 @@ async fn a_stranger_who_asks_for_certificates_makes_no_validator_collect() {
     assert_eq!(certified(3).await, 0);
 }
 
-/// The ordering ledger has moved on, so only the other still needs validators 4 to 7.
-#[tokio::test]
-async fn a_relayer_that_alters_a_handovers_addresses_hides_no_validator() {
-    let site = Site::new();
-    let [ordering, other] = &site.ledgers;
-    let committee = |members: &[Member]| Committee::new(members.to_vec()).unwrap();
-    let hidden =
-        site.members[4..].iter().map(|it| Member { address: "127.0.0.1:1".into(), ..it.clone() });
-    let _all = site.start([0, 1, 2, 3, 4, 5, 6, 7]);
-    ordering.grow(|history| history.hand_over(committee(&site.members[4..])));
-    ordering.grow(|history| history.hand_over(committee(&site.members[..4])));
-    until(async || ordering.handovers.lock().len() == 2).await;
-    let mut follower = site.follow();
-    other.grow(|history| history.hand_over(committee(&hidden.collect::<Vec<_>>())));
-    await_certificate(&mut follower, &other.grow(|history| history.send("a"))).await;
-}
-
 /// The source certifies a handover to members 1 to 4, and a checkpoint after it if `goes_on`. Then
 /// it turns out to have forked, and on the other branch its governors end that epoch by `decreed`.
 async fn a_decree_displaces_a_handover(goes_on: bool, decreed: std::ops::Range<usize>) {
@@ -312,9 +292,10 @@ async fn a_decree_displaces_a_handover(goes_on: bool, decreed: std::ops::Range<u
     await_certificate(&mut follower, &site.send(1)).await;
     let ledger = &site.ledgers[0];
     let mut chosen = ledger.history.borrow().clone();
-    let committee = |members| Committee::new(Vec::from(&site.members[members])).unwrap();
+    let committee = |members| ValidatorInfo::split(&site.members[members]).unwrap();
+    let ((next, addresses), decreed) = (committee(1..5), committee(decreed));
     await_certificate(&mut follower, &site.send(1)).await;
-    ledger.grow(|history| history.hand_over(committee(1..5)));
+    ledger.grow(|history| history.hand_over_to(addresses, next));
     until(async || ledger.handovers.lock().len() == 1).await;
     if goes_on {
         await_certificate(&mut follower, &site.send(1)).await;
@@ -324,7 +305,7 @@ async fn a_decree_displaces_a_handover(goes_on: bool, decreed: std::ops::Range<u
     }
 
     (0..4).for_each(|_| drop(chosen.send("chosen")));
-    *ledger.handovers.lock() = vec![chosen.decree(committee(decreed))];
+    *ledger.handovers.lock() = vec![chosen.decree_to(decreed.1, decreed.0)];
     let tip = chosen.send("recovered").header().checkpoint();
     ledger.history.send_replace(chosen);
     await_certificate(&mut follower, &tip).await;

@@ -5,14 +5,14 @@ use std::sync::Arc;
 use tidewater_committee::{Lineage, Roster};
 pub use tidewater_proof::testing::{committee, identity_key, vote_key};
 use tidewater_proof::*;
-use tidewater_wire::{AwaitedHandover, Handovers};
+use tidewater_wire::{AwaitedHandover, Handovers, ValidatorInfo};
 
 pub const SOURCE: LedgerId = LedgerId(0);
 pub const DESTINATION: LedgerId = LedgerId(1);
 pub const NO_PROOFS: Lineage = Lineage::Proven(&[]);
 
-pub fn member(number: u16, address: String) -> Member {
-    Member { address, ..testing::member(number) }
+pub fn member(number: u16, address: String) -> ValidatorInfo {
+    ValidatorInfo { member: testing::member(number), address }
 }
 
 pub fn ledger_keys(ledger: LedgerId) -> LedgerKeys {
@@ -35,8 +35,9 @@ pub struct History {
     pub lane: MemoryTree,
     pub blocks: Vec<Final>,
     pub awaited: Vec<AwaitedHandover>,
+    pub changes: Vec<CommitteeChange>,
     epoch: Epoch,
-    committee: Digest,
+    committee: Committee,
 }
 
 impl History {
@@ -48,7 +49,8 @@ impl History {
             blocks: Vec::new(),
             awaited: Vec::new(),
             epoch: Epoch(0),
-            committee: genesis.committee.digest(),
+            committee: genesis.committee.clone(),
+            changes: Vec::new(),
         }
     }
 
@@ -59,15 +61,28 @@ impl History {
     }
 
     pub fn hand_over(&mut self, next: Committee) -> Final {
+        self.hand_over_to(testing::addresses(&next), next)
+    }
+
+    /// Carries out the validators' decision on `next`.
+    pub fn hand_over_to(&mut self, addresses: Addresses, next: Committee) -> Final {
+        let proposal =
+            Proposal { addresses, ..testing::proposal(self.epoch, &self.committee, &next) };
+        self.changes.push(testing::decide(self.genesis.network, proposal, &self.committee));
+        self.announce(next)
+    }
+
+    /// Finalizes a handover, whatever the validators decided.
+    pub fn announce(&mut self, next: Committee) -> Final {
         let finality = self.seal(Some(next.digest()));
-        (self.epoch, self.committee) = (self.epoch.next(), next.digest());
+        (self.epoch, self.committee) = (self.epoch.next(), next.clone());
         self.awaited.push(AwaitedHandover { finality: finality.clone(), next });
         finality
     }
 
     /// Ends the epoch by the governors' decree.
-    pub fn decree(&mut self, next: Committee) -> Handover {
-        let mut recovery = Recovery::new(self.ledger, self.epoch, next.clone());
+    pub fn decree_to(&mut self, addresses: Addresses, next: Committee) -> Handover {
+        let mut recovery = Recovery::new(self.ledger, self.epoch, next.clone(), addresses);
         for index in 0..2 {
             recovery.approve(
                 self.genesis.network,
@@ -75,12 +90,16 @@ impl History {
                 &testing::governor_key(self.ledger, index),
             );
         }
-        let finality = self.hand_over(next).proof().clone();
+        let finality = self.announce(next).proof().clone();
         Handover::decreed(recovery, finality)
     }
 
     pub fn handovers(&self) -> Handovers {
-        Handovers { certified: Vec::new(), awaited: self.awaited.clone() }
+        Handovers {
+            certified: Vec::new(),
+            awaited: self.awaited.clone(),
+            changes: self.changes.clone(),
+        }
     }
 
     pub fn roster(&self) -> Roster {
@@ -110,7 +129,7 @@ impl History {
             entries: TreeHead::empty(),
             era: Era(0),
             epoch: self.epoch,
-            committee: self.committee,
+            committee: self.committee.digest(),
             next,
             outbound: vec![TreeHead::empty(), self.lane.head()],
             applied: vec![0, 0],

@@ -6,7 +6,7 @@ use anyhow::{Result, bail};
 use futures::future::join_all;
 use tidewater_deploy::Host;
 use tidewater_wire::{
-    Contact, Dialer, Network, NodeName,
+    Dialer, Network, NodeName,
     pb::{self, validator_client::ValidatorClient},
 };
 use tokio::{
@@ -42,8 +42,8 @@ pub(super) async fn readiness(network: &Network, player: &Player) -> Result<()> 
     let mut replicas = Vec::from_iter(supervisor.pids().into_keys());
     replicas.retain(|name| matches!(name, NodeName::Replica(..)));
     let standings = standings(network, &replicas);
-    let members = network.genesis().committee.members();
-    let dial = |member| Dialer::anonymous().channel(&Contact::of_member(member));
+    let members = &network.description().validators;
+    let dial = |it: &tidewater_wire::ValidatorInfo| Dialer::anonymous().channel(&it.contact());
     let validators = Vec::from_iter(members.iter().map(dial).map(ValidatorClient::new));
     let began = Instant::now();
     loop {
@@ -54,7 +54,8 @@ pub(super) async fn readiness(network: &Network, player: &Player) -> Result<()> 
         });
         let silent = members.iter().zip(join_all(answers).await).filter(|(_, answered)| !answered);
         let behind = replicas.iter().filter(|name| !ready.contains_key(name));
-        let missing = behind.map(ToString::to_string).chain(silent.map(|it| it.0.name.clone()));
+        let missing =
+            behind.map(ToString::to_string).chain(silent.map(|it| it.0.member.name.clone()));
         let missing = Vec::from_iter(missing).join(", ");
         match supervisor.unbidden().first() {
             Some(death) => bail!("the network did not start: {death}"),

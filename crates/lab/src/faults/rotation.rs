@@ -8,10 +8,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures::future::{join, join_all};
-use tidewater_committee::Config;
+use tidewater_committee::{Config, ProposalFile};
 use tidewater_deploy::{Host, Site};
-use tidewater_proof::{Committee, Epoch, Submission, Succession};
-use tidewater_wire::{Destination, Dialer, NodeName, Source, keyfile};
+use tidewater_proof::{CommitteeChange, Epoch, Submission};
+use tidewater_wire::{Destination, Dialer, NodeName, Source, ValidatorInfo, keyfile};
 use tokio::time::sleep;
 
 use super::stage::Stage;
@@ -28,20 +28,21 @@ pub struct Rotation {
     /// Who leaves, and who comes.
     swaps: Vec<(NodeName, NodeName)>,
     /// None if all who were to leave have left before.
-    succession: Option<Succession>,
+    succession: Option<CommitteeChange>,
 }
 
 /// Makes every newcomer's keys and configuration, and has every change approved.
 pub fn plan(site: &Site, host: &Host, episodes: &[Episode]) -> Result<Vec<Rotation>> {
-    let (mut sitting, mut epoch) = (site.network().genesis().committee.clone(), Epoch(0));
-    let mut number = u16::try_from(sitting.len())?;
+    let genesis = site.network().genesis();
+    let (mut members, mut epoch) = (site.network().description().validators.clone(), Epoch(0));
+    let mut number = u16::try_from(members.len())?;
     let mut rotations = Vec::new();
     for (place, episode) in
         episodes.iter().enumerate().filter(|(_, it)| it.action == Action::Rotate)
     {
-        let (mut members, mut swaps) = (sitting.members().to_vec(), Vec::new());
+        let ((sitting, _), mut swaps) = (ValidatorInfo::split(&members)?, Vec::new());
         for &leaver in &episode.who {
-            if let Some(seat) = members.iter_mut().find(|it| it.name == leaver.to_string()) {
+            if let Some(seat) = members.iter_mut().find(|it| it.member.name == leaver.to_string()) {
                 *seat = host.add_validator(number)?;
                 swaps.push((leaver, NodeName::Validator(number)));
                 number += 1;
@@ -49,16 +50,12 @@ pub fn plan(site: &Site, host: &Host, episodes: &[Episode]) -> Result<Vec<Rotati
         }
         let mut succession = None;
         if !swaps.is_empty() {
-            let proposal = succession.insert(Succession::new(epoch, Committee::new(members)?));
-            for (seat, member) in sitting.seats().zip(sitting.members()).take(sitting.quorum()) {
+            let mut file = ProposalFile::new(genesis.network, epoch, members.clone());
+            for member in &sitting.members()[..sitting.quorum()] {
                 let config = Config::load(host.config(member.name.parse()?))?;
-                proposal.approve(
-                    site.network().id(),
-                    seat,
-                    &keyfile::read_vote_key(&config.vote_key)?,
-                );
+                file.approve(genesis, &sitting, &keyfile::read_vote_key(&config.vote_key)?)?;
             }
-            (sitting, epoch) = (proposal.next.clone(), epoch.next());
+            (succession, epoch) = (Some(file.approved(genesis, &sitting)?), epoch.next());
         }
         rotations.push(Rotation { start: episode.start, episode: place, swaps, succession });
     }
@@ -78,7 +75,7 @@ pub fn play(stage: &Stage, site: &Site, rotations: &[Rotation], start: Instant) 
     runtime.block_on(async {
         let (sources, destinations) =
             tidewater_client::stand_ins(site.network(), &Dialer::anonymous(), 0);
-        let ordering = &*destinations[site.network().genesis().ordering.index()];
+        let ordering = &*destinations[0];
         let all = rotations.iter().map(|rotation| rotation.play(stage, start, &sources, ordering));
         let closed = async {
             while !stage.is_closed() {
@@ -111,7 +108,7 @@ impl Rotation {
             }
             let propose = async {
                 while !has_handed_over(&*sources[ordering.ledger().index()], succession).await {
-                    ordering.submit(Submission::Succession(succession.clone())).await;
+                    ordering.submit(Submission::CommitteeChange(succession.clone())).await;
                     sleep(ASK_EVERY).await;
                 }
             };
@@ -128,7 +125,10 @@ impl Rotation {
 }
 
 /// Whether `source` keeps a certified handover to the proposed committee.
-async fn has_handed_over(source: &dyn Source, succession: &Succession) -> bool {
-    let handovers = source.handovers(succession.epoch).await.unwrap_or_default();
-    handovers.certified.iter().any(|handover| handover.next.digest() == succession.next.digest())
+async fn has_handed_over(source: &dyn Source, succession: &CommitteeChange) -> bool {
+    let handovers = source.handovers(succession.proposal.epoch).await.unwrap_or_default();
+    handovers
+        .certified
+        .iter()
+        .any(|handover| handover.next.digest() == succession.proposal.next.digest())
 }

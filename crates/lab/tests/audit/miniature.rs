@@ -52,10 +52,9 @@ fn network() -> Network {
         replicas: keys.replicas.iter().map(replica).collect(),
     });
     let description = Description {
-        ordering: genesis.ordering,
         parameters: Parameters::default(),
         ledgers: ledgers.collect(),
-        validators: genesis.committee.members().to_vec(),
+        validators: tidewater_wire::ValidatorInfo::join(&genesis.committee, &genesis.addresses),
     };
     Network::new(description).unwrap()
 }

@@ -39,7 +39,7 @@ pub fn submit(
         Submission::Handover(handover) => client.follow(&handover)?,
         Submission::Evidence(evidence) => _ = client.freeze(&evidence.verify(genesis)?),
         Submission::Adoption(adoption) => client.adopt(&adoption, genesis)?,
-        Submission::Succession(_)
+        Submission::CommitteeChange(_)
         | Submission::Recovery(_)
         | Submission::Finality(_)
         | Submission::LimitOrder(_) => {

@@ -38,7 +38,17 @@ pub fn decoders(data: &[u8]) {
     let bytes = &Bytes::copy_from_slice(data);
     check!(bytes, Message, Run, Excerpt, RangeProof, ConsistencyProof, Frontier, Checkpoint, Vote);
     check!(bytes, Certificate, Committee, Genesis, Finality, Delivery, Handover, MessageProof);
-    check!(bytes, Succession, Recovery, Adoption, Evidence, Submission, Term, LightClient);
+    check!(
+        bytes,
+        ApprovedProposal,
+        CommitteeChange,
+        Recovery,
+        Adoption,
+        Evidence,
+        Submission,
+        Term,
+        LightClient
+    );
 }
 
 /// A light client fed a series of byte strings applies only certified messages, each once and in

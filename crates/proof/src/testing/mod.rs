@@ -57,8 +57,41 @@ pub fn governor_key(ledger: LedgerId, index: u16) -> SigningKey {
 
 /// Validator `number`.
 pub fn member(number: u16) -> Member {
-    let (name, address) = (format!("validator/{number}"), format!("validator-{number}.test:7000"));
-    Member::new(name, &vote_key(number), identity_key(number).verifying_key(), address)
+    Member::new(
+        format!("validator/{number}"),
+        &vote_key(number),
+        identity_key(number).verifying_key(),
+    )
+}
+
+/// Addresses for `committee`, at which nothing listens.
+pub fn addresses(committee: &Committee) -> Addresses {
+    let address = |member: &Member| format!("{}.test:7000", member.name.replace('/', "-"));
+    Addresses(committee.members().iter().map(address).collect())
+}
+
+/// The signature over `digest` of the first seats that make a quorum.
+pub fn quorum_signature(committee: &Committee, digest: &Digest) -> QuorumSignature {
+    let seats = committee.seats().take(committee.quorum());
+    let signed: Vec<_> = seats.map(|seat| (seat, key_in(committee, seat).sign(digest))).collect();
+    QuorumSignature::aggregate(committee, signed.iter().map(|(seat, it)| (*seat, it)))
+        .expect("a quorum")
+}
+
+/// The proposal that `next` succeed `sitting`, the committee of `epoch`.
+pub fn proposal(epoch: Epoch, sitting: &Committee, next: &Committee) -> Proposal {
+    Proposal { epoch, sitting: sitting.digest(), next: next.clone(), addresses: addresses(next) }
+}
+
+/// `proposal`, approved by a quorum of `sitting`.
+pub fn approve(network: NetworkId, proposal: Proposal, sitting: &Committee) -> ApprovedProposal {
+    ApprovedProposal { approvals: quorum_signature(sitting, &proposal.digest(network)), proposal }
+}
+
+/// `proposal`, decided by a quorum of `sitting`.
+pub fn decide(network: NetworkId, proposal: Proposal, sitting: &Committee) -> CommitteeChange {
+    let digest = CommitteeChange::commit_digest(proposal.digest(network), 0);
+    CommitteeChange { proposal, attempt: 0, commits: quorum_signature(sitting, &digest) }
 }
 
 /// The committee of the validators with these numbers.
@@ -118,19 +151,22 @@ pub struct Testnet {
 }
 
 impl Testnet {
-    /// A network of so many validators and ledgers. Ledger 0 orders successions.
+    /// A network of so many validators and ledgers. A committee may shrink to four.
     pub fn new(validators: u16, ledgers: u16) -> Self {
         let keys = |ledger| LedgerKeys {
             replicas: (0..REPLICAS).map(|i| replica_key(ledger, i).verifying_key()).collect(),
             governors: (0..GOVERNORS).map(|i| governor_key(ledger, i).verifying_key()).collect(),
             governor_quorum: 2,
         };
+        let committee = committee(0..validators);
         let genesis = Genesis {
             network: NetworkId(Digest(seed("network"))),
-            committee: committee(0..validators),
+            addresses: addresses(&committee),
+            committee,
             ledgers: (0..ledgers).map(LedgerId).map(keys).collect(),
-            ordering: LedgerId(0),
             max_clock_skew_ms: 2000,
+            min_committee: validators.min(4),
+            handover_deadline_ms: 7 * 24 * 3_600_000,
         };
         Self { genesis }
     }
@@ -163,13 +199,9 @@ impl Testnet {
         }
     }
 
-    /// A succession that a quorum of `sitting` approved.
-    pub fn succession(&self, epoch: Epoch, sitting: &Committee, next: &Committee) -> Succession {
-        let mut succession = Succession::new(epoch, next.clone());
-        for seat in sitting.seats().take(sitting.quorum()) {
-            succession.approve(self.genesis.network, seat, &key_in(sitting, seat));
-        }
-        succession
+    /// The change from `sitting`, the committee of `epoch`, to `next`.
+    pub fn change(&self, epoch: Epoch, sitting: &Committee, next: &Committee) -> CommitteeChange {
+        decide(self.genesis.network, proposal(epoch, sitting, next), sitting)
     }
 
     /// A recovery that two of the source's governors approved.
@@ -179,7 +211,7 @@ impl Testnet {
 }
 
 fn recovery(network: NetworkId, source: LedgerId, epoch: Epoch, next: &Committee) -> Recovery {
-    let mut recovery = Recovery::new(source, epoch, next.clone());
+    let mut recovery = Recovery::new(source, epoch, next.clone(), addresses(next));
     (0..2).for_each(|index| recovery.approve(network, index, &governor_key(source, index)));
     recovery
 }

@@ -177,7 +177,8 @@ fn a_validator_who_signed_an_abandoned_branch_may_serve_on_the_recovered_one() {
 fn a_forged_committee_cannot_put_an_honest_name_on_a_guilty_key() {
     let impostor = changed(&member(100), |member| member.name = "validator/6".into());
     let disguised = changed(&member(0), |member| member.name = "validator/5".into());
-    let forged = Committee::new(vec![impostor.clone(), disguised]).unwrap();
+    let forged =
+        Committee::new(vec![impostor.clone(), disguised, member(101), member(102)]).unwrap();
     let mut source = source(&NET, 1);
     let handovers = [source.hand_over(&forged)];
     let one = source.cut().checkpoint();

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use tidewater_committee::Roster;
 use tidewater_proof::{Certificate, Checkpoint, Committee, Decode, Epoch, Height, LedgerId};
 use tidewater_wire::{
-    Channel, Contact, Dialer,
+    Channel, Dialer,
     pb::{CertificatesRequest, validator_client::ValidatorClient},
 };
 use tokio::{
@@ -27,8 +27,8 @@ pub(super) async fn borrow(context: Arc<Context>, dialer: Dialer) {
         if is_starved(&context).await {
             tracing::info!("too few votes arrive: asking validators for their certificates");
             let committee = context.sitting();
-            let dial = |member| dialer.channel(&Contact::of_member(member));
-            let lenders: Vec<_> = committee.members().iter().map(dial).collect();
+            let lenders: Vec<_> =
+                committee.iter().map(|it| dialer.channel(&it.contact())).collect();
             let hear_all = |second_hand| {
                 let request = CertificatesRequest { second_hand };
                 let context = &*context;

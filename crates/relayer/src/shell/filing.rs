@@ -12,7 +12,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use tidewater_committee::Roster;
 use tidewater_proof::{Conviction, Decode, Evidence, LedgerId, Submission};
 use tidewater_wire::{
-    Contact, Destination, Dialer, Relayed,
+    Destination, Dialer, Relayed,
     pb::{EvidenceRequest, validator_client::ValidatorClient},
 };
 use tokio::{
@@ -104,11 +104,10 @@ pub(super) async fn visit_ledger(context: &Context, ledger: LedgerId, froze: &No
 pub(super) async fn visit_validators(context: Arc<Context>, dialer: Dialer) {
     let mut taken = BTreeMap::new();
     loop {
-        let committee = context.sitting();
-        for member in committee.members() {
+        for member in context.sitting().iter().map(|it| it.contact()) {
             sleep(BETWEEN_VALIDATOR_VISITS).await;
             let skip = taken.entry(member.identity).or_insert(0);
-            let mut validator = ValidatorClient::new(dialer.channel(&Contact::of_member(member)));
+            let mut validator = ValidatorClient::new(dialer.channel(&member));
             let asking = validator.evidence(EvidenceRequest { skip: *skip });
             let Ok(Ok(reply)) = timeout(BETWEEN_LEDGER_VISITS, asking).await else { continue };
             let page: Vec<_> = reply.into_inner().evidence.into_iter().take(PAGE).collect();

@@ -18,10 +18,8 @@ use folder::Folder;
 use futures::FutureExt;
 use meters::Meters;
 use tidewater_committee::Roster;
-use tidewater_proof::{
-    Certificate, Certified, Committee, Evidence, Genesis, Handover, Height, LedgerId,
-};
-use tidewater_wire::{Destination, Finalized, InboundLane, Network, Source, listen};
+use tidewater_proof::{Certificate, Certified, Evidence, Genesis, Handover, Height, LedgerId};
+use tidewater_wire::{Destination, Finalized, InboundLane, Network, Source, ValidatorInfo, listen};
 use tokio::{
     sync::{mpsc, watch},
     task::JoinSet,
@@ -71,9 +69,15 @@ impl Context {
         &self.destinations[ledger.index()]
     }
 
-    /// The newest committee of the ledger that orders them.
-    fn sitting(&self) -> Committee {
-        self.progress[self.genesis.ordering.index()].roster.borrow().sitting().clone()
+    /// The members of every source's newest committee, each once.
+    fn sitting(&self) -> Vec<ValidatorInfo> {
+        let mut all = Vec::new();
+        for roster in self.progress.iter().map(|it| it.roster.borrow()) {
+            let others =
+                roster.validators(roster.epoch()).into_iter().filter(|it| !all.contains(it));
+            all.extend(others.collect::<Vec<_>>());
+        }
+        all
     }
 
     /// A watch that has fallen behind misses this, and asks the source for what it needs.

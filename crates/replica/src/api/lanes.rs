@@ -104,6 +104,7 @@ impl Parts {
             if ending.finality.is_none() {
                 ending.finality = self.stored(|store| store.finality(ending.header.height))?.here();
             }
+            reply.changes.extend(ending.change().map(Encode::to_bytes));
             match (ending.handover(), &ending.finality) {
                 (Some(handover), _) => reply.certified.push(handover.to_bytes()),
                 (None, Some(finality)) => {

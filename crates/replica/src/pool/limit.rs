@@ -69,7 +69,8 @@ mod tests {
     #[test]
     fn a_leader_cannot_fill_a_block_with_committees() {
         let next = Testnet::new(40, 1).genesis.committee;
-        let recovery = Submission::Recovery(Recovery::new(LedgerId(0), Epoch(0), next));
+        let recovery =
+            Submission::Recovery(Recovery::new(LedgerId(0), Epoch(0), next, Default::default()));
         assert!(fits(&block_of(&recovery, 6)));
         assert!(!fits(&block_of(&recovery, 12)));
     }

@@ -121,6 +121,7 @@ impl Caller {
                 self.world.judge(|referee| referee.on_final(&ending.header));
                 let stored = replica.store().finality(ending.header.height)?.here();
                 let finality = ending.finality.clone().or(stored);
+                handovers.changes.extend(ending.change().cloned());
                 match (ending.handover(), finality.map(|it| it.verify(&self.world.genesis))) {
                     (Some(handover), _) => handovers.certified.push(handover),
                     (None, Some(Ok(finality))) => {

@@ -39,8 +39,8 @@ pub fn pay(
 /// Has the founders hand over to their successors.
 pub fn rotate(world: Arc<World>, me: Name) -> impl Future<Output = ()> {
     world.note("rotations", me);
-    let succession = NETWORK.succession(Epoch(0), &world.genesis.committee, &SUCCESSORS);
-    let (ordering, submission) = (world.genesis.ordering, Submission::Succession(succession));
+    let succession = NETWORK.change(Epoch(0), &world.genesis.committee, &SUCCESSORS);
+    let (ordering, submission) = (LedgerId(0), Submission::CommitteeChange(succession));
     let letter = move || Letter::Submission(submission.clone());
     insist(Caller { world, me }, ordering, letter, |books| books.trust().epoch() > Epoch(0))
 }

@@ -111,6 +111,17 @@ impl Validator {
             let is_unsettled = self.signer.roster(source).is_some_and(|roster| {
                 roster.settled() < hands_over.map_or(roster.epoch(), |it| it.epoch.next())
             });
+            let changes =
+                LEDGERS.iter().filter_map(|it| self.signer.roster(*it)).flat_map(|it| it.changes());
+            let reached = self.signer.roster(source).map(|it| it.epoch());
+            if let Some(change) = changes.into_iter().find(|it| Some(it.proposal.epoch) == reached)
+            {
+                self.caller.world.submit(
+                    self.caller.me,
+                    source,
+                    tidewater_proof::Submission::CommitteeChange(change.clone()),
+                );
+            }
             if is_unsettled {
                 _ = self.read_handovers(source).await;
             }

@@ -11,8 +11,8 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use tidewater_committee::{Proposal, Roster};
-use tidewater_proof::{Committee, Submission};
+use tidewater_committee::{ProposalFile, Roster};
+use tidewater_proof::Submission;
 use tidewater_wire::keyfile;
 
 use crate::change::{Change, Wish};
@@ -61,27 +61,28 @@ enum Task {
 pub fn run(Args { task, place }: Args, out: Output) -> Result<ExitCode> {
     with_client(&place, async |site, client| {
         let ledgers = &Ledgers::of(site.network());
-        let roster = ledgers.roster(ledgers.genesis.ordering);
+        let roster = ledgers.roster(tidewater_proof::LedgerId(0));
         match task {
             Task::Candidate(args) => candidate::make(args, site, out),
             Task::Show { proposal: None } => show::sitting(ledgers, client, out).await,
             Task::Show { proposal: Some(file) } => {
-                let (proposal, roster) = (Proposal::load(&file)?, roster.await?);
+                let (proposal, roster) = (ProposalFile::load(&file)?, roster.await?);
                 proposal.check(ledgers.genesis.network, roster.epoch())?;
                 pending(&proposal, &file, &roster, &place, out)
             }
             Task::Propose { proposal: file, wish } => {
                 ensure!(!file.exists(), "{} exists: name a new file", file.display());
                 let roster = roster.await?;
-                let next = wish.applied_to(roster.sitting())?;
-                let changes = next.members() != roster.sitting().members();
+                let next = wish.applied_to(&roster.validators(roster.epoch()))?;
+                let changes = next != roster.validators(roster.epoch());
                 ensure!(changes, "that changes nothing: say whom to --remove, or to --add");
-                let proposal = Proposal::new(ledgers.genesis.network, roster.epoch(), &next);
+                let proposal = ProposalFile::new(ledgers.genesis.network, roster.epoch(), next);
+                proposal.proposal(&ledgers.genesis, roster.sitting())?;
                 proposal.save(&file)?;
                 pending(&proposal, &file, &roster, &place, out)
             }
             Task::Approve { proposal: file, key, patience } => {
-                let roster = ledgers.await_roster(ledgers.genesis.ordering, patience).await?;
+                let roster = ledgers.await_roster(tidewater_proof::LedgerId(0), patience).await?;
                 let proposal = approve(&file, &key, ledgers, &roster)?;
                 let is_over = roster.epoch() > proposal.epoch;
                 if is_over || proposal.approvers().len() >= roster.sitting().quorum() {
@@ -96,12 +97,18 @@ pub fn run(Args { task, place }: Args, out: Output) -> Result<ExitCode> {
 }
 
 /// Adds the approvals to the file, unless its epoch has ended and they could do nothing.
-fn approve(file: &Path, keys: &[PathBuf], ledgers: &Ledgers, roster: &Roster) -> Result<Proposal> {
-    let mut proposal = Proposal::load(file)?;
+fn approve(
+    file: &Path,
+    keys: &[PathBuf],
+    ledgers: &Ledgers,
+    roster: &Roster,
+) -> Result<ProposalFile> {
+    let mut proposal = ProposalFile::load(file)?;
     proposal.check(ledgers.genesis.network, roster.epoch().min(proposal.epoch))?;
     if proposal.epoch == roster.epoch() {
         for key in keys {
-            let approved = proposal.approve(roster.sitting(), &keyfile::read_vote_key(key)?);
+            let approved =
+                proposal.approve(&ledgers.genesis, roster.sitting(), &keyfile::read_vote_key(key)?);
             approved.with_context(|| format!("cannot approve with {}", key.display()))?;
         }
         proposal.save(file)?;
@@ -110,14 +117,14 @@ fn approve(file: &Path, keys: &[PathBuf], ledgers: &Ledgers, roster: &Roster) ->
 }
 
 fn pending(
-    proposal: &Proposal,
+    proposal: &ProposalFile,
     file: &Path,
     roster: &Roster,
     place: &Place,
     out: Output,
 ) -> Result<()> {
     let sitting = roster.sitting();
-    let change = Change::between(sitting, &Committee::new(proposal.members.clone())?);
+    let change = Change::between(&roster.validators(roster.epoch()), &proposal.members);
     let approvers = proposal.approvers().filter_map(|seat| Some(&sitting.member(seat)?.name));
     let (approvers, needed) = (Vec::from_iter(approvers), sitting.quorum());
     let text = format!(
@@ -134,7 +141,7 @@ fn pending(
 }
 
 async fn enact(
-    proposal: &Proposal,
+    proposal: &ProposalFile,
     ledgers: &Ledgers,
     roster: &Roster,
     patience: Patience,
@@ -146,15 +153,16 @@ async fn enact(
     let next = match roster.committee(ended.next()) {
         Some(next) => next.clone(),
         None => {
-            let order = Submission::Succession(proposal.succession(outgoing)?);
+            let order = Submission::CommitteeChange(proposal.approved(&ledgers.genesis, outgoing)?);
             ledgers.end_epoch(ordering, ended, order, patience).await?
         }
     };
     ensure!(
-        next.members() == proposal.members,
+        next.members().iter().eq(proposal.members.iter().map(|it| &it.member)),
         "another proposal ended epoch {ended} first, so this one never can: make a new one"
     );
-    let (change, epoch) = (Change::between(outgoing, &next), ended.next());
+    let (change, epoch) =
+        (Change::between(&roster.validators(ended), &proposal.members), ended.next());
     let text = format!(
         "In effect: ledger {ordering} has begun epoch {epoch}, and the others follow by themselves.\n\n{change}\n\
          Those who leave must run until every ledger has handed over, which this shows:\n  {}",

@@ -55,7 +55,7 @@ impl Standing {
 }
 
 pub async fn sitting(ledgers: &Ledgers, client: &Client, out: Output) -> Result<()> {
-    let (ids, ordering) = (|| ledgers.genesis.ledger_ids(), ledgers.genesis.ordering);
+    let (ids, ordering) = (|| ledgers.genesis.ledger_ids(), LedgerId(0));
     let rosters = join_all(ids().map(async |ledger| ledgers.roster(ledger).await.ok()));
     let inbound = ids().map(async |to| (to, client.inbound(to).await.unwrap_or_default()));
     let (rosters, inbound) = join(rosters, join_all(inbound)).await;
@@ -69,11 +69,11 @@ pub async fn sitting(ledgers: &Ledgers, client: &Client, out: Output) -> Result<
     }));
 
     let mut members = Table::new(["seat", "name", "key", "address"]).left_aligned();
-    for (seat, it) in committee.seats().zip(committee.members()) {
+    for (seat, it) in committee.seats().zip(ordered.validators(epoch)) {
         members.row([
             seat.to_string(),
-            it.name.clone(),
-            format!("{:.16}", it.key),
+            it.member.name.clone(),
+            format!("{:.16}", it.member.key),
             it.address.clone(),
         ]);
     }
@@ -89,7 +89,7 @@ pub async fn sitting(ledgers: &Ledgers, client: &Client, out: Output) -> Result<
     let result = json!({
         "epoch": epoch,
         "committee": committee.digest(),
-        "members": committee.members(),
+        "members": ordered.validators(epoch),
         "quorum": quorum,
         "ledgers": standings,
         "settled": standings.iter().all(|it| it.outstanding.is_empty()),

@@ -16,7 +16,7 @@ use serde_json::json;
 use tidewater_client::Client;
 use tidewater_explorer::Observer;
 use tidewater_proof::{Committee, Genesis, LedgerId, Recovery, Submission};
-use tidewater_wire::Network;
+use tidewater_wire::{Network, ValidatorInfo};
 
 use self::plan::{Governor, Plan};
 use self::report::Report;
@@ -114,11 +114,13 @@ async fn propose(
     out: Output,
 ) -> Result<()> {
     ensure!(!file.exists(), "{} exists: name a new file", file.display());
-    let roster = ledgers.roster(ledgers.genesis.ordering).await?;
-    let next = wish.applied_to(roster.sitting())?;
-    check_innocence(&next, place.site()?.network()).await?;
+    let roster = ledgers.roster(LedgerId(0)).await?;
+    let next = wish.applied_to(&roster.validators(roster.epoch()))?;
+    let (committee, _) = ValidatorInfo::split(&next)?;
+    committee.check_size(ledgers.genesis.min_committee)?;
+    check_innocence(&committee, place.site()?.network()).await?;
     Plan::new(ledgers.genesis.network, &next).save(file)?;
-    let change = Change::between(roster.sitting(), &next);
+    let change = Change::between(&roster.validators(roster.epoch()), &next);
     let decree = place.suggest(&format!("recovery decree {} --key GOVERNOR_KEY", file.display()));
     let text =
         format!("{change}\nEvery ledger's governors now sign, one after another:\n  {decree}");
@@ -140,12 +142,12 @@ async fn check_innocence(committee: &Committee, network: &Network) -> Result<()>
 async fn decree(signing: &Signing, ledgers: &Ledgers, place: &Place, out: Output) -> Result<()> {
     let (file, genesis) = (&signing.plan, &ledgers.genesis);
     let (mut plan, governor) = signing.open(genesis)?;
-    let (ledger, next) = (governor.ledger, plan.committee()?);
+    let (ledger, (next, addresses)) = (governor.ledger, plan.committee()?);
     let roster = ledgers.roster(ledger).await?;
     let mut text = String::new();
     if plan.decree_in(&roster).is_none() {
-        text = format!("{}\n", Change::between(roster.sitting(), &next));
-        let mut recovery = Recovery::new(ledger, roster.epoch(), next.clone());
+        text = format!("{}\n", Change::between(&roster.validators(roster.epoch()), &plan.members));
+        let mut recovery = Recovery::new(ledger, roster.epoch(), next.clone(), addresses);
         recovery.approvals = plan.sign(&governor, recovery.digest(genesis.network));
         plan.save(file)?;
         let (signed, needed) = (recovery.approvals.len(), governor.quorum);

@@ -10,16 +10,16 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tidewater_committee::Roster;
 use tidewater_proof::{
-    Committee, Digest, Genesis, Handover, LedgerId, Member, NetworkId, Signature, SigningKey,
+    Addresses, Committee, Digest, Genesis, Handover, LedgerId, NetworkId, Signature, SigningKey,
     VerifyingKey,
 };
-use tidewater_wire::keyfile;
+use tidewater_wire::{ValidatorInfo, keyfile};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Plan {
     network: NetworkId,
-    members: Vec<Member>,
+    pub members: Vec<ValidatorInfo>,
     #[serde(default)]
     signatures: Vec<Signed>,
 }
@@ -60,8 +60,8 @@ impl Governor {
 }
 
 impl Plan {
-    pub fn new(network: NetworkId, next: &Committee) -> Self {
-        Self { network, members: next.members().to_vec(), signatures: Vec::new() }
+    pub fn new(network: NetworkId, next: &[ValidatorInfo]) -> Self {
+        Self { network, members: next.to_vec(), signatures: Vec::new() }
     }
 
     pub fn load(file: &Path, genesis: &Genesis) -> Result<Self> {
@@ -82,14 +82,16 @@ impl Plan {
         written.with_context(|| format!("cannot write {}", file.display()))
     }
 
-    pub fn committee(&self) -> Result<Committee> {
-        Committee::new(self.members.clone()).context("the plan's members are no committee")
+    pub fn committee(&self) -> Result<(Committee, Addresses)> {
+        ValidatorInfo::split(&self.members).context("the plan's members are no committee")
     }
 
     /// A ledger's last decree, if it seated this plan's committee.
     pub fn decree_in(&self, roster: &Roster) -> Option<Handover> {
         let last = roster.handovers().into_iter().rfind(Handover::is_decreed);
-        last.filter(|decree| decree.next.members() == self.members)
+        last.filter(|decree| {
+            decree.next.members().iter().eq(self.members.iter().map(|it| &it.member))
+        })
     }
 
     /// Signs `order`, and returns all the approvals that the governor's ledger has given it.

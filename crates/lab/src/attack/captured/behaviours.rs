@@ -12,7 +12,7 @@ use tidewater_proof::{
     Sequence, SigningKey, Submission, TreeHead, VoteKey,
 };
 use tidewater_wire::pb::{self, validator_client::ValidatorClient};
-use tidewater_wire::{Contact, Destination, Dialer, Network, Relayed};
+use tidewater_wire::{Destination, Dialer, Network, Relayed};
 use tokio::time::{sleep, timeout};
 
 use super::{Branch, Branches};
@@ -73,9 +73,7 @@ impl Attacker {
         let founders = self.network.genesis().committee.len();
         let keys = Vec::from_iter((0..founders).map(|index| VoteKey::from_seed([index as u8; 32])));
         let identity = SigningKey::from_seed([0; 32]).verifying_key();
-        let member = |(index, key)| {
-            Member::new(format!("usurper/{index}"), key, identity, "127.0.0.1:1".into())
-        };
+        let member = |(index, key)| Member::new(format!("usurper/{index}"), key, identity);
         let next = Committee::new(keys.iter().enumerate().map(member).collect())?;
         let finality = {
             let branch = self.branch();
@@ -144,8 +142,8 @@ impl Attacker {
     /// The newest certificate for this ledger that one of the founders holds.
     async fn own_certificate(&self, round: u64) -> Result<Certificate> {
         let (members, ledger) =
-            (self.network.genesis().committee.members(), self.branch().lock().tip.ledger);
-        let contact = Contact::of_member(&members[round as usize % members.len()]);
+            (&self.network.description().validators, self.branch().lock().tip.ledger);
+        let contact = members[round as usize % members.len()].contact();
         let mut validator = ValidatorClient::new(Dialer::anonymous().channel(&contact));
         let request = pb::CertificatesRequest { second_hand: true };
         let mut batches = validator.certificates(request).await?.into_inner();

@@ -6,9 +6,9 @@
 use std::time::Duration;
 
 use futures::{StreamExt, future::join_all};
-use tidewater_proof::{Checkpoint, Digest, Encode, Epoch, Height, Member, Vote};
+use tidewater_proof::{Checkpoint, Digest, Encode, Epoch, Height, Vote};
 use tidewater_wire::{
-    Contact,
+    ValidatorInfo,
     pb::{self, validator_client::ValidatorClient},
 };
 use tokio::{sync::watch, time::sleep};
@@ -34,7 +34,7 @@ pub async fn attack(impostor: &Impostor) {
             sleep(FRAME_PAUSE).await;
         }
     };
-    let members = impostor.network.genesis().committee.members();
+    let members = &impostor.network.description().validators;
     let calling = join_all(members.iter().map(|member| pester(impostor, member, &newest)));
     tokio::join!(watching, voting, calling);
 }
@@ -53,8 +53,8 @@ fn variant(vote: &Vote, index: u64) -> Vote {
 }
 
 /// Holds a stream of `member` open unread, and asks it to sign heights that it must look up first.
-async fn pester(impostor: &Impostor, member: &Member, newest: &watch::Sender<Option<Vote>>) {
-    let mut client = ValidatorClient::new(impostor.dialer.channel(&Contact::of_member(member)));
+async fn pester(impostor: &Impostor, member: &ValidatorInfo, newest: &watch::Sender<Option<Vote>>) {
+    let mut client = ValidatorClient::new(impostor.dialer.channel(&member.contact()));
     let mut certificates = None;
     loop {
         sleep(CALL_PAUSE).await;

@@ -122,11 +122,15 @@ fn one_bad_signature_in_a_batch_spoils_only_itself() {
 #[test]
 fn nobody_can_install_a_committee_without_possession() {
     let Target { mut client, mut source, .. } = Target::new();
-    let unproved =
-        unchecked_committee(&[changed(&member(0), |m| m.possession = member(1).possession)]);
+    let unproved = unchecked_committee(&[
+        changed(&member(0), |m| m.possession = member(1).possession),
+        member(1),
+        member(2),
+        member(3),
+    ]);
     let (genesis, refused) = (&NET.genesis, Err(Refusal::NoPossession { seat: Seat(0) }));
     assert_eq!(client.follow(&source.hand_over(&unproved)), refused);
     assert_eq!(NET.recovery(LedgerId(0), Epoch(0), &unproved).verify(genesis), refused);
-    let succession = NET.succession(Epoch(0), &genesis.committee, &unproved);
-    assert_eq!(succession.verify(genesis.network, &genesis.committee), refused);
+    let change = NET.change(Epoch(0), &genesis.committee, &unproved);
+    assert_eq!(change.verify(genesis, &genesis.committee), refused);
 }

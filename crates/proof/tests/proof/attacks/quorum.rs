@@ -69,18 +69,20 @@ fn a_valid_certificate_vouches_for_no_other_root_at_its_height() {
 
 #[test]
 fn no_minority_can_change_the_committee() {
-    let (network, sitting) = (NET.genesis.network, &NET.genesis.committee);
-    let approved = NET.succession(Epoch(0), sitting, &committee(1..5));
-    assert_eq!(approved.verify(network, sitting), Ok(()));
-    let refusal = |change: fn(&mut Succession)| {
-        name(&changed(&approved, change).verify(network, sitting).unwrap_err())
+    let (genesis, sitting) = (&NET.genesis, &NET.genesis.committee);
+    let decided = NET.change(Epoch(0), sitting, &committee(1..5));
+    assert_eq!(decided.verify(genesis, sitting), Ok(()));
+    let refusal = |change: fn(&mut CommitteeChange)| {
+        name(&changed(&decided, change).verify(genesis, sitting).unwrap_err())
     };
-    assert_eq!(refusal(|s| s.approvals.truncate(26)), "TooFewSigners");
-    assert_eq!(refusal(|s| s.approvals[1] = s.approvals[0]), "SignersOutOfOrder");
-    assert_eq!(refusal(|s| s.approvals[26].0 = Seat(40)), "NoSuchSeat");
-    assert_eq!(refusal(|s| s.epoch = Epoch(1)), "BadSignature");
-    assert_eq!(refusal(|s| s.next = committee(2..6)), "BadSignature");
-    assert_eq!(approved.verify(NetworkId::default(), sitting), Err(Refusal::BadSignature));
+    assert_eq!(refusal(|it| it.commits.signers.0[0] &= !1), "TooFewSigners");
+    assert_eq!(refusal(|it| it.commits.signers.0.push(1)), "BitmapLength");
+    assert_eq!(refusal(|it| it.attempt = 1), "BadSignature");
+    assert_eq!(refusal(|it| it.proposal.epoch = Epoch(1)), "BadSignature");
+    assert_eq!(refusal(|it| it.proposal.next = committee(2..6)), "BadSignature");
+    assert_eq!(refusal(|it| it.proposal.addresses.0[0].push('0')), "BadSignature");
+    let elsewhere = Genesis { network: NetworkId::default(), ..genesis.clone() };
+    assert_eq!(decided.verify(&elsewhere, sitting), Err(Refusal::BadSignature));
 }
 
 #[test]

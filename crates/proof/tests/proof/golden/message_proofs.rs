@@ -96,6 +96,11 @@ fn message_proofs_keep_their_bytes_and_verdicts() {
         "BadSignature",
         &with(&|d| d.certificate.signature = identity),
     );
+    let mut shrunk = source.clone();
+    let handover = shrunk.hand_over(&committee(0..3));
+    let after = shrunk.cut().checkpoint();
+    let small = proof(&[&handover], &shrunk.delivery(&after, TO, 6..7));
+    cases.refused("a handover to fewer than the minimum", "CommitteeTooSmall", &small);
     let outsiders = committee(100..107);
     let theirs = changed(&checkpoint, |c| c.committee = outsiders.digest());
     cases.refused(
@@ -119,7 +124,11 @@ fn message_proofs_keep_their_bytes_and_verdicts() {
     };
     let ordinary = vote_key(8).sign(&Digest::default()).compact();
     let pretender = changed(&member(8), |member| member.possession = ordinary);
-    cases.refused("a member without possession", "NoPossession", &unsound(&[member(7), pretender]));
+    cases.refused(
+        "a member without possession",
+        "NoPossession",
+        &unsound(&[member(7), pretender, member(9), member(10)]),
+    );
 
     let first = source.hand_over(&committee(3..7));
     let in_first = source.cut().checkpoint();

@@ -1,0 +1,132 @@
+//! How the network's committee changes (protocol.md, section 6).
+//!
+//! Operators approve a [`Proposal`], and may approve several. The validators then agree on one of
+//! the approved proposals, and their commit votes make it a [`CommitteeChange`], which proves itself.
+//! No ledger has a say in it.
+
+use alloc::vec::Vec;
+
+use crate::{
+    Addresses, Committee, CompactSignature, Digest, Encode, Epoch, Genesis, NetworkId, Refusal,
+    Seat, Signers, VoteSignature, canonical,
+};
+
+/// The sum of some members' signatures over one digest, which claims to be a quorum's.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct QuorumSignature {
+    /// Who signed.
+    pub signers: Signers,
+    /// The sum of their signatures.
+    pub signature: CompactSignature,
+}
+
+canonical!(struct QuorumSignature { signers, signature });
+
+impl QuorumSignature {
+    /// Adds up signatures without checking them, if they are of a quorum of `committee`'s seats.
+    pub fn aggregate<'a>(
+        committee: &Committee,
+        signatures: impl IntoIterator<Item = (Seat, &'a VoteSignature)>,
+    ) -> Result<Self, Refusal> {
+        let mut signers = Signers::none(committee.len());
+        let distinct = signatures.into_iter().filter(|(seat, _)| signers.insert(*seat));
+        let distinct: Vec<_> = distinct.map(|(_, signature)| signature).collect();
+        let (found, needed) = (distinct.len(), committee.quorum());
+        let sum = (found >= needed).then(|| VoteSignature::sum(distinct)).flatten();
+        let sum = sum.ok_or(Refusal::TooFewSigners { found, needed })?;
+        Ok(Self { signers, signature: sum.compact() })
+    }
+
+    /// Checks that a quorum of `committee` signed `digest`.
+    pub fn verify(&self, committee: &Committee, digest: &Digest) -> Result<(), Refusal> {
+        self.signers.check_quorum(committee)?;
+        committee.verify(digest, self.signers.iter(), &self.signature.expand()?)
+    }
+}
+
+/// A request that `next` succeed the committee of `epoch`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Proposal {
+    /// The epoch that is to end.
+    pub epoch: Epoch,
+    /// The digest of that epoch's committee.
+    pub sitting: Digest,
+    /// The proposed committee.
+    pub next: Committee,
+    /// Where its members listen.
+    pub addresses: Addresses,
+}
+
+canonical!(struct Proposal { epoch, sitting, next, addresses });
+
+impl Proposal {
+    /// What an operator signs to approve it.
+    pub fn digest(&self, network: NetworkId) -> Digest {
+        let names = (self.epoch, self.sitting, self.next.digest());
+        Digest::tagged("tidewater/proposal/1", &(network, names, &self.addresses).to_bytes())
+    }
+
+    /// Checks that it names `sitting`, and that the proposed committee may be seated.
+    pub fn check(&self, genesis: &Genesis, sitting: &Committee) -> Result<(), Refusal> {
+        self.check_sitting(sitting)?;
+        self.next.check_size(genesis.min_committee)?;
+        self.addresses.check(&self.next)?;
+        self.next.inherit_possession(sitting);
+        self.next.check_possession()
+    }
+
+    fn check_sitting(&self, sitting: &Committee) -> Result<(), Refusal> {
+        let (found, expected) = (self.sitting, sitting.digest());
+        (found == expected).then_some(()).ok_or(Refusal::WrongCommittee { found, expected })
+    }
+}
+
+/// A proposal that the validators may decide on.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ApprovedProposal {
+    /// What was approved.
+    pub proposal: Proposal,
+    /// The operators' signatures over its digest.
+    pub approvals: QuorumSignature,
+}
+
+canonical!(struct ApprovedProposal { proposal, approvals });
+
+impl ApprovedProposal {
+    /// Checks that a quorum of `sitting` approved a sound proposal.
+    /// The caller checks that `sitting` is the committee of the proposal's epoch.
+    pub fn verify(&self, genesis: &Genesis, sitting: &Committee) -> Result<(), Refusal> {
+        // The signature comes first, so that only a quorum can demand the proofs of possession.
+        self.approvals.verify(sitting, &self.proposal.digest(genesis.network))?;
+        self.proposal.check(genesis, sitting)
+    }
+}
+
+/// The proposal that the validators of its epoch decided on.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CommitteeChange {
+    /// What was decided.
+    pub proposal: Proposal,
+    /// The attempt in which they decided.
+    pub attempt: u32,
+    /// Their commit votes in that attempt.
+    pub commits: QuorumSignature,
+}
+
+canonical!(struct CommitteeChange { proposal, attempt, commits });
+
+impl CommitteeChange {
+    /// What a validator signs to commit, in `attempt`, to the proposal with this digest.
+    pub fn commit_digest(proposal: Digest, attempt: u32) -> Digest {
+        Digest::tagged("tidewater/commit/1", &(proposal, attempt).to_bytes())
+    }
+
+    /// Checks that a quorum of `sitting` committed to a sound proposal.
+    /// The caller checks that `sitting` is the committee of the proposal's epoch.
+    pub fn verify(&self, genesis: &Genesis, sitting: &Committee) -> Result<(), Refusal> {
+        self.proposal.check_sitting(sitting)?;
+        let digest = Self::commit_digest(self.proposal.digest(genesis.network), self.attempt);
+        self.commits.verify(sitting, &digest)?;
+        self.proposal.check(genesis, sitting)
+    }
+}
