@@ -40,6 +40,7 @@ pub use order::{MAX_HOPS, Order, Payload};
 pub use reasons::{Reason, Rejection, TurnedAway};
 pub use receipt::{Confirmed, Receipt, entries_head, entry_leaves};
 pub use signatures::{AccountKey, QuickKey};
+pub use snapshot::SNAPSHOT_VERSION;
 pub use transaction::{Action, MAX_ORDERS, MAX_TRANSACTION, Transaction};
 pub use trust::{Ending, Trust};
 pub use verifier::{Afresh, Verifier};

@@ -10,7 +10,8 @@ use tidewater_proof::{Encode, Frontier, Header, Malformed, Reader, canonical};
 use crate::limits::Limits;
 use crate::{Block, Books, Charter, SnapshotPace, Trust, accounts::Accounts, contracts::Contracts};
 
-const VERSION: u8 = 1;
+/// The first byte of a snapshot.
+pub const SNAPSHOT_VERSION: u8 = 1;
 
 /// What has passed since the last snapshot.
 #[derive(Clone, Copy, Default)]
@@ -50,7 +51,8 @@ impl Books {
     /// The whole state. This reads every account, so take it from a clone.
     pub fn snapshot(&self) -> Bytes {
         let mut out = Vec::new();
-        (VERSION, &self.header, self.dirty, self.since_snapshot, &self.frontiers).encode(&mut out);
+        (SNAPSHOT_VERSION, &self.header, self.dirty, self.since_snapshot, &self.frontiers)
+            .encode(&mut out);
         self.trust.save(&mut out);
         self.limits.encode(&mut out);
         self.accounts.save(&self.charter, &mut out);
@@ -62,7 +64,7 @@ impl Books {
     pub fn restore(charter: impl Into<Arc<Charter>>, snapshot: Bytes) -> Result<Self, Malformed> {
         let charter: Arc<Charter> = charter.into();
         let mut reader = Reader::new(snapshot);
-        if reader.read::<u8>()? != VERSION {
+        if reader.read::<u8>()? != SNAPSHOT_VERSION {
             return Err(Malformed::Invalid("version of a snapshot"));
         }
         let (header, dirty, since_snapshot, frontiers): (Header, _, _, Vec<Frontier>) =

@@ -4,10 +4,11 @@
 mod rig;
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use rig::{Desk, OPENING, SMALL, Up};
+use rig::{Desk, OPENING, SMALL, Up, eventually};
 use tidewater_deploy::Host;
 use tidewater_wire::NodeName;
 
@@ -53,12 +54,38 @@ fn damage(folder: &Path, first: usize) {
 }
 
 #[test]
-fn a_corrupt_store_is_set_aside_and_taken_from_the_peers() {
+fn a_corrupt_store_is_quarantined_and_taken_from_the_peers() {
     let desk = Desk::new();
     let (_up, host) = prepare(&desk);
     damage(&host.data(victim()).join("store"), 20);
     rely_on_the_victim(&desk);
     assert!(fs::read_to_string(host.log(victim())).unwrap().contains("is corrupt"));
+}
+
+#[test]
+fn a_flipped_bit_on_each_of_three_running_replicas_is_found_reported_and_repaired() {
+    let desk = Desk::new();
+    let _up = desk.up(SMALL);
+    (0..3).for_each(|_| pay(&desk));
+    let (host, victims) = (desk.host(), ["ledger/0/0", "ledger/0/1", "ledger/0/2"]);
+    let store = |victim: &str| host.data(victim.parse().unwrap()).join("store");
+    for (victim, name) in victims.into_iter().zip(["history-1-1", "blocks-0-1-0", "identity-0"]) {
+        let file = fs::File::options().read(true).write(true).open(store(victim).join(name));
+        let (file, mut byte) = (file.unwrap(), [0]);
+        file.read_exact_at(&mut byte, 30).unwrap();
+        file.write_all_at(&[byte[0] ^ 1], 30).unwrap();
+    }
+    for victim in victims {
+        eventually(|| desk.metric(victim, "storage_damage_total") == Some(1));
+        let is_live = |file: PathBuf| !file.to_string_lossy().contains("damaged-");
+        eventually(|| files(&store(victim)).all(is_live));
+        let log = fs::read_to_string(host.log(victim.parse().unwrap())).unwrap();
+        assert!(log.contains("is corrupt"), "{log}");
+    }
+    desk.run("nodes stop ledger/0/3");
+    pay(&desk);
+    desk.awaits("balance 0/1", "/balances/0", OPENING - 4);
+    desk.awaits("balance 1/1", "/balances/0", OPENING + 4);
 }
 
 #[test]

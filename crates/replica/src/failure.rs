@@ -41,13 +41,11 @@ pub enum Failure {
 }
 
 impl Failure {
-    /// Whether the data on disk is damaged, so that the replica should take it from its peers again.
+    /// Whether the store is damaged, so that the replica should quarantine and rebuild it.
     pub fn is_damage(&self) -> bool {
-        matches!(
-            self,
-            Self::Store(tidewater_store::Error::Corrupt { .. })
-                | Self::Snapshot(_)
-                | Self::MissingBlock(_)
-        )
+        match self {
+            Self::Store(error) => error.is_corruption(),
+            other => matches!(other, Self::MissingBlock(_)),
+        }
     }
 }

@@ -11,6 +11,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tidewater_books::Block;
 use tidewater_proof::{Final, Finality};
+use tidewater_store::Scrubber;
 use tidewater_store::transfer::{self, Request, Response};
 use tokio::sync::{mpsc, oneshot};
 
@@ -28,6 +29,8 @@ const POLL: Duration = Duration::from_millis(200);
 const STATUS_PATIENCE: Duration = Duration::from_secs(2);
 const TRANSFER_PATIENCE: Duration = Duration::from_secs(2);
 const TEND: Duration = Duration::from_secs(1);
+/// How much is scrubbed in each [`TEND`]: ten minutes at full load are read in about as long.
+const SCRUB_BYTES: u64 = 1 << 20;
 /// How much longer everything is kept while governors may need it to repair a forged lane.
 const DISPUTE_MS: u64 = 24 * 60 * 60 * 1000;
 /// Further behind a snapshot than this, fetching it is quicker than executing the blocks.
@@ -101,12 +104,15 @@ impl<R: Runtime> Follower<R> {
             self.context.sleep(if node.is_voting() { POLL / 2 } else { POLL_WHILE_JOINING }).await;
             // While blocks keep coming by themselves, a small lead is only the age of our news.
             let lead = if executed() == before { 0 } else { MAX_LAG };
-            let mut ahead = node.peers.statuses();
-            ahead.retain(|(_, status)| status.sealed.0 > executed().0 + lead);
+            let salvageable = node.store.salvageable().unwrap_or_default();
+            let peers = node.peers.statuses().into_iter().map(|(peer, it)| (peer, it.sealed));
+            let mut ahead = Vec::from_iter(peers.chain([(node.peers.me(), salvageable.sealed)]));
+            ahead.retain(|(_, sealed)| sealed.0 > executed().0 + lead);
             if ahead.is_empty() {
                 continue;
             }
             let snapshot = node.peers.vouched(|status| status.snapshot).unwrap_or_default();
+            let snapshot = snapshot.max(salvageable.snapshot);
             let is_far = snapshot.0 > executed().0 + FAR_BEHIND;
             if is_far {
                 self.restore().await;
@@ -132,14 +138,22 @@ impl<R: Runtime> Follower<R> {
         }
     }
 
+    /// Asks a peer, or under our own index the quarantined stores.
+    async fn ask(&self, peer: u16, request: Request) -> Option<Response> {
+        if peer == self.node.peers.me() {
+            let node = self.node.clone();
+            let read = move || transfer::serve_quarantined(&node.store, &request);
+            return Some(self.node.workers.run(read).await);
+        }
+        let asker = Asker { clock: &self.context, peers: &self.node.peers };
+        transfer::Peers::ask(&asker, peer, request).await
+    }
+
     /// Fetches final blocks for as long as the peer has many, and says whether there were any.
     async fn fetch_from(&self, peer: u16) -> bool {
-        let asker = Asker { clock: &self.context, peers: &self.node.peers };
         let first = self.node.executed.borrow().height.next();
         let mut from = first;
-        while let Some(Response::Blocks(blocks)) =
-            transfer::Peers::ask(&asker, peer, Request::Blocks { from }).await
-        {
+        while let Some(Response::Blocks(blocks)) = self.ask(peer, Request::Blocks { from }).await {
             let node = self.node.clone();
             let checked = self.node.workers.run(move || {
                 spread(&blocks, 16, |share| {
@@ -161,10 +175,13 @@ impl<R: Runtime> Follower<R> {
     }
 }
 
-/// Looks after the disk: fetches the history from before a snapshot, and drops what is old.
+/// Looks after the disk: scrubs it, fetches the history from before a snapshot, and drops what is old.
 pub async fn tend(context: impl Runtime, node: Arc<Node>) -> Result<(), Failure> {
+    let mut scrubber = Scrubber::default();
     loop {
         context.sleep(TEND).await;
+        scrubber.step(&node.store, SCRUB_BYTES)?;
+        node.progress.lock().scrub_passes = scrubber.passes;
         // The earlier of two clocks, so that one which has leapt ahead prunes nothing too soon.
         let now_ms = node.time_ms().min(node.executed.borrow().time_ms);
         let long_ago_ms = now_ms.saturating_sub(DISPUTE_MS);
@@ -174,6 +191,9 @@ pub async fn tend(context: impl Runtime, node: Arc<Node>) -> Result<(), Failure>
             let asker = Asker { clock: &context, peers: &node.peers };
             transfer::backfill(&node.store, &asker, node.genesis(), node.peers.me(), now_ms)
                 .await?;
+            if node.store.discard_replaced(now_ms)? {
+                tracing::info!("the store is repaired, and the damaged files are removed");
+            }
         }
     }
 }

@@ -147,6 +147,8 @@ pub async fn run(
 fn survey(node: &Node, statuses: &[(u16, Status)], findings: &mut Findings) {
     let peers = &node.peers;
     let vouched = peers.vouched(|status| status.sealed).unwrap_or(Height(0));
+    // We signed the headers in a quarantined store, so we must have them again before we vote.
+    let vouched = vouched.max(node.store.salvageable().unwrap_or_default().sealed);
     findings.is_level =
         statuses.len() + 1 >= peers.quorum() && node.executed.borrow().height >= vouched;
     findings.is_new =

@@ -24,7 +24,23 @@ impl Reasons {
 }
 
 pub async fn report(replica: Replica, metrics: Metrics) {
-    tokio::join!(standing(&replica, &metrics), refusals(&replica, &metrics));
+    tokio::join!(
+        standing(&replica, &metrics),
+        refusals(&replica, &metrics),
+        condition(&replica, &metrics)
+    );
+}
+
+/// What holds whether or not the replica has caught up.
+async fn condition(replica: &Replica, metrics: &Metrics) {
+    let repairing =
+        metrics.gauge("storage_repairing", "Whether a damaged store awaits its replacement");
+    let passes = metrics.counter("storage_scrub_passes", "Times that the whole store was checked");
+    loop {
+        repairing.set(replica.store().salvageable().is_some().into());
+        passes.inc_by(replica.node.progress.lock().scrub_passes - passes.get());
+        tokio::time::sleep(REFRESH).await;
+    }
 }
 
 /// Blocks that the replica leaps over when it catches up are not counted.

@@ -69,6 +69,8 @@ pub struct Progress {
     /// The view of the newest executed block.
     pub executed_in: View,
     pub stride: Stride,
+    /// How often the whole store has been scrubbed.
+    pub scrub_passes: u64,
     /// The peers' greetings that no executed block carries yet.
     pub greetings: BTreeMap<u16, (u64, bool)>,
 }

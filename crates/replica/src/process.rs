@@ -1,6 +1,6 @@
 //! A replica as a process: its configuration, its folder and its sockets.
 //!
-//! Data that turns out to be damaged is set aside, and the replica starts again from its peers.
+//! A store that turns out to be damaged is quarantined, and the replica starts again to rebuild it.
 
 use std::fs::OpenOptions;
 use std::io::{self, Write};
@@ -15,7 +15,7 @@ use tidewater_proof::{LedgerId, SigningKey};
 use tidewater_store::{Disk, Folder, Options, Store};
 use tidewater_wire::tonic::service::Routes;
 use tidewater_wire::{
-    Class, Dialer, Limits, Mesh, Metrics, Network, Proxy, keyfile, serve_with_peers,
+    Class, Counter, Dialer, Limits, Mesh, Metrics, Network, Proxy, keyfile, serve_with_peers,
 };
 use tokio::runtime::{Builder, Handle, Runtime};
 
@@ -107,6 +107,8 @@ struct Process<'a> {
     charter: Charter,
     key: SigningKey,
     disk: Arc<dyn Disk>,
+    /// How often this process has found damage.
+    damage: Counter,
 }
 
 impl<'a> Process<'a> {
@@ -125,22 +127,22 @@ impl<'a> Process<'a> {
         charter.limits.max_held = rules.limits.max_held.get();
         charter.snapshots.ms = rules.snapshot_ms;
         let disk = Arc::new(Folder::open(config.data.join("store"))?);
-        Ok(Self { config, network, charter, key, disk })
+        Ok(Self { config, network, charter, key, disk, damage: Counter::default() })
     }
 
     fn run(&self, front: &impl Front) -> Failure {
-        let mut is_repaired = false;
         loop {
             // Dropping a runtime waits for every thread, so nothing is still writing after it.
             let Err(failure) = match (socket_thread(), socket_thread()) {
                 (Ok(peers), Ok(world)) => peers.block_on(self.serve(front, world.handle())),
                 (Err(error), _) | (_, Err(error)) => return Failure::Threads(error),
             };
-            if !failure.is_damage() || std::mem::replace(&mut is_repaired, true) {
+            if !failure.is_damage() {
                 return failure;
             }
-            tracing::error!(%failure, "setting the data aside, to take it from the peers again");
-            if let Err(error) = Store::set_aside(&*self.disk) {
+            self.damage.inc();
+            tracing::error!(%failure, "the store is damaged; rebuilding it from what is intact and from the peers");
+            if let Err(error) = Store::quarantine(&*self.disk) {
                 return error.into();
             }
         }
@@ -151,7 +153,7 @@ impl<'a> Process<'a> {
         front: &impl Front,
         world: &Handle,
     ) -> Result<std::convert::Infallible, Failure> {
-        let Self { config, network, charter, key, disk } = self;
+        let Self { config, network, charter, key, disk, damage } = self;
         let contacts = network.replica_contacts(config.ledger);
         let me = contacts.iter().position(|contact| contact.identity == key.verifying_key());
         let me = me.ok_or(Failure::ForeignKey(config.ledger))? as u16;
@@ -163,9 +165,15 @@ impl<'a> Process<'a> {
 
         let mut options = Options::new(network.id(), config.ledger, network.ledgers().len() as u16);
         options.retention_ms = config.retention_s.saturating_mul(1000);
-        let store = Store::open(disk.clone(), options)?;
+        // Both versions are checked before either folder is changed.
+        Store::check_versions(disk.clone(), options)?;
         let votes = config.data.join("engine");
         let journal = Journal::open(&Folder::open(&votes)?).map_err(|e| Failure::File(votes, e))?;
+        if journal.was_damaged() {
+            damage.inc();
+            tracing::error!("the journal of votes is damaged; rejoining as with an older one");
+        }
+        let store = Store::open(disk.clone(), options)?;
         let dialer = Dialer::new(key).through(config.proxy.clone());
         let (mesh, inbox, peer_service) = Mesh::start(&dialer, contacts, me);
         let peers = (mesh.turns(), Handle::current());
@@ -176,6 +184,11 @@ impl<'a> Process<'a> {
         let there = world.enter();
         if let Some(listener) = watched {
             let metrics = Metrics::new();
+            metrics.register(
+                "storage_damage",
+                "Times that stored data was found damaged",
+                damage.clone(),
+            );
             tokio::spawn(crate::metrics::report(replica.clone(), metrics.clone()));
             tokio::spawn(metrics.serve(listener));
         }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewater_books::Block;
 use tidewater_proof::{Decode, Digest, Height, Malformed};
-use tidewater_store::transfer;
+use tidewater_store::{Salvageable, transfer};
 use tidewater_wire::{MAX_FRAME, MAX_ITEMS};
 use tokio::sync::mpsc;
 
@@ -180,11 +180,13 @@ impl Router {
         let decision =
             greeting.and_then(|_| node.decisions.borrow().as_ref().map(Decision::to_bytes));
         let your_vote = greeting.and_then(|_| share.vote());
+        let salvageable = node.store.salvageable();
+        let Salvageable { sealed, snapshot } = salvageable.unwrap_or_default();
         Status {
-            sealed: node.sealed_height(),
-            snapshot: node.store.snapshot_height().unwrap_or_default(),
+            sealed: node.sealed_height().max(sealed),
+            snapshot: node.store.snapshot_height().unwrap_or_default().max(snapshot),
             clock_ms: u64::try_from(node.workers.now().as_millis()).unwrap_or(u64::MAX),
-            is_new: node.store.committed().0 == 0,
+            is_new: node.store.committed().0 == 0 && salvageable.is_none(),
             decision: decision.unwrap_or_default(),
             your_vote: your_vote.unwrap_or_default(),
         }

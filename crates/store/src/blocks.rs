@@ -80,6 +80,32 @@ impl Blocks {
         Ok(Self { volume, segment_bytes, writer, segments, recent })
     }
 
+    /// Opens a damaged log for reading. Only the blocks above `sealed` can be found by digest.
+    pub fn salvage(volume: Volume, sealed: Height) -> Result<Self> {
+        let (names, mut recent) = (volume.list::<2>(Kind::Blocks)?, BTreeMap::new());
+        for &[segment, highest_before] in names.iter().rev() {
+            let frames = volume.open(&volume.name(Kind::Blocks, &[segment, highest_before]))?;
+            Log::salvage(&frames, |offset, mut payload| {
+                payload.truncate(LABEL);
+                if let Ok((height, digest)) = frames.decode::<(Height, Digest)>(payload)
+                    && height > sealed
+                {
+                    recent.insert(digest, (height, Place { segment, offset }));
+                }
+            })?;
+            if highest_before <= sealed.0 {
+                break;
+            }
+        }
+        let segments = RwLock::new(names.into_iter().map(Into::into).collect());
+        let (writer, recent) = (Mutex::default(), RwLock::new(recent));
+        Ok(Self { volume, segment_bytes: 0, writer, segments, recent })
+    }
+
+    pub fn volume(&self) -> &Volume {
+        &self.volume
+    }
+
     pub fn keep<'a>(&self, blocks: impl IntoIterator<Item = &'a Block>) -> Result<()> {
         let is_new = |(digest, _): &(Digest, &Block)| self.place(digest).is_none();
         let digested = blocks.into_iter().map(|block| (block.digest(), block));
@@ -137,10 +163,19 @@ impl Blocks {
 
     /// The blocks above a height, lowest first.
     pub fn above(&self, height: Height) -> Result<Vec<Block>> {
+        self.read_above(height).collect()
+    }
+
+    /// The same, without those that cannot be read.
+    pub fn intact_above(&self, height: Height) -> Vec<Block> {
+        self.read_above(height).flatten().collect()
+    }
+
+    fn read_above(&self, height: Height) -> impl Iterator<Item = Result<Block>> {
         let mut found: Vec<_> = self.recent.read().clone().into_iter().collect();
         found.retain(|(_, (kept, _))| *kept > height);
         found.sort_by_key(|(_, (kept, _))| *kept);
-        found.into_iter().map(|(digest, (_, place))| self.read(place, &digest)).collect()
+        found.into_iter().map(|(digest, (_, place))| self.read(place, &digest))
     }
 
     pub fn settle(&self, committed: Height) {

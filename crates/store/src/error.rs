@@ -12,15 +12,24 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "each message explains its fields")]
 pub enum Error {
-    /// Data that had been synced is gone or changed. See [`crate::Store::set_aside`].
-    #[error("{file} is corrupt ({problem}); set the data aside and restore it from peers")]
+    /// Data that had been synced is gone or changed. See [`crate::Store::quarantine`].
+    #[error("{file} is corrupt ({problem})")]
     Corrupt { file: String, problem: String },
+    /// Damage keeps appearing faster than it is repaired.
+    #[error(
+        "the disk is failing: four damaged stores already await repair. Copy the folder to a sound \
+         disk, and move its `damaged-*` files away if the ledger's other replicas are healthy"
+    )]
+    FailingDisk,
     /// The folder is sound, and somebody else's.
     #[error("this folder holds ledger {ledger} of network {network}; choose another folder")]
     Foreign { network: NetworkId, ledger: LedgerId },
-    /// The folder was written by another release.
-    #[error("this folder is in format {found}, and this release reads format {known}")]
-    Format { found: u16, known: u16 },
+    /// The data was written by another release.
+    #[error(
+        "{what} has version {found}, and this release reads version {known}. Nothing was changed: \
+         run the release that wrote it"
+    )]
+    UnknownVersion { what: &'static str, found: u16, known: u16 },
     /// Two processes were given one folder.
     #[error("another process is using {folder}; stop it or choose another folder")]
     Locked { folder: PathBuf },
@@ -29,7 +38,7 @@ pub enum Error {
     Disk { file: String, cause: io::Error },
     /// An earlier failure left the disk in an unknown state.
     #[error("the store writes nothing after a failure ({cause}); start the replica again")]
-    Poisoned { cause: String },
+    Poisoned { cause: String, is_corruption: bool },
     /// The caller skipped a step.
     #[error("height {height} is out of order: {missing}")]
     OutOfOrder { height: Height, missing: &'static str },
@@ -56,8 +65,8 @@ impl Error {
         }
     }
 
-    /// Whether setting the data aside and restoring from peers is the cure.
+    /// Whether the cure is to quarantine the store and rebuild it.
     pub fn is_corruption(&self) -> bool {
-        matches!(self, Self::Corrupt { .. })
+        matches!(self, Self::Corrupt { .. } | Self::Poisoned { is_corruption: true, .. })
     }
 }

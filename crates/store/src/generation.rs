@@ -54,6 +54,22 @@ impl Generation {
         Ok(generation)
     }
 
+    /// Opens what is intact of a damaged generation, on a read-only volume.
+    pub fn salvage(volume: Volume, options: Options) -> Result<Self> {
+        let history = History::salvage(volume.clone(), options)?;
+        let snapshots = Snapshots::salvage(volume.clone())?;
+        let open = |mark| LaneLog::open(volume.clone(), options.segment_bytes, mark);
+        let lane = |destination: u16| {
+            let newest_first = snapshots.kept().into_iter().rev();
+            let marks =
+                newest_first.filter_map(|it| it.marks().ok()?.into_iter().nth(destination.into()));
+            let lane = Lane { source: options.ledger, destination: LedgerId(destination) };
+            marks.flat_map(open).next().map_or_else(|| open(Mark::at(lane, Frontier::new())), Ok)
+        };
+        let lanes = (0..options.ledgers).map(lane).collect::<Result<_>>()?;
+        Ok(Self { volume, history, lanes, snapshots })
+    }
+
     /// For each lane, the first message that a replica at this header must hold.
     fn needed(
         &self,

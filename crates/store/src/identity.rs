@@ -1,15 +1,18 @@
 //! The one file that says whose data this is, and which generation of it counts.
 //!
-//! Replacing it is the single step that installs a restored generation.
+//! Replacing it is the single step that installs a restored generation. Its version is that of
+//! every file in the folder, since their checksums depend on its salt and no other folder's file
+//! can pass among them. Nothing can be read without the salt, so the file holds two copies.
 
-use tidewater_proof::{Decode, Encode, LedgerId, NetworkId, canonical};
+use tidewater_proof::{LedgerId, NetworkId, canonical};
 
 use crate::log::{DRAFT, Log};
 use crate::volume::{self, Kind, LASTING, Volume};
-use crate::{Disk, Error, Options, Result};
+use crate::{Error, Options, Result};
 
-const FORMAT: u16 = 1;
-const ASIDE: &str = "aside.";
+/// Each frame of the file begins with the version, in every release.
+const VERSION: u16 = 2;
+const COPIES: usize = 2;
 
 #[derive(Clone, Copy)]
 pub struct Identity {
@@ -31,20 +34,30 @@ impl Identity {
             let identity = Self { network, ledger, salt, generation: LASTING + 1 };
             return identity.save(root).map(|()| identity);
         }
-        let file = root.open(&name)?;
-        let (format, next) = file.payload(0)?;
-        match u16::from_bytes(format).unwrap_or_default() {
-            FORMAT => {}
-            found => return Err(Error::Format { found, known: FORMAT }),
-        }
-        let found: Self = file.get(next)?;
-        if (found.network, found.ledger) != (network, ledger) {
-            return Err(Error::Foreign { network: found.network, ledger: found.ledger });
-        }
+        let found = Self::salvage(root, options)?;
+        Log::replay(&root.open(&name)?, |_, _| Ok(()))?;
         // A killed process may have left names that are visible and not yet durable.
         root.sync()?;
         let is_draft = |name: &&String| name.strip_suffix(DRAFT).and_then(volume::parse).is_some();
         names.iter().filter(is_draft).try_for_each(|name| root.remove(name))?;
+        Ok(found)
+    }
+
+    /// Reads any intact copy of the identity, and changes nothing.
+    pub fn salvage(root: &Volume, options: &Options) -> Result<Self> {
+        let (file, mut intact) = (root.open(&root.name(Kind::Identity, &[]))?, None);
+        Log::salvage(&file, |_, payload| _ = intact.get_or_insert(payload))?;
+        let payload = intact.ok_or_else(|| file.damaged(0))?;
+        match file.decode(payload.slice(..payload.len().min(2)))? {
+            VERSION => {}
+            found => {
+                return Err(Error::UnknownVersion { what: "the store", found, known: VERSION });
+            }
+        }
+        let found: Self = file.decode(payload.slice(2..))?;
+        if (found.network, found.ledger) != (options.network, options.ledger) {
+            return Err(Error::Foreign { network: found.network, ledger: found.ledger });
+        }
         Ok(found)
     }
 
@@ -54,23 +67,9 @@ impl Identity {
 
     pub fn save(&self, root: &Volume) -> Result<()> {
         let mut log = Log::draft(root, &root.name(Kind::Identity, &[]))?;
-        log.push_with(|payload| FORMAT.encode(payload));
-        log.push(self);
+        for _ in 0..COPIES {
+            log.push(&(VERSION, self));
+        }
         log.sync()
     }
-}
-
-/// Renames the store's files, in place of any that were set aside before.
-/// The identity goes first, so that a store that is half set aside is corrupt.
-pub fn set_aside(disk: &dyn Disk) -> std::io::Result<()> {
-    let names = disk.list()?;
-    let mut ours: Vec<_> = names.iter().filter(|name| volume::parse(name).is_some()).collect();
-    ours.sort_by_key(|name| !name.starts_with("identity"));
-    if !ours.is_empty() {
-        names.iter().filter(|name| name.starts_with(ASIDE)).try_for_each(|old| disk.remove(old))?;
-    }
-    ours.into_iter().try_for_each(|name| {
-        disk.rename(name, &format!("{ASIDE}{name}"))?;
-        disk.sync()
-    })
 }

@@ -10,6 +10,7 @@
 //! | `snapshots` | the books at two recent heights | in the background |
 //!
 //! [`transfer`] brings an empty or old store up to date from peers that it does not trust.
+//! A [`Scrubber`] finds damage, and `quarantine` keeps a damaged store until it has been replaced.
 //! Nothing here starts a thread or reads a clock, so a simulation runs it on a [`MemoryDisk`].
 
 mod answer;
@@ -22,7 +23,9 @@ mod history;
 mod identity;
 mod log;
 mod outbox;
+mod quarantine;
 mod queries;
+mod scrub;
 mod snapshots;
 mod store;
 pub mod transfer;
@@ -31,4 +34,6 @@ mod volume;
 pub use answer::{Held, Notice, Notices, Record};
 pub use disk::{Disk, Fault, File, Folder, MemoryDisk};
 pub use error::{Error, Result};
+pub use quarantine::Salvageable;
+pub use scrub::Scrubber;
 pub use store::{Options, Store};

@@ -4,6 +4,8 @@
 //! synced: then it is corruption. So damage to the very last write cannot be told from a crash
 //! during it, and leaves the store as a slightly old copy would.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use tidewater_proof::Encode;
 
@@ -59,6 +61,21 @@ impl Log {
     pub fn replay(frames: &Frames, visit: impl FnMut(u64, Bytes) -> Result<()>) -> Result<()> {
         let (contents, end) = walk(frames, visit)?;
         if end == contents.len() && end > 0 { Ok(()) } else { Err(frames.damaged(end as u64)) }
+    }
+
+    /// Shows each intact frame of a damaged file, searching byte by byte for the next after a bad one.
+    pub fn salvage(frames: &Frames, mut visit: impl FnMut(u64, Bytes)) -> Result<()> {
+        let (contents, mut at) = (contents(frames)?, 0);
+        while at < contents.len() {
+            match payload_at(frames, &contents, at) {
+                Some(payload) => {
+                    visit(at as u64, contents.slice(payload.clone()));
+                    at = payload.end;
+                }
+                None => at += 1,
+            }
+        }
+        Ok(())
     }
 
     /// Where the next frame will begin.
@@ -121,16 +138,22 @@ fn walk(
     frames: &Frames,
     mut visit: impl FnMut(u64, Bytes) -> Result<()>,
 ) -> Result<(Bytes, usize)> {
-    let size =
-        usize::try_from(frames.size()?).map_err(|huge| Error::corrupt(&frames.name, huge))?;
-    let (contents, mut at) = (frames.bytes(0, size)?, 0);
-    while let Some(header) = frames.header(at as u64, &contents[at..]) {
-        let payload = at + OVERHEAD..at + OVERHEAD + header.length;
-        if !contents.get(payload.clone()).is_some_and(|payload| header.matches(payload)) {
-            break;
-        }
+    let (contents, mut at) = (contents(frames)?, 0);
+    while let Some(payload) = payload_at(frames, &contents, at) {
         visit(at as u64, contents.slice(payload.clone()))?;
         at = payload.end;
     }
     Ok((contents, at))
+}
+
+fn contents(frames: &Frames) -> Result<Bytes> {
+    let size = usize::try_from(frames.size()?);
+    frames.bytes(0, size.map_err(|huge| Error::corrupt(&frames.name, huge))?)
+}
+
+/// Where the payload lies, if an intact frame begins at `at`.
+fn payload_at(frames: &Frames, contents: &[u8], at: usize) -> Option<Range<usize>> {
+    let header = frames.header(at as u64, &contents[at..])?;
+    let payload = at + OVERHEAD..at + OVERHEAD + header.length;
+    header.matches(contents.get(payload.clone())?).then_some(payload)
 }

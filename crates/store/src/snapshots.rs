@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
+use tidewater_books::SNAPSHOT_VERSION;
 use tidewater_proof::{Digest, Height, MAX_LEDGERS, canonical};
 
-use crate::Result;
 use crate::frame::{Frames, OVERHEAD};
 use crate::log::Log;
 use crate::outbox::Mark;
 use crate::volume::{Kind, Volume};
+use crate::{Error, Result};
 
 /// A peer that is fetching the older one has until the next is saved.
 pub const KEPT: usize = 2;
@@ -96,6 +97,17 @@ impl Snapshot {
     }
 }
 
+/// Fails unless this release can read the state that begins with these bytes.
+pub fn check_version(state: &[u8]) -> Result<()> {
+    let known = SNAPSHOT_VERSION.into();
+    match state.first().map(|&version| version.into()) {
+        Some(found) if found != known => {
+            Err(Error::UnknownVersion { what: "a snapshot", found, known })
+        }
+        _ => Ok(()),
+    }
+}
+
 pub struct Snapshots {
     volume: Volume,
     /// Oldest first.
@@ -108,6 +120,19 @@ impl Snapshots {
         let kept = heights.into_iter().map(|height| Snapshot::open(&volume, height));
         let snapshots = Self { kept: RwLock::new(kept.collect::<Result<_>>()?), volume };
         snapshots.remove_surplus().map(|()| snapshots)
+    }
+
+    /// Opens those whose manifests are intact, and removes none.
+    pub fn salvage(volume: Volume) -> Result<Self> {
+        let heights = volume.list::<1>(Kind::Snapshot)?.concat();
+        let kept = heights.into_iter().flat_map(|height| Snapshot::open(&volume, height));
+        Ok(Self { kept: RwLock::new(kept.collect()), volume })
+    }
+
+    /// Fails if an intact snapshot is of a version that this release cannot read.
+    pub fn check_versions(&self) -> Result<()> {
+        let mut beginnings = self.kept().into_iter().filter_map(|it| it.chunk(0).ok()?);
+        beginnings.try_for_each(|chunk| check_version(&chunk))
     }
 
     pub fn kept(&self) -> Vec<Snapshot> {

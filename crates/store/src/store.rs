@@ -13,7 +13,9 @@ use tidewater_proof::{Finality, Height, LedgerId, NetworkId};
 
 use crate::blocks::Blocks;
 use crate::generation::Generation;
-use crate::identity::{self, Identity};
+use crate::identity::Identity;
+use crate::quarantine::Quarantined;
+use crate::snapshots::Snapshots;
 use crate::volume::{LASTING, Volume};
 use crate::{Disk, Error, Held, Result};
 
@@ -51,6 +53,8 @@ pub struct Store {
     /// Held during slow work. Lists the files of replaced generations, which go a few at a time.
     pub(crate) background: Mutex<Vec<String>>,
     pub(crate) restoring: futures::lock::Mutex<()>,
+    /// The damaged stores that this one is to replace, newest first.
+    pub(crate) quarantined: RwLock<Vec<Arc<Quarantined>>>,
 }
 
 impl Store {
@@ -59,7 +63,8 @@ impl Store {
     /// The outbox then reaches at least to [`Self::latest_snapshot`]. To refill it, execute and
     /// [`Self::commit`] each block from there to [`Self::committed`] again.
     pub fn open(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
-        let root = Volume::new(disk);
+        Self::check_versions(disk.clone(), options)?;
+        let root = Volume::new(disk.clone());
         let identity = Identity::establish(&root, &options)?;
         let current = Generation::open(root.with(identity.generation, identity.salt), options)?;
         let committed = current.history.view().committed;
@@ -67,25 +72,44 @@ impl Store {
             Blocks::open(root.with(LASTING, identity.salt), options.segment_bytes, committed)?;
         blocks.settle(committed);
         let replaced = root.files_of(LASTING + 1..identity.generation)?;
-        let store = Self {
+        let store = Self::assemble(options, identity, root, blocks, current);
+        *store.background.lock() = replaced;
+        // A block log that is older than the history shows here.
+        store.block_at(committed)?.here();
+        *store.quarantined.write() = Quarantined::open_all(&disk, options)?;
+        store.keep_unsealed_of_quarantined()?;
+        Ok(store)
+    }
+
+    /// Fails if the disk holds another release's or another ledger's store. Changes nothing, and
+    /// leaves damage for [`Self::open`] to report.
+    pub fn check_versions(disk: Arc<dyn Disk>, options: Options) -> Result<()> {
+        let root = Volume::new(disk);
+        match Identity::salvage(&root, &options) {
+            Ok(it) => Snapshots::salvage(root.with(it.generation, it.salt))?.check_versions(),
+            Err(error) if error.is_corruption() => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
+    pub(crate) fn assemble(
+        options: Options,
+        identity: Identity,
+        root: Volume,
+        blocks: Blocks,
+        current: Generation,
+    ) -> Self {
+        Self {
             options,
             identity,
             root,
             blocks,
             current: RwLock::new(Arc::new(current)),
             committing: Mutex::default(),
-            background: Mutex::new(replaced),
+            background: Mutex::default(),
             restoring: futures::lock::Mutex::default(),
-        };
-        // A block log that is older than the history shows here.
-        store.block_at(committed)?.here();
-        Ok(store)
-    }
-
-    /// Renames a corrupt store's files to `aside.*`, so that the next [`Self::open`] finds an empty
-    /// disk. Files set aside earlier are removed. No store may be open on the disk.
-    pub fn set_aside(disk: &dyn Disk) -> Result<()> {
-        identity::set_aside(disk).map_err(|cause| Error::disk("the folder", cause))
+            quarantined: RwLock::default(),
+        }
     }
 
     /// Keeps a block that may or may not become final. Durable on return, and free the second time.
@@ -182,6 +206,11 @@ impl Store {
         current.prune(self.horizon_ms(now_ms))?;
         self.blocks.prune(current.history.view().oldest())?;
         std::iter::from_fn(|| replaced.pop()).take(2).try_for_each(|name| self.root.remove(&name))
+    }
+
+    /// How long history is kept.
+    pub fn retention_ms(&self) -> u64 {
+        self.options.retention_ms
     }
 
     /// Blocks from this time or before have outlived the retention.

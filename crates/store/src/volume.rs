@@ -47,7 +47,8 @@ pub struct Volume {
 
 struct Shared {
     disk: Arc<dyn Disk>,
-    first_failure: OnceLock<String>,
+    /// Its message, and whether it was corruption.
+    first_failure: OnceLock<(String, bool)>,
     removals: AtomicU64,
 }
 
@@ -138,11 +139,11 @@ impl Volume {
             .first_failure
             .get()
             .cloned()
-            .map_or(Ok(()), |cause| Err(Error::Poisoned { cause }))
+            .map_or(Ok(()), |(cause, is_corruption)| Err(Error::Poisoned { cause, is_corruption }))
     }
 
     pub fn poison(&self, error: Error) -> Error {
-        self.shared.first_failure.get_or_init(|| error.to_string());
+        self.shared.first_failure.get_or_init(|| (error.to_string(), error.is_corruption()));
         error
     }
 }

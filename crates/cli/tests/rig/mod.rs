@@ -2,7 +2,8 @@
 
 #![allow(dead_code, reason = "each test file uses its own part")]
 
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -84,6 +85,14 @@ impl Desk {
     pub fn awaits(&self, line: &str, key: &str, expected: impl Into<Value>) {
         let expected = Some(expected.into());
         eventually(|| self.attempt(line).1.pointer(key) == expected.as_ref());
+    }
+
+    /// The value of a node's metric that has no labels, if the node answers.
+    pub fn metric(&self, node: &str, name: &str) -> Option<i64> {
+        let mut socket = TcpStream::connect(self.host().metrics(node.parse().ok()?)?).ok()?;
+        socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").ok()?;
+        let (text, name) = (std::io::read_to_string(socket).ok()?, format!("tidewater_{name} "));
+        text.lines().find_map(|line| line.strip_prefix(&name)?.parse().ok())
     }
 
     /// Starts `tidewater up`, and waits until it says that it is ready.

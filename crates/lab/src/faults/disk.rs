@@ -5,10 +5,16 @@
 
 use std::fs;
 use std::io::{ErrorKind, Result};
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use crate::seed::Stream;
+
+const FLIPPED_BITS: usize = 3;
 /// File times lag the clock by up to a tick of the kernel.
 const TIME_GRAIN: Duration = Duration::from_millis(20);
 
@@ -24,6 +30,35 @@ pub fn copy(data: &Path, copy: &Path, hold_still: impl FnOnce()) -> Result<()> {
 pub fn put_back(copy: &Path, data: &Path) -> Result<()> {
     erase(data)?;
     fs::rename(copy, data)
+}
+
+/// Flips a few bits under `data`. Each is in a file drawn at random, and in a part of it that has
+/// been written: a preallocated file is mostly zeros that nothing reads.
+pub fn damage(data: &Path, random: &mut Stream) -> Result<()> {
+    let mut files = Vec::new();
+    list(data, &mut files)?;
+    files.sort();
+    for _ in 0..FLIPPED_BITS {
+        let Some(path) = files.choose(random) else { break };
+        let mut bytes = fs::read(path)?;
+        let start = random.random_range(0..bytes.len());
+        let at = (start..bytes.len()).chain(0..start).find(|&at| bytes[at] != 0).unwrap_or(start);
+        bytes[at] ^= 1 << random.random_range(0..8);
+        fs::OpenOptions::new().write(true).open(path)?.write_all_at(&bytes[at..=at], at as u64)?;
+    }
+    Ok(())
+}
+
+/// Adds the files under `folder` that are not empty.
+fn list(folder: &Path, files: &mut Vec<PathBuf>) -> Result<()> {
+    unless_gone(fs::read_dir(folder).and_then(|mut entries| {
+        entries.try_for_each(|entry| {
+            let path = entry?.path();
+            let metadata = path.metadata()?;
+            files.extend((metadata.is_file() && metadata.len() > 0).then(|| path.clone()));
+            if metadata.is_dir() { list(&path, files) } else { Ok(()) }
+        })
+    }))
 }
 
 /// Removes a file or a folder, if it is there.

@@ -65,7 +65,8 @@ impl Player {
         let mut actors = Vec::new();
         for name in everyone {
             let joins = rotations.iter().find(|rotation| rotation.brings(name));
-            let actor = Actor::enter(name, joins.map(|rotation| rotation.start), stage.clone())?;
+            let actor =
+                Actor::enter(name, joins.map(|rotation| rotation.start), stage.clone(), seed)?;
             actors.push(Arc::new(Mutex::new(actor)));
         }
         let (proxy, site) = (Arc::new(proxy), site.clone());

@@ -15,6 +15,7 @@ use tidewater_wire::NodeName;
 use super::disk;
 use super::stage::{Stage, turning_points};
 use crate::scenario::{Action, Behaviour, Disk, Episode};
+use crate::seed::Seed;
 
 /// The longest that a node waits for another process before it goes on regardless.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -35,11 +36,17 @@ pub struct Actor {
     joins: Option<Duration>,
     stage: Arc<Stage>,
     stance: Stance,
+    seed: Seed,
 }
 
 impl Actor {
-    pub fn enter(name: NodeName, joins: Option<Duration>, stage: Arc<Stage>) -> Result<Self> {
-        let mut actor = Self { name, joins, stage, stance: Stance::default() };
+    pub fn enter(
+        name: NodeName,
+        joins: Option<Duration>,
+        stage: Arc<Stage>,
+        seed: Seed,
+    ) -> Result<Self> {
+        let mut actor = Self { name, joins, stage, stance: Stance::default(), seed };
         actor.take(Stance { running: joins.is_none(), ..Stance::default() })?;
         Ok(actor)
     }
@@ -90,6 +97,10 @@ impl Actor {
                     Action::Kill(Disk::Empty) => disk::erase(&data)?,
                     Action::Kill(Disk::Stale(_)) => {
                         disk::put_back(&self.stale_copy(number), &data)?
+                    }
+                    Action::Kill(Disk::Damaged) => {
+                        let purpose = format!("damage {}", self.name);
+                        disk::damage(&data, &mut self.seed.stream(&purpose, number as u64))?
                     }
                     _ => {}
                 }

@@ -112,6 +112,7 @@ fn describe(action: &Action) -> String {
     match action {
         Action::Kill(Disk::Kept) => "kill".into(),
         Action::Kill(Disk::Empty) => "kill, empty disk".into(),
+        Action::Kill(Disk::Damaged) => "kill, damaged disk".into(),
         Action::Kill(Disk::Stale(age)) => format!("kill, disk {age:?} stale"),
         Action::Pause => "pause".into(),
         Action::Partition { one_way: false, .. } => "partition".into(),

@@ -71,6 +71,8 @@ pub enum Disk {
     Empty,
     /// A copy taken this long before the kill.
     Stale(Duration),
+    /// Its data, with a few bits flipped.
+    Damaged,
 }
 
 /// A way to misbehave. `scenarios/README.md` says what each means for each role.
@@ -167,6 +169,7 @@ enum DiskKey {
     Kept,
     Empty,
     Stale,
+    Damaged,
 }
 
 #[derive(Deserialize)]
@@ -285,6 +288,7 @@ impl FaultKeys {
             None | Some(DiskKey::Kept) => Disk::Kept,
             Some(DiskKey::Empty) => Disk::Empty,
             Some(DiskKey::Stale) => Disk::Stale(age),
+            Some(DiskKey::Damaged) => Disk::Damaged,
         })
     }
 

@@ -95,6 +95,34 @@ fn each_replica_in_turn_loses_its_disk_after_its_peers_have_pruned() {
 }
 
 #[test]
+fn a_ledger_that_has_pruned_recovers_from_a_flipped_bit_on_three_replicas_or_on_all() {
+    let alike = ["identity", "blocks", "history", "snapshot"].map(|kind| vec![(kind, 30); 3]);
+    let all = vec![("snapshot", 0), ("history", 20), ("blocks", 70), ("snapshot", 50)];
+    for damage in alike.into_iter().chain([all]) {
+        play(async |rig| {
+            for _ in 0..8 {
+                rig.pay_through(0).await;
+                rig.sleep(3000).await;
+            }
+            assert!(rig.replica(3).store().oldest().0 > 1);
+            for index in 0..4 {
+                rig.crash(index).await;
+            }
+            for (index, (kind, percent)) in damage.iter().enumerate() {
+                rig.damage(index, kind, *percent);
+            }
+            for index in 0..4 {
+                rig.start(index).await;
+            }
+            rig.pay_through(0).await;
+            while (0..4).any(|index| rig.replica(index).store().salvageable().is_some()) {
+                rig.sleep(500).await;
+            }
+        });
+    }
+}
+
+#[test]
 fn a_replica_without_peers_answers_nothing() {
     play(async |rig| {
         rig.pay_through(0).await;

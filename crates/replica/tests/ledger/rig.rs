@@ -13,7 +13,7 @@ use tidewater_proof::testing::{Testnet, replica_key};
 use tidewater_proof::{Decode, Encode, LedgerId, Signature, SigningKey};
 use tidewater_replica::frame::{Answer, Frame};
 use tidewater_replica::{Journal, Links, Replica, Setup};
-use tidewater_store::{MemoryDisk, Options, Store};
+use tidewater_store::{Disk, MemoryDisk, Options, Store};
 use tidewater_wire::Class;
 use tokio::sync::{mpsc, oneshot};
 
@@ -119,10 +119,11 @@ impl Rig {
         (options.retention_ms, options.segment_bytes) = (5000, 16 << 10);
         let (inlet, inbox) = mpsc::channel(1024);
         self.inboxes.lock()[index] = Some(inlet);
+        let disk = Arc::new(self.disks[index][0].clone());
         let setup = Setup {
             charter: self.charter.clone(),
             key: replica_key(HERE, me),
-            store: Store::open(Arc::new(self.disks[index][0].clone()), options).unwrap(),
+            store: Store::open(disk, options).unwrap(),
             journal: Journal::with_laps_of(64 << 10, &self.disks[index][1]).unwrap(),
             links: Arc::new(Wires {
                 me,
@@ -149,6 +150,18 @@ impl Rig {
         life.abort();
         self.sleep(10).await;
         self.disks[index].iter().for_each(|disk| disk.crash(self.nonce));
+    }
+
+    /// Flips one bit in the newest file of a kind, and quarantines the store as its process would.
+    pub fn damage(&self, index: usize, kind: &str, percent: usize) {
+        let disk = &self.disks[index][0];
+        let names = disk.list().unwrap().into_iter().filter(|name| name.starts_with(kind));
+        let name = names.max_by_key(|name| (name.len(), name.clone())).unwrap();
+        disk.damage(&name, |bytes| {
+            let at = bytes.len() * percent / 100;
+            bytes[at] ^= 1;
+        });
+        Store::quarantine(disk).unwrap();
     }
 
     pub fn wipe(&mut self, index: usize) {

@@ -6,6 +6,7 @@
 mod contents;
 mod folder;
 mod memory;
+mod read_only;
 
 use std::io;
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use std::time::Duration;
 
 pub use folder::Folder;
 pub use memory::{Fault, MemoryDisk};
+pub(crate) use read_only::ReadOnly;
 
 /// A folder that one store has to itself.
 pub trait Disk: Send + Sync {

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use parking_lot::{Mutex, RwLock};
 use tidewater_proof::Height;
 
-use super::segment::{Commit, Index, Scan, Segment};
-use super::{Active, History, View};
+use super::segment::{Commit, Index, Landmark, Scan, Segment};
+use super::{Active, History, Key, View};
 use crate::log::Log;
 use crate::volume::{Kind, Volume};
 use crate::{Error, Options, Result};
@@ -53,6 +53,31 @@ impl History {
         let history = Self { volume, options, active, upkeep: Mutex::new(()), view };
         history.pass_seals()?;
         Ok(history)
+    }
+
+    /// Opens a damaged history for reading by height. It trusts no index file, and may have holes.
+    pub fn salvage(volume: Volume, options: Options) -> Result<Self> {
+        let (mut view, mut segments) = (View::default(), Vec::new());
+        for first in volume.list::<1>(Kind::History)?.concat() {
+            let (file, mut rows) =
+                (volume.open(&volume.name(Kind::History, &[first]))?, Vec::new());
+            Log::salvage(&file, |offset, payload| match Landmark::read(&file, payload) {
+                Some(Landmark::Commit(height)) => {
+                    view.committed = view.committed.max(height);
+                    rows.push((Key::commit(height), offset));
+                }
+                Some(Landmark::Seal(height)) => {
+                    view.first_unsealed = view.first_unsealed.max(height.next());
+                    rows.push((Key::seal(height), offset));
+                }
+                None => {}
+            })?;
+            let segment = Segment::new(&volume, Height(first), Index::Memory(Default::default()));
+            segment.extend(rows);
+            segments.push(Arc::new(segment));
+        }
+        let view = RwLock::new(View { segments: Arc::new(segments), ..view });
+        Ok(Self { volume, options, active: Mutex::default(), upkeep: Mutex::default(), view })
     }
 }
 

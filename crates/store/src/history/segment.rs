@@ -125,6 +125,23 @@ impl Scan {
     }
 }
 
+/// A frame that is looked up by its height.
+pub enum Landmark {
+    Commit(Height),
+    Seal(Height),
+}
+
+impl Landmark {
+    pub fn read(file: &Frames, payload: Bytes) -> Option<Self> {
+        let value = payload.slice(1..);
+        match payload[0] {
+            COMMIT => Some(Self::Commit(file.decode::<Commit>(value).ok()?.header.height)),
+            SEAL => Some(Self::Seal(file.decode::<(Height, Signatures)>(value).ok()?.0)),
+            _ => None,
+        }
+    }
+}
+
 pub enum Index {
     Memory(Rows),
     File(String),

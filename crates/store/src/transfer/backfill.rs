@@ -24,7 +24,7 @@ pub async fn backfill(
 ) -> Result<Height> {
     let horizon_ms = store.horizon_ms(now_ms);
     let is_enough = |oldest: &Header| oldest.height.0 <= 1 || oldest.time_ms <= horizon_ms;
-    let mut suppliers = Suppliers::new(peers, genesis, store.options.ledger, me);
+    let mut suppliers = Suppliers::new(store, peers, genesis, me);
     while let Held::Here(mut oldest) = store.header(store.oldest())? {
         let (mut segment, mut bytes) = (Vec::new(), 0);
         while !is_enough(&oldest) && bytes < store.options.segment_bytes {

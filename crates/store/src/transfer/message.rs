@@ -70,6 +70,8 @@ pub enum Response {
     Pruned,
     /// The peer has not got so far.
     NotYet,
+    /// The peer is being repaired and lacks this, but may hold whatever is asked for next.
+    Damaged,
 }
 
 canonical!(enum Response {
@@ -80,4 +82,5 @@ canonical!(enum Response {
     4 => History(heights),
     5 => Pruned,
     6 => NotYet,
+    7 => Damaged,
 });

@@ -1,6 +1,7 @@
 //! Brings an empty or old store up to date from the ledger's other replicas.
 //!
 //! Nothing that a peer says is believed unless it proves itself, or f + 1 peers say the same.
+//! The replica's own quarantined stores are a further supplier, and their manifests are trusted.
 //! A liar or a silent peer costs one wasted question. Each answer that is accepted is a step
 //! towards a goal that was vouched for, so every transfer ends.
 //!
@@ -17,7 +18,7 @@ pub use backfill::backfill;
 pub use message::{Request, Response};
 pub use past::Past;
 pub use restore::restore;
-pub use serve::serve;
+pub use serve::{serve, serve_quarantined};
 pub use suppliers::Peers;
 
 pub use crate::snapshots::Manifest;

@@ -12,7 +12,7 @@ use super::suppliers::Suppliers;
 use super::{Manifest, Peers, Request, Response};
 use crate::history::{Fetched, History};
 use crate::outbox::{self, LaneLog, Mark};
-use crate::snapshots::{Pace, Snapshots};
+use crate::snapshots::{Pace, Snapshots, check_version};
 use crate::volume::Volume;
 use crate::{Result, Store};
 
@@ -29,13 +29,14 @@ pub async fn restore(
 ) -> Result<Option<Height>> {
     let _restoring = store.restoring.lock().await;
     let source = store.options.ledger;
-    let mut suppliers = Suppliers::new(peers, genesis, source, me);
+    let mut suppliers = Suppliers::new(store, peers, genesis, me);
     let manifest = suppliers.vouched_manifest().await;
     let Some(manifest) = manifest.filter(|manifest| manifest.height > store.committed()) else {
         return Ok(None);
     };
     let Some(tip) = tip(&mut suppliers, &manifest, genesis).await else { return Ok(None) };
     let Some(books) = books(&mut suppliers, &manifest).await else { return Ok(None) };
+    check_version(&books)?;
 
     let (volume, mut marks) = (store.next_generation()?, Vec::new());
     let lanes = tip.finality.header.outbound.iter().zip(&manifest.acknowledged);

@@ -3,11 +3,45 @@
 use tidewater_proof::{Encode, Height};
 
 use super::message::{RESPONSE_BYTES, RESPONSE_HEIGHTS};
-use super::{Past, Request, Response};
+use super::{Manifest, Past, Request, Response};
+use crate::snapshots::KEPT;
 use crate::{Held, Result, Store};
 
 /// What this store has to say. An error is this replica's own trouble, and never the asker's doing.
+/// During a repair, what the new store lacks comes from the quarantined ones.
 pub fn serve(store: &Store, request: &Request) -> Result<Response> {
+    Ok(match answer(store, request)? {
+        response if store.salvageable().is_none() => response,
+        Response::Manifests(manifests) => newest_manifests(store, manifests),
+        Response::Pruned | Response::NotYet => serve_quarantined(store, request),
+        response => response,
+    })
+}
+
+/// What the quarantined stores alone have to say.
+pub fn serve_quarantined(store: &Store, request: &Request) -> Response {
+    if *request == Request::Manifests {
+        return newest_manifests(store, Vec::new());
+    }
+    let quarantined = store.quarantined.read().clone();
+    let mut answers =
+        quarantined.iter().flat_map(|it| &it.store).flat_map(|it| answer(it, request));
+    answers
+        .find(|it| !matches!(it, Response::Pruned | Response::NotYet))
+        .unwrap_or(Response::Damaged)
+}
+
+/// The newest of `manifests` and of the quarantined stores' own.
+fn newest_manifests(store: &Store, mut manifests: Vec<Manifest>) -> Response {
+    for old in store.quarantined.read().iter().flat_map(|it| &it.store) {
+        manifests.extend(old.current().snapshots.kept().into_iter().map(|it| it.manifest));
+    }
+    manifests.sort_by_key(|manifest| manifest.height);
+    manifests.dedup();
+    Response::Manifests(manifests.split_off(manifests.len().saturating_sub(KEPT + 1)))
+}
+
+fn answer(store: &Store, request: &Request) -> Result<Response> {
     let answer = match *request {
         Request::Manifests => {
             let kept = store.current().snapshots.kept().into_iter();
@@ -57,12 +91,12 @@ fn gather<T: Encode>(
 ) -> Result<Held<Vec<T>>> {
     let (mut gathered, mut bytes) = (Vec::new(), 0);
     for height in heights.take(RESPONSE_HEIGHTS) {
-        match read(Height(height))? {
-            Held::Here(one) => {
+        match read(Height(height)) {
+            Ok(Held::Here(one)) => {
                 bytes += one.to_bytes().len();
                 gathered.push(one);
             }
-            absent if gathered.is_empty() => return Ok(absent.map(|one| vec![one])),
+            absent if gathered.is_empty() => return Ok(absent?.map(|one| vec![one])),
             _ => break,
         }
         if bytes >= RESPONSE_BYTES {

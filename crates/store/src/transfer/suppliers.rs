@@ -1,14 +1,15 @@
 //! The peers that one transfer still listens to.
 //!
 //! They take turns, so a slow one sets no one else's pace. One that fails a question, by silence,
-//! ignorance or a lie, is not asked again until the next transfer.
+//! ignorance or a lie, is not asked again until the next transfer, unless it says that it is damaged.
 
 use std::collections::VecDeque;
 
 use futures::future::join_all;
-use tidewater_proof::{Genesis, LedgerId, faults};
+use tidewater_proof::{Genesis, faults};
 
-use super::{Manifest, Request, Response};
+use super::{Manifest, Request, Response, serve_quarantined};
+use crate::Store;
 use crate::snapshots::KEPT;
 
 /// The way to a ledger's other replicas.
@@ -18,20 +19,21 @@ pub trait Peers {
 }
 
 pub(super) struct Suppliers<'a, P> {
+    store: &'a Store,
     peers: &'a P,
     turns: VecDeque<u16>,
     liars: usize,
 }
 
 impl<'a, P: Peers> Suppliers<'a, P> {
-    pub fn new(peers: &'a P, genesis: &Genesis, ledger: LedgerId, me: u16) -> Self {
-        let replicas = genesis.ledger(ledger).map_or(1, |keys| keys.replicas.len());
+    pub fn new(store: &'a Store, peers: &'a P, genesis: &Genesis, me: u16) -> Self {
+        let replicas = genesis.ledger(store.options.ledger).map_or(1, |keys| keys.replicas.len());
         let turns = (0..replicas as u16).filter(|&peer| peer != me).collect();
-        Self { peers, turns, liars: faults(replicas) }
+        Self { store, peers, turns, liars: faults(replicas) }
     }
 
-    /// The newest manifest that more peers offer than can be lying. From then on only peers that
-    /// answered are asked.
+    /// The newest manifest that more peers offer than can be lying, or that a quarantined store
+    /// holds. From then on only peers that answered are asked.
     pub async fn vouched_manifest(&mut self) -> Option<Manifest> {
         let asked = std::mem::take(&mut self.turns);
         let answers = join_all(asked.iter().map(|&peer| self.peers.ask(peer, Request::Manifests)));
@@ -47,21 +49,38 @@ impl<'a, P: Peers> Suppliers<'a, P> {
         let is_vouched = |manifest: &&Manifest| {
             offers.iter().filter(|offer| offer.contains(manifest)).count() > self.liars
         };
-        offers.iter().flatten().filter(is_vouched).max_by_key(|manifest| manifest.height).cloned()
+        let own = match serve_quarantined(self.store, &Request::Manifests) {
+            Response::Manifests(own) => own,
+            _ => Vec::new(),
+        };
+        offers
+            .iter()
+            .flatten()
+            .filter(is_vouched)
+            .chain(&own)
+            .max_by_key(|manifest| manifest.height)
+            .cloned()
     }
 
-    /// The first answer that `verify` accepts, or `None` once no peer is left.
+    /// The first answer that `verify` accepts, or `None` once every peer has been asked.
     pub async fn fetch<T>(
         &mut self,
         request: Request,
         verify: impl Fn(Response) -> Option<T>,
     ) -> Option<T> {
-        loop {
+        if let Some(verified) = verify(serve_quarantined(self.store, &request)) {
+            return Some(verified);
+        }
+        for _ in 0..self.turns.len() {
             let peer = self.turns.pop_front()?;
-            if let Some(verified) = self.peers.ask(peer, request.clone()).await.and_then(&verify) {
+            let response = self.peers.ask(peer, request.clone()).await;
+            if matches!(response, Some(Response::Damaged)) {
+                self.turns.push_back(peer);
+            } else if let Some(verified) = response.and_then(&verify) {
                 self.turns.push_back(peer);
                 return Some(verified);
             }
         }
+        None
     }
 }

@@ -1,7 +1,7 @@
 //! Damaged, missing and mismatched files give an error or the truth, and never a wrong answer.
 
 use tidewater_proof::Height;
-use tidewater_store::{Disk, Error, Fault, MemoryDisk, Store};
+use tidewater_store::{Disk, Error, Fault, MemoryDisk, Scrubber, Store};
 
 use crate::audit::audit;
 use crate::chain::{play, played, start, step};
@@ -108,20 +108,81 @@ fn corruption_found_by_a_reader_stops_the_writer() {
 }
 
 #[test]
-fn data_that_is_set_aside_is_kept_and_no_crash_leaves_half_of_it_in_use() {
+fn the_scrubber_finds_every_flipped_bit_and_nothing_in_a_sound_store() {
+    let (disk, store) = played(34);
+    store.prune(34_000).unwrap();
+    let pass = |store: &Store, budget| {
+        let mut scrubber = Scrubber::default();
+        while scrubber.passes == 0 {
+            scrubber.step(store, budget)?;
+        }
+        Ok::<_, Error>(())
+    };
+    [1, 5000, 1 << 20].into_iter().for_each(|budget| pass(&store, budget).unwrap());
+    for name in disk.list().unwrap() {
+        let length = disk.contents(&name).unwrap().len();
+        for at in (0..length).step_by(length / 7 + 1).chain([length - 1]) {
+            let damaged = disk.copy();
+            let store = start(&damaged).unwrap();
+            damaged.damage(&name, |bytes| bytes[at] ^= 1 << (at % 8));
+            assert!(pass(&store, 5000).is_err_and(|it| it.is_corruption()), "{name} at {at}");
+        }
+    }
+}
+
+#[test]
+fn no_crash_during_a_quarantine_loses_a_file_or_leaves_half_a_store_in_use() {
     for at in 0.. {
         let (disk, _) = played(12);
         let files = disk.list().unwrap().len();
         disk.fail_after(at, Fault::Crash);
-        let finished = Store::set_aside(&disk).is_ok();
+        let finished = Store::quarantine(&disk).is_ok();
         disk.crash(at);
-        assert!(matches!(verdict(&disk), None | Some(0 | 12)));
+        assert!(matches!(verdict(&disk.copy()), None | Some(0 | 12)));
+        if !finished {
+            Store::quarantine(&disk).unwrap();
+        }
+        let names = disk.list().unwrap();
+        assert_eq!(names.iter().filter(|name| name.starts_with("damaged-1.")).count(), files);
+        assert_eq!(verdict(&disk), Some(0));
+        assert_eq!(start(&disk).unwrap().salvageable().unwrap().snapshot, Height(10));
         if finished {
-            assert_eq!(
-                disk.list().unwrap().iter().filter(|n| n.starts_with("aside.")).count(),
-                files
-            );
-            return assert_eq!(verdict(&disk), Some(0));
+            return;
         }
     }
+}
+
+#[test]
+fn a_second_quarantine_keeps_the_first_and_both_stay_until_they_are_replaced() {
+    let (disk, _) = played(12);
+    for replayed in [3, 11] {
+        Store::quarantine(&disk).unwrap();
+        let store = start(&disk).unwrap();
+        assert_eq!(store.salvageable().unwrap().sealed, Height(12));
+        assert!(!store.discard_replaced(0).unwrap());
+        play(&store, replayed).unwrap();
+    }
+    let store = start(&disk).unwrap();
+    assert!(!store.discard_replaced(0).unwrap());
+    play(&store, 12).unwrap();
+    assert!(store.discard_replaced(0).unwrap());
+    assert!(disk.list().unwrap().iter().all(|name| !name.starts_with("damaged")));
+}
+
+#[test]
+fn a_block_that_was_voted_for_survives_a_quarantine() {
+    let (disk, store) = played(12);
+    store.keep_block(&step(13).block).unwrap();
+    Store::quarantine(&disk).unwrap();
+    assert_eq!(start(&disk).unwrap().unsettled_blocks().unwrap(), [step(13).block.clone()]);
+}
+
+#[test]
+fn a_snapshot_of_an_unknown_version_is_an_error_that_changes_nothing() {
+    let (disk, store) = played(12);
+    store.save_snapshot(Height(12), vec![200; 50].into()).unwrap();
+    play(&store, 15).unwrap();
+    let operations = disk.operations();
+    assert!(matches!(start(&disk), Err(Error::UnknownVersion { found: 200, .. })));
+    assert_eq!(disk.operations(), operations);
 }

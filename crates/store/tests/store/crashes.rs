@@ -60,7 +60,9 @@ fn at_every_step(fault: Fault, aftermath: impl Fn(u64, &MemoryDisk, &mut Promise
             assert!(matches!(error, Error::Disk { .. }), "{error}");
             let before = disk.operations();
             let later = store.keep_block(&step(LAST).block);
-            assert!(matches!(later, Err(Error::Poisoned { cause }) if cause == error.to_string()));
+            assert!(
+                matches!(later, Err(Error::Poisoned { cause, .. }) if cause == error.to_string())
+            );
             assert!(matches!(store.commit(&step(1).executed), Err(Error::Poisoned { .. })));
             assert_eq!(disk.operations(), before);
         }

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use futures::executor::block_on;
+use tidewater_books::SNAPSHOT_VERSION;
 use tidewater_proof::Height;
 use tidewater_store::transfer::{Request, Response, backfill, restore, serve};
 use tidewater_store::{Disk, Fault, Result, Store};
@@ -148,7 +149,7 @@ fn sealed_blocks_are_served_upwards_and_absurd_requests_are_answered() {
 fn a_snapshot_of_many_chunks_is_read_and_transferred_whole() {
     for length in [0, 512 << 10, (512 << 10) + 1] {
         let ((disk, store), (_, empty)) = (played(5), played(0));
-        let books: Bytes = (0..length).map(|n: u32| (n % 251) as u8).collect();
+        let books: Bytes = (0..length).map(|n: u32| (n % 251) as u8 ^ SNAPSHOT_VERSION).collect();
         store.save_snapshot(Height(5), books.clone()).unwrap();
         disk.crash(0);
         let store = start(&disk).unwrap();

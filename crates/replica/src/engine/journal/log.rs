@@ -1,15 +1,18 @@
 //! A log that goes round two files of a fixed size, so that a sync has only data to write.
 //!
 //! Each lap begins with a record that stands for all before it, and only then is the other file free.
+//! A record is `version ‖ lap ‖ length ‖ payload ‖ CRC` in every release.
 //! Reading gives the newest lap, up to its first record that is not whole.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_proof::{Encode, Reader};
 use tidewater_store::{Disk, File};
 
+const VERSION: u16 = 1;
 const FILES: [&str; 2] = ["votes-0", "votes-1"];
 /// Records begin on pages of their own, so that a torn write harms no earlier one.
 const PAGE: usize = 4096;
@@ -21,31 +24,49 @@ pub struct Log {
     end: u64,
     file_bytes: u64,
     salt: u64,
+    /// Whether a record was missing before an intact one when the log was opened.
+    pub was_damaged: bool,
 }
 
 impl Log {
     /// The log and the records of its newest lap. It opens full, so the next record begins a lap.
     pub fn open(disk: &dyn Disk, file_bytes: u64) -> io::Result<(Self, Vec<Bytes>)> {
         let existing = disk.list()?;
-        let open = |name: &str| {
-            let is_there = existing.iter().any(|known| known == name);
-            let file = if is_there { disk.open(name)? } else { disk.create(name)? };
+        let is_there = |name: &&str| existing.iter().any(|known| known == name);
+        let mut found = Vec::new();
+        for name in FILES.into_iter().filter(is_there) {
+            let file = disk.open(name)?;
             let mut bytes = vec![0; file.size()? as usize];
             file.read(0, &mut bytes)?;
+            found.extend(intact_records(bytes.into()));
+        }
+        if let Some(Record { version, .. }) = found.iter().find(|it| it.version != VERSION) {
+            return Err(io::Error::other(format!(
+                "it has version {version}, and this release reads version {VERSION}. Nothing was \
+                 changed: run the release that wrote it"
+            )));
+        }
+
+        let lap = found.iter().filter(|it| it.pages.start == 0).map(|it| it.lap).max();
+        let (lap, mut end) = (lap.unwrap_or_default(), 0);
+        let follows = |it: &&Record| it.pages.start == std::mem::replace(&mut end, it.pages.end);
+        let of_lap = found.iter().filter(|it| it.lap == lap).take_while(follows);
+        let records = Vec::from_iter(of_lap.map(|it| it.payload.clone()));
+        let later = found.iter().filter(|it| it.lap == lap || it.lap.0 > lap.0).count();
+        let was_damaged = later > records.len();
+
+        let open = |name: &str| {
+            let file = if is_there(&name) { disk.open(name)? } else { disk.create(name)? };
             // Page by page, or the system would cache the file in large pieces and sync them whole.
-            for offset in (bytes.len() as u64..file_bytes).step_by(PAGE) {
+            for offset in (file.size()?..file_bytes).step_by(PAGE) {
                 file.write(offset, &[0; PAGE])?;
             }
-            file.sync()?;
-            io::Result::Ok((file, read_lap(bytes.into())))
+            file.sync().map(|()| file)
         };
-        let ((even, even_lap), (odd, odd_lap)) = (open(FILES[0])?, open(FILES[1])?);
+        let files = [open(FILES[0])?, open(FILES[1])?];
         disk.sync()?;
-        let (lap, records) = even_lap.max(odd_lap).unwrap_or_default();
-        Ok((
-            Self { files: [even, odd], lap, end: file_bytes, file_bytes, salt: disk.salt() },
-            records,
-        ))
+        let salt = disk.salt();
+        Ok((Self { files, lap, end: file_bytes, file_bytes, salt, was_damaged }, records))
     }
 
     /// Whether the next record begins a lap, and so must stand for all before it.
@@ -59,7 +80,7 @@ impl Log {
             (self.lap, self.end) = ((self.lap.0 + 1, self.salt), 0);
         }
         let mut page = Vec::with_capacity(PAGE);
-        (self.lap, record).encode(&mut page);
+        (VERSION, self.lap, record).encode(&mut page);
         crc32fast::hash(&page).encode(&mut page);
         page.resize(page.len().next_multiple_of(PAGE), 0);
         let file = &self.files[(self.lap.0 % 2) as usize];
@@ -69,16 +90,21 @@ impl Log {
     }
 }
 
-fn read_lap(file: Bytes) -> Option<((u64, u64), Vec<Bytes>)> {
-    let mut reader = Reader::new(file);
-    let mut records = std::iter::from_fn(|| {
-        let start = reader.position();
-        let (lap, record): ((u64, u64), Bytes) = reader.read().ok()?;
-        let is_whole = crc32fast::hash(&reader.since(start)) == reader.read::<u32>().ok()?;
-        let _ = reader.slice(reader.position().next_multiple_of(PAGE) - reader.position());
-        is_whole.then_some((lap, record))
-    });
-    let (lap, first) = records.next()?;
-    let rest = records.take_while(|(other, _)| *other == lap).map(|(_, record)| record);
-    Some((lap, std::iter::once(first).chain(rest).collect()))
+struct Record {
+    version: u16,
+    lap: (u64, u64),
+    payload: Bytes,
+    /// The bytes of its file that it takes up.
+    pages: Range<usize>,
+}
+
+fn intact_records(file: Bytes) -> Vec<Record> {
+    let read = |start: usize| {
+        let mut reader = Reader::new(file.slice(start..));
+        let (version, lap, payload) = reader.read().ok()?;
+        let is_whole = crc32fast::hash(&reader.since(0)) == reader.read::<u32>().ok()?;
+        let pages = start..start + reader.position().next_multiple_of(PAGE);
+        is_whole.then_some(Record { version, lap, payload, pages })
+    };
+    (0..file.len()).step_by(PAGE).filter_map(read).collect()
 }

@@ -79,6 +79,11 @@ impl Journal {
         Ok(journal)
     }
 
+    /// Whether records were found damaged at the start.
+    pub fn was_damaged(&self) -> bool {
+        self.log.lock().was_damaged
+    }
+
     /// The newest view of which the disk holds anything.
     pub(crate) fn view(&self) -> Option<View> {
         self.blobs.lock().durable
@@ -265,6 +270,28 @@ mod tests {
     }
 
     #[test]
+    fn damage_is_reported_and_an_unknown_version_is_an_error_that_changes_nothing() {
+        let disk = MemoryDisk::new();
+        let journal = Journal::with_laps_of(64 << 10, &disk).unwrap();
+        disk.fail_after(10, Fault::Crash);
+        vote_until_failure(&journal);
+        disk.restart();
+        assert!(!Journal::open(&disk.copy()).unwrap().was_damaged());
+        for at in [10, 4096 + 10] {
+            let damaged = disk.copy();
+            damaged.damage("votes-1", |bytes| bytes[at] ^= 1);
+            assert!(Journal::open(&damaged).unwrap().was_damaged());
+        }
+
+        let mut record = (9u16, (1u64, 1u64), Bytes::new()).to_bytes().to_vec();
+        crc32fast::hash(&record).encode(&mut record);
+        disk.damage("votes-0", |bytes| *bytes = record);
+        let operations = disk.operations();
+        assert!(Journal::open(&disk).is_err_and(|it| it.to_string().contains("version 9")));
+        assert_eq!(disk.operations(), operations);
+    }
+
+    #[test]
     fn nothing_leaves_after_a_failed_sync() {
         let disk = MemoryDisk::new();
         let journal = Journal::open(&disk).unwrap();
@@ -285,7 +312,7 @@ mod tests {
                 let allowed = vote_until_failure(&journal);
                 disk.crash(operations + life);
                 journal = Journal::open(&disk).unwrap();
-                assert!(allowed.contains(&contents(&journal)));
+                assert!(allowed.contains(&contents(&journal)) && !journal.was_damaged());
             }
         }
     }

@@ -1,0 +1,124 @@
+//! Scrubbing: reads every file of the store in turn and checks its checksums, so that damage is
+//! found while the peers still have what is needed to repair it.
+//!
+//! It takes no lock. Files only grow, and a file's size covers only bytes that were written, so a
+//! frame that ends within that size must be valid.
+
+use bytes::Buf;
+
+use crate::frame::{Frames, OVERHEAD};
+use crate::volume::{self, LASTING, Volume};
+use crate::{Error, Result, Store};
+
+/// Opening a file counts as reading this much.
+const OPENING_BYTES: u64 = 4096;
+
+/// Where a pass over the store stands.
+#[derive(Debug, Default)]
+pub struct Scrubber {
+    file: String,
+    offset: u64,
+    /// How many passes have ended.
+    pub passes: u64,
+}
+
+impl Scrubber {
+    /// Checks about `budget` more bytes, and stops early at the end of a pass.
+    /// Damage is an [`Error::Corrupt`], and stops the store's writes.
+    pub fn step(&mut self, store: &Store, budget: u64) -> Result<()> {
+        store.root.healthy()?;
+        let next = store.root.read(|| self.advance(store, budget))?;
+        self.passes += u64::from(next.is_none());
+        (self.file, self.offset) = next.unwrap_or_default();
+        Ok(())
+    }
+
+    fn advance(&self, store: &Store, mut budget: u64) -> Result<Option<(String, u64)>> {
+        let (current, names) = (store.current(), store.root.names()?);
+        for name in names.iter().filter(|name| **name >= self.file) {
+            let volume = match volume::parse(name) {
+                Some(("identity", ..)) => store.root.clone(),
+                Some((_, LASTING, _)) => store.blocks.volume().clone(),
+                Some((_, it, _)) if it == current.volume.generation => current.volume.clone(),
+                _ => continue,
+            };
+            let start = if *name == self.file { self.offset } else { 0 };
+            if budget == 0 {
+                return Ok(Some((name.clone(), start)));
+            }
+            let file = volume.open(name)?;
+            let (end, is_done) = match name.strip_prefix("offsets") {
+                Some(numbers) => offsets(&volume, &file, numbers, start, budget)?,
+                None => frames(&file, is_complete(name, &names), start, budget)?,
+            };
+            if !is_done {
+                return Ok(Some((name.clone(), end)));
+            }
+            budget = budget.saturating_sub(end - start + OPENING_BYTES);
+        }
+        Ok(None)
+    }
+}
+
+/// Whether nothing will be appended to a file: it was written whole, or its log has a later one.
+fn is_complete(name: &str, names: &[String]) -> bool {
+    let Some((kind, generation, numbers)) = volume::parse(name) else { return false };
+    let is_later = |(other_kind, other_generation, other): (&str, u64, Vec<u64>)| {
+        let is_same_lane = matches!(kind, "blocks" | "history") || other.first() == numbers.first();
+        (other_kind, other_generation) == (kind, generation) && is_same_lane && other > numbers
+    };
+    matches!(kind, "identity" | "index" | "snapshot")
+        || names.iter().filter_map(|name| volume::parse(name)).any(is_later)
+}
+
+/// Checks the frames that begin in the `budget` bytes from `start`. Returns where the next begins,
+/// and whether that is the end of the file.
+fn frames(file: &Frames, is_complete: bool, start: u64, budget: u64) -> Result<(u64, bool)> {
+    let size = file.size()?;
+    let rest =
+        size.checked_sub(start).ok_or_else(|| Error::corrupt(&file.name, "it has shrunk"))?;
+    let window = file.bytes(start, rest.min(budget + OVERHEAD as u64) as usize)?;
+    let mut at = start;
+    while at + OVERHEAD as u64 <= size {
+        let skipped = (at - start) as usize;
+        if skipped + OVERHEAD > window.len() {
+            return Ok((at, false));
+        }
+        let header = file.header(at, &window[skipped..]).ok_or_else(|| file.damaged(at))?;
+        let end = at + (OVERHEAD + header.length) as u64;
+        match window.get(skipped + OVERHEAD..(end - start) as usize) {
+            _ if end > size => break,
+            Some(payload) if header.matches(payload) => {}
+            Some(_) => return Err(file.damaged(at)),
+            None => drop(file.payload(at)?),
+        }
+        at = end;
+    }
+    if is_complete && (at < size || size == 0) {
+        return Err(file.damaged(at));
+    } else if is_complete && !file.name.starts_with("index") {
+        // The next pass then reads the disk and not the cache, which scrubbing must not fill.
+        file.retire();
+    }
+    Ok((at, true))
+}
+
+/// The same for a lane's offsets, which have no checksums: each must lead to a frame's header.
+fn offsets(
+    volume: &Volume,
+    file: &Frames,
+    numbers: &str,
+    start: u64,
+    budget: u64,
+) -> Result<(u64, bool)> {
+    let pages = volume.open(&format!("pages{numbers}"))?;
+    let rest = file.size()?.saturating_sub(start) / 8;
+    let count = rest.min(budget.div_ceil(OPENING_BYTES));
+    for mut entry in file.bytes(start, count as usize * 8)?.chunks(8) {
+        let offset = entry.get_u64();
+        let header = pages.bytes(offset, OVERHEAD)?;
+        let astray = || Error::corrupt(&file.name, format!("no page begins at byte {offset}"));
+        pages.header(offset, &header).ok_or_else(astray)?;
+    }
+    Ok((start + count * 8, count == rest))
+}
