@@ -23,6 +23,25 @@ groups:
         annotations:
           summary: Evidence has frozen lanes from ledger {{ $labels.source }}. See `tidewater evidence list`.
 
+      - alert: LanePaused
+        expr: max by (source) (tidewater_lane_paused) > 0
+        labels: {severity: page}
+        annotations:
+          summary: A lane from ledger {{ $labels.source }} is paused. `tidewater limits` says why.
+
+      - alert: TransfersHeld
+        expr: max by (source, asset) (tidewater_lane_held) > 0
+        labels: {severity: page}
+        annotations:
+          summary: A limit holds transfers from ledger {{ $labels.source }}, which may be captured. See `tidewater limits`.
+
+      - alert: PositionNearCap
+        expr: max by (source, asset) (tidewater_lane_position / tidewater_lane_position_cap) > 0.8
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: The position with ledger {{ $labels.source }} in asset {{ $labels.asset }} is above 80% of its cap.
+
       - alert: LaneLate
         expr: max by (destination) (tidewater_lane_oldest_seconds) > 10
         for: 30s

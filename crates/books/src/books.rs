@@ -4,14 +4,14 @@
 use std::sync::Arc;
 
 use tidewater_proof::{
-    Digest, Encode, Epoch, Era, Frontier, Header, Height, LedgerId, LightClient, MessageId, Run,
-    TreeHead, VerifyingKey, canonical,
+    Digest, Encode, Epoch, Era, Frontier, Header, Height, LedgerId, LightClient, MessageId, Pause,
+    Run, TreeHead, VerifyingKey, canonical,
 };
 
 use crate::accounts::Accounts;
 use crate::contracts::{Contracts, Program};
 use crate::execution::{self, Effects};
-use crate::limits::{Limits, Pause};
+use crate::limits::{LaneSummary, Limits};
 use crate::snapshot::SinceSnapshot;
 use crate::{
     AccountId, Asset, Block, Charter, Contract, Entry, Totals, Transaction, Trust, TurnedAway,
@@ -195,6 +195,20 @@ impl Books {
     pub fn pause(&self, source: LedgerId) -> Option<Pause> {
         let sent = self.header.outbound.get(source.index())?.size;
         execution::pause(&self.charter, &self.limits, self.light_client(source)?, sent)
+    }
+
+    /// The state of the limits on each inbound lane.
+    pub fn limit_summaries(&self) -> Vec<LaneSummary> {
+        let summary = |source| {
+            self.limits.inbound(source).map(|lane| LaneSummary {
+                source,
+                pause: self.pause(source),
+                max_held: lane.max_held(),
+                next_order: lane.next_order(),
+                assets: lane.assets().iter().map(Into::into).collect(),
+            })
+        };
+        self.charter.genesis.ledger_ids().filter_map(summary).collect()
     }
 
     /// As [`Trust::light_client`].

@@ -28,11 +28,17 @@ pub fn list(Lanes { lanes, .. }: &Lanes) -> Table {
     for lane in lanes {
         let figures = [lane.sent, lane.applied, lane.acknowledged, lane.backlog, rate(lane)];
         let oldest = lane.oldest_ms.map(|ms| format!("{} ms", HumanCount(ms)));
-        let notes = [oldest, lane.frozen.then(|| "frozen".into())].map(Option::unwrap_or_default);
+        let notes = [oldest.unwrap_or_default(), listed(remarks(lane))];
         let name = format!("{}/{}", lane.source, lane.destination);
         table.row([name].into_iter().chain(figures.map(count)).chain(notes));
     }
     table
+}
+
+fn remarks(lane: &LaneHealth) -> impl Iterator<Item = String> {
+    let states = [lane.frozen.then_some("frozen"), lane.paused.as_ref().map(|_| "paused")];
+    let held = (lane.held > 0).then(|| format!("{} held", lane.held));
+    states.into_iter().flatten().map(String::from).chain(held)
 }
 
 /// A line for each source, and while they fit, a column for each destination.
@@ -46,6 +52,7 @@ pub fn map(Lanes { ledgers, lanes }: &Lanes) -> Table {
         let rate_to = |to| match own().find(|lane| lane.destination == to) {
             None => String::new(),
             Some(LaneHealth { frozen: true, .. }) => "frozen".into(),
+            Some(LaneHealth { paused: Some(_), .. }) => "paused".into(),
             Some(lane) => count(rate(lane)),
         };
         let totals = [

@@ -32,6 +32,7 @@ mod distance;
 mod error;
 mod examination;
 mod follow;
+mod limits;
 mod lookup;
 mod miss;
 mod reads;

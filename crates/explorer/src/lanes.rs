@@ -12,7 +12,7 @@ use tokio::time::timeout;
 use utoipa::ToSchema;
 
 use crate::{
-    Observer,
+    Observer, Paused,
     observer::{STALE_MS, Standing, applied, sent},
 };
 
@@ -64,6 +64,10 @@ pub struct LaneHealth {
     pub latency_ms: Option<u64>,
     /// Whether evidence has frozen it.
     pub frozen: bool,
+    /// Why its destination takes none of its messages for now, if it does not.
+    pub paused: Option<Paused>,
+    /// Transfers that have taken their numbers, and that a limit holds.
+    pub held: u32,
 }
 
 impl Observer {
@@ -106,6 +110,8 @@ impl Observer {
             applied: to.map(|it| applied(&it.tip, source)),
             acknowledged: from.and_then(|it| it.inbound(destination)).map(|it| it.acknowledged),
             frozen: to.and_then(|it| it.inbound(source)).is_some_and(|it| it.frozen),
+            paused: to.and_then(|it| it.inbound(source)?.paused).map(Paused::from),
+            held: to.and_then(|it| it.inbound(source)).map_or(0, |it| it.held),
             ..Default::default()
         };
         let cursor = health.applied.or(health.acknowledged);

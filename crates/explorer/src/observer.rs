@@ -13,12 +13,14 @@ use tidewater_proof::{Header, Lane, LedgerId};
 use tidewater_wire::{Destination, Dialer, InboundLane, Network};
 use tokio::{sync::Mutex, time::timeout};
 
-use crate::{Health, chain::Chain, evidence::Record, history::History, recent::Recent, roll::Roll};
+use crate::{
+    Health, Limits, chain::Chain, evidence::Record, history::History, recent::Recent, roll::Roll,
+};
 
 /// A ledger with no block for this long has stalled, and a validator this far behind is no help.
 pub const STALE_MS: u64 = 5000;
 /// How long a ledger may take to say where it stands.
-const PATIENCE: Duration = Duration::from_secs(2);
+pub const PATIENCE: Duration = Duration::from_secs(2);
 const TIP_LASTS: Duration = Duration::from_millis(40);
 const HEALTH_LASTS: Duration = Duration::from_millis(800);
 const EVIDENCE_LASTS: Duration = Duration::from_secs(2);
@@ -30,6 +32,7 @@ pub struct Observer {
     pub(crate) ledgers: Vec<Ledger>,
     pub(crate) roll: Roll,
     pub(crate) health: Recent<Arc<Health>>,
+    pub(crate) limits: Recent<Arc<Limits>>,
     pub(crate) evidence: Recent<Result<Arc<Record>, Error>>,
     pub(crate) history: History,
 }
@@ -82,6 +85,7 @@ impl Observer {
                 .collect(),
             roll: Roll::new(dialer),
             health: Recent::lasting(HEALTH_LASTS),
+            limits: Recent::lasting(HEALTH_LASTS),
             evidence: Recent::lasting(EVIDENCE_LASTS),
             history: History::default(),
         }

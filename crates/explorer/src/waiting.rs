@@ -14,6 +14,10 @@ use crate::{LaneHealth, observer::STALE_MS, votes::Shortfall};
 pub enum Cause {
     /// Evidence has frozen its lane.
     Frozen,
+    /// Its destination has paused its lane.
+    Paused,
+    /// It has taken its number, and a limit of its destination holds it.
+    Limit,
     /// Its destination is unreachable, or makes no blocks.
     Destination,
     /// Its source is unreachable, or makes no block for its transaction.
@@ -80,6 +84,9 @@ impl Signs {
             let id = self.evidence.map_or(String::new(), |id| format!(" {id:.16}"));
             let reason = format!("frozen by evidence{id}, until the governors recover the lane");
             return Some((Cause::Frozen, reason));
+        }
+        if let Some(paused) = &self.lane.paused {
+            return Some((Cause::Paused, format!("lane {lane} is paused: {}", paused.reason)));
         }
         if let Some(reason) = stall("destination", destination, self.block_age_ms) {
             return Some((Cause::Destination, reason));
@@ -152,6 +159,7 @@ mod tests {
         worsen(Cause::Source, |it| it.lane.sent = None);
         worsen(Cause::Destination, |it| it.block_age_ms = Some(STALE_MS));
         worsen(Cause::Destination, |it| it.block_age_ms = None);
+        worsen(Cause::Paused, |it| it.lane.paused = Some(tidewater_proof::Pause::Governors.into()));
         worsen(Cause::Frozen, |it| it.lane.frozen = true);
     }
 }

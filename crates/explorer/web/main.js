@@ -2,6 +2,7 @@
 
 import { ask, isProblem } from "./api.js";
 import { card, html, patch } from "./dom.js";
+import { limits } from "./limits.js";
 import { message } from "./message.js";
 import { overview } from "./overview.js";
 import { account, evidence, lane, transaction } from "./records.js";
@@ -15,6 +16,7 @@ const PAGES = [
   [/^account\/(\d+)\/(\d+)(?:\/([\d-]+))?$/, account],
   [/^transaction\/([\da-f]{64})$/i, transaction],
   [/^evidence(?:\/([\da-f]+))?$/, evidence],
+  [/^limits$/, limits],
   [/^send$/, send],
 ];
 

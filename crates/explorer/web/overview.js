@@ -2,7 +2,7 @@
 
 import { ask } from "./api.js";
 import { chart } from "./chart.js";
-import { banner, card, html, messageLink, quiet } from "./dom.js";
+import { banner, card, html, link, messageLink, quiet } from "./dom.js";
 import { compact, count, duration } from "./format.js";
 import { grid, ring, tone } from "./map.js";
 
@@ -33,6 +33,8 @@ function troubles({ ledgers, lanes, margin, quorum }) {
     margin < 0 && `Only ${quorum + margin} validators are voting, and ${quorum} must. Every lane stands still, and nothing is lost.`,
     ...ledgers.filter((it) => !it.live).map((it) => `Ledger ${it.ledger} is unreachable or makes no blocks.`),
     lanes.some((lane) => lane.frozen) && "Evidence has frozen some lanes.",
+    lanes.some((lane) => lane.paused) && "Some lanes are paused.",
+    lanes.some((lane) => lane.held) && ["Some transfers are held by ", link("limits", "limits"), "."],
     worst && ["See why ", messageLink(`${worst.source}/${worst.destination}/${worst.applied}`), " waits."],
   ].filter(Boolean);
   return html("div", {}, lines.length > 0 && banner("bad", lines.map((line) => [line, " "])));

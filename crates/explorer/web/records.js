@@ -3,6 +3,7 @@
 import { ask } from "./api.js";
 import { accountLink, badge, card, download, facts, heading, html, link, messageLink, table } from "./dom.js";
 import { count, duration } from "./format.js";
+import { laneLimits, pauseBanner } from "./limits.js";
 import { untrusted } from "./message.js";
 import { timeline, whyItWaits } from "./timeline.js";
 
@@ -25,7 +26,9 @@ export async function lane(_, source, destination) {
   const titles = ["Message", "Kind", "From", "To", "Amount", "Data"];
   return [
     heading("Lane", `${source} → ${destination}`, health.frozen && badge("bad", "frozen")),
+    pauseBanner(health),
     card("Standing", "", standing),
+    await laneLimits(source, destination),
     card("Newest messages", "", table(titles, items.reverse().map((it) => row(it).flat()), "Nothing has been sent.")),
   ];
 }

@@ -58,6 +58,7 @@ answering_only_checkpoints! {
     follow(pb::FollowRequest) -> Self::FollowStream;
     lookup(pb::LookupRequest) -> pb::LookupReply;
     account(pb::AccountRequest) -> pb::AccountReply;
+    limits(pb::LimitsRequest) -> pb::LimitsReply;
     balances(pb::BalancesRequest) -> pb::BalancesReply;
     contract(pb::ContractRequest) -> pb::ContractReply;
     notices(pb::NoticesRequest) -> pb::NoticesReply;

@@ -60,7 +60,7 @@ pub use genesis::{Genesis, LedgerKeys, MAX_LEDGERS};
 pub use handover::{Authority, Handover, MAX_HANDOVERS};
 pub use ids::{Epoch, Era, Height, Lane, LedgerId, MessageId, NetworkId, Seat, Sequence};
 pub use light_client::{Admission, CertifiedPrefix, LightClient};
-pub use limit_order::{LimitChange, LimitOrder, MAX_LIMIT, Rate};
+pub use limit_order::{LimitChange, LimitOrder, MAX_LIMIT, Pause, Rate};
 pub use message::{Bodies, MAX_BODY, Message, Run, RunBuilder};
 pub use message_proof::MessageProof;
 pub use recovery::{Adoption, Recovery};

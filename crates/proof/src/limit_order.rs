@@ -31,6 +31,28 @@ impl Rate {
     }
 }
 
+/// Why a lane takes no messages for now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message is its documentation")]
+pub enum Pause {
+    #[error("the destination's governors have paused it")]
+    Governors,
+    #[error("its list of held transfers is full")]
+    HeldListFull,
+    #[error("it was frozen while transfers were held, which the governors must review")]
+    Review,
+    #[error("its source has not acknowledged the refunds that it caused")]
+    UnacknowledgedRefunds,
+}
+
+canonical!(enum Pause { 0 => Governors, 1 => HeldListFull, 2 => Review, 3 => UnacknowledgedRefunds });
+
+impl Pause {
+    /// Every cause, by its tag.
+    pub const ALL: [Self; 4] =
+        [Self::Governors, Self::HeldListFull, Self::Review, Self::UnacknowledgedRefunds];
+}
+
 /// What a [`LimitOrder`] does.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum LimitChange {

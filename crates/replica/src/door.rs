@@ -261,17 +261,19 @@ impl Replica {
         let is_ours = found.destination == self.node.ledger && found.source != self.node.ledger;
         match self.node.pool.lock().lane(found.source).filter(|_| is_ours) {
             Some(lane) => {
-                Some(lane.room(&delivery.range())).filter(|r| *r != Room::Wanted).map(outcome)
+                let room = Some(lane.room(&delivery.range())).filter(|room| *room != Room::Wanted);
+                room.map(|room| outcome(room, found.source))
             }
             None => Some(Relayed::Refused(Refusal::WrongLane { found })),
         }
     }
 }
 
-fn outcome(room: Room) -> Relayed {
+fn outcome(room: Room, source: LedgerId) -> Relayed {
     match room {
         Room::Wanted => Relayed::Taken,
         Room::AlreadyApplied | Room::AlreadyHeld => Relayed::Redundant,
+        Room::Paused => Relayed::Refused(Refusal::Paused { ledger: source }),
         Room::NotYet { awaited } => Relayed::NotYet { awaited },
     }
 }
@@ -282,8 +284,14 @@ fn take(node: &Node, submission: Submission) -> Result<Relayed, Refusal> {
     if let Submission::Delivery(delivery) = submission {
         return take_delivery(node, delivery);
     }
-    let trust = node.books.read().trust().clone();
-    Ok(match trust.wants(&submission, &mut Cached(&node.certificates))? {
+    let is_wanted = if let Submission::LimitOrder(order) = &submission {
+        let limits = node.books.read().limits().clone();
+        limits.check_order(order, node.genesis())?
+    } else {
+        let trust = node.books.read().trust().clone();
+        trust.wants(&submission, &mut Cached(&node.certificates))?
+    };
+    Ok(match is_wanted {
         false => Relayed::Redundant,
         true if node.pool.lock().hold(submission) => Relayed::Taken,
         true => Relayed::TryLater,
@@ -297,5 +305,8 @@ fn take_delivery(node: &Node, delivery: Delivery) -> Result<Relayed, Refusal> {
     let proven = delivery.prove()?;
     let found = proven.delivery().lane();
     let mut pool = node.pool.lock();
-    Ok(outcome(pool.lane(found.source).ok_or(Refusal::WrongLane { found })?.hold(proven)))
+    Ok(outcome(
+        pool.lane(found.source).ok_or(Refusal::WrongLane { found })?.hold(proven),
+        found.source,
+    ))
 }

@@ -115,7 +115,7 @@ impl<R: Runtime> Executor<R> {
         }
         let inbound = inbound(&books);
         let snapshot = executed.snapshot_due.then(|| books.clone());
-        node.pool.lock().on_executed(&candidate.block, &executed.header);
+        node.pool.lock().on_executed(&candidate.block, &executed.header, &inbound);
         drop(books);
         node.store.commit(&executed)?;
         Ok(Durable { block: candidate.block.clone(), executed, inbound, snapshot, proof })
@@ -146,6 +146,9 @@ impl<R: Runtime> Executor<R> {
 
 fn announce_freezes(executed: &Executed) {
     for entry in &executed.entries {
+        if let Entry::LimitsChanged { source, number, change } = entry {
+            tracing::info!(%source, number, ?change, "the governors have changed a lane's limits");
+        }
         if let Entry::Frozen { source } = entry {
             tracing::warn!(%source, height = %executed.header.height, "evidence has frozen a lane");
         }
@@ -159,6 +162,8 @@ fn inbound(books: &Books) -> Vec<InboundLane> {
         epoch: client.epoch(),
         acknowledged: client.acknowledged(),
         frozen: client.is_frozen(),
+        paused: books.pause(LedgerId(source)),
+        held: books.limits().inbound(LedgerId(source)).map_or(0, |lane| lane.held() as u32),
     };
     (0..).zip(books.light_clients()).map(lane).collect()
 }

@@ -2,6 +2,7 @@
 //! and what it has refused since it started.
 
 use std::fmt::Debug;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use tidewater_books::{Entry, Verdict};
@@ -27,6 +28,7 @@ pub async fn report(replica: Replica, metrics: Metrics) {
     tokio::join!(
         standing(&replica, &metrics),
         refusals(&replica, &metrics),
+        limits(&replica, &metrics),
         condition(&replica, &metrics)
     );
 }
@@ -40,6 +42,33 @@ async fn condition(replica: &Replica, metrics: &Metrics) {
         repairing.set(replica.store().salvageable().is_some().into());
         passes.inc_by(replica.node.progress.lock().scrub_passes - passes.get());
         tokio::time::sleep(REFRESH).await;
+    }
+}
+
+async fn limits(replica: &Replica, metrics: &Metrics) {
+    let amount = |name, help| metrics.labelled::<Gauge<f64, AtomicU64>>(name, help);
+    let position = amount("lane_position", "Value credited from the source, less value sent to it");
+    let cap = amount("lane_position_cap", "The highest position that a credit may lead to");
+    let available = amount("lane_rate_available", "The value that the rate limit allows now");
+    let held = amount("lane_held", "Transfers that a limit holds");
+    let held_amount = amount("lane_held_amount", "Their value");
+    let paused = metrics.labelled::<Gauge>("lane_paused", "Whether the lane is paused");
+    loop {
+        tokio::time::sleep(REFRESH).await;
+        // A block that is executing has the books, and this thread must not wait for it.
+        let lanes = replica.node.books.try_read().map(|books| books.limit_summaries());
+        for lane in lanes.unwrap_or_default() {
+            let source = ("source", lane.source.to_string());
+            paused.get_or_create(&vec![source.clone()]).set(lane.pause.is_some().into());
+            for (asset, summary) in lane.assets.iter().enumerate() {
+                let labels = vec![source.clone(), ("asset", asset.to_string())];
+                position.get_or_create(&labels).set(summary.position as f64);
+                cap.get_or_create(&labels).set(summary.cap as f64);
+                available.get_or_create(&labels).set(summary.available as f64);
+                held.get_or_create(&labels).set(summary.held.into());
+                held_amount.get_or_create(&labels).set(summary.held_amount as f64);
+            }
+        }
     }
 }
 

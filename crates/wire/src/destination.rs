@@ -7,7 +7,7 @@ use std::ops::Range;
 use async_trait::async_trait;
 use futures::stream::BoxStream;
 use tidewater_proof::{
-    Certificate, Epoch, Evidence, Height, LedgerId, Sequence, Submission, TreeHead,
+    Certificate, Epoch, Evidence, Height, LedgerId, Pause, Sequence, Submission, TreeHead,
 };
 
 use crate::Unanswered;
@@ -26,6 +26,10 @@ pub struct InboundLane {
     pub acknowledged: u64,
     /// Whether evidence has frozen the lane.
     pub frozen: bool,
+    /// Why the destination takes no deliveries for now, if it does not. It takes all else.
+    pub paused: Option<Pause>,
+    /// How many of the lane's transfers its limits hold.
+    pub held: u32,
 }
 
 /// News from a destination.

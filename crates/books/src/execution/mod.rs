@@ -7,9 +7,9 @@ mod inbox;
 mod outbox;
 mod transactions;
 
-use tidewater_proof::{LedgerId, LightClient, MessageId, Run, Submission};
+use tidewater_proof::{LedgerId, LightClient, MessageId, Pause, Run, Submission};
 
-use crate::limits::{Limits, Pause};
+use crate::limits::Limits;
 use crate::{
     AccountId, Books, Charter, Entry, Item, Trust, Verifier, accounts::Accounts,
     contracts::Contracts,

@@ -1,24 +1,8 @@
 //! The limits on one inbound lane: each asset's, the bound on held transfers, and the pause.
 
-use tidewater_proof::{Digest, LimitChange, canonical};
+use tidewater_proof::{Digest, LimitChange, Pause, Sequence, canonical};
 
 use super::{AssetLimits, HeldTransfer, LimitsConfig};
-
-/// Why a lane takes no messages for now.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[expect(missing_docs, reason = "each variant's message is its documentation")]
-pub enum Pause {
-    #[error("the destination's governors have paused it")]
-    Governors,
-    #[error("its list of held transfers is full")]
-    HeldListFull,
-    #[error("it was frozen while transfers were held, which its governors must review")]
-    Review,
-    #[error("its source has not acknowledged the refunds that it caused")]
-    UnacknowledgedRefunds,
-}
-
-canonical!(enum Pause { 0 => Governors, 1 => HeldListFull, 2 => Review, 3 => UnacknowledgedRefunds });
 
 /// The limits on the lane from one source.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -55,6 +39,20 @@ impl InboundLimits {
     /// How many transfers are held.
     pub fn held(&self) -> usize {
         self.assets.iter().map(|asset| asset.held().len()).sum()
+    }
+
+    /// The first `most` held transfers whose numbers are `first` or above, in order.
+    pub fn held_from(&self, first: Sequence, most: usize) -> Vec<&HeldTransfer> {
+        let all = self.assets.iter().flat_map(AssetLimits::held);
+        let mut held = Vec::from_iter(all.filter(|held| held.sequence >= first));
+        held.sort_by_key(|held| held.sequence);
+        held.truncate(most);
+        held
+    }
+
+    /// Whether a transfer with this number is held.
+    pub fn is_held(&self, sequence: Sequence) -> bool {
+        self.assets.iter().flat_map(AssetLimits::held).any(|held| held.sequence == sequence)
     }
 
     /// How many transfers may be held.

@@ -7,12 +7,14 @@
 mod asset;
 mod inbound;
 mod outbound;
+mod summary;
 
 use tidewater_proof::{Genesis, Lane, LedgerId, LimitChange, LimitOrder, Rate, Refusal, canonical};
 
 pub use asset::{AssetLimits, HeldTransfer};
-pub use inbound::{InboundLimits, Pause};
+pub use inbound::InboundLimits;
 pub use outbound::OutboundRate;
+pub use summary::{AssetSummary, LaneSummary};
 
 /// The limits with which every lane and asset starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use proptest::prelude::*;
-use tidewater_books::limits::{Limits, LimitsConfig, Pause};
+use tidewater_books::limits::{Limits, LimitsConfig};
 use tidewater_books::*;
 use tidewater_proof::*;
 

@@ -57,7 +57,12 @@ fn committee(Health { validators, quorum, margin, .. }: &Health) -> Vec<String> 
 fn troubles(Health { ledgers, lanes, .. }: &Health) -> Vec<String> {
     let down = ledgers.iter().filter(|it| !it.live).map(|it| it.ledger);
     let frozen = lanes.iter().filter(|it| it.frozen);
-    let late = lanes.iter().filter_map(|it| {
+    let paused = lanes.iter().filter_map(|it| {
+        Some(format!("{}/{} ({})", it.source, it.destination, it.paused.as_ref()?.reason))
+    });
+    let held = lanes.iter().filter(|it| it.held > 0);
+    let held = held.map(|it| format!("{}/{} ({})", it.source, it.destination, it.held));
+    let late = lanes.iter().filter(|it| it.paused.is_none()).filter_map(|it| {
         let waited = match it.oldest_ms {
             Some(waited) if waited > LATE_MS => format!("{} s", waited / 1000),
             None if it.backlog > Some(0) => "age unknown".to_owned(),
@@ -68,6 +73,8 @@ fn troubles(Health { ledgers, lanes, .. }: &Health) -> Vec<String> {
     let lines = [
         line("Ledgers that are unreachable or make no blocks", listed(down)),
         line("Frozen lanes", listed(frozen.map(|it| format!("{}/{}", it.source, it.destination)))),
+        line("Paused lanes", listed(paused)),
+        line("Transfers held by a limit (see `tidewater limits`)", listed(held)),
         line("Late lanes", listed(late)),
     ];
     lines.into_iter().flatten().collect()

@@ -14,6 +14,7 @@ mod health;
 mod init;
 mod keys;
 mod lanes;
+mod limits;
 mod load;
 mod nodes;
 mod notices;
@@ -55,6 +56,8 @@ pub enum Command {
     Notices(notices::Args),
     /// Show how many messages each lane has carried, and how many wait
     Lanes(lanes::Args),
+    /// Show what each ledger has at stake with the others; cap, pause or cancel, as its governors
+    Limits(limits::Args),
     /// Put a WebAssembly contract on a ledger
     Deploy(deploy::Args),
     /// Write a message's proof to a file
@@ -102,6 +105,7 @@ impl Command {
             Self::Balance(args) => balance::run(args, out),
             Self::Notices(args) => notices::run(args, out),
             Self::Lanes(args) => lanes::run(args, out),
+            Self::Limits(args) => limits::run(args, out),
             Self::Deploy(args) => deploy::run(args, out),
             Self::Proof(args) => proof::run(args, out),
             Self::Verify(args) => verify::run(args, out),

@@ -9,7 +9,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 use tidewater_proof::{
-    Certificate, Decode, Digest, Epoch, Height, LedgerId, Sequence, faults, quorum,
+    Certificate, Decode, Digest, Epoch, Height, LedgerId, Pause, Sequence, faults, quorum,
 };
 use tidewater_wire::{Inbound, InboundLane, Resumed, pb, resume};
 
@@ -110,6 +110,11 @@ impl Tally {
                 lane.acknowledged
             })?,
             frozen: vouched(None, |lane| lane.frozen.into())? == 1,
+            paused: (1..).zip(Pause::ALL).find_map(|(code, pause)| {
+                let reports = latest.values().filter(|lane| lane.paused == code);
+                (reports.count() >= self.witnesses).then_some(pause)
+            }),
+            held: vouched(None, |lane| lane.held.into())? as u32,
         };
         (believed.replace(lane) != Some(lane) || is_back).then_some(lane)
     }

@@ -193,5 +193,6 @@ serving! {{
     relay(Streaming<pb::RelayRequest>) -> Self::RelayStream;
     inbound(pb::InboundRequest) -> Self::InboundStream;
     claim(pb::ClaimRequest) -> pb::ClaimReply;
+    limits(pb::LimitsRequest) -> pb::LimitsReply;
     evidence(pb::EvidenceRequest) -> pb::EvidenceReply;
 }

@@ -8,6 +8,7 @@ mod counter;
 mod faucet;
 mod input;
 mod lanes;
+mod limits;
 mod messages;
 mod metrics;
 mod network;
@@ -115,6 +116,8 @@ fn api() -> OpenApiRouter {
         .routes(routes!(messages::proof_file))
         .routes(routes!(lanes::messages))
         .routes(routes!(lanes::receipts))
+        .routes(routes!(limits::limits))
+        .routes(routes!(limits::held))
         .routes(routes!(faucet::open_account))
         .routes(routes!(faucet::transfer))
 }

@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
-use tidewater_books::{Applied, Block, Entry, Rejection, Verdict};
+use tidewater_books::{Applied, Block, Entry, Rejection, Resolution, Verdict};
 use tidewater_proof::{
     Certificate, Checkpoint, Committee, Decode, Delivery, Digest, Encode, Finality, Frontier,
     Genesis, Header, Lane, LedgerId, leaf_hash,
@@ -39,6 +39,8 @@ pub struct Examined {
     /// Each entry of applied messages, with what proves it, if anything does.
     applied: Vec<(Applied, Option<Backing>)>,
     frozen: Vec<LedgerId>,
+    /// The resolutions of held transfers, and the changes of limits.
+    limits: Vec<Entry>,
     carried: Carried,
 }
 
@@ -68,6 +70,7 @@ impl Examiner {
         ensure!(content.digest() == header.block, "the block is not the header's");
         let deliveries = Vec::from_iter(content.deliveries());
         let (mut rulings, mut applied, mut frozen) = (Vec::new(), Vec::new(), Vec::new());
+        let mut limits = Vec::new();
         for entry in &block.entries {
             match Entry::from_bytes(entry.clone())? {
                 Entry::Transaction { id, verdict, .. } => {
@@ -81,12 +84,11 @@ impl Examiner {
                 Entry::HandedOver { .. }
                 | Entry::Followed { .. }
                 | Entry::Convicted { .. }
-                | Entry::Acknowledged { .. }
-                | Entry::Resolved(_)
-                | Entry::LimitsChanged { .. } => {}
+                | Entry::Acknowledged { .. } => {}
+                entry @ (Entry::Resolved(_) | Entry::LimitsChanged { .. }) => limits.push(entry),
             }
         }
-        Ok(Examined { header, rulings, applied, frozen, carried: weigh(&deliveries) })
+        Ok(Examined { header, rulings, applied, frozen, limits, carried: weigh(&deliveries) })
     }
 
     fn proves(
@@ -136,7 +138,7 @@ fn weigh(deliveries: &[&Delivery]) -> Carried {
 impl Ledger {
     /// Adds the next block. Fails if it does not follow the one before.
     pub fn append(&mut self, block: Examined, flaws: &mut Findings) -> anyhow::Result<()> {
-        let Examined { header, rulings, applied, frozen, carried } = block;
+        let Examined { header, rulings, applied, frozen, limits, carried } = block;
         let (id, height) = (self.id, header.height);
         let linked = self.headers.last().is_none_or(|last| last.digest() == header.parent);
         ensure!(linked && height.0 == self.headers.len() as u64 + 1, "it does not follow");
@@ -153,6 +155,19 @@ impl Ledger {
         }
         for source in frozen {
             self.inboxes.get_mut(source.index()).context("an unknown source")?.frozen = true;
+        }
+        for entry in limits {
+            let (Entry::Resolved(Resolution { source, .. }) | Entry::LimitsChanged { source, .. }) =
+                entry
+            else {
+                continue;
+            };
+            let inbox = self.inboxes.get_mut(source.index()).context("an unknown source")?;
+            match entry {
+                Entry::Resolved(resolution) => inbox.resolutions.push((height, resolution)),
+                Entry::LimitsChanged { change, .. } => inbox.orders.push((height, change)),
+                _ => {}
+            }
         }
         self.rulings.extend(rulings);
         self.carried.body_bytes += carried.body_bytes;

@@ -41,6 +41,8 @@ pub enum Promise {
     Refunded,
     #[error("every asset is conserved")]
     Conserved,
+    #[error("no credit exceeds a cap or a rate limit")]
+    Limited,
     #[error("evidence is valid and names only the guilty")]
     Accountable,
 }

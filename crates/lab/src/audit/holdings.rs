@@ -1,10 +1,12 @@
 //! What the ledgers hold, boiled down to 32 bytes a message at each end of its lane.
 //! Every proof behind it has been checked: what failed is in [`Holdings::flaws`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_books::{Applied, Asset, Body, Content};
-use tidewater_proof::{Checkpoint, Digest, Evidence, Header, Height, Lane, LedgerId};
+use tidewater_books::{Applied, Asset, Body, Content, Outcome, Resolution};
+use tidewater_proof::{
+    Checkpoint, Digest, Evidence, Header, Height, Lane, LedgerId, LimitChange, Sequence,
+};
 use tidewater_wire::NodeName;
 
 use super::Findings;
@@ -58,6 +60,10 @@ pub struct Inbox {
     pub entries: Vec<(Height, Applied, Checkpoint)>,
     /// Those entries' messages, as the deliveries in the blocks had them.
     pub messages: Vec<Gist>,
+    /// How held transfers ended, in order, each with its height.
+    pub resolutions: Vec<(Height, Resolution)>,
+    /// What the governors' orders changed, likewise.
+    pub orders: Vec<(Height, LimitChange)>,
     /// Whether evidence has frozen the lane.
     pub frozen: bool,
 }
@@ -124,6 +130,33 @@ impl Gist {
         let short = |account: u64| account.try_into().unwrap_or(u32::MAX);
         let (from, to) = body.map_or((0, 0), |body| (short(body.from.0), short(body.to.0)));
         Self { body: Fingerprint::of(bytes), kind, from, to, asset, amount }
+    }
+}
+
+impl Inbox {
+    /// Each transfer and refund that was credited, at once or on its release, with that height.
+    pub fn credits(&self) -> impl Iterator<Item = (Height, &Gist)> {
+        let outcomes = self.entries.iter().flat_map(|(height, entry, _)| {
+            let sequences = (entry.sequences.start.0..entry.sequences.end.0).map(Sequence);
+            sequences.map(|sequence| (*height, entry.outcome(sequence)))
+        });
+        let at_once = outcomes.zip(&self.messages).filter(|((_, it), _)| *it == Outcome::Delivered);
+        let released = self.resolutions.iter().filter(|(_, it)| it.refused.is_none());
+        let released =
+            released.filter_map(|(height, it)| Some((*height, self.message(it.sequence)?)));
+        let credits = at_once.map(|((height, _), gist)| (height, gist)).chain(released);
+        credits.filter(|(_, gist)| gist.kind != Kind::Other)
+    }
+
+    /// The transfers and refunds that are still held.
+    pub fn still_held(&self) -> impl Iterator<Item = &Gist> {
+        let ended = BTreeSet::from_iter(self.resolutions.iter().map(|(_, it)| it.sequence));
+        let held = self.entries.iter().flat_map(|(_, entry, _)| &entry.held);
+        held.filter(move |it| !ended.contains(it)).filter_map(|&sequence| self.message(sequence))
+    }
+
+    fn message(&self, sequence: Sequence) -> Option<&Gist> {
+        self.messages.get(sequence.0 as usize)
     }
 }
 

@@ -12,6 +12,7 @@ mod applying;
 mod examine;
 mod findings;
 mod holdings;
+mod limits;
 mod outbox;
 mod replica;
 mod sending;
@@ -63,6 +64,10 @@ pub struct Audit {
     pub forged_messages: u64,
     /// By asset, the value that they made, less the value that they displaced.
     pub forged_value: Vec<i128>,
+    /// The highest position that any ledger had with any source, in any asset.
+    pub highest_position: i128,
+    /// Transfers and refunds that a limit held.
+    pub held: u64,
     /// Messages applied on all lanes, with refunds.
     pub messages: u64,
     /// The refunds among the messages sent.
@@ -118,6 +123,13 @@ pub fn judge(
     for surprise in records.iter().flat_map(|record| &record.surprises) {
         findings.add(Promise::ExactlyOnce, || surprise.clone());
     }
+    let honest = holdings.ledgers.par_iter().filter(|ledger| !case.is_captured(ledger.id));
+    let limited = honest.map(|ledger| {
+        let mut findings = Findings::default();
+        (limits::check(case, ledger, &mut findings), findings)
+    });
+    let (positions, found): (Vec<_>, Vec<_>) = limited.unzip();
+    found.into_iter().for_each(|found| findings.absorb(found));
     let forged_value = value::check_conservation(case, &mut findings);
     let (conflicts, convicted) = accusations::check(case, &mut findings);
 
@@ -133,6 +145,8 @@ pub fn judge(
         frozen: lanes().filter(|(_, inbox)| inbox.frozen).map(|it| it.0.to_string()).collect(),
         forged_messages: forgeable.map(|lane| holdings.forged(lane).count() as u64).sum(),
         forged_value,
+        highest_position: positions.into_iter().max().unwrap_or(0),
+        held: lanes().flat_map(|(_, inbox)| &inbox.entries).map(|it| it.1.held.len() as u64).sum(),
         messages: lanes().map(|(_, inbox)| inbox.messages.len() as u64).sum(),
         refunds: sent.filter(|gist| gist.kind == Kind::Refund).count() as u64,
         lane_full: sendings.filter(|it| it.answer == crate::record::Answer::LaneFull).count()

@@ -1,7 +1,8 @@
 //! A ledger as a source: it holds each valid transaction once and no invalid one, and its outboxes
 //! hold what was sent, the refunds and replies that it owed, and nothing else.
 
-use tidewater_proof::{Height, Lane, MessageId};
+use tidewater_books::Reason;
+use tidewater_proof::{Height, Lane, LedgerId, MessageId};
 
 use super::{Case, Findings, Gist, Kind, Ledger, Promise, Ruling};
 use crate::record::{Answer, Intent, Sending, Tracking};
@@ -106,30 +107,23 @@ impl Outboxes<'_> {
     /// Each refused transfer has its refund, and nothing else has one.
     fn claim_owed(&mut self) {
         let ledger = self.ledger;
-        for inbox in &ledger.inboxes {
-            for (_, entry, _) in &inbox.entries {
-                let lane = Lane { source: ledger.id, destination: entry.source };
-                for &(_, reply) in &entry.replies {
-                    self.claim(reply);
-                }
-                for refused in &entry.refusals {
-                    let Some(sent) = inbox.messages.get(refused.sequence.0 as usize) else {
-                        continue;
-                    };
-                    let owed = (sent.kind != Kind::Other).then_some((
-                        Kind::Refund,
-                        sent.from,
-                        sent.asset,
-                        sent.amount,
-                    ));
-                    let refund = refused
-                        .refund
-                        .and_then(|sequence| self.claim(MessageId { lane, sequence }));
-                    if refund.map(|it| (it.kind, it.to, it.asset, it.amount)) != owed {
-                        let name = MessageId { lane: lane.reverse(), sequence: refused.sequence };
-                        let how = || format!("{name} was refused, and its refund is {refund:?}");
-                        self.findings.add(Promise::Refunded, how);
-                    }
+        for (source, inbox) in (0..).map(LedgerId).zip(&ledger.inboxes) {
+            let lane = Lane { source: ledger.id, destination: source };
+            let entries = || inbox.entries.iter().map(|(_, entry, _)| entry);
+            for &(_, reply) in entries().flat_map(|entry| &entry.replies) {
+                self.claim(reply);
+            }
+            let ended_holds = inbox.resolutions.iter().flat_map(|(_, it)| &it.refused);
+            for refused in entries().flat_map(|entry| &entry.refusals).chain(ended_holds) {
+                let Some(sent) = inbox.messages.get(refused.sequence.0 as usize) else { continue };
+                let is_owed = sent.kind != Kind::Other && refused.reason != Reason::Discarded;
+                let owed = is_owed.then_some((Kind::Refund, sent.from, sent.asset, sent.amount));
+                let refund =
+                    refused.refund.and_then(|sequence| self.claim(MessageId { lane, sequence }));
+                if refund.map(|it| (it.kind, it.to, it.asset, it.amount)) != owed {
+                    let name = MessageId { lane: lane.reverse(), sequence: refused.sequence };
+                    let how = || format!("{name} was refused, and its refund is {refund:?}");
+                    self.findings.add(Promise::Refunded, how);
                 }
             }
         }

@@ -1,8 +1,8 @@
 //! Value: each balance is what the messages make it, and each asset adds up to what genesis gave.
 
-use tidewater_proof::Sequence;
+use std::collections::BTreeMap;
 
-use super::{Case, Findings, Gist, Kind, Ledger, Promise};
+use super::{Case, Findings, Gist, Inbox, Kind, Ledger, Promise};
 
 /// Works every balance out from the ledger's messages, and holds each replica's against that.
 pub(super) fn check_balances(case: Case, ledger: &Ledger, findings: &mut Findings) {
@@ -20,19 +20,19 @@ pub(super) fn check_balances(case: Case, ledger: &Ledger, findings: &mut Finding
     for gist in ledger.outboxes.iter().flatten().filter(|gist| gist.kind == Kind::Transfer) {
         change(gist.from, gist, -1);
     }
-    for inbox in &ledger.inboxes {
-        let outcomes = inbox.entries.iter().flat_map(|(_, entry, _)| {
-            let sequences = (entry.sequences.start.0..entry.sequences.end.0).map(Sequence);
-            sequences.map(|sequence| entry.refusal(sequence))
-        });
-        for (gist, _) in inbox.messages.iter().zip(outcomes).filter(|it| it.1.is_none()) {
-            change(gist.to, gist, 1);
-        }
+    for (_, gist) in ledger.inboxes.iter().flat_map(Inbox::credits) {
+        change(gist.to, gist, 1);
+    }
+    // A rate limit may release these between the reading of the chain and that of the balances.
+    let mut releasable = BTreeMap::<usize, i128>::new();
+    for gist in ledger.inboxes.iter().flat_map(Inbox::still_held) {
+        let place = gist.to as usize * assets + gist.asset.index();
+        *releasable.entry(place).or_default() += i128::from(gist.amount);
     }
     for (name, balances) in stated() {
         for (place, &due) in due.iter().enumerate() {
             let held = balances.get(place).copied().unwrap_or(0);
-            if i128::from(held) != due {
+            if !(due..=due + releasable.get(&place).unwrap_or(&0)).contains(&held.into()) {
                 let (account, asset) = (place / assets, place % assets);
                 let how = || {
                     format!("on {name}, account {account} has {held} of asset {asset}, not {due}")
@@ -68,6 +68,7 @@ pub(super) fn check_conservation(case: Case, findings: &mut Findings) -> Vec<i12
             displaced.inspect(|displaced| add(&mut forged, displaced, -1));
         }
         let in_flight = holdings.outbox(lane).iter().skip(holdings.inbox(lane).messages.len());
+        let in_flight = in_flight.chain(holdings.inbox(lane).still_held());
         in_flight.for_each(|gist| add(&mut total, gist, 1));
     }
     for ledger in &holdings.ledgers {

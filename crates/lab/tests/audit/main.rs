@@ -4,4 +4,5 @@
 mod beyond_tolerance;
 mod doctored_blocks;
 mod doctored_records;
+mod limits;
 mod miniature;

@@ -71,8 +71,9 @@ impl Route {
     pub fn on_standing(&mut self, standing: InboundLane) {
         let before = self.standing.replace(standing).unwrap_or(standing);
         let back_from_outage = before == standing && self.hedge.is_stuck_at(standing.cursor);
-        // Uploads that crossed a handover or a freeze were refused, and an outage lost them.
-        if back_from_outage || (before.epoch, before.frozen) != (standing.epoch, standing.frozen) {
+        // Uploads that crossed a handover, a freeze or a pause were refused, and an outage lost them.
+        let gates = |lane: InboundLane| (lane.epoch, lane.frozen, lane.paused.is_some());
+        if back_from_outage || gates(before) != gates(standing) {
             self.start_again(standing.cursor);
             self.backlog.count_as_lost();
             self.hedge = Hedge::default();
@@ -104,7 +105,7 @@ impl Route {
         reading: Reading,
         excerpt: Option<Excerpt>,
     ) -> Option<Errand> {
-        let excerpt = excerpt.filter(|_| self.admits(&reading.certified));
+        let excerpt = excerpt.filter(|_| self.admits(&reading.certified) && !self.is_paused());
         self.backlog.on_read(now, reading.sequences, excerpt.as_ref().map(|it| &it.run));
         let needed = excerpt.filter(|excerpt| excerpt.run.end() > self.awaited().start)?;
         Some(self.delivery(&reading.certified, needed))
@@ -116,6 +117,10 @@ impl Route {
         self.recent.forget(now, cursor);
         let admitted = self.certified.clone().filter(|(certified, _)| self.admits(certified));
         let Some((certified, head)) = admitted else { return };
+
+        if self.is_paused() {
+            return errands.extend(self.acknowledgement(now, &certified));
+        }
 
         let rescue = self.hedge.rescue(now, self.awaited(), self.draining || cursor < self.held);
         if rescue.is_some() {
@@ -172,6 +177,11 @@ impl Route {
         self.acknowledge_at = Some(now + ACKNOWLEDGE_AFTER);
         let alone = Submission::Acknowledgement(certified.certificate().clone());
         Some(Errand::Submit(self.lane.destination, Box::new(alone)))
+    }
+
+    /// A paused lane takes acknowledgements and handovers, but no messages.
+    fn is_paused(&self) -> bool {
+        self.standing.is_some_and(|standing| standing.paused.is_some())
     }
 
     /// Whether the destination, as last seen, takes this certificate.

@@ -241,3 +241,15 @@ fn a_decree_makes_a_courier_forget_the_handovers_and_heights_of_the_losing_branc
     assert!(stage.is_drained());
     assert!(!stage.uploads.iter().any(|upload| matches!(upload, Submission::Handover(_))));
 }
+
+#[test]
+fn a_paused_lane_costs_no_uploads_or_reads_and_drains_when_it_resumes() {
+    let mut stage = Stage::new(2);
+    stage.paused = Some(tidewater_proof::Pause::Governors);
+    stage.run(SECOND);
+    [5, 30_000].into_iter().for_each(|messages| stage.publish(messages));
+    stage.run(60 * SECOND);
+    assert_eq!((stage.uploads.len(), stage.reads), (0, 0));
+    stage.paused = None;
+    stage.drain();
+}

@@ -41,6 +41,7 @@ pub struct Stage {
     pub client: LightClient,
     pub couriers: Vec<Courier>,
     pub mood: Mood,
+    pub paused: Option<tidewater_proof::Pause>,
     pub latency: Duration,
     pub now: Duration,
     /// Everything that was uploaded.
@@ -61,6 +62,7 @@ impl Stage {
             client: LightClient::new(&net.genesis, LANE),
             couriers: (0..couriers).map(|_| Courier::new(&net.genesis)).collect(),
             mood: Mood::Honest,
+            paused: None,
             latency: STEP,
             now: Duration::ZERO,
             uploads: Vec::new(),
@@ -262,6 +264,8 @@ impl Stage {
             epoch: self.client.epoch(),
             acknowledged: self.client.acknowledged(),
             frozen: self.client.is_frozen(),
+            paused: self.paused,
+            held: 0,
         });
         if std::mem::replace(&mut self.reported, standing) != standing {
             self.events.extend(standing.map(|it| (self.now + self.latency, Event::Standing(it))));

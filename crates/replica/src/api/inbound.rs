@@ -103,6 +103,8 @@ pub fn lanes(lanes: &[InboundLane]) -> Vec<pb::InboundLane> {
         epoch: lane.epoch.0,
         acknowledged: lane.acknowledged,
         frozen: lane.frozen,
+        paused: lane.paused.map_or(0, |pause| pause as u32 + 1),
+        held: lane.held,
     });
     lanes.collect()
 }

@@ -12,6 +12,7 @@ mod history;
 mod inbound;
 mod intake;
 mod lanes;
+mod limits;
 mod live;
 mod notices;
 mod state;
@@ -217,6 +218,11 @@ impl Ledger for Api {
         let request = request.into_inner();
         let granted = self.0.replica.claim(self.0.other_ledger(request.source)?, request.size);
         Ok(Response::new(pb::ClaimReply { granted: granted.map(Into::into) }))
+    }
+
+    async fn limits(&self, request: Request<pb::LimitsRequest>) -> Reply<pb::LimitsReply> {
+        let (visitor, request) = self.greet(request)?;
+        self.0.limits(&visitor, request).await.map(Response::new)
     }
 
     async fn evidence(&self, request: Request<pb::EvidenceRequest>) -> Reply<pb::EvidenceReply> {

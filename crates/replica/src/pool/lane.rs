@@ -35,6 +35,7 @@ pub enum Room {
     Wanted,
     AlreadyApplied,
     AlreadyHeld,
+    Paused,
     NotYet { awaited: Sequence },
 }
 
@@ -59,11 +60,21 @@ pub struct Lane {
     held: BTreeMap<Sequence, Held>,
     /// By chunk.
     claims: BTreeMap<u64, Claim>,
+    is_paused: bool,
 }
 
 impl Lane {
     pub fn new(cursor: Sequence) -> Self {
-        Self { cursor, held: BTreeMap::new(), claims: BTreeMap::new() }
+        Self { cursor, held: BTreeMap::new(), claims: BTreeMap::new(), is_paused: false }
+    }
+
+    /// A paused lane keeps no deliveries, takes none and grants no claims.
+    pub fn set_paused(&mut self, is_paused: bool) {
+        self.is_paused = is_paused;
+        if is_paused {
+            self.held.clear();
+            self.claims.clear();
+        }
     }
 
     pub fn cursor(&self) -> Sequence {
@@ -96,6 +107,8 @@ impl Lane {
     pub fn room(&self, range: &Range<Sequence>) -> Room {
         if range.end <= self.cursor {
             Room::AlreadyApplied
+        } else if self.is_paused {
+            Room::Paused
         } else if self.reaching(range.start.max(self.cursor)).is_some_and(|h| h.end >= range.end) {
             Room::AlreadyHeld
         } else if range.start.0 > self.cursor.0.saturating_add(REACH) {
@@ -142,6 +155,9 @@ impl Lane {
     /// What a relayer that can prove the lane up to `size` should deliver next: what is missing of
     /// the first messages that nobody has claimed, or else of the overdue chunk granted least often.
     pub fn claim(&mut self, now: Duration, size: Sequence) -> Option<Range<Sequence>> {
+        if self.is_paused {
+            return None;
+        }
         let horizon = size.0.min(self.cursor.0.saturating_add(WINDOW) / CHUNK * CHUNK);
         let is_crowded = self.bytes() > CROWDED;
         let missing = (self.cursor.0 / CHUNK..horizon.div_ceil(CHUNK)).filter_map(|chunk| {
@@ -192,6 +208,15 @@ mod tests {
         lane.advance(Sequence(6000), |_| true);
         assert_eq!(granted(lane, 900, 8000), Some(6000..8000));
         assert_eq!(granted(lane, 900, 8000), None);
+    }
+
+    #[test]
+    fn a_paused_lane_wants_nothing_until_it_resumes() {
+        let (lane, range) = (&mut Lane::new(Sequence(0)), Sequence(0)..Sequence(9));
+        lane.set_paused(true);
+        assert_eq!((lane.room(&range), granted(lane, 0, 9)), (Room::Paused, None));
+        lane.set_paused(false);
+        assert_eq!((lane.room(&range), granted(lane, 0, 9)), (Room::Wanted, Some(0..9)));
     }
 
     #[test]

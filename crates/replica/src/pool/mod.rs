@@ -16,6 +16,7 @@ use tidewater_books::{Block, Item};
 use tidewater_proof::{
     Checkpoint, Digest, Header, Height, LedgerId, Proven, Run, Sequence, Submission,
 };
+use tidewater_wire::InboundLane;
 
 pub use lane::{Lane, Room};
 pub use transactions::{Origin, Transactions};
@@ -34,6 +35,8 @@ pub struct Pool {
     /// Handovers, evidence and the like, in the order in which they came.
     rare: Vec<Item>,
     acknowledgements: BTreeMap<LedgerId, (Height, Item)>,
+    /// The governors' next order for each lane. Nothing that another ledger makes can crowd it out.
+    limit_orders: BTreeMap<LedgerId, Item>,
 }
 
 impl Pool {
@@ -49,6 +52,7 @@ impl Pool {
             moved_ms: vec![0; header.applied.len()],
             rare: Vec::new(),
             acknowledgements: BTreeMap::new(),
+            limit_orders: BTreeMap::new(),
         }
     }
 
@@ -68,6 +72,10 @@ impl Pool {
 
     /// Holds a submission other than a delivery, which the books want. False if there is no room.
     pub fn hold(&mut self, submission: Submission) -> bool {
+        if let Submission::LimitOrder(order) = &submission {
+            self.limit_orders.insert(order.lane.source, submission.into());
+            return true;
+        }
         if let Submission::Acknowledgement(certificate) = &submission {
             let (source, height) = (certificate.checkpoint.source, certificate.checkpoint.height);
             if self.acknowledgements.get(&source).is_none_or(|(held, _)| *held < height) {
@@ -107,7 +115,7 @@ impl Pool {
         let pending_items = || pending.iter().flat_map(|block| &block.items);
         let acknowledgements = self.acknowledgements.values().map(|(_, item)| item);
         let is_free = |item: &&Item| pending_items().all(|taken| taken != *item);
-        let rare = limit::rare_prefix(self.rare.iter().filter(is_free));
+        let rare = limit::rare_prefix(self.limit_orders.values().chain(&self.rare).filter(is_free));
         let others = rare.chain(acknowledgements.filter(is_free));
         let mut items: Vec<Item> = others.take(limit::SUBMISSIONS / 2).cloned().collect();
 
@@ -170,7 +178,7 @@ impl Pool {
     }
 
     /// Drops what an executed block held, and what it overtook.
-    pub fn on_executed(&mut self, block: &Block, header: &Header) {
+    pub fn on_executed(&mut self, block: &Block, header: &Header, inbound: &[InboundLane]) {
         (self.executed, self.is_uncut) = (header.height, !block.cut);
         if block.cut {
             self.cut_ms = header.time_ms;
@@ -190,6 +198,10 @@ impl Pool {
         });
         self.waits.record(header.height, waits.collect());
         self.rare.retain(|item| !submissions.contains(&item.id()));
+        self.limit_orders.retain(|_, item| !submissions.contains(&item.id()));
+        for (lane, standing) in self.lanes.iter_mut().zip(inbound) {
+            lane.set_paused(standing.paused.is_some());
+        }
         self.acknowledgements.retain(|_, (_, item)| !submissions.contains(&item.id()));
         for ((lane, moved_ms), &cursor) in
             self.lanes.iter_mut().zip(&mut self.moved_ms).zip(&header.applied)

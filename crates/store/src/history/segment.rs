@@ -55,6 +55,7 @@ impl Outcomes {
                 [Some(Key::nonce(account, nonce)), Some(Key::transaction(&id))]
             }
             Entry::Followed { source, .. } => [Some(Key::followed(source, height)), None],
+            Entry::Resolved(it) => [Some(Key::resolution(it.source, it.sequence)), None],
             _ => [None, None],
         });
         let notices = self.notices.iter().map(move |&(account, _)| Key::notice(account, height));

@@ -102,6 +102,7 @@ service! {
         relay(Streaming<pb::RelayRequest>) -> Frames<pb::RelayVerdict>;
         inbound(pb::InboundRequest) -> Frames<pb::InboundUpdate>;
         claim(pb::ClaimRequest) -> pb::ClaimReply;
+        limits(pb::LimitsRequest) -> pb::LimitsReply;
         evidence(pb::EvidenceRequest) -> pb::EvidenceReply;
     }
 }

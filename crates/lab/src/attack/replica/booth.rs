@@ -99,6 +99,7 @@ retold! {
         read(pb::ReadRequest) -> pb::ReadReply;
         handovers(pb::HandoversRequest) -> pb::HandoversReply;
         claim(pb::ClaimRequest) -> pb::ClaimReply;
+        limits(pb::LimitsRequest) -> pb::LimitsReply;
         evidence(pb::EvidenceRequest) -> pb::EvidenceReply;
     }
     streams {

@@ -125,6 +125,7 @@ impl Falsify for pb::InboundLane {
         self.epoch = either(self.epoch, inflated(self.epoch));
         self.acknowledged = inflated(self.acknowledged);
         self.frozen = rand::random();
+        (self.paused, self.held) = (either(0, 1), rand::random());
     }
 }
 
@@ -140,6 +141,13 @@ impl Falsify for pb::ClaimReply {
     fn falsify(&mut self, _: &Liar) {
         let start = inflated(self.granted.unwrap_or_default().end);
         self.granted = either(None, Some(pb::Span { start, end: inflated(start) }));
+    }
+}
+
+impl Falsify for pb::LimitsReply {
+    fn falsify(&mut self, liar: &Liar) {
+        self.height = either(self.height, inflated(self.height));
+        self.answer.falsify(liar);
     }
 }
 

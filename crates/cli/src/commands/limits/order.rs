@@ -1,0 +1,155 @@
+//! Signs a limit order, and submits it once a quorum of the destination's governors has signed.
+//! An order with too few signatures goes from governor to governor as a file of its canonical bytes.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use tidewater_books::limits::LaneSummary;
+use tidewater_proof::{
+    Decode, Encode, Genesis, LimitChange, LimitOrder, MAX_LIMIT, Rate, Submission,
+};
+use tidewater_wire::{Network, keyfile};
+
+use super::Target;
+use super::show::grouped;
+use crate::ledgers::{Ledgers, Patience};
+use crate::online::{seconds, with_client};
+use crate::output::Output;
+use crate::place::{Place, check_ledger};
+
+#[derive(clap::Args)]
+pub struct Signing {
+    /// The key of one of the destination's governors. Repeat it for several
+    #[arg(long = "key", value_name = "FILE", required = true)]
+    keys: Vec<PathBuf>,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+/// What is left out stays as it is.
+#[derive(clap::Args)]
+pub struct Setting {
+    /// Which asset
+    #[arg(long, default_value_t = 0)]
+    asset: u16,
+    /// The highest position: credits from the source, less what was sent to it
+    #[arg(long, value_name = "AMOUNT", required_unless_present_any = ["rate", "period"])]
+    cap: Option<u128>,
+    /// The most that is credited at once, and replenished in each period
+    #[arg(long, value_name = "AMOUNT")]
+    rate: Option<u128>,
+    /// The rate limit's period
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    period: Option<Duration>,
+}
+
+impl Setting {
+    pub fn change(&self, lane: &LaneSummary) -> Result<LimitChange> {
+        let asset = self.asset;
+        let now = lane.assets.get(usize::from(asset));
+        let now = now.with_context(|| format!("there is no asset {asset}"))?;
+        let period_ms = self.period.map_or(now.rate.period_ms.into(), |it| it.as_millis());
+        let period_ms = u32::try_from(period_ms).ok().filter(|&ms| ms > 0);
+        let period_ms = period_ms.context("a period lasts from a millisecond to 49 days")?;
+        let (cap, amount) = (self.cap.unwrap_or(now.cap), self.rate.unwrap_or(now.rate.amount));
+        ensure!(cap.max(amount) <= MAX_LIMIT, "a cap or a rate is at most {MAX_LIMIT}");
+        Ok(LimitChange::Set { asset, cap, rate: Rate { amount, period_ms } })
+    }
+}
+
+/// Begins the lane's next order, whose change may depend on the limits as they stand.
+pub(super) fn give(
+    Target { lane, order: file, signing }: Target,
+    change: impl FnOnce(&LaneSummary) -> Result<LimitChange>,
+    place: &Place,
+    out: Output,
+) -> Result<()> {
+    if let Some(file) = &file {
+        ensure!(!file.exists(), "{} exists: name a new file, or `approve` it", file.display());
+    }
+    with_client(place, async |site, client| {
+        check_ledger(site.network(), lane.source)?;
+        let lanes = client.limits(lane.destination).await?;
+        let now = lanes.iter().find(|it| it.source == lane.source).context("no such lane")?;
+        let order = LimitOrder::new(lane, now.next_order, change(now)?);
+        sign(order, file.as_deref(), &signing, site.network(), place, out).await
+    })
+}
+
+pub fn approve(file: &Path, signing: &Signing, place: &Place, out: Output) -> Result<()> {
+    let read = || anyhow::Ok(LimitOrder::from_bytes(std::fs::read(file)?.into())?);
+    let order = read().with_context(|| format!("cannot read an order from {}", file.display()))?;
+    with_client(place, async |site, _| {
+        sign(order, Some(file), signing, site.network(), place, out).await
+    })
+}
+
+async fn sign(
+    mut order: LimitOrder,
+    file: Option<&Path>,
+    signing: &Signing,
+    network: &Network,
+    place: &Place,
+    out: Output,
+) -> Result<()> {
+    let (genesis, ledger) = (network.genesis(), order.lane.destination);
+    signing.keys.iter().try_for_each(|key| add_approval(&mut order, key, genesis))?;
+    let signed = order.approvals.len();
+    let needed = usize::from(genesis.ledger(ledger)?.governor_quorum);
+    if let Some(file) = file {
+        let written = std::fs::write(file, order.to_bytes());
+        written.with_context(|| format!("cannot write {}", file.display()))?;
+    }
+    let (lane, number, what) = (order.lane, order.number, describe(&order.change));
+    let mut text = format!("Order {number} for lane {lane}: {what}.\n");
+    if signed < needed {
+        let file = file.with_context(|| {
+            format!("the order needs {needed} governors: give more keys, or add --order FILE")
+        })?;
+        let next = place.suggest(&format!("limits approve {} --key GOVERNOR_KEY", file.display()));
+        text += &format!(
+            "It has {signed} of the {needed} signatures that it needs. Another governor runs:\n  {next}"
+        );
+    } else {
+        Ledgers::of(network)
+            .insist(ledger, Submission::LimitOrder(order), signing.patience)
+            .await?;
+        text += &format!("Ledger {ledger} has executed it.");
+    }
+    let result = json!({
+        "lane": lane, "number": number, "order": what, "signed": signed, "needed": needed,
+        "in_effect": signed >= needed,
+    });
+    out.result(&result, text)
+}
+
+fn add_approval(order: &mut LimitOrder, file: &Path, genesis: &Genesis) -> Result<()> {
+    let (key, ledger) = (keyfile::read_signing_key(file)?, order.lane.destination);
+    let index = genesis.ledger(ledger)?.governors.iter().position(|it| *it == key.verifying_key());
+    let index = index.with_context(|| {
+        format!("{} is not the key of a governor of ledger {ledger}", file.display())
+    })?;
+    order.approve(genesis.network, index as u16, &key);
+    Ok(())
+}
+
+fn describe(change: &LimitChange) -> String {
+    let last = |end: u64| end.saturating_sub(1);
+    match change {
+        LimitChange::Set { asset, cap, rate } => {
+            let (cap, amount) = (grouped(cap), grouped(rate.amount));
+            let seconds = f64::from(rate.period_ms) / 1000.0;
+            format!("cap asset {asset} at {cap}, and limit its rate to {amount} in {seconds} s")
+        }
+        LimitChange::Pause => "pause the lane".into(),
+        LimitChange::Resume => "resume the lane".into(),
+        LimitChange::Cancel(it) => {
+            format!("return the held transfers from {} to {}", it.start, last(it.end.0))
+        }
+        LimitChange::Discard(it) => {
+            format!("drop all that is held from {} to {}, unreturned", it.start, last(it.end.0))
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! `tidewater limits show` and `tidewater limits held`.
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use tidewater_explorer::{Held, LaneLimits, Limits};
+use tidewater_proof::{Lane, LedgerId, MessageId, Sequence};
+
+use crate::online::{IS_IT_UP, with_observer};
+use crate::output::Output;
+use crate::place::{Place, check_ledger};
+use crate::table::{Table, listed};
+
+pub fn limits(only: Option<LedgerId>, place: &Place, out: Output) -> Result<()> {
+    with_observer(place, async |network, observer| {
+        only.map_or(Ok(()), |ledger| check_ledger(network, ledger))?;
+        let is_wanted = |ledger: u16| only.is_none_or(|only| only.0 == ledger);
+        let mut limits = Limits::clone(&*observer.limits().await);
+        limits.lanes.retain(|lane| is_wanted(lane.destination));
+        limits.silent.retain(|&ledger| is_wanted(ledger));
+        let silent = format!("No answer from ledger {}.", listed(&limits.silent));
+        ensure!(limits.silent.is_empty() || !limits.lanes.is_empty(), "{silent} {IS_IT_UP}");
+
+        let mut lines = vec![table(&limits.lanes).to_string()];
+        lines.extend(limits.lanes.iter().filter_map(|lane| {
+            let reason = &lane.paused.as_ref()?.reason;
+            Some(format!("Lane {}/{} is paused: {reason}.", lane.source, lane.destination))
+        }));
+        lines.extend((!limits.silent.is_empty()).then_some(silent));
+        out.result(&limits, lines.join("\n"))
+    })
+}
+
+fn table(lanes: &[LaneLimits]) -> Table {
+    let mut table = Table::new([
+        "lane",
+        "asset",
+        "position",
+        "cap",
+        "rate limit",
+        "available",
+        "held",
+        "worth",
+    ]);
+    for lane in lanes {
+        for (asset, it) in lane.assets.iter().enumerate() {
+            table.row([
+                format!("{}/{}", lane.source, lane.destination),
+                asset.to_string(),
+                grouped(it.position),
+                grouped(it.cap),
+                format!("{} in {} s", grouped(it.rate), f64::from(it.period_ms) / 1000.0),
+                grouped(it.available),
+                grouped(it.held),
+                grouped(it.held_amount),
+            ]);
+        }
+    }
+    table
+}
+
+pub fn held(lane: Lane, place: &Place, out: Output) -> Result<()> {
+    with_observer(place, async |network, observer| {
+        [lane.source, lane.destination].into_iter().try_for_each(|it| check_ledger(network, it))?;
+        let mut all = Vec::<Held>::new();
+        loop {
+            let sequence = all.last().map_or(Sequence(0), |last| last.message.sequence.next());
+            let page = observer.held(MessageId { lane, sequence }).await?;
+            if page.is_empty() {
+                break;
+            }
+            all.extend(page);
+        }
+        let mut table = Table::new(["message", "kind", "from", "to", "asset", "amount"]);
+        for held in &all {
+            table.row([
+                held.message.to_string(),
+                if held.refund { "refund" } else { "transfer" }.into(),
+                format!("{}/{}", lane.source, held.from),
+                format!("{}/{}", lane.destination, held.to),
+                held.asset.to_string(),
+                grouped(held.amount),
+            ]);
+        }
+        let none = format!("Lane {lane} holds no transfers.");
+        out.result(&json!({ "held": all }), if all.is_empty() { none } else { table.to_string() })
+    })
+}
+
+/// `-1,234,567`, for integers of any width.
+pub fn grouped(number: impl ToString) -> String {
+    let mut text = number.to_string();
+    let sign = usize::from(text.starts_with('-'));
+    for place in (sign + 1..text.len().saturating_sub(2)).rev().step_by(3) {
+        text.insert(place, ',');
+    }
+    text
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn digits_are_grouped_in_threes() {
+        let grouped = [0, -999, 1000, -123_456, 1_234_567].map(super::grouped);
+        assert_eq!(grouped, ["0", "-999", "1,000", "-123,456", "1,234,567"]);
+    }
+}
