@@ -189,8 +189,9 @@ pub async fn tend(context: impl Runtime, node: Arc<Node>) -> Result<(), Failure>
         node.store.prune(if is_disputed { long_ago_ms } else { now_ms })?;
         if node.is_voting() {
             let asker = Asker { clock: &context, peers: &node.peers };
-            transfer::backfill(&node.store, &asker, node.genesis(), node.peers.me(), now_ms)
-                .await?;
+            let (store, genesis, me) = (&node.store, node.genesis(), node.peers.me());
+            transfer::backfill(store, &asker, genesis, me, now_ms).await?;
+            transfer::backfill_archive(store, &asker, genesis, me, now_ms).await?;
             if node.store.discard_replaced(now_ms)? {
                 tracing::info!("the store is repaired, and the damaged files are removed");
             }

@@ -41,6 +41,9 @@ pub struct Config {
     /// For how long receipts, notices and acknowledged messages are kept.
     #[serde(default = "Config::default_retention_s")]
     pub retention_s: u64,
+    /// For how much longer the nodes for consistency proofs are kept: a week unless it is set.
+    /// A validator that stays away for longer abstains on this ledger until the next epoch.
+    pub proof_retention_s: Option<u64>,
     /// A file that gets a line for each block: its height, when it was final, when it was on disk.
     pub timings: Option<PathBuf>,
     /// A proxy through which to reach its peers.
@@ -165,6 +168,9 @@ impl<'a> Process<'a> {
 
         let mut options = Options::new(network.id(), config.ledger, network.ledgers().len() as u16);
         options.retention_ms = config.retention_s.saturating_mul(1000);
+        if let Some(seconds) = config.proof_retention_s {
+            options.proof_retention_ms = seconds.saturating_mul(1000);
+        }
         // Both versions are checked before either folder is changed.
         Store::check_versions(disk.clone(), options)?;
         let votes = config.data.join("engine");

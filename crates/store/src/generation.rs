@@ -110,7 +110,7 @@ impl Generation {
         match view.stored(view.oldest())?.map(|stored| stored.commit) {
             Held::Here(oldest) if oldest.header.time_ms <= horizon_ms => self
                 .needed(&oldest.header, &oldest.acknowledged)
-                .try_for_each(|(lane, needed)| lane.prune(needed)),
+                .try_for_each(|(lane, needed)| lane.prune(needed, horizon_ms)),
             _ => Ok(()),
         }
     }

@@ -166,7 +166,7 @@ impl Store {
         self.root.read(|| query(&self.current().history.view()))
     }
 
-    fn ask_lane<T>(
+    pub(crate) fn ask_lane<T>(
         &self,
         destination: LedgerId,
         query: impl Fn(Reader) -> Result<Held<T>>,

@@ -14,6 +14,7 @@ use tidewater_proof::{Finality, Height, LedgerId, NetworkId};
 use crate::blocks::Blocks;
 use crate::generation::Generation;
 use crate::identity::Identity;
+use crate::outbox::Boundaries;
 use crate::quarantine::Quarantined;
 use crate::snapshots::Snapshots;
 use crate::volume::{LASTING, Volume};
@@ -30,15 +31,18 @@ pub struct Options {
     pub ledgers: u16,
     /// History and acknowledged messages are kept at least this long.
     pub retention_ms: u64,
+    /// The nodes for consistency proofs are kept this much longer than their messages.
+    pub proof_retention_ms: u64,
     /// A file of blocks or messages ends at this size, and one of history at a quarter of it.
     /// Pruning removes whole files.
     pub segment_bytes: u64,
 }
 
 impl Options {
-    /// A day's retention, in files of 32 MiB.
+    /// A day's retention and a week's for consistency proofs, in files of 32 MiB.
     pub fn new(network: NetworkId, ledger: LedgerId, ledgers: u16) -> Self {
-        Self { network, ledger, ledgers, retention_ms: 86_400_000, segment_bytes: 32 << 20 }
+        let (retention_ms, proof_retention_ms) = (86_400_000, 7 * 86_400_000);
+        Self { network, ledger, ledgers, retention_ms, proof_retention_ms, segment_bytes: 32 << 20 }
     }
 }
 
@@ -170,7 +174,7 @@ impl Store {
             let lane = current.lanes.get(destination).filter(|lane| lane.size() >= run.first().0);
             let lane = lane.ok_or(Error::OutOfOrder { height, missing: "the replay before it" })?;
             if lane.size() < run.end().0 {
-                lane.append(run)?;
+                lane.append(run, Boundaries::AtEnd)?;
                 let head = executed.header.outbound.get(destination);
                 if head.is_none_or(|head| head.size == run.end().0 && *head != lane.head()) {
                     return Err(current.volume.poison(Error::Diverged { height }));
@@ -204,6 +208,8 @@ impl Store {
         current.sync_lanes()?;
         current.history.file_indexes()?;
         current.prune(self.horizon_ms(now_ms))?;
+        let expired_ms = self.horizon_ms(now_ms).saturating_sub(self.options.proof_retention_ms);
+        current.lanes.iter().try_for_each(|lane| lane.expire_archive(expired_ms))?;
         self.blocks.prune(current.history.view().oldest())?;
         std::iter::from_fn(|| replaced.pop()).take(2).try_for_each(|name| self.root.remove(&name))
     }

@@ -26,9 +26,11 @@ pub enum Kind {
     Pages,
     Offsets,
     Snapshot,
+    Archive,
 }
 
-const KINDS: [&str; 7] = ["identity", "blocks", "history", "index", "pages", "offsets", "snapshot"];
+const KINDS: [&str; 8] =
+    ["identity", "blocks", "history", "index", "pages", "offsets", "snapshot", "archive"];
 
 /// The generation of one of the store's files, and the rest of its name's numbers.
 pub fn parse(name: &str) -> Option<(&str, u64, Vec<u64>)> {

@@ -51,17 +51,33 @@ impl Frontier {
     /// Appends a leaf's hash, and reports the level, index and hash of each node that it
     /// completes, from the leaf itself upwards.
     #[inline]
-    pub fn append_with(&mut self, leaf: Digest, mut completed: impl FnMut(u8, u64, Digest)) {
-        let mut node = leaf;
-        completed(0, self.size, node);
-        let kept = self.peaks.len() - self.size.trailing_ones() as usize;
-        for (level, left) in (1..).zip(self.peaks[kept..].iter().rev()) {
+    pub fn append_with(&mut self, leaf: Digest, completed: impl FnMut(u8, u64, Digest)) {
+        self.append_subtree(0, leaf, completed);
+    }
+
+    /// Appends a perfect subtree of `1 << level` leaves, given its root, and reports the nodes that
+    /// it completes like [`Self::append_with`].
+    ///
+    /// # Panics
+    /// If the tree's size is not a multiple of the subtree's.
+    #[inline]
+    pub fn append_subtree(
+        &mut self,
+        level: u8,
+        root: Digest,
+        mut completed: impl FnMut(u8, u64, Digest),
+    ) {
+        assert!(self.size.trailing_zeros() >= level.into(), "the subtree is not aligned");
+        let mut node = root;
+        completed(level, self.size >> level, node);
+        let kept = self.peaks.len() - (self.size >> level).trailing_ones() as usize;
+        for (level, left) in (level + 1..).zip(self.peaks[kept..].iter().rev()) {
             node = node_hash(left, &node);
             completed(level, self.size >> level, node);
         }
         self.peaks.truncate(kept);
         self.peaks.push(node);
-        self.size += 1;
+        self.size += 1 << level;
     }
 
     /// The tree's size and root.

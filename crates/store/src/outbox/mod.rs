@@ -1,13 +1,16 @@
 //! The outbound lanes: every message that is not yet both acknowledged and old, with its proofs.
 //!
 //! A lane's memory does not grow with its backlog, and each lane is pruned by itself.
+//! Pruned messages leave the nodes for consistency proofs in an archive, which is kept much longer.
 //! Nothing here is durable until a snapshot records it: replaying the blocks remakes the rest.
 
+mod archive;
 mod lane;
 mod page;
 mod reader;
 
-pub use lane::{LaneLog, Mark};
+pub use archive::{ArchiveChunk, CHUNK_PAGES};
+pub use lane::{Boundaries, LaneLog, Mark};
 pub use reader::Reader;
 
 /// The first message that a lane must hold: the start of the page with the first unacknowledged

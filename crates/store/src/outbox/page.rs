@@ -16,6 +16,8 @@ pub struct Page {
     /// The tree up to the last.
     pub after: Frontier,
     pub run: Run,
+    /// Bit `i` is set if a block's messages may end with the page's message `i`.
+    pub boundaries: u64,
     /// In the order of their completion.
     nodes: Vec<Digest>,
 }
@@ -24,7 +26,7 @@ impl Page {
     /// An empty page. The tree before it must end with a full one.
     pub fn new(lane: Lane, before: Frontier) -> Self {
         let run = joined(lane, Sequence(before.size()), &[]);
-        Self { after: before.clone(), before, run, nodes: Vec::new() }
+        Self { after: before.clone(), before, run, boundaries: 0, nodes: Vec::new() }
     }
 
     pub fn number(&self) -> u64 {

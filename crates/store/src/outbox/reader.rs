@@ -3,6 +3,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -10,6 +11,8 @@ use bytes::Buf;
 use tidewater_proof::{ConsistencyProof, Digest, Excerpt, Frontier, Nodes, Run, Sequence};
 
 use super::LaneLog;
+use super::archive::{self, ArchiveChunk, CHUNK_PAGES, ChunkFile, ChunkNodes};
+use super::lane::chunk_name;
 use super::page::{self, LEVEL, MESSAGES, Page};
 use crate::frame::Frames;
 use crate::{Error, Held, Result};
@@ -19,6 +22,8 @@ pub struct Reader<'a> {
     /// The segment last read: its first page, its `pages` and its `offsets`.
     segment: RefCell<Option<(u64, Frames, Frames)>>,
     rehashed: RefCell<BTreeMap<u64, Page>>,
+    /// The archive's chunks that were read, by their first page.
+    expanded: RefCell<BTreeMap<u64, ChunkNodes>>,
     /// Why a node was missing, which [`Nodes`] has no way to say.
     failure: Cell<Option<Error>>,
 }
@@ -27,13 +32,15 @@ pub struct Reader<'a> {
 struct Top {
     before: Frontier,
     crown: Vec<Digest>,
+    boundaries: u64,
     file: Frames,
     bodies: u64,
 }
 
 impl<'a> Reader<'a> {
     pub fn new(log: &'a LaneLog) -> Self {
-        Self { log, segment: None.into(), rehashed: RefCell::default(), failure: None.into() }
+        let (rehashed, expanded) = Default::default();
+        Self { log, segment: None.into(), rehashed, expanded, failure: None.into() }
     }
 
     pub fn excerpt(&self, range: Range<u64>, size: u64, max_bytes: usize) -> Result<Held<Excerpt>> {
@@ -65,12 +72,54 @@ impl<'a> Reader<'a> {
 
     pub fn consistency(&self, old: u64, new: u64) -> Result<Held<ConsistencyProof>> {
         if old > new || new > self.log.size() {
-            Ok(Held::NotYet)
-        } else if 0 < old && old < new && old < self.log.oldest() {
-            Ok(Held::Pruned)
-        } else {
-            self.built(ConsistencyProof::build(self, old, new))
+            return Ok(Held::NotYet);
         }
+        match (ConsistencyProof::build(self, old, new), self.failure.take()) {
+            (Some(proof), _) => Ok(Held::Here(proof)),
+            (None, Some(failure)) => Err(failure),
+            // Older than the archive, or a size that no block ended with.
+            (None, None) if old < self.log.oldest() => Ok(Held::Pruned),
+            (None, None) => Err(self.lost()),
+        }
+    }
+
+    /// Reduces full pages, which are still held, to a chunk of the archive.
+    pub fn reduce(&self, pages: Range<u64>, pruned_ms: u64) -> Result<ArchiveChunk> {
+        let (before, mut subtrees) = (self.top(pages.start)?.before, Vec::new());
+        for number in pages {
+            for (level, index) in archive::subtrees_of(number, self.top(number)?.boundaries) {
+                subtrees.push((level, self.find(level, index)?.ok_or_else(|| self.lost())?));
+            }
+            self.rehashed.borrow_mut().clear();
+        }
+        Ok(ArchiveChunk { before, subtrees, pruned_ms })
+    }
+
+    /// A chunk that ends just before page `end`, for a peer. It comes from the archive or from the
+    /// pages themselves.
+    pub fn chunk_before(&self, end: u64) -> Result<Held<ArchiveChunk>> {
+        let (first, oldest) = (end.saturating_sub(CHUNK_PAGES), self.log.oldest() / MESSAGES);
+        if end > self.log.size() / MESSAGES {
+            return Ok(Held::NotYet);
+        } else if end > oldest {
+            return self.reduce(first.max(oldest)..end, u64::MAX).map(Held::Here);
+        }
+        let file = end.checked_sub(1).and_then(|last| self.chunk_file(last));
+        match file.filter(|file| file.pages.start < end) {
+            Some(file) => Ok(Held::Here(self.chunk(&file)?.slice(first..end))),
+            None => Ok(Held::Pruned),
+        }
+    }
+
+    /// A chunk with no pages, at the oldest size from which the lane proves consistency.
+    pub fn archive_start(&self) -> Result<ArchiveChunk> {
+        let oldest = self.log.oldest() / MESSAGES;
+        let before = match (self.chunk_file(0), self.nearest(oldest)) {
+            (Some(file), _) => self.chunk(&file)?.before,
+            (None, page) if page.number() == oldest => page.before.clone(),
+            (None, _) => self.top(oldest)?.before,
+        };
+        Ok(ArchiveChunk { before, subtrees: Vec::new(), pruned_ms: u64::MAX })
     }
 
     /// Where a full page ends in its file.
@@ -123,11 +172,34 @@ impl<'a> Reader<'a> {
         };
         // An offset needs no checksum of its own: a wrong one leads to no frame, or another page's.
         let (payload, bodies) = file.payload(offsets.bytes((number - first) * 8, 8)?.get_u64())?;
-        let (before, crown): (Frontier, _) = file.decode(payload)?;
+        let (before, crown, boundaries): (Frontier, _, _) = file.decode(payload)?;
         if before.size() != number * MESSAGES {
             return Err(self.lost());
         }
-        Ok(Top { before, crown, file: file.clone(), bodies })
+        Ok(Top { before, crown, boundaries, file: file.clone(), bodies })
+    }
+
+    /// The oldest chunk that ends after the page.
+    fn chunk_file(&self, number: u64) -> Option<ChunkFile> {
+        let archive = &self.log.tail.read().archive;
+        archive.get(archive.partition_point(|file| file.pages.end <= number)).cloned()
+    }
+
+    fn chunk(&self, file: &ChunkFile) -> Result<ArchiveChunk> {
+        let volume = &self.log.volume;
+        volume.open(&chunk_name(volume, self.log.lane, file))?.get(0)
+    }
+
+    fn find_archived(&self, number: u64, level: u8, index: u64) -> Result<Option<Digest>> {
+        let Some(file) = self.chunk_file(number) else { return Ok(None) };
+        let mut expanded = self.expanded.borrow_mut();
+        let nodes = match expanded.entry(file.pages.start) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(new) => {
+                new.insert(self.chunk(&file)?.expand().ok_or_else(|| self.lost())?)
+            }
+        };
+        Ok(nodes.node(level, index))
     }
 
     fn find(&self, level: u8, index: u64) -> Result<Option<Digest>> {
@@ -140,11 +212,14 @@ impl<'a> Reader<'a> {
         } else if let Some(page) = self.rehashed.borrow().get(&number) {
             return Ok(page.node(level, index));
         }
-        // Of the pruned part, proofs need only its peaks, which the oldest page knows.
+        // Of the pruned part, most proofs need only its peaks, which the oldest page knows.
         let oldest = self.log.oldest() / MESSAGES;
         let top = self.top(number.max(oldest))?;
         if number < oldest {
-            return Ok(top.before.node(level, index));
+            return match top.before.node(level, index) {
+                None => self.find_archived(number, level, index),
+                peak => Ok(peak),
+            };
         } else if let Some(height) = level.checked_sub(LEVEL) {
             return Ok(top.crown.get(usize::from(height)).copied());
         }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tidewater_books::Block;
 use tidewater_proof::{Excerpt, Finality, Height, LedgerId, Sequence, canonical};
 
-use super::{Manifest, Past};
+use super::{ArchiveChunk, Manifest, Past};
 
 /// A response ends once it is this long. One large block may take it beyond.
 pub(super) const RESPONSE_BYTES: usize = 4 << 20;
@@ -43,6 +43,13 @@ pub enum Request {
         /// The first height, and the greatest.
         from: Height,
     },
+    /// The nodes for consistency proofs, going back from where the asker's own begin.
+    Archive {
+        /// Their lane.
+        destination: LedgerId,
+        /// The page of the lane before which they end.
+        end: u64,
+    },
 }
 
 canonical!(enum Request {
@@ -51,6 +58,7 @@ canonical!(enum Request {
     2 => Excerpt { destination, range },
     3 => Blocks { from },
     4 => History { from },
+    5 => Archive { destination, end },
 });
 
 /// A peer's answer, unverified. No honest list of heights is empty.
@@ -72,6 +80,8 @@ pub enum Response {
     NotYet,
     /// The peer is being repaired and lacks this, but may hold whatever is asked for next.
     Damaged,
+    /// Answers [`Request::Archive`].
+    Archive(ArchiveChunk),
 }
 
 canonical!(enum Response {
@@ -83,4 +93,5 @@ canonical!(enum Response {
     5 => Pruned,
     6 => NotYet,
     7 => Damaged,
+    8 => Archive(chunk),
 });

@@ -7,6 +7,7 @@
 //!
 //! [`restore`] and [`backfill`] write to the disk as they go, blocking the thread that polls them.
 
+mod archive;
 mod backfill;
 mod message;
 mod past;
@@ -14,6 +15,7 @@ mod restore;
 mod serve;
 mod suppliers;
 
+pub use archive::backfill_archive;
 pub use backfill::backfill;
 pub use message::{Request, Response};
 pub use past::Past;
@@ -21,4 +23,5 @@ pub use restore::restore;
 pub use serve::{serve, serve_quarantined};
 pub use suppliers::Peers;
 
+pub use crate::outbox::ArchiveChunk;
 pub use crate::snapshots::Manifest;

@@ -11,7 +11,7 @@ use super::message::RESPONSE_BYTES;
 use super::suppliers::Suppliers;
 use super::{Manifest, Peers, Request, Response};
 use crate::history::{Fetched, History};
-use crate::outbox::{self, LaneLog, Mark};
+use crate::outbox::{self, Boundaries, LaneLog, Mark};
 use crate::snapshots::{Pace, Snapshots, check_version};
 use crate::volume::Volume;
 use crate::{Result, Store};
@@ -100,7 +100,7 @@ async fn refill(
                 log.insert(LaneLog::open(volume.clone(), store.options.segment_bytes, start)?)
             }
         };
-        log.append(&excerpt.run)?;
+        log.append(&excerpt.run, Boundaries::Unknown)?;
         (next, mark) = (excerpt.run.end().0, log.sync()?);
     }
     Ok(Some(mark))

@@ -67,6 +67,9 @@ fn answer(store: &Store, request: &Request) -> Result<Response> {
         Request::History { from } => {
             gather((0..=from.0).rev(), |height| past(store, height))?.map(Response::History)
         }
+        Request::Archive { destination, end } => {
+            store.ask_lane(destination, |lane| lane.chunk_before(end))?.map(Response::Archive)
+        }
     };
     Ok(match answer {
         Held::Here(response) => response,

@@ -48,7 +48,7 @@ impl Falsify for Response {
             Self::Blocks(blocks) => blocks.falsify(liar),
             Self::History(heights) => heights.falsify(liar),
             Self::Pruned => *self = Self::NotYet,
-            Self::NotYet | Self::Damaged => *self = Self::Pruned,
+            Self::NotYet | Self::Damaged | Self::Archive(_) => *self = Self::Pruned,
         }
     }
 }
