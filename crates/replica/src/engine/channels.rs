@@ -17,7 +17,8 @@ use commonware_utils::channel::ring;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
-use super::{Cast, Journal, Seats};
+use super::journal::Outgoing;
+use super::{Journal, Seats};
 use crate::frame::Frame;
 use crate::node::Node;
 use crate::peers::Peers;
@@ -104,8 +105,7 @@ impl CheckedSender for Addressed<'_> {
     fn send(self, message: impl Into<IoBufs> + Send, _priority: bool) -> Unreliable<Feedback> {
         let Sender { channel, peers, journal, .. } = self.sender;
         let message = Bytes::from(message.into().coalesce());
-        let vote = (*channel == Channel::Votes).then(|| Cast::claimed_by(message.clone()));
-        if journal.lets_out(vote.flatten()) {
+        if journal.lets_out(Outgoing::of(*channel, &message)) {
             peers.send(self.to, &Frame::Engine(*channel, message));
         }
         Unreliable::new(Feedback::Ok)

@@ -11,6 +11,7 @@
 
 mod context;
 mod log;
+mod sync_rule;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -25,8 +26,9 @@ use tokio::sync::watch;
 
 pub use context::Journalled;
 use log::Log;
+pub use sync_rule::Outgoing;
 
-use super::{Cast, View};
+use super::View;
 
 /// How long a lap of the log is, unless a test wants it shorter.
 const LAP_BYTES: u64 = 2 << 20;
@@ -95,11 +97,9 @@ impl Journal {
     }
 
     /// Whether a message of the engine's may leave. If it is a vote, this may block for a sync.
-    pub(crate) fn lets_out(&self, vote: Option<Cast>) -> bool {
-        match vote {
-            Some(Cast::ForBlock(view)) if Some(view) <= self.may_have_voted_through() => {}
-            Some(_) => drop(self.sync()),
-            None => {}
+    pub(crate) fn lets_out(&self, message: Outgoing) -> bool {
+        if message.needs_sync(self.may_have_voted_through()) {
+            drop(self.sync());
         }
         self.is_sound()
     }
@@ -231,6 +231,7 @@ mod tests {
     use tidewater_store::{Fault, MemoryDisk};
 
     use super::*;
+    use crate::engine::Cast;
 
     fn contents(journal: &Journal) -> BTreeMap<Key, Vec<u8>> {
         journal.blobs.lock().contents.clone()
@@ -258,7 +259,7 @@ mod tests {
         let after_a_crash = |journal: &Journal, view: View, cast: fn(View) -> Cast| {
             let (blob, _) = journal.blob("votes", &view.to_be_bytes());
             blob.change(|content| content.push(1)).unwrap();
-            assert!(journal.lets_out(Some(cast(view))));
+            assert!(journal.lets_out(Outgoing::Vote(cast(view))));
             Journal::open(&disk.copy()).unwrap().view()
         };
         let journal = Journal::open(&disk).unwrap();
@@ -298,8 +299,11 @@ mod tests {
         let (blob, _) = journal.blob("votes", &1u64.to_be_bytes());
         blob.change(|content| content.push(1)).unwrap();
         disk.fail_after(0, Fault::Broken);
-        assert!(!journal.lets_out(Some(Cast::ToEnd(1))));
-        assert!(!journal.lets_out(Some(Cast::ToEnd(1))) && !journal.lets_out(None));
+        assert!(!journal.lets_out(Outgoing::Vote(Cast::ToEnd(1))));
+        assert!(
+            !journal.lets_out(Outgoing::Vote(Cast::ToEnd(1)))
+                && !journal.lets_out(Outgoing::NoVote)
+        );
     }
 
     #[test]
