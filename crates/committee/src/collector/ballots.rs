@@ -1,6 +1,9 @@
 //! The votes that a collector holds, none of them verified.
 //!
 //! Each seat has a shelf of its own, so whatever a seat sends can push out only that seat's votes.
+//! A full shelf first loses the votes that a certificate covers. The others are thinned out by age
+//! and digest, so that all seats keep their votes for the same few old checkpoints. A needed validator
+//! that stays far behind then still completes a quorum, on fewer checkpoints the further behind it is.
 //! Assumes that a vote came from the seat that it names.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -17,13 +20,14 @@ pub(super) type Ballot = (Height, Digest);
 pub(super) struct Ballots {
     /// Boxed, since a map takes room for eleven, and a flooder's ballots hold one each.
     votes: BTreeMap<Ballot, BTreeMap<Seat, Box<Vote>>>,
-    /// The ballots that each seat voted in, oldest arrival first.
-    shelves: BTreeMap<Seat, VecDeque<Ballot>>,
+    /// The ballots that each seat voted in, oldest first, each with its number in order of arrival.
+    shelves: BTreeMap<Seat, VecDeque<(u64, Ballot)>>,
 }
 
 impl Ballots {
     /// Files a vote, unless it repeats one or its seat already has two at that height.
-    pub fn cast(&mut self, vote: Vote) -> Option<Ballot> {
+    /// `certified` is the height of the newest certificate.
+    pub fn cast(&mut self, vote: Vote, certified: Option<Height>) -> Option<Ballot> {
         let ballot = (vote.checkpoint.height, vote.checkpoint.digest());
         let seat = vote.seat;
         if self.vote(ballot, seat).is_some() || self.cast_by(seat, ballot.0).count() >= 2 {
@@ -31,16 +35,24 @@ impl Ballots {
         }
         self.votes.entry(ballot).or_default().insert(seat, Box::new(vote));
         let shelf = self.shelves.entry(seat).or_default();
-        shelf.push_back(ballot);
-        if let Some(&oldest) = shelf.front().filter(|_| shelf.len() > SHELF) {
-            self.withdraw(oldest, seat);
+        let newest = shelf.back().map_or(0, |(number, _)| number + 1);
+        shelf.push_back((newest, ballot));
+        if shelf.len() > SHELF {
+            let covered = shelf.iter().find(|(_, (height, _))| Some(*height) <= certified);
+            let weighted_age = |(number, (_, digest)): &&(u64, Ballot)| {
+                (newest - number) >> leading_zero_bits(digest)
+            };
+            let evicted = covered.or_else(|| shelf.iter().rev().max_by_key(weighted_age));
+            if let Some(&(_, evicted)) = evicted {
+                self.withdraw(evicted, seat);
+            }
         }
         Some(ballot)
     }
 
     pub fn withdraw(&mut self, ballot: Ballot, seat: Seat) {
         if let Some(shelf) = self.shelves.get_mut(&seat) {
-            shelf.retain(|held| *held != ballot);
+            shelf.retain(|(_, held)| *held != ballot);
         }
         if let Some(votes) = self.votes.get_mut(&ballot) {
             votes.remove(&seat);
@@ -81,4 +93,9 @@ impl Ballots {
     pub fn len(&self) -> usize {
         self.shelves.values().map(VecDeque::len).sum()
     }
+}
+
+/// Half of all digests have one or more, a quarter have two or more, and so on, up to 32.
+fn leading_zero_bits(Digest([a, b, c, d, ..]): &Digest) -> u32 {
+    u32::from_be_bytes([*a, *b, *c, *d]).leading_zeros()
 }

@@ -89,10 +89,10 @@ impl Collector {
             && (checkpoint.network, checkpoint.source) == (self.network, self.source)
             && (checkpoint.epoch, checkpoint.committee) == (self.epoch, self.committee.digest())
             && checkpoint.adopted.len() == checkpoint.applied.len()
-            && (checkpoint.outbound.len(), checkpoint.applied.len())
-                == (self.ledgers, self.ledgers);
+            && checkpoint.check_lane_count(self.ledgers).is_ok();
+        let certified = self.height();
         let Some(record) = self.records.get_mut(&from).filter(|_| belongs) else { return };
-        let Some(ballot @ (height, _)) = self.ballots.cast(vote) else { return };
+        let Some(ballot @ (height, _)) = self.ballots.cast(vote, certified) else { return };
         record.highest = record.highest.max(Some(height));
         if self.ballots.cast_by(from, height).count() > 1 {
             record.disputed = Some(height);

@@ -117,10 +117,31 @@ fn votes_for_another_network_source_or_epoch_are_not_held() {
         Checkpoint { source: DESTINATION, ..checkpoint.clone() },
         Checkpoint { epoch: Epoch(1), ..checkpoint.clone() },
         Checkpoint { applied: vec![0; 1000], ..checkpoint.clone() },
+        Checkpoint { adopted: vec![Era(0); 1000], ..checkpoint.clone() },
     ] {
         cast(&mut collector, &stray, 0..41);
     }
     assert_eq!(collector.held(), 0);
+}
+
+#[test]
+fn a_needed_validator_that_stays_far_behind_delays_certificates_and_does_not_stop_them() {
+    const LAG: usize = 800;
+    let genesis = genesis(4);
+    let mut collector = Collector::new(&genesis, SOURCE, Epoch(0), genesis.committee.clone());
+    let mut history = History::new(&genesis, SOURCE);
+    let checkpoints = Vec::from_iter((0..3 * LAG).map(|_| next(&mut history)));
+    let mut longest_wait = 0;
+    for (index, checkpoint) in checkpoints.iter().enumerate() {
+        cast(&mut collector, checkpoint, 0..2);
+        let Some(behind) = index.checked_sub(LAG) else { continue };
+        cast(&mut collector, &checkpoints[behind], 2..3);
+        collector.poll(START);
+        let certified = collector.height().unwrap_or_default().0 as usize;
+        longest_wait = longest_wait.max(behind + 1 - certified);
+    }
+    assert!(longest_wait < LAG / 2, "{longest_wait} checkpoints in a row had no certificate");
+    assert!(collector.held() <= 3 * 128);
 }
 
 #[test]
