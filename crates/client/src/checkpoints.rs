@@ -1,7 +1,10 @@
 //! A ledger's checkpoints at rising heights. Finality, growth and excerpts are all verified, so a
 //! replica that is first with a true header cannot slip in false attachments. It can withhold them.
+//!
+//! Each replica's stream has a rate limit, so a captured ledger takes a bounded share of its reader's
+//! time and of a validator's votes. A stream that exceeds it is opened anew, at the newest checkpoint.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use futures::stream::BoxStream;
 use tidewater_proof::{ConsistencyProof, Decode, Excerpt, Final, Finality, Header, Height};
@@ -12,6 +15,13 @@ use crate::{
     miss::Miss,
     replicas::{Replicas, Stub},
 };
+
+/// A replica may send 25 checkpoints a second: twice as many as a ledger cuts.
+const COST_PER_CHECKPOINT: Duration = Duration::from_millis(40);
+/// Or 64 MiB of messages a second.
+const COST_PER_KIB: Duration = Duration::from_micros(15);
+/// Twice as much as a replica attaches to a checkpoint for one lane.
+const LARGEST_EXCERPT: usize = 1 << 20;
 
 pub fn checkpoints(replicas: Arc<Replicas>, with_excerpts: bool) -> BoxStream<'static, Finalized> {
     follow(replicas.clone(), Checkpoints { replicas, with_excerpts, last: None })
@@ -27,8 +37,11 @@ impl Feed for Checkpoints {
     type Raw = pb::FinalCheckpoint;
     type Item = Finalized;
 
-    fn open(&mut self, _: usize, mut stub: Stub) -> Opening<pb::FinalCheckpoint> {
+    fn open(&mut self, _: usize, stub: Stub) -> Opening<pb::FinalCheckpoint> {
         let request = pb::CheckpointsRequest { with_excerpts: self.with_excerpts };
+        let lanes = if self.with_excerpts { self.replicas.genesis.ledgers.len() } else { 0 };
+        let largest = self.replicas.largest_checkpoint_reply() + lanes * LARGEST_EXCERPT;
+        let mut stub = stub.max_decoding_message_size(largest);
         Box::pin(async move { stub.checkpoints(request).await })
     }
 
@@ -36,11 +49,20 @@ impl Feed for Checkpoints {
         Ok(Height(raw.height))
     }
 
+    fn cost(raw: &pb::FinalCheckpoint) -> Duration {
+        let parts = raw.excerpts.iter().chain(&raw.growth).chain([&raw.finality]);
+        let kib: usize = parts.map(|part| 1 + part.len() / 1024).sum();
+        COST_PER_CHECKPOINT + COST_PER_KIB * kib as u32
+    }
+
     fn verify(&mut self, _: usize, raw: pb::FinalCheckpoint) -> Result<Finalized, Miss> {
         let finality = Finality::from_bytes(raw.finality.clone())?;
         let header = &finality.header;
         Miss::unless(header.height.0 == raw.height, "a height that is not the header's")?;
         Miss::unless(header.is_checkpoint, "a header that is no checkpoint")?;
+        Miss::unless(raw.excerpts.len() <= header.outbound.len(), "more excerpts than lanes")?;
+        let finality = self.replicas.verify(&finality)?;
+        let header = finality.header();
         let last = self.last.as_ref().map(Final::header);
         let previous = last.filter(|last| raw.previous == Some(last.height.0));
         let growth = previous.and_then(|previous| growth(&raw, previous, header));
@@ -50,7 +72,6 @@ impl Feed for Checkpoints {
             Ok::<_, Miss>(excerpt)
         };
         let excerpts = raw.excerpts.into_iter().map(excerpt).collect::<Result<_, _>>()?;
-        let finality = self.replicas.verify(&finality)?;
         self.last = Some(finality.clone());
         Ok(Finalized { finality, growth, excerpts })
     }

@@ -1,6 +1,7 @@
 //! Follows one ledger through f + 1 replicas at a time, and takes each height from the first to send it.
 //! One of them is honest, so no liar can slow the stream. Duplicates cost no cryptography.
 //! A replica that fails, lies or lags gives its place to the one that has rested longest.
+//! So does one that exceeds its rate limit, which bounds the work that a captured ledger can cause.
 //! If all that are followed are far, one gives its place to a replica that is near.
 
 use std::{
@@ -23,6 +24,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::{
     miss::Miss,
+    rate_limit::RateLimit,
     replicas::{Replicas, Stub},
 };
 
@@ -43,6 +45,11 @@ pub trait Feed: Send + 'static {
 
     /// The height that `raw` claims.
     fn height(raw: &Self::Raw) -> Result<Height, Miss>;
+
+    /// What `raw` costs of its replica's rate limit, which allows one second in each second.
+    fn cost(_raw: &Self::Raw) -> Duration {
+        Duration::ZERO
+    }
 
     /// Checks an item whose claimed height is above all that were verified.
     fn verify(&mut self, replica: usize, raw: Self::Raw) -> Result<Self::Item, Miss>;
@@ -69,6 +76,8 @@ struct Follower<F: Feed> {
     bench: Vec<usize>,
     /// By replica, when it may next be called.
     callable: Vec<Instant>,
+    /// By replica.
+    limits: Vec<RateLimit>,
     newest: Option<Height>,
     review_at: Instant,
 }
@@ -78,6 +87,7 @@ pub fn follow<F: Feed>(replicas: Arc<Replicas>, feed: F) -> BoxStream<'static, F
     let mut follower = Follower {
         bench: (0..count).map(|step| (replicas.salt + step) % count).collect(),
         callable: vec![Instant::now(); count],
+        limits: vec![RateLimit::new(Instant::now()); count],
         places: Vec::new(),
         newest: None,
         review_at: Instant::now(),
@@ -131,7 +141,8 @@ impl<F: Feed> Follower<F> {
 
     fn seat_next(&mut self) {
         let replica = self.bench.remove(0);
-        let (now, due) = (Instant::now(), self.callable[replica]);
+        let now = Instant::now();
+        let due = self.callable[replica].max(self.limits[replica].ready_at(now));
         self.callable[replica] = due.max(now) + REOPEN;
         let opening = self.feed.open(replica, self.replicas.stub(replica));
         let opened = async move {
@@ -148,6 +159,8 @@ impl<F: Feed> Follower<F> {
         let place = &mut self.places[index];
         while let Poll::Ready(next) = place.stream.poll_next_unpin(cx) {
             let raw = next.ok_or_else(|| Miss::Failed("the stream ended".into()))??;
+            let is_allowed = self.limits[place.replica].charge(Instant::now(), F::cost(&raw));
+            Miss::unless(is_allowed, "it exceeds its rate limit")?;
             let height = F::height(&raw)?;
             Miss::unless(place.reached < Some(height), "heights that do not rise")?;
             place.reached = Some(height);

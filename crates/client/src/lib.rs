@@ -35,6 +35,7 @@ mod follow;
 mod limits;
 mod lookup;
 mod miss;
+mod rate_limit;
 mod reads;
 mod replicas;
 mod session;

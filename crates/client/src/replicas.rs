@@ -82,6 +82,12 @@ impl Replicas {
         self.small.len()
     }
 
+    /// The most bytes in a reply that holds a finality proof and a consistency proof for each lane.
+    pub fn largest_checkpoint_reply(&self) -> usize {
+        // A consistency proof has up to 65 hashes, and a signature with its index takes 66 bytes.
+        1024 + 2304 * self.genesis.ledgers.len() + 66 * self.len()
+    }
+
     /// The fewest replicas among which one is honest.
     pub fn witnesses(&self) -> usize {
         faults(self.len()) + 1

@@ -10,9 +10,11 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use tidewater_proof::{
     Committee, ConsistencyProof, Decode, Epoch, Excerpt, Final, Finality, Handover, Height, Lane,
-    LedgerId, Sequence, TreeHead, quorum,
+    LedgerId, MAX_BODY, Sequence, TreeHead, quorum,
 };
-use tidewater_wire::{AwaitedHandover, Finalized, Handovers, Source, Unanswered, async_trait, pb};
+use tidewater_wire::{
+    AwaitedHandover, Finalized, Handovers, MAX_FRAME, Source, Unanswered, async_trait, pb,
+};
 
 use super::{StandIn, testimony::Testimony};
 use crate::{
@@ -32,7 +34,8 @@ impl Source for StandIn {
     }
 
     async fn final_at(&self, height: Height) -> Result<Final, Unanswered> {
-        let question = |mut stub: Stub| async move {
+        let question = |stub: Stub| async move {
+            let mut stub = stub.max_decoding_message_size(self.replicas.largest_checkpoint_reply());
             let reply = stub.final_at(pb::FinalAtRequest { height: height.0 }).await?;
             let finality = Finality::from_bytes(reply.into_inner().finality)?;
             Miss::unless(finality.header.height == height, "another height's header")?;
@@ -55,7 +58,8 @@ impl Source for StandIn {
         let request =
             pb::ConsistencyRequest { destination, old_size: old.size, new_size: new.size };
         let pruned = &AtomicUsize::new(0);
-        let question = |mut stub: Stub| async move {
+        let question = |stub: Stub| async move {
+            let mut stub = stub.max_decoding_message_size(self.replicas.largest_checkpoint_reply());
             let reply =
                 stub.consistency(request).await.map_err(Miss::from).inspect_err(|miss| {
                     pruned.fetch_add(matches!(miss, Miss::Pruned).into(), Relaxed);
@@ -88,7 +92,9 @@ impl Source for StandIn {
             size: head.size,
             max_bytes: max_bytes.try_into().unwrap_or(u32::MAX),
         };
-        let question = |mut stub: Stub| async move {
+        let question = |stub: Stub| async move {
+            let largest = max_bytes.saturating_add(MAX_BODY).saturating_mul(2).min(MAX_FRAME);
+            let mut stub = stub.max_decoding_message_size(largest);
             let excerpt = Excerpt::from_bytes(stub.read(request).await?.into_inner().excerpt)?;
             let run = &excerpt.run;
             let fits = run.len() == 1 || run.packed().len() / 2 <= max_bytes;

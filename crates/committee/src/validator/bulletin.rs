@@ -83,11 +83,14 @@ impl Bulletin {
         });
     }
 
-    /// The item about this checkpoint, if it was posted lately.
+    /// The item about this checkpoint, if it was posted lately or is its source's newest.
+    /// A busy source can push another's items out of the recent ones, but never its newest.
     pub fn find(&self, source: LedgerId, height: Height) -> Option<Bytes> {
         let board = self.board.borrow();
         let mut recent = board.recent.iter().rev();
-        recent.find(|(about, _)| *about == (source, height)).map(|(_, bytes)| bytes.clone())
+        let recent = recent.find(|(about, _)| *about == (source, height)).map(|(_, bytes)| bytes);
+        let newest = board.newest.get(&source).filter(|it| it.0 == height).map(|(_, bytes)| bytes);
+        recent.or(newest).cloned()
     }
 
     /// The greatest height of `source` that was posted.

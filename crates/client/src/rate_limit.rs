@@ -1,0 +1,50 @@
+//! A rate limiter (GCRA) for what one replica sends on a stream. Costs are given as time.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// How much cost a replica may incur at once.
+const BURST: Duration = Duration::from_secs(8);
+
+/// Allows one second of cost in each second, and a burst.
+#[derive(Clone, Debug)]
+pub struct RateLimit {
+    paid_until: Instant,
+}
+
+impl RateLimit {
+    pub fn new(now: Instant) -> Self {
+        Self { paid_until: now }
+    }
+
+    /// Records a cost, and tells whether the replica is still within its limit.
+    pub fn charge(&mut self, now: Instant, cost: Duration) -> bool {
+        self.paid_until = self.paid_until.max(now) + cost;
+        self.paid_until <= now + BURST
+    }
+
+    /// When the replica is next worth reading, with a second of its burst available.
+    pub fn ready_at(&self, now: Instant) -> Instant {
+        let owed = self.paid_until.saturating_duration_since(now);
+        now + (owed + Duration::from_secs(1)).saturating_sub(BURST)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_gets_its_burst_and_then_the_rate() {
+        let (start, cost) = (Instant::now(), Duration::from_millis(40));
+        let (mut limit, mut now, mut allowed) = (RateLimit::new(start), start, 0);
+        while now < start + Duration::from_secs(60) {
+            match limit.charge(now, cost) {
+                true => allowed += 1,
+                false => now = limit.ready_at(now),
+            }
+        }
+        assert!((1500..=1700).contains(&allowed), "{allowed}");
+    }
+}
