@@ -9,7 +9,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
-use tidewater_committee::{Journal, Lineage, Medium, Signer, journal_length};
+use tidewater_committee::{Journal, Lineage, Medium, Signer, new_journal};
 use tidewater_proof::testing::{Testnet, finalize, vote_key};
 use tidewater_proof::{Checkpoint, LedgerId};
 
@@ -54,7 +54,7 @@ impl Medium for Image<'_> {
 }
 
 fn blank() -> Vec<u8> {
-    vec![0; journal_length(1)]
+    new_journal(1)
 }
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {

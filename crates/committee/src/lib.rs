@@ -23,7 +23,9 @@ mod validator;
 
 pub use collector::{Collector, Outcome, PATIENCE};
 pub use follower::{Finding, Follower, Pace, follow};
-pub use journal::{Durable, Journal, JournalError, JournalFile, Medium, journal_length};
+pub use journal::{
+    Damage, Durable, Journal, JournalError, JournalFile, Medium, journal_length, new_journal,
+};
 pub use pledges::{Declined, Lineage, Pledges};
 pub use proposal::{ProposalError, ProposalFile};
 pub use reading::read_roster;

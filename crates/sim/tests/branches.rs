@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use tidewater_books::{Afresh, Block, Books, Charter, Item};
-use tidewater_committee::{Declined, Journal, Lineage, Medium, Roster, Signer, journal_length};
+use tidewater_committee::{Declined, Journal, Lineage, Medium, Roster, Signer, new_journal};
 use tidewater_proof::testing::{self, Testnet, committee, vote_key};
 use tidewater_proof::*;
 use tidewater_wire::Handovers;
@@ -50,7 +50,7 @@ struct Blank;
 
 impl Medium for Blank {
     fn read(&mut self) -> io::Result<Vec<u8>> {
-        Ok(vec![0; journal_length(2)])
+        Ok(new_journal(2))
     }
 
     fn write(&mut self, _: usize, _: &[u8]) -> io::Result<()> {

@@ -24,7 +24,8 @@ pub(crate) const FRAME_ITEMS: usize = 128;
 
 /// The most bytes in one frame, in a network of so many ledgers.
 pub(crate) fn largest_frame(ledgers: usize) -> usize {
-    FRAME_ITEMS * (512 + 48 * ledgers)
+    // A signature, and a seat or a bitmap of signers, take less than 256 bytes.
+    FRAME_ITEMS * (256 + crate::journal::largest_checkpoint(ledgers))
 }
 
 /// Whether a follower spends CPU to save time.

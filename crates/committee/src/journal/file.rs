@@ -1,27 +1,64 @@
 //! The journal's medium on a real disk.
 //!
-//! The file is filled with zeros once, so that no later sync has to touch the file system's metadata.
+//! The file is written at its full length once, so that no later sync has to touch the file system's metadata.
 //! It is locked, because two processes with one journal would each forget the other's votes.
 
 use std::{
-    fs::File,
+    fs::{self, File},
     io::{self, Read, Seek},
     os::unix::fs::FileExt,
-    path::Path,
+    path::{Path, PathBuf},
 };
 
-use super::Medium;
+use tidewater_proof::Genesis;
+
+use super::{Journal, JournalError, Medium, new_journal};
 use crate::durable_file;
 
 /// A preallocated file, held by this process alone.
 #[derive(Debug)]
 pub struct JournalFile(File);
 
+impl Journal<JournalFile> {
+    /// Opens the journal at `path`, or makes a new one. A damaged one is reported and kept under
+    /// another name, and the validator goes on as with an empty disk. Any error leaves the file as it is.
+    pub fn open_file(path: &Path, genesis: &Genesis) -> Result<Self, JournalError> {
+        let open = || JournalFile::open(path, genesis.ledgers.len());
+        let file = open()?;
+        // The lock lasts until the damaged file has been replaced.
+        let _lock = file.0.try_clone()?;
+        let damage = match Self::open(file, genesis) {
+            Err(JournalError::Damaged(damage)) => damage,
+            opened => return opened,
+        };
+        let mut number = 0;
+        while damaged_path(path, number).try_exists()? {
+            number += 1;
+        }
+        let kept_as = damaged_path(path, number);
+        tracing::error!(
+            %damage,
+            kept_as = %kept_as.display(),
+            "the write-ahead log is damaged: this validator has forgotten what it signed, and rejoins as with an empty disk"
+        );
+        fs::rename(path, kept_as)?;
+        Self::open(open()?, genesis)
+    }
+}
+
+fn damaged_path(path: &Path, number: usize) -> PathBuf {
+    path.with_extension(format!("damaged-{number}"))
+}
+
 impl JournalFile {
-    /// Opens the file at `path`, or makes one of `length` zeros.
-    pub fn open(path: &Path, length: usize) -> io::Result<Self> {
+    /// How many damaged journals are kept beside the one at `path`.
+    pub fn count_damaged(path: &Path) -> usize {
+        (0..usize::MAX).take_while(|&number| damaged_path(path, number).exists()).count()
+    }
+
+    fn open(path: &Path, ledgers: usize) -> io::Result<Self> {
         if !path.try_exists()? {
-            durable_file::create(path, &vec![0; length])?;
+            durable_file::create(path, &new_journal(ledgers))?;
         }
         let file = File::options().read(true).write(true).open(path)?;
         file.try_lock().map_err(|_| io::Error::other("another process is using it"))?;

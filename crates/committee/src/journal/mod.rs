@@ -1,21 +1,25 @@
-//! The record of what a validator signed, which must outlive any crash.
+//! The validator's write-ahead log: what it signed, which must outlive any crash.
 //!
-//! Promises that a checkpoint for which [`Journal::record`] returned is remembered after a restart,
-//! for one write and one sync however many were ready, in a file that never grows.
-//! Assumes that a crash damages nothing but the write in progress.
-//! Damage to the very last record looks like such a write; any other that matters is refused.
+//! A checkpoint for which [`Journal::record`] returned is remembered after a restart. A batch costs one
+//! write and one sync, and the file never grows. Every source has the same bounded share of it.
+//! Assumes that a crash damages nothing but the write in progress. Damage to the newest records alone
+//! looks like a crash before they were written. Any other that matters is a [`Damage`].
 //!
-//! The file has two halves. A half opens with all that is remembered, and is appended to until it is
-//! full; then the other half is opened anew, and so the one before stays whole meanwhile.
+//! The file is a header with the format's version, and two halves. A half opens with all that is
+//! remembered, and is appended to until it is full. Then the other half is opened anew, and the one
+//! before stays whole meanwhile. A new log already holds a record, so a log with none is damaged.
 
 mod file;
+mod header;
 mod record;
 
 use std::{collections::BTreeMap, io};
 
+use bytes::Bytes;
 use tidewater_proof::{Checkpoint, Digest, Genesis, LedgerId};
 
 pub use file::JournalFile;
+use header::VERSION;
 use record::{Record, SECTOR};
 
 use crate::{
@@ -23,7 +27,7 @@ use crate::{
     pledges::{HANDOVERS, Pledges, WINDOW},
 };
 
-/// Bytes of a fixed length, zero at first, that may lose what was written since the last sync.
+/// Bytes of a fixed length, at first those of [`new_journal`], that may lose what was written since the last sync.
 pub trait Medium {
     /// All of the bytes.
     fn read(&mut self) -> io::Result<Vec<u8>>;
@@ -39,20 +43,37 @@ pub enum JournalError {
     /// The disk failed.
     #[error(transparent)]
     Io(#[from] io::Error),
+    /// Another version of the program wrote it. Version 0 had no header.
+    #[error("its format is version {0}, and this program reads only version {VERSION}")]
+    UnknownVersion(u32),
+    /// It holds an intact record in another format.
+    #[error("it holds a record in a format that this program does not know")]
+    UnknownRecord,
+    /// What was signed can no longer be read from it.
+    #[error(transparent)]
+    Damaged(#[from] Damage),
+    /// It holds votes for another network.
+    #[error("it belongs to another network")]
+    OtherNetwork,
+}
+
+/// How a journal is damaged.
+#[derive(Debug, thiserror::Error)]
+pub enum Damage {
+    /// It does not begin with a header.
+    #[error("its header is damaged")]
+    Header,
     /// It has not the length that this network's journals have.
     #[error("it holds {found} bytes, not {expected}")]
-    WrongLength {
+    Length {
         /// Its length.
         found: usize,
         /// The length that [`journal_length`] gives.
         expected: usize,
     },
     /// A record that was synced cannot be read.
-    #[error("the record before number {0} is damaged")]
-    Damaged(u64),
-    /// It holds votes for another network.
-    #[error("it belongs to another network")]
-    OtherNetwork,
+    #[error("record {0} is damaged")]
+    Record(u64),
 }
 
 /// Shows that one batch is on disk. Only a [`Journal`] makes one.
@@ -61,9 +82,21 @@ pub struct Durable(pub(crate) Digest);
 
 /// The length of a journal's [`Medium`] in a network of so many ledgers.
 pub fn journal_length(ledgers: usize) -> usize {
-    let checkpoint = 256 + 48 * ledgers;
-    let opening = ledgers * (WINDOW + HANDOVERS) * checkpoint;
-    2 * (4 * opening).next_multiple_of(SECTOR)
+    let opening = ledgers * (WINDOW + HANDOVERS) * largest_checkpoint(ledgers);
+    SECTOR + 2 * (4 * opening).next_multiple_of(SECTOR)
+}
+
+/// The contents of a journal that holds no vote yet.
+pub fn new_journal(ledgers: usize) -> Vec<u8> {
+    let mut image = header::encode(VERSION);
+    image.extend(Record { number: 0, opens_half: true, checkpoints: Vec::new() }.frame());
+    image.resize(journal_length(ledgers), 0);
+    image
+}
+
+/// No valid checkpoint has a longer encoding, since each has one entry in each list for each ledger.
+pub(crate) fn largest_checkpoint(ledgers: usize) -> usize {
+    256 + 56 * ledgers
 }
 
 /// A validator's journal.
@@ -73,32 +106,40 @@ pub struct Journal<M> {
     half: usize,
     pledges: BTreeMap<LedgerId, Pledges>,
     next_number: u64,
-    /// The unused part of the half in use.
+    /// The unused part of the half in use, counted from the end of the header.
     free: std::ops::Range<usize>,
 }
 
 impl<M: Medium> Journal<M> {
-    /// Reads what `medium` holds, which may be nothing.
+    /// Reads what `medium` holds, and changes none of it.
     pub fn open(mut medium: M, genesis: &Genesis) -> Result<Self, JournalError> {
         // A killed process leaves writes that can be read but are not yet safe to rely on.
         medium.sync()?;
-        let image = medium.read()?;
+        let image = Bytes::from(medium.read()?);
+        match header::version(&image) {
+            Some(VERSION) => {}
+            Some(other) => return Err(JournalError::UnknownVersion(other)),
+            None if record::is_unversioned(image.clone()) => {
+                return Err(JournalError::UnknownVersion(0));
+            }
+            None => return Err(Damage::Header.into()),
+        }
+        let mut records = record::scan(image.slice(SECTOR..))?;
+        let mut checkpoints = records.values().flat_map(|(record, _)| &record.checkpoints);
+        if checkpoints.any(|checkpoint| checkpoint.network != genesis.network) {
+            return Err(JournalError::OtherNetwork);
+        }
         let (found, expected) = (image.len(), journal_length(genesis.ledgers.len()));
         if found != expected {
-            return Err(JournalError::WrongLength { found, expected });
+            return Err(Damage::Length { found, expected }.into());
         }
-        let (half, pledges) = (expected / 2, BTreeMap::new());
-        let mut journal = Self { medium, half, pledges, next_number: 0, free: found..found };
 
-        let mut records = record::scan(image.into());
-        let Some((&last, (_, end))) = records.last_key_value() else { return Ok(journal) };
-        journal.next_number = last.saturating_add(1);
-        journal.free = *end..end.next_multiple_of(half);
+        let (&last, &(_, end)) = records.last_key_value().ok_or(Damage::Record(0))?;
+        let (half, next_number) = ((expected - SECTOR) / 2, last.saturating_add(1));
+        let free = end..end.next_multiple_of(half);
+        let mut journal = Self { medium, half, pledges: BTreeMap::new(), next_number, free };
         for number in (0..=last).rev() {
-            let (record, _) = records.remove(&number).ok_or(JournalError::Damaged(number + 1))?;
-            if record.checkpoints.iter().any(|checkpoint| checkpoint.network != genesis.network) {
-                return Err(JournalError::OtherNetwork);
-            }
+            let (record, _) = records.remove(&number).ok_or(Damage::Record(number))?;
             journal.remember(&record.checkpoints);
             if record.opens_half {
                 break;
@@ -125,7 +166,8 @@ impl<M: Medium> Journal<M> {
             let start = self.free.end % (2 * self.half);
             self.free = start..start + self.half;
         }
-        self.medium.write(self.free.start, &bytes)?;
+        assert!(bytes.len() <= self.free.len(), "all that is remembered fits in a half");
+        self.medium.write(SECTOR + self.free.start, &bytes)?;
         self.medium.sync()?;
         self.free.start += bytes.len();
         self.next_number += 1;

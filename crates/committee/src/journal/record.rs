@@ -1,4 +1,4 @@
-//! One write to the journal: `SHA-256 ‖ length ‖ record`, padded to whole sectors.
+//! One write to the journal: `checksum ‖ length ‖ record`, padded to whole sectors.
 //!
 //! No two records share a sector, so a torn write cannot take an earlier one with it.
 
@@ -6,6 +6,8 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tidewater_proof::{Checkpoint, Decode, Digest, Encode, Reader};
+
+use super::JournalError;
 
 pub(super) const SECTOR: usize = 512;
 
@@ -24,35 +26,41 @@ impl Record {
     pub fn frame(&self) -> Vec<u8> {
         let body = self.to_bytes();
         let mut frame = Vec::new();
-        (Digest::of(&body), body).encode(&mut frame);
+        (checksum(&body), body).encode(&mut frame);
         frame.resize(frame.len().next_multiple_of(SECTOR), 0);
         frame
     }
+}
 
-    /// The record at the start of `bytes`, and the length of its frame.
-    fn unframe(bytes: Bytes) -> Option<(Self, usize)> {
-        let (checksum, body) = <(Digest, Bytes)>::decode(&mut Reader::new(bytes)).ok()?;
-        if checksum != Digest::of(&body) {
-            return None;
-        }
-        let record = Self::from_bytes(body).ok()?;
-        let length = record.frame().len();
-        Some((record, length))
-    }
+fn checksum(body: &[u8]) -> Digest {
+    Digest::tagged("tidewater/validator-log-record", body)
+}
+
+/// The checksum and the body of what may be a frame at the start of `bytes`.
+fn unframe(bytes: Bytes) -> Option<(Digest, Bytes)> {
+    <(Digest, Bytes)>::decode(&mut Reader::new(bytes)).ok().filter(|(_, body)| !body.is_empty())
+}
+
+/// Whether `image` is a log from before there were versions. Those have no header, and begin with a
+/// record whose checksum is a plain SHA-256.
+pub(super) fn is_unversioned(image: Bytes) -> bool {
+    unframe(image).is_some_and(|(found, body)| found == Digest::of(&body))
 }
 
 /// Every intact record by its number, with the offset at which it ends.
-pub(super) fn scan(image: Bytes) -> BTreeMap<u64, (Record, usize)> {
+pub(super) fn scan(image: Bytes) -> Result<BTreeMap<u64, (Record, usize)>, JournalError> {
     let mut records = BTreeMap::new();
     let mut offset = 0;
     while offset < image.len() {
-        match Record::unframe(image.slice(offset..)) {
-            Some((record, length)) => {
-                offset += length;
+        match unframe(image.slice(offset..)).filter(|(found, body)| *found == checksum(body)) {
+            Some((_, body)) => {
+                // It is as it was written, so this is neither damage nor empty space.
+                let record = Record::from_bytes(body).map_err(|_| JournalError::UnknownRecord)?;
+                offset += record.frame().len();
                 records.insert(record.number, (record, offset));
             }
             None => offset += SECTOR,
         }
     }
-    records
+    Ok(records)
 }

@@ -44,7 +44,7 @@ use tokio::{
 };
 use voter::Voter;
 
-use crate::{Journal, JournalError, JournalFile, Sentry, Signer, journal_length};
+use crate::{Journal, JournalError, JournalFile, Sentry, Signer};
 
 /// No request is longer than a ledger's number and a height.
 const LARGEST_REQUEST: usize = 1024;
@@ -64,9 +64,9 @@ pub enum Error {
     /// A file cannot be read or written.
     #[error("cannot use {}: {}", .0.display(), .1)]
     File(PathBuf, io::Error),
-    /// The journal cannot be trusted.
+    /// The journal is of another version or network.
     #[error(
-        "cannot trust the journal {}: {}. Remove it to start afresh, which is safe unless a ledger has forked",
+        "cannot use the write-ahead log {}: {}. It is unchanged. Run the program and the network file that wrote it",
         .0.display(), .1
     )]
     Journal(PathBuf, JournalError),
@@ -126,6 +126,12 @@ pub async fn run(
     let listener = listen(config.listen).map_err(Error::Listen)?;
     let metrics_listener = config.metrics.map(listen).transpose().map_err(Error::Listen)?;
     let (dialer, metrics) = (config.dialer()?, Metrics::new());
+    metrics
+        .gauge(
+            "validator_damaged_logs",
+            "Damaged write-ahead logs that are kept in the data folder",
+        )
+        .set(JournalFile::count_damaged(&journal_path) as i64);
     tracing::info!(listen = %config.listen, "the validator is up");
 
     let service = ValidatorServer::new(Service(node.clone()));
@@ -217,8 +223,7 @@ impl Node {
 }
 
 fn open_journal(path: &Path, genesis: &Genesis) -> Result<Journal<JournalFile>, Error> {
-    let file = JournalFile::open(path, journal_length(genesis.ledgers.len()));
-    Journal::open(file.map_err(Error::file(path))?, genesis).map_err(|error| match error {
+    Journal::open_file(path, genesis).map_err(|error| match error {
         JournalError::Io(error) => Error::File(path.into(), error),
         error => Error::Journal(path.into(), error),
     })

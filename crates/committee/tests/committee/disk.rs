@@ -20,8 +20,8 @@ pub struct Platters {
 
 impl Disk {
     pub fn new() -> Self {
-        let zeros = vec![0; journal_length(2)];
-        let platters = Platters { cached: zeros.clone(), synced: zeros, syncs: 0, failing: false };
+        let new = new_journal(2);
+        let platters = Platters { cached: new.clone(), synced: new, syncs: 0, failing: false };
         Self(Rc::new(platters.into()))
     }
 

@@ -64,7 +64,7 @@ fn damage_before_the_last_record_is_refused() {
     for _ in 0..3 {
         core.record(&history.send("a")).unwrap();
     }
-    for offset in [0, 33, 40, 100, 512, 512 + 200] {
+    for offset in [0, 27, 40, 512, 1024, 1024 + 33, 1024 + 40, 1024 + 100, 1536, 1536 + 200] {
         disk.0.borrow_mut().cached[offset] ^= 1;
         assert!(matches!(Journal::open(disk.clone(), &genesis), Err(JournalError::Damaged(_))));
         disk.0.borrow_mut().cached[offset] ^= 1;
@@ -72,13 +72,67 @@ fn damage_before_the_last_record_is_refused() {
     let other = Genesis { network: NetworkId::default(), ..(*genesis).clone() };
     assert!(matches!(Journal::open(disk.clone(), &other), Err(JournalError::OtherNetwork)));
     disk.0.borrow_mut().cached.truncate(1024);
-    assert!(matches!(Journal::open(disk, &genesis), Err(JournalError::WrongLength { .. })));
+    assert!(matches!(
+        Journal::open(disk, &genesis),
+        Err(JournalError::Damaged(Damage::Length { .. }))
+    ));
 }
 
 #[test]
 fn two_processes_cannot_share_a_journal() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("journal");
-    let _first = JournalFile::open(&path, 4096).unwrap();
-    assert!(JournalFile::open(&path, 4096).is_err());
+    let _first = Journal::open_file(&path, &genesis(4)).unwrap();
+    assert!(Journal::open_file(&path, &genesis(4)).is_err());
+}
+
+/// The contents of a journal with one vote in it.
+fn used_journal() -> Vec<u8> {
+    let (genesis, disk) = (genesis(4), Disk::new());
+    let block = History::new(&genesis, SOURCE).send("a");
+    Core::start(&genesis, 0, &disk).record(&block).unwrap();
+    disk.0.borrow().cached.clone()
+}
+
+#[test]
+fn a_zeroed_random_or_truncated_log_is_kept_aside_and_replaced_by_an_empty_one() {
+    let (folder, used) = (tempfile::tempdir().unwrap(), used_journal());
+    let path = folder.path().join("journal");
+    let random = (0..used.len() / 32).flat_map(|n| Digest::of(&n.to_be_bytes()).0).collect();
+    let only_the_header = [&used[..512], &vec![0; used.len() - 512]].concat();
+    let cases = [vec![0; used.len()], random, only_the_header, used[..2048].to_vec(), Vec::new()];
+    for (number, damaged) in cases.iter().enumerate() {
+        std::fs::write(&path, damaged).unwrap();
+        assert!(Journal::open_file(&path, &genesis(4)).unwrap().pledges().is_empty());
+        assert_eq!(JournalFile::count_damaged(&path), number + 1);
+    }
+    for (number, damaged) in cases.iter().enumerate() {
+        let kept = std::fs::read(path.with_extension(format!("damaged-{number}"))).unwrap();
+        assert!(kept == *damaged);
+    }
+}
+
+#[test]
+fn a_log_of_an_older_or_newer_format_is_an_error_that_changes_nothing() {
+    let (folder, used) = (tempfile::tempdir().unwrap(), used_journal());
+    let path = folder.path().join("journal");
+    let overwritten = |offset: usize, bytes: &[u8]| {
+        let mut image = used.clone();
+        image[offset..][..bytes.len()].copy_from_slice(bytes);
+        image
+    };
+    let body = Bytes::from(vec![7; 300]);
+    let older = overwritten(0, &(Digest::of(&body), &body).to_bytes());
+    let header = b"tidewater validator log\n\0\0\0\x63";
+    let newer = overwritten(0, &[&header[..], &Digest::of(header).0].concat());
+    let checksum = Digest::tagged("tidewater/validator-log-record", &body);
+    let other_record = overwritten(1024, &(checksum, &body).to_bytes());
+    for (image, words) in [(older, "version 0"), (newer, "version 99"), (other_record, "a format")]
+    {
+        std::fs::write(&path, &image).unwrap();
+        let error = Journal::open_file(&path, &genesis(4)).unwrap_err().to_string();
+        assert!(error.contains(words), "{error}");
+        assert!(std::fs::read(&path).unwrap() == image);
+        assert_eq!(std::fs::read_dir(&folder).unwrap().count(), 1);
+    }
 }

@@ -5,9 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use anyhow::Result;
-use tidewater_committee::{
-    Declined, Journal, JournalError, Lineage, Medium, Signer, journal_length,
-};
+use tidewater_committee::{Declined, Journal, JournalError, Lineage, Medium, Signer, new_journal};
 use tidewater_proof::testing::vote_key;
 use tidewater_proof::{Final, Height, Lane, LedgerId, Vote};
 use tidewater_store::{Disk, File};
@@ -32,7 +30,7 @@ struct Validator {
 pub async fn live(caller: Caller, number: u16, drive: Drive, mut mailbox: Mailbox) -> Result<()> {
     let Caller { world, me } = caller.clone();
     if drive.disk.contents(FILE).is_none() {
-        drive.disk.damage(FILE, |bytes| bytes.resize(journal_length(LEDGERS.len()), 0));
+        drive.disk.damage(FILE, |bytes| *bytes = new_journal(LEDGERS.len()));
     }
     let mut journal = match Journal::open(Sectors(drive.disk.open(FILE)?), &world.genesis) {
         Err(JournalError::Io(error)) => return Err(error.into()),
