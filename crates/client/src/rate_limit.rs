@@ -1,4 +1,4 @@
-//! A rate limiter (GCRA) for what one replica sends on a stream. Costs are given as time.
+//! A rate limiter (GCRA) for the work that a replica or a ledger causes. Costs are given as time.
 
 use std::time::Duration;
 

@@ -17,7 +17,7 @@ use tidewater_proof::Digest;
 use tidewater_wire::{Destination, Dialer, Network, Source};
 
 use self::uplinks::Uplinks;
-use crate::replicas::Replicas;
+use crate::{rate_limit::RateLimit, replicas::Replicas};
 
 /// Every ledger as a source and as a destination, each list by id.
 pub type StandIns = (Vec<Arc<dyn Source>>, Vec<Arc<dyn Destination>>);
@@ -37,10 +37,13 @@ pub(crate) struct StandIn {
     uplinks: OnceLock<Uplinks>,
     /// The digests of evidence that has been verified, so that asking again is cheap.
     sound: Arc<Mutex<HashSet<Digest>>>,
+    /// Limits the time that this ledger's lists of handovers take to decode and verify.
+    handover_limit: Arc<Mutex<RateLimit>>,
 }
 
 impl StandIn {
     pub fn new(replicas: Arc<Replicas>) -> Self {
-        Self { replicas, uplinks: OnceLock::new(), sound: Arc::default() }
+        let handover_limit = Arc::new(Mutex::new(RateLimit::new(tokio::time::Instant::now())));
+        Self { replicas, uplinks: OnceLock::new(), sound: Arc::default(), handover_limit }
     }
 }

@@ -4,6 +4,7 @@
 use std::{
     ops::Range,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -15,6 +16,7 @@ use tidewater_proof::{
 use tidewater_wire::{
     AwaitedHandover, Finalized, Handovers, MAX_FRAME, Source, Unanswered, async_trait, pb,
 };
+use tokio::time::Instant;
 
 use super::{StandIn, testimony::Testimony};
 use crate::{
@@ -22,6 +24,13 @@ use crate::{
     miss::Miss,
     replicas::{Route, Stub},
 };
+
+/// Several times the size of a replica's longest list of handovers between committees of 40.
+const LARGEST_HANDOVERS_REPLY: usize = 16 << 20;
+/// About how long the caller takes to verify one handover.
+const SIGNATURE_CHECK: Duration = Duration::from_millis(2);
+/// One ledger's handovers may take a quarter of a core, over time.
+const HANDOVER_TIME_SHARE: u32 = 4;
 
 #[async_trait]
 impl Source for StandIn {
@@ -107,12 +116,33 @@ impl Source for StandIn {
     }
 
     async fn handovers(&self, from: Epoch) -> Result<Handovers, Unanswered> {
-        let question = |mut stub: Stub| async move {
+        let now = Instant::now();
+        if self.handover_limit.lock().ready_at(now) > now {
+            return Err(Unanswered::Unavailable("its handovers exceed their rate limit".into()));
+        }
+        let question = |stub: Stub| async move {
+            let mut stub = stub.max_decoding_message_size(LARGEST_HANDOVERS_REPLY);
             Ok(stub.handovers(pb::HandoversRequest { from_epoch: from.0 }).await?.into_inner())
         };
         let enough = |replies: &[_]| replies.len() >= quorum(self.replicas.len());
         let replies: Vec<pb::HandoversReply> = self.replicas.gather(question, enough).await?;
 
+        // Committees are slow to decode, and the caller's thread serves other ledgers too.
+        let (ledger, limit) = (Self::new(self.replicas.clone()), self.handover_limit.clone());
+        let sifted = tokio::task::spawn_blocking(move || {
+            let began = Instant::now();
+            let handovers = ledger.sift_handovers(replies, from);
+            let proofs = handovers.certified.len() + handovers.changes.len();
+            let cost = began.elapsed() + SIGNATURE_CHECK * proofs as u32;
+            limit.lock().charge(Instant::now(), cost * HANDOVER_TIME_SHARE);
+            handovers
+        });
+        sifted.await.map_err(|error| Unanswered::Unavailable(error.to_string()))
+    }
+}
+
+impl StandIn {
+    fn sift_handovers(&self, replies: Vec<pb::HandoversReply>, from: Epoch) -> Handovers {
         let testimony = Testimony::of(&self.replicas, replies.len());
         let lists = replies.iter().map(|reply| reply.certified.clone());
         let mut certified = testimony.sift(lists.collect(), Handover::is_decreed);
@@ -134,11 +164,9 @@ impl Source for StandIn {
         }
         awaited.retain(|handover| handover.finality.header().epoch >= from);
         awaited.sort_by_key(|handover| handover.finality.header().epoch);
-        Ok(Handovers { certified, awaited, changes })
+        Handovers { certified, awaited, changes }
     }
-}
 
-impl StandIn {
     fn note_awaited(
         &self,
         finality: Bytes,

@@ -2,7 +2,7 @@
 //!
 //! Promises that a piece is on disk before it is shown, and is offered to every ledger until that
 //! ledger has it or refuses it, also after a restart. Assumes that what it is given was verified.
-//! Keeps one piece against each seat of a committee and two for each source, so no liar can fill it.
+//! Keeps one piece against each seat of a committee and a few for each source, so no one can fill it.
 
 use std::{
     fs, io,
@@ -21,6 +21,8 @@ use tokio::sync::watch;
 use crate::durable_file;
 
 const EXTENSION: &str = "evidence";
+/// How many proofs of a fork are kept for each source, one to an era.
+const FORK_FILES: u64 = 16;
 const RETRY: Duration = Duration::from_millis(500);
 
 pub(super) struct Dossier {
@@ -46,16 +48,18 @@ impl Dossier {
 
     pub fn keep(&self, evidence: Evidence) -> io::Result<()> {
         let checkpoint = evidence.first.checkpoint();
-        let accused = match (&evidence.first, &evidence.second) {
+        let (source, committee) = (checkpoint.source, checkpoint.committee);
+        let name = match (&evidence.first, &evidence.second) {
             (Attestation::Vote(vote), _) | (_, Attestation::Vote(vote)) => {
-                format!("seat-{}", vote.seat)
+                format!("{committee}-seat-{}", vote.seat)
             }
+            // The source alone chooses all that two finality proofs say, so it gets a fixed number of files.
             (Attestation::Finality(_), Attestation::Finality(_)) => {
-                format!("replicas-{}", checkpoint.source)
+                format!("replicas-{source}-{}", checkpoint.era.0 % FORK_FILES)
             }
-            _ => format!("source-{}", checkpoint.source),
+            _ => format!("{committee}-source-{source}"),
         };
-        let path = self.folder.join(format!("{}-{accused}.{EXTENSION}", checkpoint.committee));
+        let path = self.folder.join(format!("{name}.{EXTENSION}"));
         if !path.try_exists()? {
             durable_file::create(&path, &(evidence.id(), &evidence).to_bytes())?;
             tracing::warn!(file = %path.display(), "found evidence");
@@ -105,4 +109,27 @@ pub(super) fn fork(evidence: &Evidence) -> Option<(LedgerId, Height)> {
         return None;
     };
     Some((later.header.ledger, later.header.height))
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_proof::testing::{Testnet, finalize};
+    use tidewater_proof::{Clash, Era, Header};
+
+    use super::*;
+
+    #[test]
+    fn a_source_that_forks_under_ever_new_names_gets_a_fixed_number_of_files() {
+        let folder = tempfile::tempdir().unwrap();
+        let dossier = Dossier::open(folder.path()).unwrap();
+        let header = Testnet::new(4, 2).source(LedgerId(0)).cut();
+        for number in 0..3 * FORK_FILES {
+            let (era, committee) = (Era(number), Digest::of(&number.to_be_bytes()));
+            let branch = |time_ms| finalize(&Header { era, committee, time_ms, ..header.clone() });
+            let (first, second) = (branch(1).into(), branch(2).into());
+            let fork = Evidence { first, second, clash: Clash::SameHeight, handovers: Vec::new() };
+            dossier.keep(fork).unwrap();
+        }
+        assert_eq!(fs::read_dir(&folder).unwrap().count() as u64, FORK_FILES);
+    }
 }
