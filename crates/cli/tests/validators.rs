@@ -1,0 +1,73 @@
+//! Validators as real processes, with a ledger that floods them and with a bad write-ahead log.
+#![allow(clippy::unwrap_used)]
+
+mod rig;
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
+
+use rig::{Desk, SMALL, play};
+use tidewater_proof::Digest;
+
+const VICTIM: &str = "validator/0";
+
+/// With a quorum of its keys, ledger 0 signs up to a thousand headers a second, half of them with
+/// 1,024 lanes. Validator 0 restarts meanwhile, and then no lane moves without it.
+#[test]
+fn oversized_and_endless_headers_stop_no_other_lane_and_no_restart() {
+    play(
+        "network = { ledgers = 3, validators = 4, relayers = 1 }
+        traffic.accounts = 99
+        phase = [{ seconds = 16, rate = 100 }]
+        fault = [
+            { at = 1, do = 'capture', who = ['ledger/0'], behaviour = ['bloat'] },
+            { at = 8, seconds = 1, do = 'kill', who = ['validator/0'] },
+            { at = 12, do = 'kill', who = ['validator/1'] },
+        ]
+        expect.evidence = 0",
+    );
+}
+
+fn pay(desk: &Desk) {
+    desk.send("transfer --from 0/1 --to 1/1 --amount 1");
+}
+
+fn metrics(address: SocketAddr) -> String {
+    let (mut connection, mut reply) = (TcpStream::connect(address).unwrap(), String::new());
+    connection.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+    connection.read_to_string(&mut reply).unwrap();
+    reply
+}
+
+#[test]
+fn a_needed_validator_reports_a_zeroed_or_random_log_and_rejoins_but_stops_at_a_newer_one() {
+    let desk = Desk::new();
+    let _up = desk.up(SMALL);
+    let (host, victim) = (desk.host(), VICTIM.parse().unwrap());
+    let path = host.data(victim).join("journal");
+    desk.run("nodes stop validator/1");
+    pay(&desk);
+
+    let length = fs::read(&path).unwrap().len();
+    let random = (0..length / 32).flat_map(|n| Digest::of(&n.to_be_bytes()).0).collect();
+    for (count, damaged) in (1..).zip([vec![0; length], random]) {
+        desk.run(&format!("nodes stop {VICTIM}"));
+        fs::write(&path, damaged).unwrap();
+        desk.run(&format!("nodes start {VICTIM}"));
+        pay(&desk);
+        let log = fs::read_to_string(host.log(victim)).unwrap();
+        assert_eq!(log.matches("the write-ahead log is damaged").count(), count, "{log}");
+        let metric = format!("tidewater_validator_damaged_logs {count}");
+        assert!(metrics(host.metrics(victim).unwrap()).contains(&metric));
+    }
+
+    desk.run(&format!("nodes stop {VICTIM}"));
+    let (mut newer, header) = (fs::read(&path).unwrap(), b"tidewater validator log\n\0\0\0\x63");
+    newer[..60].copy_from_slice(&[&header[..], &Digest::of(header).0].concat());
+    fs::write(&path, &newer).unwrap();
+    let ended = desk.command("validator --config").arg(host.config(victim)).output().unwrap();
+    let said = String::from_utf8_lossy(&ended.stderr);
+    assert!(!ended.status.success() && said.contains("version 99"), "{said}");
+    assert!(fs::read(&path).unwrap() == newer);
+}
