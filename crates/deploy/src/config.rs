@@ -36,7 +36,7 @@ pub fn text(name: NodeName, place: &Placement, settings: ReplicaSettings) -> Str
             quoted("vote_key", &vote_file(name)),
             quoted("listen", &place.listen),
         ]),
-        NodeName::Relayer(_) => {}
+        NodeName::Relayer(_) => lines.push(quoted("identity_key", &identity_file(name))),
     }
     lines.push(quoted("metrics", &place.metrics));
     lines.join("\n") + "\n"

@@ -31,6 +31,7 @@ pub fn init(topology: &Topology, folder: &Path) -> Result<Site> {
 
     let mut replicas: BTreeMap<NodeName, ReplicaInfo> = BTreeMap::new();
     let mut validators: BTreeMap<NodeName, ValidatorInfo> = BTreeMap::new();
+    let mut relayers = topology.listed.clone();
     for host in &topology.hosts {
         let keys = match &host.public_keys {
             Some(keys) => keys.clone(),
@@ -47,7 +48,7 @@ pub fn init(topology: &Topology, folder: &Path) -> Result<Site> {
                 NodeName::Validator(_) => {
                     drop(validators.insert(name, keys.member(name, &place.address)?))
                 }
-                NodeName::Relayer(_) => {}
+                NodeName::Relayer(_) => relayers.push(keys.identity(name)?),
             }
         }
     }
@@ -57,6 +58,7 @@ pub fn init(topology: &Topology, folder: &Path) -> Result<Site> {
         found_ledger(topology, id, own.map(|(_, info)| info.clone()).collect(), &faucet, folder)
     };
     let network = Network::new(Description {
+        relayers,
         parameters: topology.parameters,
         ledgers: topology.ledger_ids().into_iter().map(ledger).collect::<Result<_>>()?,
         validators: validators.into_values().collect(),

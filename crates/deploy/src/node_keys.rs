@@ -34,12 +34,12 @@ pub fn vote_file(name: NodeName) -> String {
 }
 
 impl PublicKeys {
-    /// Makes these nodes' secret keys in a host's folder. No key is overwritten, and a relayer has none.
+    /// Makes these nodes' secret keys in a host's folder. No key is overwritten.
     pub fn make(host: &Path, names: impl IntoIterator<Item = NodeName>) -> Result<Self> {
         std::fs::create_dir_all(host).at(host)?;
         files::private_folder(&host.join("keys"))?;
         let mut keys = BTreeMap::new();
-        for name in names.into_iter().filter(|name| !matches!(name, NodeName::Relayer(_))) {
+        for name in names {
             let identity = SigningKey::from_seed(rand::random());
             keyfile::write_signing_key(&host.join(identity_file(name)), &identity)?;
             let votes = matches!(name, NodeName::Validator(_));
@@ -74,6 +74,10 @@ impl PublicKeys {
 
     pub(crate) fn replica(&self, name: NodeName, address: &str) -> Result<ReplicaInfo> {
         Ok(ReplicaInfo { identity: self.of(name)?.identity, address: address.into() })
+    }
+
+    pub(crate) fn identity(&self, name: NodeName) -> Result<VerifyingKey> {
+        Ok(self.of(name)?.identity)
     }
 
     fn of(&self, name: NodeName) -> Result<&Public> {

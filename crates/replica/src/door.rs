@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use tidewater_books::{Transaction, TurnedAway};
 use tidewater_proof::{Delivery, LedgerId, Refusal, Sequence, Submission};
+use tidewater_wire::CpuShare;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 use crate::Replica;
@@ -25,6 +26,14 @@ const INLINE: usize = 24;
 const DEFERRAL: Duration = Duration::from_millis(100);
 /// What a connection waits after handing in something false.
 const PENALTY: Duration = Duration::from_millis(100);
+
+/// What a bad signature costs its connection: ten times what it costs to find.
+const BAD_SIGNATURE_PENALTY: Duration = Duration::from_micros(500);
+
+/// The processor time that a connection earns with items that enter the pool: about twice what they take.
+pub(crate) fn credit(items: usize, bytes: usize) -> Duration {
+    Duration::from_nanos(100_000 * items as u64 + 10 * bytes as u64)
+}
 
 /// Why a transaction was not taken.
 #[derive(Debug)]
@@ -113,15 +122,28 @@ impl Replica {
 
     /// Takes transactions for a coming block, and returns the positions of those that it declines.
     pub async fn submit(&self, transactions: Vec<Transaction>) -> Vec<(usize, Declined)> {
+        self.submit_from(&CpuShare::default(), transactions).await
+    }
+
+    /// The same, at the expense of the connection that has this share of the processor.
+    pub(crate) async fn submit_from(
+        &self,
+        cpu: &CpuShare,
+        transactions: Vec<Transaction>,
+    ) -> Vec<(usize, Declined)> {
         let mut declined = Vec::new();
         let (positions, admitted) = {
             let books = self.node.books.read();
-            let room = self.node.pool.lock().transactions.room(Origin::Client);
+            let (room, fit) = {
+                let pool = &self.node.pool.lock().transactions;
+                let fit = transactions.iter().map(|it| pool.has_room_for(Origin::Client, it));
+                (pool.room(Origin::Client), Vec::from_iter(fit))
+            };
             let (mut positions, mut admitted) = (Vec::new(), Vec::new());
             for (position, transaction) in transactions.into_iter().enumerate() {
                 match books.admits(&transaction) {
                     Err(reason) => declined.push((position, Declined::TurnedAway(reason))),
-                    Ok(()) if admitted.len() >= room => {
+                    Ok(()) if admitted.len() >= room || !fit[position] => {
                         declined.push((position, Declined::TryLater))
                     }
                     Ok(()) => {
@@ -138,10 +160,12 @@ impl Replica {
             verify()
         } else {
             let turn = self.turns.transactions.clone().acquire_owned().await;
-            self.node.workers.run(move || (verify(), turn).0).await
+            let cpu = cpu.clone();
+            self.node.workers.run(move || (cpu.measure(verify), turn).0).await
         };
         let (mut taken, now_ms) = (Vec::new(), self.node.time_ms());
         let mut pool = self.node.pool.lock();
+        let (count, bytes) = (pool.transactions.len(), pool.transactions.bytes());
         for ((position, transaction), is_signed) in
             positions.into_iter().zip(admitted).zip(verdicts)
         {
@@ -153,6 +177,9 @@ impl Replica {
                 declined.push((position, Declined::TryLater));
             }
         }
+        cpu.reward(credit(pool.transactions.len() - count, pool.transactions.bytes() - bytes));
+        let bad = declined.iter().filter(|(_, why)| matches!(why, Declined::BadSignature));
+        cpu.penalize(BAD_SIGNATURE_PENALTY * bad.count() as u32);
         if !taken.is_empty() {
             let _ = self.gossip.try_send(taken);
             self.node.fed.notify_one();

@@ -11,13 +11,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_books::Charter;
-use tidewater_proof::{LedgerId, SigningKey};
+use tidewater_proof::{LedgerId, Member, SigningKey};
 use tidewater_store::{Disk, Folder, Options, Store};
 use tidewater_wire::tonic::service::Routes;
 use tidewater_wire::{
-    Class, Counter, Dialer, Limits, Mesh, Metrics, Network, Proxy, keyfile, serve_with_peers,
+    Class, Counter, Dialer, Limits, Mesh, Metrics, Network, Proxy, Runtimes, keyfile, serve_on,
 };
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::runtime::{Builder, Runtime};
 
 use crate::host::Host;
 use crate::{Failure, Journal, Links, Replica, Setup, Timings};
@@ -136,9 +136,9 @@ impl<'a> Process<'a> {
     fn run(&self, front: &impl Front) -> Failure {
         loop {
             // Dropping a runtime waits for every thread, so nothing is still writing after it.
-            let Err(failure) = match (socket_thread(), socket_thread()) {
-                (Ok(peers), Ok(world)) => peers.block_on(self.serve(front, world.handle())),
-                (Err(error), _) | (_, Err(error)) => return Failure::Threads(error),
+            let Err(failure) = match SocketThreads::start() {
+                Ok(threads) => threads.peers.block_on(self.serve(front, &threads)),
+                Err(error) => return Failure::Threads(error),
             };
             if !failure.is_damage() {
                 return failure;
@@ -154,14 +154,14 @@ impl<'a> Process<'a> {
     async fn serve(
         &self,
         front: &impl Front,
-        world: &Handle,
+        threads: &SocketThreads,
     ) -> Result<std::convert::Infallible, Failure> {
         let Self { config, network, charter, key, disk, damage } = self;
         let contacts = network.replica_contacts(config.ledger);
         let me = contacts.iter().position(|contact| contact.identity == key.verifying_key());
         let me = me.ok_or(Failure::ForeignKey(config.ledger))? as u16;
         let listen = |at| {
-            let _there = world.enter();
+            let _there = threads.handshakes.enter();
             tidewater_wire::listen(at).map_err(|error| Failure::Listen(at, error))
         };
         let (listener, watched) = (listen(config.listen)?, config.metrics.map(listen).transpose()?);
@@ -182,12 +182,17 @@ impl<'a> Process<'a> {
         let store = Store::open(disk.clone(), options)?;
         let dialer = Dialer::new(key).through(config.proxy.clone());
         let (mesh, inbox, peer_service) = Mesh::start(&dialer, contacts, me);
-        let peers = (mesh.turns(), Handle::current());
+        let runtimes = Runtimes {
+            public: threads.public.handle().clone(),
+            known: threads.known.handle().clone(),
+            peers: threads.peers.handle().clone(),
+            peer_throttles: mesh.turns(),
+        };
         let (charter, links, timings) = (charter.clone(), front.links(mesh), timings(config)?);
         let setup = Setup { charter, key: key.clone(), store, journal, links, inbox, timings };
         let (replica, failure) = Replica::start(Host::new(), setup)?;
 
-        let there = world.enter();
+        let there = threads.known.enter();
         if let Some(listener) = watched {
             let metrics = Metrics::new();
             metrics.register(
@@ -198,20 +203,43 @@ impl<'a> Process<'a> {
             tokio::spawn(crate::metrics::report(replica.clone(), metrics.clone()));
             tokio::spawn(metrics.serve(listener));
         }
-        let (routes, network, key) = (front.routes(replica), network.clone(), key.clone());
-        tokio::spawn(async move {
-            let (routes, known) = (routes.add_service(peer_service), move |k: &_| network.knows(k));
-            serve_with_peers(listener, &key, routes, Limits::default(), known, peers).await;
+        let routes = front.routes(replica.clone()).add_service(peer_service);
+        let (network, key) = (network.clone(), key.clone());
+        let known = move |identity: &_| {
+            let is_theirs = |member: &Member| member.identity == *identity;
+            network.knows(identity)
+                || replica.books().trust().committee().members().iter().any(is_theirs)
+        };
+        threads.handshakes.spawn(async move {
+            serve_on(listener, &key, routes, Limits::default(), known, runtimes).await;
         });
         drop(there);
         Err(failure.await)
     }
 }
 
-/// One serves the ledger's other replicas, and one the world. Threads that shared all the sockets
-/// would spend much of their time waking each other. The engine, signatures and the disk have their own.
-fn socket_thread() -> io::Result<Runtime> {
-    Builder::new_multi_thread().worker_threads(1).enable_all().build()
+/// One thread for each class of caller, so that no class can delay another.
+/// The engine, signatures and the disk have their own.
+struct SocketThreads {
+    peers: Runtime,
+    /// For validators and listed relayers.
+    known: Runtime,
+    public: Runtime,
+    handshakes: Runtime,
+}
+
+impl SocketThreads {
+    fn start() -> io::Result<Self> {
+        let start = |name| {
+            Builder::new_multi_thread().worker_threads(1).thread_name(name).enable_all().build()
+        };
+        Ok(Self {
+            peers: start("peers")?,
+            known: start("known")?,
+            public: start("public")?,
+            handshakes: start("handshakes")?,
+        })
+    }
 }
 
 fn timings(config: &Config) -> Result<Timings, Failure> {

@@ -37,7 +37,9 @@ pub use network::{
 };
 pub use queue::SendQueue;
 pub use resume::{REOPEN, Resumed, resume};
-pub use serve::{Caller, Limits, MAX_MESSAGE, Ration, Tab, listen, serve, serve_with_peers};
+pub use serve::{
+    Caller, CpuShare, Limits, MAX_MESSAGE, Ration, Runtimes, Tab, listen, serve, serve_on,
+};
 pub use source::{AwaitedHandover, Finalized, Handovers, Source, Unanswered};
 pub use tonic;
 pub use turns::Turns;

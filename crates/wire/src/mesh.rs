@@ -76,7 +76,7 @@ impl Mesh {
         (Self { queues, turns, _links: Arc::new(links) }, arrivals, service)
     }
 
-    /// Each replica's turns on this thread, for [`serve_with_peers`](crate::serve_with_peers).
+    /// Each replica's turns on this thread, for [`serve_on`](crate::serve_on).
     pub fn turns(&self) -> Vec<(VerifyingKey, Turns)> {
         self.turns.to_vec()
     }

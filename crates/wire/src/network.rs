@@ -143,6 +143,10 @@ pub struct LedgerInfo {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Description {
+    /// The identity keys of the relayers whom nodes serve apart from the public. Anyone else may relay too.
+    /// Like the addresses, this is not part of the network's id, and each operator may edit its own copy.
+    #[serde(default)]
+    pub relayers: Vec<VerifyingKey>,
     /// The ledgers' rules.
     pub parameters: Parameters,
     /// The ledgers, by id.
@@ -331,10 +335,11 @@ impl Network {
         (0..).zip(self.replicas(ledger)).map(contact).collect()
     }
 
-    /// Whether `identity` is a replica's, or that of a member of the first committee.
+    /// Whether `identity` is a replica's, a listed relayer's, or that of a member of the first committee.
     pub fn knows(&self, identity: &VerifyingKey) -> bool {
-        let Description { ledgers, validators, .. } = self.description();
-        validators.iter().any(|it| it.member.identity == *identity)
+        let Description { ledgers, validators, relayers, .. } = self.description();
+        relayers.contains(identity)
+            || validators.iter().any(|it| it.member.identity == *identity)
             || ledgers.iter().flat_map(|l| &l.replicas).any(|r| r.identity == *identity)
     }
 }

@@ -31,7 +31,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let network = Network::load(&config.network)?;
     on_threads(THREADS, async {
         let (sources, destinations) =
-            tidewater_client::stand_ins(&network, &config.dialer(), rand::random());
+            tidewater_client::stand_ins(&network, &config.dialer()?, rand::random());
         tidewater_relayer::run(config, sources, destinations).await?;
         Ok(ExitCode::SUCCESS)
     })

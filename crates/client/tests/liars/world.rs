@@ -50,6 +50,7 @@ impl World {
         let port = |_| listen(([127, 0, 0, 1], 0).into()).expect("a free port");
         let ledgers = [0, 1].map(|ledger| (LedgerId(ledger), [0; 4].map(port)));
         let description = Description {
+            relayers: Vec::new(),
             parameters: Parameters::default(),
             ledgers: ledgers.iter().map(|(id, ports)| describe(*id, ports, conduct)).collect(),
             validators: tidewater_wire::ValidatorInfo::join(

@@ -101,7 +101,8 @@ pub async fn run(
     sources: Vec<Arc<dyn Source>>,
     destinations: Vec<Arc<dyn Destination>>,
 ) -> Result<(), Error> {
-    let genesis = Network::load(&config.network)?.genesis().clone();
+    let network = Network::load(&config.network)?;
+    let genesis = network.genesis().clone();
     let identity = keyfile::read_signing_key(&config.identity_key)?;
     let data = &config.data;
     std::fs::create_dir_all(data).map_err(Error::file(data))?;
@@ -137,7 +138,8 @@ pub async fn run(
     let service = ValidatorServer::new(Service(node.clone()));
     let routes = Routes::new(service.max_decoding_message_size(LARGEST_REQUEST));
     let member = node.clone();
-    let serving = serve(listener, &identity, routes, limits(), move |it| member.is_member(it));
+    let known = move |it: &_| network.description().relayers.contains(it) || member.is_member(it);
+    let serving = serve(listener, &identity, routes, limits(), known);
     let missed = watch::Sender::new(0);
     let publisher = node.clone();
     let mut publishing =

@@ -47,6 +47,7 @@ impl Site {
             }
         };
         let network = Network::new(Description {
+            relayers: Vec::new(),
             parameters: Parameters::default(),
             ledgers: [SOURCE, DESTINATION].map(describe).into(),
             validators: members[..4].to_vec(),

@@ -65,6 +65,7 @@ impl Topology {
             accounts: keys.accounts.unwrap_or(Shape::default().accounts),
             parameters: keys.parameters,
             retention_s: keys.retention_s,
+            listed: Vec::new(),
             timings: keys.timings,
         };
         topology.check().map_err(flaw)?;

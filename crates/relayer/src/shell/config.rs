@@ -7,7 +7,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tidewater_wire::{Dialer, NetworkError, Proxy};
+use tidewater_wire::{Dialer, NetworkError, Proxy, keyfile};
 
 /// How to run one relayer. Only the network's description is needed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -18,6 +18,8 @@ pub struct Config {
     /// The folder for the evidence that it finds. Losing it costs only a longer look back.
     #[serde(default = "Config::default_data")]
     pub data: PathBuf,
+    /// A key by which nodes that list it can tell this relayer from the public. It signs nothing else.
+    pub identity_key: Option<PathBuf>,
     /// Where it serves metrics and health checks, if anywhere.
     pub metrics: Option<SocketAddr>,
     /// A proxy for its connections.
@@ -27,7 +29,7 @@ pub struct Config {
 impl Config {
     /// A relayer for the network that is described at `network`, with its folder in the current one.
     pub fn new(network: PathBuf) -> Self {
-        Self { network, data: Self::default_data(), metrics: None, proxy: None }
+        Self { network, data: Self::default_data(), identity_key: None, metrics: None, proxy: None }
     }
 
     /// Reads the file at `path`, in which paths are relative to the file.
@@ -36,15 +38,18 @@ impl Config {
         let text = std::fs::read_to_string(path).map_err(Error::file(path))?;
         let mut config: Self =
             toml::from_str(&text).map_err(|error| Error::Config(path.into(), Box::new(error)))?;
-        for relative in [&mut config.network, &mut config.data] {
+        for relative in
+            [&mut config.network, &mut config.data].into_iter().chain(&mut config.identity_key)
+        {
             *relative = path.with_file_name("").join(&relative);
         }
         Ok(config)
     }
 
-    /// Dials as nobody in particular.
-    pub fn dialer(&self) -> Dialer {
-        Dialer::anonymous().through(self.proxy.clone())
+    /// Dials under the identity key if there is one, and otherwise anonymously.
+    pub fn dialer(&self) -> Result<Dialer, Error> {
+        let key = self.identity_key.as_deref().map(keyfile::read_signing_key).transpose()?;
+        Ok(key.as_ref().map(Dialer::new).unwrap_or_default().through(self.proxy.clone()))
     }
 
     fn default_data() -> PathBuf {
@@ -61,6 +66,9 @@ pub enum Error {
     /// The network's description is unusable.
     #[error(transparent)]
     Network(#[from] NetworkError),
+    /// The identity key is unusable.
+    #[error(transparent)]
+    Key(#[from] keyfile::KeyError),
     /// A file could not be read, written or synced.
     #[error("cannot use {0}: {1}")]
     File(PathBuf, io::Error),

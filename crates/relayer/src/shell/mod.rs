@@ -131,9 +131,9 @@ pub async fn run(
     tasks.spawn(carrying::carry(context.clone(), for_courier).map(Ok));
     tasks.spawn(watching::watch(context.clone(), for_watch).map(Ok));
     tasks.spawn(filing::file(context.clone(), for_filing));
-    tasks.spawn(listening::to_committee(context.clone(), config.dialer()).map(Ok));
-    tasks.spawn(borrowing::borrow(context.clone(), config.dialer()).map(Ok));
-    tasks.spawn(filing::visit_validators(context.clone(), config.dialer()).map(Ok));
+    tasks.spawn(listening::to_committee(context.clone(), config.dialer()?).map(Ok));
+    tasks.spawn(borrowing::borrow(context.clone(), config.dialer()?).map(Ok));
+    tasks.spawn(filing::visit_validators(context.clone(), config.dialer()?).map(Ok));
     for ledger in context.genesis.ledger_ids() {
         tasks.spawn(listening::to_source(context.clone(), ledger).map(Ok));
         tasks.spawn(listening::to_destination(context.clone(), ledger));

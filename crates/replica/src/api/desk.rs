@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tidewater_books::Books;
 use tidewater_proof::Height;
 use tidewater_store::Store;
-use tidewater_wire::tonic::Status;
+use tidewater_wire::{CpuShare, tonic::Status};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{Answer, Parts, Visitor, behind};
@@ -81,9 +81,14 @@ impl Parts {
         work: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> Answer<T> {
         let _share = visitor.questions.acquire().await;
-        let turn = self.desks.turn(desk, visitor.origin).await;
+        // Known callers are bounded by their threads alone, since a backlog's reads take whole cores.
+        let (desks, cpu) = match visitor.is_known {
+            true => (&self.known_desks, CpuShare::default()),
+            false => (&self.public_desks, visitor.cpu.clone()),
+        };
+        let turn = desks.turn(desk, visitor.origin).await;
         // The turn goes with the work, so hanging up frees no thread that is still busy.
-        self.aside(move |parts| (work(parts), turn).0).await
+        self.aside(move |parts| (cpu.measure(|| work(parts)), turn).0).await
     }
 
     /// Does `work` off the async threads at once. The caller bounds how much of it there is.

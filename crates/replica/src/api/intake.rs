@@ -17,6 +17,7 @@ use tokio_stream::wrappers::ReceiverStream;
 use super::desk::Desk;
 use super::visitor::RELAYS;
 use super::{Answer, Frames, Parts, Visitor};
+use crate::door::credit;
 use crate::pool::limit;
 use crate::{Declined, Relayed, Standing};
 
@@ -85,7 +86,7 @@ impl Parts {
     ) -> Answer<Frames<pb::Declines>> {
         let room = visitor.stream()?;
         let (answers, sent) = mpsc::channel(1);
-        tokio::spawn(async move {
+        tokio::spawn(visitor.cpu.clone().run(async move {
             let _room = room;
             while let Ok(slot) = answers.reserve().await
                 && let Some(batch) = batches.message().await.transpose()
@@ -100,7 +101,7 @@ impl Parts {
                     Err(status) => return slot.send(Err(status)),
                 }
             }
-        });
+        }));
         Ok(Box::pin(ReceiverStream::new(sent)))
     }
 
@@ -126,7 +127,7 @@ impl Parts {
             self.at(Desk::Senders, visitor, |_| parse(batch)).await?
         };
         let ids = Vec::from_iter(transactions.iter().map(Transaction::id));
-        let declined = self.replica.submit(transactions).await;
+        let declined = self.replica.submit_from(&visitor.cpu, transactions).await;
         declines.extend(declined.into_iter().map(|(position, why)| explain(ids[position], why)));
         Ok(declines)
     }
@@ -138,7 +139,7 @@ impl Parts {
     ) -> Answer<Frames<pb::RelayVerdict>> {
         let room = visitor.stream()?;
         let (verdicts, sent) = mpsc::channel(4 * RELAYS as usize);
-        tokio::spawn(async move {
+        tokio::spawn(visitor.cpu.clone().run(async move {
             let _room = room;
             while let Ok(slot) = verdicts.clone().reserve_owned().await
                 && let Ok(Some(pb::RelayRequest { tag, submission })) = requests.message().await
@@ -148,14 +149,18 @@ impl Parts {
                 let turn = async { Ok(visitor.relays.clone().acquire_many_owned(share).await) };
                 let Ok(turn) = visitor.charged(submission.len(), turn).await else { return };
                 let (parts, visitor) = (self.clone(), visitor.clone());
-                tokio::spawn(async move {
+                tokio::spawn(visitor.cpu.clone().run(async move {
                     let (_turn, size) = (turn, submission.len());
                     let relayed =
                         visitor.charged(size, parts.take_submission(&visitor, submission));
-                    slot.send(relayed.await.map(|relayed| verdict(tag, relayed)));
-                });
+                    let relayed = relayed.await;
+                    if matches!(relayed, Ok(Relayed::Taken)) {
+                        visitor.cpu.reward(credit(1, size));
+                    }
+                    slot.send(relayed.map(|relayed| verdict(tag, relayed)));
+                }));
             }
-        });
+        }));
         Ok(Box::pin(ReceiverStream::new(sent)))
     }
 

@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use tidewater_wire::tonic::{Request, Status};
-use tidewater_wire::{Caller, Tab};
+use tidewater_wire::{Caller, CpuShare, Tab};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::Answer;
@@ -23,6 +23,8 @@ pub struct Visitor {
     pub relays: Arc<Semaphore>,
     pub questions: Semaphore,
     pub origin: IpAddr,
+    pub is_known: bool,
+    pub cpu: CpuShare,
     streams: Arc<Semaphore>,
     tab: Option<Tab>,
 }
@@ -66,6 +68,8 @@ impl Visitors {
             questions: Semaphore::new(QUESTIONS),
             streams: Arc::new(Semaphore::new(STREAMS)),
             origin: Caller::of(request).map_or(Ipv4Addr::UNSPECIFIED.into(), Caller::origin),
+            is_known: Caller::of(request).is_some_and(|caller| caller.is_known),
+            cpu: CpuShare::of(request),
             tab: Tab::of(request).cloned(),
         });
         visitors.insert(connection, Arc::downgrade(&visitor));

@@ -1,12 +1,15 @@
-//! Transactions that wait for a block, first come first served.
+//! The mempool: transactions that wait for a block.
 //!
-//! Clients and each peer have a share of their own, so that none can crowd out another.
+//! Clients and each peer have a share of their own, so that none can crowd out another. Within a share,
+//! an account may hold no more than is still free (dynamic thresholds: Choudhury and Hahne, 1998), so any
+//! number of accounts leave room for one more. Nothing that was taken is evicted.
+//! Blocks are filled by fair queuing among the accounts, by bytes, and in order within each account.
 //! What a peer passed on comes with the [`Bundle`] that checks its signature.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
-use tidewater_books::Transaction;
+use tidewater_books::{AccountId, Transaction};
 use tidewater_proof::Digest;
 
 use super::limit;
@@ -21,15 +24,25 @@ pub enum Origin {
     Peer(u16),
 }
 
-/// How much of the pool one origin fills.
+/// How much of the pool one origin or account fills.
 #[derive(Clone, Copy, Default)]
 struct Share {
     count: usize,
     bytes: usize,
 }
 
-/// Enough to ride out a leader's timeout at the highest rate; a longer queue only adds waiting.
-const SHARE: Share = Share { count: 16_384, bytes: 24 << 20 };
+/// Half of it is enough to ride out a leader's timeout at the highest rate, and one account may fill half.
+const SHARE: Share = Share { count: 32_768, bytes: 32 << 20 };
+
+/// A place in the queue: the virtual finish time, in bytes, and the order of arrival.
+type Place = (u64, u64);
+
+#[derive(Default)]
+struct Sender {
+    held: Share,
+    /// The virtual finish time of its newest transaction.
+    finish: u64,
+}
 
 struct Waiting {
     transaction: Transaction,
@@ -41,14 +54,21 @@ struct Waiting {
 #[derive(Default)]
 pub struct Transactions {
     arrivals: u64,
-    queue: BTreeMap<u64, Waiting>,
-    places: HashMap<Digest, u64>,
+    /// The greatest virtual finish time among the transactions that have left.
+    virtual_now: u64,
+    queue: BTreeMap<Place, Waiting>,
+    places: HashMap<Digest, Place>,
+    senders: HashMap<AccountId, Sender>,
     shares: BTreeMap<Origin, Share>,
 }
 
 impl Transactions {
     pub fn len(&self) -> usize {
         self.queue.len()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.shares.values().map(|share| share.bytes).sum()
     }
 
     pub fn contains(&self, id: &Digest) -> bool {
@@ -64,7 +84,7 @@ impl Transactions {
         self.queue.get(self.places.get(id)?).map(|waiting| waiting.arrived_ms)
     }
 
-    /// When the one that has waited longest came.
+    /// When the one that is next in the queue came.
     pub fn oldest_ms(&self) -> Option<u64> {
         self.queue.values().next().map(|waiting| waiting.arrived_ms)
     }
@@ -83,6 +103,14 @@ impl Transactions {
         if share.bytes < SHARE.bytes { SHARE.count.saturating_sub(share.count) } else { 0 }
     }
 
+    /// Whether the account of `transaction` would then hold no more than is free of `origin`'s share.
+    pub fn has_room_for(&self, origin: Origin, transaction: &Transaction) -> bool {
+        let used = self.shares.get(&origin).copied().unwrap_or_default();
+        let held = self.senders.get(&transaction.account()).map(|it| it.held).unwrap_or_default();
+        used.count + held.count < SHARE.count
+            && used.bytes + held.bytes + transaction.bytes().len() <= SHARE.bytes
+    }
+
     /// False if there is no room. A transaction that is already here keeps its place.
     pub fn insert(
         &mut self,
@@ -94,28 +122,41 @@ impl Transactions {
         if self.places.contains_key(&transaction.id()) {
             return true;
         }
-        if self.room(origin) == 0 {
+        if !self.has_room_for(origin, &transaction) {
             return false;
         }
-        let share = self.shares.entry(origin).or_default();
-        share.count += 1;
-        share.bytes += transaction.bytes().len();
+        let (size, sender) =
+            (transaction.bytes().len(), self.senders.entry(transaction.account()).or_default());
+        for share in [self.shares.entry(origin).or_default(), &mut sender.held] {
+            share.count += 1;
+            share.bytes += size;
+        }
+        sender.finish = sender.finish.max(self.virtual_now) + size as u64;
         self.arrivals += 1;
-        self.places.insert(transaction.id(), self.arrivals);
-        self.queue.insert(self.arrivals, Waiting { transaction, origin, bundle, arrived_ms });
+        let place = (sender.finish, self.arrivals);
+        self.places.insert(transaction.id(), place);
+        self.queue.insert(place, Waiting { transaction, origin, bundle, arrived_ms });
         true
     }
 
     /// Says when it had arrived, if it was here.
     pub fn remove(&mut self, id: &Digest) -> Option<u64> {
-        let held = self.queue.remove(&self.places.remove(id)?)?;
-        let share = self.shares.entry(held.origin).or_default();
-        share.count -= 1;
-        share.bytes -= held.transaction.bytes().len();
+        let place = self.places.remove(id)?;
+        let held = self.queue.remove(&place)?;
+        let account = held.transaction.account();
+        let sender = self.senders.entry(account).or_default();
+        for share in [self.shares.entry(held.origin).or_default(), &mut sender.held] {
+            share.count -= 1;
+            share.bytes -= held.transaction.bytes().len();
+        }
+        if sender.held.count == 0 {
+            self.senders.remove(&account);
+        }
+        self.virtual_now = self.virtual_now.max(place.0);
         Some(held.arrived_ms)
     }
 
-    /// The oldest that are not `taken`, as many as fit in a block.
+    /// The first in the queue that are not `taken`, as many as fit in a block.
     pub fn select(
         &self,
         taken: &HashSet<Digest>,
@@ -134,10 +175,38 @@ impl Transactions {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_books::{AccountId, Action};
+    use tidewater_books::Action;
     use tidewater_proof::{LedgerId, NetworkId, SigningKey};
 
     use super::*;
+
+    fn deploy(account: u64, nonce: u64, size: usize) -> Transaction {
+        let (key, action) =
+            (SigningKey::from_seed([1; 32]), Action::Deploy { code: vec![0; size].into() });
+        Transaction::sign(
+            NetworkId::default(),
+            LedgerId(0),
+            AccountId(account),
+            nonce,
+            action,
+            &key,
+        )
+        .unwrap()
+    }
+
+    #[test]
+    fn fifty_accounts_that_send_all_they_can_leave_room_and_the_next_block_to_another() {
+        let mut pool = Transactions::default();
+        for (nonce, size) in (0..40).map(|nonce| (nonce, 200_000 >> (nonce / 10))) {
+            (0..50).for_each(|account| {
+                _ = pool.insert(deploy(account, nonce, size), Origin::Client, None, 0)
+            });
+        }
+        assert!(pool.bytes() > SHARE.bytes * 9 / 10);
+        let honest = deploy(50, 0, 200);
+        assert!(pool.insert(honest.clone(), Origin::Client, None, 0));
+        assert_eq!(pool.select(&HashSet::new(), 1).next(), Some(honest));
+    }
 
     #[test]
     fn copies_of_one_transaction_cost_one_check() {

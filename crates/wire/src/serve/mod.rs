@@ -1,7 +1,9 @@
 //! Serves gRPC over pinned TLS to anybody, within bounds that no caller can raise.
 //! Connections and the bytes that they hold in transit are rationed here, for each known identity
-//! apart and for all strangers together. The work that a complete request costs is its service's to bound.
+//! apart and for all strangers together. So is processor time, which a service extends to its own tasks
+//! and threads through [`CpuShare`].
 
+mod cpu;
 mod door;
 mod meter;
 mod tab;
@@ -10,11 +12,12 @@ use std::{
     io,
     net::{IpAddr, SocketAddr},
     os::fd::AsFd,
+    pin::Pin,
     sync::Arc,
     time::Duration,
 };
 
-use hyper::{body::Incoming, server::conn::http2::Builder, service::service_fn};
+use hyper::{body::Incoming, rt::Executor, server::conn::http2::Builder, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tidewater_proof::{SigningKey, VerifyingKey};
 use tokio::{
@@ -28,8 +31,9 @@ use tokio_rustls::{TlsAcceptor, server::TlsStream};
 use tonic::service::Routes;
 use tower_service::Service;
 
-pub use self::tab::Tab;
+pub use self::{cpu::CpuShare, tab::Tab};
 use self::{
+    cpu::{Owner, Scheduler},
     door::{Door, Pass, Room},
     meter::{MeteredBody, MeteredSocket},
 };
@@ -65,6 +69,10 @@ pub struct Limits {
     pub known: Ration,
     /// Calls at once on one connection.
     pub streams: u32,
+    /// The share of one core for handshakes, and again for the public's work that has earned no credit.
+    pub public_cpu: f64,
+    /// The same for all known identities together.
+    pub known_cpu: f64,
 }
 
 impl Default for Limits {
@@ -74,6 +82,8 @@ impl Default for Limits {
             strangers: Ration { connections: 1024, bytes: 512 << 20 },
             known: Ration { connections: 32, bytes: 192 << 20 },
             streams: 128,
+            public_cpu: 0.4,
+            known_cpu: 0.8,
         }
     }
 }
@@ -83,6 +93,8 @@ impl Default for Limits {
 pub struct Caller {
     /// The key that the caller proved to hold. Anybody can make one.
     pub identity: Option<VerifyingKey>,
+    /// Whether the server knows that key, as a replica's, a validator's or a listed relayer's.
+    pub is_known: bool,
     /// Where it calls from.
     pub address: SocketAddr,
     /// Different for each connection to this server.
@@ -115,6 +127,20 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     })
 }
 
+/// The runtimes on which a server's connections are served once their handshake is done.
+/// No class of caller can delay another that has a runtime of its own.
+#[derive(Clone)]
+pub struct Runtimes {
+    /// For callers with no known identity.
+    pub public: Handle,
+    /// For validators, relayers and other known identities.
+    pub known: Handle,
+    /// For a replica's peers.
+    pub peers: Handle,
+    /// Those peers, each with the throttle that [`Mesh::turns`](crate::Mesh::turns) gives.
+    pub peer_throttles: Vec<(VerifyingKey, Turns)>,
+}
+
 /// Serves `routes` as the holder of `key`. Never returns; dropping it closes every connection.
 /// `known` tells which identities get a ration of their own.
 pub async fn serve(
@@ -124,25 +150,34 @@ pub async fn serve(
     limits: Limits,
     known: impl Fn(&VerifyingKey) -> bool + Send + Sync + 'static,
 ) {
-    serve_with_peers(listener, key, routes, limits, known, (Vec::new(), Handle::current())).await;
+    let [public, known_runtime, peers] = [(); 3].map(|()| Handle::current());
+    let runtimes = Runtimes { public, known: known_runtime, peers, peer_throttles: Vec::new() };
+    serve_on(listener, key, routes, limits, known, runtimes).await;
 }
 
-/// The same, but the connections of `peers` are served by their runtime, where no crowd delays them.
-/// There each takes its own turns, which [`Mesh::turns`](crate::Mesh::turns) gives.
-pub async fn serve_with_peers(
+/// The same, but only the handshakes are made on the current runtime.
+pub async fn serve_on(
     listener: TcpListener,
     key: &SigningKey,
     routes: Routes,
     limits: Limits,
     known: impl Fn(&VerifyingKey) -> bool + Send + Sync + 'static,
-    peers: (Vec<(VerifyingKey, Turns)>, Handle),
+    runtimes: Runtimes,
 ) {
     if let Err(error) = rlimit::increase_nofile_limit(1 << 16) {
         tracing::warn!(%error, "strangers may be able to use up this process's file descriptors");
     }
     let tls = Arc::new(tls::server(key)).into();
-    let server =
-        Arc::new(Server { tls, routes: routes.prepare(), limits, known: Box::new(known), peers });
+    let server = Arc::new(Server {
+        tls,
+        routes: routes.prepare(),
+        limits,
+        known: Box::new(known),
+        runtimes,
+        handshake_cpu: Scheduler::new(limits.public_cpu),
+        public_cpu: Scheduler::new(limits.public_cpu),
+        known_cpu: Scheduler::new(limits.known_cpu),
+    });
     let door = Door::new(limits);
     let mut connections = JoinSet::new();
     loop {
@@ -173,7 +208,10 @@ struct Server {
     routes: Routes,
     limits: Limits,
     known: Box<dyn Fn(&VerifyingKey) -> bool + Send + Sync>,
-    peers: (Vec<(VerifyingKey, Turns)>, Handle),
+    runtimes: Runtimes,
+    handshake_cpu: Scheduler,
+    public_cpu: Scheduler,
+    known_cpu: Scheduler,
 }
 
 impl Server {
@@ -188,42 +226,67 @@ impl Server {
         if timeout(HANDSHAKE, socket.ready(Interest::READABLE)).await??.is_read_closed() {
             return Ok(());
         }
-        let mut stream = timeout(HANDSHAKE, self.tls.accept(socket)).await??;
+        let address_owner = Owner::Address(door::origin(address.ip()));
+        let handshake = self.handshake_cpu.join(address_owner).run(self.tls.accept(socket));
+        let stream = timeout(HANDSHAKE, handshake).await??;
         let certificates = stream.get_ref().1.peer_certificates();
         let identity = certificates.and_then(<[_]>::first).and_then(tls::identity);
-        pass.enter(identity.filter(&self.known).map_or(Room::Strangers, Room::Known));
+        let known = identity.filter(&self.known);
+        pass.enter(known.map_or(Room::Strangers, Room::Known));
 
-        let caller = Caller { identity, address, connection: pass.number() };
-        let (peers, runtime) = self.peers.clone();
-        let Some((_, turns)) = peers.into_iter().find(|(peer, _)| Some(*peer) == identity) else {
-            return self.answer(stream, caller, pass, Turns::default()).await;
-        };
-        let (pass, calls, mut apart) = (pass.clone(), turns.clone(), JoinSet::new());
-        let moved = async move {
-            // A socket is watched by the runtime in which it was made.
-            let socket = stream.get_mut().0;
-            *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
-            self.answer(stream, caller, &pass, calls).await
-        };
-        apart.spawn_on(turns.take(moved), &runtime);
-        apart.join_next().await.map_or(Ok(()), |ended| ended?)
+        let caller =
+            Caller { identity, is_known: known.is_some(), address, connection: pass.number() };
+        let (server, pass, mut task) = (self.clone(), pass.clone(), JoinSet::new());
+        let peer = self.runtimes.peer_throttles.iter().find(|(peer, _)| Some(*peer) == identity);
+        if let Some((_, throttle)) = peer {
+            let answering =
+                server.answer(stream, caller, pass, throttle.clone(), CpuShare::default());
+            task.spawn_on(throttle.clone().take(answering), &self.runtimes.peers);
+        } else {
+            let (cpu, runtime) = match known {
+                Some(key) => (self.known_cpu.join(Owner::Identity(key)), &self.runtimes.known),
+                None => (self.public_cpu.join(address_owner), &self.runtimes.public),
+            };
+            let answering = server.answer(stream, caller, pass, cpu.clone(), cpu.clone());
+            task.spawn_on(cpu.run(answering), runtime);
+        }
+        tokio::select! {
+            Some(ended) = task.join_next() => ended?,
+            () = self.becomes_known(identity.filter(|_| known.is_none())) => Ok(()),
+        }
     }
 
-    async fn answer(
-        &self,
-        stream: TlsStream<TcpStream>,
+    /// A validator may connect before it joins the committee. It is then made to connect again.
+    async fn becomes_known(&self, identity: Option<VerifyingKey>) {
+        let Some(identity) = identity else { return std::future::pending().await };
+        while !(self.known)(&identity) {
+            tokio::time::sleep(PING).await;
+        }
+    }
+
+    async fn answer<E>(
+        self: Arc<Self>,
+        mut stream: TlsStream<TcpStream>,
         caller: Caller,
-        pass: &Arc<Pass>,
-        turns: Turns,
-    ) -> io::Result<()> {
+        pass: Arc<Pass>,
+        executor: E,
+        cpu: CpuShare,
+    ) -> io::Result<()>
+    where
+        E: Executor<Pin<Box<dyn Future<Output = ()> + Send>>> + Clone + Send + 'static,
+    {
+        // A socket is watched by the runtime in which it was made.
+        let socket = stream.get_mut().0;
+        *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
         let service = service_fn(|mut request: http::Request<Incoming>| {
+            request.extensions_mut().insert(cpu.clone());
             request.extensions_mut().insert(caller);
             request.extensions_mut().insert(Tab(pass.clone()));
             let request = request.map(|body| MeteredBody::request(body, pass.clone()));
             let (response, pass) = (self.routes.clone().call(request), pass.clone());
             async move { response.await.map(|r| r.map(|body| MeteredBody::reply(body, pass))) }
         });
-        Builder::new(turns)
+        Builder::new(Boxing(executor))
             .timer(TokioTimer::new())
             .initial_connection_window_size(2 * WINDOW)
             .initial_stream_window_size(WINDOW)
@@ -235,5 +298,19 @@ impl Server {
             .serve_connection(TokioIo::new(MeteredSocket::new(stream, pass.clone())), service)
             .await
             .map_err(io::Error::other)
+    }
+}
+
+/// Gives hyper's tasks, whose type has no name, to an executor of boxed tasks.
+#[derive(Clone)]
+struct Boxing<E>(E);
+
+impl<E, F> Executor<F> for Boxing<E>
+where
+    E: Executor<Pin<Box<dyn Future<Output = ()> + Send>>>,
+    F: Future<Output = ()> + Send + 'static,
+{
+    fn execute(&self, work: F) {
+        self.0.execute(Box::pin(work));
     }
 }

@@ -14,6 +14,8 @@ use tower_service::Service;
 use crate::{EVENTUALLY, Receiver, key};
 
 const TIGHT: Limits = Limits {
+    public_cpu: 0.4,
+    known_cpu: 0.8,
     handshakes: 8,
     strangers: Ration { connections: 8, bytes: 1 << 20 },
     known: Ration { connections: 4, bytes: 1 << 20 },

@@ -27,7 +27,7 @@ pub(super) struct Smuggler {
 
 impl Smuggler {
     pub fn new(config: &Config, tally: Tally) -> Result<Self> {
-        let (network, dialer) = (Arc::new(Network::load(&config.network)?), config.dialer());
+        let (network, dialer) = (Arc::new(Network::load(&config.network)?), config.dialer()?);
         let (sources, destinations) =
             tidewater_client::stand_ins(&network, &dialer, rand::random());
         let (sources, destinations) = (sources.into(), destinations.into());

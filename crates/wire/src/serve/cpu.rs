@@ -1,0 +1,313 @@
+//! Fair sharing of processor time among connections: start-time fair queuing (Goyal, Vin and Cheng,
+//! 1996) behind a token bucket.
+//!
+//! The connections of one [`Scheduler`] together get a fixed share of one core. While they want more,
+//! the one that has used least goes first, and a caller with many connections gets no more than one with few.
+//! A connection may earn credit by bringing useful work. While it has credit, it waits for nobody.
+//! A step cannot be interrupted, so the longest step bounds how long a light connection waits.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    future::poll_fn,
+    net::IpAddr,
+    pin::{Pin, pin},
+    sync::Arc,
+    task::{Context, Poll, Waker, ready},
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
+use tidewater_proof::VerifyingKey;
+use tokio::time::{Instant, Sleep, sleep_until};
+
+/// How far the connections may run ahead of their share.
+const BURST: Duration = Duration::from_millis(10);
+/// The most credit that a connection can save up.
+const MAX_CREDIT: Duration = Duration::from_millis(200);
+
+/// Whose connections count as one caller's.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Owner {
+    Address(IpAddr),
+    Identity(VerifyingKey),
+}
+
+/// A place in the queue: the virtual start time, and a number that breaks ties.
+type Ticket = (Duration, u64);
+
+#[derive(Clone)]
+pub(super) struct Scheduler(Arc<Mutex<Queue>>);
+
+struct Queue {
+    /// The share of one core.
+    share: f64,
+    /// The time until which the work done so far has used up the share.
+    paid_until: Instant,
+    /// The virtual start time of the step that ran last.
+    virtual_now: Duration,
+    waiting: BTreeMap<Ticket, Waker>,
+    tickets: u64,
+    connections: HashMap<Owner, u32>,
+}
+
+impl Scheduler {
+    pub fn new(share: f64) -> Self {
+        let (virtual_now, waiting, connections) = Default::default();
+        let paid_until = Instant::now();
+        Self(Arc::new(Mutex::new(Queue {
+            share,
+            paid_until,
+            virtual_now,
+            waiting,
+            tickets: 0,
+            connections,
+        })))
+    }
+
+    /// The share of a new connection.
+    pub fn join(&self, owner: Owner) -> CpuShare {
+        *self.0.lock().connections.entry(owner).or_default() += 1;
+        CpuShare(Some(Arc::new(Flow { queue: self.0.clone(), owner, account: Mutex::default() })))
+    }
+}
+
+impl Queue {
+    fn wake_first(&self) {
+        self.waiting.values().take(1).for_each(Waker::wake_by_ref);
+    }
+}
+
+struct Flow {
+    queue: Arc<Mutex<Queue>>,
+    owner: Owner,
+    account: Mutex<Account>,
+}
+
+#[derive(Default)]
+struct Account {
+    credit: Duration,
+    /// The virtual time at which its last step ended.
+    finish: Duration,
+    suspended_until: Option<Instant>,
+}
+
+impl Account {
+    /// Takes `cost` from the credit, and returns what remains to be paid.
+    fn spend(&mut self, cost: Duration) -> Duration {
+        let owed = cost.saturating_sub(self.credit);
+        self.credit = self.credit.saturating_sub(cost);
+        owed
+    }
+}
+
+impl Drop for Flow {
+    fn drop(&mut self) {
+        let connections = &mut self.queue.lock().connections;
+        if *connections.entry(self.owner).and_modify(|count| *count -= 1).or_default() == 0 {
+            connections.remove(&self.owner);
+        }
+    }
+}
+
+/// One connection's share of the processor. The default belongs to no connection, and never waits.
+#[derive(Clone, Default)]
+pub struct CpuShare(Option<Arc<Flow>>);
+
+impl CpuShare {
+    /// The share of the connection that `request` came on.
+    pub fn of<T>(request: &tonic::Request<T>) -> Self {
+        request.extensions().get().cloned().unwrap_or_default()
+    }
+
+    /// Runs `work`, each step of it when this connection is next, and charges for the steps.
+    pub async fn run<T>(self, work: impl Future<Output = T>) -> T {
+        let Some(flow) = &self.0 else { return work.await };
+        let (mut work, mut waiter) = (pin!(work), Waiter { flow, ticket: None, timer: None });
+        poll_fn(|cx| {
+            ready!(waiter.poll_ready(cx));
+            let step = self.measure(|| work.as_mut().poll(cx));
+            waiter.leave();
+            step
+        })
+        .await
+    }
+
+    /// Does `work` at once, on any thread, and charges for the processor time that it takes.
+    pub fn measure<T>(&self, work: impl FnOnce() -> T) -> T {
+        let Some(flow) = &self.0 else { return work() };
+        let began = thread_time();
+        let result = work();
+        let (cost, mut account) = (thread_time().saturating_sub(began), flow.account.lock());
+        let owed = account.spend(cost);
+        if !owed.is_zero() {
+            let mut queue = flow.queue.lock();
+            queue.paid_until = queue.paid_until.max(Instant::now()) + owed.div_f64(queue.share);
+            account.finish =
+                account.finish.max(queue.virtual_now) + owed * queue.connections[&flow.owner];
+        }
+        result
+    }
+
+    /// Gives credit for useful work.
+    pub fn reward(&self, credit: Duration) {
+        if let Some(flow) = &self.0 {
+            let mut account = flow.account.lock();
+            account.credit = MAX_CREDIT.min(account.credit + credit);
+        }
+    }
+
+    /// Takes `penalty` from the credit, and suspends the connection for what the credit does not cover,
+    /// times the number of its owner's connections.
+    pub fn penalize(&self, penalty: Duration) {
+        if let Some(flow) = &self.0 {
+            let (mut account, now) = (flow.account.lock(), Instant::now());
+            let pause = account.spend(penalty) * flow.queue.lock().connections[&flow.owner];
+            account.suspended_until =
+                Some(account.suspended_until.map_or(now, |it| it.max(now)) + pause);
+        }
+    }
+}
+
+impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for CpuShare {
+    fn execute(&self, work: F) {
+        tokio::spawn(self.clone().run(work));
+    }
+}
+
+/// One task's wait for its next step. Only the first in the queue keeps a timer; it wakes the next when it leaves.
+struct Waiter<'a> {
+    flow: &'a Flow,
+    ticket: Option<Ticket>,
+    timer: Option<Pin<Box<Sleep>>>,
+}
+
+impl Waiter<'_> {
+    fn poll_ready(&mut self, cx: &mut Context) -> Poll<()> {
+        loop {
+            let Some(due) = ready!(self.due(cx)) else { return Poll::Ready(()) };
+            ready!(self.timer.insert(Box::pin(sleep_until(due))).as_mut().poll(cx));
+        }
+    }
+
+    /// The time until which this task must wait, if it must. Pending while others are before it.
+    fn due(&mut self, cx: &Context) -> Poll<Option<Instant>> {
+        let account = self.flow.account.lock();
+        if !account.credit.is_zero() {
+            return Poll::Ready(None);
+        }
+        let now = Instant::now();
+        if let Some(until) = account.suspended_until.filter(|until| *until > now) {
+            drop(account);
+            self.leave();
+            return Poll::Ready(Some(until));
+        }
+        let mut queue = self.flow.queue.lock();
+        queue.tickets += 1;
+        let mut ticket = self.ticket.unwrap_or((queue.virtual_now, queue.tickets));
+        // The connection's other tasks may have run since this one took its ticket.
+        if ticket.0 < account.finish {
+            if self.ticket.take().and_then(|old| queue.waiting.remove(&old)).is_some() {
+                queue.wake_first();
+            }
+            ticket.0 = account.finish;
+        }
+        let is_first = queue.waiting.first_key_value().is_none_or(|(first, _)| ticket <= *first);
+        if is_first && queue.paid_until <= now + BURST {
+            queue.virtual_now = queue.virtual_now.max(ticket.0);
+            return Poll::Ready(None);
+        }
+        queue.waiting.insert(*self.ticket.insert(ticket), cx.waker().clone());
+        if is_first { Poll::Ready(Some(queue.paid_until - BURST)) } else { Poll::Pending }
+    }
+
+    fn leave(&mut self) {
+        self.timer = None;
+        if let Some(ticket) = self.ticket.take() {
+            let mut queue = self.flow.queue.lock();
+            queue.waiting.remove(&ticket);
+            queue.wake_first();
+        }
+    }
+}
+
+impl Drop for Waiter<'_> {
+    fn drop(&mut self) {
+        self.leave();
+    }
+}
+
+fn thread_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+    use futures::FutureExt;
+    use tokio::task::{JoinSet, yield_now};
+
+    use super::*;
+
+    const STEP: Duration = Duration::from_millis(1);
+
+    fn address(last: u8) -> Owner {
+        Owner::Address([10, 0, 0, last].into())
+    }
+
+    /// Takes steps of one millisecond, and counts them, until the count reaches `limit`.
+    async fn work(steps: Arc<AtomicU32>, limit: u32) {
+        while steps.fetch_add(1, Relaxed) < limit {
+            let end = thread_time() + STEP;
+            while thread_time() < end {}
+            yield_now().await;
+        }
+    }
+
+    fn flood(
+        scheduler: &Scheduler,
+        owners: impl Iterator<Item = Owner>,
+    ) -> (JoinSet<()>, Arc<AtomicU32>) {
+        let steps = Arc::new(AtomicU32::new(0));
+        let tasks = owners.map(|owner| scheduler.join(owner).run(work(steps.clone(), u32::MAX)));
+        (Vec::from_iter(tasks).into_iter().collect(), steps)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn all_connections_together_stay_within_the_share() {
+        let (_flood, steps) = flood(&Scheduler::new(0.25), (0..20).map(address));
+        tokio::time::sleep(400 * STEP).await;
+        assert!((20..=110).contains(&steps.load(Relaxed)), "{steps:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_address_gains_nothing_by_opening_more_connections() {
+        let scheduler = Scheduler::new(0.5);
+        let (_flood, steps) = flood(&scheduler, std::iter::repeat_n(address(1), 20));
+        scheduler.join(address(2)).run(work(Arc::default(), 100)).await;
+        assert!(steps.load(Relaxed) < 300, "{steps:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_connection_with_credit_waits_for_no_number_of_addresses() {
+        let scheduler = Scheduler::new(0.5);
+        let (_flood, steps) = flood(&scheduler, (1..200).map(address));
+        let payer = scheduler.join(address(0));
+        payer.reward(MAX_CREDIT);
+        payer.run(work(Arc::default(), 50)).await;
+        assert!(steps.load(Relaxed) < 20, "{steps:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_penalty_beyond_the_credit_suspends_the_connection() {
+        let sender = Scheduler::new(0.5).join(address(0));
+        sender.reward(3 * STEP);
+        sender.penalize(2 * STEP);
+        assert!(sender.clone().run(async {}).now_or_never().is_some());
+        sender.penalize(100 * STEP);
+        let began = Instant::now();
+        sender.run(async {}).await;
+        assert!(began.elapsed() >= 99 * STEP);
+    }
+}
