@@ -10,11 +10,12 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
+use bytes::Bytes;
 use parking_lot::Mutex;
-use tidewater_books::{Applied, Block, Entry, Rejection, Resolution, Verdict};
+use tidewater_books::{Applied, Block, Entry, Item, Rejection, Resolution, Verdict};
 use tidewater_proof::{
     Certificate, Checkpoint, Committee, Decode, Delivery, Digest, Encode, Finality, Frontier,
-    Genesis, Header, Lane, LedgerId, leaf_hash,
+    Genesis, Header, Lane, LedgerId, Submission, leaf_hash,
 };
 use tidewater_wire::pb;
 
@@ -24,7 +25,7 @@ use crate::record::Answer;
 /// Examines a network's blocks, and verifies each certificate only once.
 pub struct Examiner {
     genesis: Arc<Genesis>,
-    committees: Vec<Committee>,
+    committees: Mutex<Vec<Committee>>,
     verified: Mutex<HashMap<Digest, Arc<OnceLock<bool>>>>,
 }
 
@@ -48,7 +49,25 @@ impl Examiner {
     /// `successors` need no vouching for: a checkpoint names its committee by digest.
     pub fn new(genesis: Arc<Genesis>, mut successors: Vec<Committee>) -> Self {
         successors.push(genesis.committee.clone());
-        Self { genesis, committees: successors, verified: Mutex::default() }
+        Self { genesis, committees: successors.into(), verified: Mutex::default() }
+    }
+
+    /// Notes the committees that `block` followed handovers to. Call it for each block, in order,
+    /// before that block is examined.
+    pub fn learn_committees(&self, block: &pb::FinalBlock) {
+        let is_handover =
+            |entry: &Bytes| matches!(Entry::from_bytes(entry.clone()), Ok(Entry::Followed { .. }));
+        if block.entries.iter().any(is_handover)
+            && let Ok(block) = Block::from_bytes(block.block.clone())
+        {
+            for item in block.items {
+                if let Item::Submission(submission) = item
+                    && let Submission::Handover(handover) = *submission
+                {
+                    self.committees.lock().push(handover.next);
+                }
+            }
+        }
     }
 
     /// The header of a block of `ledger`, if it is final and commits to these entries.
@@ -114,7 +133,8 @@ impl Examiner {
         let verdict = self.verified.lock().entry(certificate.id()).or_default().clone();
         *verdict.get_or_init(|| {
             let named = |it: &&Committee| it.digest() == certificate.checkpoint.committee;
-            self.committees.iter().find(named).is_some_and(|it| certificate.verify(it).is_ok())
+            let committee = self.committees.lock().iter().find(named).cloned();
+            committee.is_some_and(|it| certificate.verify(&it).is_ok())
         })
     }
 }

@@ -3,12 +3,13 @@
 //! [`survey`] reads the replicas through their public API and checks every proof again, with no
 //! help from the code that executed the blocks. [`judge`] then compares, and does no I/O.
 //!
-//! Assumes that the load has stopped, and that each ledger's whole history is within the retention
-//! of some replica. It does not follow a recovery that moved a cursor back, and reports one as
+//! Assumes that the load has stopped, and that each ledger's whole history is in the [`Archive`] or
+//! within the retention of some replica. It does not follow a recovery that moved a cursor back, and reports one as
 //! messages applied out of order.
 
 mod accusations;
 mod applying;
+mod archive;
 mod examine;
 mod findings;
 mod holdings;
@@ -26,6 +27,7 @@ use serde::Serialize;
 use tidewater_proof::LedgerId;
 use tidewater_wire::{Network, NodeName};
 
+pub use archive::Archive;
 pub use examine::{Examined, Examiner};
 pub use findings::{Findings, Promise, Violation};
 pub use holdings::{Carried, Gist, Holdings, Inbox, Kind, Ledger, Ruling, Witness};

@@ -11,9 +11,14 @@ use super::{Gist, replica::Replica, survey::IN_PARALLEL};
 /// How many messages are asked of one replica before it is the next one's turn.
 const STRETCH: u64 = 16_384;
 
-/// A whole lane, proven under `head`. The replicas take turns, and each must serve its share.
-pub(super) async fn outbox(replicas: &[Replica], lane: Lane, head: TreeHead) -> Result<Vec<Gist>> {
-    let starts = (0..head.size).step_by(STRETCH as usize).enumerate();
+/// Extends `messages` to the whole lane, proven under `head`. The replicas take turns, and each must serve its share.
+pub(super) async fn extend(
+    replicas: &[Replica],
+    lane: Lane,
+    head: TreeHead,
+    messages: &mut Vec<Gist>,
+) -> Result<()> {
+    let starts = (messages.len() as u64..head.size).step_by(STRETCH as usize).enumerate();
     let stretches = starts.map(|(turn, start)| {
         let mut replicas = replicas.to_vec();
         let first = (turn + lane.destination.index()) % replicas.len();
@@ -21,11 +26,11 @@ pub(super) async fn outbox(replicas: &[Replica], lane: Lane, head: TreeHead) -> 
         tokio::spawn(stretch(replicas, lane, start..head.size.min(start + STRETCH), head))
     });
     let mut stretches = stream::iter(stretches).buffered(IN_PARALLEL);
-    let mut messages = Vec::with_capacity(head.size as usize);
+    messages.reserve((head.size as usize).saturating_sub(messages.len()));
     while let Some(stretch) = stretches.next().await {
         messages.extend(stretch??);
     }
-    Ok(messages)
+    Ok(())
 }
 
 /// Some of a lane, from the first of `replicas` that has not pruned it.

@@ -5,7 +5,7 @@ use std::{ops::Range, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use futures::{Stream, stream};
-use tidewater_proof::{Committee, Decode, Evidence, Excerpt, Finality, Handover, Header, LedgerId};
+use tidewater_proof::{Decode, Evidence, Excerpt, Finality, Header, LedgerId};
 use tidewater_wire::{
     Channel, Dialer, MAX_FRAME, Network, NodeName,
     pb::{self, ledger_client::LedgerClient},
@@ -36,11 +36,11 @@ pub(super) struct Replica {
 
 impl Replica {
     /// The replicas among `names`, each on a connection of its own.
-    pub(super) fn among(network: &Network, names: &[NodeName]) -> Vec<Self> {
+    pub(super) fn among(network: &Network, dialer: &Dialer, names: &[NodeName]) -> Vec<Self> {
         let dial = |&name| {
             let NodeName::Replica(ledger, index) = name else { return None };
             let contacts = network.replica_contacts(ledger);
-            let channel = Dialer::anonymous().channel(contacts.get(usize::from(index))?);
+            let channel = dialer.channel(contacts.get(usize::from(index))?);
             let client = LedgerClient::new(channel).max_decoding_message_size(MAX_FRAME);
             Some(Self { name, ledger, client })
         };
@@ -161,15 +161,6 @@ impl Replica {
             }
             balances.extend(page.balances);
         }
-    }
-
-    /// The committees that its ledger has handed over to.
-    pub(super) async fn successors(&self) -> Result<Vec<Committee>> {
-        let request = pb::HandoversRequest { from_epoch: 0 };
-        let reply = self.ask(|mut client| async move { client.handovers(request).await }).await?;
-        let certified = reply.certified.into_iter().map(|it| Ok(Handover::from_bytes(it)?.next));
-        let awaited = reply.awaited.into_iter().map(|it| Ok(Committee::from_bytes(it.next)?));
-        certified.chain(awaited).collect()
     }
 
     /// The evidence that its ledger has recorded.

@@ -18,17 +18,17 @@ use std::{
 
 use anyhow::{Context, Result};
 use tidewater_deploy::{Host, Shape, Site, Topology};
-use tidewater_proof::LedgerId;
-use tidewater_wire::NodeName;
-use tokio::task::block_in_place;
+use tidewater_proof::{LedgerId, SigningKey};
+use tidewater_wire::{Dialer, NodeName};
+use tokio::task::{JoinSet, block_in_place};
 
 pub use page::Page;
 pub use report::{Judged, Pulse, Report};
 
 use crate::{
-    audit::{self, Circumstances},
+    audit::{self, Archive, Circumstances},
     faults::Player,
-    figures::{Calendar, Latency, Skew, Timings},
+    figures::{Calendar, DiskMeter, Latency, Skew, Timings},
     load::{Load, Options},
     scenario::{Action, Episode, Scenario, Size},
     seed::Seed,
@@ -36,7 +36,7 @@ use crate::{
 
 /// Time for the load to connect and to sign its first transactions.
 const RUN_UP: Duration = Duration::from_secs(1);
-/// The audit reads from the first block, so nothing may be pruned until it has had this long.
+/// Unless a scenario sets the retention, the audit reads everything after the run, and has this long.
 const AUDIT_TIME: Duration = Duration::from_secs(3600);
 
 /// Plays `scenario` in `folder`, which must be empty, on a runtime with several threads.
@@ -49,7 +49,8 @@ pub async fn play(
     say: &dyn Fn(&str),
 ) -> Result<Report> {
     say(&format!("seed {seed}: making keys for {} accounts", scenario.accounts));
-    let site = block_in_place(|| found(scenario, folder))?;
+    let auditor = SigningKey::from_seed(rand::random());
+    let site = block_in_place(|| found(scenario, folder, &auditor))?;
     let (network, host) = (site.network(), site.local()?);
     let episodes = scenario.episodes(seed);
     let is_lasting_cut =
@@ -65,7 +66,16 @@ pub async fn play(
     let load = Load::start(network, keyring, scenario, Options::new(seed), start)?;
     player.play(start);
     let honest = Vec::from_iter(host.nodes().into_iter().filter(|&name| player.is_honest(name)));
+    let archive = Archive::new(network, Dialer::new(&auditor), player.captured());
+    let mut following = JoinSet::new();
+    if scenario.retention_s.is_some() {
+        following.spawn(archive.clone().follow(honest.clone()));
+    }
+    let disk = DiskMeter::start(host.nodes().into_iter().map(|name| host.data(name)).collect());
     let watched = watch::run(scenario, network, &player, &honest, &load, start, say).await;
+    let disk_bytes = disk.peak_bytes();
+    drop(disk);
+    following.shutdown().await;
     let (progress, lateness) = (load.progress(), load.lateness());
     let record = load.finish().context("the load kept no record")?;
     let uploaded_bytes = watch::uploaded_bytes(&host, &honest).await;
@@ -73,7 +83,7 @@ pub async fn play(
     say("auditing");
     let audit_began = Instant::now();
     let alive = Vec::from_iter(honest.iter().copied().filter(|&name| player.is_up(name)));
-    let holdings = audit::survey(network, &alive, &player.captured(), partitioned).await?;
+    let holdings = audit::survey(archive, &alive, partitioned).await?;
     let faults = player.report();
     block_in_place(|| drop(player));
     let circumstances = Circumstances {
@@ -114,16 +124,17 @@ pub async fn play(
         violations: watched.violations,
         ..Report::default()
     };
-    Ok(report.judged(&scenario.expect, watched.network.total()))
+    Ok(report.judged(&scenario.expect, watched.network.total(), disk_bytes))
 }
 
-fn found(scenario: &Scenario, folder: &Path) -> Result<Site> {
+fn found(scenario: &Scenario, folder: &Path, auditor: &SigningKey) -> Result<Site> {
     let Size { ledgers, replicas, validators, relayers } = scenario.network;
     let shape = Shape { ledgers, replicas, validators, relayers, accounts: scenario.accounts };
     let mut topology = Topology::local(shape, Ipv4Addr::LOCALHOST.into())?;
     topology.timings = true;
-    topology.retention_s =
-        Some((scenario.length() + scenario.drain_timeout + AUDIT_TIME).as_secs());
+    topology.listed.push(auditor.verifying_key());
+    let whole_run = scenario.length() + scenario.drain_timeout + AUDIT_TIME;
+    topology.retention_s = scenario.retention_s.or(Some(whole_run.as_secs()));
     Ok(tidewater_deploy::init(&topology, folder)?)
 }
 

@@ -108,7 +108,7 @@ impl Pulse {
 
 impl Report {
     /// Fills in the figures and the verdict.
-    pub(super) fn judged(mut self, expect: &[Expectation], usage: Usage) -> Self {
+    pub(super) fn judged(mut self, expect: &[Expectation], usage: Usage, disk_bytes: u64) -> Self {
         self.violations.extend(self.audit.violations.iter().map(ToString::to_string));
         self.violations.extend(self.faults.violations.iter().cloned());
         let Latency { end_to_end, final_to_applied: relay, ref worst_lane, rate, .. } =
@@ -130,6 +130,7 @@ impl Report {
             ("evidence", Some(self.audit.conflicts as f64)),
             ("cores", usage.cores),
             ("memory_gb", usage.memory_gb),
+            ("disk_gb", Some(disk_bytes as f64 / 1e9)),
         ]);
         for &Expectation { key, bound } in expect {
             let failure = match figures.get(key).copied().flatten() {

@@ -7,7 +7,7 @@ use toml::Spanned;
 
 use super::keys::{Flaw, bounded};
 
-const KEYS: [&str; 10] = [
+const KEYS: [&str; 11] = [
     "p50_ms",
     "p99_ms",
     "max_ms",
@@ -18,6 +18,7 @@ const KEYS: [&str; 10] = [
     "evidence",
     "cores",
     "memory_gb",
+    "disk_gb",
 ];
 
 /// A bound on one figure.

@@ -34,6 +34,8 @@ pub struct Scenario {
     pub drain_timeout: Duration,
     /// How many nodes of each kind start.
     pub network: Size,
+    /// How long replicas keep their history, if not for longer than the run.
+    pub retention_s: Option<u64>,
     /// How many accounts are funded at genesis, over all the ledgers.
     pub accounts: u64,
     /// The load, one phase after another. Never empty.
@@ -112,6 +114,12 @@ impl File {
             about: self.about,
             drain_timeout: seconds(&self.drain_timeout_s)?.unwrap_or(Duration::from_secs(120)),
             network,
+            retention_s: self
+                .network
+                .retention_s
+                .as_ref()
+                .map(|it| keys::bounded(it, 1..=1 << 32))
+                .transpose()?,
             accounts: self.traffic.accounts(network)?,
             faults: fault::faults(&self.fault, network, length)?,
             expect: self.expect.check()?,

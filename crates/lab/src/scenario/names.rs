@@ -27,6 +27,7 @@ pub(super) struct SizeKeys {
     replicas: Key<u16>,
     validators: Key<u16>,
     relayers: Key<u16>,
+    pub(super) retention_s: Key<u64>,
 }
 
 impl SizeKeys {

@@ -52,6 +52,7 @@ fn network() -> Network {
         replicas: keys.replicas.iter().map(replica).collect(),
     });
     let description = Description {
+        relayers: Vec::new(),
         parameters: Parameters::default(),
         ledgers: ledgers.collect(),
         validators: tidewater_wire::ValidatorInfo::join(&genesis.committee, &genesis.addresses),
