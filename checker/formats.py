@@ -18,8 +18,11 @@ Certificate = namedtuple("Certificate", "checkpoint bitmap signature")
 Excerpt = namedtuple("Excerpt", "source destination first packed left right")
 Delivery = namedtuple("Delivery", "certificate excerpt")
 Member = namedtuple("Member", "name key possession identity")
-Handover = namedtuple("Handover", "proof addresses approvals next")
-Adoption = namedtuple("Adoption", "destination handover resumption approvals")
+Handover = namedtuple("Handover", "certificate next")
+Recovery = namedtuple("Recovery", "source era epoch committee addresses approvals")
+RecoveryProof = namedtuple("RecoveryProof", "order finality")
+Chain = namedtuple("Chain", "recovery handovers")
+Adoption = namedtuple("Adoption", "destination proof resumption approvals")
 Evidence = namedtuple("Evidence", "first second clash details chain")
 Order = namedtuple("Order", "destination to expires_ms kind asset amount data")
 Transaction = namedtuple("Transaction", "ledger account nonce key orders signature")
@@ -126,7 +129,7 @@ class Reader:
         return Delivery(self.certificate(), self.excerpt())
 
     def message_proof(self):
-        return self.many(self.handover), self.delivery()
+        return self.chain(), self.delivery()
 
     def committee(self):
         return self.many(lambda: Member(self.blob(), self.take(48), self.take(96), self.hash()))
@@ -136,10 +139,16 @@ class Reader:
         return proposal, self.take(4), self.blob(), self.take(96)
 
     def handover(self):
-        how = self.choice(
-            lambda: (self.certificate(), None, None), lambda: (self.finality(), self.many(self.blob), self.approvals())
-        )
-        return Handover(*how, self.committee())
+        return Handover(self.certificate(), self.committee())
+
+    def recovery(self):
+        return Recovery(self.u16(), self.u64(), self.u64(), self.committee(), self.many(self.blob), self.approvals())
+
+    def recovery_proof(self):
+        return RecoveryProof(self.recovery(), self.finality())
+
+    def chain(self):
+        return Chain(self.maybe(self.recovery_proof), self.many(self.handover))
 
     def evidence(self):
         first, second = (self.choice(self.vote, self.certificate, self.finality) for _ in range(2))
@@ -155,7 +164,7 @@ class Reader:
             lambda: ("time", None),
             lambda: ("epochs", None),
         )
-        return Evidence(first, second, *clash, self.many(self.handover))
+        return Evidence(first, second, *clash, self.chain())
 
     def submission(self):
         return self.choice(
@@ -164,8 +173,8 @@ class Reader:
             self.handover,
             self.evidence,
             self.committee_change,
-            lambda: (self.u16(), self.u64(), self.committee(), self.many(self.blob), self.approvals()),
-            lambda: Adoption(self.u16(), self.handover(), self.resumption(), self.approvals()),
+            lambda: (self.recovery(), self.maybe(self.finality)),
+            lambda: Adoption(self.u16(), self.recovery_proof(), self.resumption(), self.approvals()),
             self.finality,
             lambda: (self.u16(), self.u16(), self.u64(), self.limit_change(), self.approvals()),
         )
@@ -319,7 +328,7 @@ def delivery_id(certificate, e):
 
 def same_height_submission(first, second):
     """Evidence against the committee of genesis."""
-    return b"\3\1" + certificate_bytes(first) + b"\1" + certificate_bytes(second) + b"\0" + listed([])
+    return b"\3\1" + certificate_bytes(first) + b"\1" + certificate_bytes(second) + b"\0" + optional(None) + listed([])
 
 
 def addressed(order):

@@ -26,7 +26,7 @@ def load(path):
     rules = file["parameters"]
     minimum = rules.get("min_committee", (len(committee) - 1) // 3 * 3 + 1)
     named = pack(">HQH", minimum, rules["handover_deadline_ms"], rules["assets"])
-    numbers = ("opening_balance", "lane_limit", "snapshot_ms", "max_clock_skew_ms")
+    numbers = ("opening_balance", "lane_limit", "snapshot_ms", "max_clock_skew_ms", "recovery_delay_ms")
     named += listed(pack(">Q", rules[name]) for name in numbers)
     named += pack(">QQII", *(rules["limits"][name] for name in ("cap", "rate", "period_ms", "max_held")))
     named += pack(">Q", len(ledgers))

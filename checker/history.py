@@ -8,6 +8,7 @@ from .api import METHODS, pb
 from .formats import (
     ACCEPTED,
     Applied,
+    Chain,
     Delivery,
     Outcome,
     bodies,
@@ -115,11 +116,19 @@ class History:
         return [answer for answer in self.answers[method] if answer.time > self.scenes.get("taking stock", 1e99)]
 
     def handovers(self):
-        return {a.ledger: [read("handover", data) for data in a.reply.certified] for a in self.at_rest("Handovers")}
+        """Each ledger's chain: the recovery that began its era, and that era's handovers."""
+
+        def chain(reply):
+            recovery = read("recovery_proof", reply.recovery) if reply.recovery else None
+            return Chain(recovery, [read("handover", data) for data in reply.certified])
+
+        return {answer.ledger: chain(answer.reply) for answer in self.at_rest("Handovers")}
 
     def committees(self):
         """Every committee that sat, by its digest."""
-        later = (handover.next for chain in self.handovers().values() for handover in chain)
+        chains = self.handovers().values()
+        later = [handover.next for chain in chains for handover in chain.handovers]
+        later += [chain.recovery.order.committee for chain in chains if chain.recovery]
         return {committee_digest(committee): committee for committee in (self.genesis.committee, *later)}
 
     def evidence(self):

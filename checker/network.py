@@ -53,7 +53,8 @@ class Network:
         first, nodes = free_ports(), self.replicas + self.validators + self.relayers
         self.ports = iter(range(first + 2 * len(nodes), first + PORTS, 2))
         host = f'name = "local"\naddress = "127.0.0.1"\nfirst_port = {first}\nnodes = {nodes}'
-        (self.folder / "topology.toml").write_text(f"accounts = {self.size.accounts}\n[[host]]\n{host}\n")
+        rules = f"accounts = {self.size.accounts}\n[parameters]\nrecovery_delay_ms = 0"
+        (self.folder / "topology.toml").write_text(f"{rules}\n[[host]]\n{host}\n")
         await self.command("init", self.folder / "topology.toml")
         shutil.copy(self.folder / "net/network.toml", self.folder / "record/network.toml")
         self.genesis = genesis.load(self.folder / "record/network.toml")

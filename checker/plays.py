@@ -153,9 +153,9 @@ class Fork(Play):
     async def haunt(self, keys, source, destination):
         """The replaced committee tries to deliver, in its own epoch and in the new one, and to freeze a lane anew."""
         present, seats = checkpoint_of(await self.customers.header(source)), self.size.validators
-        past = present._replace(epoch=0, committee=committee_digest(self.network.genesis.committee))
+        past = present._replace(era=0, epoch=0, committee=committee_digest(self.network.genesis.committee))
         for link in self.customers.links[destination]:
-            for checkpoint in (past, past._replace(epoch=present.epoch), present):
+            for checkpoint in (past, past._replace(era=present.era, epoch=present.epoch), present):
                 cursor = await cursor_at(link, source) or 0
                 false, excerpt = forgery.invent(checkpoint, destination, cursor, self.size.load // 4 + 50)
                 certificate = forgery.certify(false, keys, len(keys), seats)
@@ -177,7 +177,7 @@ class Fork(Play):
                 key = net.folder / f"net/faucet/governor-{ledger}-{governor}.key"
                 await net.command("recovery", step, copy, "--key", key)
 
-        for step in ("decree", "adopt"):
+        for step in ("order", "adopt"):
             await asyncio.gather(*(govern(step, ledger) for ledger in self.customers.ledgers))
 
 

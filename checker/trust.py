@@ -146,36 +146,42 @@ def check_signers(proof, committee):
     return frozenset(seats)
 
 
+def check_recovery(proof, source, genesis):
+    order, header, ledger = proof.order, proof.finality.header, genesis.ledgers[source]
+    term = source, order.era, order.epoch, committee_digest(order.committee)
+    require(order.source == source and order.era > 0, "no recovery of this source")
+    require((header.ledger, header.era, header.epoch, header.committee) == term, "a header of another term")
+    check_finality(proof.finality, genesis)
+    signed = tagged("recovery", genesis.network + pack(">HQQ32s", *term) + listed(map(blob, order.addresses)))
+    check_approvals(order.approvals, ledger.governors, max(2, ledger.governor_quorum), signed)
+    require(len(order.committee) >= genesis.min_committee, "the recovery's committee is too small")
+    check_committee(order.committee)
+    return order.era, order.epoch, order.committee
+
+
 def follow(chain, source, genesis):
-    """The epoch and committee that a source's handovers lead to."""
-    epoch, committee, began = 0, genesis.committee, -1
-    require(all(isinstance(handover.proof, Certificate) for handover in chain[1:]), "a decree in mid-chain")
-    for handover in chain:
-        last = checkpoint_of(handover.proof)
+    """The era, epoch and committee that a source's recovery and handovers lead to."""
+    first = check_recovery(chain.recovery, source, genesis) if chain.recovery else (0, 0, genesis.committee)
+    (era, epoch, committee), began = first, -1
+    for handover in chain.handovers:
+        last = handover.certificate.checkpoint
         require((last.network, last.source) == (genesis.network, source), "another source's handover")
         one_lane_each(genesis, last)
-        if isinstance(handover.proof, Certificate):
-            require(last.epoch == epoch and last.height > began, "a handover out of turn")
-            check_signers(handover.proof, committee)
-        else:
-            check_finality(handover.proof, genesis)
-            members = listed(blob(m.name) + m.key + m.possession + m.identity for m in handover.next)
-            members += listed(map(blob, handover.addresses))
-            decree = tagged("recovery", last.network + pack(">HQ", source, last.epoch) + members)
-            ledger = genesis.ledgers[source]
-            check_approvals(handover.approvals, ledger.governors, max(2, ledger.governor_quorum), decree)
+        require((last.era, last.epoch) == (era, epoch) and last.height > began, "a handover out of turn")
+        check_signers(handover.certificate, committee)
         require(last.next == committee_digest(handover.next), "the handover names another committee")
         require(len(handover.next) >= genesis.min_committee, "the next committee is too small")
         check_committee(handover.next)
         epoch, committee, began = last.epoch + 1, handover.next, last.height
-    return epoch, committee
+    return era, epoch, committee
 
 
 def check_message(chain, certificate, excerpt, genesis):
-    checkpoint, (epoch, committee) = certificate.checkpoint, follow(chain, excerpt.source, genesis)
-    require(checkpoint[:2] == (genesis.network, excerpt.source) and checkpoint.epoch == epoch, "another term's")
+    checkpoint, (era, epoch, committee) = certificate.checkpoint, follow(chain, excerpt.source, genesis)
+    term = genesis.network, excerpt.source, era, epoch
+    require((*checkpoint[:2], checkpoint.era, checkpoint.epoch) == term, "another term's")
     one_lane_each(genesis, checkpoint)
-    require(not chain or checkpoint.height > checkpoint_of(chain[-1].proof).height, "before the handover")
+    require(all(checkpoint.height > h.certificate.checkpoint.height for h in chain.handovers), "before the handover")
     check_signers(certificate, committee)
     head = checkpoint.outbound[excerpt.destination]
     check_range(leaves_of(excerpt), excerpt.first, head, excerpt.left, excerpt.right)
@@ -205,17 +211,17 @@ def guilty(evidence, genesis):
     """The keys that evidence convicts: validators' or, for two finality proofs, replicas'. A dispute has none."""
     both = evidence.first, evidence.second
     a, b = map(checkpoint_of, both)
-    require(a.network == b.network == genesis.network and a.source == b.source, "no clash")
+    require(a.network == b.network == genesis.network and (a.source, a.era) == (b.source, b.era), "no clash")
     one_lane_each(genesis, a)
     one_lane_each(genesis, b)
     check_clash(evidence, a, b)
     replicas = [check_finality(proof, genesis) for proof in both if isinstance(proof, Finality)]
     if len(replicas) == 2:
-        require(not evidence.chain, "a needless chain")
+        require(not any(evidence.chain), "a needless chain")
         return {genesis.ledgers[a.source].replicas[index] for index in set.intersection(*replicas)}
-    epoch, committee = follow(evidence.chain, a.source, genesis)
+    era, epoch, committee = follow(evidence.chain, a.source, genesis)
     signed = [proof for proof in both if not isinstance(proof, Finality)]
-    require(all(proof.checkpoint.epoch == epoch for proof in signed), "another epoch than the chain's")
+    require(all(proof.checkpoint.epoch == epoch for proof in signed) and a.era == era, "another epoch than the chain's")
     seats = frozenset.intersection(*(check_signers(proof, committee) for proof in signed))
     if replicas:
         require(isinstance(signed[0], Certificate), "a vote against a finality proof")

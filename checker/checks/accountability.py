@@ -49,8 +49,7 @@ def only_a_convicted_source_is_frozen(history, tally):
     for ledger, chain in history.chains.items():
         frozen, ever = set(), set()
         for block in chain:
-            adopted = [item.handover for item in block.submissions if isinstance(item, Adoption)]
-            frozen -= {checkpoint_of(handover.proof).source for handover in adopted}
+            frozen -= {item.proof.order.source for item in block.submissions if isinstance(item, Adoption)}
             for entry in block.entries:
                 if isinstance(entry, Frozen):
                     justified = entry.source in convicted - ever
@@ -65,8 +64,8 @@ def committees_change_by_handover(history, tally):
     left = {name.encode() for _, names in history.notes["rotated"] for name in names}
     for ledger, chain in history.handovers().items():
         if term := tally.verify(f"the handovers of ledger {ledger}", trust.follow, chain, ledger, history.genesis):
-            (epoch, committee), tip = term, history.tip(ledger)
-            seated = (tip.epoch, tip.committee) == (epoch, trust.committee_digest(committee))
+            (era, epoch, committee), tip = term, history.tip(ledger)
+            seated = (tip.era, tip.epoch, tip.committee) == (era, epoch, trust.committee_digest(committee))
             tally.expect(seated, "ledger", ledger, "has a committee that its handovers do not lead to")
             stayed = left & {member.name for member in committee}
             tally.expect(epoch == len(history.notes["rotated"]) and not stayed, "ledger", ledger, "is in epoch", epoch)

@@ -46,10 +46,10 @@ def without_relayers(history):
 
 
 def adopted(history, source, destination):
-    """When the destination was first heard to have taken the committee that the source's governors decreed."""
+    """When the destination was first heard to have adopted the source's recovery."""
     for block in history.chains[destination]:
         for item in block.submissions:
-            if isinstance(item, Adoption) and checkpoint_of(item.handover.proof).source == source:
+            if isinstance(item, Adoption) and item.proof.order.source == source:
                 return times(history, destination, 1)[block.finality.header.height]
     return inf
 

@@ -140,7 +140,7 @@ def test_both_verifiers_accept_a_proof_that_crosses_a_handover(
 
     network.command(f"proof {message} --out theirs.proof")
     proof = decode(MessageProof, (network.folder / "theirs.proof").read_bytes())
-    assert len(proof.handovers) == 1
+    assert len(proof.chain.handovers) == 1
     assert decode(body.Body, proof.verify(client.genesis).body).content == body.Notice(
         b"after the handover"
     )

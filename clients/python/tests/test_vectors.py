@@ -103,7 +103,8 @@ def test_message_proofs_get_the_references_verdict(case: Any) -> None:
         proof = decode(MessageProof, data)
         message = proof.verify(GENESIS)
         height = proof.delivery.certificate.checkpoint.height
-        return {"id": str(message.id), "body": message.body.hex(), "height": height}
+        found = {"id": str(message.id), "body": message.body.hex(), "height": height}
+        return {**found, "rests_on_governors": proof.rests_on_governors}
 
     agree(case, verify)
 
@@ -133,8 +134,7 @@ def submit(client: LightClient, sent: int, now_ms: int, submission: bytes) -> ob
         client.acknowledge(decode(Certificate, data), sent)
     elif tag == 2:
         handover = decode(Handover, data)
-        if isinstance(handover.how, Certificate):
-            client.verify_time(handover.how, now_ms)
+        client.verify_time(handover.certificate, now_ms)
         client.follow(handover)
     elif tag == 3:
         client.hear(decode(Evidence, data))
@@ -143,7 +143,7 @@ def submit(client: LightClient, sent: int, now_ms: int, submission: bytes) -> ob
         client.adopt(decode(Adoption, data))
     state = {key: getattr(client, key) for key in ("cursor", "acknowledged", "frozen")}
     state |= {"applied": applied, "root": client.applied.root.hex()}
-    return {"outcome": outcome, "epoch": client.term.epoch, **state}
+    return {"outcome": outcome, "era": client.term.era, "epoch": client.term.epoch, **state}
 
 
 @each_case_of("light_client")

@@ -129,6 +129,7 @@ impl Books {
             epoch: self.trust.epoch(),
             committee: self.trust.committee().digest(),
             applied: self.light_clients().iter().map(|client| client.cursor().0).collect(),
+            adopted: self.light_clients().iter().map(LightClient::era).collect(),
             ..self.header.clone()
         };
         for destination in sent.iter().map(|run| run.lane().destination.index()) {
@@ -140,12 +141,14 @@ impl Books {
         header.entries = entries_head(&entries);
 
         // A replica that has just started may hold no checkpoint to show, so its greeting earns one.
-        let has_moved = !sent.is_empty() || header.applied != self.header.applied;
+        let has_moved = !sent.is_empty()
+            || (&header.applied, &header.adopted) != (&self.header.applied, &self.header.adopted);
         // So does evidence: a later true certificate turns a dispute into names.
         let has_evidence = entries.iter().any(|entry| matches!(entry, Entry::Convicted { .. }));
         let dirty = self.dirty || has_moved || has_evidence || !block.greetings.is_empty();
-        header.is_checkpoint = (block.cut && dirty) || header.next.is_some();
-        // A recovery has no certificate, so what came before it needs the new committee's.
+        header.is_checkpoint =
+            (block.cut && dirty) || header.next.is_some() || header.era != self.header.era;
+        // A checkpoint follows each handover, so that the new committee certifies the lanes too.
         self.dirty = (dirty && !block.cut) || header.next.is_some();
         if header.is_checkpoint {
             sent.push(trail::extend(&mut self.frontiers, &mut header));

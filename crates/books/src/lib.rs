@@ -42,5 +42,5 @@ pub use receipt::{Confirmed, Receipt, entries_head, entry_leaves};
 pub use signatures::{AccountKey, QuickKey};
 pub use snapshot::SNAPSHOT_VERSION;
 pub use transaction::{Action, MAX_ORDERS, MAX_TRANSACTION, Transaction};
-pub use trust::{Ending, Trust};
+pub use trust::{Ending, EraStart, PendingRecovery, Trust};
 pub use verifier::{Afresh, Verifier};

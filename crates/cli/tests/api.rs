@@ -5,8 +5,8 @@ mod rig;
 use rig::{Desk, SMALL, eventually};
 use tidewater_books::{Block, Entry, Item, Receipt, entries_head};
 use tidewater_proof::{
-    Bytes, ConsistencyProof, Decode, Encode, Epoch, Finality, Header, LedgerId, Recovery,
-    Submission, Term,
+    Bytes, ConsistencyProof, Decode, Encode, Epoch, Era, Finality, Header, LedgerId, Recovery,
+    RecoveryProof, Submission, Term,
 };
 use tidewater_wire::pb::{self, ledger_client::LedgerClient, lookup_request::Subject};
 use tidewater_wire::tonic::Code;
@@ -124,7 +124,7 @@ fn a_replica_proves_what_happened_and_survives_questions_about_what_never_could(
         );
         let after = Some(pb::NoticePlace { height: far, source: u32::MAX, sequence: far });
         client.notices(pb::NoticesRequest { account: far, after, limit: u32::MAX }).await.unwrap();
-        client.handovers(pb::HandoversRequest { from_epoch: far }).await.unwrap();
+        client.handovers(pb::HandoversRequest { from_epoch: far, era: None }).await.unwrap();
         client.evidence(pb::EvidenceRequest { skip: far }).await.unwrap();
         client.claim(pb::ClaimRequest { source: 1, size: far }).await.unwrap();
 
@@ -139,28 +139,34 @@ fn a_replica_proves_what_happened_and_survives_questions_about_what_never_could(
 }
 
 #[test]
-fn a_ledger_brings_a_handovers_finality_back_into_its_books_unasked() {
+fn a_ledger_brings_a_recoverys_finality_back_into_its_books_unasked() {
     let (desk, runtime) = (Desk::new(), Runtime::new().unwrap());
-    let _up = desk.up(SMALL);
+    let _up = desk.up(&format!("{SMALL} --recovery-delay 0"));
     let (network, mut client) = connect(&desk, &runtime);
     let (genesis, ledger) = (network.genesis(), LedgerId(0));
     let faucet = desk.site().faucet().unwrap();
-    let mut recovery =
-        Recovery::new(ledger, Epoch(0), genesis.committee.clone(), genesis.addresses.clone());
+    let mut recovery = Recovery {
+        source: ledger,
+        era: Era(1),
+        epoch: Epoch(0),
+        committee: genesis.committee.clone(),
+        addresses: genesis.addresses.clone(),
+        approvals: Vec::new(),
+    };
     for index in 0..genesis.ledgers[0].governor_quorum {
         recovery.approve(genesis.network, index, &faucet.governor(ledger, index));
     }
     runtime.block_on(async {
         let follow = client.follow(pb::FollowRequest { from_height: 0, with_blocks: true });
         let mut blocks = follow.await.unwrap().into_inner();
-        let request = pb::RelayRequest { tag: 0, submission: Submission::Recovery(recovery).to_bytes() };
+        let request = pb::RelayRequest { tag: 0, submission: Submission::Recovery { recovery, lost: None }.to_bytes() };
         let mut verdicts = client.relay(futures::stream::iter([request])).await.unwrap().into_inner();
         assert_eq!(verdicts.message().await.unwrap().unwrap().relayed(), pb::Relayed::Taken);
 
         let is_finality = |item: &Item| matches!(item, Item::Submission(it) if matches!(**it, Submission::Finality(_)));
         while !read::<Block>(&blocks.message().await.unwrap().unwrap().block).items.iter().any(is_finality) {}
-        let reply = client.handovers(pb::HandoversRequest { from_epoch: 0 }).await.unwrap().into_inner();
-        let term = Term::reached(genesis, ledger, &[read(&reply.certified[0])]).unwrap();
-        assert_eq!(term.epoch(), Epoch(1));
+        let reply = client.handovers(pb::HandoversRequest { from_epoch: 0, era: None }).await.unwrap().into_inner();
+        let term = Term::reached(genesis, ledger, &read::<RecoveryProof>(&reply.recovery).into()).unwrap();
+        assert_eq!(term.era(), Era(1));
     });
 }

@@ -6,8 +6,8 @@ use std::{slice, sync::Arc, time::Duration};
 use futures::{StreamExt, stream::BoxStream};
 use tidewater_books::{AccountId, Receipt, Transaction, Verdict};
 use tidewater_proof::{
-    Certificate, Decode, Delivery, Digest, Epoch, Final, Height, LedgerId, MessageId, MessageProof,
-    SigningKey,
+    Certificate, Chain, Decode, Delivery, Digest, Epoch, Final, Height, LedgerId, MessageId,
+    MessageProof, SigningKey,
 };
 use tidewater_wire::{Dialer, Network, Source, Unanswered};
 use tokio::sync::mpsc::Receiver;
@@ -134,9 +134,8 @@ impl Client {
     pub async fn prove(&self, id: MessageId) -> Result<MessageProof, Error> {
         let (source, destination) =
             (self.ledger(id.lane.source)?, self.ledger(id.lane.destination)?);
-        let stand_in = &StandIn::new(source.clone());
-        let handovers = &stand_in.handovers(Epoch(0)).await?.certified;
         let question = |stub| async move {
+            let stand_in = StandIn::new(source.clone());
             let reply = look_up(stub, inbound(id), true).await?;
             let certificate = reply.certificate.clone();
             destination.message_receipt_in(id, reply)?;
@@ -145,7 +144,11 @@ impl Client {
             let head = *certificate.checkpoint.lane(id.lane.destination).ok_or_else(no_proof)?;
             let sequences = id.sequence..id.sequence.next();
             let excerpt = stand_in.read(id.lane.destination, sequences, head, 0).await?;
-            let proof = MessageProof::new(Delivery { certificate, excerpt }, handovers);
+            let known = stand_in.handovers_in(Some(certificate.checkpoint.era), Epoch(0)).await?;
+            let recovery =
+                known.recoveries.into_iter().find(|it| it.verify(&source.genesis).is_ok());
+            let known = Chain { recovery, handovers: known.certified };
+            let proof = MessageProof::new(Delivery { certificate, excerpt }, &known);
             let proof = proof.ok_or_else(no_proof)?;
             proof.verify(&source.genesis)?;
             Ok(proof)

@@ -4,9 +4,11 @@
 //! Assumes that each permitted checkpoint is inserted before the next is judged.
 //! Remembers a bounded window, and so refuses any height below it.
 
-use std::collections::BTreeMap;
+use std::{cmp::Ordering, collections::BTreeMap};
 
-use tidewater_proof::{Checkpoint, Clash, ConsistencyProof, Epoch, Height, LedgerId, TreeHead};
+use tidewater_proof::{
+    Checkpoint, Clash, ConsistencyProof, Epoch, Era, Height, LedgerId, TreeHead,
+};
 
 /// How many of a source's newest checkpoints are remembered.
 pub(crate) const WINDOW: usize = 64;
@@ -43,6 +45,9 @@ pub enum Declined {
     /// These lanes need consistency proofs: destination, shorter tree, longer tree.
     #[error("nothing proves that {} lanes continue what was signed", .0.len())]
     Unproven(Vec<(LedgerId, TreeHead, TreeHead)>),
+    /// It has signed, or verified a recovery, in a later era of the source.
+    #[error("era {0} is over")]
+    EraOver(Era),
     /// The source has forked.
     #[error("it conflicts with the checkpoint signed at height {0}")]
     Conflict(Height),
@@ -51,6 +56,8 @@ pub enum Declined {
 /// The checkpoints of one source that a validator has signed, or is about to.
 #[derive(Clone, Debug, Default)]
 pub struct Pledges {
+    /// The era of all of them. It never falls.
+    era: Era,
     recent: BTreeMap<Height, Checkpoint>,
     handovers: BTreeMap<Height, Checkpoint>,
 }
@@ -69,6 +76,12 @@ impl Pledges {
     /// Whether signing `checkpoint` is compatible with all that was ever signed.
     pub fn permit(&self, checkpoint: &Checkpoint, lineage: Lineage) -> Result<(), Declined> {
         let height = checkpoint.height;
+        // Nothing in one era conflicts with anything in another, and an era that was left is over.
+        match checkpoint.era.cmp(&self.era) {
+            Ordering::Less => return Err(Declined::EraOver(checkpoint.era)),
+            Ordering::Greater => return Ok(()),
+            Ordering::Equal => {}
+        }
         if let Some(signed) = self.at(height) {
             return if signed == checkpoint { Ok(()) } else { Err(Declined::Conflict(height)) };
         }
@@ -80,7 +93,6 @@ impl Pledges {
         }
         match self.recent.range(height..).next() {
             None => continues(newest, checkpoint, lineage),
-            // After a decree the newest may lie on another branch than the votes of an earlier epoch.
             Some(_) if checkpoint.epoch < newest.epoch => Err(Declined::TooOld(height)),
             Some((_, after)) if may_follow(checkpoint, after) => {
                 continues(checkpoint, newest, lineage)
@@ -89,7 +101,18 @@ impl Pledges {
         }
     }
 
+    /// Starts a fresh history, if `era` is a later one.
+    pub(crate) fn enter(&mut self, era: Era) {
+        if era > self.era {
+            *self = Self { era, ..Self::default() };
+        }
+    }
+
     pub(crate) fn insert(&mut self, checkpoint: Checkpoint) {
+        self.enter(checkpoint.era);
+        if checkpoint.era < self.era {
+            return;
+        }
         if checkpoint.next.is_some() {
             self.handovers.insert(checkpoint.height, checkpoint.clone());
         }
@@ -109,7 +132,6 @@ impl Pledges {
 }
 
 /// Whether one history can hold both, as far as that shows without proofs.
-/// Applied counts may fall: adopting a recovery can move a cursor back.
 fn may_follow(earlier: &Checkpoint, later: &Checkpoint) -> bool {
     let epochs = match earlier.next {
         Some(_) => earlier.epoch < later.epoch,

@@ -1,14 +1,14 @@
-//! One source's committees, epoch by epoch.
+//! One source's committees in its newest known era, epoch by epoch.
 //!
 //! Promises that each was named by the one before it, in a valid [`CommitteeChange`], or by the source's governors.
 //! A certified handover in it is valid, but only the source can say that it holds it.
-//! Only a decree takes anything back, and never an earlier decree.
+//! The proof of a later era replaces all of it.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use tidewater_proof::{
-    Authority, Checkpoint, Committee, CommitteeChange, Epoch, Final, Genesis, Handover, LedgerId,
-    PublicKey, Term,
+    Chain, Checkpoint, Committee, CommitteeChange, Epoch, Era, Final, Genesis, Handover, LedgerId,
+    PublicKey, RecoveryProof, Term,
 };
 use tidewater_wire::{AwaitedHandover, Handovers, ValidatorInfo};
 
@@ -25,7 +25,9 @@ enum Ending {
 pub struct Roster {
     genesis: Arc<Genesis>,
     source: LedgerId,
-    /// By epoch.
+    /// What began the era, unless it is era 0.
+    recovery: Option<RecoveryProof>,
+    /// By epoch, from the first of the era.
     endings: Vec<Ending>,
     /// By epoch, the validators' decisions that those endings carry out.
     changes: BTreeMap<Epoch, CommitteeChange>,
@@ -34,24 +36,20 @@ pub struct Roster {
 impl Roster {
     /// Knows only the founding committee.
     pub fn new(genesis: Arc<Genesis>, source: LedgerId) -> Self {
-        Self { genesis, source, endings: Vec::new(), changes: BTreeMap::new() }
+        Self { genesis, source, recovery: None, endings: Vec::new(), changes: BTreeMap::new() }
     }
 
     /// Takes in whatever continues the chain, and ignores the rest.
-    pub fn update(&mut self, Handovers { certified, awaited, changes }: Handovers) {
-        // After a fork, the governors may have ended an epoch that the other branch ended too.
-        let overrules = |it: &&Handover| {
-            it.is_decreed()
-                && (self.recovered()..self.epoch()).contains(&it.epoch())
-                && self.is_ended_by(it.epoch(), it)
-        };
-        if let Some(decree) = certified.iter().find(overrules) {
-            self.changes.split_off(&decree.epoch());
-            self.endings.truncate(decree.epoch().0 as usize);
-            self.endings.push(Ending::Complete(decree.clone()));
+    pub fn update(&mut self, Handovers { certified, awaited, changes, recoveries }: Handovers) {
+        for proof in recoveries {
+            let first = Term::first(&self.genesis, self.source);
+            if proof.recovery.era > self.era() && first.recover(&proof, &self.genesis).is_ok() {
+                *self =
+                    Self { recovery: Some(proof), ..Self::new(self.genesis.clone(), self.source) };
+            }
         }
-        for index in self.settled().0 as usize.. {
-            let (epoch, known) = (Epoch(index as u64), self.endings.get(index));
+        for index in self.complete().. {
+            let (epoch, known) = (self.epoch_at(index), self.endings.get(index));
             if matches!(known, Some(Ending::Complete(_))) {
                 continue;
             }
@@ -62,14 +60,13 @@ impl Roster {
             let change =
                 self.changes.get(&epoch).or_else(|| changes.iter().find(is_valid)).cloned();
             let is_decided = |next: &Committee| change.iter().any(|it| it.proposal.next == *next);
-            let complete = certified.iter().find(|it| {
-                (it.is_decreed() || is_decided(&it.next)) && self.is_ended_by(epoch, it)
-            });
+            let complete =
+                certified.iter().find(|it| is_decided(&it.next) && self.is_ended_by(epoch, it));
             let awaited = awaited.iter().find(|AwaitedHandover { finality, next }| {
                 let header = finality.header();
                 is_decided(next)
-                    && (header.ledger, header.epoch, header.next)
-                        == (self.source, epoch, Some(next.digest()))
+                    && (header.ledger, header.era, header.epoch, header.next)
+                        == (self.source, self.era(), epoch, Some(next.digest()))
             });
             match (known, complete, awaited) {
                 (Some(_), Some(handover), _) => {
@@ -103,42 +100,49 @@ impl Roster {
         self.source
     }
 
-    /// The newest epoch.
-    pub fn epoch(&self) -> Epoch {
-        Epoch(self.endings.len() as u64)
+    /// The era.
+    pub fn era(&self) -> Era {
+        self.recovery.as_ref().map_or(Era(0), |proof| proof.recovery.era)
     }
 
-    /// The oldest epoch whose votes are still needed. After a recovery, no earlier one's are.
+    /// The recovery that began the era.
+    pub fn recovery(&self) -> Option<&RecoveryProof> {
+        self.recovery.as_ref()
+    }
+
+    /// The newest epoch.
+    pub fn epoch(&self) -> Epoch {
+        self.epoch_at(self.endings.len())
+    }
+
+    /// The oldest epoch whose votes are still needed.
     pub fn settled(&self) -> Epoch {
-        let recovered = self.recovered().0 as usize;
-        let complete = self.endings[recovered..].iter().take_while(|it| it.complete().is_some());
-        Epoch((recovered + complete.count()) as u64)
+        self.epoch_at(self.complete())
     }
 
     /// The committee of the newest epoch.
     pub fn sitting(&self) -> &Committee {
-        self.endings.last().map_or(&self.genesis.committee, Ending::next)
+        self.endings.last().map_or(self.first_committee(), Ending::next)
     }
 
     /// The committee of `epoch`.
     pub fn committee(&self, epoch: Epoch) -> Option<&Committee> {
-        self.committees().nth(epoch.0.try_into().ok()?)
+        self.committees().nth(self.index_of(epoch)?)
     }
 
     /// The members of that committee with their addresses, or nobody if it is not known.
     pub fn validators(&self, epoch: Epoch) -> Vec<ValidatorInfo> {
-        let Some(ended) = epoch.0.checked_sub(1).map(Epoch) else {
-            return ValidatorInfo::join(&self.genesis.committee, &self.genesis.addresses);
+        let addresses = match self.index_of(epoch) {
+            Some(0) => {
+                Some(self.recovery().map_or(&self.genesis.addresses, |it| &it.recovery.addresses))
+            }
+            Some(_) => self.changes.get(&Epoch(epoch.0 - 1)).map(|it| &it.proposal.addresses),
+            None => None,
         };
-        match (self.handover(ended), self.changes.get(&ended)) {
-            (Some(Handover { how: Authority::Decreed { addresses, .. }, next }), _) => {
-                ValidatorInfo::join(next, addresses)
-            }
-            (_, Some(change)) => {
-                ValidatorInfo::join(&change.proposal.next, &change.proposal.addresses)
-            }
-            _ => Vec::new(),
-        }
+        let known = self.committee(epoch).zip(addresses);
+        known.map_or_else(Vec::new, |(committee, addresses)| {
+            ValidatorInfo::join(committee, addresses)
+        })
     }
 
     /// The verified decisions that the source has carried out, oldest first.
@@ -148,7 +152,7 @@ impl Roster {
 
     /// The committees whose votes may still be needed, oldest first.
     pub fn serving(&self) -> impl Iterator<Item = (Epoch, &Committee)> {
-        (0..).map(Epoch).zip(self.committees()).skip(self.settled().0 as usize)
+        (self.epoch_at(0).0..).map(Epoch).zip(self.committees()).skip(self.complete())
     }
 
     /// The complete handovers, oldest first.
@@ -156,9 +160,14 @@ impl Roster {
         self.endings.iter().filter_map(Ending::complete).cloned().collect()
     }
 
+    /// The era's recovery and its complete handovers.
+    pub fn chain(&self) -> Chain {
+        Chain { recovery: self.recovery.clone(), handovers: self.handovers() }
+    }
+
     /// The handovers that await their certificate, oldest first.
     pub fn awaited(&self) -> impl Iterator<Item = &AwaitedHandover> {
-        self.endings[self.settled().0 as usize..].iter().filter_map(|ending| match ending {
+        self.endings[self.complete()..].iter().filter_map(|ending| match ending {
             Ending::Awaited(handover) => Some(handover),
             Ending::Complete(_) => None,
         })
@@ -166,7 +175,7 @@ impl Roster {
 
     /// The handover that ended `epoch`, once it is complete.
     pub(crate) fn handover(&self, epoch: Epoch) -> Option<&Handover> {
-        self.endings.get(usize::try_from(epoch.0).ok()?)?.complete()
+        self.endings.get(self.index_of(epoch)?)?.complete()
     }
 
     /// Those awaited handovers that `key` may sign.
@@ -182,13 +191,10 @@ impl Roster {
 
     /// Whether `checkpoint` names the committee that its epoch is known to have.
     pub(crate) fn knows(&self, checkpoint: &Checkpoint) -> bool {
-        self.committee(checkpoint.epoch).is_some_and(|it| it.digest() == checkpoint.committee)
-    }
-
-    /// The epoch that the last recovery began, or else the first.
-    pub(crate) fn recovered(&self) -> Epoch {
-        let decreed = |ending: &Ending| ending.complete().is_some_and(Handover::is_decreed);
-        Epoch(self.endings.iter().rposition(decreed).map_or(0, |index| index as u64 + 1))
+        checkpoint.era == self.era()
+            && self
+                .committee(checkpoint.epoch)
+                .is_some_and(|it| it.digest() == checkpoint.committee)
     }
 
     /// A committee checks its proofs of possession on first use, once for all its clones.
@@ -203,21 +209,32 @@ impl Roster {
     }
 
     pub(crate) fn committees(&self) -> impl Iterator<Item = &Committee> {
-        [&self.genesis.committee].into_iter().chain(self.endings.iter().map(Ending::next))
+        [self.first_committee()].into_iter().chain(self.endings.iter().map(Ending::next))
     }
 
-    fn is_ended_by(&self, epoch: Epoch, handover: &Handover) -> bool {
-        let last = handover.checkpoint();
-        let ends = (self.genesis.network, self.source, epoch, Some(handover.next.digest()));
-        (last.network, last.source, last.epoch, last.next) == ends
-            && match handover.certificate() {
-                Some(certificate) => {
-                    self.committee(epoch).is_some_and(|it| certificate.verify(it).is_ok())
-                }
-                None => {
-                    Term::first(&self.genesis, self.source).recover(handover, &self.genesis).is_ok()
-                }
-            }
+    fn first_committee(&self) -> &Committee {
+        self.recovery().map_or(&self.genesis.committee, |proof| &proof.recovery.committee)
+    }
+
+    /// The epoch that the ending with this index ends.
+    fn epoch_at(&self, index: usize) -> Epoch {
+        Epoch(self.recovery().map_or(0, |proof| proof.recovery.epoch.0) + index as u64)
+    }
+
+    fn index_of(&self, epoch: Epoch) -> Option<usize> {
+        epoch.0.checked_sub(self.epoch_at(0).0)?.try_into().ok()
+    }
+
+    /// How many endings come before the first that awaits its certificate.
+    fn complete(&self) -> usize {
+        self.endings.iter().take_while(|ending| ending.complete().is_some()).count()
+    }
+
+    fn is_ended_by(&self, epoch: Epoch, Handover { certificate, next }: &Handover) -> bool {
+        let last = &certificate.checkpoint;
+        let ends = (self.genesis.network, self.source, self.era(), epoch, Some(next.digest()));
+        (last.network, last.source, last.era, last.epoch, last.next) == ends
+            && self.committee(epoch).is_some_and(|it| certificate.verify(it).is_ok())
     }
 }
 

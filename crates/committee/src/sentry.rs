@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use tidewater_proof::{Evidence, Final, Genesis, Sequence};
+use tidewater_proof::{Chain, Evidence, Final, Genesis, Sequence};
 use tidewater_wire::{Finalized, Source, Unanswered};
 use tokio::{sync::mpsc, task::JoinSet, time::sleep};
 
@@ -58,7 +58,8 @@ async fn fork(
     old: Final,
     new: Final,
 ) -> Option<Evidence> {
-    let find = |excerpts: &[_]| Some(Evidence::find(&genesis, &old, &new, &[], excerpts)?.0);
+    let find =
+        |excerpts: &[_]| Some(Evidence::find(&genesis, &old, &new, &Chain::EMPTY, excerpts)?.0);
     if let Some(evidence) = find(&[]) {
         return Some(evidence);
     }

@@ -51,7 +51,11 @@ impl Signer {
         let source = self.sources.get_mut(&header.ledger).filter(|_| header.is_checkpoint);
         let Watched { roster, pledges, ready } = source.ok_or(Declined::NotACheckpoint(height))?;
 
-        let committee = roster.committee(epoch).filter(|known| known.digest() == header.committee);
+        if header.era < roster.era() {
+            return Err(Declined::EraOver(header.era));
+        }
+        // A later era counts only once its recovery has been verified.
+        let committee = roster.committee(epoch).filter(|_| roster.knows(&header.checkpoint()));
         let committee = committee.ok_or(Declined::UnknownCommittee(epoch))?;
         let seat = committee.seat_of(&self.public).ok_or(Declined::NoSeat(epoch))?;
         let signed = pledges.newest().map(|newest| newest.height);
@@ -74,22 +78,14 @@ impl Signer {
             let last = handover.checkpoint();
             if pledges.newest().is_none_or(|it| it.epoch < previous && it.height < last.height) {
                 pledges.insert(last);
-            } else if !handover.is_decreed() {
+            } else {
                 // It may yet be asked to sign what it takes on, which must then contradict no vote of its own.
                 pledges.permit(&last, lineage)?;
                 pledges.insert(last);
             }
         }
         let checkpoint = header.checkpoint();
-        // Governors may have chosen the other branch of a fork. Even so, no height is signed twice.
-        let overruled = |old: &Checkpoint| {
-            let decreed = roster.recovered();
-            let was_displaced = old.epoch == decreed && !roster.knows(old);
-            old.height < height && decreed <= epoch && (old.epoch < decreed || was_displaced)
-        };
-        if !pledges.newest().is_some_and(overruled) {
-            pledges.permit(&checkpoint, lineage)?;
-        }
+        pledges.permit(&checkpoint, lineage)?;
 
         pledges.insert(checkpoint.clone());
         ready.insert(height, (checkpoint, seat));
@@ -103,11 +99,13 @@ impl Signer {
     /// Learns a source's changes of committee. Returns the handovers that await this validator's vote.
     pub fn on_roster(&mut self, mut newer: Roster) -> Vec<Final> {
         self.sources.values().for_each(|other| newer.share_committees_with(&other.roster));
-        let Some(Watched { roster, .. }) = self.sources.get_mut(&newer.source()) else {
+        let Some(Watched { roster, pledges, ready }) = self.sources.get_mut(&newer.source()) else {
             return Vec::new();
         };
         let goes_on = newer.epoch() >= roster.epoch() && newer.settled() >= roster.settled();
-        if (newer.recovered(), goes_on) >= (roster.recovered(), true) {
+        if (newer.era(), goes_on) >= (roster.era(), true) {
+            ready.retain(|_, (checkpoint, _)| checkpoint.era == newer.era());
+            pledges.enter(newer.era());
             *roster = newer;
         }
         roster.owed_by(&self.public).cloned().collect()

@@ -3,8 +3,8 @@
 use serde::Serialize;
 use tidewater_committee::Roster;
 use tidewater_proof::{
-    Attestation, Bytes, Conviction, Culprit, Digest, Encode, Evidence, Genesis, Handover, LedgerId,
-    Offence, Refusal,
+    Attestation, Bytes, Conviction, Culprit, Digest, Encode, Evidence, Genesis, LedgerId, Offence,
+    Refusal,
 };
 use tidewater_wire::NodeName;
 use utoipa::ToSchema;
@@ -82,10 +82,9 @@ impl Charge {
         })
     }
 
-    /// Whether the source's governors have replaced the committee since.
+    /// Whether the source's governors have begun a new era since.
     pub fn is_overtaken(&self, roster: &Roster) -> bool {
-        let last = roster.handovers().into_iter().rfind(Handover::is_decreed);
-        self.conviction.recovered() < last.map(|decree| decree.height())
+        self.conviction.era() < roster.era()
     }
 }
 

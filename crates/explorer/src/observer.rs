@@ -127,7 +127,7 @@ impl Observer {
     pub(crate) async fn roster(&self, ledger: LedgerId, tip: Option<&Header>) -> Roster {
         let ledger = &self.ledgers[ledger.index()];
         let mut roster = ledger.roster.lock().await;
-        if tip.is_some_and(|tip| tip.epoch != roster.settled())
+        if tip.is_some_and(|tip| (tip.era, tip.epoch) != (roster.era(), roster.settled()))
             && let Ok(newer) = read_roster(roster.clone(), &*ledger.chain.source).await
         {
             *roster = newer;

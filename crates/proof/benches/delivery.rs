@@ -37,7 +37,7 @@ fn main() -> Outcome<()> {
         Ok(Delivery { certificate: certificate.clone(), excerpt })
     };
     let bytes = delivery(FIRST..FIRST + COUNT)?.to_bytes();
-    let single = MessageProof { handovers: Vec::new(), delivery: delivery(FIRST..FIRST + 1)? };
+    let single = MessageProof { chain: Chain::EMPTY, delivery: delivery(FIRST..FIRST + 1)? };
     single.verify(&net.genesis)?;
 
     let client = LightClient::new(&net.genesis, LANE);

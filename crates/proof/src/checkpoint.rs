@@ -48,6 +48,11 @@ impl Checkpoint {
         Digest::tagged("tidewater/checkpoint/1", &self.to_bytes())
     }
 
+    /// Its place in the source's history. Heights may fall where a new era begins.
+    pub fn position(&self) -> (Era, Height) {
+        (self.era, self.height)
+    }
+
     /// The head of the lane to `destination`.
     pub fn lane(&self, destination: LedgerId) -> Option<&TreeHead> {
         self.outbound.get(destination.index())

@@ -77,6 +77,11 @@ impl Header {
         }
     }
 
+    /// As [`Checkpoint::position`].
+    pub fn position(&self) -> (Era, Height) {
+        (self.era, self.height)
+    }
+
     /// The epoch of the block after this one.
     pub fn next_epoch(&self) -> Epoch {
         if self.next.is_some() { self.epoch.next() } else { self.epoch }

@@ -29,10 +29,13 @@ pub struct Genesis {
     pub handover_deadline_ms: u64,
     /// How far a certificate's time may be ahead of the block that accepts it, in milliseconds.
     pub max_clock_skew_ms: u64,
+    /// How long a recovery is pending on a source that no evidence has frozen, in milliseconds.
+    pub recovery_delay_ms: u64,
 }
 
 canonical!(struct Genesis {
-    network, committee, addresses, ledgers <= MAX_LEDGERS, min_committee, handover_deadline_ms, max_clock_skew_ms
+    network, committee, addresses, ledgers <= MAX_LEDGERS, min_committee, handover_deadline_ms,
+    max_clock_skew_ms, recovery_delay_ms
 });
 
 /// Who speaks for one ledger.

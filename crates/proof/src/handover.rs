@@ -4,8 +4,8 @@
 use alloc::vec::Vec;
 
 use crate::{
-    Addresses, Attestation, Certificate, Checkpoint, Committee, Digest, Epoch, Finality, Height,
-    LedgerId, Recovery, Signature, canonical,
+    Attestation, Certificate, Checkpoint, Committee, Epoch, Era, Height, LedgerId, RecoveryProof,
+    canonical,
 };
 
 /// The most handovers that one proof or piece of evidence may carry.
@@ -14,105 +14,104 @@ pub const MAX_HANDOVERS: usize = 4096;
 /// A claim that `next` answers for a source from the following height on.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Handover {
-    /// Who says so.
-    pub how: Authority,
+    /// The outgoing committee's certificate of the epoch's last checkpoint.
+    pub certificate: Certificate,
     /// The incoming committee.
     pub next: Committee,
 }
 
-canonical!(struct Handover { how, next });
-
-/// Who may end an epoch.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Authority {
-    /// The outgoing committee certified the handover's checkpoint.
-    Certified(Certificate),
-    /// The source's governors replaced the committee, and the source finalized that.
-    Decreed {
-        /// The header in which the [`Recovery`] took effect.
-        finality: Finality,
-        /// That recovery's addresses.
-        addresses: Addresses,
-        /// That recovery's approvals.
-        approvals: Vec<(u16, Signature)>,
-    },
-}
-
-canonical!(enum Authority { 0 => Certified(certificate), 1 => Decreed { finality, addresses, approvals } });
+canonical!(struct Handover { certificate, next });
 
 impl Handover {
-    /// An ordinary handover.
+    /// The handover to `next` that `certificate` certifies.
     pub fn certified(certificate: Certificate, next: Committee) -> Self {
-        Self { how: Authority::Certified(certificate), next }
-    }
-
-    /// The handover that `recovery` made in the header of `finality`.
-    pub fn decreed(recovery: Recovery, finality: Finality) -> Self {
-        let Recovery { next, addresses, approvals, .. } = recovery;
-        Self { how: Authority::Decreed { finality, addresses, approvals }, next }
-    }
-
-    /// Whether governors made it, and not the outgoing committee.
-    pub fn is_decreed(&self) -> bool {
-        matches!(self.how, Authority::Decreed { .. })
-    }
-
-    /// The outgoing committee's certificate, unless it was decreed.
-    pub fn certificate(&self) -> Option<&Certificate> {
-        match &self.how {
-            Authority::Certified(certificate) => Some(certificate),
-            Authority::Decreed { .. } => None,
-        }
+        Self { certificate, next }
     }
 
     /// The last checkpoint of the epoch.
     pub fn checkpoint(&self) -> Checkpoint {
-        match &self.how {
-            Authority::Certified(certificate) => certificate.checkpoint.clone(),
-            Authority::Decreed { finality, .. } => finality.header.checkpoint(),
-        }
+        self.certificate.checkpoint.clone()
     }
 
     /// The ledger that hands over.
     pub fn source(&self) -> LedgerId {
-        self.checkpoint().source
+        self.certificate.checkpoint.source
+    }
+
+    /// The era in which it does.
+    pub fn era(&self) -> Era {
+        self.certificate.checkpoint.era
     }
 
     /// The epoch that ends.
     pub fn epoch(&self) -> Epoch {
-        self.checkpoint().epoch
+        self.certificate.checkpoint.epoch
     }
 
     /// The last height of that epoch.
     pub fn height(&self) -> Height {
-        self.checkpoint().height
+        self.certificate.checkpoint.height
     }
 
     /// The signatures on the handover's checkpoint, for use as evidence.
     pub fn attestation(&self) -> Attestation {
-        match &self.how {
-            Authority::Certified(certificate) => certificate.clone().into(),
-            Authority::Decreed { finality, .. } => finality.clone().into(),
-        }
+        self.certificate.clone().into()
+    }
+}
+
+/// What leads a verifier from genesis to one of a source's committees.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Chain {
+    /// The recovery that began the era, unless it is era 0. All that follows rests on the word of
+    /// the source's governors.
+    pub recovery: Option<RecoveryProof>,
+    /// The era's handovers, oldest first.
+    pub handovers: Vec<Handover>,
+}
+
+canonical!(struct Chain { recovery, handovers <= MAX_HANDOVERS });
+
+impl Chain {
+    /// The chain to the founding committee.
+    pub const EMPTY: Self = Self { recovery: None, handovers: Vec::new() };
+
+    /// The committees that the recovery and the handovers seat, in that order.
+    pub fn committees(&self) -> impl Iterator<Item = &Committee> {
+        let recovered = self.recovery.iter().map(|proof| &proof.recovery.committee);
+        recovered.chain(self.handovers.iter().map(|handover| &handover.next))
     }
 
-    /// Picks, from `known` in any order, the handovers that lead to the committee of `checkpoint`,
-    /// oldest first. They start at genesis or at the last recovery. Verifies nothing.
-    pub fn leading_to(checkpoint: &Checkpoint, known: &[Self]) -> Option<Vec<Self>> {
-        let mut chain = Vec::new();
-        let (mut epoch, mut committee): (Epoch, Digest) = (checkpoint.epoch, checkpoint.committee);
-        while epoch > Epoch(0) && !chain.last().is_some_and(Self::is_decreed) {
+    /// The part of this chain that leads to the committee of `checkpoint`. Here the handovers may be
+    /// in any order, and of several branches. Verifies nothing.
+    pub fn leading_to(&self, checkpoint: &Checkpoint) -> Option<Self> {
+        let Checkpoint { source, era, mut epoch, mut committee, .. } = *checkpoint;
+        let recovery = match era {
+            Era(0) => None,
+            _ => Some(self.recovery.as_ref().filter(|proof| proof.recovery.era == era)?),
+        };
+        let mut handovers = Vec::new();
+        while epoch > recovery.map_or(Epoch(0), |proof| proof.recovery.epoch) {
             epoch.0 -= 1;
-            let fits = |handover: &&Self| {
+            let handover = self.handovers.iter().find(|handover| {
                 handover.next.digest() == committee
-                    && (handover.source(), handover.epoch()) == (checkpoint.source, epoch)
-            };
-            let handover =
-                known.iter().filter(fits).min_by_key(|handover| !handover.is_decreed())?;
-            committee = handover.checkpoint().committee;
-            chain.push(handover.clone());
+                    && (handover.source(), handover.era(), handover.epoch()) == (source, era, epoch)
+            })?;
+            committee = handover.certificate.checkpoint.committee;
+            handovers.push(handover.clone());
         }
-        chain.reverse();
-        Some(chain)
+        handovers.reverse();
+        Some(Self { recovery: recovery.cloned(), handovers })
+    }
+}
+
+impl From<Vec<Handover>> for Chain {
+    fn from(handovers: Vec<Handover>) -> Self {
+        Self { recovery: None, handovers }
+    }
+}
+
+impl From<RecoveryProof> for Chain {
+    fn from(recovery: RecoveryProof) -> Self {
+        Self { recovery: Some(recovery), handovers: Vec::new() }
     }
 }

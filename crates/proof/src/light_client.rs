@@ -5,13 +5,12 @@
 
 use alloc::collections::BTreeSet;
 use alloc::sync::Arc;
-use alloc::vec::Vec;
 use core::ops::Range;
 
 use crate::{
-    Adoption, Certificate, Certified, Checkpoint, Committee, ConsistencyProof, Conviction, Digest,
-    Epoch, Genesis, Handover, Lane, MessageId, Proven, Refusal, Sequence, Term, TreeHead,
-    canonical,
+    Adoption, Certificate, Certified, Chain, Checkpoint, Committee, ConsistencyProof, Conviction,
+    Digest, Epoch, Era, Genesis, Handover, Lane, MessageId, Proven, Refusal, Sequence, Term,
+    TreeHead, canonical,
 };
 
 /// Where a run of messages stands against the cursor.
@@ -49,7 +48,7 @@ pub struct LightClient {
     term: Term,
     /// The term before, whose handover's checkpoint is still good for deliveries.
     outgoing: Option<Term>,
-    handovers: Vec<Handover>,
+    chain: Chain,
     /// The tree of the messages before the cursor.
     applied: TreeHead,
     last_applied: Option<Arc<CertifiedPrefix>>,
@@ -63,7 +62,7 @@ pub struct LightClient {
 }
 
 canonical!(struct LightClient {
-    lane, term, outgoing, handovers, applied, last_applied, reopened, reopened_end,
+    lane, term, outgoing, chain, applied, last_applied, reopened, reopened_end,
     acknowledged, last_acknowledgement, frozen
 });
 
@@ -74,7 +73,7 @@ impl LightClient {
             lane,
             term: Term::first(genesis, lane.source),
             outgoing: None,
-            handovers: Vec::new(),
+            chain: Chain::EMPTY,
             applied: TreeHead::empty(),
             last_applied: None,
             reopened: Arc::default(),
@@ -144,9 +143,14 @@ impl LightClient {
         self.term.committee()
     }
 
-    /// Every handover that was followed or adopted, in that order. A forged one stays, as evidence.
-    pub fn handovers(&self) -> &[Handover] {
-        &self.handovers
+    /// That term's era.
+    pub fn era(&self) -> Era {
+        self.term.era()
+    }
+
+    /// The recovery that was last adopted, and the handovers followed since, forged or not.
+    pub fn chain(&self) -> &Chain {
+        &self.chain
     }
 
     /// Where `range` stands against the cursor. No cryptography.
@@ -164,7 +168,7 @@ impl LightClient {
     /// The committee whose certificate would make `checkpoint` good here. No cryptography.
     pub fn committee_for(&self, checkpoint: &Checkpoint) -> Result<&Committee, Refusal> {
         self.check_thawed()?;
-        let last = self.handovers.last().and_then(Handover::certificate);
+        let last = self.chain.handovers.last().map(|handover| &handover.certificate);
         let term = match (&self.outgoing, last) {
             (Some(outgoing), Some(last)) if last.checkpoint == *checkpoint => outgoing,
             _ => &self.term,
@@ -216,12 +220,22 @@ impl LightClient {
     }
 
     /// Learns how much of the reverse lane, on which `sent` messages have been sent, the source has
-    /// applied. Says whether that is more than was known.
-    pub fn acknowledge(&mut self, certified: &Certified, sent: u64) -> Result<bool, Refusal> {
+    /// applied. `era` is this ledger's own. Says whether that is more than was known.
+    pub fn acknowledge(
+        &mut self,
+        certified: &Certified,
+        era: Era,
+        sent: u64,
+    ) -> Result<bool, Refusal> {
         let checkpoint = certified.checkpoint();
         self.committee_for(checkpoint)?;
         let applied = checkpoint.applied.get(self.lane.destination.index());
         let &found = applied.ok_or(Refusal::WrongLane { found: self.lane.reverse() })?;
+        // A count from another era may be of other messages with the same numbers.
+        let adopted = checkpoint.adopted.get(self.lane.destination.index()).copied();
+        if adopted != Some(era) {
+            return Err(Refusal::OtherEra { found: adopted.unwrap_or_default(), current: era });
+        }
         if found > sent {
             return Err(Refusal::NeverSent { found, sent });
         }
@@ -238,18 +252,18 @@ impl LightClient {
         self.check_thawed()?;
         let next = self.term.follow(handover)?;
         self.outgoing = Some(core::mem::replace(&mut self.term, next));
-        self.handovers.push(handover.clone());
+        self.chain.handovers.push(handover.clone());
         Ok(())
     }
 
-    /// Whether [`freeze`](Self::freeze) would stop the lane now. A committee from before the last
-    /// adopted recovery cannot, nor can any successors that it makes up.
+    /// Whether [`freeze`](Self::freeze) would stop the lane now. Only evidence from the client's
+    /// own era can, so a replaced committee cannot, nor any successors that it makes up.
     pub fn would_freeze(&self, conviction: &Conviction) -> bool {
         !self.frozen
             && conviction.freezes()
             && conviction.network() == self.term.network()
             && conviction.source() == self.lane.source
-            && conviction.recovered() >= self.term.recovered()
+            && conviction.era() == self.era()
     }
 
     /// Stops the lane if `conviction` calls for it, and says whether it did.
@@ -259,15 +273,15 @@ impl LightClient {
         freezes
     }
 
-    /// Takes the committee of the source's recovery, on this ledger's governors' word, and thaws.
+    /// Enters the era of the source's recovery, on this ledger's governors' word, and thaws.
     pub fn adopt(&mut self, adoption: &Adoption, genesis: &Genesis) -> Result<(), Refusal> {
         let (found, expected) = (adoption.destination, self.lane.destination);
         if found != expected {
             return Err(Refusal::WrongLedger { found, expected });
         }
         adoption.verify(genesis)?;
-        let term = self.term.recover(&adoption.handover, genesis)?;
-        let sent = adoption.handover.checkpoint().lane(expected).copied();
+        let term = self.term.recover(&adoption.proof, genesis)?;
+        let sent = adoption.proof.finality.header.outbound.get(expected.index()).copied();
         let sent = sent.ok_or(Refusal::WrongLane { found: self.lane })?;
         let resumption = &adoption.resumption;
         let reopened = resumption.verify(&self.applied, &sent)?;
@@ -276,7 +290,7 @@ impl LightClient {
         Arc::make_mut(&mut self.reopened).extend(&resumption.reopened);
         self.reopened_end = self.reopened_end.max(reopened.end);
         (self.last_applied, self.last_acknowledgement) = (None, None);
-        self.handovers.push(adoption.handover.clone());
+        self.chain = adoption.proof.clone().into();
         (self.term, self.outgoing, self.frozen) = (term, None, false);
         Ok(())
     }

@@ -1,42 +1,45 @@
-//! The way out when a committee has gone bad. The source's governors decree a new committee, and
-//! each destination's governors adopt that decree: no ledger's trust changes without its own say.
-//! Governors are trusted to judge. It takes several, never one, and needs no freeze beforehand.
+//! Governance recovery (protocol.md, section 6): the one way on after a guilty committee, a fork,
+//! a restored backup or a missed handover.
+//!
+//! A source's governors order a new era with a committee that they name. Validators never sign the
+//! order, and it binds no other ledger: a destination follows only when its own governors adopt it.
+//! Each step takes several governors, never one.
 
 use alloc::vec::Vec;
 
 use crate::genesis::verify_quorum;
 use crate::{
-    Addresses, Committee, Digest, Encode, Epoch, Genesis, Handover, LedgerId, MAX_MEMBERS,
-    NetworkId, Refusal, Resumption, Signature, SigningKey, canonical,
+    Addresses, Committee, Digest, Encode, Epoch, Era, Finality, Genesis, LedgerId, MAX_MEMBERS,
+    Malformed, NetworkId, Refusal, Resumption, Signature, SigningKey, canonical,
 };
 
-/// A source's governors' order to replace its committee. The source answers with a handover.
+/// The greatest epoch that a recovery may name, which leaves room for any number of handovers.
+const LAST_EPOCH: Epoch = Epoch(u32::MAX as u64);
+
+/// A source's governors' order to begin a new era.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Recovery {
     /// The ledger.
     pub source: LedgerId,
-    /// Its epoch that is to end. The source refuses any other, so the order works once.
+    /// The new era. The source refuses any that it has reached, so the order works once.
+    pub era: Era,
+    /// The epoch in which the era begins.
     pub epoch: Epoch,
-    /// The new committee.
-    pub next: Committee,
+    /// That epoch's committee.
+    pub committee: Committee,
     /// Where its members listen.
     pub addresses: Addresses,
     /// The source's governors' indices, ascending, and their signatures.
     pub approvals: Vec<(u16, Signature)>,
 }
 
-canonical!(struct Recovery { source, epoch, next, addresses, approvals <= MAX_MEMBERS });
+canonical!(struct Recovery { source, era, epoch, committee, addresses, approvals <= MAX_MEMBERS });
 
 impl Recovery {
-    /// An order that nobody has approved yet.
-    pub fn new(source: LedgerId, epoch: Epoch, next: Committee, addresses: Addresses) -> Self {
-        Self { source, epoch, next, addresses, approvals: Vec::new() }
-    }
-
     /// What a governor signs.
     pub fn digest(&self, network: NetworkId) -> Digest {
-        let order = (network, self.source, self.epoch, (&self.next, &self.addresses));
-        Digest::tagged("tidewater/recovery/1", &order.to_bytes())
+        let term = (self.source, self.era, self.epoch, self.committee.digest());
+        Digest::tagged("tidewater/recovery/1", &(network, term, &self.addresses).to_bytes())
     }
 
     /// Adds the approval of the source's governor number `index`.
@@ -48,9 +51,38 @@ impl Recovery {
     /// Checks that enough of the source's governors approved, and that the committee is sound.
     pub fn verify(&self, genesis: &Genesis) -> Result<(), Refusal> {
         verify_governors(genesis, self.source, &self.digest(genesis.network), &self.approvals)?;
-        self.next.check_size(genesis.min_committee)?;
-        self.addresses.check(&self.next)?;
-        self.next.check_possession()
+        if self.epoch > LAST_EPOCH {
+            return Err(Malformed::Invalid("epoch of a recovery").into());
+        }
+        self.committee.check_size(genesis.min_committee)?;
+        self.addresses.check(&self.committee)?;
+        self.committee.check_possession()
+    }
+}
+
+/// A claim that a recovery has taken effect on its source. The order alone shows nothing: honest
+/// replicas sign a header of the new era only after the order's delay.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RecoveryProof {
+    /// The order.
+    pub recovery: Recovery,
+    /// The finality proof of a header with the order's era, epoch and committee.
+    pub finality: Finality,
+}
+
+canonical!(struct RecoveryProof { recovery, finality });
+
+impl RecoveryProof {
+    /// Checks the order, and that its source finalized a header under it.
+    pub fn verify(&self, genesis: &Genesis) -> Result<(), Refusal> {
+        let (Recovery { source, era, epoch, committee, .. }, header) =
+            (&self.recovery, &self.finality.header);
+        let ordered = (*source, *era, *epoch, committee.digest());
+        if (header.ledger, header.era, header.epoch, header.committee) != ordered {
+            return Err(Refusal::NotARecovery);
+        }
+        self.finality.verify(genesis)?;
+        self.recovery.verify(genesis)
     }
 }
 
@@ -59,26 +91,26 @@ impl Recovery {
 pub struct Adoption {
     /// The ledger that adopts.
     pub destination: LedgerId,
-    /// The source's decreed handover.
-    pub handover: Handover,
+    /// The source's recovery.
+    pub proof: RecoveryProof,
     /// Where the lane goes on.
     pub resumption: Resumption,
     /// The destination's governors' indices, ascending, and their signatures.
     pub approvals: Vec<(u16, Signature)>,
 }
 
-canonical!(struct Adoption { destination, handover, resumption, approvals <= MAX_MEMBERS });
+canonical!(struct Adoption { destination, proof, resumption, approvals <= MAX_MEMBERS });
 
 impl Adoption {
     /// An order that nobody has approved yet.
-    pub fn new(destination: LedgerId, handover: Handover, resumption: Resumption) -> Self {
-        Self { destination, handover, resumption, approvals: Vec::new() }
+    pub fn new(destination: LedgerId, proof: RecoveryProof, resumption: Resumption) -> Self {
+        Self { destination, proof, resumption, approvals: Vec::new() }
     }
 
-    /// What a governor signs. The handover's checkpoint names the network and the new committee.
+    /// What a governor signs. The header names the network, the era and the committee.
     pub fn digest(&self) -> Digest {
         let order =
-            (self.destination, self.handover.checkpoint().digest(), self.resumption.from.size);
+            (self.destination, self.proof.finality.header.digest(), self.resumption.from.size);
         Digest::tagged("tidewater/adoption/1", &order.to_bytes())
     }
 
@@ -89,7 +121,7 @@ impl Adoption {
     }
 
     /// Checks that enough of the destination's governors approved.
-    /// [`crate::LightClient::adopt`] checks this and the handover too.
+    /// [`crate::LightClient::adopt`] checks this and the recovery too.
     pub fn verify(&self, genesis: &Genesis) -> Result<(), Refusal> {
         verify_governors(genesis, self.destination, &self.digest(), &self.approvals)
     }

@@ -3,7 +3,7 @@
 
 use core::ops::Range;
 
-use crate::{Digest, Epoch, Height, Lane, LedgerId, Malformed, NetworkId, Seat, Sequence};
+use crate::{Digest, Epoch, Era, Height, Lane, LedgerId, Malformed, NetworkId, Seat, Sequence};
 
 /// Why input was refused. Nothing has changed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -72,9 +72,13 @@ pub enum Refusal {
     BeforeHandover { found: Height, handover: Height },
     #[error("the checkpoint does not hand over to this committee")]
     NotAHandover,
-    #[error("a recovery takes effect only when this ledger's governors adopt it")]
-    NotAdopted,
-    #[error("only a recovery can be adopted")]
+    #[error("it is of era {found}, and this ledger knows era {current}")]
+    OtherEra { found: Era, current: Era },
+    #[error("a recovery must raise the era, and {found} is not above {current}")]
+    EraReached { found: Era, current: Era },
+    #[error("the header at height {found} does not show that this ledger has lost any history")]
+    NothingLost { found: Height },
+    #[error("the header does not have the recovery's ledger, era, epoch and committee")]
     NotARecovery,
     #[error(
         "the lane must resume at or before number {cursor}, and list what was applied from there"
@@ -113,7 +117,7 @@ impl Refusal {
                 | Self::Diverges { .. }
                 | Self::Paused { .. }
                 | Self::OrderNumber { .. }
-                | Self::NotAdopted
+                | Self::OtherEra { .. }
                 | Self::NeverSent { .. }
         )
     }

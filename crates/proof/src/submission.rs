@@ -20,11 +20,17 @@ pub enum Submission {
     Evidence(Evidence),
     /// The validators' decision on the next committee, to which this ledger is to hand over.
     CommitteeChange(CommitteeChange),
-    /// This ledger's governors replace its committee.
-    Recovery(Recovery),
+    /// This ledger's governors order a new era.
+    Recovery {
+        /// The order.
+        recovery: Recovery,
+        /// A header that this ledger once finalized and has not reached. It shows that history was
+        /// lost, and the order then takes effect at once.
+        lost: Option<Finality>,
+    },
     /// This ledger's governors accept another's recovery.
     Adoption(Adoption),
-    /// The finality proof of one of this ledger's own handovers, to keep.
+    /// The finality proof of one of this ledger's own handovers or recoveries, to keep.
     Finality(Finality),
     /// This ledger's governors change its limits on one inbound lane.
     LimitOrder(LimitOrder),
@@ -36,7 +42,7 @@ canonical!(enum Submission {
     2 => Handover(handover),
     3 => Evidence(evidence),
     4 => CommitteeChange(change),
-    5 => Recovery(recovery),
+    5 => Recovery { recovery, lost },
     6 => Adoption(adoption),
     7 => Finality(finality),
     8 => LimitOrder(order),
@@ -48,7 +54,7 @@ impl Submission {
         match self {
             Self::Delivery(delivery) => Some(&delivery.certificate),
             Self::Acknowledgement(certificate) => Some(certificate),
-            Self::Handover(handover) => handover.certificate(),
+            Self::Handover(handover) => Some(&handover.certificate),
             _ => None,
         }
     }

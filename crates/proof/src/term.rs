@@ -3,8 +3,8 @@
 //! trusts each committee until it has seen that committee's handover.
 
 use crate::{
-    Authority, Certificate, Certified, Checkpoint, Committee, Epoch, Genesis, Handover, Height,
-    LedgerId, NetworkId, Recovery, Refusal, canonical,
+    Certificate, Certified, Chain, Checkpoint, Committee, Epoch, Era, Genesis, Handover, Height,
+    LedgerId, NetworkId, RecoveryProof, Refusal, canonical,
 };
 
 /// One epoch of one source. Its decoder is for reading back one's own state.
@@ -15,13 +15,13 @@ pub struct Term {
     ledgers: u16,
     source: LedgerId,
     min_committee: u16,
+    era: Era,
     epoch: Epoch,
     committee: Committee,
     began: Option<Height>,
-    recovered: Option<Height>,
 }
 
-canonical!(struct Term { network, ledgers, source, min_committee, epoch, committee, began, recovered });
+canonical!(struct Term { network, ledgers, source, min_committee, era, epoch, committee, began });
 
 impl Term {
     /// Epoch 0 of `source`.
@@ -33,26 +33,19 @@ impl Term {
             ledgers: genesis.ledgers.len() as u16,
             source,
             min_committee,
+            era: Era(0),
             epoch: Epoch(0),
             committee,
             began: None,
-            recovered: None,
         }
     }
 
-    /// The term that `handovers` lead to. Only the first may be a recovery, which needs no past.
-    pub fn reached(
-        genesis: &Genesis,
-        source: LedgerId,
-        handovers: &[Handover],
-    ) -> Result<Self, Refusal> {
+    /// The term that `chain` leads to.
+    pub fn reached(genesis: &Genesis, source: LedgerId, chain: &Chain) -> Result<Self, Refusal> {
         genesis.ledger(source)?;
         let first = Self::first(genesis, source);
-        let (start, rest) = match handovers {
-            [decree, rest @ ..] if decree.is_decreed() => (first.recover(decree, genesis)?, rest),
-            all => (first, all),
-        };
-        rest.iter().try_fold(start, |term, handover| term.follow(handover))
+        let start = chain.recovery.iter().try_fold(first, |term, it| term.recover(it, genesis))?;
+        chain.handovers.iter().try_fold(start, |term, handover| term.follow(handover))
     }
 
     /// The network.
@@ -75,14 +68,17 @@ impl Term {
         &self.committee
     }
 
-    /// The height of the last recovery on the way here.
-    pub fn recovered(&self) -> Option<Height> {
-        self.recovered
+    /// The source's era.
+    pub fn era(&self) -> Era {
+        self.era
     }
 
     /// Checks that `checkpoint` belongs to this term. No cryptography.
     pub fn check(&self, checkpoint: &Checkpoint) -> Result<(), Refusal> {
         self.check_source(checkpoint)?;
+        if checkpoint.era != self.era {
+            return Err(Refusal::OtherEra { found: checkpoint.era, current: self.era });
+        }
         let (found, current) = (checkpoint.epoch, self.epoch);
         if found < current {
             return Err(Refusal::EpochOver { found, current });
@@ -91,7 +87,12 @@ impl Term {
             return Err(Refusal::EpochAhead { found, current });
         }
         checkpoint.check_committee(&self.committee)?;
-        check_above(checkpoint.height, self.began)
+        match self.began {
+            Some(handover) if checkpoint.height <= handover => {
+                Err(Refusal::BeforeHandover { found: checkpoint.height, handover })
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Checks that `certificate` belongs to this term and that its committee signed.
@@ -102,31 +103,30 @@ impl Term {
 
     /// The next term, if this one's committee certified `handover`.
     pub fn follow(&self, handover: &Handover) -> Result<Self, Refusal> {
-        let certificate = handover.certificate().ok_or(Refusal::NotAdopted)?;
+        let Handover { certificate, next } = handover;
         self.certify(certificate)?;
-        self.succeed(&certificate.checkpoint, &handover.next, self.recovered)
+        let last = &certificate.checkpoint;
+        if last.next != Some(next.digest()) || last.epoch.next() == last.epoch {
+            return Err(Refusal::NotAHandover);
+        }
+        next.check_size(self.min_committee)?;
+        next.inherit_possession(&self.committee);
+        next.check_possession()?;
+        let (epoch, committee) = (last.epoch.next(), next.clone());
+        Ok(Self { epoch, committee, began: Some(last.height), ..*self })
     }
 
-    /// The term that a recovery begins. It overrules whatever was followed since the recovery
-    /// before, since any of that may have been forged, with any epoch and height.
-    pub fn recover(&self, handover: &Handover, genesis: &Genesis) -> Result<Self, Refusal> {
-        let Authority::Decreed { finality, addresses, approvals } = &handover.how else {
-            return Err(Refusal::NotARecovery);
-        };
-        let checkpoint = finality.header.checkpoint();
-        self.check_source(&checkpoint)?;
-        check_above(checkpoint.height, self.recovered)?;
-        finality.verify(genesis)?;
-        let (next, approvals) = (handover.next.clone(), approvals.clone());
-        Recovery {
-            source: self.source,
-            epoch: checkpoint.epoch,
-            next,
-            addresses: addresses.clone(),
-            approvals,
+    /// The first term of a later era. It does not depend on this term's epoch, committee or height,
+    /// since a guilty committee may have chosen those.
+    pub fn recover(&self, proof: &RecoveryProof, genesis: &Genesis) -> Result<Self, Refusal> {
+        self.check_source(&proof.finality.header.checkpoint())?;
+        let (era, epoch) = (proof.recovery.era, proof.recovery.epoch);
+        // Eras only rise, so a recovery works once.
+        if era <= self.era {
+            return Err(Refusal::EraReached { found: era, current: self.era });
         }
-        .verify(genesis)?;
-        self.succeed(&checkpoint, &handover.next, Some(checkpoint.height))
+        proof.verify(genesis)?;
+        Ok(Self { era, epoch, committee: proof.recovery.committee.clone(), began: None, ..*self })
     }
 
     fn check_source(&self, checkpoint: &Checkpoint) -> Result<(), Refusal> {
@@ -136,28 +136,5 @@ impl Term {
         checkpoint.check_lane_count(self.ledgers.into())?;
         let (found, expected) = (checkpoint.source, self.source);
         (found == expected).then_some(()).ok_or(Refusal::WrongLedger { found, expected })
-    }
-
-    fn succeed(
-        &self,
-        last: &Checkpoint,
-        next: &Committee,
-        recovered: Option<Height>,
-    ) -> Result<Self, Refusal> {
-        if last.next != Some(next.digest()) || last.epoch.next() == last.epoch {
-            return Err(Refusal::NotAHandover);
-        }
-        next.check_size(self.min_committee)?;
-        next.inherit_possession(&self.committee);
-        next.check_possession()?;
-        let (epoch, committee) = (last.epoch.next(), next.clone());
-        Ok(Self { epoch, committee, began: Some(last.height), recovered, ..*self })
-    }
-}
-
-fn check_above(found: Height, handover: Option<Height>) -> Result<(), Refusal> {
-    match handover {
-        Some(handover) if found <= handover => Err(Refusal::BeforeHandover { found, handover }),
-        _ => Ok(()),
     }
 }

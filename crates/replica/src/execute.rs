@@ -159,6 +159,7 @@ fn inbound(books: &Books) -> Vec<InboundLane> {
     let lane = |(source, client): (u16, &LightClient)| InboundLane {
         source: LedgerId(source),
         cursor: client.cursor(),
+        era: client.era(),
         epoch: client.epoch(),
         acknowledged: client.acknowledged(),
         frozen: client.is_frozen(),

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_proof::{
-    Certified, Checkpoint, Clash, Committee, Digest, Encode, Epoch, Evidence, Height, LedgerId,
-    Submission,
+    Certified, Checkpoint, Clash, Committee, Digest, Encode, Epoch, Era, Evidence, Height,
+    LedgerId, Submission,
 };
 use tokio::sync::Notify;
 
@@ -23,7 +23,7 @@ const REMEMBERED: usize = 4096;
 const OFFER_AGAIN: Duration = Duration::from_millis(200);
 
 /// One committee's term at one source.
-type Term = (LedgerId, Epoch, Digest);
+type Term = (LedgerId, Era, Epoch, Digest);
 
 #[derive(Default)]
 pub struct Witness {
@@ -80,7 +80,7 @@ impl Memory {
 }
 
 fn term(checkpoint: &Checkpoint) -> Term {
-    (checkpoint.source, checkpoint.epoch, checkpoint.committee)
+    (checkpoint.source, checkpoint.era, checkpoint.epoch, checkpoint.committee)
 }
 
 /// Turns each conflict into evidence for a coming block.
@@ -106,8 +106,8 @@ pub async fn testify(node: Arc<Node>) {
 /// The evidence, unless the books know as much already.
 fn accuse(node: &Node, a: &Certified, b: &Certified) -> Option<Evidence> {
     let trust = node.books.read().trust().clone();
-    let handovers = trust.light_client(a.checkpoint().source)?.handovers();
-    let (evidence, _) = Evidence::find(node.genesis(), a, b, handovers, &[])?;
+    let chain = trust.light_client(a.checkpoint().source)?.chain();
+    let (evidence, _) = Evidence::find(node.genesis(), a, b, chain, &[])?;
     let submission = Submission::Evidence(evidence.clone());
     let fits = submission.to_bytes().len() <= limit::RARE_SIZE;
     (fits && trust.wants(&submission, &mut Cached(&node.certificates)) == Ok(true))

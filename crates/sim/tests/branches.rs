@@ -95,7 +95,7 @@ fn after_a_bare_handover_of_one_branch_nobody_signs_the_other() {
     let certificate = testing::certify(&last.header().checkpoint(), &net.genesis.committee);
     let mut roster = Roster::new(Arc::new(net.genesis.clone()), SOURCE);
     let certified = vec![Handover::certified(certificate, next)];
-    roster.update(Handovers { certified, awaited: Vec::new(), changes });
+    roster.update(Handovers { certified, awaited: Vec::new(), changes, recoveries: Vec::new() });
 
     let (mut stayer, newcomer) = (signer(&net, 1), signer(&net, 4));
     chosen.offer(&last, &mut stayer).unwrap();

@@ -7,7 +7,7 @@ use std::ops::Range;
 use async_trait::async_trait;
 use futures::stream::BoxStream;
 use tidewater_proof::{
-    Certificate, Epoch, Evidence, Height, LedgerId, Pause, Sequence, Submission, TreeHead,
+    Certificate, Epoch, Era, Evidence, Height, LedgerId, Pause, Sequence, Submission, TreeHead,
 };
 
 use crate::Unanswered;
@@ -20,6 +20,8 @@ pub struct InboundLane {
     pub source: LedgerId,
     /// The sequence number that is awaited: all before it are applied.
     pub cursor: Sequence,
+    /// The era of the source that the destination has adopted.
+    pub era: Era,
     /// The epoch of the source's newest committee that the destination has followed.
     pub epoch: Epoch,
     /// How many of the destination's own messages it knows the source to have applied.

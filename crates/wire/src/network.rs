@@ -32,6 +32,8 @@ pub struct Parameters {
     pub snapshot_ms: u64,
     /// How far a source's clock may be ahead of a destination's before deliveries have to wait.
     pub max_clock_skew_ms: u64,
+    /// How long a recovery is pending on a ledger that no evidence has frozen, in milliseconds.
+    pub recovery_delay_ms: u64,
     /// The limits with which every lane and asset starts.
     pub limits: InitialLimits,
     /// The fewest seats that a committee may have. By default 3f + 1, for the founders' f.
@@ -73,6 +75,7 @@ impl Default for Parameters {
             lane_limit: 16_000_000,
             snapshot_ms: 20_000,
             max_clock_skew_ms: 2000,
+            recovery_delay_ms: 24 * 3_600_000,
             limits: InitialLimits::default(),
             min_committee: None,
             handover_deadline_ms: 7 * 24 * 3_600_000,
@@ -167,12 +170,15 @@ impl Description {
             lane_limit,
             snapshot_ms,
             max_clock_skew_ms,
+            recovery_delay_ms,
             limits,
             ..
         } = self.parameters;
         let mut bytes = Vec::new();
         (self.min_committee(), self.parameters.handover_deadline_ms, assets).encode(&mut bytes);
-        [opening_balance, lane_limit, snapshot_ms, max_clock_skew_ms].to_vec().encode(&mut bytes);
+        [opening_balance, lane_limit, snapshot_ms, max_clock_skew_ms, recovery_delay_ms]
+            .to_vec()
+            .encode(&mut bytes);
         (limits.cap, limits.rate, limits.period_ms.get(), limits.max_held.get()).encode(&mut bytes);
         (self.ledgers.len() as u64).encode(&mut bytes);
         for ledger in &self.ledgers {
@@ -243,6 +249,7 @@ impl Network {
             addresses,
             ledgers: description.ledgers.iter().map(LedgerInfo::keys).collect(),
             max_clock_skew_ms: description.parameters.max_clock_skew_ms,
+            recovery_delay_ms: description.parameters.recovery_delay_ms,
             min_committee: description.min_committee(),
             handover_deadline_ms: description.parameters.handover_deadline_ms,
         };

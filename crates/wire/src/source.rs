@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use futures::stream::BoxStream;
 use tidewater_proof::{
     Committee, CommitteeChange, ConsistencyProof, Epoch, Excerpt, Final, Handover, Height,
-    LedgerId, Sequence, TreeHead,
+    LedgerId, RecoveryProof, Sequence, TreeHead,
 };
 
 /// Why a ledger gave no answer. Every call gives up within seconds.
@@ -56,6 +56,8 @@ pub struct Handovers {
     pub awaited: Vec<AwaitedHandover>,
     /// The validators' decisions that those handovers carry out. **Not verified**, as above.
     pub changes: Vec<CommitteeChange>,
+    /// What replicas say began the era. **Not verified**, as above.
+    pub recoveries: Vec<RecoveryProof>,
 }
 
 /// A ledger that sends messages.
@@ -64,7 +66,7 @@ pub trait Source: Send + Sync {
     /// Which ledger this is.
     fn ledger(&self) -> LedgerId;
 
-    /// The newest checkpoint, then later ones, at rising heights and for ever.
+    /// The newest checkpoint, then later ones, at rising heights within each era, and for ever.
     /// Checkpoints are skipped only if the reader is slow or was cut off.
     fn checkpoints(&self, with_excerpts: bool) -> BoxStream<'static, Finalized>;
 
@@ -90,6 +92,6 @@ pub trait Source: Send + Sync {
         max_bytes: usize,
     ) -> Result<Excerpt, Unanswered>;
 
-    /// The handovers that end epoch `from` or a later one, and the last decree, whichever it ends.
+    /// The handovers that end epoch `from` or a later one of the current era, and its recovery.
     async fn handovers(&self, from: Epoch) -> Result<Handovers, Unanswered>;
 }

@@ -78,12 +78,17 @@ class Delivery:
 
 @dataclass(frozen=True)
 class MessageProof:
-    handovers: Chain
+    chain: Chain
     delivery: Delivery
+
+    @property
+    def rests_on_governors(self) -> bool:
+        """Whether its committee was seated by the source's governors, and not from genesis."""
+        return self.chain.recovery is not None
 
     def verify(self, genesis: Genesis) -> Message:
         run = self.delivery.run
         require(len(run.messages) == 1, "Malformed", f"{len(run.messages)} messages")
         self.delivery.verify_range()
-        Term.reached(genesis, run.source, self.handovers).verify(self.delivery.certificate)
+        Term.reached(genesis, run.source, self.chain).verify(self.delivery.certificate)
         return run.messages[0]

@@ -10,7 +10,7 @@ from .checkpoint import Certificate, Checkpoint, Vote
 from .encoding import U16, U64, Digest
 from .finality import Finality
 from .genesis import Genesis, faulty
-from .handover import NEVER, Chain, Term
+from .handover import EMPTY, Chain, Term
 from .refusal import Refusal, require
 from .tree import Consistency, TreeHead, verify_consistency
 
@@ -87,7 +87,7 @@ class Conviction:
     seats: tuple[int, ...] = ()
     names: tuple[str, ...] = ()
     replicas: tuple[int, ...] = ()
-    recovered: int = NEVER
+    era: int = 0
 
     @property
     def freezes(self) -> bool:
@@ -99,32 +99,34 @@ class Evidence:
     first: Vote | Certificate | Finality
     second: Vote | Certificate | Finality
     clash: SameHeight | PastHandover | LaneShrank | LanesDiverge | TimeFell | EpochsDisagree
-    handovers: Chain
+    chain: Chain
 
     def verify(self, genesis: Genesis) -> Conviction:
         a, b = self.first.checkpoint, self.second.checkpoint
         genesis.verify_network(a.network)
         genesis.verify_lane_count(a.outbound, a.applied, a.adopted, b.outbound, b.applied, b.adopted)
         require((a.network, a.source) == (b.network, b.source), "NoClash", "two sources")
+        require(a.era == b.era, "NoClash", "two eras")
         require(self.clash.holds(a, b), "NoClash", type(self.clash).__name__)
 
         if isinstance(self.first, Finality) and isinstance(self.second, Finality):
-            require(not self.handovers, "Malformed", "replicas have no handovers")
+            require(self.chain == EMPTY, "Malformed", "replicas have no handovers")
             replicas = self.first.verify(genesis) & self.second.verify(genesis)
-            return Conviction(a.source, "fork", replicas=tuple(sorted(replicas)))
+            return Conviction(a.source, "fork", replicas=tuple(sorted(replicas)), era=a.era)
 
         require((a.epoch, a.committee) == (b.epoch, b.committee), "NoClash", "two committees")
         both = self.first, self.second
         signed = [it for it in both if not isinstance(it, Finality)]
         lone_vote = len(signed) == 1 and isinstance(signed[0], Vote)
         require(not lone_vote, "NoClash", "a vote against a finality proof")
-        term = Term.reached(genesis, a.source, self.handovers)
+        term = Term.reached(genesis, a.source, self.chain)
+        require(term.era == a.era, "Malformed", f"a chain of era {term.era}")
         require(term.epoch == signed[0].checkpoint.epoch, "Malformed", f"a chain to {term.epoch}")
         seats = tuple(sorted(set.intersection(*(it.verify(term.committee) for it in signed))))
         for finality in both:
             if isinstance(finality, Finality):
                 finality.verify(genesis)
-                return Conviction(a.source, "dispute", recovered=term.recovered)
+                return Conviction(a.source, "dispute", era=a.era)
 
         require(len(seats) > 0, "NoCulprit", "nobody signed both")
         return Conviction(
@@ -132,5 +134,5 @@ class Evidence:
             "guilty-committee" if len(seats) > faulty(len(term.committee)) else "equivocation",
             seats=seats,
             names=tuple(genesis.name_of(term.committee.members[seat]) for seat in seats),
-            recovered=term.recovered,
+            era=a.era,
         )

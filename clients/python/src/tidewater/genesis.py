@@ -86,6 +86,7 @@ class Genesis:
     min_committee: U16
     handover_deadline_ms: U64
     max_clock_skew_ms: U64
+    recovery_delay_ms: U64
 
     def ledger(self, ledger: int) -> LedgerKeys:
         require(ledger < len(self.ledgers), "UnknownLedger", ledger)

@@ -11,27 +11,70 @@ from .ed25519 import Approvals
 from .encoding import U16, U64, U64_MAX, AtMost, encode, tagged
 from .finality import Finality
 from .genesis import Addresses, Committee, Genesis
-from .refusal import Refusal, require
+from .refusal import require
 
 
 @dataclass(frozen=True)
-class Decree:
-    finality: Finality
+class Recovery:
+    """A source's governors' order to begin a new era."""
+
+    source: U16
+    era: U64
+    epoch: U64
+    committee: Committee
     addresses: Addresses
     approvals: Approvals
 
-    @property
-    def checkpoint(self) -> Checkpoint:
-        return self.finality.checkpoint
+    def verify(self, genesis: Genesis) -> None:
+        digest = tagged(
+            "tidewater/recovery/1",
+            genesis.network,
+            encode(self.source, U16),
+            encode(self.era, U64),
+            encode(self.epoch, U64),
+            self.committee.digest(),
+            encode(self.addresses, Addresses),
+        )
+        genesis.ledger(self.source).verify_governed(self.approvals, digest)
+        require(self.epoch < 2**32, "Malformed", f"a recovery in epoch {self.epoch}")
+        self.committee.verify_addresses(self.addresses)
+        _verify_seatable(self.committee, genesis)
+
+
+@dataclass(frozen=True)
+class RecoveryProof:
+    recovery: Recovery
+    finality: Finality
+
+    def verify(self, genesis: Genesis) -> None:
+        order, header = self.recovery, self.finality.header
+        ordered = order.source, order.era, order.epoch, order.committee.digest()
+        found = header.ledger, header.era, header.epoch, header.committee
+        require(found == ordered, "NotARecovery", f"the header at height {header.height}")
+        self.finality.verify(genesis)
+        order.verify(genesis)
 
 
 @dataclass(frozen=True)
 class Handover:
-    how: Certificate | Decree
+    certificate: Certificate
     next: Committee
 
 
-Chain = Annotated[tuple[Handover, ...], AtMost(4096)]
+@dataclass(frozen=True)
+class Chain:
+    """With a recovery, whatever the chain leads to rests on the word of the source's governors."""
+
+    recovery: RecoveryProof | None = None
+    handovers: Annotated[tuple[Handover, ...], AtMost(4096)] = ()
+
+
+def _verify_seatable(committee: Committee, genesis: Genesis) -> None:
+    require(len(committee) >= genesis.min_committee, "CommitteeTooSmall", len(committee))
+    committee.verify_possession()
+
+
+EMPTY = Chain()
 
 NEVER = -1
 """In place of a height, and below them all."""
@@ -46,21 +89,23 @@ class Term:
     epoch: int
     committee: Committee
     began: int = NEVER
-    recovered: int = NEVER
+    era: int = 0
 
     @staticmethod
-    def reached(genesis: Genesis, source: int, chain: Chain = ()) -> "Term":
+    def reached(genesis: Genesis, source: int, chain: Chain = EMPTY) -> "Term":
         genesis.ledger(source)
         term = Term(genesis, source, 0, genesis.committee)
-        for place, handover in enumerate(chain):
-            decreed = place == 0 and isinstance(handover.how, Decree)
-            term = term.recover(handover) if decreed else term.follow(handover)
+        if chain.recovery:
+            term = term.recover(chain.recovery)
+        for handover in chain.handovers:
+            term = term.follow(handover)
         return term
 
     def verify(self, certificate: Certificate) -> None:
         """That its checkpoint belongs to this term, whose committee signed it."""
         checkpoint = certificate.checkpoint
         self._verify_source(checkpoint)
+        require(checkpoint.era == self.era, "OtherEra", checkpoint.era)
         require(checkpoint.epoch >= self.epoch, "EpochOver", checkpoint.epoch)
         require(checkpoint.epoch <= self.epoch, "EpochAhead", checkpoint.epoch)
         checkpoint.verify_committee(self.committee)
@@ -68,40 +113,21 @@ class Term:
         certificate.verify(self.committee)
 
     def follow(self, handover: Handover) -> "Term":
-        if not isinstance(handover.how, Certificate):
-            raise Refusal("NotAdopted", "a decree")
-        self.verify(handover.how)
-        return self._after(handover)
+        self.verify(handover.certificate)
+        last = handover.certificate.checkpoint
+        names_it = last.next == handover.next.digest()
+        require(names_it and last.epoch < U64_MAX, "NotAHandover", f"at height {last.height}")
+        _verify_seatable(handover.next, self.genesis)
+        return replace(self, epoch=last.epoch + 1, committee=handover.next, began=last.height)
 
-    def recover(self, handover: Handover) -> "Term":
-        if not isinstance(handover.how, Decree):
-            raise Refusal("NotARecovery", "a certified handover")
-        checkpoint = handover.how.checkpoint
-        self._verify_source(checkpoint)
-        require(checkpoint.height > self.recovered, "BeforeHandover", checkpoint.height)
-        handover.how.finality.verify(self.genesis)
-        digest = tagged(
-            "tidewater/recovery/1",
-            self.genesis.network,
-            encode(self.source, U16),
-            encode(checkpoint.epoch, U64),
-            encode(handover.next),
-            encode(handover.how.addresses, Addresses),
-        )
-        self.genesis.ledger(self.source).verify_governed(handover.how.approvals, digest)
-        handover.next.verify_addresses(handover.how.addresses)
-        return replace(self._after(handover), recovered=checkpoint.height)
+    def recover(self, proof: RecoveryProof) -> "Term":
+        order = proof.recovery
+        self._verify_source(proof.finality.checkpoint)
+        require(order.era > self.era, "EraReached", order.era)
+        proof.verify(self.genesis)
+        return Term(self.genesis, self.source, order.epoch, order.committee, era=order.era)
 
     def _verify_source(self, checkpoint: Checkpoint) -> None:
         self.genesis.verify_network(checkpoint.network)
         self.genesis.verify_lane_count(checkpoint.outbound, checkpoint.applied, checkpoint.adopted)
         require(checkpoint.source == self.source, "WrongLedger", checkpoint.source)
-
-    def _after(self, handover: Handover) -> "Term":
-        last = handover.how.checkpoint
-        names_it = last.next == handover.next.digest()
-        require(names_it and last.epoch < U64_MAX, "NotAHandover", f"at height {last.height}")
-        size = len(handover.next)
-        require(size >= self.genesis.min_committee, "CommitteeTooSmall", size)
-        handover.next.verify_possession()
-        return replace(self, epoch=last.epoch + 1, committee=handover.next, began=last.height)

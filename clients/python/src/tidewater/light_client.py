@@ -12,7 +12,7 @@ from .ed25519 import Approvals
 from .encoding import U16, U64, AtMost, Digest, encode, sha256, tagged
 from .evidence import Evidence
 from .genesis import Genesis
-from .handover import Handover, Term
+from .handover import Handover, RecoveryProof, Term
 from .refusal import require
 from .tree import Consistency, RangeProof, TreeHead, verify_consistency
 
@@ -39,7 +39,7 @@ class Resumption:
 @dataclass(frozen=True)
 class Adoption:
     destination: U16
-    handover: Handover
+    proof: RecoveryProof
     resumption: Resumption
     approvals: Approvals
 
@@ -47,7 +47,7 @@ class Adoption:
         return tagged(
             "tidewater/adoption/1",
             encode(self.destination, U16),
-            self.handover.how.checkpoint.digest(),
+            self.proof.finality.header.digest(),
             encode(self.resumption.start.size, U64),
         )
 
@@ -87,11 +87,13 @@ class LightClient:
         self.applied = delivery.proof.head_after(run.first, leaves)
         return [message for message in run.messages[stale:] if message.leaf() not in self._reopened]
 
-    def acknowledge(self, certificate: Certificate, sent: int) -> None:
-        """`sent` is the size of the reverse lane."""
+    def acknowledge(self, certificate: Certificate, sent: int, era: int = 0) -> None:
+        """`sent` is the size of the reverse lane, and `era` is the destination's own."""
         self._verify_good(certificate)
         applied = certificate.checkpoint.applied
         require(self.destination < len(applied), "WrongLane", self.destination)
+        adopted = certificate.checkpoint.adopted[self.destination]
+        require(adopted == era, "OtherEra", adopted)
         require(applied[self.destination] <= sent, "NeverSent", applied[self.destination])
         self.acknowledged = max(self.acknowledged, applied[self.destination])
 
@@ -101,15 +103,15 @@ class LightClient:
 
     def hear(self, evidence: Evidence) -> None:
         found = evidence.verify(self.term.genesis)
-        current = found.source == self.term.source and found.recovered >= self.term.recovered
+        current = found.source == self.term.source and found.era == self.term.era
         self.frozen |= current and found.freezes
 
     def adopt(self, adoption: Adoption) -> None:
         require(adoption.destination == self.destination, "WrongLedger", adoption.destination)
         governors = self.term.genesis.ledger(self.destination)
         governors.verify_governed(adoption.approvals, adoption.digest())
-        term = self.term.recover(adoption.handover)
-        lanes, resumption = adoption.handover.how.checkpoint.outbound, adoption.resumption
+        term = self.term.recover(adoption.proof)
+        lanes, resumption = adoption.proof.finality.header.outbound, adoption.resumption
         require(self.destination < len(lanes), "WrongLane", self.destination)
         resumption.verify(self.applied, lanes[self.destination])
         self._reopened.update(resumption.reopened)
@@ -117,7 +119,7 @@ class LightClient:
 
     def _verify_good(self, certificate: Certificate) -> None:
         require(not self.frozen, "Frozen", self.term.source)
-        if self._outgoing and certificate.checkpoint == self._outgoing[1].how.checkpoint:
+        if self._outgoing and certificate.checkpoint == self._outgoing[1].certificate.checkpoint:
             self._outgoing[0].verify(certificate)
         else:
             self.term.verify(certificate)

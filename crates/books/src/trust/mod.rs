@@ -7,15 +7,15 @@ mod tenure;
 use std::sync::Arc;
 
 use tidewater_proof::{
-    Admission, Adoption, Authority, Certificate, Certified, Committee, Delivery, Encode, Epoch,
-    Evidence, Handover, Header, Lane, LedgerId, LightClient, Malformed, Offence, Proven, Reader,
-    Refusal, Sequence, Submission,
+    Admission, Adoption, Certificate, Certified, Committee, Delivery, Encode, Epoch, Era, Evidence,
+    Handover, Header, Lane, LedgerId, LightClient, Malformed, Offence, Proven, Reader, Refusal,
+    Sequence, Submission,
 };
 
 use crate::{Applied, Block, Charter, Entry, Verifier};
 use evidence_log::EvidenceLog;
-pub use tenure::Ending;
 use tenure::Tenure;
+pub use tenure::{Ending, EraStart, PendingRecovery};
 
 /// The part of the books that judges submissions. Cloning is cheap.
 #[derive(Clone)]
@@ -58,6 +58,21 @@ impl Trust {
         &self.clients
     }
 
+    /// This ledger's era.
+    pub fn era(&self) -> Era {
+        self.tenure.era()
+    }
+
+    /// How each of this ledger's eras but the first began, oldest first.
+    pub fn recoveries(&self) -> &[EraStart] {
+        &self.tenure.recoveries
+    }
+
+    /// The recovery that waits for its delay to pass.
+    pub fn pending_recovery(&self) -> Option<&PendingRecovery> {
+        self.tenure.pending.as_ref()
+    }
+
     /// The epoch of this ledger's next block.
     pub fn epoch(&self) -> Epoch {
         self.tenure.epoch()
@@ -68,7 +83,7 @@ impl Trust {
         self.tenure.committee(self.epoch(), &self.charter.genesis)
     }
 
-    /// How each of this ledger's past epochs ended.
+    /// How each of this ledger's past epochs ended, in all eras.
     pub fn endings(&self) -> &[Ending] {
         &self.tenure.endings
     }
@@ -82,7 +97,7 @@ impl Trust {
     /// outbound lanes were frozen or recovered, or its committee was convicted.
     pub fn is_disputed_since(&self, time_ms: u64) -> bool {
         self.disputed_ms >= Some(time_ms)
-            || self.tenure.last_decree().is_some_and(|decree| decree.time_ms >= time_ms)
+            || self.recoveries().last().is_some_and(|start| start.header.time_ms >= time_ms)
     }
 
     /// The certificate in `block` under which `applied` took effect. A leader can pad its block with
@@ -95,9 +110,9 @@ impl Trust {
         let Charter { genesis, ledger, .. } = &*self.charter;
         let carriers = block.deliveries().filter(|it| applied.is_carried_by(it, *ledger));
         let certificates = Vec::from_iter(carriers.map(|delivery| &delivery.certificate));
-        let handovers = self.light_client(applied.source)?.handovers();
+        let chain = self.light_client(applied.source)?.chain();
         let is_valid = |certificate: &&Certificate| {
-            let mut committees = handovers.iter().map(|it| &it.next).chain([&genesis.committee]);
+            let mut committees = chain.committees().chain([&genesis.committee]);
             committees.any(|committee| certificate.verify(committee).is_ok())
         };
         let (last, others) = certificates.split_last()?;
@@ -130,16 +145,15 @@ impl Trust {
             Submission::Handover(handover) if handover.source() != *ledger => {
                 self.follow(handover, entries)
             }
-            Submission::Handover(Handover { how: Authority::Certified(certificate), .. }) => {
+            Submission::Handover(Handover { certificate, .. }) => {
                 self.tenure.keep_certificate(certificate, genesis, verifier)
             }
-            Submission::Handover(Handover { how: Authority::Decreed { finality, .. }, .. })
-            | Submission::Finality(finality) => self.tenure.keep_finality(finality, genesis),
+            Submission::Finality(finality) => self.tenure.keep_finality(finality, genesis),
             Submission::Evidence(evidence) => self.convict(evidence, entries),
             Submission::CommitteeChange(change) => self.tenure.change(change, genesis),
-            Submission::Recovery(recovery) => {
+            Submission::Recovery { recovery, lost } => {
                 expect_ledger(recovery.source, *ledger)?;
-                self.tenure.recover(recovery, genesis).map(|()| true)
+                self.tenure.recover(recovery, lost.as_ref(), genesis)
             }
             Submission::Adoption(adoption) => self.adopt(adoption, entries),
             // It changes no trust: `Limits::check_order` judges it.
@@ -176,7 +190,7 @@ impl Trust {
         let client = &mut self.clients[source];
         client.admit_before(end, proven, certified).expect("the delivery was checked");
         // A count beyond what was sent acknowledges nothing, and is no reason to block the lane.
-        acknowledge(client, certified, self.sent[source]).ok()?
+        acknowledge(client, certified, self.tenure.era(), self.sent[source]).ok()?
     }
 
     fn acknowledge(
@@ -188,18 +202,21 @@ impl Trust {
         let checkpoint = &certificate.checkpoint;
         let applied = checkpoint.applied.get(self.charter.ledger.index());
         let sent = self.sent.get(checkpoint.source.index()).copied().unwrap_or(0);
+        let era = self.era();
+        let is_of_another_era =
+            checkpoint.adopted.get(self.charter.ledger.index()).is_some_and(|it| *it != era);
         let client = self.client(checkpoint.source)?;
-        if applied.is_some_and(|applied| *applied <= client.acknowledged()) {
+        if is_of_another_era || applied.is_some_and(|applied| *applied <= client.acknowledged()) {
             return Ok(false);
         }
         let certified = verifier.certify(certificate, client.committee_for(checkpoint)?)?;
-        Ok(acknowledge(client, &certified, sent)?.map(|entry| entries.push(entry)).is_some())
+        Ok(acknowledge(client, &certified, era, sent)?.map(|entry| entries.push(entry)).is_some())
     }
 
     fn follow(&mut self, handover: &Handover, entries: &mut Vec<Entry>) -> Result<bool, Refusal> {
         let source = handover.source();
         let client = self.client(source)?;
-        if handover.epoch() < client.epoch() {
+        if (handover.era(), handover.epoch()) < (client.era(), client.epoch()) {
             return Ok(false);
         }
         client.follow(handover)?;
@@ -208,13 +225,19 @@ impl Trust {
     }
 
     fn adopt(&mut self, adoption: &Adoption, entries: &mut Vec<Entry>) -> Result<bool, Refusal> {
-        let (charter, source) = (self.charter.clone(), adoption.handover.source());
+        let (charter, source) = (self.charter.clone(), adoption.proof.recovery.source);
         let client = self.client(source)?;
-        if client.term().recovered() >= Some(adoption.handover.height()) {
+        if client.era() >= adoption.proof.recovery.era {
             return Ok(false);
         }
         client.adopt(adoption, &charter.genesis)?;
         entries.push(Entry::Followed { source, epoch: client.epoch() });
+        // Evidence about the new era may have come before its adoption.
+        let (client, era) = (&mut self.clients[source.index()], adoption.proof.recovery.era);
+        let mut recorded = (self.evidence_log.evidence.iter())
+            .filter(|it| it.source() == source && it.first.checkpoint().era == era)
+            .filter_map(|evidence| evidence.verify(&charter.genesis).ok());
+        entries.extend(recorded.any(|it| client.freeze(&it)).then_some(Entry::Frozen { source }));
         Ok(true)
     }
 
@@ -226,7 +249,7 @@ impl Trust {
         // A dispute may have frozen the lane first. Governors still need the names that follow.
         let convicts_ours = conviction.offence() == Offence::GuiltyCommittee
             && conviction.committee() == self.committee().digest()
-            && self.clients[source.index()].term().recovered() == conviction.recovered()
+            && self.light_client(source).map_or(self.era(), LightClient::era) == conviction.era()
             && !self.evidence_log.has_offence(&conviction);
         let is_essential = froze || disgraced || convicts_ours;
         let filed = self.evidence_log.record(evidence, &conviction, is_essential);
@@ -242,9 +265,9 @@ impl Trust {
         client.ok_or(Refusal::UnknownLedger { ledger: source })
     }
 
-    /// Makes `header` a handover if one is due.
-    pub(crate) fn close(&self, header: &mut Header) {
-        self.tenure.close(header);
+    /// Makes `header` the first of an era, or a handover, if one is due.
+    pub(crate) fn close(&mut self, header: &mut Header) {
+        self.tenure.close(header, &self.charter.genesis);
     }
 
     /// Takes note of the finished `header`.
@@ -275,9 +298,10 @@ impl Trust {
 fn acknowledge(
     client: &mut LightClient,
     by: &Certified,
+    era: Era,
     sent: u64,
 ) -> Result<Option<Entry>, Refusal> {
-    let is_news = client.acknowledge(by, sent)?;
+    let is_news = client.acknowledge(by, era, sent)?;
     let (source, certified) = (client.lane().source, by.checkpoint().height);
     Ok(is_news.then(|| Entry::Acknowledged { source, certified, count: client.acknowledged() }))
 }

@@ -1,148 +1,187 @@
-//! Which committee answers for this ledger, and every one that ever did. A block ends at most one
-//! epoch. Each ending is kept for ever with what proves it, since that cannot be made again.
+//! This ledger's own eras and epochs: which committee answers for it, and every one that ever did.
+//! A block ends at most one epoch. Each handover and recovery is kept for ever with what proves it,
+//! since that cannot be made again.
 
 use tidewater_proof::{
-    Certificate, Committee, CommitteeChange, Conviction, Epoch, Finality, Genesis, Handover,
-    Header, Recovery, Refusal, canonical,
+    Certificate, Committee, CommitteeChange, Conviction, Epoch, Era, Finality, Genesis, Handover,
+    Header, Height, Recovery, Refusal, canonical,
 };
 
 use crate::Verifier;
-
-/// Why an epoch ends.
-#[derive(Clone, Debug, PartialEq, Eq)]
-enum Cause {
-    Change(CommitteeChange),
-    Recovery(Recovery),
-}
-
-canonical!(enum Cause { 0 => Change(change), 1 => Recovery(recovery) });
-
-impl Cause {
-    fn next(&self) -> &Committee {
-        match self {
-            Self::Change(change) => &change.proposal.next,
-            Self::Recovery(recovery) => &recovery.next,
-        }
-    }
-}
 
 /// The end of one of this ledger's epochs, and as much of its proof as has come back in blocks.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Ending {
     /// The epoch's last header.
     pub header: Header,
-    /// The committee of the next epoch.
-    pub next: Committee,
+    /// The validators' decision that ended the epoch.
+    pub change: CommitteeChange,
     /// The header's finality proof, once a replica has submitted it.
     pub finality: Option<Finality>,
     certificate: Option<Certificate>,
-    cause: Cause,
 }
 
-canonical!(struct Ending { header, next, finality, certificate, cause });
+canonical!(struct Ending { header, change, finality, certificate });
 
 impl Ending {
-    /// Whether the governors ended the epoch.
-    pub fn is_decreed(&self) -> bool {
-        matches!(self.cause, Cause::Recovery(_))
+    /// The committee of the next epoch.
+    pub fn next(&self) -> &Committee {
+        &self.change.proposal.next
     }
 
-    /// The validators' decision that ended the epoch, unless the governors did.
-    pub fn change(&self) -> Option<&CommitteeChange> {
-        match &self.cause {
-            Cause::Change(change) => Some(change),
-            Cause::Recovery(_) => None,
-        }
-    }
-
-    /// Whether the outgoing committee's certificate is still missing. A recovery needs none.
+    /// Whether the outgoing committee's certificate is still missing.
     pub fn awaits_certificate(&self) -> bool {
-        !self.is_decreed() && self.certificate.is_none()
+        self.certificate.is_none()
     }
 
-    /// The handover for others to follow or adopt, once it is complete.
+    /// The handover for others to follow, once it is complete.
     pub fn handover(&self) -> Option<Handover> {
-        Some(match &self.cause {
-            Cause::Change(_) => Handover::certified(self.certificate.clone()?, self.next.clone()),
-            Cause::Recovery(recovery) => {
-                Handover::decreed(recovery.clone(), self.finality.clone()?)
-            }
-        })
+        Some(Handover::certified(self.certificate.clone()?, self.next().clone()))
     }
 }
+
+/// The beginning of one of this ledger's eras.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EraStart {
+    /// The governors' order.
+    pub recovery: Recovery,
+    /// The era's first header.
+    pub header: Header,
+    /// That header's finality proof, once a replica has submitted it.
+    pub finality: Option<Finality>,
+}
+
+canonical!(struct EraStart { recovery, header, finality });
+
+/// A recovery that this ledger has accepted, and that waits for its delay to pass.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PendingRecovery {
+    /// The governors' order.
+    pub recovery: Recovery,
+    /// The block time from which it takes effect. Unset only within the block that accepts it.
+    pub due_ms: Option<u64>,
+}
+
+canonical!(struct PendingRecovery { recovery, due_ms });
 
 #[derive(Clone, Default)]
 pub(super) struct Tenure {
-    /// By epoch.
+    /// Of all eras, oldest first.
     pub endings: Vec<Ending>,
-    /// What the block in hand has decided.
-    chosen: Option<Cause>,
-    /// Whether evidence has frozen this ledger's outbound lanes since its last decree.
+    /// Oldest first.
+    pub recoveries: Vec<EraStart>,
+    pub pending: Option<PendingRecovery>,
+    /// The change by which the block in hand ends the epoch.
+    chosen: Option<CommitteeChange>,
+    /// Whether evidence has frozen this ledger's outbound lanes in this era.
     pub is_disgraced: bool,
+    /// The last block's height.
+    height: Height,
 }
 
-canonical!(struct Tenure { endings, chosen, is_disgraced });
+canonical!(struct Tenure { endings, recoveries, pending, chosen, is_disgraced, height });
 
 impl Tenure {
+    pub fn era(&self) -> Era {
+        self.recoveries.last().map_or(Era(0), |start| start.recovery.era)
+    }
+
+    /// The endings of the current era.
+    pub fn current_endings(&self) -> &[Ending] {
+        &self.endings[self.endings.partition_point(|ending| ending.header.era < self.era())..]
+    }
+
+    fn first_epoch(&self) -> Epoch {
+        self.recoveries.last().map_or(Epoch(0), |start| start.recovery.epoch)
+    }
+
     pub fn epoch(&self) -> Epoch {
-        Epoch(self.endings.len() as u64)
+        Epoch(self.first_epoch().0 + self.current_endings().len() as u64)
     }
 
-    /// The committee of `epoch`, which has begun.
+    /// The committee of `epoch`, which has begun in the current era.
     pub fn committee<'a>(&'a self, epoch: Epoch, genesis: &'a Genesis) -> &'a Committee {
-        self.endings[..epoch.0 as usize].last().map_or(&genesis.committee, |ending| &ending.next)
-    }
-
-    pub fn last_decree(&self) -> Option<&Header> {
-        self.endings.iter().rfind(|ending| ending.is_decreed()).map(|ending| &ending.header)
+        let first = self.recoveries.last().map_or(&genesis.committee, |it| &it.recovery.committee);
+        let begun_by = self.current_endings().iter().rfind(|ending| ending.header.epoch < epoch);
+        begun_by.map_or(first, Ending::next)
     }
 
     /// Takes note of a conviction about this ledger, and says whether it is the first to freeze.
     pub fn disgrace(&mut self, conviction: &Conviction) -> bool {
-        let is_current = conviction.recovered() >= self.last_decree().map(|decree| decree.height);
+        let is_current = conviction.era() == self.era();
         conviction.freezes() && is_current && !std::mem::replace(&mut self.is_disgraced, true)
     }
 
     /// Has the block in hand end the epoch by `change`. Says whether that epoch was still to end.
     pub fn change(&mut self, change: &CommitteeChange, genesis: &Genesis) -> Result<bool, Refusal> {
-        match self.check_can_end(change.proposal.epoch) {
-            Err(Refusal::EpochOver { .. }) => return Ok(false),
-            other => other?,
+        let (found, current) = (change.proposal.epoch, self.epoch());
+        if found > current {
+            return Err(Refusal::EpochAhead { found, current });
         }
-        change.verify(genesis, self.committee(self.epoch(), genesis))?;
-        self.chosen = Some(Cause::Change(change.clone()));
+        if found < current || self.chosen.is_some() {
+            return Ok(false);
+        }
+        change.verify(genesis, self.committee(current, genesis))?;
+        self.chosen = Some(change.clone());
         Ok(true)
     }
 
-    pub fn recover(&mut self, recovery: &Recovery, genesis: &Genesis) -> Result<(), Refusal> {
-        self.check_can_end(recovery.epoch)?;
-        recovery.verify(genesis)?;
-        self.chosen = Some(Cause::Recovery(recovery.clone()));
-        Ok(())
-    }
-
-    fn check_can_end(&self, found: Epoch) -> Result<(), Refusal> {
-        let current = self.epoch();
-        if found > current {
-            Err(Refusal::EpochAhead { found, current })
-        } else if found < current || self.chosen.is_some() {
-            Err(Refusal::EpochOver { found, current: current.max(found.next()) })
-        } else {
-            Ok(())
+    /// Makes `recovery` the pending one, and says whether that changed anything. An order for a
+    /// greater era replaces a pending one, and has a delay of its own.
+    pub fn recover(
+        &mut self,
+        recovery: &Recovery,
+        lost: Option<&Finality>,
+        genesis: &Genesis,
+    ) -> Result<bool, Refusal> {
+        let pending = self.pending.as_ref().map(|pending| pending.recovery.era);
+        let is_waiting = pending == Some(recovery.era) && lost.is_none();
+        // Eras only rise, so no order can be replayed.
+        if recovery.era <= self.era() || Some(recovery.era) < pending || is_waiting {
+            return Ok(false);
         }
+        recovery.verify(genesis)?;
+        if let Some(lost @ Finality { header, .. }) = lost {
+            // No block can hold a header that comes after it, unless the ledger has been set back.
+            let is_ahead = (header.era, header.height) > (self.era(), self.height);
+            if header.ledger != recovery.source || !is_ahead || header.era >= recovery.era {
+                return Err(Refusal::NothingLost { found: header.height });
+            }
+            lost.verify(genesis)?;
+        }
+        let due_ms = lost.map(|_| 0);
+        self.pending = Some(PendingRecovery { recovery: recovery.clone(), due_ms });
+        Ok(true)
     }
 
-    /// Ends the epoch at `header` if the block chose to.
-    pub fn close(&self, header: &mut Header) {
-        header.next = self.chosen.as_ref().map(|cause| cause.next().digest());
+    /// Makes `header` the first of a new era if a recovery is due, or else a handover if the block
+    /// chose one.
+    pub fn close(&mut self, header: &mut Header, genesis: &Genesis) {
+        let delayed_ms = header.time_ms.saturating_add(genesis.recovery_delay_ms);
+        // A committee that still works is replaced only after a delay in which others can see that.
+        let is_due = |pending: &mut PendingRecovery| {
+            *pending.due_ms.get_or_insert(delayed_ms) <= header.time_ms || self.is_disgraced
+        };
+        if let Some(PendingRecovery { recovery, .. }) = self.pending.take_if(is_due) {
+            (header.era, header.epoch) = (recovery.era, recovery.epoch);
+            header.committee = recovery.committee.digest();
+            (self.chosen, self.is_disgraced) = (None, false);
+            self.recoveries.push(EraStart { recovery, header: header.clone(), finality: None });
+        }
+        header.next = self.chosen.as_ref().map(|change| change.proposal.next.digest());
     }
 
-    /// Begins the next epoch, if [`close`](Self::close) made `header` a handover.
+    /// Keeps the finished `header`, if it begins an era or ends an epoch.
     pub fn record(&mut self, header: &Header) {
-        if let Some(cause) = self.chosen.take() {
-            self.is_disgraced &= matches!(cause, Cause::Change(_));
-            let (header, next) = (header.clone(), cause.next().clone());
-            self.endings.push(Ending { header, next, finality: None, certificate: None, cause });
+        self.height = header.height;
+        if let Some(start) = self.recoveries.last_mut()
+            && start.header.height == header.height
+        {
+            start.header = header.clone();
+        }
+        if let Some(change) = self.chosen.take() {
+            let header = header.clone();
+            self.endings.push(Ending { header, change, finality: None, certificate: None });
         }
     }
 
@@ -153,39 +192,45 @@ impl Tenure {
         genesis: &Genesis,
         verifier: &mut impl Verifier,
     ) -> Result<bool, Refusal> {
-        let epoch = certificate.checkpoint.epoch;
-        let ending = self.ending(epoch)?;
-        if ending.header.checkpoint() != certificate.checkpoint {
+        let checkpoint = &certificate.checkpoint;
+        if checkpoint.era != self.era() {
+            return Err(Refusal::OtherEra { found: checkpoint.era, current: self.era() });
+        }
+        let (found, current) = (checkpoint.epoch, self.epoch());
+        let ends = |it: &Ending| (it.header.era, it.header.epoch) == (checkpoint.era, found);
+        let index = self.endings.iter().rposition(ends);
+        let index = index.ok_or(Refusal::EpochAhead { found, current })?;
+        if self.endings[index].header.checkpoint() != *checkpoint {
             return Err(Refusal::NotAHandover);
         }
-        if !ending.awaits_certificate() {
+        if !self.endings[index].awaits_certificate() {
             return Ok(false);
         }
-        verifier.certify(certificate, self.committee(epoch, genesis))?;
-        self.ending(epoch)?.certificate = Some(certificate.clone());
+        verifier.certify(certificate, self.committee(found, genesis))?;
+        self.endings[index].certificate = Some(certificate.clone());
         Ok(true)
     }
 
-    /// Keeps the finality proof of one of our handovers, and says whether it was missing.
+    /// Keeps the finality proof of one of our handovers or recoveries, and says whether it was missing.
     pub fn keep_finality(
         &mut self,
         finality: &Finality,
         genesis: &Genesis,
     ) -> Result<bool, Refusal> {
-        let ending = self.ending(finality.header.epoch)?;
-        if ending.header != finality.header {
-            return Err(Refusal::NotAHandover);
-        }
-        if ending.finality.is_some() {
+        let endings = self.endings.iter_mut().map(|it| (&it.header, &mut it.finality));
+        let starts = self.recoveries.iter_mut().map(|it| (&it.header, &mut it.finality));
+        let Some((_, kept)) = endings.chain(starts).find(|(it, _)| **it == finality.header) else {
+            let (found, current) = (finality.header.epoch, self.epoch());
+            return Err(match finality.header.height > self.height {
+                true => Refusal::EpochAhead { found, current },
+                false => Refusal::NotAHandover,
+            });
+        };
+        if kept.is_some() {
             return Ok(false);
         }
         finality.verify(genesis)?;
-        ending.finality = Some(finality.clone());
+        *kept = Some(finality.clone());
         Ok(true)
-    }
-
-    fn ending(&mut self, found: Epoch) -> Result<&mut Ending, Refusal> {
-        let current = self.epoch();
-        self.endings.get_mut(found.0 as usize).ok_or(Refusal::EpochAhead { found, current })
     }
 }

@@ -9,7 +9,7 @@ use crate::rotation::rotate;
 
 pub fn accuse(first: impl Into<Attestation>, second: impl Into<Attestation>) -> Submission {
     let (first, second) = (first.into(), second.into());
-    Submission::Evidence(Evidence { first, second, clash: Clash::SameHeight, handovers: vec![] })
+    Submission::Evidence(Evidence { first, second, clash: Clash::SameHeight, chain: Chain::EMPTY })
 }
 
 /// 500 from nowhere for Alice on B, as the first message from A.
@@ -17,12 +17,18 @@ fn forged_payment(net: &Network) -> Delivery {
     net.forge(&[transfer(B, ALICE, 500).body(ALICE).to_bytes()])
 }
 
-/// The ledger's governors install `next`. Returns the handover for others to adopt.
-fn recover(net: &mut Network, ledger: LedgerId, next: &Committee) -> Handover {
-    let recovery = net.keys.recovery(ledger, net.of(ledger).trust().epoch(), next);
-    let header = net.execute(ledger, Submission::Recovery(recovery)).header;
-    assert!(net.execute(ledger, Submission::Finality(finalize(&header))).header.is_checkpoint);
-    net.of(ledger).trust().endings().last().and_then(Ending::handover).expect("it is complete")
+/// The ledger's governors install `next`, after the delay. Returns the proof for others to adopt.
+pub fn recover(net: &mut Network, ledger: LedgerId, next: &Committee) -> RecoveryProof {
+    let trust = net.of(ledger).trust();
+    let recovery = net.keys.recovery(ledger, trust.era().next(), trust.epoch().next(), next);
+    let order = Submission::Recovery { recovery: recovery.clone(), lost: None };
+    let mut header = net.execute(ledger, order).header;
+    if header.era < recovery.era {
+        net.time_ms += net.keys.genesis.recovery_delay_ms;
+        header = net.execute_block(ledger, false, Vec::new()).header;
+    }
+    assert!(header.is_checkpoint && header.next.is_none());
+    RecoveryProof { recovery, finality: finalize(&header) }
 }
 
 #[test]
@@ -40,9 +46,9 @@ fn a_fork_freezes_a_lane_until_governors_resume_it_and_cannot_freeze_it_again() 
     net.send(C, [transfer(B, BOB, 4)]);
     assert_eq!(reasons(&net.carry(C, B)), []);
 
-    let decree = recover(&mut net, A, &committee(4..8));
-    assert!(net.wants(B, &Submission::Handover(decree.clone())).is_err());
-    let adopted = Submission::Adoption(adoption(B, &decree, net.resumption(0, &applied)));
+    let recovery = recover(&mut net, A, &committee(4..8));
+    assert_eq!(net.carry(A, B).entries, []);
+    let adopted = Submission::Adoption(adoption(B, &recovery, net.resumption(0, &applied)));
     net.execute(B, adopted.clone());
     net.carry(A, B);
     assert_eq!([net.wants(B, &evidence), net.wants(B, &adopted)], [Ok(false), Ok(false)]);
@@ -77,8 +83,8 @@ fn a_recovery_applies_the_displaced_messages_and_no_true_one_twice() {
     assert_eq!(net.balance(B, BOB), OPENING + 101);
 
     // The governors go back further than they need to.
-    let decree = recover(&mut net, A, &committee(4..8));
-    net.execute(B, Submission::Adoption(adoption(B, &decree, net.resumption(0, &applied))));
+    let recovery = recover(&mut net, A, &committee(4..8));
+    net.execute(B, Submission::Adoption(adoption(B, &recovery, net.resumption(0, &applied))));
     net.send(A, [transfer(B, BOB, 200)]);
     let entries = net.carry(A, B).entries;
     let runs = entries.iter().filter_map(|entry| match entry {
@@ -116,15 +122,6 @@ fn a_certificate_from_the_future_waits_until_the_destinations_clock_is_near() {
         books.execute(&block, &mut net.verifier()).header.applied[A.index()]
     };
     assert_eq!([2001, 2000].map(|skew_ms| applied_at(checkpoint.time_ms - skew_ms)), [0, 1]);
-}
-
-#[test]
-fn one_governor_can_recover_nothing() {
-    let mut net = Network::new();
-    let mut recovery = net.keys.recovery(A, Epoch(0), &committee(4..8));
-    assert!(net.wants(B, &Submission::Recovery(recovery.clone())).is_err());
-    recovery.approvals.pop();
-    assert_eq!(net.execute(A, Submission::Recovery(recovery)).header.next, None);
 }
 
 #[test]

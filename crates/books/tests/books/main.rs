@@ -7,6 +7,7 @@ mod host_failure;
 mod lanes;
 mod limits;
 mod network;
+mod recovery;
 mod rotation;
 mod signatures;
 mod snapshots;

@@ -136,8 +136,12 @@ impl Network {
     /// The certificate of the ledger's newest header.
     pub fn certificate(&self, ledger: LedgerId) -> Certificate {
         let (header, endings) = (self.of(ledger).header(), self.of(ledger).trust().endings());
-        let begun_by = endings[..header.epoch.0 as usize].last();
-        let committee = begun_by.map_or(&self.keys.genesis.committee, |ending| &ending.next);
+        let recovered =
+            self.of(ledger).trust().recoveries().iter().map(|it| &it.recovery.committee);
+        let mut known = endings.iter().map(Ending::next).chain(recovered);
+        let committee = known
+            .find(|it| it.digest() == header.committee)
+            .unwrap_or(&self.keys.genesis.committee);
         testing::certify(&header.checkpoint(), committee)
     }
 

@@ -1,7 +1,9 @@
 //! A quorum of validators forges, the lanes freeze, and the governors put it right.
 
 use serde_json::{Value, json};
-use tidewater_proof::{Attestation, Checkpoint, Decode, Epoch, Evidence, Height, Seat, Submission};
+use tidewater_proof::{
+    Attestation, Checkpoint, Decode, Epoch, Era, Evidence, Height, Seat, Submission,
+};
 use tidewater_wire::Relayed;
 
 use crate::rig::{Desk, OPENING, PATIENTLY, eventually};
@@ -50,8 +52,8 @@ fn recover(desk: &Desk) {
         "evidence names",
     );
     desk.run(&format!("recovery propose plan.toml {add} --remove validator/0..2"));
-    assert!(!sign(desk, "adopt", 1, 0), "there is no decree to adopt yet");
-    for step in ["decree", "adopt"] {
+    assert!(!sign(desk, "adopt", 1, 0), "there is no recovery to adopt yet");
+    for step in ["order", "adopt"] {
         for ledger in 0..3 {
             let in_effect = [2, 2, 0, 1].map(|governor| sign(desk, step, ledger, governor));
             assert_eq!(in_effect, [false, false, true, true], "{step} on ledger {ledger}");
@@ -103,10 +105,10 @@ fn a_fork_freezes_its_source_and_governors_bring_every_true_message_home_once() 
     assert_eq!(sound["differences"], json!([]));
 
     recover(desk);
-    eventually(|| traitors.handovers(Epoch(2)).iter().any(|it| it.is_decreed()));
     assert_eq!(traitors.show(&Submission::Evidence(evidence)), Relayed::Redundant);
     assert_eq!(desk.run("evidence list")["evidence"][0]["effect"], "recovered");
-    let relapse = traitors.forged_delivery(&Checkpoint { epoch: Epoch(0), ..traitors.truth() });
+    let relapse =
+        traitors.forged_delivery(&Checkpoint { era: Era(0), epoch: Epoch(0), ..traitors.truth() });
     desk.awaits("lanes", "/lanes/0/applied", 4);
     assert!(matches!(traitors.show(&relapse), Relayed::Refused(_)));
     pay(desk, 0, 1, 100_000, "--wait");

@@ -35,11 +35,6 @@ impl Traitors {
         self.runtime.block_on(tip).unwrap().header().checkpoint()
     }
 
-    /// What ledger 0 tells a reader who takes every epoch before `from` to be over.
-    pub fn handovers(&self, from: Epoch) -> Vec<Handover> {
-        self.runtime.block_on(self.sources[0].handovers(from)).unwrap_or_default().certified
-    }
-
     /// A million from nowhere for account 1/0, as the message after the last of `truth`.
     pub fn forged_delivery(&self, truth: &Checkpoint) -> Submission {
         self.delivery(&forgery::checkpoint(truth), forgery::excerpt(truth, LedgerId(1)))
@@ -71,7 +66,9 @@ impl Traitors {
     pub fn one_equivocates(&self, truth: &Checkpoint) -> Submission {
         let [a, b] = [truth.clone(), forgery::checkpoint(truth)]
             .map(|checkpoint| Vote::sign(checkpoint, Seat(0), &self.keys[0]));
-        Submission::Evidence(Evidence::find(self.network.genesis(), a, b, &[], &[]).unwrap().0)
+        Submission::Evidence(
+            Evidence::find(self.network.genesis(), a, b, &Chain::EMPTY, &[]).unwrap().0,
+        )
     }
 
     /// Hands over from `last` to themselves, in a block that ledger 0 never made.

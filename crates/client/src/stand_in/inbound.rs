@@ -9,7 +9,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 use tidewater_proof::{
-    Certificate, Decode, Digest, Epoch, Height, LedgerId, Pause, Sequence, faults, quorum,
+    Certificate, Decode, Digest, Epoch, Era, Height, LedgerId, Pause, Sequence, faults, quorum,
 };
 use tidewater_wire::{Inbound, InboundLane, Resumed, pb, resume};
 
@@ -105,6 +105,7 @@ impl Tally {
         let lane = InboundLane {
             source,
             cursor: Sequence(vouched(believed.map(|lane| lane.cursor.0), |lane| lane.cursor)?),
+            era: Era(vouched(believed.map(|lane| lane.era.0), |lane| lane.era)?),
             epoch: Epoch(vouched(believed.map(|lane| lane.epoch.0), |lane| lane.epoch)?),
             acknowledged: vouched(believed.map(|lane| lane.acknowledged), |lane| {
                 lane.acknowledged

@@ -10,8 +10,8 @@ use std::{
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use tidewater_proof::{
-    Committee, ConsistencyProof, Decode, Epoch, Excerpt, Final, Finality, Handover, Height, Lane,
-    LedgerId, MAX_BODY, Sequence, TreeHead, quorum,
+    Committee, ConsistencyProof, Decode, Epoch, Era, Excerpt, Final, Finality, Handover, Height,
+    Lane, LedgerId, MAX_BODY, Sequence, TreeHead, quorum,
 };
 use tidewater_wire::{
     AwaitedHandover, Finalized, Handovers, MAX_FRAME, Source, Unanswered, async_trait, pb,
@@ -116,13 +116,25 @@ impl Source for StandIn {
     }
 
     async fn handovers(&self, from: Epoch) -> Result<Handovers, Unanswered> {
+        self.handovers_in(None, from).await
+    }
+}
+
+impl StandIn {
+    /// As [`Source::handovers`], for any era. `None` is the current one.
+    pub(crate) async fn handovers_in(
+        &self,
+        era: Option<Era>,
+        from: Epoch,
+    ) -> Result<Handovers, Unanswered> {
         let now = Instant::now();
         if self.handover_limit.lock().ready_at(now) > now {
             return Err(Unanswered::Unavailable("its handovers exceed their rate limit".into()));
         }
+        let request = pb::HandoversRequest { from_epoch: from.0, era: era.map(|era| era.0) };
         let question = |stub: Stub| async move {
             let mut stub = stub.max_decoding_message_size(LARGEST_HANDOVERS_REPLY);
-            Ok(stub.handovers(pb::HandoversRequest { from_epoch: from.0 }).await?.into_inner())
+            Ok(stub.handovers(request).await?.into_inner())
         };
         let enough = |replies: &[_]| replies.len() >= quorum(self.replicas.len());
         let replies: Vec<pb::HandoversReply> = self.replicas.gather(question, enough).await?;
@@ -139,18 +151,19 @@ impl Source for StandIn {
         });
         sifted.await.map_err(|error| Unanswered::Unavailable(error.to_string()))
     }
-}
 
-impl StandIn {
     fn sift_handovers(&self, replies: Vec<pb::HandoversReply>, from: Epoch) -> Handovers {
         let testimony = Testimony::of(&self.replicas, replies.len());
         let lists = replies.iter().map(|reply| reply.certified.clone());
-        let mut certified = testimony.sift(lists.collect(), Handover::is_decreed);
-        certified.retain(|handover| handover.epoch() >= from || handover.is_decreed());
+        let mut certified: Vec<Handover> = testimony.sift(lists.collect(), |_| false);
+        certified.retain(|handover| handover.epoch() >= from);
         certified.sort_by_key(Handover::epoch);
 
         let lists = replies.iter().map(|reply| reply.changes.clone());
         let changes = testimony.sift(lists.collect(), |_| true);
+
+        let lists = replies.iter().map(|reply| vec![reply.recovery.clone()]);
+        let recoveries = testimony.sift(lists.collect(), |_| true);
 
         let nexts = replies.iter().map(|r| r.awaited.iter().map(|a| a.next.clone()).collect());
         let nexts: Vec<Committee> = testimony.sift(nexts.collect(), |_| false);
@@ -164,7 +177,7 @@ impl StandIn {
         }
         awaited.retain(|handover| handover.finality.header().epoch >= from);
         awaited.sort_by_key(|handover| handover.finality.header().epoch);
-        Handovers { certified, awaited, changes }
+        Handovers { certified, awaited, changes, recoveries }
     }
 
     fn note_awaited(

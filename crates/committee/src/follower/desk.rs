@@ -115,7 +115,10 @@ impl Desk {
 
     fn on_vote(&mut self, from: VerifyingKey, vote: Vote) {
         let (epoch, known) = (vote.checkpoint.epoch, self.roster.epoch());
-        let is_early = !self.roster.knows(&vote.checkpoint) && epoch >= self.roster.recovered();
+        if vote.checkpoint.era < self.roster.era() {
+            return;
+        }
+        let is_early = !self.roster.knows(&vote.checkpoint);
         if is_early || epoch == known && vote.checkpoint.next.is_some() {
             self.hints.insert(from);
         }
@@ -131,10 +134,10 @@ impl Desk {
 
     async fn on_roster(&mut self, roster: Roster) {
         let (source, known) = (self.source.ledger(), std::mem::replace(&mut self.roster, roster));
-        // A decree can displace the committees of a fork's other branch.
-        let stands = |epoch: &Epoch| known.committee(*epoch) == self.roster.committee(*epoch);
-        self.collectors.retain(|epoch, _| stands(epoch));
-        self.handovers.retain(|epoch, _| stands(epoch));
+        if self.roster.era() != known.era() {
+            self.collectors.clear();
+            self.handovers.clear();
+        }
         self.collectors = self.collectors.split_off(&self.roster.settled());
         self.handovers = self.handovers.split_off(&self.roster.settled());
         for (epoch, committee) in self.roster.serving() {
@@ -142,7 +145,7 @@ impl Desk {
             self.collectors.entry(epoch).or_insert_with(collector);
         }
         self.links.need(&self.roster);
-        if (self.roster.recovered(), self.roster.epoch()) > (known.recovered(), known.epoch()) {
+        if (self.roster.era(), self.roster.epoch()) > (known.era(), known.epoch()) {
             self.hints.clear();
             std::mem::take(&mut self.early)
                 .into_iter()

@@ -36,7 +36,7 @@ impl Prosecutor {
             return;
         }
         let genesis = self.genesis.clone();
-        let find = move || Evidence::find(&genesis, one, other, &roster.handovers(), &[]);
+        let find = move || Evidence::find(&genesis, one, other, &roster.chain(), &[]);
         match tokio::task::spawn_blocking(find).await.ok().flatten() {
             Some((evidence, _)) => drop(self.found.send(Finding::Evidence(evidence)).await),
             None => self.accused.lock().retain(|key| Some(*key) != voter),

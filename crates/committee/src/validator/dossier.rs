@@ -127,7 +127,8 @@ mod tests {
             let (era, committee) = (Era(number), Digest::of(&number.to_be_bytes()));
             let branch = |time_ms| finalize(&Header { era, committee, time_ms, ..header.clone() });
             let (first, second) = (branch(1).into(), branch(2).into());
-            let fork = Evidence { first, second, clash: Clash::SameHeight, handovers: Vec::new() };
+            let fork =
+                Evidence { first, second, clash: Clash::SameHeight, chain: Default::default() };
             dossier.keep(fork).unwrap();
         }
         assert_eq!(fs::read_dir(&folder).unwrap().count() as u64, FORK_FILES);

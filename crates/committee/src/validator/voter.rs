@@ -14,7 +14,9 @@ use std::{
 
 use futures::{StreamExt, future::try_join_all};
 use parking_lot::Mutex;
-use tidewater_proof::{ConsistencyProof, Encode, Epoch, Final, Genesis, Height, LedgerId};
+use tidewater_proof::{
+    Checkpoint, ConsistencyProof, Encode, Epoch, Final, Genesis, Height, LedgerId,
+};
 use tidewater_wire::{Finalized, Source, Unanswered};
 use tokio::{
     sync::{Notify, watch},
@@ -133,7 +135,9 @@ impl Voter {
                 let proofs = genesis.ledger_ids().zip(growth.unwrap_or_default()).collect();
                 let header = finality.header();
                 self.heard.lock().insert(header.ledger, Instant::now());
-                let stale = Some(header.height) < self.newest(header.ledger);
+                let signed =
+                    self.with_signer(|it| it.newest(header.ledger).map(Checkpoint::position));
+                let stale = Some(header.position()) < signed;
                 if !stale && self.vote(source, &finality, proofs).await.is_err() {
                     let again = Finalized { finality, growth: None, excerpts: Vec::new() };
                     let newer = tokio::time::timeout(RETRY, checkpoints.next()).await;
@@ -169,16 +173,7 @@ impl Voter {
         proofs: Vec<(LedgerId, ConsistencyProof)>,
     ) -> Result<(), Unanswered> {
         let mut outcome = self.pledge(source, block, proofs).await;
-        let lacks_handovers = match outcome {
-            Ok(Err(Declined::UnknownCommittee(_) | Declined::HandoverFirst(_))) => true,
-            // A new epoch that does not continue the last may have begun with a decree.
-            Err(_) | Ok(Err(Declined::Conflict(_) | Declined::Unproven(_))) => {
-                let signed = self.with_signer(|it| Some(it.newest(source.ledger())?.epoch));
-                signed.is_some_and(|epoch| epoch < block.header().epoch)
-            }
-            Ok(_) => false,
-        };
-        if lacks_handovers {
+        if matches!(outcome, Ok(Err(Declined::UnknownCommittee(_) | Declined::HandoverFirst(_)))) {
             self.read_handovers(source).await?;
             outcome = self.pledge(source, block, Vec::new()).await;
         }
@@ -189,9 +184,12 @@ impl Voter {
                 Ok(())
             }
             Ok(())
-            | Err(Declined::NotACheckpoint(_) | Declined::NoSeat(_) | Declined::TooOld(_)) => {
-                Ok(())
-            }
+            | Err(
+                Declined::NotACheckpoint(_)
+                | Declined::NoSeat(_)
+                | Declined::TooOld(_)
+                | Declined::EraOver(_),
+            ) => Ok(()),
             Err(reason) => Err(Unanswered::Unavailable(reason.to_string())),
         }
     }

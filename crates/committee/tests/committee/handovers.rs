@@ -2,7 +2,7 @@
 
 use tidewater_committee::*;
 use tidewater_proof::*;
-use tidewater_wire::{AwaitedHandover, Handovers};
+use tidewater_wire::Handovers;
 
 use crate::{disk::*, world::*};
 
@@ -131,21 +131,20 @@ fn a_validator_retires_only_when_the_last_source_has_certified_its_handover() {
 
 #[test]
 fn a_recovery_frees_a_validator_from_a_losing_fork_and_from_a_handover_that_nobody_certified() {
-    let (history, mut core, _) = start();
+    let (mut history, mut core, _) = start();
     let mut losing = history.clone();
-    for _ in 0..2 {
+    for _ in 0..3 {
         core.signer.on_final(&losing.send("lost"), Lineage::Pruned).unwrap();
     }
-    let mut source = testing::Testnet::new(4, 2).source(SOURCE);
-    let next = source.hand_over(&committee(1..5)).next;
-    let awaited = vec![AwaitedHandover { finality: history.finalize(source.header.clone()), next }];
-    let changes =
-        vec![testing::Testnet::new(4, 2).change(Epoch(0), &committee(0..4), &committee(1..5))];
-    let certified = vec![source.recover(&committee([1, 5, 6, 7]))];
-    let mut roster = history.roster();
-    roster.update(Handovers { certified, awaited, changes });
+    losing.hand_over(committee(1..5));
+    assert_eq!(core.signer.on_roster(losing.roster()).len(), 1);
 
-    assert!(core.signer.on_roster(roster).is_empty());
-    source.send(DESTINATION, b"won");
-    core.signer.on_final(&history.finalize(source.cut()), NO_PROOFS).unwrap();
+    // The new era begins below the heights that were signed, and counts only once it is proved.
+    history.recover(committee(0..4), testing::addresses(&committee(0..4)));
+    let won = history.send("won");
+    assert_eq!(core.signer.on_final(&won, NO_PROOFS), Err(Declined::UnknownCommittee(Epoch(0))));
+    assert!(core.signer.on_roster(history.roster()).is_empty());
+    core.signer.on_final(&won, NO_PROOFS).unwrap();
+    let late = core.signer.on_final(&losing.send("late"), NO_PROOFS);
+    assert_eq!(late, Err(Declined::EraOver(Era(0))));
 }

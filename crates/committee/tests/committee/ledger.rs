@@ -82,11 +82,11 @@ impl Source for Ledger {
     async fn handovers(&self, from: Epoch) -> Result<Handovers, Unanswered> {
         let certified = self.handovers.lock().clone();
         let awaited = self.history.borrow().awaited[certified.len()..].to_vec();
-        let is_asked_for = |it: &Handover| it.epoch() >= from || it.is_decreed();
+        let is_asked_for = |it: &Handover| it.epoch() >= from;
         Ok(Handovers {
             certified: certified.into_iter().filter(is_asked_for).collect(),
             awaited,
-            changes: self.history.borrow().changes.clone(),
+            ..self.history.borrow().handovers()
         })
     }
 }

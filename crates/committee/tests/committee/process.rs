@@ -218,7 +218,8 @@ async fn the_whole_committee_is_replaced_in_two_steps_with_no_relayer_and_erases
     assert_eq!(certified.checkpoint().epoch, Epoch(2));
     until(async || (1..4).all(|number| !site.config(number).vote_key.exists())).await;
     for (id, ledger) in [SOURCE, DESTINATION].into_iter().zip(&site.ledgers) {
-        let term = Term::reached(&site.genesis, id, &ledger.handovers.lock()).unwrap();
+        let term =
+            Term::reached(&site.genesis, id, &ledger.handovers.lock().clone().into()).unwrap();
         assert_eq!(term.epoch(), Epoch(2));
     }
     assert!((4..8).all(|number| site.config(number).vote_key.exists()));
@@ -286,15 +287,15 @@ async fn a_stranger_who_asks_for_certificates_makes_no_validator_collect() {
 }
 
 /// The source certifies a handover to members 1 to 4, and a checkpoint after it if `goes_on`. Then
-/// it turns out to have forked, and on the other branch its governors end that epoch by `decreed`.
-async fn a_decree_displaces_a_handover(goes_on: bool, decreed: std::ops::Range<usize>) {
+/// it turns out to have forked, and on the other branch its governors begin an era with `ordered`.
+async fn a_recovery_follows_a_fork(goes_on: bool, ordered: std::ops::Range<usize>) {
     let site = Site::new();
     let (_running, mut follower) = (site.start([0, 1, 2, 3, 4, 5]), site.follow());
     await_certificate(&mut follower, &site.send(1)).await;
     let ledger = &site.ledgers[0];
     let mut chosen = ledger.history.borrow().clone();
     let committee = |members| ValidatorInfo::split(&site.members[members]).unwrap();
-    let ((next, addresses), decreed) = (committee(1..5), committee(decreed));
+    let ((next, addresses), ordered) = (committee(1..5), committee(ordered));
     await_certificate(&mut follower, &site.send(1)).await;
     ledger.grow(|history| history.hand_over_to(addresses, next));
     until(async || ledger.handovers.lock().len() == 1).await;
@@ -306,20 +307,22 @@ async fn a_decree_displaces_a_handover(goes_on: bool, decreed: std::ops::Range<u
     }
 
     (0..4).for_each(|_| drop(chosen.send("chosen")));
-    *ledger.handovers.lock() = vec![chosen.decree_to(decreed.1, decreed.0)];
+    ledger.handovers.lock().clear();
+    chosen.recover(ordered.0, ordered.1);
     let tip = chosen.send("recovered").header().checkpoint();
     ledger.history.send_replace(chosen);
     await_certificate(&mut follower, &tip).await;
 }
 
 #[tokio::test]
-async fn running_validators_and_followers_give_up_a_losing_branchs_committee_for_the_decreed_one() {
-    a_decree_displaces_a_handover(true, 2..6).await;
+async fn running_validators_and_followers_give_up_a_losing_branchs_committee_for_that_of_a_recovery()
+ {
+    a_recovery_follows_a_fork(true, 2..6).await;
 }
 
 #[tokio::test]
-async fn a_decree_is_learned_though_it_seats_the_same_committee_as_the_losing_branch() {
-    a_decree_displaces_a_handover(false, 1..5).await;
+async fn a_recovery_is_learned_though_it_seats_the_same_committee_as_the_losing_branch() {
+    a_recovery_follows_a_fork(false, 1..5).await;
 }
 
 #[tokio::test]

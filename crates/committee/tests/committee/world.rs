@@ -36,6 +36,8 @@ pub struct History {
     pub blocks: Vec<Final>,
     pub awaited: Vec<AwaitedHandover>,
     pub changes: Vec<CommitteeChange>,
+    pub recoveries: Vec<RecoveryProof>,
+    era: Era,
     epoch: Epoch,
     committee: Committee,
 }
@@ -48,6 +50,8 @@ impl History {
             lane: MemoryTree::new(),
             blocks: Vec::new(),
             awaited: Vec::new(),
+            recoveries: Vec::new(),
+            era: Era(0),
             epoch: Epoch(0),
             committee: genesis.committee.clone(),
             changes: Vec::new(),
@@ -80,18 +84,18 @@ impl History {
         finality
     }
 
-    /// Ends the epoch by the governors' decree.
-    pub fn decree_to(&mut self, addresses: Addresses, next: Committee) -> Handover {
-        let mut recovery = Recovery::new(self.ledger, self.epoch, next.clone(), addresses);
+    /// Begins the next era, in the current epoch or with another committee in the next.
+    pub fn recover(&mut self, committee: Committee, addresses: Addresses) {
+        self.epoch = if committee == self.committee { self.epoch } else { self.epoch.next() };
+        (self.era, self.committee) = (self.era.next(), committee.clone());
+        let (source, era, epoch, approvals) = (self.ledger, self.era, self.epoch, Vec::new());
+        let mut recovery = Recovery { source, era, epoch, committee, addresses, approvals };
         for index in 0..2 {
-            recovery.approve(
-                self.genesis.network,
-                index,
-                &testing::governor_key(self.ledger, index),
-            );
+            recovery.approve(self.genesis.network, index, &testing::governor_key(source, index));
         }
-        let finality = self.announce(next).proof().clone();
-        Handover::decreed(recovery, finality)
+        (self.awaited, self.changes) = Default::default();
+        self.recoveries =
+            vec![RecoveryProof { recovery, finality: self.seal(None).proof().clone() }];
     }
 
     pub fn handovers(&self) -> Handovers {
@@ -99,6 +103,7 @@ impl History {
             certified: Vec::new(),
             awaited: self.awaited.clone(),
             changes: self.changes.clone(),
+            recoveries: self.recoveries.clone(),
         }
     }
 
@@ -127,7 +132,7 @@ impl History {
             time_ms: 0,
             block: self.lane.head().root,
             entries: TreeHead::empty(),
-            era: Era(0),
+            era: self.era,
             epoch: self.epoch,
             committee: self.committee.digest(),
             next,

@@ -1,7 +1,7 @@
 //! What is excused when more validators lie than the committee tolerates, and what never is.
 
 use tidewater_lab::audit::{Holdings, Kind, Promise::*};
-use tidewater_proof::{Checkpoint, Digest, Evidence, testing::certify_by};
+use tidewater_proof::{Chain, Checkpoint, Digest, Evidence, testing::certify_by};
 use tidewater_wire::NodeName;
 
 use crate::miniature::Miniature;
@@ -13,7 +13,7 @@ fn convict(run: &Miniature, holdings: &mut Holdings) {
     let other = Checkpoint { block: Digest::default(), ..own.clone() };
     let [own, other] =
         [(own, 0..5), (other, 2..7)].map(|(it, by)| certify_by(&it, &genesis.committee, by));
-    let (evidence, _) = Evidence::find(genesis, own, other, &[], &[]).unwrap();
+    let (evidence, _) = Evidence::find(genesis, own, other, &Chain::EMPTY, &[]).unwrap();
     holdings.evidence.insert(evidence.id(), evidence);
 }
 

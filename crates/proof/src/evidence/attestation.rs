@@ -37,7 +37,7 @@ impl Attestation {
     pub(super) fn is_comparable(&self, other: &Self) -> bool {
         let (a, b) = (self.checkpoint(), other.checkpoint());
         let same_term = (a.epoch, a.committee) == (b.epoch, b.committee);
-        (a.network, a.source) == (b.network, b.source)
+        (a.network, a.source, a.era) == (b.network, b.source, b.era)
             && match (self, other) {
                 (Self::Finality(_), Self::Finality(_)) => true,
                 // The source may have signed both sides, and one validator must not freeze it.

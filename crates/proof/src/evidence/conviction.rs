@@ -8,7 +8,7 @@ use core::fmt;
 
 use super::{Clash, Evidence};
 use crate::{
-    Checkpoint, Committee, Digest, Encode, Epoch, Final, Genesis, Height, LedgerId, Member,
+    Checkpoint, Committee, Digest, Encode, Epoch, Era, Final, Genesis, Height, LedgerId, Member,
     NetworkId, PublicKey, Refusal, Seat, Term, VerifyingKey,
 };
 
@@ -73,7 +73,6 @@ pub struct Conviction {
     offence: Offence,
     guilty: Vec<Culprit>,
     replicas: Vec<(u16, VerifyingKey)>,
-    recovered: Option<Height>,
 }
 
 impl Conviction {
@@ -94,7 +93,7 @@ impl Conviction {
             named if named <= committee.faults() => Offence::Equivocation,
             _ => Offence::GuiltyCommittee,
         };
-        Ok(Self { guilty, recovered: term.recovered(), ..Self::of_nobody(evidence, offence) })
+        Ok(Self { guilty, ..Self::of_nobody(evidence, offence) })
     }
 
     pub(super) fn of_replicas(
@@ -111,7 +110,7 @@ impl Conviction {
 
     fn of_nobody(evidence: &Evidence, offence: Offence) -> Self {
         let (subject, clash) = (evidence.subject(), evidence.clash.clone());
-        Self { subject, clash, offence, guilty: Vec::new(), replicas: Vec::new(), recovered: None }
+        Self { subject, clash, offence, guilty: Vec::new(), replicas: Vec::new() }
     }
 
     /// The network.
@@ -165,9 +164,9 @@ impl Conviction {
         self.offence > Offence::Equivocation
     }
 
-    /// The height of the last recovery before the accused committee.
-    pub fn recovered(&self) -> Option<Height> {
-        self.recovered
+    /// The source's era in both attestations.
+    pub fn era(&self) -> Era {
+        self.subject.era
     }
 
     /// Identifies the offence, whatever heights and signers show it. A source that signs a
@@ -175,7 +174,7 @@ impl Conviction {
     pub fn summary(&self) -> Digest {
         let is_by_validators = !self.guilty.is_empty();
         let committee = is_by_validators.then(|| (self.epoch(), self.committee()));
-        Digest::of(&(self.source(), self.recovered, self.offence as u8, committee).to_bytes())
+        Digest::of(&(self.source(), self.era(), self.offence as u8, committee).to_bytes())
     }
 
     /// Identifies each thing that it proves: the offence, and each key's part in it. A store of

@@ -1,6 +1,6 @@
 //! Evidence: two attestations that no honest signer would both have made, checkable from genesis.
 //!
-//! Only a key's own two signatures name it, and a validator's only within one source, epoch and
+//! Only a key's own two signatures name it, and a validator's only within one source, era, epoch and
 //! committee, by rules that it can keep from its own journal. So no evidence names an honest
 //! validator, whatever a source signs. [`Offence`] lists what evidence can show.
 
@@ -9,15 +9,12 @@ mod clash;
 mod conviction;
 mod search;
 
-use alloc::vec::Vec;
-
 pub use attestation::Attestation;
 pub use clash::{Clash, Prefix};
 pub use conviction::{Conviction, Culprit, Offence};
 
 use crate::{
-    Checkpoint, Digest, Encode, Genesis, Handover, LedgerId, MAX_HANDOVERS, Malformed, Refusal,
-    Term, canonical,
+    Chain, Checkpoint, Digest, Encode, Genesis, LedgerId, Malformed, Refusal, Term, canonical,
 };
 
 /// An accusation. [`Evidence::find`] makes one.
@@ -29,11 +26,11 @@ pub struct Evidence {
     pub second: Attestation,
     /// Why they cannot both be true.
     pub clash: Clash,
-    /// The handovers that lead to the committee that signed. None for two finality proofs.
-    pub handovers: Vec<Handover>,
+    /// What leads to the committee that signed. Empty for two finality proofs.
+    pub chain: Chain,
 }
 
-canonical!(struct Evidence { first, second, clash, handovers <= MAX_HANDOVERS });
+canonical!(struct Evidence { first, second, clash, chain });
 
 impl Evidence {
     /// A digest of every byte.
@@ -62,7 +59,7 @@ impl Evidence {
             return Err(Refusal::NoClash);
         }
         if let (Attestation::Finality(a), Attestation::Finality(b)) = (&self.first, &self.second) {
-            if !self.handovers.is_empty() {
+            if self.chain != Chain::EMPTY {
                 return Err(Malformed::Invalid("handovers in evidence against replicas").into());
             }
             return Conviction::of_replicas(
@@ -72,9 +69,9 @@ impl Evidence {
                 genesis,
             );
         }
-        let term = Term::reached(genesis, first.source, &self.handovers)?;
-        if term.epoch() != self.subject().epoch {
-            return Err(Malformed::Invalid("handovers that end in another epoch").into());
+        let term = Term::reached(genesis, first.source, &self.chain)?;
+        if (term.era(), term.epoch()) != (first.era, self.subject().epoch) {
+            return Err(Malformed::Invalid("handovers that end in another era or epoch").into());
         }
         self.first.verify(genesis, term.committee())?;
         self.second.verify(genesis, term.committee())?;

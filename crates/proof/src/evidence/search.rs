@@ -6,13 +6,13 @@ use core::ops::RangeInclusive;
 
 use super::{Attestation, Clash, Conviction, Evidence, Prefix};
 use crate::tree::Revealed;
-use crate::{Checkpoint, Digest, Excerpt, Genesis, Handover, LedgerId, TreeHead};
+use crate::{Chain, Checkpoint, Digest, Excerpt, Genesis, Handover, LedgerId, TreeHead};
 
 impl Evidence {
     /// Looks for evidence in two attestations about one source, in either order.
     /// When nothing clashes, no signature is checked.
     ///
-    /// `handovers`, in any order, should hold those that lead to each attestation's committee, forged
+    /// `known` should hold the handovers, in any order, that lead to each attestation's committee, forged
     /// or not. Attestations of different committees are reduced through them to two of one.
     ///
     /// `excerpts` are needed only to show that lanes of different sizes diverge. Give the shorter
@@ -21,20 +21,20 @@ impl Evidence {
         genesis: &Genesis,
         a: impl Into<Attestation>,
         b: impl Into<Attestation>,
-        handovers: &[Handover],
+        known: &Chain,
         excerpts: &[Excerpt],
     ) -> Option<(Self, Conviction)> {
         let (a, b) = (a.into(), b.into());
         let judge = |a: &Attestation, b: &Attestation| {
-            let evidence = Self::accuse(a, b, handovers, excerpts)?;
+            let evidence = Self::accuse(a, b, known, excerpts)?;
             evidence.verify(genesis).ok().map(|conviction| (evidence, conviction))
         };
         let ancestors = |attestation: &Attestation| -> Vec<_> {
-            let chain = Handover::leading_to(&attestation.checkpoint(), handovers);
-            chain.iter().flatten().map(Handover::attestation).collect()
+            let chain = known.leading_to(&attestation.checkpoint());
+            chain.iter().flat_map(|chain| &chain.handovers).map(Handover::attestation).collect()
         };
         judge(&a, &b).or_else(|| {
-            let known: Vec<_> = handovers.iter().map(Handover::attestation).collect();
+            let known: Vec<_> = known.handovers.iter().map(Handover::attestation).collect();
             let (before_a, before_b) = (ancestors(&a), ancestors(&b));
             let direct = known.iter().flat_map(|handover| [(&a, handover), (&b, handover)]);
             let parted = before_a.iter().flat_map(|a| before_b.iter().map(move |b| (a, b)));
@@ -45,7 +45,7 @@ impl Evidence {
     fn accuse(
         a: &Attestation,
         b: &Attestation,
-        known: &[Handover],
+        known: &Chain,
         excerpts: &[Excerpt],
     ) -> Option<Self> {
         let in_order = a.checkpoint().height <= b.checkpoint().height;
@@ -56,9 +56,9 @@ impl Evidence {
             excerpts.iter().find_map(|e| divergence(&old, &new, e.run.lane().destination, excerpts))
         })?;
         let (first, second) = (first.clone(), second.clone());
-        let mut evidence = Self { first, second, clash, handovers: Vec::new() };
+        let mut evidence = Self { first, second, clash, chain: Chain::EMPTY };
         if !(a.is_finality() && b.is_finality()) {
-            evidence.handovers = Handover::leading_to(&evidence.subject(), known)?;
+            evidence.chain = known.leading_to(&evidence.subject())?;
         }
         Some(evidence)
     }

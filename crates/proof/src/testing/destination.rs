@@ -22,7 +22,7 @@ pub enum Outcome {
 /// The block time at which every submission is judged.
 pub const NOW_MS: u64 = 60_000;
 
-/// Hands `client` the bytes of a submission. `sent` is the size of the reverse lane.
+/// Hands `client` the bytes of a submission. `sent` is the size of the reverse lane, in era 0.
 pub fn submit(
     client: &mut LightClient,
     genesis: &Genesis,
@@ -34,13 +34,13 @@ pub fn submit(
     match submission {
         Submission::Delivery(delivery) => return deliver(client, delivery),
         Submission::Acknowledgement(certificate) => {
-            client.acknowledge(&certified(client, &certificate)?, sent)?;
+            client.acknowledge(&certified(client, &certificate)?, Era(0), sent)?;
         }
         Submission::Handover(handover) => client.follow(&handover)?,
         Submission::Evidence(evidence) => _ = client.freeze(&evidence.verify(genesis)?),
         Submission::Adoption(adoption) => client.adopt(&adoption, genesis)?,
         Submission::CommitteeChange(_)
-        | Submission::Recovery(_)
+        | Submission::Recovery { .. }
         | Submission::Finality(_)
         | Submission::LimitOrder(_) => {
             return Ok(Outcome::Ignored);

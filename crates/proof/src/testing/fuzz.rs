@@ -98,8 +98,8 @@ pub fn offline(genesis: &Genesis, data: &[u8]) {
     }
     let Ok(evidence) = Evidence::from_bytes(bytes) else { return };
     let verdict = evidence.verify(genesis);
-    let Evidence { first, second, clash, handovers } = evidence;
-    let found = Evidence::find(genesis, second, first, &handovers, &[]);
+    let Evidence { first, second, clash, chain } = evidence;
+    let found = Evidence::find(genesis, second, first, &chain, &[]);
     if let Ok(conviction) = verdict {
         let named = (!conviction.guilty().is_empty(), !conviction.replicas().is_empty());
         let expected = match conviction.offence() {

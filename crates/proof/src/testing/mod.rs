@@ -137,8 +137,8 @@ pub fn finalize_by(header: &Header, replicas: impl IntoIterator<Item = u16>) -> 
 }
 
 /// An adoption that two of the destination's governors approved.
-pub fn adoption(destination: LedgerId, handover: &Handover, resumption: Resumption) -> Adoption {
-    let mut adoption = Adoption::new(destination, handover.clone(), resumption);
+pub fn adoption(destination: LedgerId, proof: &RecoveryProof, resumption: Resumption) -> Adoption {
+    let mut adoption = Adoption::new(destination, proof.clone(), resumption);
     (0..2).for_each(|index| adoption.approve(index, &governor_key(destination, index)));
     adoption
 }
@@ -165,6 +165,7 @@ impl Testnet {
             committee,
             ledgers: (0..ledgers).map(LedgerId).map(keys).collect(),
             max_clock_skew_ms: 2000,
+            recovery_delay_ms: 24 * 3_600_000,
             min_committee: validators.min(4),
             handover_deadline_ms: 7 * 24 * 3_600_000,
         };
@@ -194,7 +195,7 @@ impl Testnet {
         TestSource {
             applied: header.applied.clone(),
             header,
-            committees: vec![self.genesis.committee.clone()],
+            committees: vec![((Era(0), Epoch(0)), self.genesis.committee.clone())],
             lanes: vec![Default::default(); ledgers],
         }
     }
@@ -205,13 +206,25 @@ impl Testnet {
     }
 
     /// A recovery that two of the source's governors approved.
-    pub fn recovery(&self, source: LedgerId, epoch: Epoch, next: &Committee) -> Recovery {
-        recovery(self.genesis.network, source, epoch, next)
+    pub fn recovery(
+        &self,
+        source: LedgerId,
+        era: Era,
+        epoch: Epoch,
+        committee: &Committee,
+    ) -> Recovery {
+        recovery(self.genesis.network, source, (era, epoch), committee)
     }
 }
 
-fn recovery(network: NetworkId, source: LedgerId, epoch: Epoch, next: &Committee) -> Recovery {
-    let mut recovery = Recovery::new(source, epoch, next.clone(), addresses(next));
+fn recovery(
+    network: NetworkId,
+    source: LedgerId,
+    (era, epoch): (Era, Epoch),
+    committee: &Committee,
+) -> Recovery {
+    let (addresses, committee) = (addresses(committee), committee.clone());
+    let mut recovery = Recovery { source, era, epoch, committee, addresses, approvals: Vec::new() };
     (0..2).for_each(|index| recovery.approve(network, index, &governor_key(source, index)));
     recovery
 }

@@ -13,7 +13,7 @@ pub struct TestSource {
     pub header: Header,
     /// The applied counts that the next header will carry.
     pub applied: Vec<u64>,
-    pub(super) committees: Vec<Committee>,
+    pub(super) committees: Vec<((Era, Epoch), Committee)>,
     pub(super) lanes: Vec<(MemoryTree, Vec<Bytes>)>,
 }
 
@@ -30,10 +30,12 @@ impl TestSource {
 
     /// Makes a checkpoint at the next height.
     pub fn cut(&mut self) -> Header {
+        let (era, epoch) = self.term();
         self.header = Header {
             height: self.header.height.next(),
             parent: self.header.digest(),
-            epoch: Epoch(self.committees.len() as u64 - 1),
+            era,
+            epoch,
             committee: self.committee().digest(),
             next: None,
             outbound: self.lanes.iter().map(|(tree, _)| tree.head()).collect(),
@@ -51,28 +53,35 @@ impl TestSource {
         Handover::certified(self.certify(&checkpoint), next.clone())
     }
 
-    /// Ends the epoch at the next height, by the governors' decree.
-    pub fn recover(&mut self, next: &Committee) -> Handover {
-        let header = self.end_epoch(next);
-        let recovery = recovery(header.network, header.ledger, header.epoch, next);
-        Handover::decreed(recovery, finalize(&header))
+    /// Begins the next era and the next epoch at the next height, by the governors' order.
+    pub fn recover(&mut self, committee: &Committee) -> RecoveryProof {
+        let term = (self.term().0.next(), self.term().1.next());
+        self.committees.push((term, committee.clone()));
+        let header = self.cut();
+        let recovery = recovery(header.network, header.ledger, term, committee);
+        RecoveryProof { recovery, finality: finalize(&header) }
     }
 
     fn end_epoch(&mut self, next: &Committee) -> Header {
         self.cut();
         self.header.next = Some(next.digest());
-        self.committees.push(next.clone());
+        self.committees.push(((self.header.era, self.header.epoch.next()), next.clone()));
         self.header.clone()
     }
 
     /// The committee that answers for the next height.
     pub fn committee(&self) -> &Committee {
-        &self.committees[self.committees.len() - 1]
+        &self.committees[self.committees.len() - 1].1
+    }
+
+    fn term(&self) -> (Era, Epoch) {
+        self.committees[self.committees.len() - 1].0
     }
 
     /// A certificate by the committee of the checkpoint's epoch.
     pub fn certify(&self, checkpoint: &Checkpoint) -> Certificate {
-        certify(checkpoint, &self.committees[checkpoint.epoch.0 as usize])
+        let term = self.committees.iter().find(|it| it.0 == (checkpoint.era, checkpoint.epoch));
+        certify(checkpoint, &term.expect("an epoch of this source").1)
     }
 
     /// The tree of the lane to `destination`.

@@ -21,6 +21,7 @@ fn convict(
     excerpts: &[Excerpt],
 ) -> Option<Conviction> {
     let (a, b) = (a.into(), b.into());
+    let handovers = &handovers.to_vec().into();
     let found = Evidence::find(&NET.genesis, a.clone(), b.clone(), handovers, excerpts);
     assert_eq!(found.is_some(), Evidence::find(&NET.genesis, b, a, handovers, excerpts).is_some());
     found.map(|(evidence, _)| {
@@ -45,7 +46,10 @@ fn nothing_in_an_honest_history_convicts_anyone() {
             excerpts.push(source.excerpt(TO, 1..size, size));
         }
         let next = committee(epoch..epoch + 4);
-        handovers.push(if epoch == 1 { source.recover(&next) } else { source.hand_over(&next) });
+        match epoch {
+            1 => attestations.push(source.recover(&next).finality.into()),
+            _ => handovers.push(source.hand_over(&next)),
+        }
     }
     attestations.extend(handovers.iter().map(Handover::attestation));
     for (i, a) in attestations.iter().enumerate() {
@@ -106,10 +110,6 @@ fn a_forgery_at_a_far_height_is_convicted_as_soon_as_the_source_contradicts_it()
     let clash = |header: &Header, excerpts: &[Excerpt]| {
         convict(certificate.clone(), finalize(header), &[], excerpts).unwrap().clash().clone()
     };
-    let mut recovered = source.clone();
-    recovered.recover(&committee(10..14));
-    assert_eq!(clash(&recovered.header, &[]), Clash::PastHandover);
-
     let mut busy_elsewhere = source.clone();
     busy_elsewhere.send(LedgerId(2), b"anything");
     assert_eq!(clash(&busy_elsewhere.cut(), &[]), Clash::LaneShrank { destination: LedgerId(2) });
@@ -159,7 +159,7 @@ fn a_validator_who_signed_an_abandoned_branch_may_serve_on_the_recovered_one() {
     let mut kept = source(&NET, 3);
     let mut abandoned = forge(&kept, 5);
     abandoned.header.height = Height(1);
-    let decree = [kept.recover(founders)];
+    let recovery = kept.recover(founders);
     let (before, after) = (abandoned.cut().checkpoint(), kept.cut().checkpoint());
     assert_eq!(before.height, after.height);
 
@@ -168,7 +168,7 @@ fn a_validator_who_signed_an_abandoned_branch_may_serve_on_the_recovered_one() {
         first: before.into(),
         second: after.into(),
         clash: Clash::SameHeight,
-        handovers: decree.into(),
+        chain: recovery.into(),
     };
     assert_eq!(evidence.verify(&NET.genesis), Err(Refusal::NoClash));
 }
@@ -209,7 +209,7 @@ fn exactly_f_culprits_freeze_nothing() {
     let one = source(&net, 1).cut().checkpoint();
     let other = changed(&one, |checkpoint| checkpoint.block = Digest::default());
     let [a, b] = [one, other].map(|checkpoint| vote(&checkpoint, &net.genesis.committee, 0));
-    let (_, conviction) = Evidence::find(&net.genesis, a, b, &[], &[]).unwrap();
+    let (_, conviction) = Evidence::find(&net.genesis, a, b, &Chain::EMPTY, &[]).unwrap();
     assert_eq!((conviction.guilty().len(), conviction.freezes()), (faults(4), false));
 }
 

@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tidewater_proof::{Epoch, Handover};
+use tidewater_proof::{Epoch, Era, Handover};
 use tidewater_wire::InboundLane;
 
 const REPEAT_AFTER: Duration = Duration::from_millis(500);
@@ -21,11 +21,11 @@ impl Herald {
         &mut self,
         now: Duration,
         standing: InboundLane,
-        handovers: &'a BTreeMap<Epoch, Handover>,
+        handovers: &'a BTreeMap<(Era, Epoch), Handover>,
     ) -> Option<&'a Handover> {
-        let handover = handovers.get(&standing.epoch)?;
+        let handover = handovers.get(&(standing.era, standing.epoch))?;
         let pending = |(epoch, at)| epoch == standing.epoch && now < at + REPEAT_AFTER;
-        if standing.frozen || handover.is_decreed() || self.announced.is_some_and(pending) {
+        if standing.frozen || self.announced.is_some_and(pending) {
             return None;
         }
         self.announced = Some((standing.epoch, now));

@@ -4,7 +4,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use tidewater_proof::{Certified, Epoch, Height};
+use tidewater_proof::{Certified, Era, Height};
 
 const WAIT: Duration = Duration::from_millis(50);
 const MAX_WAITING: usize = 64;
@@ -12,7 +12,7 @@ const MAX_WAITING: usize = 64;
 #[derive(Debug, Default)]
 pub(super) struct Lobby {
     streamed: Height,
-    newest: Option<(Epoch, Height)>,
+    newest: Option<(Era, Height)>,
     waiting: VecDeque<(Certified, Duration)>,
 }
 
@@ -21,14 +21,8 @@ impl Lobby {
         self.streamed = height;
     }
 
-    /// The next certificate is news, however far a fork's other branch had come.
-    pub fn on_decree(&mut self) {
-        self.newest = None;
-    }
-
     pub fn on_certified(&mut self, now: Duration, certified: Certified) {
-        // The epoch comes first: after a recovery, forged heights of the old committee count for nothing.
-        let place = Some((certified.checkpoint().epoch, certified.checkpoint().height));
+        let place = Some(certified.checkpoint().position());
         if place > self.newest {
             self.newest = place;
             self.waiting.truncate(MAX_WAITING - 1);

@@ -19,7 +19,7 @@ use herald::Herald;
 use lobby::Lobby;
 use route::Route;
 use tidewater_proof::{
-    Certified, Epoch, Excerpt, Genesis, Handover, Lane, LedgerId, Sequence, Submission,
+    Certified, Epoch, Era, Excerpt, Genesis, Handover, Lane, LedgerId, Sequence, Submission,
 };
 use tidewater_wire::{Finalized, InboundLane, Relayed};
 
@@ -30,8 +30,8 @@ pub const TICK: Duration = Duration::from_millis(25);
 #[derive(Debug)]
 struct Depot {
     lobby: Lobby,
-    /// By the epoch that each ends.
-    handovers: BTreeMap<Epoch, Handover>,
+    /// By the era and epoch that each ends.
+    handovers: BTreeMap<(Era, Epoch), Handover>,
     routes: BTreeMap<LedgerId, (Route, Herald)>,
 }
 
@@ -75,19 +75,18 @@ impl Courier {
         }
     }
 
-    /// A source handed over to its next committee. A decree displaces what a fork's other branch did.
+    /// A source handed over to its next committee.
     pub fn on_handover(&mut self, handover: Handover) {
-        let Some(Depot { lobby, handovers, .. }) = self.depots.get_mut(&handover.source()) else {
-            return;
-        };
-        if handovers.get(&handover.epoch()).is_some_and(Handover::is_decreed) {
-            return;
+        if let Some(Depot { handovers, .. }) = self.depots.get_mut(&handover.source()) {
+            handovers.insert((handover.era(), handover.epoch()), handover);
         }
-        if handover.is_decreed() {
-            handovers.retain(|epoch, _| *epoch < handover.epoch());
-            lobby.on_decree();
+    }
+
+    /// A source began a new era, so its earlier handovers are of no more use.
+    pub fn on_recovery(&mut self, source: LedgerId, era: Era) {
+        if let Some(Depot { handovers, .. }) = self.depots.get_mut(&source) {
+            handovers.retain(|(of, _), _| *of >= era);
         }
-        handovers.insert(handover.epoch(), handover);
     }
 
     /// `destination` told where one of its inbound lanes stands.

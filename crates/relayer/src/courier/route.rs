@@ -65,6 +65,14 @@ impl Route {
 
     pub fn on_certified(&mut self, certified: &Certified) {
         let head = certified.checkpoint().lane(self.lane.destination);
+        // In a new era, the same numbers may be those of other messages.
+        if self
+            .certified
+            .as_ref()
+            .is_some_and(|(it, _)| it.checkpoint().era != certified.checkpoint().era)
+        {
+            self.recent = Recent::default();
+        }
         self.certified = head.map(|head| (certified.clone(), *head));
     }
 
@@ -72,7 +80,7 @@ impl Route {
         let before = self.standing.replace(standing).unwrap_or(standing);
         let back_from_outage = before == standing && self.hedge.is_stuck_at(standing.cursor);
         // Uploads that crossed a handover, a freeze or a pause were refused, and an outage lost them.
-        let gates = |lane: InboundLane| (lane.epoch, lane.frozen, lane.paused.is_some());
+        let gates = |lane: InboundLane| (lane.era, lane.epoch, lane.frozen, lane.paused.is_some());
         if back_from_outage || gates(before) != gates(standing) {
             self.start_again(standing.cursor);
             self.backlog.count_as_lost();
@@ -189,7 +197,9 @@ impl Route {
         let checkpoint = certified.checkpoint();
         self.standing.is_some_and(|standing| {
             let followed = checkpoint.next.is_some() && checkpoint.epoch.next() == standing.epoch;
-            !standing.frozen && (checkpoint.epoch == standing.epoch || followed)
+            !standing.frozen
+                && checkpoint.era == standing.era
+                && (checkpoint.epoch == standing.epoch || followed)
         })
     }
 

@@ -51,6 +51,7 @@ pub(super) async fn carry(context: Arc<Context>, mut news: mpsc::Receiver<News>)
                 News::Certified(certified) => courier.on_certified(now, certified),
                 News::Handover(handover) => courier.on_handover(*handover),
                 News::Lane(destination, standing) => courier.on_inbound(destination, standing),
+                News::Recovery(it) => courier.on_recovery(it.recovery.source, it.recovery.era),
                 News::Accepted { .. } => {}
             }
         }

@@ -124,7 +124,7 @@ pub(super) async fn visit_validators(context: Arc<Context>, dialer: Dialer) {
 
 /// Twice the keys in a source's known handovers and in one more, which no true piece exceeds for long.
 fn plausible_keys(roster: &Roster) -> usize {
-    let known: usize = roster.handovers().iter().map(|handover| handover.next.len()).sum();
+    let known: usize = roster.chain().committees().map(|committee| committee.len()).sum();
     2 * (known + roster.sitting().len())
 }
 
@@ -135,7 +135,7 @@ fn decode(page: Vec<Bytes>, keys: usize) -> Vec<Evidence> {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_proof::{Encode, testing::Testnet};
+    use tidewater_proof::{Chain, Encode, testing::Testnet};
 
     use super::*;
 
@@ -148,9 +148,9 @@ mod tests {
             let checkpoint = source.cut().checkpoint();
             source.certify(&checkpoint)
         });
-        let (evidence, _) = Evidence::find(&network.genesis, a, b, &[], &[]).unwrap();
+        let (evidence, _) = Evidence::find(&network.genesis, a, b, &Chain::EMPTY, &[]).unwrap();
         let handover = network.source(LedgerId(0)).hand_over(&network.genesis.committee);
-        let padded = Evidence { handovers: vec![handover; 50], ..evidence.clone() };
+        let padded = Evidence { chain: vec![handover; 50].into(), ..evidence.clone() };
         let keys = plausible_keys(&Roster::new(network.genesis.into(), LedgerId(0)));
         assert_eq!(decode(vec![evidence.to_bytes(), padded.to_bytes()], keys), [evidence]);
     }

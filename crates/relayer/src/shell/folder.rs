@@ -81,7 +81,7 @@ impl Folder {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_proof::testing::Testnet;
+    use tidewater_proof::{Chain, testing::Testnet};
 
     use super::*;
 
@@ -94,7 +94,7 @@ mod tests {
             let checkpoint = source.cut().checkpoint();
             source.certify(&checkpoint)
         });
-        let (evidence, _) = Evidence::find(&net.genesis, a, b, &[], &[]).unwrap();
+        let (evidence, _) = Evidence::find(&net.genesis, a, b, &Chain::EMPTY, &[]).unwrap();
         let folder = Folder::open(dir.path()).unwrap();
         folder.keep(&evidence).await.unwrap();
         folder.set_reviewed(LedgerId(1), Height(70)).await.unwrap();

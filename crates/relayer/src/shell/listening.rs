@@ -18,7 +18,7 @@ use super::{
 
 /// How often a source is asked for a handover that its headers have shown.
 const ASK_AGAIN: Duration = Duration::from_millis(100);
-/// How often otherwise: no epoch shows a decree that has displaced a handover of a fork's other branch.
+/// How often otherwise: a recovery need not change the epoch.
 const ROUTINE: Duration = Duration::from_secs(2);
 
 pub(super) async fn to_committee(context: Arc<Context>, dialer: Dialer) {
@@ -73,7 +73,7 @@ pub(super) async fn to_source(context: Arc<Context>, ledger: LedgerId) {
     }
 }
 
-/// Fetches every handover up to the epoch that the source's headers show, and any decree.
+/// Fetches every handover up to the epoch that the source's headers show, and any recovery.
 async fn follow_handovers(
     context: &Context,
     roster: &watch::Sender<Roster>,
@@ -83,7 +83,13 @@ async fn follow_handovers(
         timeout(ROUTINE, epochs.wait_for(|shown| *shown > roster.borrow().settled())).await.ok();
         let known = roster.borrow().clone();
         let (source, told) = (context.source(known.source()), known.handovers());
+        let era = known.era();
         if let Ok(newer) = read_roster(known, &**source).await {
+            if let Some(proof) = newer.recovery().filter(|_| newer.era() > era) {
+                let news = News::Recovery(Box::new(proof.clone()));
+                context.courier.send(news.clone()).await.ok();
+                context.watch.send(news).await.ok();
+            }
             for handover in newer.handovers().into_iter().filter(|it| !told.contains(it)) {
                 let news = News::Handover(Box::new(handover));
                 context.courier.send(news.clone()).await.ok();

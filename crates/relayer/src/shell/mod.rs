@@ -18,7 +18,9 @@ use folder::Folder;
 use futures::FutureExt;
 use meters::Meters;
 use tidewater_committee::Roster;
-use tidewater_proof::{Certificate, Certified, Evidence, Genesis, Handover, Height, LedgerId};
+use tidewater_proof::{
+    Certificate, Certified, Evidence, Genesis, Handover, Height, LedgerId, RecoveryProof,
+};
 use tidewater_wire::{Destination, Finalized, InboundLane, Network, Source, ValidatorInfo, listen};
 use tokio::{
     sync::{mpsc, watch},
@@ -31,6 +33,7 @@ enum News {
     Finalized(Finalized),
     Certified(Certified),
     Handover(Box<Handover>),
+    Recovery(Box<RecoveryProof>),
     Lane(LedgerId, InboundLane),
     Accepted { certificate: Box<Certificate>, destination: LedgerId, height: Height },
 }

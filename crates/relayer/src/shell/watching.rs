@@ -51,6 +51,7 @@ fn tell(watches: &mut [Watch], now: Duration, news: News) -> Option<()> {
         News::Certified(it) => {
             watches.get_mut(it.checkpoint().source.index())?.on_certified(now, it)
         }
+        News::Recovery(it) => watches.get_mut(it.recovery.source.index())?.on_recovery(*it),
         News::Handover(it) => watches.get_mut(it.source().index())?.on_handover(*it),
         News::Accepted { certificate, destination, height } => {
             let watch = watches.get_mut(certificate.checkpoint.source.index())?;

@@ -16,8 +16,8 @@ use std::{
 pub use inquiry::{Exhibits, Inquiry};
 use record::Record;
 use tidewater_proof::{
-    Attestation, Certificate, Certified, Checkpoint, Conviction, Digest, Epoch, Evidence, Excerpt,
-    Genesis, Handover, Height, LedgerId, Offence,
+    Attestation, Certificate, Certified, Chain, Checkpoint, Conviction, Digest, Epoch, Evidence,
+    Excerpt, Genesis, Handover, Height, LedgerId, Offence, RecoveryProof,
 };
 use tidewater_wire::Finalized;
 
@@ -48,7 +48,7 @@ struct Suspect {
 #[derive(Debug)]
 pub struct Watch {
     genesis: Arc<Genesis>,
-    handovers: Vec<Handover>,
+    chain: Chain,
     record: Record,
     /// Certificates that the record does not confirm, by id, and when to take them up.
     unmatched: BTreeMap<Digest, (Sighting, Duration)>,
@@ -65,7 +65,7 @@ impl Watch {
     pub fn new(genesis: Arc<Genesis>) -> Self {
         Self {
             genesis,
-            handovers: Vec::new(),
+            chain: Chain::EMPTY,
             record: Record::default(),
             unmatched: BTreeMap::new(),
             early: Vec::new(),
@@ -88,9 +88,18 @@ impl Watch {
 
     /// The source handed over. Assumes that this was verified.
     pub fn on_handover(&mut self, handover: Handover) {
-        if !self.handovers.iter().any(|known| known.checkpoint() == handover.checkpoint()) {
-            self.handovers.push(handover);
+        if !self.chain.handovers.iter().any(|known| known.checkpoint() == handover.checkpoint()) {
+            self.chain.handovers.push(handover);
         }
+    }
+
+    /// The source began a new era. Assumes that this was verified.
+    pub fn on_recovery(&mut self, proof: RecoveryProof) {
+        *self = Self {
+            chain: proof.into(),
+            found: self.take_evidence(),
+            ..Self::new(self.genesis.clone())
+        };
     }
 
     /// The committee certified a checkpoint.
@@ -202,7 +211,7 @@ impl Watch {
 
     fn verify(&self, certificate: &Certificate) -> Option<Certified> {
         let Checkpoint { network, committee, .. } = certificate.checkpoint;
-        let committees = self.handovers.iter().map(|handover| &handover.next);
+        let committees = self.chain.committees();
         let mut committees = committees.chain([&self.genesis.committee]);
         let signers = committees.find(|known| known.digest() == committee)?;
         certificate.verify(signers).ok().filter(|_| network == self.genesis.network)
@@ -233,6 +242,6 @@ impl Watch {
         b: impl Into<Attestation>,
         excerpts: &[Excerpt],
     ) -> Option<(Evidence, Conviction)> {
-        Evidence::find(&self.genesis, a, b, &self.handovers, excerpts)
+        Evidence::find(&self.genesis, a, b, &self.chain, excerpts)
     }
 }

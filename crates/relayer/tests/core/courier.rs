@@ -215,7 +215,7 @@ fn a_destination_that_was_away_follows_every_handover_in_order() {
 }
 
 #[test]
-fn a_decree_makes_a_courier_forget_the_handovers_and_heights_of_the_losing_branch() {
+fn a_recovery_makes_a_courier_forget_the_handovers_and_heights_of_the_losing_branch() {
     let mut stage = Stage::new(1);
     stage.mood = Mood::Down;
     let net = Testnet::new(4, 2);
@@ -227,13 +227,13 @@ fn a_decree_makes_a_courier_forget_the_handovers_and_heights_of_the_losing_branc
     let certified = losing.certify(&checkpoint).verify(losing.committee()).unwrap();
     stage.couriers[0].on_certified(stage.now, certified);
 
-    let decree = stage.source.recover(&committee(4..8));
-    stage.couriers[0].on_handover(decree.clone());
+    let recovery = stage.source.recover(&committee(4..8));
+    stage.couriers[0].on_recovery(LANE.source, recovery.recovery.era);
     let sent = stage.source.tree(LANE.destination);
     let cursor = stage.client.cursor().0;
     let applied = (0..cursor).filter_map(|index| sent.node(0, index)).collect();
     let resumption = stage.source.resumption(LANE.destination, cursor, &applied);
-    let adoption = adoption(LANE.destination, &decree, resumption);
+    let adoption = adoption(LANE.destination, &recovery, resumption);
     stage.client.adopt(&adoption, &net.genesis).unwrap();
     stage.mood = Mood::Honest;
     stage.publish(10);

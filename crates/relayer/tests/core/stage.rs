@@ -184,7 +184,7 @@ impl Stage {
             }
             Submission::Acknowledgement(certificate) => {
                 let certified = certify(&self.client, &certificate).unwrap();
-                self.client.acknowledge(&certified, u64::MAX).unwrap();
+                self.client.acknowledge(&certified, Era(0), u64::MAX).unwrap();
             }
             Submission::Handover(handover) => self.client.follow(&handover).unwrap(),
             other => panic!("a courier carries no {other:?}"),
@@ -261,6 +261,7 @@ impl Stage {
         let standing = (self.mood != Mood::Down).then(|| InboundLane {
             source: LANE.source,
             cursor: self.client.cursor(),
+            era: self.client.era(),
             epoch: self.client.epoch(),
             acknowledged: self.client.acknowledged(),
             frozen: self.client.is_frozen(),

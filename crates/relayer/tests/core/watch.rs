@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tidewater_proof::{
+    Chain,
     testing::{TestSource, Testnet, certify_by, finalize, finalize_by, vote},
     *,
 };
@@ -186,7 +187,8 @@ fn a_dossier_takes_one_piece_for_a_validator_who_lies_at_every_height() {
     for seat in [6, 6, 5, 6] {
         let (forged, truth) = (post.forge(1, 0).checkpoint, post.cut(1).checkpoint());
         let [a, b] = [forged, truth].map(|it| vote(&it, post.source.committee(), seat));
-        let (evidence, conviction) = Evidence::find(&post.net.genesis, a, b, &[], &[]).unwrap();
+        let (evidence, conviction) =
+            Evidence::find(&post.net.genesis, a, b, &Chain::EMPTY, &[]).unwrap();
         dossier.file(&evidence, &conviction);
     }
     assert_eq!(dossier.pieces().len(), 2);

@@ -70,6 +70,7 @@ impl Parts {
     fn publish_checkpoint(&self, finality: &Finality, previous: Option<&Header>) {
         let header = &finality.header;
         let mut frame = pb::FinalCheckpoint {
+            era: header.era.0,
             height: header.height.0,
             finality: finality.to_bytes(),
             ..Default::default()

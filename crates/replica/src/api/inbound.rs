@@ -73,7 +73,7 @@ fn accepted<'a>(
         let certificate = match &**submission {
             Submission::Delivery(delivery) => &delivery.certificate,
             Submission::Acknowledgement(certificate) => certificate,
-            Submission::Handover(handover) => handover.certificate()?,
+            Submission::Handover(handover) => &handover.certificate,
             _ => return None,
         };
         let checkpoint = &certificate.checkpoint;
@@ -100,6 +100,7 @@ pub fn lanes(lanes: &[InboundLane]) -> Vec<pb::InboundLane> {
     let lanes = lanes.iter().map(|lane| pb::InboundLane {
         source: lane.source.0.into(),
         cursor: lane.cursor.0,
+        era: lane.era.0,
         epoch: lane.epoch.0,
         acknowledged: lane.acknowledged,
         frozen: lane.frozen,

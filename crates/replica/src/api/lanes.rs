@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use tidewater_books::Ending;
-use tidewater_proof::{Encode, Height, LedgerId};
+use tidewater_books::{Ending, EraStart};
+use tidewater_proof::{Encode, Height, LedgerId, RecoveryProof};
 use tidewater_store::Held;
 use tidewater_wire::pb;
 use tidewater_wire::tonic::Status;
@@ -84,33 +84,46 @@ impl Parts {
         visitor: &Visitor,
         request: pb::HandoversRequest,
     ) -> Answer<pb::HandoversReply> {
-        if self.tip()?.finality.header().next_epoch().0 == 0 {
+        let tip = self.tip()?;
+        let era = request.era.unwrap_or(tip.finality.header().era.0);
+        if (tip.finality.header().era.0, tip.finality.header().next_epoch().0) == (0, 0) {
             return Ok(pb::HandoversReply::default());
         }
         let asked = self.settled(Desk::Signers, visitor, move |books| {
-            let all = books.trust().endings();
-            let (known, asked) = all.split_at(all.len().min(request.from_epoch as usize));
-            // What the caller knows may be of a fork's other branch, which only a decree displaces.
-            let decree = known.iter().rfind(|ending| ending.is_decreed());
-            Vec::from_iter(decree.into_iter().chain(asked.iter().take(HANDOVERS)).cloned())
+            let start = books.trust().recoveries().iter().find(|it| it.header.era.0 == era);
+            let endings = books.trust().endings().iter().filter(|ending| {
+                ending.header.era.0 == era && ending.header.epoch.0 >= request.from_epoch
+            });
+            (start.cloned(), Vec::from_iter(endings.take(HANDOVERS).cloned()))
         });
-        let (_, endings) = asked.await?;
-        self.at(Desk::Signers, visitor, |parts| parts.describe(endings)).await?
+        let (_, (start, endings)) = asked.await?;
+        self.at(Desk::Signers, visitor, |parts| parts.describe(start, endings)).await?
     }
 
-    fn describe(&self, endings: Vec<Ending>) -> Answer<pb::HandoversReply> {
+    fn describe(
+        &self,
+        start: Option<EraStart>,
+        endings: Vec<Ending>,
+    ) -> Answer<pb::HandoversReply> {
         let mut reply = pb::HandoversReply::default();
+        if let Some(EraStart { recovery, header, mut finality }) = start {
+            if finality.is_none() {
+                finality = self.stored(|store| store.finality(header.height))?.here();
+            }
+            let proof = finality.map(|finality| RecoveryProof { recovery, finality });
+            reply.recovery = proof.map(|proof| proof.to_bytes()).unwrap_or_default();
+        }
         for mut ending in endings {
             if ending.finality.is_none() {
                 ending.finality = self.stored(|store| store.finality(ending.header.height))?.here();
             }
-            reply.changes.extend(ending.change().map(Encode::to_bytes));
+            reply.changes.push(ending.change.to_bytes());
             match (ending.handover(), &ending.finality) {
                 (Some(handover), _) => reply.certified.push(handover.to_bytes()),
                 (None, Some(finality)) => {
                     reply.awaited.push(pb::AwaitedHandover {
                         finality: finality.to_bytes(),
-                        next: ending.next.to_bytes(),
+                        next: ending.next().to_bytes(),
                     });
                 }
                 (None, None) => {}

@@ -58,7 +58,7 @@ pub fn rare_prefix<'a>(rare: impl Iterator<Item = &'a Item>) -> impl Iterator<It
 #[cfg(test)]
 mod tests {
     use tidewater_proof::testing::Testnet;
-    use tidewater_proof::{Epoch, LedgerId, MAX_BODY, Recovery};
+    use tidewater_proof::{Epoch, Era, LedgerId, MAX_BODY};
 
     use super::*;
 
@@ -69,8 +69,8 @@ mod tests {
     #[test]
     fn a_leader_cannot_fill_a_block_with_committees() {
         let next = Testnet::new(40, 1).genesis.committee;
-        let recovery =
-            Submission::Recovery(Recovery::new(LedgerId(0), Epoch(0), next, Default::default()));
+        let recovery = Testnet::new(4, 2).recovery(LedgerId(0), Era(1), Epoch(0), &next);
+        let recovery = Submission::Recovery { recovery, lost: None };
         assert!(fits(&block_of(&recovery, 6)));
         assert!(!fits(&block_of(&recovery, 12)));
     }

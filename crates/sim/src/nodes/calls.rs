@@ -121,11 +121,11 @@ impl Caller {
                 self.world.judge(|referee| referee.on_final(&ending.header));
                 let stored = replica.store().finality(ending.header.height)?.here();
                 let finality = ending.finality.clone().or(stored);
-                handovers.changes.extend(ending.change().cloned());
+                handovers.changes.push(ending.change.clone());
                 match (ending.handover(), finality.map(|it| it.verify(&self.world.genesis))) {
                     (Some(handover), _) => handovers.certified.push(handover),
                     (None, Some(Ok(finality))) => {
-                        let next = ending.next.clone();
+                        let next = ending.next().clone();
                         handovers.awaited.push(AwaitedHandover { finality, next });
                     }
                     (None, _) => {}

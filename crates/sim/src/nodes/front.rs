@@ -78,7 +78,7 @@ fn relied_on(tip: &Sealed) -> impl Iterator<Item = &Certificate> {
     tip.block.items.iter().filter(move |_| relied).filter_map(|item| match item {
         Item::Submission(submission) => match &**submission {
             Submission::Delivery(delivery) => Some(&delivery.certificate),
-            Submission::Handover(handover) => handover.certificate(),
+            Submission::Handover(handover) => Some(&handover.certificate),
             _ => None,
         },
         Item::Transaction(_) => None,

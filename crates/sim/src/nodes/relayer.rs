@@ -209,7 +209,7 @@ impl Relayer {
     }
 
     fn accuse(&mut self, one: Attestation, other: Attestation) {
-        let handovers = self.ledgers[one.checkpoint().source.index()].desk.roster.handovers();
+        let handovers = self.ledgers[one.checkpoint().source.index()].desk.roster.chain();
         if let Some(found) = Evidence::find(&self.caller.world.genesis, one, other, &handovers, &[])
         {
             self.file(found);

@@ -1,4 +1,4 @@
-//! `tidewater recovery adopt`: one governor's signature on every decree that a ledger has yet to adopt.
+//! `tidewater recovery adopt`: one governor's signature on every recovery that a ledger has yet to adopt.
 //!
 //! What is signed says where the lane resumes, as this governor found it, so two governors'
 //! signatures count together only if both were shown the same.
@@ -30,7 +30,7 @@ struct Outcome {
 #[serde(tag = "stage", rename_all = "lowercase")]
 enum Stage {
     Unanswered { why: String },
-    Undecreed,
+    Unrecovered,
     Signed { signed: usize, needed: usize },
     Adopted,
 }
@@ -46,11 +46,11 @@ pub async fn all(signing: &Signing, ledgers: &Ledgers, client: &Client, out: Out
             Err(stage) => outcomes.push(Outcome { lane, stage, report: None }),
         }
     }
-    let sources = Vec::from_iter(open.iter().map(|adoption| adoption.handover.source()));
+    let sources = Vec::from_iter(open.iter().map(|adoption| adoption.proof.recovery.source));
     let examinations =
         if open.is_empty() { Vec::new() } else { client.examine(destination, &sources).await? };
     for (mut adoption, examination) in open.into_iter().zip(examinations) {
-        let sent = adoption.handover.checkpoint().outbound[destination.index()];
+        let sent = adoption.proof.finality.header.outbound[destination.index()];
         adoption.resumption = client.resumption(&examination, sent).await?;
         adoption.approvals = plan.sign(&governor, adoption.digest());
         plan.save(&signing.plan)?;
@@ -77,10 +77,9 @@ pub async fn all(signing: &Signing, ledgers: &Ledgers, client: &Client, out: Out
 async fn to_adopt(lane: Lane, plan: &Plan, ledgers: &Ledgers) -> Result<Adoption, Stage> {
     let roster = ledgers.roster(lane.source).await;
     let roster = roster.map_err(|error| Stage::Unanswered { why: error.to_string() })?;
-    let decree = plan.decree_in(&roster).ok_or(Stage::Undecreed)?;
-    let adoption = Adoption::new(lane.destination, decree, Resumption::default());
-    // The lane's epoch may be a forger's choice. But a ledger that has adopted a decree says so
-    // before it looks for signatures.
+    let proof = plan.recovery_in(&roster).ok_or(Stage::Unrecovered)?;
+    let adoption = Adoption::new(lane.destination, proof.clone(), Resumption::default());
+    // A ledger that has adopted a recovery says so before it looks for signatures.
     match ledgers.submit(lane.destination, Submission::Adoption(adoption.clone())).await {
         Relayed::Redundant => Err(Stage::Adopted),
         _ => Ok(adoption),
@@ -93,16 +92,16 @@ impl fmt::Display for Outcome {
         self.report.iter().try_for_each(|report| report.fmt(f))?;
         match &self.stage {
             Stage::Unanswered { why } => writeln!(f, "Nothing was signed about {why}"),
-            Stage::Undecreed => {
-                writeln!(f, "Ledger {source} has not decreed this plan. Come back when it has.")
+            Stage::Unrecovered => {
+                writeln!(f, "Ledger {source} has not begun this plan's era. Come back when it has.")
             }
             Stage::Signed { signed, needed } => writeln!(
                 f,
-                "Adopting ledger {source}'s decree has {signed} of the {needed} signatures that it needs. \
+                "Adopting ledger {source}'s recovery has {signed} of the {needed} signatures that it needs. \
                  Pass the plan on to another of ledger {destination}'s governors."
             ),
             Stage::Adopted => {
-                writeln!(f, "Ledger {destination} has adopted ledger {source}'s decree.")
+                writeln!(f, "Ledger {destination} has adopted ledger {source}'s recovery.")
             }
         }
     }

@@ -1,8 +1,9 @@
-//! `tidewater recovery`: the governors' way out when a committee has gone bad.
+//! `tidewater recovery`: the governors' way on after a guilty committee, a fork, a restored backup
+//! or a missed handover.
 //!
-//! Each ledger's governors act twice: they decree a new committee for their own ledger, and adopt
-//! the other ledgers' decrees. Each signs alone, and the signature that makes a quorum hands the
-//! order in. Nothing here asks the old committee for anything.
+//! A ledger's governors order a new era for their own ledger, and each other ledger's governors
+//! adopt it. Each signs alone, and the signature that makes a quorum hands the order in. Nothing
+//! here asks the old committee for anything.
 
 mod adopt;
 mod plan;
@@ -11,9 +12,11 @@ mod report;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
 use serde_json::json;
 use tidewater_client::Client;
+use tidewater_committee::Roster;
 use tidewater_explorer::Observer;
 use tidewater_proof::{Committee, Genesis, LedgerId, Recovery, Submission};
 use tidewater_wire::{Network, ValidatorInfo};
@@ -22,7 +25,7 @@ use self::plan::{Governor, Plan};
 use self::report::Report;
 use crate::change::{Change, Wish};
 use crate::ledgers::{Ledgers, Patience};
-use crate::online::with_client;
+use crate::online::{IS_IT_UP, with_client};
 use crate::output::Output;
 use crate::place::{Place, check_ledger};
 use crate::table::listed;
@@ -43,16 +46,16 @@ enum Task {
         /// The ledger that may have been deceived
         ledger: u16,
     },
-    /// Write a plan that names a new committee: the ordering ledger's, with these changes
+    /// Write a plan that names the new era's committee: the one that most ledgers have, with any changes
     Propose {
         /// The file to make
         plan: PathBuf,
         #[command(flatten)]
         wish: Wish,
     },
-    /// As a governor, sign that the plan's committee answers for your ledger from now on
-    Decree(Signing),
-    /// As a governor, sign that your ledger accepts the others' decrees, and thaws their lanes
+    /// As a governor, sign that your ledger begins a new era with the plan's committee
+    Order(Signing),
+    /// As a governor, sign that your ledger accepts the others' recoveries, and thaws their lanes
     Adopt(Signing),
 }
 
@@ -86,7 +89,7 @@ pub fn run(Args { task, place }: Args, out: Output) -> Result<ExitCode> {
                 examine(LedgerId(ledger), ledgers, client, out).await
             }
             Task::Propose { plan, wish } => propose(&plan, &wish, ledgers, &place, out).await,
-            Task::Decree(signing) => decree(&signing, ledgers, &place, out).await,
+            Task::Order(signing) => order(&signing, ledgers, &place, out).await,
             Task::Adopt(signing) => adopt::all(&signing, ledgers, client, out).await,
         }
     })?;
@@ -114,17 +117,23 @@ async fn propose(
     out: Output,
 ) -> Result<()> {
     ensure!(!file.exists(), "{} exists: name a new file", file.display());
-    let roster = ledgers.roster(LedgerId(0)).await?;
+    let rosters = join_all(ledgers.genesis.ledger_ids().map(|ledger| ledgers.roster(ledger))).await;
+    let rosters = Vec::from_iter(rosters.into_iter().flatten());
+    let roster =
+        Roster::prevailing(&rosters).with_context(|| format!("no ledger answers. {IS_IT_UP}"))?;
     let next = wish.applied_to(&roster.validators(roster.epoch()))?;
     let (committee, _) = ValidatorInfo::split(&next)?;
     committee.check_size(ledgers.genesis.min_committee)?;
     check_innocence(&committee, place.site()?.network()).await?;
-    Plan::new(ledgers.genesis.network, &next).save(file)?;
+    // One epoch has one committee, so another committee takes the next epoch.
+    let epoch = if committee == *roster.sitting() { roster.epoch() } else { roster.epoch().next() };
+    Plan::new(ledgers.genesis.network, epoch, &next).save(file)?;
     let change = Change::between(&roster.validators(roster.epoch()), &next);
-    let decree = place.suggest(&format!("recovery decree {} --key GOVERNOR_KEY", file.display()));
-    let text =
-        format!("{change}\nEvery ledger's governors now sign, one after another:\n  {decree}");
-    out.result(&json!({ "file": file, "change": change }), text)
+    let order = place.suggest(&format!("recovery order {} --key GOVERNOR_KEY", file.display()));
+    let text = format!(
+        "{change}\nThe governors of each ledger that is to be recovered now sign, one after another:\n  {order}"
+    );
+    out.result(&json!({ "file": file, "epoch": epoch, "change": change }), text)
 }
 
 async fn check_innocence(committee: &Committee, network: &Network) -> Result<()> {
@@ -139,37 +148,40 @@ async fn check_innocence(committee: &Committee, network: &Network) -> Result<()>
     Ok(())
 }
 
-async fn decree(signing: &Signing, ledgers: &Ledgers, place: &Place, out: Output) -> Result<()> {
+async fn order(signing: &Signing, ledgers: &Ledgers, place: &Place, out: Output) -> Result<()> {
     let (file, genesis) = (&signing.plan, &ledgers.genesis);
     let (mut plan, governor) = signing.open(genesis)?;
-    let (ledger, (next, addresses)) = (governor.ledger, plan.committee()?);
-    let roster = ledgers.roster(ledger).await?;
+    let (source, (committee, addresses)) = (governor.ledger, plan.committee()?);
+    committee.check_size(genesis.min_committee)?;
+    let mut roster = ledgers.roster(source).await?;
+    let (era, epoch) = (plan.era(source, roster.era().next()), plan.epoch);
     let mut text = String::new();
-    if plan.decree_in(&roster).is_none() {
+    if roster.era() < era {
         text = format!("{}\n", Change::between(&roster.validators(roster.epoch()), &plan.members));
-        let mut recovery = Recovery::new(ledger, roster.epoch(), next.clone(), addresses);
+        let approvals = Vec::new();
+        let mut recovery = Recovery { source, era, epoch, committee, addresses, approvals };
         recovery.approvals = plan.sign(&governor, recovery.digest(genesis.network));
         plan.save(file)?;
         let (signed, needed) = (recovery.approvals.len(), governor.quorum);
         if signed < needed {
             text += &format!(
-                "Ledger {ledger}'s decree has {signed} of the {needed} signatures that it needs. Pass {} on to another of its governors.",
+                "Ledger {source}'s recovery has {signed} of the {needed} signatures that it needs. Pass {} on to another of its governors.",
                 file.display()
             );
             let result =
-                json!({ "ledger": ledger, "signed": signed, "needed": needed, "in_effect": false });
+                json!({ "ledger": source, "signed": signed, "needed": needed, "in_effect": false });
             return out.result(&result, text);
         }
-        let order = Submission::Recovery(recovery);
-        let seated = ledgers.end_epoch(ledger, roster.epoch(), order, signing.patience).await?;
-        ensure!(
-            seated == next,
-            "ledger {ledger}'s committee changed meanwhile: its governors must sign again"
-        );
+        ledgers
+            .insist(source, Submission::Recovery { recovery, lost: None }, signing.patience)
+            .await?;
+        roster = ledgers.await_roster(source, signing.patience).await?;
     }
+    let in_effect = roster.era() >= era;
     let adopt = place.suggest(&format!("recovery adopt {} --key GOVERNOR_KEY", file.display()));
     text += &format!(
-        "The plan's committee answers for ledger {ledger}. Its messages wait until each other ledger's governors have adopted that:\n  {adopt}"
+        "Ledger {source} is in era {}. Its messages of era {era} wait until each other ledger's governors have adopted that:\n  {adopt}",
+        roster.era()
     );
-    out.result(&json!({ "ledger": ledger, "in_effect": true }), text)
+    out.result(&json!({ "ledger": source, "era": era, "in_effect": in_effect }), text)
 }

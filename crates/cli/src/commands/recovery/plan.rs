@@ -10,8 +10,8 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tidewater_committee::Roster;
 use tidewater_proof::{
-    Addresses, Committee, Digest, Genesis, Handover, LedgerId, NetworkId, Signature, SigningKey,
-    VerifyingKey,
+    Addresses, Committee, Digest, Epoch, Era, Genesis, LedgerId, NetworkId, RecoveryProof,
+    Signature, SigningKey, VerifyingKey,
 };
 use tidewater_wire::{ValidatorInfo, keyfile};
 
@@ -19,7 +19,11 @@ use tidewater_wire::{ValidatorInfo, keyfile};
 #[serde(deny_unknown_fields)]
 pub struct Plan {
     network: NetworkId,
+    pub epoch: Epoch,
     pub members: Vec<ValidatorInfo>,
+    /// The era that each ledger's governors are signing for.
+    #[serde(default)]
+    eras: Vec<(LedgerId, Era)>,
     #[serde(default)]
     signatures: Vec<Signed>,
 }
@@ -60,8 +64,8 @@ impl Governor {
 }
 
 impl Plan {
-    pub fn new(network: NetworkId, next: &[ValidatorInfo]) -> Self {
-        Self { network, members: next.to_vec(), signatures: Vec::new() }
+    pub fn new(network: NetworkId, epoch: Epoch, next: &[ValidatorInfo]) -> Self {
+        Self { network, epoch, members: next.to_vec(), eras: Vec::new(), signatures: Vec::new() }
     }
 
     pub fn load(file: &Path, genesis: &Genesis) -> Result<Self> {
@@ -86,11 +90,19 @@ impl Plan {
         ValidatorInfo::split(&self.members).context("the plan's members are no committee")
     }
 
-    /// A ledger's last decree, if it seated this plan's committee.
-    pub fn decree_in(&self, roster: &Roster) -> Option<Handover> {
-        let last = roster.handovers().into_iter().rfind(Handover::is_decreed);
-        last.filter(|decree| {
-            decree.next.members().iter().eq(self.members.iter().map(|it| &it.member))
+    /// The era that this plan begins on `ledger`. The first of its governors to sign sets it to
+    /// `next`, so that a plan works once.
+    pub fn era(&mut self, ledger: LedgerId, next: Era) -> Era {
+        let known = self.eras.iter().find(|(of, _)| *of == ledger).map(|(_, era)| *era);
+        self.eras.extend(known.is_none().then_some((ledger, next)));
+        known.unwrap_or(next)
+    }
+
+    /// A ledger's last recovery, if it seated this plan's committee.
+    pub fn recovery_in<'a>(&self, roster: &'a Roster) -> Option<&'a RecoveryProof> {
+        roster.recovery().filter(|RecoveryProof { recovery, .. }| {
+            let members = self.members.iter().map(|it| &it.member);
+            recovery.epoch == self.epoch && recovery.committee.members().iter().eq(members)
         })
     }
 

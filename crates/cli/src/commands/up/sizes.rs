@@ -33,6 +33,10 @@ pub struct Sizes {
     #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..=100_000_000))]
     accounts: Option<u64>,
 
+    /// How long a recovery is pending on a ledger that no evidence has frozen [default: 86400]
+    #[arg(long, value_name = "SECONDS")]
+    recovery_delay: Option<u32>,
+
     /// The address of this machine that the nodes listen on [default: 127.0.0.1]
     #[arg(long, value_name = "IP")]
     listen: Option<IpAddr>,
@@ -57,10 +61,18 @@ impl Sizes {
         }
         let shape = self.over(Shape::default());
         view.busy(format!("Making the keys of {} accounts", HumanCount(shape.accounts)));
-        let topology = Topology::local(shape, self.listen.unwrap_or(Ipv4Addr::LOCALHOST.into()))?;
+        let mut topology =
+            Topology::local(shape, self.listen.unwrap_or(Ipv4Addr::LOCALHOST.into()))?;
+        let parameters = &mut topology.parameters;
+        parameters.recovery_delay_ms =
+            self.recovery_delay_ms().unwrap_or(parameters.recovery_delay_ms);
         let site = tidewater_deploy::init(&topology, &place.dir)?;
         let host = site.local()?;
         Ok((site, host))
+    }
+
+    fn recovery_delay_ms(&self) -> Option<u64> {
+        self.recovery_delay.map(|seconds| 1000 * u64::from(seconds))
     }
 
     fn over(&self, base: Shape) -> Shape {
@@ -90,7 +102,11 @@ impl Sizes {
         let mut asked = self.over(found);
         asked.accounts = asked.accounts.next_multiple_of(found.ledgers.into());
         let ip = nodes.iter().find_map(|&name| host.listen(name)).map(|address| address.ip());
-        if asked != found || self.listen.is_some_and(|listen| Some(listen) != ip) {
+        let delay_ms = description.parameters.recovery_delay_ms;
+        if asked != found
+            || self.recovery_delay_ms().is_some_and(|ms| ms != delay_ms)
+            || self.listen.is_some_and(|listen| Some(listen) != ip)
+        {
             let Shape { ledgers, replicas, validators, relayers, accounts } = found;
             bail!(
                 "the network in {} was made with other flags ({ledgers} ledgers of {replicas} replicas, \

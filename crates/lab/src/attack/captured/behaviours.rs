@@ -8,8 +8,8 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tidewater_books::{AccountId, Asset, Body, Content};
 use tidewater_proof::{
-    Certificate, Clash, Committee, Decode, Encode, Evidence, Handover, MAX_LEDGERS, Member, Seat,
-    Sequence, SigningKey, Submission, TreeHead, VoteKey,
+    Certificate, Chain, Clash, Committee, Decode, Encode, Evidence, Handover, MAX_LEDGERS, Member,
+    Seat, Sequence, SigningKey, Submission, TreeHead, VoteKey,
 };
 use tidewater_wire::pb::{self, validator_client::ValidatorClient};
 use tidewater_wire::{Destination, Dialer, Network, Relayed};
@@ -134,7 +134,7 @@ impl Attacker {
             branch.finalize(header)
         };
         let (first, second) = (certificate.into(), finality.into());
-        let evidence = Evidence { first, second, clash: Clash::SameHeight, handovers: Vec::new() };
+        let evidence = Evidence { first, second, clash: Clash::SameHeight, chain: Chain::EMPTY };
         self.submit(Submission::Evidence(evidence), tally).await;
         Some(())
     }

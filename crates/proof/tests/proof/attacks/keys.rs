@@ -130,7 +130,7 @@ fn nobody_can_install_a_committee_without_possession() {
     ]);
     let (genesis, refused) = (&NET.genesis, Err(Refusal::NoPossession { seat: Seat(0) }));
     assert_eq!(client.follow(&source.hand_over(&unproved)), refused);
-    assert_eq!(NET.recovery(LedgerId(0), Epoch(0), &unproved).verify(genesis), refused);
+    assert_eq!(NET.recovery(LedgerId(0), Era(1), Epoch(0), &unproved).verify(genesis), refused);
     let change = NET.change(Epoch(0), &genesis.committee, &unproved);
     assert_eq!(change.verify(genesis, &genesis.committee), refused);
 }

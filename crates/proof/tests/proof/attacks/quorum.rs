@@ -48,7 +48,7 @@ fn ronin_a_mistaken_genesis_makes_no_quorum_of_zero() {
     assert_eq!(genesis.check(), Err(Refusal::UnsoundLedger { ledger: LedgerId(0) }));
     let unsigned = testing::finalize_by(&Target::new().source.header, []);
     assert_eq!(unsigned.verify(&genesis), Err(Refusal::TooFewSigners { found: 0, needed: 1 }));
-    let recovery = changed(&NET.recovery(LedgerId(0), Epoch(0), &committee(0..4)), |r| {
+    let recovery = changed(&NET.recovery(LedgerId(0), Era(1), Epoch(0), &committee(0..4)), |r| {
         r.approvals.truncate(1)
     });
     assert_eq!(recovery.verify(&genesis), Err(Refusal::TooFewSigners { found: 1, needed: 2 }));

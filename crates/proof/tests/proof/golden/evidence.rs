@@ -9,7 +9,7 @@ use super::{Cases, pin};
 use crate::world::{TO, changed, forge, seats, send, source};
 
 fn accuse(first: impl Into<Attestation>, second: impl Into<Attestation>, clash: Clash) -> Evidence {
-    Evidence { first: first.into(), second: second.into(), clash, handovers: Vec::new() }
+    Evidence { first: first.into(), second: second.into(), clash, chain: Chain::EMPTY }
 }
 
 #[test]
@@ -42,7 +42,8 @@ fn evidence_keeps_its_bytes_and_verdicts() {
     let shrank = LaneShrank { destination: TO };
     let excerpts = [honest.excerpt(TO, 5..6, 11)];
     let (diverge, _) =
-        Evidence::find(&net.genesis, low(&false_1), high(&true_2), &[], &excerpts).unwrap();
+        Evidence::find(&net.genesis, low(&false_1), high(&true_2), &Chain::EMPTY, &excerpts)
+            .unwrap();
 
     let mut convicts = |about, seats: &[u16], evidence: &Evidence| {
         let verdict = cases.valid(about, evidence);
@@ -78,7 +79,7 @@ fn evidence_keeps_its_bytes_and_verdicts() {
     convicts(
         "in a later epoch",
         &[0, 1, 2, 3, 4],
-        &changed(&bare, |e| e.handovers.push(handover.clone())),
+        &changed(&bare, |e| e.chain.handovers.push(handover.clone())),
     );
 
     let mut freezes = |about, offence, replicas: &[u16], evidence: &Evidence| {
@@ -112,7 +113,7 @@ fn evidence_keeps_its_bytes_and_verdicts() {
     cases.refused(
         "replicas, with a handover",
         "Malformed",
-        &changed(&forked, |e| e.handovers.push(handover.clone())),
+        &changed(&forked, |e| e.chain.handovers.push(handover.clone())),
     );
     cases.refused(
         "one checkpoint under two bitmaps",
@@ -179,12 +180,18 @@ fn evidence_keeps_its_bytes_and_verdicts() {
     );
 
     let rescuers = committee(10..14);
-    let decree = recovered.recover(&rescuers);
+    let recovery = recovered.recover(&rescuers);
     let abandoned = fork.cut();
     let rightly = certify(&recovered.cut().checkpoint(), &rescuers);
     let stale =
-        changed(&accuse(rightly, finalize(&abandoned), SameHeight), |e| e.handovers.push(decree));
+        changed(&accuse(rightly, finalize(&abandoned), SameHeight), |e| e.chain = recovery.into());
     cases.refused("a recovered committee against the abandoned branch", "NoClash", &stale);
+    let resumed = changed(&recovered.header, |header| header.height = abandoned.height);
+    cases.refused(
+        "two headers of different eras",
+        "NoClash",
+        &accuse(finalize(&abandoned), finalize(&resumed), SameHeight),
+    );
     let rival = changed(&false_1, |header| header.committee = rescuers.digest());
     cases.refused(
         "finality for another committee of that epoch",

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 use tidewater_proof::testing::fuzz::{LANE, SENT, network};
 use tidewater_proof::testing::{
-    NOW_MS, Outcome, Testnet, adoption, certify, committee, governor_key, submit,
+    NOW_MS, Outcome, Testnet, adoption, certify, committee, finalize, governor_key, submit,
 };
 use tidewater_proof::*;
 
@@ -28,7 +28,7 @@ fn story(net: &Testnet) -> Cases<impl FnMut(Bytes) -> Result<Value, Refusal>> {
         Ok(json!({
             "outcome": outcome, "applied": applied, "cursor": client.cursor(),
             "root": client.applied().root, "acknowledged": client.acknowledged(),
-            "epoch": client.epoch(), "frozen": client.is_frozen(),
+            "era": client.era(), "epoch": client.epoch(), "frozen": client.is_frozen(),
         }))
     })
 }
@@ -87,6 +87,11 @@ fn in_order(net: &Testnet) -> Vec<Value> {
         "more applied counts than ledgers",
         "LaneCount",
         &acknowledge(&changed(&new, |c| c.applied.push(0))),
+    );
+    story.refused(
+        "a count for another era of this ledger",
+        "OtherEra",
+        &acknowledge(&changed(&new, |c| c.adopted[TO.index()] = Era(1))),
     );
     story.refused(
         "another source's",
@@ -150,7 +155,9 @@ fn recovery(net: &Testnet) -> Vec<Value> {
     send(&mut source, 3);
     let truth = source.cut();
     let find = |a: Certificate, b: Attestation| {
-        Submission::Evidence(Evidence::find(&net.genesis, a, b, &usurpations, &[]).unwrap().0)
+        Submission::Evidence(
+            Evidence::find(&net.genesis, a, b, &usurpations.to_vec().into(), &[]).unwrap().0,
+        )
     };
     let evidence = find(fork.certify(&forged), source.certify(&truth.checkpoint()).into());
 
@@ -170,11 +177,10 @@ fn recovery(net: &Testnet) -> Vec<Value> {
     assert_eq!(story.valid("evidence", &evidence)["frozen"], true);
     story.refused("a frozen lane", "Frozen", &Submission::Acknowledgement(fork.certify(&forged)));
 
-    let decree = source.recover(&committee(10..14));
+    let recovery = source.recover(&committee(10..14));
     let adopt = |adoption| Submission::Adoption(adoption);
     let resume = |from| source.resumption(TO, from, fork.tree(TO));
-    let good = adoption(TO, &decree, resume(1));
-    story.refused("a decree that nobody adopted", "Frozen", &Submission::Handover(decree.clone()));
+    let good = adoption(TO, &recovery, resume(1));
     story.refused(
         "one governor",
         "TooFewSigners",
@@ -186,7 +192,7 @@ fn recovery(net: &Testnet) -> Vec<Value> {
     story.refused(
         "another destination's",
         "WrongLedger",
-        &adopt(adoption(LedgerId(2), &decree, resume(1))),
+        &adopt(adoption(LedgerId(2), &recovery, resume(1))),
     );
     let altered =
         |change: &dyn Fn(&mut Resumption)| adopt(changed(&good, |a| change(&mut a.resumption)));
@@ -206,8 +212,13 @@ fn recovery(net: &Testnet) -> Vec<Value> {
         "WrongRoot",
         &altered(&|r| r.from.root.0[0] ^= 1),
     );
-    story.refused("skipping a message", "CannotReopen", &adopt(adoption(TO, &decree, resume(5))));
-    story.refused("no decree", "NotARecovery", &adopt(adoption(TO, &usurpations[0], resume(1))));
+    story.refused("skipping a message", "CannotReopen", &adopt(adoption(TO, &recovery, resume(5))));
+    let pending = changed(&recovery, |it| it.finality = finalize(&truth));
+    story.refused(
+        "a recovery that has not taken effect",
+        "NotARecovery",
+        &adopt(adoption(TO, &pending, resume(1))),
+    );
     let thawed = story.valid("the adoption", &adopt(good.clone()));
     assert_eq!(
         (&thawed["frozen"], &thawed["epoch"], &thawed["cursor"]),
@@ -218,8 +229,8 @@ fn recovery(net: &Testnet) -> Vec<Value> {
     let all = Submission::Delivery(source.delivery(&resumed, TO, 0..5));
     let delivered = story.valid("the displaced messages, and no true one again", &all);
     assert_eq!(delivered["applied"], json!([2, 3, 4]));
-    story.refused("the adoption replayed", "BeforeHandover", &adopt(good));
-    story.refused("the usurpers", "WrongCommittee", &Submission::Handover(usurpations[1].clone()));
+    story.refused("the adoption replayed", "EraReached", &adopt(good));
+    story.refused("the usurpers", "OtherEra", &Submission::Handover(usurpations[1].clone()));
     assert_eq!(story.valid("the old evidence", &evidence)["frozen"], false);
     let again = changed(&forged, |c| c.block = Digest::default());
     let staged = find(fork.certify(&forged), certify(&again, &puppets).into());
@@ -229,7 +240,7 @@ fn recovery(net: &Testnet) -> Vec<Value> {
         &net.genesis,
         source.certify(&resumed),
         source.certify(&lie),
-        &[decree],
+        &recovery.into(),
         &[],
     );
     assert_eq!(

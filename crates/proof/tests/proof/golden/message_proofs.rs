@@ -2,7 +2,7 @@
 
 use serde_json::json;
 use tidewater_proof::testing::fuzz::{FORGED, LANE, network};
-use tidewater_proof::testing::{certify, certify_by, committee, member, vote, vote_key};
+use tidewater_proof::testing::{certify, certify_by, committee, finalize, member, vote, vote_key};
 use tidewater_proof::*;
 
 use super::{Cases, pin};
@@ -13,14 +13,16 @@ fn message_proofs_keep_their_bytes_and_verdicts() {
     let net = network();
     let founders = &net.genesis.committee;
     let mut cases = Cases::new(|bytes| {
-        let (message, certified) = MessageProof::from_bytes(bytes)?.verify(&net.genesis)?;
+        let proof = MessageProof::from_bytes(bytes)?;
+        let (message, certified) = proof.verify(&net.genesis)?;
         let height = certified.checkpoint().height;
-        Ok(json!({ "id": message.id, "body": hex::encode(message.body), "height": height }))
+        Ok(json!({ "id": message.id, "body": hex::encode(message.body), "height": height,
+            "rests_on_governors": proof.chain.recovery.is_some() }))
     });
     let mut source = source(&net, 11);
     let checkpoint = source.cut().checkpoint();
     let proof = |handovers: &[&Handover], delivery: &Delivery| MessageProof {
-        handovers: handovers.iter().copied().cloned().collect(),
+        chain: Vec::from_iter(handovers.iter().copied().cloned()).into(),
         delivery: delivery.clone(),
     };
     let good = source.delivery(&checkpoint, TO, 6..7);
@@ -37,7 +39,11 @@ fn message_proofs_keep_their_bytes_and_verdicts() {
     cases.refused_bytes("nothing", "Malformed", &[]);
     cases.refused_bytes("a byte too few", "Malformed", &bytes[..bytes.len() - 1]);
     cases.refused_bytes("a byte too many", "Malformed", &[&bytes[..], &[0]].concat());
-    cases.refused_bytes("a huge count", "Malformed", &[&[0xff; 4], &bytes[4..]].concat());
+    cases.refused_bytes(
+        "a huge count",
+        "Malformed",
+        &[&[0, 0xff, 0xff, 0xff, 0xff], &bytes[5..]].concat(),
+    );
     cases.refused(
         "two messages",
         "Malformed",
@@ -151,42 +157,63 @@ fn message_proofs_keep_their_bytes_and_verdicts() {
         &proof(&[&first], &source.delivery(&early, TO, 6..7)),
     );
 
-    let decree = source.recover(&committee(10..14));
+    let mut puppet = source.clone();
+    let recovery = source.recover(&committee(10..14));
     let recovered = source.cut().checkpoint();
-    let after_decree = source.delivery(&recovered, TO, 6..7);
-    let approved = |change: fn(&mut Vec<(u16, Signature)>)| {
-        let mut decree = decree.clone();
-        if let Authority::Decreed { approvals, .. } = &mut decree.how {
-            change(approvals);
-        }
-        proof(&[&decree], &after_decree)
+    let after_recovery = source.delivery(&recovered, TO, 6..7);
+    let under = |recovery: &RecoveryProof, delivery: &Delivery| MessageProof {
+        chain: recovery.clone().into(),
+        delivery: delivery.clone(),
     };
-    cases.valid("after a decree, which needs no past", &proof(&[&decree], &after_decree));
-    cases.refused(
-        "a decree that is not first",
-        "NotAdopted",
-        &proof(&[&first, &second, &decree], &after_decree),
+    let altered =
+        |change: &dyn Fn(&mut RecoveryProof)| under(&changed(&recovery, change), &after_recovery);
+    let verdict = cases.valid("after a recovery, which needs no past", &altered(&|_| {}));
+    assert_eq!(verdict["rests_on_governors"], true);
+    let third = source.hand_over(&committee(11..15));
+    let in_third = source.cut().checkpoint();
+    let rotated = under(&recovery, &source.delivery(&in_third, TO, 6..7));
+    cases.valid(
+        "after a recovery and a handover",
+        &changed(&rotated, |it| it.chain.handovers.push(third)),
     );
-    cases.refused("one governor", "TooFewSigners", &approved(|approvals| approvals.truncate(1)));
+    cases.refused("a recovery left out", "OtherEra", &proof(&[&first, &second], &after_recovery));
+    cases.refused(
+        "a certificate from before the recovery",
+        "OtherEra",
+        &under(&recovery, &after_second),
+    );
+    cases.refused(
+        "one governor",
+        "TooFewSigners",
+        &altered(&|it| it.recovery.approvals.truncate(1)),
+    );
     cases.refused(
         "one governor twice",
         "SignersOutOfOrder",
-        &approved(|approvals| approvals[1] = approvals[0]),
+        &altered(&|it| it.recovery.approvals[1] = it.recovery.approvals[0]),
     );
     cases.refused(
         "one governor under two indices",
         "BadSignature",
-        &approved(|approvals| approvals[1].1 = approvals[0].1),
+        &altered(&|it| it.recovery.approvals[1].1 = it.recovery.approvals[0].1),
     );
-
-    let mut unfinished = decree.clone();
-    if let Authority::Decreed { finality, .. } = &mut unfinished.how {
-        finality.signatures.truncate(2);
-    }
     cases.refused(
-        "a decree that is not final",
+        "a recovery that is not final",
         "TooFewSigners",
-        &proof(&[&unfinished], &after_decree),
+        &altered(&|it| it.finality.signatures.truncate(2)),
+    );
+    let waiting = finalize(&puppet.cut());
+    cases.refused(
+        "a recovery that has not taken effect",
+        "NotARecovery",
+        &altered(&|it| it.finality = waiting.clone()),
+    );
+    let lone = puppet.recover(&committee(10..11));
+    let signed_alone = puppet.cut().checkpoint();
+    cases.refused(
+        "a recovery to a committee of one",
+        "CommitteeTooSmall",
+        &under(&lone, &puppet.delivery(&signed_alone, TO, 6..7)),
     );
     let handed =
         |certificate| proof(&[&Handover::certified(certificate, first.next.clone())], &after_first);

@@ -1,0 +1,110 @@
+//! What a ledger's governors can and cannot do with a recovery.
+
+use tidewater_proof::testing::{adoption, committee, finalize};
+use tidewater_proof::*;
+
+use crate::accountability::recover;
+use crate::network::*;
+
+fn order(net: &Network, era: u64, members: std::ops::Range<u16>) -> Submission {
+    let recovery = net.keys.recovery(A, Era(era), Epoch(1), &committee(members));
+    Submission::Recovery { recovery, lost: None }
+}
+
+fn era_at(net: &mut Network, time_ms: u64) -> Era {
+    net.time_ms = time_ms;
+    net.execute_block(A, true, Vec::new()).header.era
+}
+
+#[test]
+fn neither_one_governor_nor_another_ledgers_can_order_a_recovery() {
+    let net = Network::new();
+    assert!(matches!(net.wants(B, &order(&net, 1, 4..8)), Err(Refusal::WrongLedger { .. })));
+    let mut recovery = net.keys.recovery(A, Era(1), Epoch(1), &committee(4..8));
+    recovery.approvals.pop();
+    let alone = Submission::Recovery { recovery, lost: None };
+    assert!(matches!(net.wants(A, &alone), Err(Refusal::TooFewSigners { .. })));
+}
+
+#[test]
+fn governors_cannot_seat_a_committee_below_the_minimum_size() {
+    let net = Network::new();
+    assert!(matches!(net.wants(A, &order(&net, 1, 4..7)), Err(Refusal::CommitteeTooSmall { .. })));
+}
+
+#[test]
+fn a_working_committee_is_replaced_only_after_the_delay_and_only_once() {
+    let mut net = Network::new();
+    let (order, due_ms) = (order(&net, 1, 4..8), net.time_ms + net.keys.genesis.recovery_delay_ms);
+    net.execute(A, order.clone());
+    assert_eq!(net.of(A).trust().pending_recovery().and_then(|it| it.due_ms), Some(due_ms));
+    assert_eq!(net.wants(A, &order), Ok(false));
+    assert_eq!([due_ms - 1, due_ms].map(|ms| era_at(&mut net, ms)), [Era(0), Era(1)]);
+    assert_eq!(net.of(A).header().committee, committee(4..8).digest());
+    assert_eq!(net.wants(A, &order), Ok(false));
+}
+
+#[test]
+fn an_order_that_replaces_a_pending_one_does_not_inherit_its_delay() {
+    let mut net = Network::new();
+    let (start_ms, delay_ms) = (net.time_ms, net.keys.genesis.recovery_delay_ms);
+    net.execute(A, order(&net, 1, 0..4));
+    net.time_ms += delay_ms - 1;
+    assert_eq!(net.wants(A, &order(&net, 1, 4..8)), Ok(false));
+    net.execute(A, order(&net, 2, 4..8));
+    let eras = [1, 2].map(|delays| era_at(&mut net, start_ms + delays * delay_ms));
+    assert_eq!(eras, [Era(0), Era(2)]);
+}
+
+#[test]
+fn evidence_of_a_fork_ends_the_delay_in_its_own_era_only() {
+    let mut net = Network::new();
+    let header = net.send(A, [transfer(B, BOB, 1)]).header;
+    let twin = Header { time_ms: 5, ..header.clone() };
+    let fork =
+        Evidence::find(&net.keys.genesis, finalize(&header), finalize(&twin), &Chain::EMPTY, &[]);
+    let fork = Submission::Evidence(fork.expect("a fork").0);
+    net.execute(A, order(&net, 1, 4..8));
+    assert_eq!(net.execute(A, fork.clone()).header.era, Era(1));
+    net.execute(A, order(&net, 2, 8..12));
+    assert_eq!(net.execute(A, fork).header.era, Era(1));
+}
+
+#[test]
+fn only_a_header_that_the_ledger_has_not_reached_shows_lost_history() {
+    let mut net = Network::new();
+    let reached = net.send(A, [transfer(B, BOB, 1)]).header;
+    let ahead = Header { height: reached.height.next(), ..reached.clone() };
+    let recovery = net.keys.recovery(A, Era(1), Epoch(0), &committee(0..4));
+    let with = |lost| Submission::Recovery { recovery: recovery.clone(), lost: Some(lost) };
+    let mut unfinal = finalize(&ahead);
+    unfinal.signatures.pop();
+    for lost in [finalize(&reached), finalize(&Header { ledger: B, ..ahead.clone() }), unfinal] {
+        assert!(net.wants(A, &with(lost)).is_err());
+    }
+    assert_eq!(net.execute(A, with(finalize(&ahead))).header.era, Era(1));
+}
+
+#[test]
+fn a_destination_takes_nothing_from_a_new_era_until_its_own_governors_adopt_it() {
+    let mut net = Network::new();
+    let proof = recover(&mut net, A, &committee(4..8));
+    net.send(A, [transfer(B, BOB, 1)]);
+    assert!(matches!(net.wants(B, &net.delivery(A, B, 0..1)), Err(Refusal::OtherEra { .. })));
+    let resumption = net.resumption(0, &MemoryTree::new());
+    let resumption = Resumption::at(resumption.from, ConsistencyProof::default());
+    let header = net.execute(B, Submission::Adoption(adoption(B, &proof, resumption))).header;
+    assert!(header.is_checkpoint && header.adopted[A.index()] == Era(1));
+    assert_eq!(reasons(&net.carry(A, B)), []);
+}
+
+#[test]
+fn a_count_from_before_an_adoption_acknowledges_nothing() {
+    let mut net = Network::new();
+    net.send(A, [transfer(B, BOB, 1)]);
+    net.carry(A, B);
+    let acknowledgement = Submission::Acknowledgement(net.certificate(B));
+    assert_eq!(net.wants(A, &acknowledgement), Ok(true));
+    recover(&mut net, A, &committee(4..8));
+    assert_eq!(net.wants(A, &acknowledgement), Ok(false));
+}
