@@ -207,7 +207,7 @@ class Reader:
 
     def transaction(self):
         start = self.u16(), self.u64(), self.u64(), self.hash()
-        orders = self.choice(lambda: self.many(self.order), self.blob, self.hash)
+        orders = self.choice(lambda: self.many(self.order), self.blob, self.hash, self.u64)
         return Transaction(*start, orders if isinstance(orders, tuple) else (), self.take(64))
 
     def block(self):
@@ -252,7 +252,8 @@ class Reader:
         return Outcome(*start, self.rejection() if start[3] == REJECTED else self.u64())
 
     def rejection(self):
-        return self.choice(lambda: self.take(2 + 8), lambda: self.take(2), bytes, bytes, lambda: self.take(2 + 2 + 8))
+        sizes = 2 + 8, 2, 0, 0, 2 + 2 + 8, 8 + 8, 0
+        return self.choice(*(lambda size=size: self.take(size) for size in sizes))
 
     def refused(self):
         return self.u64(), self.u8(), self.maybe(self.u64)

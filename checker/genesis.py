@@ -29,9 +29,10 @@ def load(path):
     numbers = ("opening_balance", "lane_limit", "snapshot_ms", "max_clock_skew_ms", "recovery_delay_ms")
     named += listed(pack(">Q", rules[name]) for name in numbers)
     named += pack(">QQII", *(rules["limits"][name] for name in ("cap", "rate", "period_ms", "max_held")))
+    named += pack(">QQQ", rules["shared_bytes_per_s"], rules["shared_fuel_per_s"], rules["state_quota"])
     named += pack(">Q", len(ledgers))
     for ledger, described in zip(ledgers, file["ledgers"]):
-        named += pack(">Q", ledger.accounts) + unhex(described["keys_digest"])
+        named += pack(">Q", ledger.accounts) + unhex(described["keys_digest"]) + pack(">I", described["max_payload"])
         named += listed(ledger.replicas) + listed(ledger.governors) + pack(">H", ledger.governor_quorum)
     named += b"".join(blob(m.name) + m.key + m.possession + m.identity for m in committee)
     network = tagged("network", named, version="")

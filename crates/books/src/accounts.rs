@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use tidewater_proof::{Encode, Malformed, Reader, VerifyingKey};
 
-use crate::{AccountId, Asset, Charter, nonces::Nonces, paged::Paged};
+use crate::{AccountId, Asset, Charter, MAX_GAPS, nonces::Nonces, paged::Paged};
 
 /// Accounts and contracts that may be created after genesis.
 const MAX_CREATED: usize = 4 << 20;
@@ -82,10 +82,14 @@ impl Accounts {
         self.nonces.get(account.index())
     }
 
-    /// Assumes that the nonce is unused.
-    pub fn use_nonce(&mut self, account: AccountId, nonce: u64) {
+    pub fn gaps(&self, account: AccountId) -> usize {
+        self.nonces(account).map_or(0, Nonces::gaps)
+    }
+
+    /// Assumes that the nonce is unused. Beyond `max_gaps`, the lowest gap counts as used.
+    pub fn use_nonce(&mut self, account: AccountId, nonce: u64, max_gaps: usize) {
         if let Some(nonces) = self.nonces.get_mut(account.index()) {
-            nonces.mark(nonce..nonce + 1);
+            nonces.mark(nonce..nonce + 1, max_gaps);
         }
     }
 
@@ -144,7 +148,7 @@ impl Accounts {
         for (account, used) in reader.read::<Vec<(AccountId, Range<u64>)>>()? {
             let nonces = accounts.nonces.get_mut(account.index());
             let ascends = |nonces: &&mut Nonces| nonces.next() <= used.start && !used.is_empty();
-            nonces.filter(ascends).ok_or(INVALID)?.mark(used);
+            nonces.filter(ascends).ok_or(INVALID)?.mark(used, MAX_GAPS);
         }
         for holdings in &mut accounts.assets {
             (holdings.burned, holdings.minted) = reader.read()?;

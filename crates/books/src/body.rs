@@ -5,7 +5,7 @@ use tidewater_proof::{Encode, MAX_BODY, Rate, Sequence};
 
 use crate::{AccountId, Asset};
 
-/// The longest memo, notice, call input or reply. With its fields, such a body is deliverable.
+/// The longest memo, notice or call input that any ledger may take: 1 MiB. With its fields, such a body is deliverable.
 pub const MAX_DATA: usize = MAX_BODY - 64;
 
 /// A message between two accounts.

@@ -10,12 +10,14 @@ use tidewater_proof::{
 
 use crate::accounts::Accounts;
 use crate::contracts::{Contracts, Program};
-use crate::execution::{self, Effects};
+use crate::execution::{self, Effects, FuelBudget};
 use crate::limits::{LaneSummary, Limits};
+use crate::quotas::Quotas;
 use crate::snapshot::SinceSnapshot;
+use crate::sponsors::Sponsors;
 use crate::{
-    AccountId, Asset, Block, Charter, Contract, Entry, Totals, Transaction, Trust, TurnedAway,
-    Verifier, entries_head, trail,
+    AccountId, Asset, Block, Charter, Contract, Entry, RateLimiter, Totals, Transaction, Trust,
+    TurnedAway, Verifier, entries_head, trail,
 };
 
 /// A ledger's state after some block. A clone shares nearly all of it, and takes microseconds.
@@ -32,6 +34,9 @@ pub struct Books {
     pub(crate) limits: Limits,
     pub(crate) accounts: Accounts,
     pub(crate) contracts: Contracts,
+    pub(crate) rate_limiter: RateLimiter,
+    pub(crate) quotas: Quotas,
+    pub(crate) fuel_budget: FuelBudget,
 }
 
 /// All that executing one block produced.
@@ -72,9 +77,12 @@ impl Books {
     pub fn new(charter: impl Into<Arc<Charter>>) -> Self {
         let charter: Arc<Charter> = charter.into();
         let (mut accounts, mut contracts) = (Accounts::new(&charter), Contracts::default());
+        let mut sponsors = Sponsors::new(accounts.len());
         for code in &charter.contracts {
             let account = accounts.create(None).expect("there is room at genesis");
+            sponsors.push(account);
             contracts.install(
+                account,
                 account,
                 Program::compile(code).expect("the charter's contracts are valid"),
             );
@@ -106,6 +114,9 @@ impl Books {
             limits: Limits::new(charter.limits, charter.ledger, ledgers, charter.assets),
             accounts,
             contracts,
+            rate_limiter: RateLimiter::new(charter.shared_rates, ledgers, sponsors),
+            quotas: Quotas::new(charter.state_quota),
+            fuel_budget: FuelBudget::new(ledgers),
             charter,
         }
     }
@@ -170,8 +181,27 @@ impl Books {
     }
 
     /// Whether `transaction`, if it is properly signed, would make an entry in the next block.
+    /// This is cheap, and is meant to be asked before the signature is checked.
     pub fn admits(&self, transaction: &Transaction) -> Result<(), TurnedAway> {
-        execution::admit(&self.charter, &self.accounts, transaction)
+        execution::admit(&self.charter, &self.accounts, transaction)?;
+        let sent = |destination: LedgerId| self.frontiers[destination.index()].size();
+        Ok(execution::check_limits(
+            &self.charter,
+            &self.trust,
+            &self.rate_limiter,
+            sent,
+            transaction,
+        )?)
+    }
+
+    /// The rate limits, as the last block left them.
+    pub fn rate_limiter(&self) -> &RateLimiter {
+        &self.rate_limiter
+    }
+
+    /// The bytes of lasting state that count against the quota of `account`'s sponsor.
+    pub fn state_bytes(&self, account: AccountId) -> u64 {
+        self.quotas.used(self.rate_limiter.sponsors.of(account))
     }
 
     /// What the ledger started from.

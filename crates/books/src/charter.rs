@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tidewater_proof::{Genesis, LedgerId, VerifyingKey};
 
-use crate::{AccountId, limits::LimitsConfig, netting};
+use crate::{AccountId, MAX_DATA, SharedRates, limits::LimitsConfig, netting};
 
 /// One ledger's genesis and its rules.
 #[derive(Clone, Debug)]
@@ -24,6 +24,12 @@ pub struct Charter {
     pub lane_limit: u64,
     /// The limits with which every inbound lane starts, here and on the other ledgers.
     pub limits: LimitsConfig,
+    /// The longest memo, text or input that each ledger takes, by destination.
+    pub max_payloads: Vec<usize>,
+    /// The rates of bytes and fuel that accounts share beyond their own allowances.
+    pub shared_rates: SharedRates,
+    /// The bytes of lasting state that a genesis account and all that it creates may hold.
+    pub state_quota: u64,
     /// When snapshots are taken.
     pub snapshots: SnapshotPace,
 }
@@ -50,6 +56,7 @@ impl Charter {
     /// A charter with the usual rules, and [`netting`] as its one contract.
     pub fn new(genesis: Genesis, ledger: LedgerId, keys: Bytes) -> Self {
         Self {
+            max_payloads: vec![MAX_DATA; genesis.ledgers.len()],
             genesis,
             ledger,
             keys,
@@ -58,6 +65,8 @@ impl Charter {
             opening_balance: 1_000_000_000_000,
             lane_limit: 16_000_000,
             limits: LimitsConfig::default(),
+            shared_rates: SharedRates::default(),
+            state_quota: 4 << 20,
             snapshots: SnapshotPace::default(),
         }
     }

@@ -95,12 +95,15 @@ pub enum Verdict {
     Deployed(AccountId),
     /// The account has this number.
     Opened(AccountId),
+    /// The contract with this number is gone.
+    Removed(AccountId),
     /// Nothing was done, and under this nonce nothing ever will be.
     Rejected(Rejection),
 }
 
 canonical!(enum Verdict {
-    0 => Accepted(spans), 1 => Deployed(contract), 2 => Opened(account), 3 => Rejected(why)
+    0 => Accepted(spans), 1 => Deployed(contract), 2 => Opened(account), 3 => Rejected(why),
+    4 => Removed(contract)
 });
 
 /// The numbers that a transaction's messages to one destination got, in the order given.

@@ -1,5 +1,5 @@
 //! The nonces that one account has used. A nonce is used at most once, and they may come in any
-//! order. Beyond [`MAX_GAPS`] gaps the lowest is retired: its nonces count as used for ever.
+//! order. Beyond a limit of at most [`MAX_GAPS`] gaps, the lowest is retired: its nonces count as used for ever.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
@@ -29,8 +29,13 @@ impl Nonces {
             .map_or(self.floor, |end| *end)
     }
 
+    /// How many stretches of unused nonces lie below the greatest used one.
+    pub fn gaps(&self) -> usize {
+        self.islands.as_ref().map_or(0, |islands| islands.len())
+    }
+
     /// Marks `unused`, which overlaps nothing that is used, as used.
-    pub fn mark(&mut self, unused: Range<u64>) {
+    pub fn mark(&mut self, unused: Range<u64>, max_gaps: usize) {
         if self.islands.is_none() && unused.start == self.floor {
             self.floor = unused.end;
             return;
@@ -42,7 +47,7 @@ impl Nonces {
             _ if unused.start == self.floor => self.floor = end,
             _ => _ = islands.insert(unused.start, end),
         }
-        if islands.len() > MAX_GAPS {
+        if islands.len() > max_gaps.min(MAX_GAPS) {
             self.floor = islands.pop_first().map_or(self.floor, |(_, end)| end);
         }
         if islands.is_empty() {
@@ -71,7 +76,7 @@ mod tests {
             for nonce in arrivals {
                 prop_assert_eq!(nonces.is_used(nonce), !used.insert(nonce));
                 if !nonces.is_used(nonce) {
-                    nonces.mark(nonce..nonce + 1);
+                    nonces.mark(nonce..nonce + 1, MAX_GAPS);
                 }
                 prop_assert!(nonces.ranges().flatten().eq(used.iter().copied()));
                 prop_assert_eq!(Some(nonces.next() - 1), used.last().copied());
@@ -83,7 +88,7 @@ mod tests {
     fn too_many_gaps_retire_the_lowest_and_free_no_used_nonce() {
         let mut nonces = Nonces::default();
         let odd = || (0..=MAX_GAPS as u64).map(|i| 2 * i + 1);
-        odd().for_each(|nonce| nonces.mark(nonce..nonce + 1));
+        odd().for_each(|nonce| nonces.mark(nonce..nonce + 1, MAX_GAPS));
         assert!(nonces.is_used(0) && !nonces.is_used(2));
         assert!(odd().all(|nonce| nonces.is_used(nonce)));
         assert_eq!(nonces.ranges().count(), MAX_GAPS + 1);

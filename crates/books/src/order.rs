@@ -39,6 +39,17 @@ canonical!(enum Payload {
     0 => Transfer { asset, amount, memo }, 1 => Notice { text }, 2 => Call { fuel, input }
 });
 
+impl Payload {
+    /// The memo, text or input.
+    pub fn data(&self) -> &Bytes {
+        match self {
+            Self::Transfer { memo: data, .. }
+            | Self::Notice { text: data }
+            | Self::Call { input: data, .. } => data,
+        }
+    }
+}
+
 impl Order {
     /// The message that this order becomes when `from` gives it.
     pub fn body(&self, from: AccountId) -> Body<'_> {

@@ -2,7 +2,7 @@
 
 use tidewater_proof::{LedgerId, canonical};
 
-use crate::{AccountId, Asset};
+use crate::{AccountId, Asset, OverLimit};
 
 /// Why a transaction cannot enter a block. Its nonce stays as it was, and no entry is made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -26,6 +26,11 @@ pub enum TurnedAway {
     TooLarge { found: usize, limit: usize },
     #[error("a call may have {limit} fuel, not {found}")]
     TooMuchFuel { found: u32, limit: u32 },
+    #[error("a transaction's calls may have {limit} fuel together, not {found}: split it")]
+    TooMuchTotalFuel { found: u64, limit: u64 },
+    /// Unlike the others, this passes with time.
+    #[error(transparent)]
+    OverLimit(#[from] OverLimit),
 }
 
 /// Why a transaction in a final block did nothing but use up its nonce.
@@ -41,6 +46,12 @@ pub enum Rejection {
     #[error("the ledger has no room for another account or contract")]
     NoRoom,
     #[error(
+        "it needs {needed} bytes of state, and {free} are left of the quota: remove a contract, or use another genesis account"
+    )]
+    OverQuota { needed: u64, free: u64 },
+    #[error("this account has deployed no such contract")]
+    NotOwner,
+    #[error(
         "the rate limit of ledger {destination} lets this account send only {allowance} of asset \
          {asset} now: send less, or later, under a new nonce"
     )]
@@ -49,7 +60,7 @@ pub enum Rejection {
 
 canonical!(enum Rejection {
     0 => Overdraft { asset, balance }, 1 => LaneFull { destination }, 2 => InvalidContract, 3 => NoRoom,
-    4 => RateLimited { destination, asset, allowance },
+    4 => RateLimited { destination, asset, allowance }, 5 => OverQuota { needed, free }, 6 => NotOwner,
 });
 
 /// Why a destination refused a message.

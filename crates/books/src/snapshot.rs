@@ -7,8 +7,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewater_proof::{Encode, Frontier, Header, Malformed, Reader, canonical};
 
+use crate::execution::FuelBudget;
 use crate::limits::Limits;
-use crate::{Block, Books, Charter, SnapshotPace, Trust, accounts::Accounts, contracts::Contracts};
+use crate::quotas::Quotas;
+use crate::sponsors::Sponsors;
+use crate::{
+    Block, Books, Charter, RateLimiter, SnapshotPace, Trust, accounts::Accounts,
+    contracts::Contracts,
+};
 
 /// The first byte of a snapshot.
 pub const SNAPSHOT_VERSION: u8 = 1;
@@ -57,6 +63,9 @@ impl Books {
         self.limits.encode(&mut out);
         self.accounts.save(&self.charter, &mut out);
         self.contracts.save(&mut out);
+        self.rate_limiter.save(&mut out);
+        self.quotas.save(&mut out);
+        self.fuel_budget.encode(&mut out);
         out.into()
     }
 
@@ -82,6 +91,14 @@ impl Books {
         }
         let accounts = Accounts::load(&charter, &mut reader)?;
         let contracts = Contracts::load(&mut reader)?;
+        let sponsors = Sponsors::new(charter.accounts() as usize);
+        let rate_limiter =
+            RateLimiter::new(charter.shared_rates, frontiers.len(), sponsors).load(&mut reader)?;
+        let quotas = Quotas::load(charter.state_quota, &mut reader)?;
+        let fuel_budget: FuelBudget = reader.read()?;
+        if fuel_budget.ledgers() != frontiers.len() {
+            return Err(Malformed::Invalid("fuel budget"));
+        }
         reader.finish()?;
         Ok(Self {
             charter,
@@ -93,6 +110,9 @@ impl Books {
             limits,
             accounts,
             contracts,
+            rate_limiter,
+            quotas,
+            fuel_budget,
         })
     }
 }

@@ -9,7 +9,7 @@ use tidewater_proof::{
     VerifyingKey,
 };
 
-use crate::{AccountId, AccountKey, Order};
+use crate::{AccountId, AccountKey, Cost, Order};
 
 /// The size of the largest transaction.
 pub const MAX_TRANSACTION: usize = 4 << 20;
@@ -33,6 +33,11 @@ pub enum Action {
         /// The key that will sign for it.
         key: VerifyingKey,
     },
+    /// Removes a contract that this account deployed, with its storage, and frees their quota.
+    Remove {
+        /// The contract.
+        contract: AccountId,
+    },
 }
 
 impl Encode for Action {
@@ -41,6 +46,7 @@ impl Encode for Action {
             Self::Send(orders) => (0u8, orders).encode(out),
             Self::Deploy { code } => (1u8, code).encode(out),
             Self::Open { key } => (2u8, key).encode(out),
+            Self::Remove { contract } => (3u8, contract).encode(out),
         }
     }
 }
@@ -51,6 +57,7 @@ impl Decode for Action {
             0 => reader.list(MAX_ORDERS).map(Self::Send),
             1 => Ok(Self::Deploy { code: reader.read()? }),
             2 => Ok(Self::Open { key: reader.read()? }),
+            3 => Ok(Self::Remove { contract: reader.read()? }),
             tag => Err(Malformed::UnknownTag(tag)),
         }
     }
@@ -70,6 +77,7 @@ struct Fields {
     signature: Signature,
     bytes: Bytes,
     id: Digest,
+    cost: Cost,
 }
 
 impl Transaction {
@@ -134,8 +142,13 @@ impl Transaction {
     pub fn orders(&self) -> &[Order] {
         match &self.0.action {
             Action::Send(orders) => orders,
-            Action::Deploy { .. } | Action::Open { .. } => &[],
+            Action::Deploy { .. } | Action::Open { .. } | Action::Remove { .. } => &[],
         }
+    }
+
+    /// What it counts for against the rate limits.
+    pub fn cost(&self) -> &Cost {
+        &self.0.cost
     }
 
     /// Its canonical bytes.
@@ -182,7 +195,17 @@ impl Decode for Transaction {
         if bytes.len() > MAX_TRANSACTION {
             return Err(Malformed::TooLong { found: bytes.len(), limit: MAX_TRANSACTION });
         }
-        let id = Digest::of(&bytes);
-        Ok(Self(Arc::new(Fields { ledger, account, nonce, key, action, signature, bytes, id })))
+        let (id, cost) = (Digest::of(&bytes), Cost::of(ledger, &action));
+        Ok(Self(Arc::new(Fields {
+            ledger,
+            account,
+            nonce,
+            key,
+            action,
+            signature,
+            bytes,
+            id,
+            cost,
+        })))
     }
 }

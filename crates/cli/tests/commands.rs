@@ -76,7 +76,7 @@ fn bad_input_gets_a_clear_error_and_costs_nothing() {
     desk.refuses("lanes", "tidewater up");
     let _up = desk.up(SMALL);
     desk.run("keys new stranger.key");
-    fs::write(desk.path("large"), vec![0; 1 << 16]).unwrap();
+    fs::write(desk.path("large"), vec![0; (1 << 20) + 1]).unwrap();
     for (line, words) in [
         ("transfer --to 1/0 --amount 1000000000001", "holds only"),
         ("transfer --to 1/0 --amount 1 --asset 99", "no asset 99"),

@@ -134,6 +134,7 @@ fn found_ledger(
     Ok(LedgerInfo {
         accounts: accounts.len() as u64,
         keys_digest: Digest::of(&keys),
+        max_payload: plan.max_payload.unwrap_or(LedgerInfo::MAX_PAYLOAD),
         governor_quorum: plan.governor_quorum.unwrap_or(majority),
         governors,
         replicas,

@@ -109,6 +109,7 @@ enum Outcome {
     Accepted,
     Deployed,
     Opened,
+    Removed,
     Rejected,
 }
 
@@ -133,6 +134,7 @@ impl TransactionReceipt {
             Verdict::Accepted(spans) => (Outcome::Accepted, &spans[..], None, None),
             Verdict::Deployed(contract) => (Outcome::Deployed, &[][..], Some(contract.0), None),
             Verdict::Opened(account) => (Outcome::Opened, &[][..], Some(account.0), None),
+            Verdict::Removed(_) => (Outcome::Removed, &[][..], None, None),
             Verdict::Rejected(why) => (Outcome::Rejected, &[][..], None, Some(why.to_string())),
         };
         let spans = spans.iter().map(|span| Span {

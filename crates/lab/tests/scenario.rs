@@ -46,7 +46,7 @@ fn a_mistake_names_its_line() {
         "from = [2]\nto = [2]".into(),
         "mix = { transfer = 0.5 }".into(),
         "payload = { median = 64, p99 = 8 }".into(),
-        "payload = { max = 100_000 }".into(),
+        "payload = { max = 1_048_577 }".into(),
         "[network]\nledgers = 1".into(),
         "[network]\nvalidators = -4".into(),
         "[expect]\np98_ms = 4".into(),

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use crate::{Decode, Digest, Encode, Lane, Malformed, MessageId, Reader, Sequence};
 
 /// The longest body that a source may accept.
-pub const MAX_BODY: usize = 64 * 1024;
+pub const MAX_BODY: usize = (1 << 20) + 64;
 
 /// One message.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -42,7 +42,7 @@ pub enum Declined {
     TryLater,
     /// It is not signed by the key that it names.
     BadSignature,
-    /// The books would not have it.
+    /// The books would not have it. If it is only over a rate limit, they will later.
     TurnedAway(TurnedAway),
 }
 
@@ -131,7 +131,7 @@ impl Replica {
         cpu: &CpuShare,
         transactions: Vec<Transaction>,
     ) -> Vec<(usize, Declined)> {
-        let mut declined = Vec::new();
+        let (mut declined, clock_ms) = (Vec::new(), self.node.workers.now().as_millis() as u64);
         let (positions, admitted) = {
             let books = self.node.books.read();
             let (room, fit) = {
@@ -139,9 +139,14 @@ impl Replica {
                 let fit = transactions.iter().map(|it| pool.has_room_for(Origin::Client, it));
                 (pool.room(Origin::Client), Vec::from_iter(fit))
             };
+            let within_rates = {
+                let mut pool = self.node.pool.lock();
+                let limiter = pool.rates.admission(clock_ms);
+                Vec::from_iter(transactions.iter().map(|it| limiter.check(it)))
+            };
             let (mut positions, mut admitted) = (Vec::new(), Vec::new());
             for (position, transaction) in transactions.into_iter().enumerate() {
-                match books.admits(&transaction) {
+                match books.admits(&transaction).and_then(|()| Ok(within_rates[position]?)) {
                     Err(reason) => declined.push((position, Declined::TurnedAway(reason))),
                     Ok(()) if admitted.len() >= room || !fit[position] => {
                         declined.push((position, Declined::TryLater))
@@ -171,6 +176,10 @@ impl Replica {
         {
             if !is_signed {
                 declined.push((position, Declined::BadSignature));
+            } else if !pool.transactions.contains(&transaction.id())
+                && let Err(over) = pool.rates.admission(clock_ms).admit(&transaction)
+            {
+                declined.push((position, Declined::TurnedAway(over.into())));
             } else if pool.transactions.insert(transaction.clone(), Origin::Client, None, now_ms) {
                 taken.push(transaction);
             } else {

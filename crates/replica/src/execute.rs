@@ -115,6 +115,7 @@ impl<R: Runtime> Executor<R> {
         }
         let inbound = inbound(&books);
         let snapshot = executed.snapshot_due.then(|| books.clone());
+        node.pool.lock().rates.on_executed(&books);
         node.pool.lock().on_executed(&candidate.block, &executed.header, &inbound);
         drop(books);
         node.store.commit(&executed)?;
@@ -134,8 +135,9 @@ impl<R: Runtime> Executor<R> {
             let books = open_books(&node.charter, &node.store)?;
             let header = books.header().clone();
             tracing::info!(height = %header.height, "restored from the peers' snapshot");
+            let pool = Pool::new(&books);
             *node.books.write() = books;
-            *node.pool.lock() = Pool::new(&header);
+            *node.pool.lock() = pool;
             node.progress.lock().executed_in = view_at(&node.store, header.height)?;
             node.executed.send_replace(Link::of_header(&header));
             let _ = self.sealer.send(Input::Restored(header.height)).await;

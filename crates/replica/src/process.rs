@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_books::Charter;
+use tidewater_books::{Charter, SharedRates};
 use tidewater_proof::{LedgerId, Member, SigningKey};
 use tidewater_store::{Disk, Folder, Options, Store};
 use tidewater_wire::tonic::service::Routes;
@@ -128,6 +128,13 @@ impl<'a> Process<'a> {
         charter.limits.rate.amount = rules.limits.rate.into();
         charter.limits.rate.period_ms = rules.limits.period_ms.get();
         charter.limits.max_held = rules.limits.max_held.get();
+        charter.state_quota = rules.state_quota;
+        charter.shared_rates = SharedRates {
+            bytes_per_s: rules.shared_bytes_per_s,
+            fuel_per_s: rules.shared_fuel_per_s,
+        };
+        charter.max_payloads =
+            network.description().ledgers.iter().map(|it| it.max_payload as usize).collect();
         charter.snapshots.ms = rules.snapshot_ms;
         let disk = Arc::new(Folder::open(config.data.join("store"))?);
         Ok(Self { config, network, charter, key, disk, damage: Counter::default() })

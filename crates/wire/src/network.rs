@@ -5,6 +5,7 @@
 use std::{
     fs, io,
     num::NonZeroU32,
+    ops::RangeInclusive,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -30,6 +31,12 @@ pub struct Parameters {
     pub lane_limit: u64,
     /// The least block time from one snapshot to the next.
     pub snapshot_ms: u64,
+    /// The bytes a second that a ledger's accounts share beyond their own allowances.
+    pub shared_bytes_per_s: u64,
+    /// The fuel a second that they share likewise on each lane.
+    pub shared_fuel_per_s: u64,
+    /// The bytes of lasting state that a genesis account and all that it creates may hold.
+    pub state_quota: u64,
     /// How far a source's clock may be ahead of a destination's before deliveries have to wait.
     pub max_clock_skew_ms: u64,
     /// How long a recovery is pending on a ledger that no evidence has frozen, in milliseconds.
@@ -74,6 +81,9 @@ impl Default for Parameters {
             opening_balance: 1_000_000_000_000,
             lane_limit: 16_000_000,
             snapshot_ms: 20_000,
+            shared_bytes_per_s: 16 << 20,
+            shared_fuel_per_s: 32_000_000,
+            state_quota: 4 << 20,
             max_clock_skew_ms: 2000,
             recovery_delay_ms: 24 * 3_600_000,
             limits: InitialLimits::default(),
@@ -134,6 +144,8 @@ pub struct LedgerInfo {
     pub accounts: u64,
     /// The SHA-256 of the file of their keys, 32 bytes each: see [`Network::keys_path`].
     pub keys_digest: Digest,
+    /// The longest memo, text or input that it takes, within [`LedgerInfo::PAYLOADS`].
+    pub max_payload: u32,
     /// Who may together replace a committee that has failed.
     pub governors: Vec<VerifyingKey>,
     /// How many of them that takes.
@@ -172,6 +184,9 @@ impl Description {
             max_clock_skew_ms,
             recovery_delay_ms,
             limits,
+            shared_bytes_per_s,
+            shared_fuel_per_s,
+            state_quota,
             ..
         } = self.parameters;
         let mut bytes = Vec::new();
@@ -180,9 +195,11 @@ impl Description {
             .to_vec()
             .encode(&mut bytes);
         (limits.cap, limits.rate, limits.period_ms.get(), limits.max_held.get()).encode(&mut bytes);
+        (shared_bytes_per_s, shared_fuel_per_s, state_quota).encode(&mut bytes);
         (self.ledgers.len() as u64).encode(&mut bytes);
         for ledger in &self.ledgers {
-            (ledger.accounts, ledger.keys_digest, ledger.keys()).encode(&mut bytes);
+            (ledger.accounts, ledger.keys_digest, ledger.max_payload, ledger.keys())
+                .encode(&mut bytes);
         }
         for validator in &self.validators {
             validator.member.encode(&mut bytes);
@@ -192,6 +209,11 @@ impl Description {
 }
 
 impl LedgerInfo {
+    /// The greatest `max_payload`, and the default.
+    pub const MAX_PAYLOAD: u32 = 1 << 20;
+    /// What `max_payload` may be. Every ledger takes what a contract can send.
+    pub const PAYLOADS: RangeInclusive<u32> = 64 << 10..=Self::MAX_PAYLOAD;
+
     fn keys(&self) -> LedgerKeys {
         LedgerKeys {
             replicas: self.replicas.iter().map(|replica| replica.identity).collect(),
@@ -233,6 +255,14 @@ impl Network {
     pub fn new(description: Description) -> Result<Self, NetworkError> {
         if description.parameters.assets == 0 {
             return Err(NetworkError::Invalid("there must be an asset".into()));
+        }
+        let Parameters { shared_bytes_per_s, shared_fuel_per_s, .. } = description.parameters;
+        if shared_bytes_per_s == 0 || shared_fuel_per_s == 0 {
+            return Err(NetworkError::Invalid("a shared rate must be above zero".into()));
+        }
+        if description.ledgers.iter().any(|it| !LedgerInfo::PAYLOADS.contains(&it.max_payload)) {
+            let range = LedgerInfo::PAYLOADS;
+            return Err(NetworkError::Invalid(format!("`max_payload` must be in {range:?}")));
         }
         let accounts: u128 = description.ledgers.iter().map(|it| u128::from(it.accounts)).sum();
         if accounts.saturating_mul(description.parameters.opening_balance.into()) > u64::MAX.into()

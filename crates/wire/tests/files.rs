@@ -16,6 +16,7 @@ fn description() -> Description {
     let ledger = LedgerInfo {
         accounts: 1,
         keys_digest: Digest::of(&identity(0).0),
+        max_payload: LedgerInfo::MAX_PAYLOAD,
         governors: vec![identity(1), identity(2)],
         governor_quorum: 2,
         replicas: vec![ReplicaInfo { identity: identity(3), address: "a:1".into() }],

@@ -14,7 +14,7 @@ from .handover import Chain, Term
 from .refusal import require
 from .tree import RangeProof, leaf
 
-LONGEST_BODY = 65_536
+LONGEST_BODY = (1 << 20) + 64
 
 
 @dataclass(frozen=True)

@@ -44,6 +44,17 @@ class RateLimited:
 
 
 @dataclass(frozen=True)
+class OverQuota:
+    needed: U64
+    free: U64
+
+
+@dataclass(frozen=True)
+class NotOwner:
+    pass
+
+
+@dataclass(frozen=True)
 class LaneSpan:
     destination: U16
     sequences: Span
@@ -66,10 +77,15 @@ class Opened:
 
 @dataclass(frozen=True)
 class Rejected:
-    why: Overdraft | LaneFull | InvalidContract | NoRoom | RateLimited
+    why: Overdraft | LaneFull | InvalidContract | NoRoom | RateLimited | OverQuota | NotOwner
 
 
-Verdict = Accepted | Deployed | Opened | Rejected
+@dataclass(frozen=True)
+class Removed:
+    contract: U64
+
+
+Verdict = Accepted | Deployed | Opened | Rejected | Removed
 
 
 @dataclass(frozen=True)

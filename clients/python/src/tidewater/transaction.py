@@ -53,7 +53,12 @@ class Open:
     key: EdKey
 
 
-Action = Send | Deploy | Open
+@dataclass(frozen=True)
+class Remove:
+    contract: U64
+
+
+Action = Send | Deploy | Open | Remove
 
 
 @dataclass(frozen=True)

@@ -2,14 +2,15 @@
 //! message are collected, and take effect only if the call returns.
 
 use super::host_failure::InstanceLimits;
+use super::prices;
 use super::storage::{Draft, MAX_KEY, MAX_VALUE};
-use crate::{AccountId, MAX_DATA};
+use crate::AccountId;
 use bytes::Bytes;
 use tidewater_proof::LedgerId;
 use wasmi::{Caller, Engine, Error, Linker, Memory, TrapCode};
 
-/// The price of a host function that moves bytes, before a unit for every eight of them.
-const CALL_FUEL: u64 = 100;
+/// The longest message that a contract may send. Every ledger takes one so long.
+const MAX_SENT: usize = 60 << 10;
 
 /// The one message that a call may send.
 pub(crate) enum Outgoing {
@@ -47,12 +48,10 @@ pub(super) fn linker(engine: &Engine) -> Result<Linker<Host>, Error> {
     const MODULE: &str = "tidewater";
     let mut linker = Linker::new(engine);
     linker
-        .func_wrap(MODULE, "caller_ledger", |context: Context| {
-            u32::from(context.data().caller.0.0)
-        })?
-        .func_wrap(MODULE, "caller_account", |context: Context| context.data().caller.1.0)?
-        .func_wrap(MODULE, "time_ms", |context: Context| context.data().time_ms)?
-        .func_wrap(MODULE, "input_size", |context: Context| context.data().input.len() as u32)?
+        .func_wrap(MODULE, "caller_ledger", query(|host| u32::from(host.caller.0.0)))?
+        .func_wrap(MODULE, "caller_account", query(|host| host.caller.1.0))?
+        .func_wrap(MODULE, "time_ms", query(|host| host.time_ms))?
+        .func_wrap(MODULE, "input_size", query(|host| host.input.len() as u32))?
         .func_wrap(MODULE, "input", input)?
         .func_wrap(MODULE, "get", get)?
         .func_wrap(MODULE, "set", set)?
@@ -61,13 +60,23 @@ pub(super) fn linker(engine: &Engine) -> Result<Linker<Host>, Error> {
     Ok(linker)
 }
 
+/// A host function that only returns a number.
+fn query<T>(answer: fn(&Host) -> T) -> impl Fn(Context) -> Result<T, Error> {
+    move |mut context| {
+        burn(&mut context, prices::HOST_CALL)?;
+        Ok(answer(context.data()))
+    }
+}
+
 fn input(mut context: Context, at: u32, room: u32) -> Result<(), Error> {
+    burn(&mut context, prices::HOST_CALL)?;
     let input = context.data().input.clone();
     write(&mut context, at, room, &input)
 }
 
 fn get(mut context: Context, key: u32, key_len: u32, at: u32, room: u32) -> Result<u32, Error> {
     let key = read(&mut context, key, key_len, MAX_KEY)?;
+    burn(&mut context, prices::GET + key.len() as u64 * prices::KEY_BYTE)?;
     let value = context.data().storage.get(&key);
     write(&mut context, at, room, &value)?;
     Ok(value.len() as u32)
@@ -76,22 +85,25 @@ fn get(mut context: Context, key: u32, key_len: u32, at: u32, room: u32) -> Resu
 fn set(mut context: Context, key: u32, key_len: u32, value: u32, len: u32) -> Result<(), Error> {
     let key = read(&mut context, key, key_len, MAX_KEY)?;
     let value = read(&mut context, value, len, MAX_VALUE)?;
+    burn(&mut context, prices::SET + key.len() as u64 * prices::KEY_BYTE)?;
     let fits = context.data_mut().storage.set(key.into(), value.into());
-    if fits { Ok(()) } else { Err(Error::new("the storage is full")) }
+    if fits { Ok(()) } else { Err(Error::new("the sponsor's quota is used up")) }
 }
 
 fn reply(mut context: Context, at: u32, len: u32) -> Result<(), Error> {
-    let data = read(&mut context, at, len, MAX_DATA)?;
+    let data = read(&mut context, at, len, MAX_SENT)?;
     send(&mut context, Outgoing::Reply(data))
 }
 
 fn call(mut context: Context, ledger: u32, contract: u64, at: u32, len: u32) -> Result<(), Error> {
     let ledger = u16::try_from(ledger).map(LedgerId).map_err(|_| Error::new("no such ledger"))?;
-    let input = read(&mut context, at, len, MAX_DATA)?;
+    let input = read(&mut context, at, len, MAX_SENT)?;
     send(&mut context, Outgoing::Call { ledger, contract: AccountId(contract), input })
 }
 
 fn send(context: &mut Context, message: Outgoing) -> Result<(), Error> {
+    let (Outgoing::Reply(bytes) | Outgoing::Call { input: bytes, .. }) = &message;
+    burn(context, prices::SEND + bytes.len() as u64 * prices::SENT_BYTE)?;
     match context.data_mut().outgoing.replace(message) {
         None => Ok(()),
         Some(_) => Err(Error::new("a call may send one message")),
@@ -102,8 +114,9 @@ fn read(context: &mut Context, at: u32, len: u32, most: usize) -> Result<Vec<u8>
     if len as usize > most {
         return Err(Error::new("too long"));
     }
+    let memory = pay(context, len as usize)?;
     let mut bytes = vec![0; len as usize];
-    pay(context, bytes.len())?.read(&*context, at as usize, &mut bytes)?;
+    memory.read(&*context, at as usize, &mut bytes)?;
     Ok(bytes)
 }
 
@@ -115,7 +128,11 @@ fn write(context: &mut Context, at: u32, room: u32, bytes: &[u8]) -> Result<(), 
 
 /// Charges for moving `len` bytes, and gives access to the memory in return.
 fn pay(context: &mut Context, len: usize) -> Result<Memory, Error> {
-    let left = context.get_fuel()?.checked_sub(CALL_FUEL + len as u64 / 8);
-    context.set_fuel(left.ok_or(TrapCode::OutOfFuel)?)?;
+    burn(context, prices::BUFFER + len as u64 / prices::BUFFER_BYTES_PER_FUEL)?;
     context.data().memory.ok_or_else(|| Error::new("no memory"))
+}
+
+fn burn(context: &mut Context, fuel: u64) -> Result<(), Error> {
+    let left = context.get_fuel()?.checked_sub(fuel);
+    context.set_fuel(left.ok_or(TrapCode::OutOfFuel)?)
 }

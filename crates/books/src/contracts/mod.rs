@@ -4,8 +4,10 @@
 
 mod host;
 mod host_failure;
+mod prices;
 mod program;
 mod storage;
+mod validation;
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -13,6 +15,8 @@ use bytes::Bytes;
 use tidewater_proof::{Encode, Malformed, Reader};
 
 pub(crate) use host::{Host, Outgoing};
+pub(crate) use prices::SENT_BYTE;
+pub use prices::deploy_fuel;
 pub(crate) use program::Program;
 pub use program::{InvalidContract, MAX_CODE, assemble};
 use storage::Storage;
@@ -22,11 +26,11 @@ use crate::AccountId;
 /// The most fuel that one call may have. A unit is about one instruction.
 pub const MAX_FUEL: u32 = 1_000_000;
 
-const MAX_CONTRACTS: usize = 1024;
-
 /// A deployed contract.
 #[derive(Clone)]
 pub struct Contract {
+    /// The account that deployed it, and that alone may remove it.
+    pub(crate) owner: AccountId,
     pub(crate) program: Arc<Program>,
     pub(crate) storage: Storage,
 }
@@ -35,6 +39,11 @@ impl Contract {
     /// Its WebAssembly module.
     pub fn code(&self) -> &Bytes {
         &self.program.code
+    }
+
+    /// What it takes of its sponsor's quota.
+    pub(crate) fn state_bytes(&self) -> u64 {
+        self.program.memory_bytes + self.storage.size()
     }
 
     /// What it has stored under `key`.
@@ -47,13 +56,15 @@ impl Contract {
 pub(crate) struct Contracts(BTreeMap<AccountId, Contract>);
 
 impl Contracts {
-    pub fn is_full(&self) -> bool {
-        self.0.len() >= MAX_CONTRACTS
+    pub fn install(&mut self, account: AccountId, owner: AccountId, program: Program) {
+        let (program, storage) = (Arc::new(program), Storage::default());
+        self.0.insert(account, Contract { owner, program, storage });
     }
 
-    pub fn install(&mut self, account: AccountId, program: Program) {
-        self.0
-            .insert(account, Contract { program: Arc::new(program), storage: Storage::default() });
+    /// Removes a contract, if it is `owner`'s.
+    pub fn remove(&mut self, account: AccountId, owner: AccountId) -> Option<Contract> {
+        self.get(account).filter(|contract| contract.owner == owner)?;
+        self.0.remove(&account)
     }
 
     pub fn get(&self, account: AccountId) -> Option<&Contract> {
@@ -66,21 +77,21 @@ impl Contracts {
 
     pub fn save(&self, out: &mut Vec<u8>) {
         let contracts = self.0.iter().map(|(account, contract)| {
-            (account, contract.code(), Vec::from_iter(contract.storage.pairs()))
+            (account, contract.owner, contract.code(), Vec::from_iter(contract.storage.pairs()))
         });
         Vec::from_iter(contracts).encode(out);
     }
 
     pub fn load(reader: &mut Reader) -> Result<Self, Malformed> {
         let mut contracts = BTreeMap::new();
-        for (account, code, pairs) in
-            reader.list::<(_, Bytes, Vec<(Bytes, Bytes)>)>(MAX_CONTRACTS)?
+        for (account, owner, code, pairs) in
+            reader.read::<Vec<(_, _, Bytes, Vec<(Bytes, Bytes)>)>>()?
         {
             let program = Program::compile(&code).map_err(|_| Malformed::Invalid("contract"))?;
             // Copies, so that one small value does not keep the whole snapshot in memory.
             let copy = |bytes: Bytes| Bytes::copy_from_slice(&bytes);
             let storage = pairs.into_iter().map(|(key, value)| (copy(key), copy(value))).collect();
-            contracts.insert(account, Contract { program: Arc::new(program), storage });
+            contracts.insert(account, Contract { owner, program: Arc::new(program), storage });
         }
         Ok(Self(contracts))
     }

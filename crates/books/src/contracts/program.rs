@@ -3,6 +3,7 @@
 
 use super::host::{self, Host};
 use super::host_failure::deterministic;
+use super::{prices, validation};
 use crate::Reason;
 use bytes::Bytes;
 use wasmi::{CompilationMode, Config, EnforcedLimits, Engine, Linker, Module, Store, TrapCode};
@@ -10,17 +11,12 @@ use wasmi::{CompilationMode, Config, EnforcedLimits, Engine, Linker, Module, Sto
 /// The size of the largest module.
 pub const MAX_CODE: usize = 256 << 10;
 
-/// What `memory.grow` charges for a page, so that memory costs the same however it is got.
-const PAGE_FUEL: u64 = 1024;
-/// Bytes of code for each unit of fuel: setting up an instance copies the module's data.
-const CODE_PER_FUEL: u64 = 16;
-
 /// Why some bytes are not a contract.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("not a valid contract: {0}")]
 pub struct InvalidContract(String);
 
-fn invalid(why: impl ToString) -> InvalidContract {
+pub(super) fn invalid(why: impl ToString) -> InvalidContract {
     InvalidContract(why.to_string())
 }
 
@@ -34,7 +30,9 @@ pub(crate) struct Program {
     pub code: Bytes,
     module: Module,
     linker: Linker<Host>,
-    setup_fuel: u64,
+    start_fuel: u64,
+    /// An upper bound on the memory that this keeps.
+    pub memory_bytes: u64,
 }
 
 impl Program {
@@ -42,16 +40,20 @@ impl Program {
         if code.len() > MAX_CODE {
             return Err(invalid(format!("{} bytes, and at most {MAX_CODE} fit", code.len())));
         }
+        // All of it first: wasmi's translator otherwise meets an operator before its validator does.
+        let measures = validation::validate(code)?;
         // An engine never frees code, so each program has its own and a refused one leaves nothing.
         let engine = Engine::new(&rules());
-        // All of it first: wasmi's translator otherwise meets an operator before its validator does.
-        Module::validate(&engine, code).map_err(invalid)?;
         let module = Module::new(&engine, code).map_err(deterministic).map_err(invalid)?;
         let memory = module.get_export("memory").and_then(|export| export.memory().copied());
-        let pages = memory.ok_or_else(|| invalid("it exports no `memory`"))?.minimum();
-        let linker = host::linker(&engine).map_err(invalid)?;
-        let setup_fuel = pages * PAGE_FUEL + code.len() as u64 / CODE_PER_FUEL;
-        let program = Self { code: Bytes::copy_from_slice(code), module, linker, setup_fuel };
+        memory.ok_or_else(|| invalid("it exports no `memory`"))?;
+        let program = Self {
+            code: Bytes::copy_from_slice(code),
+            module,
+            linker: host::linker(&engine).map_err(invalid)?,
+            start_fuel: measures.start_fuel(),
+            memory_bytes: measures.memory_bytes(),
+        };
         let mut store = Store::new(&engine, Host::default());
         program.instantiate(&mut store).map_err(deterministic).map_err(invalid)?;
         Ok(program)
@@ -59,7 +61,7 @@ impl Program {
 
     /// Runs one call. Returns the fuel that it burned, and the host with what the call left in it.
     pub fn run(&self, host: Host, fuel: u64) -> (u64, Result<Host, Reason>) {
-        let Some(left) = fuel.checked_sub(self.setup_fuel) else {
+        let Some(left) = fuel.checked_sub(self.start_fuel) else {
             return (0, Err(Reason::OutOfFuel));
         };
         let mut store = Store::new(self.linker.engine(), host);
@@ -93,6 +95,8 @@ fn rules() -> Config {
     let mut config = Config::default();
     config
         .consume_fuel(true)
+        .operator_cost(prices::operators())
+        .fuel_cost(prices::bulk())
         // Lazy compilation charges the first caller, and a restarted replica has another first caller.
         .compilation_mode(CompilationMode::Eager)
         .enforced_limits(EnforcedLimits::strict())

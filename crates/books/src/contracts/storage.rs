@@ -6,18 +6,18 @@ use std::{collections::BTreeMap, sync::Arc};
 
 pub(super) const MAX_KEY: usize = 256;
 pub(super) const MAX_VALUE: usize = 16 << 10;
-const MAX_SIZE: usize = 4 << 20;
 /// What a pair weighs besides its bytes, so that tiny pairs are bounded too.
-const OVERHEAD: usize = 128;
+const OVERHEAD: usize = 192;
 
-fn weight(key: &[u8], value: &[u8]) -> usize {
-    if value.is_empty() { 0 } else { OVERHEAD + key.len() + value.len() }
+/// Its bytes count twice, because snapshots hold them too.
+fn weight(key: &[u8], value: &[u8]) -> u64 {
+    if value.is_empty() { 0 } else { (OVERHEAD + 2 * (key.len() + value.len())) as u64 }
 }
 
 #[derive(Clone, Default)]
 pub(crate) struct Storage {
     pairs: Arc<BTreeMap<Bytes, Bytes>>,
-    size: usize,
+    size: u64,
 }
 
 impl Storage {
@@ -29,12 +29,18 @@ impl Storage {
         self.pairs.iter()
     }
 
-    pub fn draft(&self) -> Draft {
-        Draft { base: self.clone(), writes: BTreeMap::new() }
+    pub fn size(&self) -> u64 {
+        self.size
+    }
+
+    /// A draft that may grow by `room` bytes.
+    pub fn draft(&self, room: u64) -> Draft {
+        let limit = self.size.saturating_add(room);
+        Draft { base: self.clone(), writes: BTreeMap::new(), limit }
     }
 
     pub fn commit(&mut self, draft: Draft) {
-        let Draft { base, writes } = draft;
+        let Draft { base, writes, .. } = draft;
         self.size = base.size;
         // With the draft's share gone, the pairs change in place.
         drop(base);
@@ -61,6 +67,7 @@ impl FromIterator<(Bytes, Bytes)> for Storage {
 pub(crate) struct Draft {
     base: Storage,
     writes: BTreeMap<Bytes, Bytes>,
+    limit: u64,
 }
 
 impl Draft {
@@ -71,10 +78,10 @@ impl Draft {
     /// Returns false, and writes nothing, if the storage would outgrow its bound.
     pub fn set(&mut self, key: Bytes, value: Bytes) -> bool {
         let size = self.base.size - weight(&key, &self.get(&key)) + weight(&key, &value);
-        if size <= MAX_SIZE {
+        if size <= self.limit {
             self.base.size = size;
             self.writes.insert(key, value);
         }
-        size <= MAX_SIZE
+        size <= self.limit
     }
 }

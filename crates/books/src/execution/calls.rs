@@ -1,5 +1,6 @@
 //! A message to a contract. Its writes and the message that it sends take effect together or not
-//! at all. Each message that a contract sends has one hop less, so every conversation ends.
+//! at all. Each message that a contract sends has one hop less, so every conversation ends, and
+//! only the fuel that its call left, so a whole conversation burns no more than its account granted.
 
 use bytes::Bytes;
 use tidewater_proof::MessageId;
@@ -20,10 +21,13 @@ impl Execution<'_> {
     ) -> Result<Option<MessageId>, Reason> {
         let contract = self.contracts.get(body.to).ok_or(Reason::WrongRecipient)?;
         let (source, fuel) = (id.lane.source, fuel.min(MAX_FUEL));
-        let (caller, storage) = ((source, body.from), contract.storage.draft());
+        let sponsor = self.rate_limiter.sponsors.of(body.to);
+        let storage = contract.storage.draft(self.quotas.free(sponsor));
+        let caller = (source, body.from);
         let host = Host { caller, time_ms: self.time_ms, input, storage, ..Host::default() };
         let (burned, outcome) = contract.program.run(host, fuel.into());
-        self.fuel[source.index()] += burned;
+        self.fuel_budget.burn(source, &mut self.usage[source.index()], burned);
+        let fuel = fuel - burned as u32;
         let Host { storage, outgoing, .. } = outcome?;
 
         let sent = outgoing.map(|outgoing| {
@@ -45,7 +49,9 @@ impl Execution<'_> {
         });
         let sent = sent.transpose()?;
         if let Some(contract) = self.contracts.get_mut(body.to) {
+            let before = contract.storage.size();
             contract.storage.commit(storage);
+            self.quotas.resize(sponsor, before, contract.storage.size());
         }
         Ok(sent)
     }

@@ -7,8 +7,6 @@ use tidewater_proof::{Bodies, Delivery, MessageId, Run, Sequence};
 use super::Execution;
 use crate::{AccountId, Applied, Asset, Body, Content, Entry, Reason, Refused, Verifier};
 
-/// Once one source's calls have burned this much in a block, its other messages wait for the next.
-const LANE_FUEL: u64 = 100_000_000;
 const LOOK_AHEAD: usize = 64;
 /// About what so many transfers take.
 const LOOK_AHEAD_BYTES: usize = 12 << 10;
@@ -49,9 +47,11 @@ impl Execution<'_> {
                 self.pass_over(&mut applied);
                 continue;
             }
-            if self.fuel[lane.source.index()] >= LANE_FUEL {
+            let usage = &mut self.usage[lane.source.index()];
+            if !self.fuel_budget.allows(lane.source, usage) {
                 break;
             }
+            usage.messages += 1;
             let (id, body) = (MessageId { lane, sequence }, Body::parse(bytes));
             let readable = body.as_ref().ok_or(Reason::Malformed);
             applied.sequences.end = sequence.next();

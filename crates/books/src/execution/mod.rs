@@ -2,8 +2,10 @@
 //! invalid is skipped. The work is bounded by the block's size, [`MAX_SUBMISSIONS`] and fuel.
 
 mod calls;
+mod fuel_budget;
 mod held;
 mod inbox;
+mod lasting_state;
 mod outbox;
 mod transactions;
 
@@ -11,11 +13,13 @@ use tidewater_proof::{LedgerId, LightClient, MessageId, Pause, Run, Submission};
 
 use crate::limits::Limits;
 use crate::{
-    AccountId, Books, Charter, Entry, Item, Trust, Verifier, accounts::Accounts,
-    contracts::Contracts,
+    AccountId, Books, Charter, Entry, Item, RateLimiter, Trust, Verifier, accounts::Accounts,
+    contracts::Contracts, quotas::Quotas,
 };
+pub(crate) use fuel_budget::FuelBudget;
+use fuel_budget::SourceUsage;
 use outbox::Outbox;
-pub(crate) use transactions::admit;
+pub(crate) use transactions::{admit, check_limits};
 
 /// How many of a block's submissions are looked at. Each may cost a signature check.
 pub const MAX_SUBMISSIONS: usize = 256;
@@ -33,11 +37,14 @@ struct Execution<'a> {
     accounts: &'a mut Accounts,
     contracts: &'a mut Contracts,
     trust: &'a mut Trust,
+    rate_limiter: &'a mut RateLimiter,
+    quotas: &'a mut Quotas,
+    fuel_budget: &'a mut FuelBudget,
     limits: &'a mut Limits,
     outbox: Outbox<'a>,
     time_ms: u64,
-    /// What each source's calls have burned in this block.
-    fuel: Vec<u64>,
+    /// By source.
+    usage: Vec<SourceUsage>,
     effects: Effects,
 }
 
@@ -49,11 +56,27 @@ pub(crate) fn execute(
 ) -> Effects {
     let Books { charter, accounts, contracts, trust, limits, frontiers, .. } = books;
     limits.advance(time_ms);
-    let fuel = vec![0; frontiers.len()];
+    let Books { rate_limiter, quotas, fuel_budget, .. } = books;
+    let elapsed_ms = RateLimiter::block_duration_ms(books.header.time_ms, time_ms);
+    rate_limiter.advance(elapsed_ms);
+    fuel_budget.refill(elapsed_ms);
+    let usage = vec![SourceUsage::default(); frontiers.len()];
     let outbox = Outbox::open(charter.ledger, frontiers);
     let effects = Effects { entries: Vec::with_capacity(items.len()), ..Effects::default() };
-    let mut execution =
-        Execution { charter, accounts, contracts, trust, limits, outbox, time_ms, fuel, effects };
+    let mut execution = Execution {
+        charter,
+        accounts,
+        contracts,
+        trust,
+        limits,
+        rate_limiter,
+        quotas,
+        fuel_budget,
+        outbox,
+        time_ms,
+        usage,
+        effects,
+    };
     let mut submissions = 0;
     for item in items {
         match item {

@@ -7,11 +7,15 @@ use tidewater_proof::{LedgerId, Sequence};
 
 use super::Execution;
 use crate::{
-    AccountId, Action, Charter, Entry, MAX_CODE, MAX_DATA, MAX_FUEL, Order, Payload, Rejection,
-    Span, Transaction, TurnedAway, Verdict, Verifier, accounts::Accounts, contracts::Program,
+    AccountId, Action, Charter, Entry, Limit, MAX_CODE, MAX_FUEL, MAX_TRANSACTION_FUEL, Order,
+    OverLimit, Payload, RateLimiter, Rejection, Span, Transaction, Trust, TurnedAway, Verdict,
+    Verifier, accounts::Accounts,
 };
 
-/// Everything about a transaction that can be judged without its signature or a balance.
+/// How long to wait for a lane's backlog to shrink. Nothing here can tell when it will.
+const BACKLOG_RETRY_MS: u64 = 1000;
+
+/// Everything about a transaction that can be judged without its signature, a balance or a rate.
 pub(crate) fn admit(
     charter: &Charter,
     accounts: &Accounts,
@@ -31,11 +35,39 @@ pub(crate) fn admit(
     if nonces.is_used(nonce) {
         return Err(TurnedAway::NonceUsed { nonce });
     }
+    let fuel = transaction.cost().total_fuel();
     match transaction.action() {
         Action::Send(orders) if orders.is_empty() => Err(TurnedAway::Empty),
+        Action::Send(_) if fuel > MAX_TRANSACTION_FUEL => {
+            Err(TurnedAway::TooMuchTotalFuel { found: fuel, limit: MAX_TRANSACTION_FUEL })
+        }
         Action::Send(orders) => orders.iter().try_for_each(|order| admit_order(charter, order)),
         Action::Deploy { code } => admit_size(code, MAX_CODE),
-        Action::Open { .. } => Ok(()),
+        Action::Open { .. } | Action::Remove { .. } => Ok(()),
+    }
+}
+
+/// The limits that pass with time. `sent` gives a lane's size. Assumes that [`admit`] has passed.
+pub(crate) fn check_limits(
+    charter: &Charter,
+    trust: &Trust,
+    rate_limiter: &RateLimiter,
+    sent: impl Fn(LedgerId) -> u64,
+    transaction: &Transaction,
+) -> Result<(), OverLimit> {
+    rate_limiter.check(transaction)?;
+    // The last quarter of a lane is kept for what fits in its sender's own allowance, so that a bulk
+    // sender cannot fill the lane while its destination is down.
+    let is_crowded = |&destination: &LedgerId| {
+        let acknowledged = trust.light_clients()[destination.index()].acknowledged();
+        sent(destination).saturating_sub(acknowledged) > charter.lane_limit - charter.lane_limit / 4
+    };
+    match transaction.orders().iter().map(|order| order.destination).find(is_crowded) {
+        Some(destination) if !rate_limiter.is_within_allowance(transaction) => {
+            let limit = Limit::Backlog { destination };
+            Err(OverLimit { limit, retry_after_ms: BACKLOG_RETRY_MS })
+        }
+        _ => Ok(()),
     }
 }
 
@@ -53,9 +85,7 @@ fn admit_order(
         Payload::Call { fuel, .. } if fuel > MAX_FUEL => {
             Err(TurnedAway::TooMuchFuel { found: fuel, limit: MAX_FUEL })
         }
-        Payload::Transfer { memo: ref data, .. }
-        | Payload::Notice { text: ref data }
-        | Payload::Call { input: ref data, .. } => admit_size(data, MAX_DATA),
+        _ => admit_size(payload.data(), charter.max_payloads[destination.index()]),
     }
 }
 
@@ -65,18 +95,22 @@ fn admit_size(bytes: &[u8], limit: usize) -> Result<(), TurnedAway> {
 
 impl Execution<'_> {
     pub(super) fn transact(&mut self, transaction: &Transaction, verifier: &mut impl Verifier) {
-        if admit(self.charter, self.accounts, transaction).is_err() || !verifier.signed(transaction)
+        let sent = |destination| self.outbox.next(destination).0;
+        if admit(self.charter, self.accounts, transaction).is_err()
+            || check_limits(self.charter, self.trust, self.rate_limiter, sent, transaction).is_err()
+            || !verifier.signed(transaction)
         {
             return;
         }
         let (account, nonce) = (transaction.account(), transaction.nonce());
-        self.accounts.use_nonce(account, nonce);
+        // A rejected transaction has taken its place in a block all the same, so it pays too.
+        self.rate_limiter.charge(account, transaction.cost());
+        self.use_nonce(account, nonce);
         let verdict = match transaction.action() {
             Action::Send(orders) => self.send(account, orders).map(Verdict::Accepted),
-            Action::Deploy { code } => self.deploy(code).map(Verdict::Deployed),
-            Action::Open { key } => {
-                self.accounts.create(Some(*key)).map(Verdict::Opened).ok_or(Rejection::NoRoom)
-            }
+            Action::Deploy { code } => self.deploy(account, code).map(Verdict::Deployed),
+            Action::Open { key } => self.create(account, Some(*key), 0).map(Verdict::Opened),
+            Action::Remove { contract } => self.remove(account, *contract).map(Verdict::Removed),
         };
         let verdict = verdict.unwrap_or_else(Verdict::Rejected);
         self.effects.entries.push(Entry::Transaction {
@@ -139,15 +173,5 @@ impl Execution<'_> {
             self.limits.record_debit(destination, asset.0, from.0, sum);
         }
         Ok(())
-    }
-
-    fn deploy(&mut self, code: &[u8]) -> Result<AccountId, Rejection> {
-        if self.contracts.is_full() {
-            return Err(Rejection::NoRoom);
-        }
-        let program = Program::compile(code).map_err(|_| Rejection::InvalidContract)?;
-        let account = self.accounts.create(None).ok_or(Rejection::NoRoom)?;
-        self.contracts.install(account, program);
-        Ok(account)
     }
 }

@@ -1,5 +1,7 @@
 //! What a contract can do, and what no contract or caller can.
 
+use std::ops::Range;
+
 use tidewater_books::*;
 use tidewater_proof::*;
 
@@ -33,7 +35,7 @@ fn the_netting_contract_adds_up_each_ledgers_debts_and_reports_them() {
     net.send(C, [ask(netting::declare(1, b""))]);
     net.carry(C, B);
     let inputs = [
-        netting::declare(300, &[7; MAX_DATA - 9]),
+        netting::declare(300, &vec![7; MAX_DATA - 9]),
         netting::declare(u64::MAX, b""),
         netting::declare(4, b""),
     ];
@@ -120,7 +122,7 @@ fn two_contracts_cannot_answer_each_other_for_ever() {
         B,
         &format!("(call $call (i32.const 0) (i64.const {echo}) (i32.const 0) (i32.const 0))"),
     );
-    net.send(A, [call(B, pester, 5000, "")]);
+    net.send(A, [call(B, pester, 50_000, "")]);
     for _ in 0..MAX_HOPS / 2 {
         assert_eq!([reasons(&net.carry(A, B)), reasons(&net.carry(B, A))], [[], []]);
     }
@@ -130,23 +132,76 @@ fn two_contracts_cannot_answer_each_other_for_ever() {
 }
 
 #[test]
-fn a_fuel_burner_holds_up_its_own_lane_for_a_block_and_no_other() {
+fn a_costly_lane_gets_fuel_by_block_time_and_leaves_other_lanes_their_share() {
     let mut net = Network::new();
-    let burner = deploy(
-        &mut net,
-        B,
-        "(loop (memory.fill (i32.const 0) (i32.const 0) (i32.const 4096)) (br 0))",
-    );
-    net.send(A, vec![call(B, burner, MAX_FUEL, ""); 110]);
-    net.send(C, [call(B, NETTING, netting::FUEL, netting::report())]);
-    net.execute_block(
-        B,
-        true,
-        vec![net.delivery(A, B, 0..110).into(), net.delivery(C, B, 0..1).into()],
-    );
-    assert!((100..110).contains(&net.cursor(A, B)));
-    assert_eq!(net.cursor(C, B), 1);
-    assert_eq!(applied(&net.carry(A, B)).sequences.end, Sequence(110));
+    let burner = deploy(&mut net, B, "(loop (br 0))");
+    for _ in 0..4 {
+        net.time_ms += 1000;
+        net.send(A, vec![call(B, burner, MAX_FUEL, ""); 16]);
+    }
+    net.send(C, vec![call(B, NETTING, netting::FUEL, netting::declare(1, b"")); 300]);
+    let both = vec![net.delivery(A, B, 0..64).into(), net.delivery(C, B, 0..300).into()];
+    net.execute_block(B, true, both);
+    assert_eq!((net.cursor(A, B), net.cursor(C, B)), (8, 300));
+    for (ms, calls) in [(1, 1), (20, 4), (1000, 8)] {
+        net.time_ms += ms;
+        let Range { start, end } = applied(&net.carry(A, B)).sequences;
+        assert_eq!(end.0 - start.0, calls, "after {ms} ms");
+    }
+}
+
+#[test]
+fn a_backlog_of_ordinary_traffic_does_not_wait_for_fuel() {
+    let mut net = Network::new();
+    let mut twenty = vec![order(B, BOB, Payload::Notice { text: Bytes::new() }); 19];
+    twenty.push(call(B, NETTING, netting::FUEL, netting::declare(1, b"")));
+    for _ in 0..4 {
+        net.time_ms += 1000;
+        net.send(A, twenty.iter().cycle().take(20_000).cloned());
+    }
+    net.carry(A, B);
+    assert_eq!(net.cursor(A, B), 80_000);
+}
+
+#[test]
+fn a_message_that_a_contract_sends_is_paid_for_and_has_only_the_fuel_that_is_left() {
+    let mut net = Network::new();
+    let contract = deploy(&mut net, B, "(call $reply (i32.const 0) (i32.const 10000))");
+    net.send(A, [call(B, contract, 150_000, ""), call(B, contract, 200_000, "")]);
+    let executed = net.carry(A, B);
+    assert_eq!(reasons(&executed), [Reason::OutOfFuel]);
+    let (_, reply) = executed.sent[0].iter().next().unwrap();
+    let content = Body::parse(reply).unwrap().content;
+    assert!(matches!(content, Content::Reply { fuel: 30_000..40_000, .. }));
+}
+
+#[test]
+fn host_calls_and_starting_burn_fuel() {
+    let mut net = Network::new();
+    let asker = deploy(&mut net, B, &"(drop (call $caller_account))".repeat(200));
+    let globals = "(global i32 (i32.const 0))".repeat(200);
+    let source =
+        format!(r#"(module (memory (export "memory") 0) {globals} (func (export "handle")))"#);
+    net.act(B, Action::Deploy { code: assemble(source.as_bytes()).unwrap() });
+    for (fuel, due) in [(7000, &[Reason::OutOfFuel; 2][..]), (20_000, &[])] {
+        net.send(A, [asker, AccountId(asker.0 + 1)].map(|to| call(B, to, fuel, "")));
+        assert_eq!(reasons(&net.carry(A, B)), due);
+    }
+}
+
+#[test]
+fn the_generated_modules_are_valid_but_for_those_beyond_a_bound() {
+    use costly_modules::*;
+    for module in [costly_to_run(), costly_to_start(), costly_to_deploy()].concat() {
+        let verdict = assemble(&module.code).map(drop);
+        assert!(module.code.len() <= MAX_CODE, "{}", module.name);
+        assert_eq!(
+            verdict.is_err(),
+            module.name.starts_with("too many"),
+            "{}: {verdict:?}",
+            module.name
+        );
+    }
 }
 
 #[test]

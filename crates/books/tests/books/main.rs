@@ -2,6 +2,7 @@
 
 mod accountability;
 mod contracts;
+mod fair_shares;
 mod formats;
 mod host_failure;
 mod lanes;

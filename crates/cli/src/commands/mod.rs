@@ -24,6 +24,7 @@ mod relayer;
 mod replica;
 mod send;
 mod status;
+mod undeploy;
 mod up;
 mod validator;
 mod verify;
@@ -60,6 +61,8 @@ pub enum Command {
     Limits(limits::Args),
     /// Put a WebAssembly contract on a ledger
     Deploy(deploy::Args),
+    /// Remove a contract that you deployed, and free its quota
+    Undeploy(undeploy::Args),
     /// Write a message's proof to a file
     Proof(proof::Args),
     /// Check a message's proof, offline
@@ -107,6 +110,7 @@ impl Command {
             Self::Lanes(args) => lanes::run(args, out),
             Self::Limits(args) => limits::run(args, out),
             Self::Deploy(args) => deploy::run(args, out),
+            Self::Undeploy(args) => undeploy::run(args, out),
             Self::Proof(args) => proof::run(args, out),
             Self::Verify(args) => verify::run(args, out),
             Self::Keys(args) => keys::run(args, out),

@@ -59,9 +59,12 @@ impl<'a> Settle<'a> {
 
     pub fn declines(&mut self, replica: usize, declines: Vec<pb::Decline>) {
         for decline in declines {
-            if let Ok(id) = decline.id[..].try_into().map(Digest)
-                && let Some(parcel) =
-                    self.dispatch.on_decline(replica, &id, decline.reason(), self.now)
+            let Ok(id) = decline.id[..].try_into().map(Digest) else { continue };
+            if decline.reason() == Declined::TryLater && decline.retry_after_ms > 0 {
+                tracing::debug!(%id, detail = decline.detail, "a transaction is over a rate limit");
+                self.dispatch.on_rate_limit(replica, &id, decline.retry_after_ms, self.now);
+            } else if let Some(parcel) =
+                self.dispatch.on_decline(replica, &id, decline.reason(), self.now)
             {
                 self.turn_away(parcel, decline.reason(), &decline.detail);
             }

@@ -77,7 +77,7 @@ impl Replica {
                 Ok(item) => items.push(item),
                 Err(reason) => {
                     let id = Digest::of(bytes).to_bytes();
-                    declines.push(pb::Decline { id, reason: reason.into(), detail: String::new() });
+                    declines.push(pb::Decline { id, reason: reason.into(), ..Default::default() });
                 }
             }
         }

@@ -39,6 +39,7 @@ fn describe(ledger: LedgerId, listeners: &[TcpListener], conduct: Conduct) -> Le
     LedgerInfo {
         accounts: ACCOUNTS,
         keys_digest: Digest::default(),
+        max_payload: LedgerInfo::MAX_PAYLOAD,
         governors: (0..2).map(|i| testing::governor_key(ledger, i).verifying_key()).collect(),
         governor_quorum: 2,
         replicas: (0..).zip(listeners).map(replica).collect(),

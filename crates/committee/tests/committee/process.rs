@@ -41,6 +41,7 @@ impl Site {
             LedgerInfo {
                 accounts: 1,
                 keys_digest: Digest::default(),
+                max_payload: LedgerInfo::MAX_PAYLOAD,
                 governors,
                 governor_quorum,
                 replicas,

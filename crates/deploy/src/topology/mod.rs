@@ -101,6 +101,8 @@ pub struct LedgerPlan {
     pub governor_quorum: Option<u16>,
     /// A file of its genesis accounts' keys, 32 bytes each.
     pub account_keys: Option<PathBuf>,
+    /// The longest memo, text or input that it takes: by default, 1 MiB.
+    pub max_payload: Option<u32>,
 }
 
 impl Topology {

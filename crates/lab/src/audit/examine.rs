@@ -141,7 +141,9 @@ impl Examiner {
 
 fn answer(verdict: &Verdict) -> Answer {
     match verdict {
-        Verdict::Accepted(_) | Verdict::Deployed(_) | Verdict::Opened(_) => Answer::Accepted,
+        Verdict::Accepted(_) | Verdict::Deployed(_) | Verdict::Opened(_) | Verdict::Removed(_) => {
+            Answer::Accepted
+        }
         Verdict::Rejected(Rejection::LaneFull { .. }) => Answer::LaneFull,
         Verdict::Rejected(_) => Answer::Rejected,
     }

@@ -29,7 +29,7 @@ use crate::{
     audit::{self, Archive, Circumstances},
     faults::Player,
     figures::{Calendar, DiskMeter, Latency, Skew, Timings},
-    load::{Load, Options},
+    load::{Load, Options, shared_rates},
     scenario::{Action, Episode, Scenario, Size},
     seed::Seed,
 };
@@ -135,6 +135,9 @@ fn found(scenario: &Scenario, folder: &Path, auditor: &SigningKey) -> Result<Sit
     topology.listed.push(auditor.verifying_key());
     let whole_run = scenario.length() + scenario.drain_timeout + AUDIT_TIME;
     topology.retention_s = scenario.retention_s.or(Some(whole_run.as_secs()));
+    let rates = shared_rates(scenario);
+    topology.parameters.shared_bytes_per_s = rates.bytes_per_s;
+    topology.parameters.shared_fuel_per_s = rates.fuel_per_s;
     Ok(tidewater_deploy::init(&topology, folder)?)
 }
 

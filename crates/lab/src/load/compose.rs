@@ -6,8 +6,8 @@ use bytes::Bytes;
 use rand::{Rng, RngCore, SeedableRng};
 use rand_distr::StandardNormal;
 use tidewater_books::{
-    AccountId, Action, Asset, MAX_ORDERS, MAX_TRANSACTION, Order, Payload, QuickKey, Reason,
-    Transaction, netting,
+    AccountId, Action, Asset, Cost, MAX_ORDERS, MAX_TRANSACTION, MAX_TRANSACTION_FUEL, Order,
+    Payload, QuickKey, Reason, SharedRates, Transaction, netting,
 };
 use tidewater_proof::{Decode, Encode, LedgerId, NetworkId, Sequence};
 use tidewater_wire::Network;
@@ -54,10 +54,32 @@ pub struct Composer {
 
 /// The messages in one transaction: as many as asked for, unless so many would seldom fit.
 pub(super) fn batch(traffic: &Traffic) -> u32 {
-    let scenario::Payload { median, max, .. } = traffic.payload;
-    let mean = f64::from(median) * (sigma(traffic.payload).powi(2) / 2.0).exp();
-    let size = mean.min(max.into()) as usize + ORDER_OVERHEAD;
-    traffic.batch.min((MAX_TRANSACTION * 3 / 4 / size).min(MAX_ORDERS) as u32)
+    let size = mean_size(traffic.payload) as usize + ORDER_OVERHEAD;
+    let by_fuel = (MAX_TRANSACTION_FUEL * 3 / 4) as f64 / mean_fuel(traffic);
+    let by_size = (MAX_TRANSACTION * 3 / 4 / size).min(MAX_ORDERS);
+    traffic.batch.min(by_size as u32).min(by_fuel as u32)
+}
+
+/// The shared rates that an operator who expects this scenario's load would set: a quarter more than
+/// its peak, as if all of it went down one lane. Hostile users can get no more than that.
+pub fn shared_rates(scenario: &Scenario) -> SharedRates {
+    let peak = |least: u64, each: fn(&Traffic) -> f64| {
+        let phases = scenario.phases.iter();
+        let needed = phases.map(|phase| phase.rate.max(phase.ramp_to) * each(&phase.traffic));
+        least.max((needed.fold(0.0, f64::max) * 1.25) as u64)
+    };
+    let bytes = |it: &Traffic| {
+        Cost::message_bytes(mean_size(it.payload) as u64, mean_fuel(it) as u64) as f64
+    };
+    SharedRates { bytes_per_s: peak(4 << 20, bytes), fuel_per_s: peak(8_000_000, mean_fuel) }
+}
+
+fn mean_size(sizes: scenario::Payload) -> f64 {
+    (f64::from(sizes.median) * (sigma(sizes).powi(2) / 2.0).exp()).min(sizes.max.into())
+}
+
+fn mean_fuel(traffic: &Traffic) -> f64 {
+    traffic.mix.call * f64::from(netting::FUEL)
 }
 
 fn sigma(sizes: scenario::Payload) -> f64 {

@@ -27,7 +27,7 @@ use tidewater_proof::LedgerId;
 use tidewater_wire::{Dialer, Network};
 use tokio::task::JoinHandle;
 
-pub use compose::{Composed, Composer, Keyring};
+pub use compose::{Composed, Composer, Keyring, shared_rates};
 pub use drain::drained;
 pub use recorder::Recorder;
 pub use schedule::{Draft, Schedule};

@@ -10,8 +10,8 @@ use super::{
     keys::{Flaw, Key, bounded, or, stretch},
 };
 
-/// The largest payload: a message's 64 KiB, less room for the fields around it.
-pub const MAX_PAYLOAD: u32 = 65_536 - 128;
+/// The largest payload: 1 MiB.
+pub const MAX_PAYLOAD: u32 = tidewater_books::MAX_DATA as u32;
 
 const MAX_RATE: f64 = 1e8;
 

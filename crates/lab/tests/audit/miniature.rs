@@ -47,6 +47,7 @@ fn network() -> Network {
     let ledgers = genesis.ledgers.iter().map(|keys| LedgerInfo {
         accounts: ACCOUNTS,
         keys_digest: Digest::default(),
+        max_payload: LedgerInfo::MAX_PAYLOAD,
         governors: keys.governors.clone(),
         governor_quorum: keys.governor_quorum,
         replicas: keys.replicas.iter().map(replica).collect(),

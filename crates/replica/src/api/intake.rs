@@ -31,7 +31,12 @@ const FEW: usize = 128;
 const FEW_KEYS: usize = 32 << 10;
 
 fn decline(id: Digest, reason: pb::Declined, detail: impl ToString) -> pb::Decline {
-    pb::Decline { id: id.to_bytes(), reason: reason.into(), detail: detail.to_string() }
+    pb::Decline {
+        id: id.to_bytes(),
+        reason: reason.into(),
+        detail: detail.to_string(),
+        retry_after_ms: 0,
+    }
 }
 
 fn explain(id: Digest, declined: Declined) -> pb::Decline {
@@ -43,6 +48,10 @@ fn explain(id: Digest, declined: Declined) -> pb::Decline {
         Declined::TurnedAway(why @ TurnedAway::NonceUsed { .. }) => {
             decline(id, pb::Declined::NonceUsed, why)
         }
+        Declined::TurnedAway(TurnedAway::OverLimit(over)) => pb::Decline {
+            retry_after_ms: over.retry_after_ms,
+            ..decline(id, pb::Declined::TryLater, over)
+        },
         Declined::TurnedAway(why) => decline(id, pb::Declined::Invalid, why),
     }
 }

@@ -57,7 +57,7 @@ pub fn draft(node: &Node, branch: &Branch, turn: &mut Turn, now_ms: u64) -> Draf
     let cut = stride.cuts(cut_ms, now_ms);
     let is_overdue = pool.transactions.oldest_ms().is_some_and(|it| pace::is_overdue(it, now_ms));
     if cut || is_overdue || pool.transactions.len() >= CROWD {
-        pool.select_transactions(&pending, &mut items);
+        pool.select_transactions(&pending, now_ms, &mut items);
     }
     let is_uncut = match pending.last() {
         Some(newest) => !newest.cut,

@@ -58,7 +58,7 @@ pub fn rare_prefix<'a>(rare: impl Iterator<Item = &'a Item>) -> impl Iterator<It
 #[cfg(test)]
 mod tests {
     use tidewater_proof::testing::Testnet;
-    use tidewater_proof::{Epoch, Era, LedgerId, MAX_BODY};
+    use tidewater_proof::{Epoch, Era, LedgerId};
 
     use super::*;
 
@@ -78,7 +78,7 @@ mod tests {
     #[test]
     fn a_leader_cannot_make_a_block_too_large_to_pass_on() {
         let mut source = Testnet::new(4, 2).source(LedgerId(1));
-        (0..16).for_each(|_| _ = source.send(LedgerId(0), &[0; MAX_BODY]));
+        (0..16).for_each(|_| _ = source.send(LedgerId(0), &[0; 64 << 10]));
         let checkpoint = source.cut().checkpoint();
         let mebibyte = Submission::Delivery(source.delivery(&checkpoint, LedgerId(0), 0..16));
         assert!(fits(&block_of(&mebibyte, 24)));

@@ -5,6 +5,7 @@
 
 mod lane;
 pub mod limit;
+mod rates;
 mod transactions;
 mod waits;
 
@@ -12,13 +13,14 @@ use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use tidewater_books::{Block, Item};
+use tidewater_books::{Block, Books, Item};
 use tidewater_proof::{
     Checkpoint, Digest, Header, Height, LedgerId, Proven, Run, Sequence, Submission,
 };
 use tidewater_wire::InboundLane;
 
 pub use lane::{Lane, Room};
+use rates::Rates;
 pub use transactions::{Origin, Transactions};
 use waits::{UNKNOWN, Waits};
 
@@ -28,6 +30,7 @@ pub struct Pool {
     /// The time of the last executed block that cut.
     cut_ms: u64,
     pub transactions: Transactions,
+    pub rates: Rates,
     pub waits: Waits,
     lanes: Vec<Lane>,
     /// The time of the block in which each lane last moved.
@@ -40,13 +43,15 @@ pub struct Pool {
 }
 
 impl Pool {
-    /// An empty pool for the ledger as of `header`.
-    pub fn new(header: &Header) -> Self {
+    /// An empty pool for the ledger as `books` has it.
+    pub fn new(books: &Books) -> Self {
+        let header = books.header();
         Self {
             executed: header.height,
             is_uncut: !header.is_checkpoint,
             cut_ms: header.time_ms,
             transactions: Transactions::default(),
+            rates: Rates::new(books),
             waits: Waits::default(),
             lanes: header.applied.iter().map(|&cursor| Lane::new(Sequence(cursor))).collect(),
             moved_ms: vec![0; header.applied.len()],
@@ -148,10 +153,12 @@ impl Pool {
         (run.end() >= range.end).then(|| run.skip_to(range.start).split_at(range.end).0)
     }
 
-    /// Fills the rest of such a block with transactions.
-    pub fn select_transactions(&self, pending: &[Arc<Block>], items: &mut Vec<Item>) {
+    /// Fills the rest of such a block with transactions. Those over a rate limit at `time_ms` wait.
+    pub fn select_transactions(&self, pending: &[Arc<Block>], time_ms: u64, items: &mut Vec<Item>) {
         let taken = pending.iter().flat_map(|block| &block.items).map(Item::id).collect();
-        let chosen = self.transactions.select(&taken, limit::ITEMS - items.len());
+        let mut limiter = self.rates.after(pending, time_ms);
+        let admit = move |transaction: &_| limiter.admit(transaction).is_ok();
+        let chosen = self.transactions.select(&taken, admit, limit::ITEMS - items.len());
         items.extend(chosen.map(Item::Transaction));
     }
 

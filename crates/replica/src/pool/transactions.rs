@@ -156,10 +156,11 @@ impl Transactions {
         Some(held.arrived_ms)
     }
 
-    /// The first in the queue that are not `taken`, as many as fit in a block.
+    /// The first in the queue that are not `taken` and that pass `admit`, as many as fit in a block.
     pub fn select(
         &self,
         taken: &HashSet<Digest>,
+        mut admit: impl FnMut(&Transaction) -> bool,
         most: usize,
     ) -> impl Iterator<Item = Transaction> {
         let mut bytes = 0;
@@ -169,7 +170,8 @@ impl Transactions {
             bytes += transaction.bytes().len();
             is_first || bytes <= limit::TRANSACTION_BYTES
         };
-        waiting.filter(|t| !taken.contains(&t.id())).take(most).take_while(fits).cloned()
+        let is_due = move |it: &&Transaction| !taken.contains(&it.id()) && admit(it);
+        waiting.filter(is_due).take(most).take_while(fits).cloned()
     }
 }
 
@@ -205,7 +207,7 @@ mod tests {
         assert!(pool.bytes() > SHARE.bytes * 9 / 10);
         let honest = deploy(50, 0, 200);
         assert!(pool.insert(honest.clone(), Origin::Client, None, 0));
-        assert_eq!(pool.select(&HashSet::new(), 1).next(), Some(honest));
+        assert_eq!(pool.select(&HashSet::new(), |_| true, 1).next(), Some(honest));
     }
 
     #[test]

@@ -20,6 +20,8 @@ use crate::distance::RoundTrips;
 
 const LEAST_PATIENCE: Duration = Duration::from_millis(200);
 const GREATEST_PATIENCE: Duration = Duration::from_secs(3);
+/// A rate-limited transaction is tried again at least this often, whatever a replica advises.
+const LONGEST_RETRY: Duration = Duration::from_secs(1);
 
 /// Bytes on their way into a ledger.
 pub struct Parcel {
@@ -37,6 +39,8 @@ pub struct Parcel {
     ignored_by: Option<usize>,
     /// The replicas that said no for good, and why.
     declines: Vec<(usize, Declined)>,
+    /// How many times they were said to be over a rate limit.
+    rate_limited: usize,
 }
 
 impl Parcel {
@@ -59,6 +63,7 @@ impl Parcel {
             timed_from: None,
             ignored_by: None,
             declines,
+            rate_limited: 0,
         }
     }
 
@@ -75,6 +80,8 @@ impl Parcel {
 pub struct Dispatch {
     parcels: HashMap<Digest, Parcel>,
     unsent: VecDeque<Digest>,
+    /// Those over a rate limit, and when to send each again.
+    deferred: Vec<(Instant, Digest)>,
     links: Vec<Link>,
     /// How long a transaction usually takes to be final.
     usual: Duration,
@@ -86,8 +93,16 @@ pub struct Dispatch {
 impl Dispatch {
     pub fn new(replicas: usize) -> Self {
         let links = (0..replicas).map(|_| Link::default()).collect();
-        let (parcels, unsent) = Default::default();
-        Self { parcels, unsent, links, usual: LEAST_PATIENCE / 2, reach: Duration::ZERO, resent: 0 }
+        let (parcels, unsent, deferred) = Default::default();
+        Self {
+            parcels,
+            unsent,
+            deferred,
+            links,
+            usual: LEAST_PATIENCE / 2,
+            reach: Duration::ZERO,
+            resent: 0,
+        }
     }
 
     pub fn submit(&mut self, parcel: Parcel) {
@@ -214,10 +229,25 @@ impl Dispatch {
         None
     }
 
+    /// The transaction is over a rate limit, which holds up nobody else's. It waits only once that has been
+    /// said f + 1 times, since a faulty replica could say it of any transaction.
+    pub fn on_rate_limit(&mut self, replica: usize, id: &Digest, retry_ms: u64, now: Instant) {
+        let is_carrier = |parcel: &&mut Parcel| parcel.carrier.is_some_and(|it| it.0 == replica);
+        let Some(parcel) = self.parcels.get_mut(id).filter(is_carrier) else { return };
+        parcel.rate_limited += 1;
+        let must_wait = parcel.rate_limited > faults(self.links.len());
+        self.recall(id);
+        if must_wait {
+            let due = now + Duration::from_millis(retry_ms).min(LONGEST_RETRY);
+            self.deferred.extend(self.unsent.pop_front().map(|id| (due, id)));
+        }
+    }
+
     /// Takes back what is late. Returns the late ones whose nonce is said to be used, to be looked up.
     pub fn on_tick(&mut self, now: Instant) -> Vec<Transaction> {
         let patience = (LEAST_PATIENCE / 2 + self.usual * 5 / 2 + self.reach * 2)
             .clamp(LEAST_PATIENCE, GREATEST_PATIENCE);
+        self.unsent.extend(self.deferred.extract_if(.., |(due, _)| *due <= now).map(|(_, id)| id));
         let mut doubtful = Vec::new();
         for replica in 0..self.links.len() {
             while let Some((sent, id)) =

@@ -243,3 +243,20 @@ fn a_replica_cannot_keep_its_clients_by_letting_a_few_through() {
     let (_, longest) = queue_at([20, 20, 20, 1], |tick| if tick < 300 { 24 } else { 0 });
     assert!(longest < SECOND, "{longest:?}");
 }
+
+#[test]
+fn a_rate_limited_transaction_waits_and_holds_up_no_other() {
+    let (mut dispatch, now) = four_replicas();
+    let limited = submit(&mut dispatch, 0, 0);
+    for replica in [0, 1] {
+        assert_eq!(sent_to(&mut dispatch, now), [replica]);
+        dispatch.on_rate_limit(replica, &limited, u64::MAX, now);
+    }
+    let other = submit(&mut dispatch, 4, 0);
+    assert_eq!(sent_to(&mut dispatch, now), [0]);
+    dispatch.on_final(&other, now);
+    for (later, sendings) in [(SECOND / 2, 0), (SECOND, 1)] {
+        dispatch.on_tick(now + later);
+        assert_eq!(sent_to(&mut dispatch, now + later).len(), sendings);
+    }
+}

@@ -60,6 +60,7 @@ impl Liar {
     pub fn decline_all(&self, batches: Streaming<pb::Transactions>) -> Frames<pb::Declines> {
         let tally = self.tally.clone();
         let decline = |transaction: &Bytes| pb::Decline {
+            retry_after_ms: 0,
             id: Digest::of(transaction).to_bytes(),
             reason: either(pb::Declined::Invalid, pb::Declined::NonceUsed).into(),
             detail: "there is no such account".into(),

@@ -1,0 +1,189 @@
+//! Validates a module, and measures what it will cost to start and to keep.
+//!
+//! The bounds here make the time and memory of compiling linear in the code's length. They are checked
+//! operator by operator, before the compiler sees anything.
+
+use wasmparser::{
+    ConstExpr, ElementItems, ElementKind, FuncValidator, FunctionBody, Operator, Parser, Payload,
+    ValidPayload, Validator, ValidatorResources, WasmFeatures,
+};
+
+use super::prices;
+use super::program::{InvalidContract, invalid};
+
+/// Without multiple results, no branch, call or block moves more than one value out.
+const FEATURES: WasmFeatures = WasmFeatures::WASM2
+    .union(WasmFeatures::TAIL_CALL)
+    .difference(WasmFeatures::MULTI_VALUE)
+    .difference(WasmFeatures::SIMD);
+
+const MAX_TYPES: u32 = 256;
+const MAX_IMPORTS: u32 = 32;
+const MAX_EXPORTS: u32 = 32;
+const MAX_PARAMETERS: usize = 16;
+const MAX_LOCALS: u32 = 256;
+const MAX_OPERANDS: u32 = 64;
+const MAX_NESTING: u32 = 1024;
+
+/// What an engine, a linker and their cached stacks take, whatever the module.
+const BASE_BYTES: u64 = 256 << 10;
+/// The most that an operator, a branch target or a table element takes once compiled.
+const OPERATOR_BYTES: u64 = 32;
+/// What the compiler keeps of its buffers, for each operator of the longest function.
+const BUFFER_BYTES: u64 = 96;
+/// What a function, a global or a segment takes.
+const ITEM_BYTES: u64 = 256;
+
+/// The parts of a module that its costs depend on.
+#[derive(Default)]
+pub(super) struct Measures {
+    code_bytes: u64,
+    items: u64,
+    elements: u64,
+    operators: u64,
+    longest_function: u64,
+    /// The bytes of memory that an instance zeroes or copies.
+    initialized_bytes: u64,
+}
+
+impl Measures {
+    /// What every call pays before its first instruction.
+    pub fn start_fuel(&self) -> u64 {
+        prices::START
+            + self.items * prices::START_ITEM
+            + self.elements * prices::START_ELEMENT
+            + self.initialized_bytes / prices::BYTES_PER_FUEL
+    }
+
+    /// An upper bound on the memory that the compiled module keeps.
+    pub fn memory_bytes(&self) -> u64 {
+        BASE_BYTES
+            + 2 * self.code_bytes
+            + self.items * ITEM_BYTES
+            + (self.operators + self.elements) * OPERATOR_BYTES
+            + self.longest_function * BUFFER_BYTES
+    }
+
+    fn add_section(&mut self, section: Payload) -> Result<(), InvalidContract> {
+        match section {
+            Payload::TypeSection(types) => {
+                for function in types.into_iter_err_on_gc_types() {
+                    at_most(function?.params().len(), MAX_PARAMETERS, "parameters")?;
+                }
+            }
+            Payload::ImportSection(it) => self.items += 2 * u64::from(it.count()),
+            Payload::ExportSection(it) => self.items += u64::from(it.count()),
+            Payload::FunctionSection(it) => self.items += u64::from(it.count()),
+            Payload::GlobalSection(globals) => {
+                for global in globals {
+                    self.add_item(Some(global?.init_expr));
+                }
+            }
+            Payload::MemorySection(memories) => {
+                for memory in memories {
+                    self.initialized_bytes += memory?.initial << 16;
+                }
+            }
+            Payload::TableSection(tables) => {
+                for table in tables {
+                    self.items += 1;
+                    self.elements += table?.ty.initial;
+                }
+            }
+            Payload::ElementSection(segments) => {
+                for segment in segments {
+                    let segment = segment?;
+                    self.add_item(match segment.kind {
+                        ElementKind::Active { offset_expr, .. } => Some(offset_expr),
+                        ElementKind::Passive | ElementKind::Declared => None,
+                    });
+                    self.elements += u64::from(match segment.items {
+                        ElementItems::Functions(items) => items.count(),
+                        ElementItems::Expressions(_, items) => items.count(),
+                    });
+                }
+            }
+            Payload::DataSection(segments) => {
+                for segment in segments {
+                    self.add_item(None);
+                    self.initialized_bytes += segment?.data.len() as u64;
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn add_item(&mut self, initializer: Option<ConstExpr>) {
+        self.items += 1;
+        self.elements += u64::from(initializer.is_some());
+    }
+
+    fn add_function(
+        &mut self,
+        mut validator: FuncValidator<ValidatorResources>,
+        body: &FunctionBody,
+    ) -> Result<FuncValidator<ValidatorResources>, InvalidContract> {
+        let mut locals = validator.len_locals();
+        for declared in body.get_locals_reader()? {
+            let (count, kind) = declared?;
+            locals = locals.saturating_add(count);
+            at_most(locals, MAX_LOCALS, "locals in a function")?;
+            validator.define_locals(body.range().start, count, kind)?;
+        }
+        let (mut operators, before) = (body.get_operators_reader()?, self.operators);
+        while !operators.eof() {
+            let (operator, offset) = operators.read_with_offset()?;
+            validator.op(offset, &operator)?;
+            at_most(validator.operand_stack_height(), MAX_OPERANDS, "operands on the stack")?;
+            at_most(validator.control_stack_height(), MAX_NESTING, "nested blocks")?;
+            self.operators += match operator {
+                Operator::BrTable { targets } => 1 + u64::from(targets.len()),
+                _ => 1,
+            };
+        }
+        self.longest_function = self.longest_function.max(self.operators - before);
+        validator.finish(operators.original_position())?;
+        Ok(validator)
+    }
+}
+
+/// Checks `code` against WebAssembly's rules and the ledger's bounds.
+pub(super) fn validate(code: &[u8]) -> Result<Measures, InvalidContract> {
+    let mut measures = Measures { code_bytes: code.len() as u64, ..Measures::default() };
+    let (mut module, mut buffers) = (Validator::new_with_features(FEATURES), Default::default());
+    let mut parser = Parser::new(0);
+    parser.set_features(FEATURES);
+    for payload in parser.parse_all(code) {
+        let payload = payload?;
+        // Before validating, which is slow for these.
+        match &payload {
+            Payload::TypeSection(it) => at_most(it.count(), MAX_TYPES, "types")?,
+            Payload::ImportSection(it) => at_most(it.count(), MAX_IMPORTS, "imports")?,
+            Payload::ExportSection(it) => at_most(it.count(), MAX_EXPORTS, "exports")?,
+            _ => {}
+        }
+        if let ValidPayload::Func(function, body) = module.payload(&payload)? {
+            let validator = function.into_validator(buffers);
+            buffers = measures.add_function(validator, &body)?.into_allocations();
+        }
+        measures.add_section(payload)?;
+    }
+    Ok(measures)
+}
+
+fn at_most<N>(found: N, limit: N, what: &str) -> Result<(), InvalidContract>
+where
+    N: PartialOrd + std::fmt::Display,
+{
+    if found > limit {
+        return Err(invalid(format!("it has {found} {what}, and the limit is {limit}")));
+    }
+    Ok(())
+}
+
+impl From<wasmparser::BinaryReaderError> for InvalidContract {
+    fn from(error: wasmparser::BinaryReaderError) -> Self {
+        invalid(error)
+    }
+}

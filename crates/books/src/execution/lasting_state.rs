@@ -1,0 +1,55 @@
+//! What a transaction leaves in the state. All of it counts against its sponsor's quota.
+
+use tidewater_proof::VerifyingKey;
+
+use super::Execution;
+use crate::contracts::Program;
+use crate::quotas::{ACCOUNT_BYTES, FREE_GAPS, GAP_BYTES};
+use crate::{AccountId, Rejection};
+
+impl Execution<'_> {
+    fn sponsor(&self, account: AccountId) -> AccountId {
+        self.rate_limiter.sponsors.of(account)
+    }
+
+    /// Uses a nonce. If that leaves a gap which the quota cannot hold, the lowest gap counts as used.
+    pub(super) fn use_nonce(&mut self, account: AccountId, nonce: u64) {
+        let (sponsor, before) = (self.sponsor(account), self.accounts.gaps(account));
+        let may_grow = before < FREE_GAPS || self.quotas.free(sponsor) >= GAP_BYTES;
+        self.accounts.use_nonce(account, nonce, before + usize::from(may_grow));
+        let bytes = |gaps: usize| gaps.saturating_sub(FREE_GAPS) as u64 * GAP_BYTES;
+        self.quotas.resize(sponsor, bytes(before), bytes(self.accounts.gaps(account)));
+    }
+
+    /// Gives out the next number, to an account with `key` or to a contract of `code_bytes`.
+    pub(super) fn create(
+        &mut self,
+        creator: AccountId,
+        key: Option<VerifyingKey>,
+        code_bytes: u64,
+    ) -> Result<AccountId, Rejection> {
+        let (sponsor, bytes) = (self.sponsor(creator), ACCOUNT_BYTES + code_bytes);
+        self.quotas.check(sponsor, bytes)?;
+        let account = self.accounts.create(key).ok_or(Rejection::NoRoom)?;
+        self.rate_limiter.sponsors.push(creator);
+        self.quotas.resize(sponsor, 0, bytes);
+        Ok(account)
+    }
+
+    pub(super) fn deploy(&mut self, owner: AccountId, code: &[u8]) -> Result<AccountId, Rejection> {
+        let program = Program::compile(code).map_err(|_| Rejection::InvalidContract)?;
+        let contract = self.create(owner, None, program.memory_bytes)?;
+        self.contracts.install(contract, owner, program);
+        Ok(contract)
+    }
+
+    pub(super) fn remove(
+        &mut self,
+        owner: AccountId,
+        contract: AccountId,
+    ) -> Result<AccountId, Rejection> {
+        let removed = self.contracts.remove(contract, owner).ok_or(Rejection::NotOwner)?;
+        self.quotas.resize(self.sponsor(owner), removed.state_bytes(), 0);
+        Ok(contract)
+    }
+}

@@ -1,0 +1,258 @@
+//! The source's limits on the rate of bytes and fuel, as leaky buckets (GCRA).
+//!
+//! Every sponsor has an *allowance* of its own. A transaction that fits in it is never refused,
+//! whatever others do. Any other draws on *shared* capacity: the ledger's for bytes, and each lane's for
+//! fuel. Part of that is reserved for moderate transactions of sponsors who have not drawn on it lately.
+//! A shared bucket admits a transaction of any size while it is not full, so small ones cannot starve
+//! large ones, and its long-run rate still holds.
+//!
+//! Execution holds the limiter that decides. A replica runs copies ahead of it, to refuse early.
+
+use std::collections::BTreeMap;
+
+use tidewater_proof::{Encode, LedgerId, Malformed, Reader, canonical};
+
+use crate::sponsors::Sponsors;
+use crate::{AccountId, Cost, MAX_DATA, MAX_TRANSACTION, MAX_TRANSACTION_FUEL, Transaction};
+
+const MILLISECOND: u64 = 1_000_000;
+const SECOND: u64 = 1000 * MILLISECOND;
+/// How far ahead of its rate a shared bucket may run. Whoever is behind a burst on a lane waits for it.
+const SHARED_BURST: u64 = SECOND / 2;
+/// A sponsor's use of shared capacity is forgotten at one part in so many of the shared rate, so
+/// fewer sponsors than this cannot use up the reserve.
+const RESERVE_SHARES: u64 = 128;
+/// It is forgotten after this long in any case, which bounds the limiter's state.
+const LONGEST_MEMORY: u64 = 60 * SECOND;
+
+/// The rates at which a ledger lets work out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SharedRates {
+    /// Bytes a second beyond the accounts' own allowances, on all lanes together.
+    pub bytes_per_s: u64,
+    /// Fuel a second beyond those allowances, on each lane, and for deploying.
+    pub fuel_per_s: u64,
+}
+
+impl Default for SharedRates {
+    fn default() -> Self {
+        Self { bytes_per_s: 16 << 20, fuel_per_s: 32_000_000 }
+    }
+}
+
+/// The fixed limits on one kind of work.
+struct Resource {
+    allowance_per_s: u64,
+    allowance_burst: u64,
+    /// The largest cost that may use the reserve.
+    moderate: u64,
+    /// The largest cost of one transaction, roughly.
+    largest: u64,
+}
+
+const BYTES: Resource = Resource {
+    allowance_per_s: 256 << 10,
+    allowance_burst: 128 << 10,
+    moderate: MAX_DATA as u64 * 9 / 8,
+    largest: MAX_TRANSACTION as u64 * 3 / 2,
+};
+const FUEL: Resource = Resource {
+    allowance_per_s: 1_000_000,
+    allowance_burst: 250_000,
+    moderate: 2_000_000,
+    largest: MAX_TRANSACTION_FUEL,
+};
+
+/// A limit that passes with time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message is its documentation")]
+pub enum Limit {
+    #[error("the ledger's shared rate of {per_s} bytes a second")]
+    Bytes { per_s: u64 },
+    #[error("the shared rate of {per_s} fuel a second on ledger {ledger}")]
+    Fuel { ledger: LedgerId, per_s: u64 },
+    #[error("the shared part of the backlog for ledger {destination}")]
+    Backlog { destination: LedgerId },
+}
+
+/// A transaction must wait. Its nonce is unused, and the same bytes may be sent again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "it is beyond the account's own allowance, and {limit} is used up: try again in {retry_after_ms} ms"
+)]
+pub struct OverLimit {
+    /// The limit that was met.
+    pub limit: Limit,
+    /// When it would be admitted, if nobody else sent anything.
+    pub retry_after_ms: u64,
+}
+
+/// A leaky bucket, kept as the time in nanoseconds at which it will be empty.
+#[derive(Clone, Copy, Default)]
+struct Bucket(u64);
+
+canonical!(struct Bucket(_));
+
+/// How long `per_s` takes to pay for `amount`.
+fn duration(amount: u64, per_s: u64) -> u64 {
+    amount.saturating_mul(SECOND) / per_s.max(1)
+}
+
+impl Bucket {
+    fn level(self, now: u64) -> u64 {
+        self.0.saturating_sub(now)
+    }
+
+    fn add(&mut self, now: u64, duration: u64) {
+        self.0 = self.0.max(now).saturating_add(duration);
+    }
+}
+
+/// One sponsor's recent use of one resource.
+#[derive(Clone, Copy, Default)]
+struct Usage {
+    allowance: Bucket,
+    shared: Bucket,
+}
+
+canonical!(struct Usage { allowance, shared });
+
+impl Resource {
+    /// How long until the sponsor's own allowance covers `amount`, if it ever can.
+    fn allowance_wait(&self, usage: Usage, now: u64, amount: u64) -> Option<u64> {
+        let room = duration(self.allowance_burst.checked_sub(amount)?, self.allowance_per_s);
+        Some(usage.allowance.level(now).saturating_sub(room))
+    }
+
+    fn is_covered(&self, usage: Usage, now: u64, amount: u64) -> bool {
+        amount == 0 || self.allowance_wait(usage, now, amount) == Some(0)
+    }
+
+    /// How long until `amount` is admitted, by the allowance or by the `shared` bucket.
+    fn wait(&self, usage: Usage, now: u64, amount: u64, shared: Bucket, per_s: u64) -> u64 {
+        let may_use_reserve = amount <= self.moderate && usage.shared.level(now) == 0;
+        // The reserve begins above the level that the largest transaction can leave.
+        let reserve =
+            if may_use_reserve { duration(self.largest, per_s) + SHARED_BURST } else { 0 };
+        let wait = shared.level(now).saturating_sub(SHARED_BURST + reserve);
+        self.allowance_wait(usage, now, amount).map_or(wait, |own| own.min(wait))
+    }
+
+    /// Charges the allowance if it covers `amount`. Returns whether shared capacity must pay instead.
+    fn charge(&self, usage: &mut Usage, now: u64, amount: u64, per_s: u64) -> bool {
+        if self.is_covered(*usage, now, amount) {
+            usage.allowance.add(now, duration(amount, self.allowance_per_s));
+            return false;
+        }
+        usage.shared.add(now, duration(amount, per_s).saturating_mul(RESERVE_SHARES));
+        usage.shared.0 = usage.shared.0.min(now + LONGEST_MEMORY);
+        true
+    }
+}
+
+/// One ledger's rate limits, and how much of them is in use.
+#[derive(Clone)]
+pub struct RateLimiter {
+    rates: SharedRates,
+    pub(crate) sponsors: Sponsors,
+    /// The limiter's own clock, in nanoseconds.
+    now: u64,
+    bytes: Bucket,
+    /// By the ledger that burns it.
+    fuel: Vec<Bucket>,
+    /// Bytes and fuel, for the sponsors that have anything in a bucket.
+    usage: BTreeMap<AccountId, (Usage, Usage)>,
+}
+
+impl RateLimiter {
+    pub(crate) fn new(rates: SharedRates, ledgers: usize, sponsors: Sponsors) -> Self {
+        let (bytes, fuel) = (Bucket::default(), vec![Bucket::default(); ledgers]);
+        Self { rates, sponsors, now: 0, bytes, fuel, usage: BTreeMap::new() }
+    }
+
+    /// The time that a block counts for. While the ledger's time stands still, as it does after fast
+    /// clocks were corrected, blocks still count for something, so that the ledger goes on.
+    pub fn block_duration_ms(parent_time_ms: u64, time_ms: u64) -> u64 {
+        if time_ms > parent_time_ms { time_ms - parent_time_ms } else { 10 }
+    }
+
+    /// Lets time pass.
+    pub fn advance(&mut self, ms: u64) {
+        let now = self.now + ms.saturating_mul(MILLISECOND).min(LONGEST_MEMORY);
+        let is_in_use = |it: &Usage| it.allowance.0.max(it.shared.0) > now;
+        self.usage.retain(|_, (bytes, fuel)| is_in_use(bytes) || is_in_use(fuel));
+        self.now = now;
+    }
+
+    /// Learns of the accounts that have been opened since this copy was made.
+    pub fn learn_accounts(&mut self, from: &Self) {
+        self.sponsors = from.sponsors.clone();
+    }
+
+    fn usage(&self, transaction: &Transaction) -> (Usage, Usage) {
+        self.usage.get(&self.sponsors.of(transaction.account())).copied().unwrap_or_default()
+    }
+
+    /// Whether the transaction fits in its sponsor's own allowance of bytes.
+    pub(crate) fn is_within_allowance(&self, transaction: &Transaction) -> bool {
+        BYTES.is_covered(self.usage(transaction).0, self.now, transaction.cost().bytes)
+    }
+
+    /// Whether the transaction is within the limits now. This reads a few numbers and changes nothing,
+    /// so it is safe to call before the signature is checked.
+    pub fn check(&self, transaction: &Transaction) -> Result<(), OverLimit> {
+        let ((bytes, fuel), cost) = (self.usage(transaction), transaction.cost());
+        let per_s = self.rates.bytes_per_s;
+        let mut longest =
+            (BYTES.wait(bytes, self.now, cost.bytes, self.bytes, per_s), Limit::Bytes { per_s });
+        let (total, per_s) = (cost.total_fuel(), self.rates.fuel_per_s);
+        for &(ledger, _) in &cost.fuel {
+            let shared = self.fuel.get(ledger.index()).copied().unwrap_or_default();
+            let wait = FUEL.wait(fuel, self.now, total, shared, per_s);
+            if wait > longest.0 {
+                longest = (wait, Limit::Fuel { ledger, per_s });
+            }
+        }
+        match longest {
+            (0, _) => Ok(()),
+            (wait, limit) => Err(OverLimit { limit, retry_after_ms: wait.div_ceil(MILLISECOND) }),
+        }
+    }
+
+    /// Counts the transaction if it is within the limits. Assumes that its account has signed it.
+    pub fn admit(&mut self, transaction: &Transaction) -> Result<(), OverLimit> {
+        self.check(transaction)?;
+        self.charge(transaction.account(), transaction.cost());
+        Ok(())
+    }
+
+    pub(crate) fn charge(&mut self, account: AccountId, cost: &Cost) {
+        let (SharedRates { bytes_per_s, fuel_per_s }, now) = (self.rates, self.now);
+        let (bytes, fuel) = self.usage.entry(self.sponsors.of(account)).or_default();
+        if BYTES.charge(bytes, now, cost.bytes, bytes_per_s) {
+            self.bytes.add(now, duration(cost.bytes, bytes_per_s));
+        }
+        if FUEL.charge(fuel, now, cost.total_fuel(), fuel_per_s) {
+            for &(ledger, amount) in &cost.fuel {
+                if let Some(shared) = self.fuel.get_mut(ledger.index()) {
+                    shared.add(now, duration(amount, fuel_per_s));
+                }
+            }
+        }
+    }
+
+    pub(crate) fn save(&self, out: &mut Vec<u8>) {
+        (self.now, self.bytes, &self.fuel, Vec::from_iter(&self.usage)).encode(out);
+        Vec::from_iter(self.sponsors.iter()).encode(out);
+    }
+
+    /// Reads what [`save`](Self::save) wrote into a new limiter.
+    pub(crate) fn load(mut self, reader: &mut Reader) -> Result<Self, Malformed> {
+        let (now, bytes, fuel, usage): (u64, _, Vec<_>, Vec<_>) = reader.read()?;
+        if fuel.len() != self.fuel.len() || now > u64::MAX / 2 {
+            return Err(Malformed::Invalid("rate limiter"));
+        }
+        reader.read::<Vec<_>>()?.into_iter().for_each(|sponsor| self.sponsors.push(sponsor));
+        Ok(Self { now, bytes, fuel, usage: usage.into_iter().collect(), ..self })
+    }
+}

@@ -1,0 +1,200 @@
+//! No account, and no group of accounts, can take a lane or the ledger's state from the others.
+
+use tidewater_books::*;
+use tidewater_proof::*;
+
+use crate::network::*;
+
+const HOSTILE: std::ops::Range<u64> = 10..60;
+const RATES: SharedRates = SharedRates { bytes_per_s: 4 << 20, fuel_per_s: 16_000_000 };
+
+/// Ledgers with 60 funded accounts.
+fn crowded() -> Network {
+    Network::with(|charter| {
+        charter.keys = (0..60).flat_map(|n| key(AccountId(n)).verifying_key().0).collect();
+        charter.shared_rates = RATES;
+    })
+}
+
+fn notice(bytes: usize) -> Order {
+    order(B, BOB, Payload::Notice { text: vec![0; bytes].into() })
+}
+
+fn next(net: &Network, account: AccountId, action: Action) -> Transaction {
+    net.sign(A, account, net.of(A).account(account).expect("it exists").next_nonce, action)
+}
+
+fn act(net: &mut Network, account: AccountId, action: Action) -> Verdict {
+    verdict(&net.execute(A, next(net, account, action))).clone()
+}
+
+fn open(net: &mut Network, creator: AccountId) -> Verdict {
+    let number = (0..).map(AccountId).find(|it| net.of(A).account(*it).is_none());
+    act(net, creator, Action::Open { key: key(number.expect("endless")).verifying_key() })
+}
+
+/// For five seconds the hostile accounts send `attack` in every block, ahead of Alice's `payment`.
+/// Checks that none of hers waits, and returns how many of theirs were taken.
+fn contend(attack: &[Order], payment: &[Order]) -> u64 {
+    let (net, mut taken) = (crowded(), 0);
+    let mut limiter = net.of(A).rate_limiter().clone();
+    let sign = |account, orders: &[Order]| next(&net, account, Action::Send(orders.to_vec()));
+    let attacks = Vec::from_iter(HOSTILE.map(|account| sign(AccountId(account), attack)));
+    for _ in 0..250 {
+        limiter.advance(20);
+        taken += attacks.iter().filter(|it| limiter.admit(it).is_ok()).count() as u64;
+        assert_eq!(limiter.admit(&sign(ALICE, payment)), Ok(()));
+    }
+    taken
+}
+
+#[test]
+fn fifty_funded_accounts_share_the_byte_rate_and_refuse_no_payer() {
+    let taken = contend(&vec![notice(1 << 20); 2], &vec![transfer(B, BOB, 1); 50]);
+    assert!((10..=12).contains(&taken), "{taken} times 2 MiB");
+}
+
+#[test]
+fn fifty_funded_accounts_share_a_lanes_fuel_and_refuse_no_caller() {
+    let honest = call(B, NETTING, netting::FUEL, "");
+    let taken = contend(&vec![call(B, NETTING, MAX_FUEL, ""); 8], &[honest.clone(), honest]);
+    assert!((10..=12).contains(&taken), "{taken} times 8 million");
+}
+
+#[test]
+fn an_occasional_large_message_gets_through_while_others_use_up_the_shared_rate() {
+    let mut net = crowded();
+    let large = |net: &Network, account, count| {
+        next(net, AccountId(account), Action::Send(vec![notice(MAX_DATA); count]))
+    };
+    net.execute(A, large(&net, 10, 3));
+    assert!(net.of(A).admits(&large(&net, 11, 3)).is_err());
+    assert!(net.of(A).admits(&large(&net, 10, 1)).is_err());
+    net.execute(A, large(&net, ALICE.0, 1));
+    assert_eq!(applied(&net.carry(A, B)).sequences.end, Sequence(4));
+}
+
+#[test]
+fn a_transaction_over_a_rate_keeps_its_nonce_and_is_told_the_limit_and_the_time() {
+    let mut net = crowded();
+    let burn = |destination| Action::Send(vec![call(destination, NETTING, MAX_FUEL, ""); 16]);
+    act(&mut net, ALICE, burn(B));
+    let second = next(&net, ALICE, burn(B));
+    let limit = Limit::Fuel { ledger: B, per_s: RATES.fuel_per_s };
+    assert_eq!(net.of(A).admits(&second), Err(OverLimit { limit, retry_after_ms: 500 }.into()));
+    assert_eq!(net.of(A).admits(&next(&net, ALICE, burn(C))), Ok(()));
+    net.time_ms += 499;
+    assert_eq!(net.execute(A, second.clone()).entries, []);
+    net.time_ms += 1;
+    assert!(matches!(verdict(&net.execute(A, second)), Verdict::Accepted(_)));
+}
+
+#[test]
+fn one_transaction_has_bounded_fuel() {
+    let net = crowded();
+    let greedy = next(&net, ALICE, Action::Send(vec![call(B, NETTING, MAX_FUEL, ""); 17]));
+    assert!(matches!(net.of(A).admits(&greedy), Err(TurnedAway::TooMuchTotalFuel { .. })));
+}
+
+#[test]
+fn rejected_transactions_and_deployments_count_against_the_rates() {
+    let overdraft =
+        vec![notice(MAX_DATA), notice(MAX_DATA), notice(MAX_DATA), transfer(B, BOB, u64::MAX)];
+    for action in [Action::Send(overdraft), Action::Deploy { code: vec![0; MAX_CODE].into() }] {
+        let mut net = crowded();
+        assert!(matches!(act(&mut net, ALICE, action.clone()), Verdict::Rejected(_)));
+        let again = net.of(A).admits(&next(&net, BOB, action));
+        assert!(matches!(again, Err(TurnedAway::OverLimit(_))), "{again:?}");
+    }
+}
+
+#[test]
+fn fresh_accounts_share_their_sponsors_allowance() {
+    let mut net = crowded();
+    let Verdict::Opened(child) = open(&mut net, ALICE) else { panic!() };
+    let Verdict::Opened(grandchild) = open(&mut net, child) else { panic!() };
+    act(&mut net, ALICE, Action::Send(vec![notice(MAX_DATA); 3]));
+    let large = || Action::Send(vec![notice(100 << 10)]);
+    act(&mut net, child, large());
+    assert!(net.of(A).admits(&next(&net, grandchild, large())).is_err());
+    assert_eq!(net.of(A).admits(&next(&net, BOB, large())), Ok(()));
+}
+
+#[test]
+fn a_bulk_sender_cannot_fill_a_lane_whose_destination_is_down() {
+    let mut net = Network::with(|charter| charter.lane_limit = 16_000);
+    let bulk = || Action::Send(vec![notice(0); 3001]);
+    (0..4).for_each(|_| _ = act(&mut net, BOB, bulk()));
+    let refused = net.of(A).admits(&next(&net, BOB, bulk()));
+    let limit = Limit::Backlog { destination: B };
+    assert_eq!(refused, Err(OverLimit { limit, retry_after_ms: 1000 }.into()));
+    assert!(matches!(verdict(&net.send(A, [transfer(B, BOB, 1)])), Verdict::Accepted(_)));
+}
+
+#[test]
+fn a_source_takes_no_payload_above_its_destinations_maximum() {
+    let net = Network::with(|charter| charter.max_payloads[B.index()] = 64 << 10);
+    let admits = |order| net.of(A).admits(&next(&net, ALICE, Action::Send(vec![order])));
+    assert_eq!(admits(notice(64 << 10)), Ok(()));
+    assert_eq!(
+        admits(notice(1 << 20)),
+        Err(TurnedAway::TooLarge { found: 1 << 20, limit: 64 << 10 })
+    );
+    assert_eq!(admits(Order { destination: C, ..notice(1 << 20) }), Ok(()));
+}
+
+#[test]
+fn a_group_of_accounts_has_one_quota_of_contracts_and_gets_it_back() {
+    let mut net = crowded();
+    let deploy = || Action::Deploy { code: netting::code() };
+    let Verdict::Opened(child) = open(&mut net, ALICE) else { panic!() };
+    let verdicts = Vec::from_iter((0..20).map(|_| act(&mut net, child, deploy())));
+    let Verdict::Deployed(contract) = verdicts[0] else { panic!() };
+    assert!(matches!(verdicts[19], Verdict::Rejected(Rejection::OverQuota { .. })));
+    assert!(matches!(
+        act(&mut net, ALICE, deploy()),
+        Verdict::Rejected(Rejection::OverQuota { .. })
+    ));
+    assert!(matches!(act(&mut net, BOB, deploy()), Verdict::Deployed(_)));
+
+    for (account, contract) in [(BOB, contract), (child, AccountId(60)), (child, ALICE)] {
+        let theft = act(&mut net, account, Action::Remove { contract });
+        assert_eq!(theft, Verdict::Rejected(Rejection::NotOwner));
+    }
+    assert_eq!(act(&mut net, child, Action::Remove { contract }), Verdict::Removed(contract));
+    assert!(matches!(act(&mut net, ALICE, deploy()), Verdict::Deployed(_)));
+    net.send(B, [call(A, contract, netting::FUEL, netting::report())]);
+    assert_eq!(reasons(&net.carry(B, A)), [Reason::WrongRecipient]);
+}
+
+#[test]
+fn storage_counts_against_the_deployers_quota_until_it_is_removed() {
+    let mut net = Network::with(|charter| charter.state_quota = 1 << 20);
+    let code = costly_modules::storage_filler().code;
+    let Verdict::Deployed(contract) = act(&mut net, BOB, Action::Deploy { code }) else { panic!() };
+    net.send(B, vec![call(A, contract, 20_000, ""); 10]);
+    assert_eq!(reasons(&net.carry(B, A)), [Reason::Trapped; 3]);
+    assert!((900_000..=1 << 20).contains(&net.of(A).state_bytes(BOB)));
+    act(&mut net, BOB, Action::Remove { contract });
+    assert_eq!(net.of(A).state_bytes(BOB), 512);
+}
+
+#[test]
+fn accounts_and_nonce_gaps_count_against_the_quota_and_a_filled_gap_is_given_back() {
+    let mut net = Network::with(|charter| charter.state_quota = 512 + 2 * 64);
+    assert!(matches!(open(&mut net, ALICE), Verdict::Opened(_)));
+    assert_eq!(
+        open(&mut net, ALICE),
+        Verdict::Rejected(Rejection::OverQuota { needed: 512, free: 128 })
+    );
+    let pay = |net: &mut Network, nonce| {
+        net.execute(A, net.sign(A, ALICE, nonce, Action::Send(vec![transfer(B, BOB, 1)])))
+    };
+    // Eight gaps are free and two fit in the quota.
+    (0..10).for_each(|gap| _ = pay(&mut net, 3 + 2 * gap));
+    assert_eq!((net.of(A).has_used(ALICE, 2), net.of(A).state_bytes(ALICE)), (false, 640));
+    pay(&mut net, 100);
+    assert_eq!((net.of(A).has_used(ALICE, 2), net.of(A).state_bytes(ALICE)), (true, 640));
+    pay(&mut net, 4);
+    assert_eq!(net.of(A).state_bytes(ALICE), 576);
+}

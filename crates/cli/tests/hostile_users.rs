@@ -1,0 +1,86 @@
+//! The limits on users, through real processes and the shipped client.
+#![allow(clippy::unwrap_used)]
+
+mod rig;
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use rig::{Desk, PATIENTLY, SMALL, play};
+use tidewater_books::{AccountId, Action, MAX_FUEL, Order, Payload, costly_modules};
+use tidewater_client::{Client, Wallet};
+use tidewater_proof::LedgerId;
+use tidewater_wire::Dialer;
+
+#[test]
+fn a_message_of_a_mebibyte_is_applied_and_proved() {
+    let desk = Desk::new();
+    let _up = desk.up(SMALL);
+    fs::write(desk.path("statement"), vec![b'x'; 1 << 20]).unwrap();
+    desk.send("notice --from 0/1 --to 1/2 --file statement");
+    assert!(desk.run("notices 1/2").to_string().len() > 1 << 20);
+    desk.run("proof 0/1/0 --out statement.proof");
+    desk.run("verify statement.proof");
+}
+
+#[test]
+fn a_load_of_messages_up_to_a_mebibyte_passes_the_audit() {
+    play(
+        "about = 'Statements.'
+        [network]
+        ledgers = 2
+        validators = 4
+        relayers = 2
+        [traffic]
+        accounts = 200
+        payload = { median = 500_000, p99 = 1_048_576, max = 1_048_576 }
+        [[phase]]
+        name = 'steady'
+        seconds = 3
+        rate = 20",
+    );
+}
+
+#[test]
+fn a_contract_beyond_the_quota_is_rejected_until_another_is_removed() {
+    let desk = Desk::new();
+    let _up = desk.up(SMALL);
+    let large = format!(
+        r#"(module (memory (export "memory") 0) (func (export "handle") {}))"#,
+        "nop ".repeat(20_000)
+    );
+    fs::write(desk.path("large.wat"), large).unwrap();
+    let deploy = format!("deploy large.wat --from 0/1 {PATIENTLY}");
+    let first = desk.run(&deploy);
+    desk.refuses(&deploy, "quota");
+    desk.run(&format!("undeploy {} --from 0/1 {PATIENTLY}", first["contract"].as_str().unwrap()));
+    desk.run(&deploy);
+}
+
+/// The only claim about time is a lower bound, which a slow machine cannot break.
+#[test]
+fn a_sender_over_its_rate_is_slowed_and_loses_nothing_while_others_pay() {
+    let desk = Desk::new();
+    let _up = desk.up(SMALL);
+    fs::write(desk.path("loop.wasm"), costly_modules::plain_loop().code).unwrap();
+    desk.run(&format!("deploy loop.wasm --from 1/1 {PATIENTLY}"));
+    let (site, ledger) = (desk.site(), LedgerId(0));
+    let key = site.faucet().unwrap().key(ledger, 7);
+    let mut wallet =
+        Wallet { network: site.network().id(), ledger, account: AccountId(7), key, nonce: 0 };
+    let payload = Payload::Call { fuel: MAX_FUEL, input: Default::default() };
+    let call = Order { destination: LedgerId(1), to: AccountId(101), expires_ms: None, payload };
+
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let (_inside, start) = (runtime.enter(), Instant::now());
+    let client = Client::new(site.network(), &Dialer::anonymous());
+    let sendings = Vec::from_iter((0..10).map(|_| {
+        let transaction = wallet.sign(Action::Send(vec![call.clone(); 16])).unwrap();
+        let client = client.clone();
+        runtime.spawn(async move { client.send(transaction).await.map(drop) })
+    }));
+    desk.send("transfer --from 0/1 --to 1/2 --amount 1");
+    sendings.into_iter().for_each(|sending| runtime.block_on(sending).unwrap().unwrap());
+    // The lane's rate lets one such transaction out in each half of a second, after the first two.
+    assert!(start.elapsed() > Duration::from_millis(3500), "{:?}", start.elapsed());
+}

@@ -1,0 +1,55 @@
+//! Copies of the ledger's rate limiter that run ahead of execution, so that a transaction which is
+//! over a limit takes no signature check, no place in the pool and no room in a block.
+//!
+//! They are advice. Execution decides again, and skips what a faulty leader put in a block regardless.
+
+use std::sync::Arc;
+
+use tidewater_books::{Block, Books, Item, RateLimiter};
+
+pub struct Rates {
+    /// As the last executed block left it.
+    executed: RateLimiter,
+    executed_ms: u64,
+    /// Counts what clients hand to this replica, whether or not it has been executed yet.
+    admitted: RateLimiter,
+    admitted_ms: u64,
+}
+
+impl Rates {
+    pub fn new(books: &Books) -> Self {
+        let (limiter, executed_ms) = (books.rate_limiter(), books.header().time_ms);
+        Self { executed: limiter.clone(), executed_ms, admitted: limiter.clone(), admitted_ms: 0 }
+    }
+
+    pub fn on_executed(&mut self, books: &Books) {
+        (self.executed, self.executed_ms) = (books.rate_limiter().clone(), books.header().time_ms);
+        self.admitted.learn_accounts(&self.executed);
+    }
+
+    /// The limiter for clients' transactions.
+    pub fn admission(&mut self, now_ms: u64) -> &mut RateLimiter {
+        // Advancing walks over every recent sender, so it is not done for each small batch.
+        if now_ms.abs_diff(self.admitted_ms) >= 10 {
+            self.admitted.advance(now_ms.saturating_sub(self.admitted_ms));
+            self.admitted_ms = now_ms;
+        }
+        &mut self.admitted
+    }
+
+    /// The limiter that a block made at `time_ms` will meet, after the `pending` blocks.
+    pub fn after(&self, pending: &[Arc<Block>], time_ms: u64) -> RateLimiter {
+        let (mut limiter, mut parent_ms) = (self.executed.clone(), self.executed_ms);
+        for block in pending {
+            limiter.advance(RateLimiter::block_duration_ms(parent_ms, block.time_ms));
+            parent_ms = parent_ms.max(block.time_ms);
+            for item in &block.items {
+                if let Item::Transaction(transaction) = item {
+                    let _ = limiter.admit(transaction);
+                }
+            }
+        }
+        limiter.advance(RateLimiter::block_duration_ms(parent_ms, time_ms));
+        limiter
+    }
+}
