@@ -9,7 +9,7 @@ use tidewater_proof::{Decode, Final, Finality, Frontier, Height, leaf_hash};
 use tidewater_wire::pb;
 
 use crate::{
-    follow::{Feed, Opening, follow},
+    follow::{Feed, Opening, Position, follow},
     miss::Miss,
     replicas::{Replicas, Stub},
 };
@@ -54,8 +54,8 @@ impl Feed for Blocks {
         )
     }
 
-    fn height(raw: &pb::FinalBlock) -> Result<Height, Miss> {
-        Ok(Finality::from_bytes(raw.finality.clone())?.header.height)
+    fn position(raw: &pb::FinalBlock) -> Result<Position, Miss> {
+        Ok(Finality::from_bytes(raw.finality.clone())?.header.position())
     }
 
     fn verify(&mut self, replica: usize, raw: pb::FinalBlock) -> Result<FinalBlock, Miss> {

@@ -7,11 +7,11 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::stream::BoxStream;
-use tidewater_proof::{ConsistencyProof, Decode, Excerpt, Final, Finality, Header, Height};
+use tidewater_proof::{ConsistencyProof, Decode, Era, Excerpt, Final, Finality, Header, Height};
 use tidewater_wire::{Finalized, pb};
 
 use crate::{
-    follow::{Feed, Opening, follow},
+    follow::{Feed, Opening, Position, follow},
     miss::Miss,
     replicas::{Replicas, Stub},
 };
@@ -45,8 +45,8 @@ impl Feed for Checkpoints {
         Box::pin(async move { stub.checkpoints(request).await })
     }
 
-    fn height(raw: &pb::FinalCheckpoint) -> Result<Height, Miss> {
-        Ok(Height(raw.height))
+    fn position(raw: &pb::FinalCheckpoint) -> Result<Position, Miss> {
+        Ok((Era(raw.era), Height(raw.height)))
     }
 
     fn cost(raw: &pb::FinalCheckpoint) -> Duration {
@@ -58,7 +58,10 @@ impl Feed for Checkpoints {
     fn verify(&mut self, _: usize, raw: pb::FinalCheckpoint) -> Result<Finalized, Miss> {
         let finality = Finality::from_bytes(raw.finality.clone())?;
         let header = &finality.header;
-        Miss::unless(header.height.0 == raw.height, "a height that is not the header's")?;
+        Miss::unless(
+            header.position() == Self::position(&raw)?,
+            "an era or height that is not the header's",
+        )?;
         Miss::unless(header.is_checkpoint, "a header that is no checkpoint")?;
         Miss::unless(raw.excerpts.len() <= header.outbound.len(), "more excerpts than lanes")?;
         let finality = self.replicas.verify(&finality)?;

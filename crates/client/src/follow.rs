@@ -15,7 +15,7 @@ use futures::{
     future::BoxFuture,
     stream::{self, BoxStream},
 };
-use tidewater_proof::Height;
+use tidewater_proof::{Era, Height};
 use tidewater_wire::{
     REOPEN,
     tonic::{Response, Status, Streaming},
@@ -33,6 +33,9 @@ const LAG: Duration = Duration::from_secs(1);
 /// How often the places are held against the distances.
 const REVIEW: Duration = Duration::from_secs(3);
 
+/// Heights may fall where a new era begins.
+pub type Position = (Era, Height);
+
 pub type Opening<T> = BoxFuture<'static, Result<Response<Streaming<T>>, Status>>;
 
 /// What is followed, and how it is checked.
@@ -43,8 +46,8 @@ pub trait Feed: Send + 'static {
     /// Asks a replica for what comes after the last item that was verified.
     fn open(&mut self, replica: usize, stub: Stub) -> Opening<Self::Raw>;
 
-    /// The height that `raw` claims.
-    fn height(raw: &Self::Raw) -> Result<Height, Miss>;
+    /// The era and height that `raw` claims.
+    fn position(raw: &Self::Raw) -> Result<Position, Miss>;
 
     /// What `raw` costs of its replica's rate limit, which allows one second in each second.
     fn cost(_raw: &Self::Raw) -> Duration {
@@ -63,9 +66,9 @@ pub trait Feed: Send + 'static {
 struct Place<T> {
     replica: usize,
     stream: BoxStream<'static, Result<T, Status>>,
-    reached: Option<Height>,
+    reached: Option<Position>,
     /// A height that another replica has sent, and when.
-    owes: Option<(Height, Instant)>,
+    owes: Option<(Position, Instant)>,
 }
 
 struct Follower<F: Feed> {
@@ -78,7 +81,7 @@ struct Follower<F: Feed> {
     callable: Vec<Instant>,
     /// By replica.
     limits: Vec<RateLimit>,
-    newest: Option<Height>,
+    newest: Option<Position>,
     review_at: Instant,
 }
 
@@ -161,15 +164,15 @@ impl<F: Feed> Follower<F> {
             let raw = next.ok_or_else(|| Miss::Failed("the stream ended".into()))??;
             let is_allowed = self.limits[place.replica].charge(Instant::now(), F::cost(&raw));
             Miss::unless(is_allowed, "it exceeds its rate limit")?;
-            let height = F::height(&raw)?;
-            Miss::unless(place.reached < Some(height), "heights that do not rise")?;
-            place.reached = Some(height);
-            place.owes.take_if(|(owed, _)| *owed <= height);
-            if self.newest < Some(height) {
+            let position = F::position(&raw)?;
+            Miss::unless(place.reached < Some(position), "heights that do not rise")?;
+            place.reached = Some(position);
+            place.owes.take_if(|(owed, _)| *owed <= position);
+            if self.newest < Some(position) {
                 let item = self.feed.verify(place.replica, raw)?;
-                self.newest = Some(height);
-                for other in self.places.iter_mut().filter(|other| other.reached < Some(height)) {
-                    other.owes.get_or_insert_with(|| (height, Instant::now()));
+                self.newest = Some(position);
+                for other in self.places.iter_mut().filter(|other| other.reached < Some(position)) {
+                    other.owes.get_or_insert_with(|| (position, Instant::now()));
                 }
                 return Poll::Ready(Ok(item));
             }

@@ -12,13 +12,14 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
+use parking_lot::Mutex;
 use tidewater_proof::{Final, Finality, Genesis, Height, LedgerId, faults, quorum};
 use tidewater_wire::{
     Channel, Dialer, MAX_FRAME, Network, Unanswered, pb::ledger_client::LedgerClient,
 };
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::{distance::Distances, miss::Miss};
+use crate::{distance::Distances, follow::Position, miss::Miss};
 
 pub const DEADLINE: Duration = Duration::from_secs(5);
 /// How long a replica that failed, lied or was overtaken goes to the back of the line.
@@ -52,7 +53,7 @@ pub struct Replicas {
     disgraced_until: Mutex<Vec<Instant>>,
     /// How long a small and a bulk answer usually take.
     usual: Mutex<[Duration; 2]>,
-    newest: AtomicU64,
+    newest: Mutex<Position>,
 }
 
 impl Replicas {
@@ -72,7 +73,7 @@ impl Replicas {
                 turn: AtomicUsize::new(0),
                 disgraced_until: Mutex::new(vec![Instant::now(); contacts.len()]),
                 usual: Mutex::default(),
-                newest: AtomicU64::new(0),
+                newest: Mutex::default(),
             })
         };
         network.ledgers().map(of_one).collect()
@@ -105,7 +106,8 @@ impl Replicas {
     pub fn verify(&self, finality: &Finality) -> Result<Final, Miss> {
         Miss::unless(finality.header.ledger == self.ledger, "another ledger's header")?;
         let verified = finality.verify(&self.genesis)?;
-        self.newest.fetch_max(finality.header.height.0, Relaxed);
+        let mut newest = self.newest.lock();
+        *newest = finality.header.position().max(*newest);
         Ok(verified)
     }
 
@@ -189,7 +191,7 @@ impl Replicas {
         T: PartialEq,
         F: Future<Output = Result<(Height, T), Miss>>,
     {
-        let floor = Height(self.newest.load(Relaxed));
+        let (_, floor) = *self.newest.lock();
         let fresh = |stub| {
             let reply = question(stub);
             async move {

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
-use tidewater_proof::{Header, Height};
+use tidewater_proof::{Era, Header, Height};
 use tidewater_wire::Source;
 
 const REMEMBERED: usize = 2048;
@@ -14,11 +14,21 @@ const REMEMBERED: usize = 2048;
 pub struct Chain {
     pub source: Arc<dyn Source>,
     headers: Mutex<BTreeMap<Height, Arc<Header>>>,
+    era: Mutex<Era>,
 }
 
 impl Chain {
     pub fn new(source: Arc<dyn Source>) -> Self {
-        Self { source, headers: Mutex::default() }
+        Self { source, headers: Mutex::default(), era: Mutex::default() }
+    }
+
+    /// Forgets every header when a new era begins: the ledger may have lost or abandoned some.
+    pub fn on_tip(&self, tip: &Header) {
+        let mut era = self.era.lock();
+        if tip.era > *era {
+            *era = tip.era;
+            self.headers.lock().clear();
+        }
     }
 
     pub async fn at(&self, height: Height) -> Option<Arc<Header>> {

@@ -107,7 +107,9 @@ impl Observer {
     async fn dated_tip(&self, ledger: LedgerId) -> Result<(Arc<Header>, u64), Error> {
         let fetch = async {
             let read_ms = now_ms();
-            Ok((Arc::new(self.client.tip(ledger).await?.header().clone()), read_ms))
+            let tip = self.client.tip(ledger).await?.header().clone();
+            self.ledger(ledger)?.chain.on_tip(&tip);
+            Ok((Arc::new(tip), read_ms))
         };
         self.ledger(ledger)?.tip.or(fetch).await
     }

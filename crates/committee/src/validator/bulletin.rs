@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use futures::{Stream, stream};
 use parking_lot::Mutex;
-use tidewater_proof::{Checkpoint, Height, LedgerId};
+use tidewater_proof::{Checkpoint, Era, Height, LedgerId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
 use crate::{
@@ -33,12 +33,18 @@ pub(super) struct Bulletin {
 #[derive(Default)]
 struct Board {
     posted: u64,
-    recent: VecDeque<((LedgerId, Height), Bytes)>,
+    recent: VecDeque<((LedgerId, Era, Height), Bytes)>,
+    /// The era of each source to which the next two belong.
+    eras: BTreeMap<LedgerId, Era>,
     newest: BTreeMap<LedgerId, (Height, Bytes)>,
     handovers: BTreeMap<LedgerId, BTreeMap<Height, Bytes>>,
 }
 
 impl Board {
+    fn era(&self, source: LedgerId) -> Era {
+        self.eras.get(&source).copied().unwrap_or_default()
+    }
+
     fn since(&self, read: Option<u64>) -> Vec<Bytes> {
         let unread = read.map(|read| (self.posted - read) as usize);
         match unread.filter(|&unread| unread <= FRAME_ITEMS) {
@@ -63,7 +69,14 @@ impl Bulletin {
     /// Posts encoded items, each about a checkpoint, so that they travel together.
     pub fn post<'a>(&self, items: impl IntoIterator<Item = (&'a Checkpoint, Bytes)>) {
         self.board.send_modify(|board| {
-            for (&Checkpoint { source, height, next, .. }, bytes) in items {
+            for (&Checkpoint { source, era, height, next, .. }, bytes) in items {
+                if era < board.era(source) {
+                    continue;
+                } else if era > board.era(source) {
+                    board.eras.insert(source, era);
+                    board.newest.remove(&source);
+                    board.handovers.remove(&source);
+                }
                 if board.newest.get(&source).is_none_or(|(newest, _)| *newest < height) {
                     board.newest.insert(source, (height, bytes.clone()));
                 }
@@ -77,7 +90,7 @@ impl Bulletin {
                 if board.recent.len() == RECENT {
                     board.recent.pop_front();
                 }
-                board.recent.push_back(((source, height), bytes));
+                board.recent.push_back(((source, era, height), bytes));
                 board.posted += 1;
             }
         });
@@ -88,14 +101,22 @@ impl Bulletin {
     pub fn find(&self, source: LedgerId, height: Height) -> Option<Bytes> {
         let board = self.board.borrow();
         let mut recent = board.recent.iter().rev();
-        let recent = recent.find(|(about, _)| *about == (source, height)).map(|(_, bytes)| bytes);
+        let recent = recent
+            .find(|(about, _)| *about == (source, board.era(source), height))
+            .map(|(_, bytes)| bytes);
         let newest = board.newest.get(&source).filter(|it| it.0 == height).map(|(_, bytes)| bytes);
         recent.or(newest).cloned()
     }
 
-    /// The greatest height of `source` that was posted.
+    /// The greatest height of `source` that was posted in its newest era.
     pub fn height(&self, source: LedgerId) -> Option<Height> {
         self.board.borrow().newest.get(&source).map(|(height, _)| *height)
+    }
+
+    /// The same height, with its era.
+    pub fn position(&self, source: LedgerId) -> Option<(Era, Height)> {
+        let board = self.board.borrow();
+        board.newest.get(&source).map(|(height, _)| (board.era(source), *height))
     }
 
     /// Frames of items, unless `connection` is reading already.

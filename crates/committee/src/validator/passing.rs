@@ -87,15 +87,15 @@ async fn hear(node: &Node, collector: Channel, rounds: &Rounds) -> Option<()> {
 
 /// A handover's certificate can come after a higher one of the next epoch.
 fn keep_highest(newest: &mut BTreeMap<LedgerId, Certificate>, certificate: Certificate) {
-    let Checkpoint { source, height, .. } = certificate.checkpoint;
-    if newest.get(&source).is_none_or(|kept| kept.checkpoint.height < height) {
+    let (source, position) = (certificate.checkpoint.source, certificate.checkpoint.position());
+    if newest.get(&source).is_none_or(|kept| kept.checkpoint.position() < position) {
         newest.insert(source, certificate);
     }
 }
 
 async fn post(node: &Node, certificate: Certificate) -> Option<()> {
-    let Checkpoint { source, height, epoch, .. } = certificate.checkpoint;
-    if node.certificates.height(source) < Some(height) {
+    let Checkpoint { source, era, height, epoch, .. } = certificate.checkpoint;
+    if node.certificates.position(source) < Some((era, height)) {
         let committee = node.voter.with_roster(source, |it| it.committee(epoch).cloned())??;
         let certified = spawn_blocking(move || certificate.verify(&committee)).await.ok()?.ok()?;
         node.certificates.post([(certified.checkpoint(), certified.certificate().to_bytes())]);

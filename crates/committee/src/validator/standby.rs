@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use tidewater_proof::{Certificate, Decode, Height, LedgerId, VerifyingKey};
+use tidewater_proof::{Certificate, Decode, Era, Height, LedgerId, VerifyingKey};
 use tidewater_wire::{
     Channel, Dialer,
     pb::{self, validator_client::ValidatorClient},
@@ -36,9 +36,9 @@ pub(super) async fn stand_by(node: &Node, dialer: &Dialer, missed: &watch::Sende
                 .entry(member.member.identity)
                 .or_insert_with(|| dialer.channel(&member.contact()));
         }
-        if let Some(height) = node.voter.votes.height(source) {
+        if let Some(voted) = node.voter.votes.position(source) {
             let checks =
-                channels.values().map(|channel| serves(node, channel.clone(), source, height));
+                channels.values().map(|channel| serves(node, channel.clone(), source, voted));
             let any = FuturesUnordered::from_iter(checks).any(async |served| served.is_some());
             let covered = ahead.is_empty() || timeout_at(deadline, any).await == Ok(true);
             sleep_until(deadline).await;
@@ -49,7 +49,12 @@ pub(super) async fn stand_by(node: &Node, dialer: &Dialer, missed: &watch::Sende
     }
 }
 
-async fn serves(node: &Node, channel: Channel, source: LedgerId, height: Height) -> Option<()> {
+async fn serves(
+    node: &Node,
+    channel: Channel,
+    source: LedgerId,
+    voted: (Era, Height),
+) -> Option<()> {
     let mut client =
         ValidatorClient::new(channel).max_decoding_message_size(largest_frame(node.sources.len()));
     let stream = client.certificates(pb::CertificatesRequest::default()).await;
@@ -60,7 +65,7 @@ async fn serves(node: &Node, channel: Channel, source: LedgerId, height: Height)
         let mut certificates =
             certificates.take(FRAME_ITEMS).map_while(|it| Certificate::from_bytes(it).ok());
         let is_fresh =
-            |it: &Certificate| it.checkpoint.source == source && it.checkpoint.height >= height;
+            |it: &Certificate| it.checkpoint.source == source && it.checkpoint.position() >= voted;
         if let Some(certificate) = certificates.find(is_fresh) {
             let epoch = certificate.checkpoint.epoch;
             let committee = node.voter.with_roster(source, |it| it.committee(epoch).cloned())??;

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use tidewater_committee::Roster;
-use tidewater_proof::{Certificate, Checkpoint, Committee, Decode, Epoch, Height, LedgerId};
+use tidewater_proof::{Certificate, Checkpoint, Committee, Decode, Epoch, Era, Height, LedgerId};
 use tidewater_wire::{
     Channel, Dialer,
     pb::{CertificatesRequest, validator_client::ValidatorClient},
@@ -54,7 +54,7 @@ async fn is_starved(context: &Context) -> bool {
 }
 
 /// Whether some checkpoint that is final now is still above what is `certified` after a while.
-async fn lags(context: &Context, certified: fn(&Progress) -> Height) -> bool {
+async fn lags(context: &Context, certified: fn(&Progress) -> (Era, Height)) -> bool {
     let finalized: Vec<_> = context.progress.iter().map(|it| *it.finalized.borrow()).collect();
     sleep(PATIENCE).await;
     context.progress.iter().zip(finalized).any(|(it, then)| certified(it) < then)
@@ -69,14 +69,15 @@ async fn keep_hearing(context: &Context, lender: &Channel, request: Certificates
 
 /// The last height that one lender sent, for each source and epoch.
 #[derive(Default)]
-struct Heard(BTreeMap<(LedgerId, Epoch), Height>);
+struct Heard(BTreeMap<(LedgerId, Epoch), (Era, Height)>);
 
 impl Heard {
     /// The committee that must have signed `checkpoint`, unless there is none or this is no news.
     fn admit(&mut self, checkpoint: &Checkpoint, roster: &Roster) -> Option<Committee> {
-        let &Checkpoint { source, epoch, height, .. } = checkpoint;
+        let &Checkpoint { source, era, epoch, height, .. } = checkpoint;
         let committee = roster.committee(epoch)?;
-        (self.0.insert((source, epoch), height) < Some(height)).then(|| committee.clone())
+        (self.0.insert((source, epoch), (era, height)) < Some((era, height)))
+            .then(|| committee.clone())
     }
 }
 
@@ -95,13 +96,13 @@ async fn hear(context: &Context, lender: Channel, request: CertificatesRequest) 
             let Progress { roster, borrowed, .. } =
                 context.progress.get(checkpoint.source.index())?;
             let committee = heard.admit(checkpoint, &roster.borrow())?;
-            if *borrowed.borrow() >= checkpoint.height {
+            if *borrowed.borrow() >= checkpoint.position() {
                 continue;
             }
             let certified =
                 spawn_blocking(move || certificate.verify(&committee)).await.ok()?.ok()?;
             (certified.checkpoint().network == context.genesis.network).then_some(())?;
-            borrowed.send_modify(|newest| *newest = certified.checkpoint().height.max(*newest));
+            borrowed.send_modify(|newest| *newest = certified.checkpoint().position().max(*newest));
             context.tell_both(News::Certified(certified)).await;
         }
     }

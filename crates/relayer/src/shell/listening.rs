@@ -34,7 +34,7 @@ pub(super) async fn to_committee(context: Arc<Context>, dialer: Dialer) {
                 let checkpoint = it.checkpoint();
                 context.progress[checkpoint.source.index()]
                     .collected
-                    .send_replace(checkpoint.height);
+                    .send_replace(checkpoint.position());
                 context.tell_both(News::Certified(it)).await;
             }
             Some(Finding::Handover(handover)) => {
@@ -61,7 +61,7 @@ pub(super) async fn to_source(context: Arc<Context>, ledger: LedgerId) {
         while let Some(finalized) = checkpoints.next().await {
             sentry.see(&finalized);
             let header = finalized.finality.header();
-            progress.finalized.send_replace(header.height);
+            progress.finalized.send_replace(header.position());
             let epoch = header.next_epoch();
             shown.send_if_modified(|known| std::mem::replace(known, epoch) != epoch);
             context.tell_both(News::Finalized(finalized)).await;

@@ -19,7 +19,7 @@ use futures::FutureExt;
 use meters::Meters;
 use tidewater_committee::Roster;
 use tidewater_proof::{
-    Certificate, Certified, Evidence, Genesis, Handover, Height, LedgerId, RecoveryProof,
+    Certificate, Certified, Era, Evidence, Genesis, Handover, Height, LedgerId, RecoveryProof,
 };
 use tidewater_wire::{Destination, Finalized, InboundLane, Network, Source, ValidatorInfo, listen};
 use tokio::{
@@ -42,11 +42,11 @@ enum News {
 struct Progress {
     roster: watch::Sender<Roster>,
     /// The height of its newest checkpoint.
-    finalized: watch::Sender<Height>,
+    finalized: watch::Sender<(Era, Height)>,
     /// The height of the newest certificate that this relayer made from votes.
-    collected: watch::Sender<Height>,
+    collected: watch::Sender<(Era, Height)>,
     /// The height of the newest certificate that a validator lent it.
-    borrowed: watch::Sender<Height>,
+    borrowed: watch::Sender<(Era, Height)>,
 }
 
 /// What all tasks share.
