@@ -63,6 +63,12 @@ groups:
         annotations:
           summary: No explorer is being scraped, so a lost quorum or a late lane would raise no alert.
 
+      - alert: RecoveryPending
+        expr: tidewater_recovery_due_seconds
+        labels: {severity: page}
+        annotations:
+          summary: The governors of ledger {{ $labels.ledger }} have ordered a recovery. See `tidewater health`.
+
       - alert: ValidatorNotVoting
         expr: tidewater_validator_voting == 0
         for: 5m

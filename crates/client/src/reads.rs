@@ -8,7 +8,7 @@ use futures::{
     StreamExt,
     stream::{self, BoxStream},
 };
-use tidewater_books::{Account, AccountId, Body};
+use tidewater_books::{Account, AccountId, Body, ScheduledRecovery};
 use tidewater_proof::{
     Decode, Final, Finality, Height, Lane, LedgerId, MessageId, Sequence, VerifyingKey, quorum,
 };
@@ -66,7 +66,7 @@ impl Client {
             replicas.verify(&Finality::from_bytes(reply.finality)?)
         };
         let tips = replicas.gather(question, |tips| tips.len() >= quorum(replicas.len())).await?;
-        Ok(tips.into_iter().max_by_key(|tip| tip.header().height).ok_or(Unanswered::NotYet)?)
+        Ok(tips.into_iter().max_by_key(|tip| tip.header().position()).ok_or(Unanswered::NotYet)?)
     }
 
     /// Where each lane into a ledger stands, by source.
@@ -84,6 +84,19 @@ impl Client {
             }
         }
         Ok(lanes.into_values().collect())
+    }
+
+    /// The recovery that a ledger has accepted, and that waits for its delay to pass.
+    pub async fn scheduled_recovery(
+        &self,
+        ledger: LedgerId,
+    ) -> Result<Option<ScheduledRecovery>, Error> {
+        let question = |mut stub: Stub| async move {
+            let reply = stub.status(pb::StatusRequest {}).await?.into_inner();
+            let scheduled = reply.scheduled_recovery.map(ScheduledRecovery::from_bytes);
+            Ok((Finality::from_bytes(reply.finality)?.header.height, scheduled.transpose()?))
+        };
+        Ok(self.ledger(ledger)?.agree(question).await?)
     }
 
     /// An account's key, balances and next nonce.

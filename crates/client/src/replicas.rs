@@ -5,13 +5,12 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use parking_lot::Mutex;
 use parking_lot::Mutex;
 use tidewater_proof::{Final, Finality, Genesis, Height, LedgerId, faults, quorum};
 use tidewater_wire::{

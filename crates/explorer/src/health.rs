@@ -10,7 +10,7 @@ use tidewater_proof::{Header, Height, Member};
 use utoipa::ToSchema;
 
 use crate::{
-    LaneHealth, Lanes, LedgerHealth, Observer,
+    LaneHealth, Lanes, LedgerHealth, Observer, PendingRecovery,
     chain::Chain,
     observer::{STALE_MS, now_ms},
     roll::Answer,
@@ -31,6 +31,8 @@ pub struct Health {
     pub ledgers: Vec<LedgerHealth>,
     /// By source, and then by destination.
     pub lanes: Vec<LaneHealth>,
+    /// The recoveries that governors have ordered, and whose delay has not passed.
+    pub pending_recoveries: Vec<PendingRecovery>,
     /// By seat.
     pub validators: Vec<ValidatorHealth>,
 }
@@ -53,7 +55,8 @@ impl Observer {
     }
 
     async fn survey(&self) -> Arc<Health> {
-        let standings = self.standings().await;
+        let (standings, pending_recoveries) =
+            join(self.standings(), self.pending_recoveries()).await;
         let time_ms = now_ms();
         let tips = self.network.ledgers().zip(standings.iter());
         let rosters =
@@ -78,7 +81,16 @@ impl Observer {
         let (voting, quorum) =
             (validators.iter().filter(|it| it.voting).count(), committee.quorum());
         let (epoch, margin) = (roster.epoch().0, voting as i64 - quorum as i64);
-        let health = Health { time_ms, epoch, quorum, margin, ledgers, lanes, validators };
+        let health = Health {
+            time_ms,
+            epoch,
+            quorum,
+            margin,
+            ledgers,
+            lanes,
+            pending_recoveries,
+            validators,
+        };
         self.history.record(&health);
         Arc::new(health)
     }

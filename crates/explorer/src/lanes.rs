@@ -62,6 +62,8 @@ pub struct LaneHealth {
     pub rate: Option<f64>,
     /// From the block that sent to the block that applied, for the newest message, if it is recent.
     pub latency_ms: Option<u64>,
+    /// An era that its source has begun, and that its destination's governors have yet to adopt.
+    pub unadopted_era: Option<u64>,
     /// Whether evidence has frozen it.
     pub frozen: bool,
     /// Why its destination takes none of its messages for now, if it does not.
@@ -109,6 +111,9 @@ impl Observer {
             sent: from.map(|it| sent(&it.tip, destination)),
             applied: to.map(|it| applied(&it.tip, source)),
             acknowledged: from.and_then(|it| it.inbound(destination)).map(|it| it.acknowledged),
+            unadopted_era: from.zip(to).and_then(|(from, to)| {
+                (to.inbound(source)?.era < from.tip.era).then_some(from.tip.era.0)
+            }),
             frozen: to.and_then(|it| it.inbound(source)).is_some_and(|it| it.frozen),
             paused: to.and_then(|it| it.inbound(source)?.paused).map(Paused::from),
             held: to.and_then(|it| it.inbound(source)).map_or(0, |it| it.held),

@@ -14,6 +14,8 @@ use crate::{LaneHealth, observer::STALE_MS, votes::Shortfall};
 pub enum Cause {
     /// Evidence has frozen its lane.
     Frozen,
+    /// Its source has begun an era that its destination's governors have yet to adopt.
+    Adoption,
     /// Its destination has paused its lane.
     Paused,
     /// It has taken its number, and a limit of its destination holds it.
@@ -84,6 +86,12 @@ impl Signs {
             let id = self.evidence.map_or(String::new(), |id| format!(" {id:.16}"));
             let reason = format!("frozen by evidence{id}, until the governors recover the lane");
             return Some((Cause::Frozen, reason));
+        }
+        if let Some(era) = self.lane.unadopted_era {
+            let reason = format!(
+                "ledger {source} has begun era {era}, which ledger {destination}'s governors have yet to adopt"
+            );
+            return Some((Cause::Adoption, reason));
         }
         if let Some(paused) = &self.lane.paused {
             return Some((Cause::Paused, format!("lane {lane} is paused: {}", paused.reason)));

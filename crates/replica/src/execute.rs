@@ -6,8 +6,8 @@
 
 use std::sync::Arc;
 
-use tidewater_books::{Books, Charter, Entry, Executed};
-use tidewater_proof::{Final, Height, LedgerId, LightClient};
+use tidewater_books::{Books, Charter, Entry, Executed, ScheduledRecovery};
+use tidewater_proof::{Era, Final, Height, LedgerId, LightClient};
 use tidewater_store::{Held, Store, transfer};
 use tidewater_wire::InboundLane;
 use tokio::sync::{mpsc, oneshot};
@@ -107,19 +107,28 @@ impl<R: Runtime> Executor<R> {
         // Or the door would stand still, and a backlog's next blocks be short of what waits there.
         let is_heavy = Candidate::is_heavy(&candidate.block);
         *node.trust_meanwhile.lock() = is_heavy.then(|| books.trust().clone());
+        let before = (books.trust().era(), books.trust().scheduled_recovery());
         let executed: Executed = books.execute(&candidate.block, &mut verifier);
         *node.trust_meanwhile.lock() = None;
         let books = parking_lot::RwLockWriteGuard::downgrade(books);
         if proof.as_ref().is_some_and(|proof| *proof.header() != executed.header) {
             return Err(Failure::Diverged(candidate.block.height));
         }
-        let inbound = inbound(&books);
+        let (inbound, scheduled_recovery) = (inbound(&books), books.trust().scheduled_recovery());
+        announce_recovery(before, (executed.header.era, scheduled_recovery));
         let snapshot = executed.snapshot_due.then(|| books.clone());
         node.pool.lock().rates.on_executed(&books);
         node.pool.lock().on_executed(&candidate.block, &executed.header, &inbound);
         drop(books);
         node.store.commit(&executed)?;
-        Ok(Durable { block: candidate.block.clone(), executed, inbound, snapshot, proof })
+        Ok(Durable {
+            block: candidate.block.clone(),
+            executed,
+            inbound,
+            scheduled_recovery,
+            snapshot,
+            proof,
+        })
     }
 
     async fn hand_on(&self, durable: Durable) {
@@ -154,6 +163,21 @@ fn announce_freezes(executed: &Executed) {
         if let Entry::Frozen { source } = entry {
             tracing::warn!(%source, height = %executed.header.height, "evidence has frozen a lane");
         }
+    }
+}
+
+/// Takes the ledger's era and pending recovery, before and after a block.
+fn announce_recovery(
+    before: (Era, Option<ScheduledRecovery>),
+    (era, scheduled): (Era, Option<ScheduledRecovery>),
+) {
+    if era != before.0 {
+        tracing::warn!(%era, "the governors' recovery has begun a new era, which other ledgers must adopt");
+    }
+    if let Some(ScheduledRecovery { era, committee, due_ms, .. }) =
+        scheduled.filter(|_| scheduled != before.1)
+    {
+        tracing::warn!(%era, %committee, due_ms, "the governors have ordered a recovery, which is pending");
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
-use tidewater_books::{Block, Books, Charter, Executed, Transaction};
+use tidewater_books::{Block, Books, Charter, Executed, ScheduledRecovery, Transaction};
 use tidewater_proof::{Digest, Final, Height, SigningKey};
 use tidewater_store::Store;
 use tidewater_wire::InboundLane;
@@ -59,6 +59,8 @@ pub struct Sealed {
     pub executed: Executed,
     /// Each inbound lane after it.
     pub inbound: Vec<InboundLane>,
+    /// The recovery that is pending after it.
+    pub scheduled_recovery: Option<ScheduledRecovery>,
 }
 
 /// A running replica.

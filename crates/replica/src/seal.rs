@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_books::{Block, Books, Executed};
+use tidewater_books::{Block, Books, Executed, ScheduledRecovery};
 use tidewater_proof::{Final, Finality, Height, Signature};
 use tidewater_wire::InboundLane;
 use tokio::sync::mpsc;
@@ -26,6 +26,7 @@ pub struct Durable {
     pub block: Arc<Block>,
     pub executed: Executed,
     pub inbound: Vec<InboundLane>,
+    pub scheduled_recovery: Option<ScheduledRecovery>,
     /// The books after this block, if a snapshot is due.
     pub snapshot: Option<Books>,
     pub proof: Option<Final>,
@@ -133,10 +134,10 @@ impl<R: Runtime> Sealer<R> {
                 self.waiting.push_front(durable);
                 break;
             };
-            let Durable { block, executed, inbound, snapshot, .. } = durable;
+            let Durable { block, executed, inbound, scheduled_recovery, snapshot, .. } = durable;
             self.signatures = self.signatures.split_off(&Height(block.height.0 + 1));
             self.node.store.seal(finality.proof())?;
-            self.node.on_sealed(Sealed { finality, block, executed, inbound });
+            self.node.on_sealed(Sealed { finality, block, executed, inbound, scheduled_recovery });
             if let Some(books) = snapshot {
                 self.save(books);
             }

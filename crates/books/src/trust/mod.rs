@@ -15,7 +15,7 @@ use tidewater_proof::{
 use crate::{Applied, Block, Charter, Entry, Verifier};
 use evidence_log::EvidenceLog;
 use tenure::Tenure;
-pub use tenure::{Ending, EraStart, PendingRecovery};
+pub use tenure::{Ending, EraStart, ScheduledRecovery};
 
 /// The part of the books that judges submissions. Cloning is cheap.
 #[derive(Clone)]
@@ -69,8 +69,8 @@ impl Trust {
     }
 
     /// The recovery that waits for its delay to pass.
-    pub fn pending_recovery(&self) -> Option<&PendingRecovery> {
-        self.tenure.pending.as_ref()
+    pub fn scheduled_recovery(&self) -> Option<ScheduledRecovery> {
+        self.tenure.scheduled_recovery()
     }
 
     /// The epoch of this ledger's next block.

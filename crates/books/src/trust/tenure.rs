@@ -3,8 +3,8 @@
 //! since that cannot be made again.
 
 use tidewater_proof::{
-    Certificate, Committee, CommitteeChange, Conviction, Epoch, Era, Finality, Genesis, Handover,
-    Header, Height, Recovery, Refusal, canonical,
+    Certificate, Committee, CommitteeChange, Conviction, Digest, Epoch, Era, Finality, Genesis,
+    Handover, Header, Height, Recovery, Refusal, canonical,
 };
 
 use crate::Verifier;
@@ -55,14 +55,28 @@ canonical!(struct EraStart { recovery, header, finality });
 
 /// A recovery that this ledger has accepted, and that waits for its delay to pass.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct PendingRecovery {
-    /// The governors' order.
-    pub recovery: Recovery,
+struct PendingRecovery {
+    recovery: Recovery,
     /// The block time from which it takes effect. Unset only within the block that accepts it.
-    pub due_ms: Option<u64>,
+    due_ms: Option<u64>,
 }
 
 canonical!(struct PendingRecovery { recovery, due_ms });
+
+/// What a ledger shows everybody of its pending recovery.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ScheduledRecovery {
+    /// The era that it will begin.
+    pub era: Era,
+    /// That era's first epoch.
+    pub epoch: Epoch,
+    /// The digest of that epoch's committee.
+    pub committee: Digest,
+    /// The block time from which it takes effect.
+    pub due_ms: u64,
+}
+
+canonical!(struct ScheduledRecovery { era, epoch, committee, due_ms });
 
 #[derive(Clone, Default)]
 pub(super) struct Tenure {
@@ -70,7 +84,7 @@ pub(super) struct Tenure {
     pub endings: Vec<Ending>,
     /// Oldest first.
     pub recoveries: Vec<EraStart>,
-    pub pending: Option<PendingRecovery>,
+    pending: Option<PendingRecovery>,
     /// The change by which the block in hand ends the epoch.
     chosen: Option<CommitteeChange>,
     /// Whether evidence has frozen this ledger's outbound lanes in this era.
@@ -86,8 +100,19 @@ impl Tenure {
         self.recoveries.last().map_or(Era(0), |start| start.recovery.era)
     }
 
+    pub fn scheduled_recovery(&self) -> Option<ScheduledRecovery> {
+        let PendingRecovery { recovery: Recovery { era, epoch, committee, .. }, due_ms } =
+            self.pending.as_ref()?;
+        Some(ScheduledRecovery {
+            era: *era,
+            epoch: *epoch,
+            committee: committee.digest(),
+            due_ms: (*due_ms)?,
+        })
+    }
+
     /// The endings of the current era.
-    pub fn current_endings(&self) -> &[Ending] {
+    fn current_endings(&self) -> &[Ending] {
         &self.endings[self.endings.partition_point(|ending| ending.header.era < self.era())..]
     }
 

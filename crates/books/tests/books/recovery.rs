@@ -37,7 +37,7 @@ fn a_working_committee_is_replaced_only_after_the_delay_and_only_once() {
     let mut net = Network::new();
     let (order, due_ms) = (order(&net, 1, 4..8), net.time_ms + net.keys.genesis.recovery_delay_ms);
     net.execute(A, order.clone());
-    assert_eq!(net.of(A).trust().pending_recovery().and_then(|it| it.due_ms), Some(due_ms));
+    assert_eq!(net.of(A).trust().scheduled_recovery().map(|it| it.due_ms), Some(due_ms));
     assert_eq!(net.wants(A, &order), Ok(false));
     assert_eq!([due_ms - 1, due_ms].map(|ms| era_at(&mut net, ms)), [Era(0), Era(1)]);
     assert_eq!(net.of(A).header().committee, committee(4..8).digest());

@@ -31,7 +31,9 @@ pub fn run(Args { place }: Args, out: Output) -> Result<ExitCode> {
         let (notes, troubles) = (committee(&health), troubles(&health));
         let is_well = health.margin >= 0 && troubles.is_empty();
         let verdict = is_well.then(|| "Every ledger makes blocks, and no lane is late.".to_owned());
-        let lines = Vec::from_iter(notes.into_iter().chain(troubles).chain(verdict));
+        let lines = Vec::from_iter(
+            notes.into_iter().chain(recoveries(&health)).chain(troubles).chain(verdict),
+        );
         out.result(&*health, lines.join("\n"))?;
         Ok(if is_well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     })
@@ -54,12 +56,23 @@ fn committee(Health { validators, quorum, margin, .. }: &Health) -> Vec<String> 
     [count].into_iter().chain(lists.into_iter().flatten()).collect()
 }
 
+fn recoveries(health: &Health) -> impl Iterator<Item = String> {
+    health.pending_recoveries.iter().map(|it| {
+        format!(
+            "Ledger {}'s governors have ordered era {} with committee {:.16}, which begins in {} s.",
+            it.ledger, it.era, it.committee, it.due_ms.saturating_sub(health.time_ms) / 1000
+        )
+    })
+}
+
 fn troubles(Health { ledgers, lanes, .. }: &Health) -> Vec<String> {
     let down = ledgers.iter().filter(|it| !it.live).map(|it| it.ledger);
     let frozen = lanes.iter().filter(|it| it.frozen);
     let paused = lanes.iter().filter_map(|it| {
         Some(format!("{}/{} ({})", it.source, it.destination, it.paused.as_ref()?.reason))
     });
+    let unadopted = lanes.iter().filter(|it| it.unadopted_era.is_some());
+    let unadopted = unadopted.map(|it| format!("{}/{}", it.source, it.destination));
     let held = lanes.iter().filter(|it| it.held > 0);
     let held = held.map(|it| format!("{}/{} ({})", it.source, it.destination, it.held));
     let late = lanes.iter().filter(|it| it.paused.is_none()).filter_map(|it| {
@@ -73,6 +86,7 @@ fn troubles(Health { ledgers, lanes, .. }: &Health) -> Vec<String> {
     let lines = [
         line("Ledgers that are unreachable or make no blocks", listed(down)),
         line("Frozen lanes", listed(frozen.map(|it| format!("{}/{}", it.source, it.destination)))),
+        line("Lanes whose destination has yet to adopt a recovery", listed(unadopted)),
         line("Paused lanes", listed(paused)),
         line("Transfers held by a limit (see `tidewater limits`)", listed(held)),
         line("Late lanes", listed(late)),

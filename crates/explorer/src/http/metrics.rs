@@ -38,6 +38,13 @@ fn measure(health: &Health) -> Metrics {
         live.get_or_create(&vec![("ledger", ledger.ledger.to_string())]).set(ledger.live.into());
     }
 
+    let due = seconds("recovery_due_seconds", "How long until a pending recovery takes effect");
+    for recovery in &health.pending_recoveries {
+        let labels = vec![("ledger", recovery.ledger.to_string())];
+        due.get_or_create(&labels)
+            .set(recovery.due_ms.saturating_sub(health.time_ms) as f64 / 1000.0);
+    }
+
     let backlogs = count("lane_backlog", "Messages that are final and not applied");
     let oldest = seconds("lane_oldest_seconds", "How long the oldest of them has waited");
     for lane in &health.lanes {

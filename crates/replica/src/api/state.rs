@@ -21,6 +21,7 @@ impl Parts {
         let tip = self.tip()?;
         Ok(pb::StatusReply {
             finality: tip.finality.proof().to_bytes(),
+            scheduled_recovery: tip.scheduled_recovery.map(|it| it.to_bytes()),
             inbound: inbound::lanes(&tip.inbound),
             clock_us: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_micros() as u64),
         })

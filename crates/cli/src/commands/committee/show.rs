@@ -37,7 +37,9 @@ impl Standing {
             (roster.sitting() != sitting).then(|| "has another committee".to_owned()),
             roster.awaited().next().map(|_| "awaits its handover's certificate".to_owned()),
             destinations("frozen on", &|lane| lane.frozen),
-            destinations("not yet followed by", &|lane| !lane.frozen && lane.epoch != epoch),
+            destinations("not yet followed by", &|lane| {
+                !lane.frozen && (lane.era, lane.epoch) != (roster.era(), epoch)
+            }),
         ];
         let (committee, outstanding) =
             (roster.sitting().digest(), outstanding.into_iter().flatten());
