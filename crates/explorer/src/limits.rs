@@ -61,7 +61,8 @@ pub struct AssetLimits {
 /// Why a lane is paused.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct Paused {
-    /// For a program: `governors`, `held_list_full`, `review` or `unacknowledged_refunds`.
+    /// For a program: `governors`, `held_list_full`, `review`, `unacknowledged_refunds` or
+    /// `traffic_limit`.
     pub cause: &'static str,
     /// For a person.
     pub reason: String,
@@ -92,6 +93,7 @@ impl From<Pause> for Paused {
             Pause::HeldListFull => "held_list_full",
             Pause::Review => "review",
             Pause::UnacknowledgedRefunds => "unacknowledged_refunds",
+            Pause::TrafficLimit => "traffic_limit",
         };
         Self { cause, reason: pause.to_string() }
     }

@@ -43,14 +43,23 @@ pub enum Pause {
     Review,
     #[error("its source has not acknowledged the refunds that it caused")]
     UnacknowledgedRefunds,
+    #[error("its source has sent more bytes than its rate allows")]
+    TrafficLimit,
 }
 
-canonical!(enum Pause { 0 => Governors, 1 => HeldListFull, 2 => Review, 3 => UnacknowledgedRefunds });
+canonical!(enum Pause {
+    0 => Governors, 1 => HeldListFull, 2 => Review, 3 => UnacknowledgedRefunds, 4 => TrafficLimit,
+});
 
 impl Pause {
     /// Every cause, by its tag.
-    pub const ALL: [Self; 4] =
-        [Self::Governors, Self::HeldListFull, Self::Review, Self::UnacknowledgedRefunds];
+    pub const ALL: [Self; 5] = [
+        Self::Governors,
+        Self::HeldListFull,
+        Self::Review,
+        Self::UnacknowledgedRefunds,
+        Self::TrafficLimit,
+    ];
 }
 
 /// What a [`LimitOrder`] does.

@@ -128,6 +128,7 @@ impl<'a> Process<'a> {
         charter.limits.rate.amount = rules.limits.rate.into();
         charter.limits.rate.period_ms = rules.limits.period_ms.get();
         charter.limits.max_held = rules.limits.max_held.get();
+        charter.limits.bytes_per_s = rules.limits.bytes_per_s.get().into();
         charter.state_quota = rules.state_quota;
         charter.shared_rates = SharedRates {
             bytes_per_s: rules.shared_bytes_per_s,

@@ -61,6 +61,8 @@ pub struct InitialLimits {
     pub period_ms: NonZeroU32,
     /// How many transfers from one source may be held before its lane pauses.
     pub max_held: NonZeroU32,
+    /// How many bytes of messages a second one source may have applied, in the long run.
+    pub bytes_per_s: NonZeroU32,
 }
 
 impl Default for InitialLimits {
@@ -70,6 +72,7 @@ impl Default for InitialLimits {
             rate: 250_000_000_000,
             period_ms: const { NonZeroU32::new(600_000).unwrap() },
             max_held: const { NonZeroU32::new(10_000).unwrap() },
+            bytes_per_s: const { NonZeroU32::new(32 << 20).unwrap() },
         }
     }
 }
@@ -195,6 +198,7 @@ impl Description {
             .to_vec()
             .encode(&mut bytes);
         (limits.cap, limits.rate, limits.period_ms.get(), limits.max_held.get()).encode(&mut bytes);
+        limits.bytes_per_s.get().encode(&mut bytes);
         (shared_bytes_per_s, shared_fuel_per_s, state_quota).encode(&mut bytes);
         (self.ledgers.len() as u64).encode(&mut bytes);
         for ledger in &self.ledgers {

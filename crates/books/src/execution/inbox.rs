@@ -38,7 +38,7 @@ impl Execution<'_> {
             held: Vec::new(),
         };
         let fresh = run.skip_to(first);
-        let mut ahead = fresh.iter();
+        let (mut ahead, mut body_bytes) = (fresh.iter(), 0);
         for (count, (sequence, bytes)) in fresh.iter().enumerate() {
             if count % LOOK_AHEAD == 0 {
                 self.fetch_balances(&mut ahead);
@@ -55,6 +55,7 @@ impl Execution<'_> {
             let (id, body) = (MessageId { lane, sequence }, Body::parse(bytes));
             let readable = body.as_ref().ok_or(Reason::Malformed);
             applied.sequences.end = sequence.next();
+            body_bytes += bytes.len() as u64;
             match readable.and_then(|body| Ok((body, self.receive(id, body, run)?))) {
                 Ok((body, Received::Done(reply))) => {
                     applied.replies.extend(reply.map(|reply| (sequence, reply)));
@@ -73,6 +74,9 @@ impl Execution<'_> {
             }
         }
         if applied.sequences.end > first {
+            // Only what is new counts, or a relayer could use the limit up with overlapping deliveries.
+            let messages = applied.sequences.end.0 - first.0;
+            self.limits.inbound_mut(lane.source).record_traffic(messages, body_bytes);
             let acknowledged = self.trust.advance(applied.sequences.end, &proven, &certified);
             self.record(applied);
             self.effects.entries.extend(acknowledged);

@@ -2,6 +2,7 @@
 
 use tidewater_proof::{Digest, LimitChange, Pause, Sequence, canonical};
 
+use super::traffic::TrafficLimit;
 use super::{AssetLimits, HeldTransfer, LimitsConfig};
 
 /// The limits on the lane from one source.
@@ -13,11 +14,12 @@ pub struct InboundLimits {
     is_full: bool,
     /// A pause that only the governors can end.
     paused: Option<Pause>,
+    traffic: TrafficLimit,
     next_order: u64,
     last_order: Digest,
 }
 
-canonical!(struct InboundLimits { assets, max_held, is_full, paused, next_order, last_order });
+canonical!(struct InboundLimits { assets, max_held, is_full, paused, traffic, next_order, last_order });
 
 impl InboundLimits {
     pub(super) fn new(config: LimitsConfig, assets: u16) -> Self {
@@ -26,6 +28,7 @@ impl InboundLimits {
             max_held: config.max_held,
             is_full: false,
             paused: None,
+            traffic: TrafficLimit::new(config.bytes_per_s),
             next_order: 0,
             last_order: Digest::default(),
         }
@@ -62,7 +65,8 @@ impl InboundLimits {
 
     /// Why the lane is paused, if it is. The ledger applies none of its messages meanwhile.
     pub fn pause(&self) -> Option<Pause> {
-        self.paused.or(self.is_full.then_some(Pause::HeldListFull))
+        let is_flooded = self.traffic.is_exceeded().then_some(Pause::TrafficLimit);
+        self.paused.or(self.is_full.then_some(Pause::HeldListFull)).or(is_flooded)
     }
 
     /// The number that the governors' next order must have.
@@ -87,6 +91,11 @@ impl InboundLimits {
     #[inline]
     pub fn record_credit(&mut self, asset: u16, amount: u128) {
         self.assets[usize::from(asset)].record_credit(amount);
+    }
+
+    /// Records that so many new messages were applied, with so many bytes in their bodies.
+    pub fn record_traffic(&mut self, messages: u64, bytes: u64) {
+        self.traffic.record(messages, bytes);
     }
 
     /// Adds a transfer to the held list. Assumes that the lane is not paused.
@@ -123,6 +132,7 @@ impl InboundLimits {
 
     pub(super) fn replenish(&mut self, elapsed_ms: u64) {
         self.assets.iter_mut().for_each(|asset| asset.replenish(elapsed_ms));
+        self.traffic.replenish(elapsed_ms);
     }
 
     /// Executes a verified order, and returns the held transfers that it removed.

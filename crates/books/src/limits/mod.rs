@@ -8,6 +8,7 @@ mod asset;
 mod inbound;
 mod outbound;
 mod summary;
+mod traffic;
 
 use tidewater_proof::{Genesis, Lane, LedgerId, LimitChange, LimitOrder, Rate, Refusal, canonical};
 
@@ -25,12 +26,14 @@ pub struct LimitsConfig {
     pub rate: Rate,
     /// How many transfers from one source may be held before its lane pauses.
     pub max_held: u32,
+    /// How many bytes of messages a second one source may have applied, in the long run.
+    pub bytes_per_s: u64,
 }
 
 impl Default for LimitsConfig {
     fn default() -> Self {
         let rate = Rate { amount: 250_000_000_000, period_ms: 600_000 };
-        Self { cap: 1_000_000_000_000, rate, max_held: 10_000 }
+        Self { cap: 1_000_000_000_000, rate, max_held: 10_000, bytes_per_s: 32 << 20 }
     }
 }
 

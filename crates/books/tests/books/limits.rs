@@ -14,7 +14,7 @@ const LANE: Lane = Lane { source: A, destination: B };
 const UNLIMITED: Rate = Rate { amount: MAX_LIMIT, period_ms: 1000 };
 
 fn network(cap: u128, rate: Rate, max_held: u32) -> Network {
-    Network::with(|charter| charter.limits = LimitsConfig { cap, rate, max_held })
+    Network::with(|it| it.limits = LimitsConfig { cap, rate, max_held, ..it.limits })
 }
 
 fn body(to: AccountId, content: Content) -> Bytes {
@@ -232,6 +232,21 @@ fn a_source_that_never_acknowledges_cannot_fill_the_reverse_lane_with_refunds() 
     let mut net = Network::with(|charter| (charter.lane_limit, charter.limits.max_held) = (3, 2));
     net.mint(&vec![pay(NOBODY, 1); 100]);
     assert_eq!((net.sent(B, A), net.of(B).pause(A)), (11, Some(Pause::UnacknowledgedRefunds)));
+}
+
+#[test]
+fn a_source_that_floods_its_lane_with_notices_is_held_to_its_rate_of_bytes() {
+    let mut net = Network::with(|charter| charter.limits.bytes_per_s = 1000);
+    let notice = order(B, BOB, Payload::Notice { text: vec![0; 10_000 - 64 - 18].into() });
+    let mut cursors = Vec::new();
+    for (pause_ms, count) in [(0, 25), (0, 1), (0, 1), (5999, 0), (1, 0)] {
+        net.time_ms += pause_ms;
+        net.send(A, vec![notice.clone(); count]);
+        net.carry(A, B);
+        cursors.push(net.cursor(A, B));
+    }
+    assert_eq!(cursors, [25, 26, 26, 26, 27]);
+    assert_eq!(net.of(B).pause(A), Some(Pause::TrafficLimit));
 }
 
 fn default_limits(ledger: LedgerId) -> Limits {
