@@ -10,7 +10,7 @@ use futures::{
 };
 use tidewater_books::{Account, AccountId, Body, ScheduledRecovery};
 use tidewater_proof::{
-    Decode, Final, Finality, Height, Lane, LedgerId, MessageId, Sequence, VerifyingKey, quorum,
+    Decode, Final, Finality, Height, Lane, LedgerId, MessageId, Sequence, VerifyingKey,
 };
 use tidewater_wire::{Inbound, InboundLane, Unanswered, pb};
 use tokio::time::{Instant, timeout_at};
@@ -60,13 +60,7 @@ impl Notice {
 impl Client {
     /// The newest final block that a quorum of replicas knows of.
     pub async fn tip(&self, ledger: LedgerId) -> Result<Final, Error> {
-        let replicas = self.ledger(ledger)?;
-        let question = |mut stub: Stub| async move {
-            let reply = stub.status(pb::StatusRequest {}).await?.into_inner();
-            replicas.verify(&Finality::from_bytes(reply.finality)?)
-        };
-        let tips = replicas.gather(question, |tips| tips.len() >= quorum(replicas.len())).await?;
-        Ok(tips.into_iter().max_by_key(|tip| tip.header().position()).ok_or(Unanswered::NotYet)?)
+        Ok(self.ledger(ledger)?.tip().await?)
     }
 
     /// Where each lane into a ledger stands, by source.

@@ -12,9 +12,10 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use tidewater_proof::{Final, Finality, Genesis, Height, LedgerId, faults, quorum};
+use tidewater_proof::{Decode, Final, Finality, Genesis, Height, LedgerId, faults, quorum};
 use tidewater_wire::{
-    Channel, Dialer, MAX_FRAME, Network, Unanswered, pb::ledger_client::LedgerClient,
+    Channel, Dialer, MAX_FRAME, Network, Unanswered,
+    pb::{self, ledger_client::LedgerClient},
 };
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -108,6 +109,16 @@ impl Replicas {
         let mut newest = self.newest.lock();
         *newest = finality.header.position().max(*newest);
         Ok(verified)
+    }
+
+    /// The newest final block that a quorum of replicas knows of.
+    pub async fn tip(&self) -> Result<Final, Unanswered> {
+        let question = |mut stub: Stub| async move {
+            let reply = stub.status(pb::StatusRequest {}).await?.into_inner();
+            self.verify(&Finality::from_bytes(reply.finality)?)
+        };
+        let tips = self.gather(question, |tips| tips.len() >= quorum(self.len())).await?;
+        tips.into_iter().max_by_key(|tip| tip.header().position()).ok_or(Unanswered::NotYet)
     }
 
     /// Takes the first reply that `question` can verify. It turns to the next replica as soon as one

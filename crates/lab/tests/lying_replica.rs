@@ -71,6 +71,7 @@ answering_only_checkpoints! {
     inbound(pb::InboundRequest) -> Self::InboundStream;
     claim(pb::ClaimRequest) -> pb::ClaimReply;
     evidence(pb::EvidenceRequest) -> pb::EvidenceReply;
+    trusted_certificates(pb::TrustedCertificatesRequest) -> pb::TrustedCertificatesReply;
 }
 
 #[tokio::test]

@@ -110,6 +110,17 @@ impl LightClient {
         self.last_acknowledgement.as_deref()
     }
 
+    /// The certificates that this state rests on, for a monitor: the two that it keeps, and those of
+    /// the `handovers` of this era, counted from the first.
+    pub fn trusted_certificates(
+        &self,
+        handovers: Range<usize>,
+    ) -> impl Iterator<Item = &Certificate> {
+        let followed = self.chain.handovers.iter().take(handovers.end).skip(handovers.start);
+        let kept = [self.last_applied().map(|it| &it.certificate), self.last_acknowledgement()];
+        followed.map(|handover| &handover.certificate).chain(kept.into_iter().flatten())
+    }
+
     /// Whether this very message was applied before an adoption moved the cursor back over it.
     /// The cursor then passes it, and the caller must not apply it again.
     #[inline]

@@ -1,19 +1,19 @@
-//! The courier, and the watch for conflicts. A relayer has no keys and is trusted for nothing: anyone
+//! The courier, and the monitor of conflicts. A relayer has no keys and is trusted for nothing: anyone
 //! can start one from the network's description, and one honest one is enough.
 //!
 //! The core decides, and sees no socket, clock or thread:
 //! - [`Courier`] carries messages, acknowledgements and handovers.
-//! - [`Watch`] compares what is certified with what is final, and makes evidence.
+//! - [`Monitor`] compares what is certified with what is final, and makes evidence.
 //! - [`Dossier`] keeps the evidence that says something new.
 //!
 //! The shell acts: [`run`] is a relayer's process.
 
 mod courier;
 mod dossier;
+mod monitor;
 mod shell;
-mod watch;
 
 pub use courier::{CHUNK_BYTES, Courier, Errand, Grant, Reading, TICK};
 pub use dossier::Dossier;
+pub use monitor::{EvidenceInputs, EvidenceRequest, Monitor};
 pub use shell::{Config, Error, run};
-pub use watch::{Exhibits, Inquiry, Watch};

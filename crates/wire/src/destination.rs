@@ -12,6 +12,9 @@ use tidewater_proof::{
 
 use crate::Unanswered;
 
+/// How many of one source's handovers are in a page of [`Destination::trusted_certificates`].
+pub const HANDOVERS_PER_PAGE: usize = 16;
+
 /// Where one inbound lane stands. At least one honest replica has come this far.
 /// The numbers fall only when replicas lag, or when governors recover the lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -119,6 +122,11 @@ pub trait Destination: Send + Sync {
 
     /// The evidence that the ledger has recorded, each piece verified.
     async fn evidence(&self) -> Result<Vec<Evidence>, Unanswered>;
+
+    /// The certificates that the ledger relies on now. For each source these are the one under which
+    /// it last applied, that of its last acknowledgement, and one page of the handovers that it has
+    /// followed. `pages` says which, by source. **Not verified.**
+    async fn trusted_certificates(&self, pages: &[usize]) -> Result<Vec<Certificate>, Unanswered>;
 
     /// What each block from a height on relied on, with no gap. It ends where the ledger has pruned:
     /// at once, for a kind of ledger that keeps no history.

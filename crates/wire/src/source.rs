@@ -70,6 +70,13 @@ pub trait Source: Send + Sync {
     /// Checkpoints are skipped only if the reader is slow or was cut off.
     fn checkpoints(&self, with_excerpts: bool) -> BoxStream<'static, Finalized>;
 
+    /// The newest final block, which need not be a checkpoint. Its time refutes a certificate for a
+    /// height that never came, even while the ledger is idle.
+    async fn newest(&self) -> Result<Final, Unanswered> {
+        let newest = futures::StreamExt::next(&mut self.checkpoints(false)).await;
+        newest.map(|it| it.finality).ok_or(Unanswered::NotYet)
+    }
+
     /// The block that is final at `height`.
     async fn final_at(&self, height: Height) -> Result<Final, Unanswered>;
 

@@ -7,13 +7,15 @@ use futures::{StreamExt, stream::BoxStream};
 use parking_lot::Mutex;
 use tidewater_books::{Applied, Block, Entry, Item};
 use tidewater_proof::{
-    Decode, Digest, Encode, Evidence, Finality, Genesis, Height, LedgerId, Sequence, Submission,
-    quorum,
+    Certificate, Decode, Digest, Encode, Evidence, Finality, Genesis, Height, LedgerId, Sequence,
+    Submission, quorum,
 };
-use tidewater_wire::{Destination, Inbound, Relayed, Reliance, Unanswered, async_trait, pb};
+use tidewater_wire::{
+    Destination, HANDOVERS_PER_PAGE, Inbound, Relayed, Reliance, Unanswered, async_trait, pb,
+};
 use tokio::task::spawn_blocking;
 
-use super::{StandIn, inbound::inbound, uplinks::Uplinks};
+use super::{StandIn, inbound::inbound, testimony::Testimony, uplinks::Uplinks};
 use crate::{
     blocks::{FinalBlock, blocks},
     miss::Miss,
@@ -72,6 +74,21 @@ impl Destination for StandIn {
             evidence
         };
         spawn_blocking(verify_all).await.map_err(|error| Unanswered::Unavailable(error.to_string()))
+    }
+
+    async fn trusted_certificates(&self, pages: &[usize]) -> Result<Vec<Certificate>, Unanswered> {
+        let limit = self.replicas.genesis.ledgers.len() * (HANDOVERS_PER_PAGE + 2);
+        let question = |mut stub: Stub| async move {
+            let pages = pages.iter().map(|&page| page as u64).collect();
+            let reply = stub.trusted_certificates(pb::TrustedCertificatesRequest { pages }).await?;
+            let certificates = reply.into_inner().certificates;
+            Miss::unless(certificates.len() <= limit, "too many certificates")
+                .map(|()| certificates)
+        };
+        let enough = |lists: &[_]| lists.len() >= quorum(self.replicas.len());
+        let lists = self.replicas.gather(question, enough).await?;
+        // A lane that took a forgery takes nothing true after it, so honest replicas soon agree.
+        Ok(Testimony::of(&self.replicas, lists.len()).sift(lists, |_| false))
     }
 
     fn reliances(&self, from: Height) -> BoxStream<'static, (Height, Vec<Reliance>)> {

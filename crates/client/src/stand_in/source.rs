@@ -42,6 +42,10 @@ impl Source for StandIn {
         checkpoints(self.replicas.clone(), with_excerpts)
     }
 
+    async fn newest(&self) -> Result<Final, Unanswered> {
+        self.replicas.tip().await
+    }
+
     async fn final_at(&self, height: Height) -> Result<Final, Unanswered> {
         let question = |stub: Stub| async move {
             let mut stub = stub.max_decoding_message_size(self.replicas.largest_checkpoint_reply());

@@ -195,4 +195,5 @@ serving! {{
     claim(pb::ClaimRequest) -> pb::ClaimReply;
     limits(pb::LimitsRequest) -> pb::LimitsReply;
     evidence(pb::EvidenceRequest) -> pb::EvidenceReply;
+    trusted_certificates(pb::TrustedCertificatesRequest) -> pb::TrustedCertificatesReply;
 }

@@ -123,6 +123,10 @@ impl Destination for Ledger {
         Ok(None)
     }
 
+    async fn trusted_certificates(&self, _: &[usize]) -> Result<Vec<Certificate>, Unanswered> {
+        Ok(Vec::new())
+    }
+
     async fn evidence(&self) -> Result<Vec<Evidence>, Unanswered> {
         Ok(self.evidence.lock().clone())
     }

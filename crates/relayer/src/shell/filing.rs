@@ -76,7 +76,7 @@ async fn keep(context: &Context, evidence: Evidence, conviction: Conviction) -> 
     context.folder.keep(&evidence).await?;
     context.meters.evidence.inc();
     let (source, guilty) = (conviction.source(), conviction.guilty().len());
-    tracing::warn!(%source, guilty, id = %evidence.id(), "evidence: {}", conviction.clash());
+    tracing::warn!(%source, offence = %conviction.offence(), guilty, id = %evidence.id(), "evidence: {}", conviction.clash());
     Ok(())
 }
 

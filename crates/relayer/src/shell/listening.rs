@@ -88,12 +88,12 @@ async fn follow_handovers(
             if let Some(proof) = newer.recovery().filter(|_| newer.era() > era) {
                 let news = News::Recovery(Box::new(proof.clone()));
                 context.courier.send(news.clone()).await.ok();
-                context.watch.send(news).await.ok();
+                context.monitors[news.source().index()].send(news).await.ok();
             }
             for handover in newer.handovers().into_iter().filter(|it| !told.contains(it)) {
                 let news = News::Handover(Box::new(handover));
                 context.courier.send(news.clone()).await.ok();
-                context.watch.send(news).await.ok();
+                context.monitors[news.source().index()].send(news).await.ok();
             }
             roster.send_replace(newer);
         }
@@ -116,9 +116,8 @@ pub(super) async fn to_destination(
                     }
                     context.courier.send(News::Lane(destination, standing)).await.ok();
                 }
-                Inbound::Accepted { certificate, height } => {
-                    let news = News::Accepted { certificate, destination, height };
-                    if context.watch.try_send(news).is_err() {
+                Inbound::Accepted { certificate, .. } => {
+                    if !context.tell_monitor(News::Accepted(certificate)) {
                         coverage.send_modify(|coverage| coverage.broken = true);
                     }
                 }

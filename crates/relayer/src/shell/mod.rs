@@ -1,5 +1,5 @@
-//! A relayer's process: tasks that listen to the network, and one each for the courier, the watch and
-//! the evidence. Nothing that the watch or the evidence does can hold up the courier.
+//! A relayer's process: tasks that listen to the network, and one each for the courier, each monitor and
+//! the evidence. Nothing that a monitor or the evidence does can hold up the courier.
 
 mod borrowing;
 mod carrying;
@@ -8,8 +8,8 @@ mod filing;
 mod folder;
 mod listening;
 mod meters;
+mod monitor;
 mod reviewing;
-mod watching;
 
 use std::sync::Arc;
 
@@ -27,7 +27,7 @@ use tokio::{
     task::JoinSet,
 };
 
-/// Something that the courier or the watch should know.
+/// Something that the courier or a monitor should know.
 #[derive(Clone)]
 enum News {
     Finalized(Finalized),
@@ -35,7 +35,21 @@ enum News {
     Handover(Box<Handover>),
     Recovery(Box<RecoveryProof>),
     Lane(LedgerId, InboundLane),
-    Accepted { certificate: Box<Certificate>, destination: LedgerId, height: Height },
+    Accepted(Box<Certificate>),
+}
+
+impl News {
+    /// The source that it is about.
+    fn source(&self) -> LedgerId {
+        match self {
+            Self::Finalized(it) => it.finality.header().ledger,
+            Self::Certified(it) => it.checkpoint().source,
+            Self::Handover(it) => it.source(),
+            Self::Recovery(it) => it.recovery.source,
+            Self::Lane(_, it) => it.source,
+            Self::Accepted(it) => it.checkpoint.source,
+        }
+    }
 }
 
 /// How far one source has come.
@@ -58,7 +72,8 @@ struct Context {
     folder: Folder,
     meters: Meters,
     courier: mpsc::Sender<News>,
-    watch: mpsc::Sender<News>,
+    /// By source.
+    monitors: Vec<mpsc::Sender<News>>,
     /// Unverified, and it may repeat.
     evidence: mpsc::Sender<Evidence>,
 }
@@ -83,9 +98,13 @@ impl Context {
         all
     }
 
-    /// A watch that has fallen behind misses this, and asks the source for what it needs.
+    /// Says whether the monitor took it. One that has fallen behind asks later for what it missed.
+    fn tell_monitor(&self, news: News) -> bool {
+        self.monitors.get(news.source().index()).is_none_or(|it| it.try_send(news).is_ok())
+    }
+
     async fn tell_both(&self, news: News) {
-        self.watch.try_send(news.clone()).ok();
+        self.tell_monitor(news.clone());
         self.courier.send(news).await.ok();
     }
 }
@@ -111,7 +130,8 @@ pub async fn run(
     };
     let progress = genesis.ledger_ids().map(progress).collect();
     let (courier, for_courier) = mpsc::channel(1024);
-    let (watch, for_watch) = mpsc::channel(2048);
+    let (monitors, for_monitors): (_, Vec<_>) =
+        genesis.ledger_ids().map(|_| mpsc::channel(1024)).unzip();
     let (evidence, for_filing) = mpsc::channel(64);
     let context = Context {
         genesis,
@@ -121,7 +141,7 @@ pub async fn run(
         folder,
         meters,
         courier,
-        watch,
+        monitors,
         evidence,
     };
     let context = Arc::new(context);
@@ -132,12 +152,13 @@ pub async fn run(
         tasks.spawn(serving.map(|result| result.map_err(Error::Metrics)));
     }
     tasks.spawn(carrying::carry(context.clone(), for_courier).map(Ok));
-    tasks.spawn(watching::watch(context.clone(), for_watch).map(Ok));
     tasks.spawn(filing::file(context.clone(), for_filing));
     tasks.spawn(listening::to_committee(context.clone(), config.dialer()?).map(Ok));
     tasks.spawn(borrowing::borrow(context.clone(), config.dialer()?).map(Ok));
     tasks.spawn(filing::visit_validators(context.clone(), config.dialer()?).map(Ok));
-    for ledger in context.genesis.ledger_ids() {
+    for (ledger, news) in context.genesis.ledger_ids().zip(for_monitors) {
+        tasks.spawn(monitor::run(context.clone(), ledger, news).map(Ok));
+        tasks.spawn(monitor::poll_destination(context.clone(), ledger).map(Ok));
         tasks.spawn(listening::to_source(context.clone(), ledger).map(Ok));
         tasks.spawn(listening::to_destination(context.clone(), ledger));
     }

@@ -1,6 +1,6 @@
 //! Looks back over the blocks that a destination made while this relayer was down or cut off.
 //!
-//! Shows the watch every block that believed a head or a count that is not the source's, or followed
+//! Shows the monitor every block that believed a head or a count that is not the source's, or followed
 //! a handover. Cannot see what has been pruned.
 
 use std::time::Duration;
@@ -20,7 +20,7 @@ const ROUND: Duration = Duration::from_secs(1);
 /// The pause after each block, so that a long look back does not compete with deliveries.
 const BREATH: Duration = Duration::from_millis(1);
 
-/// How much of a destination's chain the watch has been shown as it grew.
+/// How much of a destination's chain the monitor has been shown as it grew.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Coverage {
     /// Blocks up to here may have been missed.
@@ -52,7 +52,7 @@ pub(super) async fn review(
             reviewed = look_back(context, destination, reviewed, missed).await;
             seen = reviewed;
         } else {
-            // A round behind, so that a crash forgets nothing that the watch is still judging.
+            // A round behind, so that a crash forgets nothing that the monitor is still judging.
             reviewed = reviewed.max(std::mem::replace(&mut seen, reached));
         }
         context.folder.set_reviewed(destination, reviewed).await?;
@@ -111,8 +111,10 @@ async fn is_borne_out(context: &Context, destination: LedgerId, reliance: Relian
 
 async fn show(context: &Context, destination: LedgerId, height: Height) -> Result<(), Unanswered> {
     for submission in context.destination(destination).submissions(height).await? {
-        if let Some(certificate) = submission.certificate().cloned().map(Box::new) {
-            context.watch.send(News::Accepted { certificate, destination, height }).await.ok();
+        if let Some(certificate) = submission.certificate().cloned().map(Box::new)
+            && let Some(monitor) = context.monitors.get(certificate.checkpoint.source.index())
+        {
+            monitor.send(News::Accepted(certificate)).await.ok();
         }
     }
     Ok(())

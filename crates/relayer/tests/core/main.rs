@@ -2,5 +2,5 @@
 #![allow(clippy::unwrap_used)]
 
 mod courier;
+mod monitor;
 mod stage;
-mod watch;

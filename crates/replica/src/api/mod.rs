@@ -228,6 +228,14 @@ impl Ledger for Api {
         self.0.limits(&visitor, request).await.map(Response::new)
     }
 
+    async fn trusted_certificates(
+        &self,
+        request: Request<pb::TrustedCertificatesRequest>,
+    ) -> Reply<pb::TrustedCertificatesReply> {
+        let (visitor, request) = self.greet(request)?;
+        self.0.trusted_certificates(&visitor, request).await.map(Response::new)
+    }
+
     async fn evidence(&self, request: Request<pb::EvidenceRequest>) -> Reply<pb::EvidenceReply> {
         let (visitor, request) = self.greet(request)?;
         self.0.evidence(&visitor, request).await.map(Response::new)

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use bytes::Bytes;
 use tidewater_books::AccountId;
 use tidewater_proof::Encode;
-use tidewater_wire::pb;
+use tidewater_wire::{HANDOVERS_PER_PAGE, pb};
 
 use super::desk::Desk;
 use super::{Answer, Parts, Visitor, inbound};
@@ -72,6 +72,23 @@ impl Parts {
         });
         let (height, value) = asked.await?;
         Ok(pb::ContractReply { height: height.0, exists: value.is_some(), value: value.flatten() })
+    }
+
+    pub(super) async fn trusted_certificates(
+        self: &Arc<Self>,
+        visitor: &Visitor,
+        request: pb::TrustedCertificatesRequest,
+    ) -> Answer<pb::TrustedCertificatesReply> {
+        let asked = self.settled(Desk::Enquiries, visitor, move |books| {
+            let pages = request.pages.iter().chain(std::iter::repeat(&0));
+            let certificates =
+                books.light_clients().iter().zip(pages).flat_map(|(client, &page)| {
+                    let first = (page as usize).saturating_mul(HANDOVERS_PER_PAGE);
+                    client.trusted_certificates(first..first.saturating_add(HANDOVERS_PER_PAGE))
+                });
+            certificates.map(Encode::to_bytes).collect()
+        });
+        Ok(pb::TrustedCertificatesReply { certificates: asked.await?.1 })
     }
 
     pub(super) async fn evidence(

@@ -5,11 +5,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_books::Item;
 use tidewater_committee::Roster;
 use tidewater_proof::{
-    ConsistencyProof, Excerpt, Final, Header, Height, Lane, LedgerId, Sequence, Submission,
-    TreeHead, faults,
+    ConsistencyProof, Excerpt, Final, Header, Height, Lane, LedgerId, Sequence, TreeHead, faults,
 };
 use tidewater_replica::Replica;
 use tidewater_store::Held;
@@ -99,15 +97,6 @@ impl Caller {
             false => Ok(Held::NotYet),
         };
         self.ask(lane.source, read).await.ok().filter(|excerpt| excerpt.verify(&head).is_ok())
-    }
-
-    pub async fn submissions(&self, ledger: LedgerId, height: Height) -> Answer<Vec<Submission>> {
-        let block = self.ask(ledger, |replica, _| replica.store().block_at(height)).await?;
-        let submissions = block.items.into_iter().filter_map(|item| match item {
-            Item::Submission(submission) => Some(*submission),
-            Item::Transaction(_) => None,
-        });
-        Ok(submissions.collect())
     }
 
     /// `roster`, continued by the handovers that its source has now.

@@ -1,4 +1,4 @@
-//! A relayer: the product's collectors, courier, watches and dossier. It keeps nothing over a restart.
+//! A relayer: the product's collectors, courier, monitors and dossier. It keeps nothing over a restart.
 
 use std::sync::Arc;
 
@@ -8,9 +8,12 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tidewater_committee::{Outcome, Roster};
 use tidewater_proof::{
-    Attestation, Conviction, Epoch, Evidence, Excerpt, Handover, Height, Lane, LedgerId, Submission,
+    Attestation, Certificate, Conviction, Epoch, Evidence, Excerpt, Handover, Height, Lane,
+    LedgerId, Submission,
 };
-use tidewater_relayer::{Courier, Dossier, Errand, Exhibits, Grant, Inquiry, Reading, TICK, Watch};
+use tidewater_relayer::{
+    Courier, Dossier, Errand, EvidenceInputs, EvidenceRequest, Grant, Monitor, Reading, TICK,
+};
 use tidewater_store::Held;
 use tidewater_wire::{Finalized, Unanswered};
 
@@ -23,13 +26,14 @@ enum Answer {
     Read(Reading, Option<Excerpt>),
     Claim(Lane, Grant),
     Roster(Roster),
-    Exhibits(Box<Inquiry>, Exhibits),
+    Inputs(Box<EvidenceRequest>, EvidenceInputs),
+    Trusted(Vec<Certificate>),
 }
 
 /// What a relayer knows of one ledger.
 struct Followed {
     desk: Desk,
-    watch: Watch,
+    monitor: Monitor,
     checkpoint: Height,
     /// The epoch that its headers have shown.
     epoch: Epoch,
@@ -50,7 +54,7 @@ pub async fn live(caller: Caller, mut mailbox: Mailbox) -> Result<()> {
     let (world, genesis) = (caller.world.clone(), caller.world.genesis.clone());
     let ledgers = LEDGERS.map(|ledger| Followed {
         desk: Desk::new(&genesis, Roster::new(genesis.clone(), ledger)),
-        watch: Watch::new(genesis.clone()),
+        monitor: Monitor::new(genesis.clone()),
         checkpoint: Height(0),
         epoch: Epoch(0),
         inbound: Height(0),
@@ -72,7 +76,7 @@ pub async fn live(caller: Caller, mut mailbox: Mailbox) -> Result<()> {
             repeat_at = world.now() + REPEAT;
             LEDGERS.into_iter().for_each(|source| relayer.repeat(source));
         }
-        LEDGERS.into_iter().for_each(|source| relayer.collect_and_watch(source));
+        LEDGERS.into_iter().for_each(|source| relayer.collect_and_monitor(source));
         relayer.courier.poll(world.now()).into_iter().for_each(|errand| relayer.run(errand));
     }
 }
@@ -94,7 +98,7 @@ impl Relayer {
                 source.checkpoint = header.height;
                 source.epoch = header.next_epoch();
                 let finalized = Finalized { finality, growth: None, excerpts: excerpts.clone() };
-                source.watch.on_finalized(&finalized);
+                source.monitor.on_finalized(&finalized);
                 self.courier.on_finalized(now, finalized);
             }
             (Letter::Inbound(height, lanes, certificates), Name::Replica { ledger, .. }) => {
@@ -104,9 +108,9 @@ impl Relayer {
                     (destination.inbound, destination.has_frozen) = (*height, lane.frozen);
                     self.courier.on_inbound(ledger, lane);
                 }
-                for (height, certificate) in certificates {
-                    let watch = &mut self.ledgers[certificate.checkpoint.source.index()].watch;
-                    watch.on_accepted(now, certificate.clone(), ledger, *height);
+                for (_, certificate) in certificates {
+                    let monitor = &mut self.ledgers[certificate.checkpoint.source.index()].monitor;
+                    monitor.on_accepted(now, certificate.clone());
                 }
             }
             _ => {}
@@ -127,15 +131,18 @@ impl Relayer {
                     handovers.into_iter().for_each(|handover| self.on_handover(handover));
                 }
             }
-            Answer::Exhibits(inquiry, exhibits) => {
-                let source = inquiry.suspect.checkpoint().source;
-                self.ledgers[source.index()].watch.on_exhibits(now, &inquiry, exhibits);
+            Answer::Inputs(request, inputs) => {
+                let source = request.suspect.checkpoint().source;
+                self.ledgers[source.index()].monitor.on_inputs(now, &request, inputs);
             }
+            Answer::Trusted(certificates) => certificates.into_iter().for_each(|it| {
+                self.ledgers[it.checkpoint.source.index()].monitor.on_accepted(now, it);
+            }),
         }
     }
 
     fn on_handover(&mut self, handover: Handover) {
-        self.ledgers[handover.source().index()].watch.on_handover(handover.clone());
+        self.ledgers[handover.source().index()].monitor.on_handover(handover.clone());
         self.courier.on_handover(handover);
     }
 
@@ -155,23 +162,30 @@ impl Relayer {
                 }
             }
         }
+        self.call(async move |caller| {
+            let trusted = caller.ask(other(source), |replica, _| {
+                let books = replica.books();
+                let client = &books.light_clients()[source.index()];
+                Ok(Held::Here(client.trusted_certificates(0..usize::MAX).cloned().collect()))
+            });
+            trusted.await.ok().map(Answer::Trusted)
+        });
+        let followed = &self.ledgers[other(source).index()];
         let mut pieces = self.dossier.pieces().iter();
         let freezing = pieces.rfind(|(_, it)| it.freezes() && it.source() == source);
-        if let Some((evidence, _)) =
-            freezing.filter(|_| !self.ledgers[other(source).index()].has_frozen)
-        {
+        if let Some((evidence, _)) = freezing.filter(|_| !followed.has_frozen) {
             world.submit(me, other(source), Submission::Evidence(evidence.clone()));
         }
     }
 
-    fn collect_and_watch(&mut self, source: LedgerId) {
+    fn collect_and_monitor(&mut self, source: LedgerId) {
         let (Caller { world, me }, now) = (self.caller.clone(), self.caller.world.now());
         for outcome in self.ledgers[source.index()].desk.poll(now) {
             let followed = &mut self.ledgers[source.index()];
             match outcome {
                 Outcome::Certified(certified) => {
                     world.note("certificates", (me, source, certified.checkpoint().height));
-                    followed.watch.on_certified(now, certified.clone());
+                    followed.monitor.on_certified(now, certified.clone());
                     self.courier.on_certified(now, certified);
                 }
                 Outcome::Fork(one, other) => self.accuse((&one).into(), (&other).into()),
@@ -181,10 +195,10 @@ impl Relayer {
                 }
             }
         }
-        for inquiry in self.ledgers[source.index()].watch.poll(now) {
-            self.call(async |caller| Some(inquire(caller, inquiry).await));
+        for request in self.ledgers[source.index()].monitor.poll(now) {
+            self.call(async |caller| Some(fetch(caller, request).await));
         }
-        for found in self.ledgers[source.index()].watch.take_evidence() {
+        for found in self.ledgers[source.index()].monitor.take_evidence() {
             self.file(found);
         }
     }
@@ -233,25 +247,16 @@ impl Relayer {
     }
 }
 
-async fn inquire(caller: Caller, inquiry: Inquiry) -> Answer {
-    let claimed = inquiry.suspect.checkpoint();
+async fn fetch(caller: Caller, request: EvidenceRequest) -> Answer {
+    let claimed = request.suspect.checkpoint();
     let finality = caller.final_at(claimed.source, claimed.height).await;
     let pruned = finality == Err(Unanswered::Pruned);
-    let mut exhibits = Exhibits { pruned, finality: finality.ok(), ..Exhibits::default() };
-    for (destination, sequences, head) in inquiry.reads.clone() {
+    let tip = caller.ask(claimed.source, |_, tip| Ok(Held::Here(tip.height))).await;
+    let newest = async { caller.final_at(claimed.source, tip.ok()?).await.ok() }.await;
+    let mut inputs = EvidenceInputs { pruned, finality: finality.ok(), newest, read: Vec::new() };
+    for (destination, sequences, head) in request.reads.clone() {
         let lane = Lane { source: claimed.source, destination };
-        exhibits.read.extend(caller.read(lane, sequences, head).await);
+        inputs.read.extend(caller.read(lane, sequences, head).await);
     }
-    if let Some((destination, height)) = inquiry.accepted
-        && let Ok(submissions) = caller.submissions(destination, height).await
-    {
-        let under_suspect = submissions.into_iter().find_map(|submission| match submission {
-            Submission::Delivery(it) if it.excerpt.verify_under(claimed).is_ok() => {
-                Some(it.excerpt)
-            }
-            _ => None,
-        });
-        exhibits.accepted = Some(under_suspect.into_iter().collect());
-    }
-    Answer::Exhibits(inquiry.into(), exhibits)
+    Answer::Inputs(request.into(), inputs)
 }

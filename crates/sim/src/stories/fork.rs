@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context as _, Result, ensure};
 use commonware_runtime::deterministic::Context;
 use tidewater_proof::testing::vote_key;
-use tidewater_proof::{Certificate, Checkpoint, Clash, Epoch, LedgerId};
+use tidewater_proof::{Certificate, Checkpoint, Clash, Epoch, LedgerId, Offence};
 use tidewater_store::Held;
 
 use super::assemble;
@@ -162,8 +162,8 @@ fn change_sides(stage: &mut Stage) {
 
 fn is_convicted(world: &World) -> Result<()> {
     let referee = world.referee.lock();
-    // Whatever else freezes names these too: the referee allows no others, and 14 are needed.
-    let conviction = referee.convictions.iter().find(|conviction| conviction.freezes());
+    // Any guilty committee names these too: the referee allows no others, and 14 are needed.
+    let conviction = referee.convictions.iter().find(|it| it.offence() == Offence::GuiltyCommittee);
     let guilty = conviction.context("nobody has evidence from two certificates")?.guilty();
     let named = BTreeSet::from_iter(guilty.iter().map(|culprit| culprit.name.clone()));
     ensure!(named == referee.corrupt, "the evidence names {named:?}");

@@ -104,5 +104,6 @@ service! {
         claim(pb::ClaimRequest) -> pb::ClaimReply;
         limits(pb::LimitsRequest) -> pb::LimitsReply;
         evidence(pb::EvidenceRequest) -> pb::EvidenceReply;
+        trusted_certificates(pb::TrustedCertificatesRequest) -> pb::TrustedCertificatesReply;
     }
 }

@@ -101,6 +101,7 @@ retold! {
         claim(pb::ClaimRequest) -> pb::ClaimReply;
         limits(pb::LimitsRequest) -> pb::LimitsReply;
         evidence(pb::EvidenceRequest) -> pb::EvidenceReply;
+        trusted_certificates(pb::TrustedCertificatesRequest) -> pb::TrustedCertificatesReply;
     }
     streams {
         follow(pb::FollowRequest) -> pb::FinalBlock;

@@ -1,9 +1,11 @@
-//! A source's newest final checkpoints, each with the certificate that agrees with it, if one came.
+//! A source's newest final checkpoints in its newest era, each with the certificate that agrees with it, if one came.
 
 use std::collections::BTreeMap;
 
 use tidewater_proof::{Certified, Checkpoint, Clash, Final, Height};
 use tidewater_wire::Finalized;
+
+use super::term;
 
 /// Some tens of seconds of a busy source.
 const HEIGHTS: usize = 1024;
@@ -21,6 +23,12 @@ pub(super) struct Record(BTreeMap<Height, Entry>);
 impl Record {
     pub fn keep(&mut self, finality: &Final) {
         let (finality, checkpoint) = (finality.clone(), finality.header().checkpoint());
+        // A recovery may go back to lower heights, and nothing conflicts across eras.
+        match self.tip().map(|tip| tip.header().era) {
+            Some(era) if era > checkpoint.era => return,
+            Some(era) if era < checkpoint.era => self.0.clear(),
+            _ => {}
+        }
         self.0.entry(checkpoint.height).or_insert(Entry { finality, checkpoint, certified: None });
         if self.0.len() > HEIGHTS {
             self.0.pop_first();
@@ -50,10 +58,7 @@ impl Record {
 
     /// True certificates by the committee of `suspect`: the one at its height, then the newest.
     pub fn rivals(&self, suspect: &Checkpoint) -> impl Iterator<Item = &Certified> {
-        let of_its_term = |rival: &&Certified| {
-            let rival = rival.checkpoint();
-            (rival.epoch, rival.committee) == (suspect.epoch, suspect.committee)
-        };
+        let of_its_term = |rival: &&Certified| term(rival.checkpoint()) == term(suspect);
         let same_height = self.0.get(&suspect.height).and_then(|entry| entry.certified.as_ref());
         let mut certificates = self.0.values().rev().filter_map(|entry| entry.certified.as_ref());
         same_height.into_iter().chain(certificates.find(of_its_term))

@@ -7,33 +7,35 @@ use tidewater_proof::{
     testing::{TestSource, Testnet, certify_by, finalize, finalize_by, vote},
     *,
 };
-use tidewater_relayer::{Dossier, Exhibits, Watch};
+use tidewater_relayer::{Dossier, EvidenceInputs, Monitor};
 use tidewater_wire::Finalized;
 
 const TO: LedgerId = LedgerId(1);
 
-/// A watch on a source with seven validators, of whom five make a quorum.
+/// A monitor on a source with seven validators, of whom five make a quorum.
 struct Post {
     net: Testnet,
     source: TestSource,
     headers: Vec<Header>,
-    watch: Watch,
+    monitor: Monitor,
     now: Duration,
-    /// What the destination accepted under a forged certificate.
-    forged: Vec<Excerpt>,
-    inquiries: usize,
+    /// The source has pruned the headers below this height.
+    pruned: Height,
+    requests: usize,
 }
 
 impl Post {
     fn new() -> Self {
         let net = Testnet::new(7, 2);
-        let (source, watch) = (net.source(LedgerId(0)), Watch::new(Arc::new(net.genesis.clone())));
-        let (headers, forged) = (Vec::new(), Vec::new());
-        Self { net, source, headers, watch, now: Duration::ZERO, forged, inquiries: 0 }
+        let (source, monitor) =
+            (net.source(LedgerId(0)), Monitor::new(Arc::new(net.genesis.clone())));
+        let (headers, pruned) = (Vec::new(), Height(0));
+        Self { net, source, headers, monitor, now: Duration::ZERO, pruned, requests: 0 }
     }
 
     fn cut(&mut self, messages: u8) -> Header {
         (0..messages).for_each(|body| _ = self.source.send(TO, &[body]));
+        self.source.header.time_ms += 1000;
         self.headers.push(self.source.cut());
         self.source.header.clone()
     }
@@ -41,52 +43,53 @@ impl Post {
     fn finalize(&mut self, messages: u8) -> Header {
         let header = self.cut(messages);
         let finality = finalize(&header).verify(&self.net.genesis).unwrap();
-        self.watch.on_finalized(&Finalized { finality, growth: None, excerpts: Vec::new() });
+        self.monitor.on_finalized(&Finalized { finality, growth: None, excerpts: Vec::new() });
         header
     }
 
     fn certify(&mut self, messages: u8) -> Certificate {
         let checkpoint = self.finalize(messages).checkpoint();
         let certificate = self.source.certify(&checkpoint);
-        self.watch.on_certified(self.now, certificate.verify(self.source.committee()).unwrap());
+        self.monitor.on_certified(self.now, certificate.verify(self.source.committee()).unwrap());
         certificate
     }
 
     /// Seats 2 to 6 certify a lane with false messages, `leap` heights ahead, and `TO` accepts it.
     fn forge(&mut self, messages: u64, leap: u64) -> Certificate {
         let mut fork = self.source.clone();
-        let first = fork.tree(TO).size();
         (0..messages).for_each(|_| _ = fork.send(TO, b"forged"));
         fork.header.height.0 += leap;
-        self.forged = vec![fork.excerpt(TO, first..first + 1, first + messages)];
+        fork.header.time_ms += 500;
         certify_by(&fork.cut().checkpoint(), fork.committee(), 2..7)
     }
 
     fn show(&mut self, certificate: Certificate) {
-        self.watch.on_accepted(self.now, certificate, TO, Height(1));
+        self.monitor.on_accepted(self.now, certificate);
     }
 
-    /// What two seconds of answering its inquiries bring, each piece verified from genesis.
+    /// What two seconds of answering its requests bring, each piece verified from genesis.
     fn evidence(&mut self) -> Vec<Conviction> {
         for _ in 0..40 {
             self.now += Duration::from_millis(50);
-            for inquiry in self.watch.poll(self.now) {
-                self.inquiries += 1;
-                let height = inquiry.suspect.checkpoint().height;
-                let header = self.headers.iter().find(|header| header.height == height);
-                let read = inquiry.reads.iter().map(|(to, range, head)| {
+            for request in self.monitor.poll(self.now) {
+                self.requests += 1;
+                let height = request.suspect.checkpoint().height;
+                let pruned = height < self.pruned;
+                let header = self.headers.iter().find(|it| it.height == height && !pruned);
+                let read = request.reads.iter().map(|(to, range, head)| {
                     self.source.excerpt(*to, range.start.0..range.end.0, head.size)
                 });
-                let exhibits = Exhibits {
-                    finality: header.map(|it| finalize(it).verify(&self.net.genesis).unwrap()),
-                    pruned: false,
+                let proven = |it: &Header| finalize(it).verify(&self.net.genesis).unwrap();
+                let inputs = EvidenceInputs {
+                    finality: header.map(proven),
+                    newest: self.headers.last().map(proven),
                     read: read.collect(),
-                    accepted: inquiry.accepted.map(|_| self.forged.clone()),
+                    pruned,
                 };
-                self.watch.on_exhibits(self.now, &inquiry, exhibits);
+                self.monitor.on_inputs(self.now, &request, inputs);
             }
         }
-        let found = self.watch.take_evidence();
+        let found = self.monitor.take_evidence();
         found.iter().map(|(evidence, _)| evidence.verify(&self.net.genesis).unwrap()).collect()
     }
 
@@ -99,20 +102,22 @@ impl Post {
 }
 
 #[test]
-fn true_certificates_raise_no_inquiry() {
+fn true_certificates_raise_no_request() {
     let mut post = Post::new();
     let certificate = post.certify(3);
     post.show(certify_by(&certificate.checkpoint, post.source.committee(), 2..7));
-    assert_eq!((post.evidence().len(), post.inquiries), (0, 0));
+    assert_eq!((post.evidence().len(), post.requests), (0, 0));
 }
 
 #[test]
-fn a_true_certificate_that_was_missed_is_cleared_by_one_inquiry() {
+fn a_true_certificate_that_was_missed_is_cleared_by_one_request() {
     let mut post = Post::new();
     let checkpoint = post.cut(3).checkpoint();
     post.certify(3);
-    post.show(post.source.certify(&checkpoint));
-    assert_eq!((post.evidence().len(), post.inquiries), (0, 1));
+    for _ in 0..2 {
+        post.show(post.source.certify(&checkpoint));
+        assert_eq!((post.evidence().len(), post.requests), (0, 1));
+    }
 }
 
 #[test]
@@ -121,7 +126,7 @@ fn a_certificate_short_of_a_quorum_accuses_nobody() {
     let forged = post.forge(1, 0);
     post.certify(3);
     post.show(certify_by(&forged.checkpoint, post.source.committee(), 5..7));
-    assert_eq!((post.evidence().len(), post.inquiries), (0, 0));
+    assert_eq!((post.evidence().len(), post.requests), (0, 0));
 }
 
 #[test]
@@ -142,12 +147,12 @@ fn a_forgery_is_disputed_by_finality_alone_and_convicted_when_a_true_certificate
     assert!(post.guilty().is_empty());
     post.certify(5);
     assert_eq!(post.guilty(), [2, 3, 4]);
-    let inquiries = post.inquiries;
-    assert_eq!((post.evidence().len(), post.inquiries), (0, inquiries));
+    let requests = post.requests;
+    assert_eq!((post.evidence().len(), post.requests), (0, requests));
 }
 
 #[test]
-fn a_forgery_far_in_the_future_is_convicted_once_one_true_message_contradicts_it() {
+fn a_forgery_far_in_the_future_is_convicted_by_the_next_true_certificate() {
     let mut post = Post::new();
     post.certify(3);
     let forged = post.forge(1000, 1 << 40);
@@ -158,13 +163,54 @@ fn a_forgery_far_in_the_future_is_convicted_once_one_true_message_contradicts_it
 }
 
 #[test]
-fn a_forgery_from_before_the_watch_began_is_convicted() {
+fn a_forgery_from_before_the_monitor_began_is_convicted() {
     let mut post = Post::new();
     let forged = post.forge(1, 0);
     post.cut(3);
     post.certify(3);
     post.show(forged);
     assert_eq!(post.guilty(), [2, 3, 4]);
+}
+
+#[test]
+fn a_forgery_at_a_pruned_height_is_convicted_and_a_true_certificate_there_is_asked_about_once() {
+    let mut post = Post::new();
+    let truth = post.cut(1).checkpoint();
+    let forged = post.forge(1, 0);
+    post.cut(3);
+    post.pruned = post.certify(3).checkpoint.height;
+    for _ in 0..2 {
+        post.show(post.source.certify(&truth));
+        assert_eq!((post.evidence().len(), post.requests), (0, 1));
+    }
+    post.show(forged);
+    assert_eq!(post.guilty(), [2, 3, 4]);
+}
+
+#[test]
+fn a_far_forgery_against_an_idle_source_is_disputed_by_a_header_that_is_no_checkpoint() {
+    let mut post = Post::new();
+    post.certify(3);
+    let forged = post.forge(1, 1 << 60);
+    post.cut(0);
+    post.show(forged);
+    let [dispute] = &post.evidence()[..] else { panic!("not exactly one piece") };
+    assert_eq!((dispute.offence(), dispute.clash()), (Offence::Dispute, &Clash::TimeFell));
+}
+
+#[test]
+fn certificates_from_the_far_future_do_not_crowd_out_one_that_was_accepted() {
+    let mut post = Post::new();
+    post.certify(3);
+    let forged = post.forge(1000, 1 << 60);
+    for time_ms in (0..40).map(|decoy| u64::MAX - decoy) {
+        let decoy = Checkpoint { time_ms, ..forged.checkpoint.clone() };
+        post.show(certify_by(&decoy, post.source.committee(), 2..7));
+    }
+    assert!(post.evidence().is_empty());
+    post.show(forged);
+    post.cut(0);
+    assert!(post.guilty().is_empty());
 }
 
 #[test]
@@ -176,7 +222,7 @@ fn a_forked_source_convicts_its_replicas_and_no_validator() {
     fork.cut();
     let finality = finalize_by(&fork.cut(), 1..4).verify(&post.net.genesis).unwrap();
     let excerpts = vec![fork.excerpt(TO, 2..3, 3)];
-    post.watch.on_finalized(&Finalized { finality, growth: None, excerpts });
+    post.monitor.on_finalized(&Finalized { finality, growth: None, excerpts });
     let [conviction] = &post.evidence()[..] else { panic!("not exactly one piece") };
     assert_eq!((conviction.replicas().len(), conviction.guilty().len()), (2, 0));
 }

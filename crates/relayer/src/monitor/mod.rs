@@ -1,0 +1,264 @@
+//! Misbehaviour detection for one source: compares its certificates, wherever they turn up, with
+//! the headers that it finalized (protocol.md, sections 8 and 9).
+//!
+//! A certificate that the source's stream does not confirm becomes a suspect. The monitor then looks
+//! for a true certificate that conflicts with it, which names the guilty. Failing that it makes a
+//! dispute from a finality proof, and goes on looking. True certificates cost no cryptography.
+//!
+//! Nothing here needs to survive a restart, and every collection is bounded. That is safe because
+//! the caller shows it again, periodically, whatever the destinations rely on.
+
+mod record;
+mod request;
+
+use std::{
+    cmp::Ordering,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use record::Record;
+pub use request::{EvidenceInputs, EvidenceRequest};
+use tidewater_proof::{
+    Attestation, Certificate, Certified, Chain, Checkpoint, Conviction, Digest, Epoch, Era,
+    Evidence, Excerpt, Genesis, Handover, Offence, RecoveryProof,
+};
+use tidewater_wire::Finalized;
+
+/// How long a certificate may be ahead of the source's own stream before the source is asked.
+const GRACE: Duration = Duration::from_millis(300);
+/// The pause after a suspect's first request. It doubles, up to `LONGEST_PAUSE`.
+const FIRST_PAUSE: Duration = Duration::from_millis(125);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+const MAX_UNMATCHED: usize = 1024;
+/// Verifying and requesting are slow, and one forgery is enough to freeze a source.
+const MAX_SUSPECTS: usize = 16;
+const MAX_CLEARED: usize = 4096;
+
+/// A checkpoint's time, and a digest. When there is no room the latest time gives way: certificates
+/// from the far future cannot be refuted yet, and must not keep out one that a ledger has accepted.
+type ByTime = (u64, Digest);
+
+#[derive(Debug)]
+struct Suspect {
+    certified: Certified,
+    /// `None` while a request is open.
+    due: Option<Duration>,
+    pause: Duration,
+    is_disputed: bool,
+}
+
+/// The monitor of one source. Tell it what happens, then [`poll`](Self::poll) it.
+#[derive(Debug)]
+pub struct Monitor {
+    genesis: Arc<Genesis>,
+    /// The source's true committees in its newest era.
+    chain: Chain,
+    record: Record,
+    /// Unverified certificates that the record does not confirm, and when to take them up.
+    unmatched: BTreeMap<ByTime, (Certificate, Duration)>,
+    /// The committee's certificates that came before their checkpoints did.
+    early: Vec<Certified>,
+    suspects: BTreeMap<ByTime, Suspect>,
+    /// The digests of former suspects that are true, or that nothing can refute any more.
+    cleared: BTreeSet<Digest>,
+    /// The committees that two certificates have convicted.
+    convicted: BTreeSet<(Era, Epoch, Digest)>,
+    found: Vec<(Evidence, Conviction)>,
+}
+
+impl Monitor {
+    /// A monitor that has seen nothing.
+    pub fn new(genesis: Arc<Genesis>) -> Self {
+        Self {
+            genesis,
+            chain: Chain::EMPTY,
+            record: Record::default(),
+            unmatched: BTreeMap::new(),
+            early: Vec::new(),
+            suspects: BTreeMap::new(),
+            cleared: BTreeSet::new(),
+            convicted: BTreeSet::new(),
+            found: Vec::new(),
+        }
+    }
+
+    /// The source finalized a checkpoint.
+    pub fn on_finalized(&mut self, finalized: &Finalized) {
+        let Finalized { finality, excerpts, .. } = finalized;
+        if let Some(tip) = self.record.contradicted_by(finalized) {
+            self.found.extend(self.accuse(tip, finality, excerpts));
+        }
+        self.record.keep(finality);
+        let arrived = |it: &mut Certified| it.checkpoint().height <= finality.header().height;
+        self.early.extract_if(.., arrived).for_each(|certified| self.record.attach(certified));
+    }
+
+    /// The source handed over. Assumes that this was verified.
+    pub fn on_handover(&mut self, handover: Handover) {
+        if !self.chain.handovers.contains(&handover) {
+            self.chain.handovers.push(handover);
+        }
+    }
+
+    /// The source began a new era. Assumes that this was verified.
+    pub fn on_recovery(&mut self, proof: RecoveryProof) {
+        self.chain = proof.into();
+    }
+
+    /// The committee certified a checkpoint.
+    pub fn on_certified(&mut self, now: Duration, certified: Certified) {
+        self.on_accepted(now, certified.certificate().clone());
+        match self.record.confirms(certified.checkpoint()) {
+            None if self.early.len() < MAX_UNMATCHED => self.early.push(certified),
+            _ => self.record.attach(certified),
+        }
+    }
+
+    /// Somebody says that a destination accepted `certificate`, now or long ago.
+    pub fn on_accepted(&mut self, now: Duration, certificate: Certificate) {
+        let due = match self.record.confirms(&certificate.checkpoint) {
+            Some(true) => return,
+            Some(false) => now,
+            None => now + GRACE,
+        };
+        let key = (certificate.checkpoint.time_ms, certificate.id());
+        self.unmatched.entry(key).or_insert((certificate, due));
+        if self.unmatched.len() > MAX_UNMATCHED {
+            self.unmatched.pop_last();
+        }
+    }
+
+    /// What is to be asked now. Answer each with [`on_inputs`](Self::on_inputs), even if empty.
+    pub fn poll(&mut self, now: Duration) -> Vec<EvidenceRequest> {
+        // The reads are planned from the source's tip.
+        if self.record.tip().is_none() {
+            return Vec::new();
+        }
+        self.take_up_unmatched(now);
+        let due = self.suspects.values_mut().filter(|it| it.due.is_some_and(|due| due <= now));
+        let request = |suspect: &mut Suspect| {
+            suspect.due = None;
+            let claimed = suspect.certified.checkpoint();
+            let rival = self.record.rivals(claimed).last().map(|it| it.checkpoint().clone());
+            let tip = self.record.tip().map(|tip| tip.header().checkpoint());
+            let truths: BTreeSet<_> = rival.into_iter().chain(tip).collect();
+            let reads = truths.iter().flat_map(|truth| request::reads(claimed, truth)).collect();
+            EvidenceRequest { suspect: suspect.certified.clone(), reads }
+        };
+        due.map(request).collect()
+    }
+
+    /// What the source answered to `request`.
+    pub fn on_inputs(&mut self, now: Duration, request: &EvidenceRequest, inputs: EvidenceInputs) {
+        let claimed = request.suspect.checkpoint();
+        let key = (claimed.time_ms, claimed.digest());
+        let Some(mut suspect) = self.suspects.remove(&key) else { return };
+        let streamed = self.record.final_at(claimed.height);
+        if let Some((streamed, fetched)) = streamed.zip(inputs.finality.as_ref()) {
+            self.found.extend(self.accuse(streamed, fetched, &[]));
+        }
+        let truth = streamed.or(inputs.finality.as_ref()).cloned();
+        if let Some(truth) = truth.filter(|truth| truth.header().checkpoint() == *claimed) {
+            self.record.keep(&truth);
+            self.record.attach(suspect.certified);
+            return self.clear(key.1);
+        }
+        if let Some(found) = self.refute(&suspect, &inputs) {
+            let offence = found.1.offence();
+            self.found.push(found);
+            suspect.is_disputed = true;
+            if offence != Offence::Dispute {
+                self.convicted.insert(term(claimed));
+                return self
+                    .suspects
+                    .retain(|_, it| term(it.certified.checkpoint()) != term(claimed));
+            }
+        }
+        // A dispute stays open for its whole era, since a true certificate may yet name the signers.
+        match self.record.tip().map(|tip| tip.header().era.cmp(&claimed.era)) {
+            Some(Ordering::Less) => return,
+            Some(Ordering::Greater) => return self.clear(key.1),
+            _ if inputs.pruned && !suspect.is_disputed => return self.clear(key.1),
+            _ => {}
+        }
+        suspect.due = Some(now + suspect.pause);
+        suspect.pause = LONGEST_PAUSE.min(suspect.pause * 2);
+        self.suspects.insert(key, suspect);
+    }
+
+    /// The evidence that it has made since the last call.
+    pub fn take_evidence(&mut self) -> Vec<(Evidence, Conviction)> {
+        std::mem::take(&mut self.found)
+    }
+
+    /// Makes suspects of the certificates that the source's stream has not confirmed in time.
+    fn take_up_unmatched(&mut self, now: Duration) {
+        for (id, (certificate, due)) in std::mem::take(&mut self.unmatched) {
+            let checkpoint = &certificate.checkpoint;
+            let key = (checkpoint.time_ms, checkpoint.digest());
+            let confirmed = self.record.confirms(checkpoint);
+            if confirmed == Some(true)
+                || self.cleared.contains(&key.1)
+                || self.suspects.contains_key(&key)
+                || self.convicted.contains(&term(checkpoint))
+            {
+                continue;
+            }
+            let has_room = self.suspects.range(..key).count() < MAX_SUSPECTS;
+            if !has_room || (confirmed.is_none() && now < due) {
+                self.unmatched.insert(id, (certificate, due));
+            } else if let Some(certified) = self.verify(&certificate) {
+                let (due, pause) = (Some(now), FIRST_PAUSE);
+                self.suspects.insert(key, Suspect { certified, due, pause, is_disputed: false });
+                if self.suspects.len() > MAX_SUSPECTS {
+                    self.suspects.pop_last();
+                }
+            }
+        }
+    }
+
+    /// Verifies against the source's true committees. Whatever a false committee signed follows a
+    /// forged handover, which a true committee signed.
+    fn verify(&self, certificate: &Certificate) -> Option<Certified> {
+        let Checkpoint { network, committee, .. } = certificate.checkpoint;
+        let mut committees = self.chain.committees().chain([&self.genesis.committee]);
+        let signers = committees.find(|known| known.digest() == committee)?;
+        certificate.verify(signers).ok().filter(|_| network == self.genesis.network)
+    }
+
+    /// The gravest new evidence against `suspect`: true certificates first, then finality proofs.
+    fn refute(&self, suspect: &Suspect, inputs: &EvidenceInputs) -> Option<(Evidence, Conviction)> {
+        let claimed = suspect.certified.checkpoint();
+        let handovers = self.chain.handovers.iter().map(|handover| &handover.certificate);
+        let handover = handovers.filter(|it| term(&it.checkpoint) == term(claimed)).cloned();
+        let rivals = self.record.rivals(claimed).map(Attestation::from);
+        let rivals = rivals.chain(handover.map(Attestation::from));
+        let streamed = [self.record.final_at(claimed.height), self.record.tip()];
+        let finals = streamed.into_iter().flatten().chain(&inputs.finality).chain(&inputs.newest);
+        let finals = finals.filter(|_| !suspect.is_disputed).map(Attestation::from);
+        rivals.chain(finals).find_map(|truth| self.accuse(&suspect.certified, truth, &inputs.read))
+    }
+
+    fn clear(&mut self, checkpoint: Digest) {
+        if self.cleared.len() >= MAX_CLEARED {
+            self.cleared.clear();
+        }
+        self.cleared.insert(checkpoint);
+    }
+
+    fn accuse(
+        &self,
+        a: impl Into<Attestation>,
+        b: impl Into<Attestation>,
+        excerpts: &[Excerpt],
+    ) -> Option<(Evidence, Conviction)> {
+        Evidence::find(&self.genesis, a, b, &self.chain, excerpts)
+    }
+}
+
+/// What two certificates must share to name their signers.
+fn term(checkpoint: &Checkpoint) -> (Era, Epoch, Digest) {
+    (checkpoint.era, checkpoint.epoch, checkpoint.committee)
+}

@@ -1,0 +1,43 @@
+//! What the monitor needs from a source to judge a certificate, and what it got.
+
+use std::ops::Range;
+
+use tidewater_proof::{Certified, Checkpoint, Excerpt, Final, LedgerId, Sequence, TreeHead};
+
+/// A request for what could refute a valid certificate that is not known to be true.
+#[derive(Clone, Debug)]
+pub struct EvidenceRequest {
+    /// The suspect. Ask its source for the header at its height, and for the newest header.
+    pub suspect: Certified,
+    /// Messages to read from the source: the lane's destination, their numbers, and a true head.
+    pub reads: Vec<(LedgerId, Range<Sequence>, TreeHead)>,
+}
+
+/// The source's answers to an [`EvidenceRequest`]. Any may be missing.
+#[derive(Clone, Debug, Default)]
+pub struct EvidenceInputs {
+    /// The header that is final at the suspect's height.
+    pub finality: Option<Final>,
+    /// The newest final header, which need not be a checkpoint.
+    pub newest: Option<Final>,
+    /// The answers to the reads.
+    pub read: Vec<Excerpt>,
+    /// Whether the source has pruned that height, and answered or pruned every read.
+    pub pruned: bool,
+}
+
+/// For each lane that is longer in `truth`, the first true message beyond the lane of `suspect`.
+///
+/// Its proof gives the true root at the suspect's size. A destination that took a forgery never
+/// acknowledges that message, so the source keeps it however long the monitor was away.
+pub(super) fn reads(
+    suspect: &Checkpoint,
+    truth: &Checkpoint,
+) -> Vec<(LedgerId, Range<Sequence>, TreeHead)> {
+    let lanes = (0..=u16::MAX).map(LedgerId).zip(suspect.outbound.iter().zip(&truth.outbound));
+    let longer = lanes.filter(|(_, (claimed, head))| claimed.size < head.size);
+    let read = |(destination, (claimed, head)): (LedgerId, (&TreeHead, &TreeHead))| {
+        (destination, Sequence(claimed.size)..Sequence(claimed.size + 1), *head)
+    };
+    longer.map(read).collect()
+}
