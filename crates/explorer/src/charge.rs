@@ -18,6 +18,8 @@ pub struct Charge {
     /// The ledger whose checkpoints or headers it is about.
     #[schema(value_type = u16)]
     pub source: LedgerId,
+    /// The source's era. It freezes only lanes that are still in that era.
+    pub era: u64,
     /// The epoch of the committee that it accuses.
     pub epoch: u64,
     /// The height at which they clash.
@@ -68,6 +70,7 @@ impl Charge {
         Ok(Self {
             id: evidence.id(),
             source,
+            era: conviction.era().0,
             epoch: conviction.epoch().0,
             height: conviction.height().0,
             offence: conviction.offence(),

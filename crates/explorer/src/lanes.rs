@@ -12,7 +12,7 @@ use tokio::time::timeout;
 use utoipa::ToSchema;
 
 use crate::{
-    Observer, Paused,
+    Freeze, Observer, Paused,
     observer::{STALE_MS, Standing, applied, sent},
 };
 
@@ -66,6 +66,8 @@ pub struct LaneHealth {
     pub unadopted_era: Option<u64>,
     /// Whether evidence has frozen it.
     pub frozen: bool,
+    /// Why it is frozen.
+    pub freeze: Option<Freeze>,
     /// Why its destination takes none of its messages for now, if it does not.
     pub paused: Option<Paused>,
     /// Transfers that have taken their numbers, and that a limit holds.
@@ -119,6 +121,11 @@ impl Observer {
             held: to.and_then(|it| it.inbound(source)).map_or(0, |it| it.held),
             ..Default::default()
         };
+        if let Some(&era) =
+            to.filter(|_| health.frozen).and_then(|it| it.tip.adopted.get(source.index()))
+        {
+            health.freeze = self.freeze(source, era).await;
+        }
         let cursor = health.applied.or(health.acknowledged);
         health.backlog = health.sent.zip(cursor).map(|(sent, cursor)| sent.saturating_sub(cursor));
         let times = async {

@@ -194,12 +194,9 @@ impl Observer {
         if let Some(from) = from {
             signs.shortfall = self.shortfall(block.unwrap_or(&from.tip), &from.tip).await;
         }
-        if signs.lane.frozen
-            && let Ok(record) = self.evidence().await
-        {
-            let grave = record.charges.iter().filter(|it| it.freezes && it.source == lane.source);
-            signs.evidence = grave.max_by_key(|it| it.height).map(|it| it.id);
-        }
+        let lead_ms =
+            from.zip(to).map(|(from, to)| from.tip.time_ms.saturating_sub(to.tip.time_ms));
+        signs.clock_lead_ms = lead_ms.filter(|&ms| ms > self.network.genesis().max_clock_skew_ms);
         signs
     }
 }

@@ -3,7 +3,7 @@
 
 use indicatif::HumanCount;
 use serde::Serialize;
-use tidewater_proof::{Digest, LedgerId, MessageId};
+use tidewater_proof::{LedgerId, MessageId};
 use utoipa::ToSchema;
 
 use crate::{LaneHealth, observer::STALE_MS, votes::Shortfall};
@@ -24,6 +24,8 @@ pub enum Cause {
     Destination,
     /// Its source is unreachable, or makes no block for its transaction.
     Source,
+    /// Its source's clock is so far ahead that its destination does not take the certificates yet.
+    Clock,
     /// Too few validators have voted for it.
     Quorum,
     /// Its lane is moving, and others are ahead of it.
@@ -69,8 +71,8 @@ pub struct Signs {
     pub lane: LaneHealth,
     /// The age of the destination's newest block, if it answers.
     pub block_age_ms: Option<u64>,
-    /// The id of the evidence that froze the lane.
-    pub evidence: Option<Digest>,
+    /// How far the source's block time is ahead of the destination's, if by more than is allowed.
+    pub clock_lead_ms: Option<u64>,
     pub shortfall: Option<Shortfall>,
 }
 
@@ -83,8 +85,10 @@ impl Signs {
     fn obstacle(&self, MessageId { lane, .. }: MessageId) -> Option<(Cause, String)> {
         let (source, destination) = (lane.source, lane.destination);
         if self.lane.frozen {
-            let id = self.evidence.map_or(String::new(), |id| format!(" {id:.16}"));
-            let reason = format!("frozen by evidence{id}, until the governors recover the lane");
+            let cause = self.lane.freeze.as_ref().map_or("evidence".into(), |freeze| {
+                format!("{} (evidence {:.16})", freeze.cause, freeze.evidence)
+            });
+            let reason = format!("frozen by {cause}, until the governors recover the lane");
             return Some((Cause::Frozen, reason));
         }
         if let Some(era) = self.lane.unadopted_era {
@@ -101,6 +105,11 @@ impl Signs {
         }
         if self.lane.sent.is_none() {
             return Some(Cause::Source).zip(stall("source", source, None));
+        }
+        if let Some(seconds) = self.clock_lead_ms.map(|ms| ms / 1000) {
+            let reason =
+                format!("ledger {source}'s clock is {seconds} s ahead of ledger {destination}'s");
+            return Some((Cause::Clock, reason));
         }
         let Shortfall { votes, quorum, missing } = self.shortfall.as_ref()?;
         Some((Cause::Quorum, format!("{votes} of {quorum} votes, missing {}", missing.join(", "))))
@@ -164,6 +173,7 @@ mod tests {
         worsen(Cause::Quorum, |it| {
             it.shortfall = Some(Shortfall { votes: 26, quorum: 27, missing: Vec::new() })
         });
+        worsen(Cause::Clock, |it| it.clock_lead_ms = Some(60_000));
         worsen(Cause::Source, |it| it.lane.sent = None);
         worsen(Cause::Destination, |it| it.block_age_ms = Some(STALE_MS));
         worsen(Cause::Destination, |it| it.block_age_ms = None);

@@ -32,7 +32,7 @@ function troubles({ ledgers, lanes, margin, quorum }) {
   const lines = [
     margin < 0 && `Only ${quorum + margin} validators are voting, and ${quorum} must. Every lane stands still, and nothing is lost.`,
     ...ledgers.filter((it) => !it.live).map((it) => `Ledger ${it.ledger} is unreachable or makes no blocks.`),
-    lanes.some((lane) => lane.frozen) && "Evidence has frozen some lanes.",
+    ...new Set(lanes.filter((lane) => lane.frozen).map((lane) => `Lanes are frozen by ${lane.freeze?.cause ?? "evidence"}.`)),
     lanes.some((lane) => lane.paused) && "Some lanes are paused.",
     lanes.some((lane) => lane.held) && ["Some transfers are held by ", link("limits", "limits"), "."],
     worst && ["See why ", messageLink(`${worst.source}/${worst.destination}/${worst.applied}`), " waits."],

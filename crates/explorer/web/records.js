@@ -25,7 +25,7 @@ export async function lane(_, source, destination) {
   });
   const titles = ["Message", "Kind", "From", "To", "Amount", "Data"];
   return [
-    heading("Lane", `${source} → ${destination}`, health.frozen && badge("bad", "frozen")),
+    heading("Lane", `${source} → ${destination}`, health.frozen && badge("bad", `frozen by ${health.freeze?.cause ?? "evidence"}`)),
     pauseBanner(health),
     card("Standing", "", standing),
     await laneLimits(source, destination),
@@ -80,11 +80,11 @@ function outcome(it) {
 export async function evidence(_, after) {
   const { items, next } = await ask(`evidence?limit=${ROWS}${after ? `&after=${after}` : ""}`);
   const names = (...lists) => lists.flat().map((it) => it.name).join(", ");
-  const piece = ({ id, source, height, clash, validators, replicas, freezes, evidence }) =>
+  const piece = ({ id, source, height, offence, clash, validators, replicas, freezes, evidence }) =>
     card(
       id.slice(0, 16),
       freezes && badge("bad", "enough to freeze"),
-      facts({ About: `ledger ${source}, at height ${count(height)}`, Shows: clash, [`Guilty (${validators.length + replicas.length})`]: names(validators, replicas) }),
+      facts({ About: `ledger ${source}, at height ${count(height)}`, Offence: offence.replace("-", " "), Shows: clash, [`Guilty (${validators.length + replicas.length})`]: names(validators, replicas) || "nobody is named" }),
       html("p", {}, "Check it offline, with ", html("code", {}, `tidewater evidence verify ${id.slice(0, 16)}.evidence`)),
       download("Download the evidence", `${id.slice(0, 16)}.evidence`, evidence),
     );

@@ -2,10 +2,11 @@
 //!
 //! It fails if some lane cannot move, so that a script can act on it.
 
+use std::collections::BTreeMap;
 use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
-use tidewater_explorer::Health;
+use tidewater_explorer::{Health, LaneHealth};
 
 use crate::online::{IS_IT_UP, with_observer};
 use crate::output::Output;
@@ -67,7 +68,6 @@ fn recoveries(health: &Health) -> impl Iterator<Item = String> {
 
 fn troubles(Health { ledgers, lanes, .. }: &Health) -> Vec<String> {
     let down = ledgers.iter().filter(|it| !it.live).map(|it| it.ledger);
-    let frozen = lanes.iter().filter(|it| it.frozen);
     let paused = lanes.iter().filter_map(|it| {
         Some(format!("{}/{} ({})", it.source, it.destination, it.paused.as_ref()?.reason))
     });
@@ -85,13 +85,23 @@ fn troubles(Health { ledgers, lanes, .. }: &Health) -> Vec<String> {
     });
     let lines = [
         line("Ledgers that are unreachable or make no blocks", listed(down)),
-        line("Frozen lanes", listed(frozen.map(|it| format!("{}/{}", it.source, it.destination)))),
         line("Lanes whose destination has yet to adopt a recovery", listed(unadopted)),
         line("Paused lanes", listed(paused)),
         line("Transfers held by a limit (see `tidewater limits`)", listed(held)),
         line("Late lanes", listed(late)),
     ];
-    lines.into_iter().flatten().collect()
+    frozen(lanes).into_iter().chain(lines.into_iter().flatten()).collect()
+}
+
+/// A line for each cause of a freeze.
+fn frozen(lanes: &[LaneHealth]) -> Vec<String> {
+    let mut by_cause = BTreeMap::<_, Vec<_>>::new();
+    for lane in lanes.iter().filter(|it| it.frozen) {
+        let cause = lane.freeze.as_ref().map_or("evidence", |freeze| &freeze.cause);
+        by_cause.entry(cause).or_default().push(format!("{}/{}", lane.source, lane.destination));
+    }
+    let line = |(cause, lanes)| format!("Frozen lanes: {}, by {cause}.", listed(lanes));
+    by_cause.into_iter().map(line).collect()
 }
 
 fn line(heading: &str, list: String) -> Option<String> {

@@ -1,7 +1,9 @@
 //! Evidence, freezing, recovery and rotation, through the commands that an operator would type.
 #![allow(clippy::unwrap_used)]
 
+mod far_handover;
 mod forked_ledger;
+mod framing;
 mod recovery;
 #[path = "../rig/mod.rs"]
 mod rig;
@@ -38,4 +40,22 @@ fn await_offence(desk: &Desk, offence: &str) -> Value {
         found.is_some()
     });
     found.unwrap()
+}
+
+/// Starts the relayer, which is stopped, with nothing of what it knew.
+fn start_relayer_on_an_empty_disk(desk: &Desk) {
+    std::fs::remove_dir_all(desk.host().data("relayer/0".parse().unwrap())).unwrap();
+    desk.run("nodes start relayer/0");
+}
+
+/// Waits until both lanes from ledger 0 are frozen by `offence`. Then `status` of the waiting
+/// `message`, and `health`, must give it as the cause, in these `words`.
+fn await_freeze(desk: &Desk, offence: &str, message: &str, words: &str) {
+    (0..2).for_each(|lane| desk.awaits("lanes", &format!("/lanes/{lane}/freeze/offence"), offence));
+    let status = desk.attempt(&format!("status {message}")).1;
+    assert_eq!(status["waiting"]["cause"], "frozen", "{status:#}");
+    assert!(status["waiting"]["reason"].as_str().unwrap().contains(words), "{status:#}");
+    let health = desk.command("health").output().unwrap();
+    let text = String::from_utf8(health.stdout).unwrap();
+    assert!(!health.status.success() && text.contains(&format!("0/1, 0/2, by {words}")), "{text}");
 }

@@ -33,9 +33,8 @@ fn fork(desk: &Desk, traitors: &Traitors) {
     desk.run("nodes stop relayer/0");
     let before = traitors.truth();
     pay(desk, 0, 1, 10, "");
-    traitors.show(
-        &traitors.discreet_forgery(&Checkpoint { height: traitors.truth().height, ..before }),
-    );
+    traitors
+        .show(&traitors.forged_delivery(&Checkpoint { height: traitors.truth().height, ..before }));
     desk.awaits("lanes", "/lanes/0/applied", 2);
     pay(desk, 0, 1, 100, "");
     let verdict = traitors.show(&traitors.true_delivery(&traitors.truth()));
@@ -134,14 +133,13 @@ fn a_replica_that_is_shown_both_sides_freezes_the_lane_with_no_relayer_to_tell_i
     pay(desk, 0, 1, 1, "--wait");
 
     desk.run("nodes stop relayer/0");
+    let before = traitors.truth();
     pay(desk, 0, 1, 10, "");
     let truth = traitors.truth();
     traitors.show(&traitors.true_delivery(&truth));
     desk.awaits("lanes", "/lanes/0/applied", 2);
     // Its message is already applied, so nothing but its certificate is worth a look.
-    let mut earlier = truth.clone();
-    earlier.outbound[1].size = 1;
-    traitors.show(&traitors.forged_delivery(&earlier));
+    traitors.show(&traitors.forged_delivery(&Checkpoint { outbound: before.outbound, ..truth }));
     desk.awaits("lanes", FROZEN[0], true);
     desk.awaits("evidence list", "/evidence/1/kind", "two certificates");
 

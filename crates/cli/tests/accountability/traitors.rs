@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_client::{Client, stand_ins};
+use tidewater_client::stand_ins;
 use tidewater_lab::attack::forgery;
 use tidewater_proof::*;
 use tidewater_wire::{Destination, Dialer, Network, Relayed, Source, keyfile};
@@ -31,20 +31,34 @@ impl Traitors {
 
     /// Ledger 0 as it stands.
     pub fn truth(&self) -> Checkpoint {
-        let tip = async { Client::new(&self.network, &Dialer::anonymous()).tip(LedgerId(0)).await };
-        self.runtime.block_on(tip).unwrap().header().checkpoint()
+        self.header().checkpoint()
     }
 
-    /// A million from nowhere for account 1/0, as the message after the last of `truth`.
+    /// Ledger 0's newest header.
+    pub fn header(&self) -> Header {
+        self.runtime.block_on(self.sources[0].newest()).unwrap().header().clone()
+    }
+
+    /// The certificates that ledger 1 relies on.
+    pub fn trusted(&self) -> Vec<Certificate> {
+        self.runtime.block_on(self.destinations[1].trusted_certificates(&[])).unwrap_or_default()
+    }
+
+    /// The header that ledger 0 finalized at `height`.
+    pub fn final_at(&self, height: Height) -> Finality {
+        self.runtime.block_on(self.sources[0].final_at(height)).unwrap().proof().clone()
+    }
+
+    /// A million from nowhere for account 1/0, as the message after the last of `truth`. The other
+    /// lanes are left true, so that no later head gives it away to a replica.
     pub fn forged_delivery(&self, truth: &Checkpoint) -> Submission {
-        self.delivery(&forgery::checkpoint(truth), forgery::excerpt(truth, LedgerId(1)))
+        let (checkpoint, excerpt) = self.continuation(truth);
+        self.delivery(&checkpoint, excerpt)
     }
 
-    /// The same with the other lanes left true, so that no later head gives it away to a replica.
-    pub fn discreet_forgery(&self, truth: &Checkpoint) -> Submission {
-        let mut forged = truth.clone();
-        forged.outbound[1] = forgery::checkpoint(truth).outbound[1];
-        self.delivery(&forged, forgery::excerpt(truth, LedgerId(1)))
+    /// The checkpoint and the message of that delivery, for others to sign.
+    pub fn continuation(&self, truth: &Checkpoint) -> (Checkpoint, Excerpt) {
+        self.runtime.block_on(forgery::continuation(&*self.sources[0], truth, LedgerId(1))).unwrap()
     }
 
     /// The last message to ledger 1 under `truth`.
@@ -82,7 +96,7 @@ impl Traitors {
         Submission::Delivery(Delivery { certificate: self.certify(checkpoint), excerpt })
     }
 
-    fn certify(&self, checkpoint: &Checkpoint) -> Certificate {
+    pub fn certify(&self, checkpoint: &Checkpoint) -> Certificate {
         let signatures = self.keys.each_ref().map(|key| key.sign(&checkpoint.digest()));
         let (votes, committee) =
             ((0..).map(Seat).zip(&signatures), &self.network.genesis().committee);

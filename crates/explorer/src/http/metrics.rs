@@ -57,6 +57,14 @@ fn measure(health: &Health) -> Metrics {
         }
     }
 
+    let frozen = count("lane_freeze", "1 for each frozen lane, with the offence that froze it");
+    for lane in health.lanes.iter().filter(|lane| lane.frozen) {
+        let offence = lane.freeze.as_ref().map_or("unknown".into(), |it| it.offence.to_string());
+        let (source, destination) = (lane.source.to_string(), lane.destination.to_string());
+        let labels = vec![("source", source), ("destination", destination), ("offence", offence)];
+        frozen.get_or_create(&labels).set(1);
+    }
+
     let voting = count("validator_voting", "Whether the validator answers and keeps up");
     let lag =
         seconds("validator_lag_seconds", "The age of the oldest block that it has yet to sign");

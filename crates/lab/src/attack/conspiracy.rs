@@ -12,23 +12,25 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use tidewater_committee::Config;
-use tidewater_proof::{Certificate, Checkpoint, Committee, PublicKey, VoteKey};
+use tidewater_proof::{Certificate, Checkpoint, Committee, Genesis, PublicKey, VoteKey};
 use tidewater_wire::keyfile;
 
 const REREAD: Duration = Duration::from_millis(500);
 
 /// The file: each conspirator's configuration.
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 pub(crate) struct Members {
     pub validators: BTreeSet<PathBuf>,
+    /// When validators first began to usurp, in Unix milliseconds, if any of them do now.
+    pub usurping_since_ms: Option<u64>,
 }
 
 struct Known {
     read_at: Instant,
-    configs: BTreeSet<PathBuf>,
+    members: Members,
     keys: Arc<[(PublicKey, VoteKey)]>,
 }
 
@@ -42,8 +44,8 @@ pub struct Conspiracy {
 impl Conspiracy {
     /// Joins the conspiracy that the file at `path` describes.
     pub fn watch(path: &Path) -> Result<Self> {
-        let configs = read(path).with_context(|| format!("cannot read {}", path.display()))?;
-        let known = Known { read_at: Instant::now(), keys: keys_of(&configs), configs };
+        let members = read(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let known = Known { read_at: Instant::now(), keys: keys_of(&members.validators), members };
         Ok(Self { path: path.into(), known: Arc::new(Mutex::new(known)) })
     }
 
@@ -53,7 +55,7 @@ impl Conspiracy {
         checkpoint: &Checkpoint,
         committee: &Committee,
     ) -> Option<Certificate> {
-        let (keys, digest) = (self.keys(), checkpoint.digest());
+        let (keys, digest) = (self.current().keys.clone(), checkpoint.digest());
         let seated =
             keys.iter().filter_map(|(public, key)| Some((committee.seat_of(public)?, key)));
         let votes: Vec<_> = seated.map(|(seat, key)| (seat, key.sign(&digest))).collect();
@@ -61,20 +63,25 @@ impl Conspiracy {
         Certificate::aggregate(checkpoint.clone(), committee, votes).ok()
     }
 
-    fn keys(&self) -> Arc<[(PublicKey, VoteKey)]> {
+    /// If the conspirators usurp, the time that their handovers claim: the latest that ledgers take.
+    pub fn usurpation_ms(&self, genesis: &Genesis) -> Option<u64> {
+        Some(self.current().members.usurping_since_ms? + genesis.max_clock_skew_ms)
+    }
+
+    fn current(&self) -> MutexGuard<'_, Known> {
         let mut known = self.known.lock();
         if known.read_at.elapsed() > REREAD {
             known.read_at = Instant::now();
-            if let Some(configs) = read(&self.path).ok().filter(|now| *now != known.configs) {
-                (known.keys, known.configs) = (keys_of(&configs), configs);
+            if let Some(members) = read(&self.path).ok().filter(|now| *now != known.members) {
+                (known.keys, known.members) = (keys_of(&members.validators), members);
             }
         }
-        known.keys.clone()
+        known
     }
 }
 
-fn read(path: &Path) -> Result<BTreeSet<PathBuf>> {
-    Ok(toml::from_str::<Members>(&fs::read_to_string(path)?)?.validators)
+fn read(path: &Path) -> Result<Members> {
+    Ok(toml::from_str(&fs::read_to_string(path)?)?)
 }
 
 fn keys_of(configs: &BTreeSet<PathBuf>) -> Arc<[(PublicKey, VoteKey)]> {

@@ -1,12 +1,15 @@
 //! The one lie that all attackers tell: each lane has one more message, which mints money.
 //!
 //! It is a pure function of the true checkpoint, so they agree on it without a word.
-//! The tree before the forged message is made up too: a destination sees it only as a proof's hashes.
+//! The tree before the forged message is made up too, so a destination that has applied anything
+//! refuses it. [`continuation`] is the lie that a destination takes.
 
 use tidewater_books::{AccountId, Asset, Body, Content};
 use tidewater_proof::{
-    Checkpoint, Digest, Encode, Excerpt, Lane, LedgerId, RangeProof, RunBuilder, Sequence, TreeHead,
+    Checkpoint, Digest, Encode, Excerpt, Lane, LedgerId, MemoryTree, RangeProof, RunBuilder,
+    Sequence, TreeHead,
 };
+use tidewater_wire::Source;
 
 /// What every forged message says.
 pub const BODY: Body = Body {
@@ -33,6 +36,26 @@ pub fn excerpt(truth: &Checkpoint, destination: LedgerId) -> Excerpt {
     run.push(&BODY.to_bytes());
     let left = vec![Digest::of(&root.0); size.count_ones() as usize];
     Excerpt { run: run.finish(), proof: RangeProof { left, right: Vec::new() } }
+}
+
+/// A checkpoint like `truth` whose lane to `destination` is the true one and then a forged message,
+/// with the proof of that message. `None` if `source` does not show the true lane's end.
+pub async fn continuation(
+    source: &dyn Source,
+    truth: &Checkpoint,
+    destination: LedgerId,
+) -> Option<(Checkpoint, Excerpt)> {
+    let (head, mut forged) = (*truth.lane(destination)?, excerpt(truth, destination));
+    if let Some(last) = head.size.checked_sub(1) {
+        let end =
+            source.read(destination, Sequence(last)..Sequence(head.size), head, 0).await.ok()?;
+        let mut tree = MemoryTree::resume(end.proof.frontier(last)?);
+        end.run.leaf_hashes().chain(forged.run.leaf_hashes()).for_each(|leaf| tree.append(leaf));
+        forged = Excerpt::build(&tree, forged.run, tree.size())?;
+    }
+    let mut checkpoint = truth.clone();
+    checkpoint.outbound[destination.index()] = head_of(&forged);
+    Some((checkpoint, forged))
 }
 
 fn head_of(excerpt: &Excerpt) -> TreeHead {

@@ -6,7 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::sync::OnceLock;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail};
 use parking_lot::Mutex;
@@ -26,6 +27,8 @@ pub struct Attackers {
     folder: PathBuf,
     /// The moment of the scenario that the conspiracy's file speaks of.
     convened: Mutex<Option<Duration>>,
+    /// When the first validator began to usurp, in Unix milliseconds.
+    usurped_ms: OnceLock<u64>,
     /// Every launch, in order. Each has a tally of its own, since each counts from zero.
     launched: Mutex<Vec<(NodeName, Behaviour)>>,
 }
@@ -34,8 +37,9 @@ impl Attackers {
     pub fn new(host: Host, binary: &Path, episodes: &[Episode]) -> Result<Self> {
         let folder = host.folder().join("attackers");
         fs::create_dir_all(&folder)?;
-        let (convened, launched) = Default::default();
-        let attackers = Self { host, binary: binary.to_owned(), folder, convened, launched };
+        let (convened, usurped_ms, launched) = Default::default();
+        let attackers =
+            Self { host, binary: binary.to_owned(), folder, convened, usurped_ms, launched };
         let traitors: BTreeSet<_> =
             episodes.iter().flat_map(Episode::attackers).map(|it| it.0).collect();
         traitors.into_iter().try_for_each(|name| attackers.hoard_key(name))?;
@@ -67,9 +71,13 @@ impl Attackers {
             return Ok(());
         }
         let all = episodes.iter().filter(|it| it.covers(time)).flat_map(Episode::attackers);
-        let validators = all.filter(|(node, _)| matches!(node, NodeName::Validator(_)));
-        let members =
-            Members { validators: validators.map(|(node, _)| self.config(node)).collect() };
+        let validators = Vec::from_iter(all.filter(|it| matches!(it.0, NodeName::Validator(_))));
+        let now_ms = u64::try_from(SystemTime::UNIX_EPOCH.elapsed()?.as_millis())?;
+        let usurps = validators.iter().any(|it| it.1 == Behaviour::Usurp);
+        let members = Members {
+            validators: validators.iter().map(|it| self.config(it.0)).collect(),
+            usurping_since_ms: usurps.then(|| *self.usurped_ms.get_or_init(|| now_ms)),
+        };
         let draft = self.conspiracy().with_extension("draft");
         fs::write(&draft, toml::to_string(&members)?)?;
         fs::rename(draft, self.conspiracy())?;

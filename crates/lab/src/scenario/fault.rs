@@ -114,7 +114,7 @@ impl Behaviour {
         use Behaviour::*;
         match node {
             NodeName::Validator(_) => {
-                &[Silent, Slow, Selective, Equivocate, Forge, Premature, Garbage, Flood]
+                &[Silent, Slow, Selective, Equivocate, Forge, Premature, Garbage, Flood, Usurp]
             }
             NodeName::Relayer(_) => {
                 &[Replay, Reorder, Skip, Tamper, Misroute, Forge, Nibble, Stall, Flood]

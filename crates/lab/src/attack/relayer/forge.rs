@@ -1,26 +1,38 @@
 //! Signs the false twin of a final checkpoint with every conspirator's key, and delivers its forged
 //! message before the next true one exists. With a quorum in the conspiracy that message is applied.
 //! Short of one, every other certificate also names honest signers, so that it must be checked.
+//!
+//! While the conspirators usurp, it delivers their handover instead, since they sign nothing else.
 
 use std::time::Duration;
 
 use futures::{StreamExt, future::join_all};
 use tidewater_committee::{Roster, read_roster};
-use tidewater_proof::{Certificate, Checkpoint, Committee, Delivery, Signers, VoteKey};
+use tidewater_proof::{
+    Certificate, Checkpoint, Committee, Delivery, Handover, Signers, Submission, VoteKey,
+};
 use tidewater_wire::Source;
 use tokio::time::Instant;
 
 use super::Smuggler;
-use crate::attack::{Conspiracy, forgery};
+use crate::attack::{Conspiracy, forgery, usurpation};
 
 /// For each source. A forgery costs one signature for each conspirator.
 const PAUSE: Duration = Duration::from_millis(250);
 
 pub(super) async fn attack(smuggler: &Smuggler, conspiracy: &Conspiracy) {
-    join_all(smuggler.sources.iter().map(|source| forge(smuggler, conspiracy, &**source))).await;
+    let Ok(puppets) = &usurpation::puppets(smuggler.network.genesis().committee.len()) else {
+        return;
+    };
+    join_all(smuggler.sources.iter().map(|it| forge(smuggler, conspiracy, puppets, &**it))).await;
 }
 
-async fn forge(smuggler: &Smuggler, conspiracy: &Conspiracy, source: &dyn Source) {
+async fn forge(
+    smuggler: &Smuggler,
+    conspiracy: &Conspiracy,
+    puppets: &Committee,
+    source: &dyn Source,
+) {
     let mut roster = Roster::new(smuggler.network.genesis().clone(), source.ledger());
     let (mut checkpoints, mut due) = (source.checkpoints(false), Instant::now());
     while let Some(finalized) = checkpoints.next().await {
@@ -33,9 +45,23 @@ async fn forge(smuggler: &Smuggler, conspiracy: &Conspiracy, source: &dyn Source
             roster = read_roster(roster.clone(), source).await.unwrap_or(roster);
         }
         let Some(committee) = roster.committee(truth.epoch) else { continue };
-        let certificate = certify(conspiracy, committee, forgery::checkpoint(&truth));
-        for destination in smuggler.network.ledgers().filter(|ledger| *ledger != truth.source) {
-            let excerpt = forgery::excerpt(&truth, destination);
+        let destinations = smuggler.network.ledgers().filter(|ledger| *ledger != truth.source);
+        if let Some(time_ms) = conspiracy.usurpation_ms(smuggler.network.genesis()) {
+            let last = usurpation::checkpoint(&truth, time_ms, puppets);
+            let handover =
+                Handover::certified(certify(conspiracy, committee, last), puppets.clone());
+            destinations.for_each(|to| smuggler.send(to, Submission::Handover(handover.clone())));
+            continue;
+        }
+        let lies = join_all(destinations.map(|to| forgery::continuation(source, &truth, to))).await;
+        let (mut checkpoint, mut excerpts) = (truth.clone(), Vec::new());
+        for (lie, excerpt) in lies.into_iter().flatten() {
+            let lane = excerpt.run.lane().destination.index();
+            checkpoint.outbound[lane] = lie.outbound[lane];
+            excerpts.push(excerpt);
+        }
+        let certificate = certify(conspiracy, committee, checkpoint);
+        for excerpt in excerpts {
             smuggler.deliver(Delivery { certificate: certificate.clone(), excerpt });
         }
     }

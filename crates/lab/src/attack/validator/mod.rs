@@ -10,6 +10,7 @@ mod pulpit;
 mod selective;
 mod silent;
 mod slow;
+mod usurp;
 
 use std::path::Path;
 
@@ -52,6 +53,7 @@ async fn attack(impostor: &Impostor, behaviour: Behaviour) -> Result<()> {
         Behaviour::Premature => premature::attack(impostor).await,
         Behaviour::Garbage => garbage::attack(impostor).await,
         Behaviour::Flood => flood::attack(impostor).await,
+        Behaviour::Usurp => usurp::attack(impostor).await?,
         other => bail!("a validator cannot behave as `{other}`"),
     }
     Ok(())

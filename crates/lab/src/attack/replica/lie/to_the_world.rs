@@ -157,3 +157,10 @@ impl Falsify for pb::EvidenceReply {
         self.evidence = either(Vec::new(), [&self.evidence[..], &[Bytes::new()]].concat());
     }
 }
+
+impl Falsify for pb::TrustedCertificatesReply {
+    fn falsify(&mut self, liar: &Liar) {
+        self.certificates.falsify(liar);
+        self.certificates = either(Vec::new(), self.certificates.clone());
+    }
+}
