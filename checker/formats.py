@@ -163,6 +163,7 @@ class Reader:
             diverge,
             lambda: ("time", None),
             lambda: ("epochs", None),
+            lambda: ("applied", self.u16()),
         )
         return Evidence(first, second, *clash, self.chain())
 

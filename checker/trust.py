@@ -197,8 +197,10 @@ def check_clash(evidence, a, b):
         return require(a.time_ms > b.time_ms, "no clash")
     if evidence.clash == "epochs":
         return require(a.epoch > b.epoch or a.epoch == b.epoch and a.committee != b.committee, "no clash")
-    lane = evidence.details if evidence.clash == "shrank" else evidence.details[0]
+    lane = evidence.details if evidence.clash in ("shrank", "applied") else evidence.details[0]
     require(lane < min(len(a.outbound), len(b.outbound)), "no such lane")
+    if evidence.clash == "applied":
+        return require((a.adopted[lane], a.applied[lane]) > (b.adopted[lane], b.applied[lane]), "no clash")
     if evidence.clash == "shrank":
         return require(a.outbound[lane].size > b.outbound[lane].size, "no clash")
     _, size, prefixes = evidence.details

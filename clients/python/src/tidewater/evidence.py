@@ -79,6 +79,17 @@ class EpochsDisagree:
 
 
 @dataclass(frozen=True)
+class AppliedFell:
+    source: U16
+
+    def holds(self, a: Checkpoint, b: Checkpoint) -> bool:
+        lane = self.source
+        return _comparable(a, b, lane) and (
+            (a.adopted[lane], a.applied[lane]) > (b.adopted[lane], b.applied[lane])
+        )
+
+
+@dataclass(frozen=True)
 class Conviction:
     """What valid evidence proves. A dispute names nobody, and a fork only the source's replicas."""
 
@@ -98,7 +109,7 @@ class Conviction:
 class Evidence:
     first: Vote | Certificate | Finality
     second: Vote | Certificate | Finality
-    clash: SameHeight | PastHandover | LaneShrank | LanesDiverge | TimeFell | EpochsDisagree
+    clash: SameHeight | PastHandover | LaneShrank | LanesDiverge | TimeFell | EpochsDisagree | AppliedFell
     chain: Chain
 
     def verify(self, genesis: Genesis) -> Conviction:
@@ -114,9 +125,10 @@ class Evidence:
             replicas = self.first.verify(genesis) & self.second.verify(genesis)
             return Conviction(a.source, "fork", replicas=tuple(sorted(replicas)), era=a.era)
 
-        require((a.epoch, a.committee) == (b.epoch, b.committee), "NoClash", "two committees")
         both = self.first, self.second
         signed = [it for it in both if not isinstance(it, Finality)]
+        terms = {(it.checkpoint.epoch, it.checkpoint.committee) for it in signed}
+        require(len(terms) == 1, "NoClash", "two committees")
         lone_vote = len(signed) == 1 and isinstance(signed[0], Vote)
         require(not lone_vote, "NoClash", "a vote against a finality proof")
         term = Term.reached(genesis, a.source, self.chain)

@@ -39,9 +39,10 @@ impl Attestation {
         let same_term = (a.epoch, a.committee) == (b.epoch, b.committee);
         (a.network, a.source, a.era) == (b.network, b.source, b.era)
             && match (self, other) {
-                (Self::Finality(_), Self::Finality(_)) => true,
                 // The source may have signed both sides, and one validator must not freeze it.
                 (Self::Finality(_), Self::Vote(_)) | (Self::Vote(_), Self::Finality(_)) => false,
+                (Self::Finality(_), _) | (_, Self::Finality(_)) => true,
+                // A validator's rules bind it only within its own committee.
                 _ => same_term,
             }
     }

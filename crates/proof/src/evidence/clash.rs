@@ -32,6 +32,11 @@ pub enum Clash {
     TimeFell,
     /// The epoch is lower at the greater height, or one epoch has two committees.
     EpochsDisagree,
+    /// Fewer messages are applied at the greater height, and no recovery was adopted in between.
+    AppliedFell {
+        /// The ledger that sent them.
+        source: LedgerId,
+    },
 }
 
 canonical!(enum Clash {
@@ -41,6 +46,7 @@ canonical!(enum Clash {
     3 => LanesDiverge { destination, size, first, second },
     4 => TimeFell,
     5 => EpochsDisagree,
+    6 => AppliedFell { source },
 });
 
 /// The root of a lane's first messages, and the proof that a checkpoint's lane begins with them.
@@ -79,7 +85,9 @@ impl Clash {
             Self::LanesDiverge { destination, size: old.size, first, second }
         });
         let whole = [Self::SameHeight, Self::PastHandover, Self::TimeFell, Self::EpochsDisagree];
-        whole.into_iter().chain(by_lane).find(|clash| clash.holds(first, second))
+        let sources = (0..=u16::MAX).map(LedgerId).take(first.applied.len());
+        let by_source = sources.map(|source| Self::AppliedFell { source });
+        whole.into_iter().chain(by_lane).chain(by_source).find(|clash| clash.holds(first, second))
     }
 
     /// Whether two checkpoints of one source clash in this way.
@@ -92,6 +100,12 @@ impl Clash {
             Self::TimeFell => a.time_ms > b.time_ms,
             Self::EpochsDisagree => {
                 a.epoch > b.epoch || (a.epoch == b.epoch && a.committee != b.committee)
+            }
+            Self::AppliedFell { source } => {
+                let progress = |it: &Checkpoint| {
+                    Some((*it.adopted.get(source.index())?, *it.applied.get(source.index())?))
+                };
+                progress(a).zip(progress(b)).is_some_and(|(old, new)| old > new)
             }
             Self::LaneShrank { destination } => {
                 heads(destination).is_some_and(|(old, new)| old.size > new.size)
@@ -113,6 +127,9 @@ impl fmt::Display for Clash {
             Self::PastHandover => write!(f, "a checkpoint after its epoch's handover"),
             Self::TimeFell => write!(f, "an earlier time at a greater height"),
             Self::EpochsDisagree => write!(f, "an epoch that fell, or has two committees"),
+            Self::AppliedFell { source } => {
+                write!(f, "a falling count of messages applied from ledger {source}")
+            }
             Self::LaneShrank { destination } => {
                 write!(f, "the lane to ledger {destination} shrank")
             }

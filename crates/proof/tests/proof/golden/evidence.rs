@@ -69,6 +69,12 @@ fn evidence_keeps_its_bytes_and_verdicts() {
     );
     let later = changed(&true_1, |header| header.time_ms = 1);
     convicts("time fell", &[2, 3, 4], &accuse(low(&later), high(&true_2), TimeFell));
+    let counted = changed(&true_1, |header| header.applied[2] = 1);
+    let fell = Clash::AppliedFell { source: LedgerId(2) };
+    convicts("a count fell", &[2, 3, 4], &accuse(low(&counted), high(&true_2), fell.clone()));
+    let adopted = changed(&true_2, |header| header.adopted[2] = Era(1));
+    let reopened = accuse(low(&counted), high(&adopted), fell.clone());
+    convicts("an adopted era fell", &[2, 3, 4], &accuse(low(&adopted), high(&true_3), fell));
     let forked = accuse(finalize(&true_1), finalize_by(&false_1, 1..4), SameHeight);
 
     let next = committee(3..10);
@@ -96,6 +102,12 @@ fn evidence_keeps_its_bytes_and_verdicts() {
     let two = accuse(finalize(&true_1), finalize(&swapped), EpochsDisagree);
     freezes("two committees in one epoch", "fork", &[0, 1, 2], &two);
 
+    let other_term = accuse(finalize(&ahead), low(&true_2), EpochsDisagree);
+    freezes("a certificate against finality of another epoch", "dispute", &[], &other_term);
+    let rival = accuse(low(&true_1), finalize(&swapped), EpochsDisagree);
+    freezes("a certificate against finality for another committee", "dispute", &[], &rival);
+
+    cases.refused("a count that fell at an adoption", "NoClash", &reopened);
     let lone = accuse(finalize(&true_1), cast(&false_1, 6), SameHeight);
     cases.refused("a vote against finality", "NoClash", &lone);
     cases.refused(
@@ -191,12 +203,6 @@ fn evidence_keeps_its_bytes_and_verdicts() {
         "two headers of different eras",
         "NoClash",
         &accuse(finalize(&abandoned), finalize(&resumed), SameHeight),
-    );
-    let rival = changed(&false_1, |header| header.committee = rescuers.digest());
-    cases.refused(
-        "finality for another committee of that epoch",
-        "NoClash",
-        &accuse(low(&true_1), finalize(&rival), SameHeight),
     );
     cases.refused(
         "replicas, the first short of a quorum",
