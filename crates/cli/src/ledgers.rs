@@ -1,23 +1,34 @@
 //! The ledgers as those see them who answer for the committee: its history, and the orders
 //! that change it.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use futures::future::join_all;
 use tidewater_client::stand_ins;
-use tidewater_committee::{Roster, read_roster};
-use tidewater_proof::{Committee, Epoch, Genesis, LedgerId, Submission};
+use tidewater_committee::{CommitteeChain, Roster, TrustAnchor, ask_for_change, read_roster};
+use tidewater_deploy::Site;
+use tidewater_proof::{Genesis, LedgerId, Submission};
 use tidewater_wire::{Destination, Dialer, Network, Relayed, Source};
 use tokio::time::{Instant, sleep};
 
 use crate::online::{ASK_EVERY, IS_IT_UP, persist, seconds};
 
+/// How long validators get to say that their committee has been succeeded.
+const VALIDATORS_ANSWER: Duration = Duration::from_secs(1);
+
+/// Where a network's folder keeps the trust anchor that its operator adopted, if any.
+pub fn anchor_path(site: &Site) -> PathBuf {
+    site.folder().join(format!("network-{:.16}.anchor", site.network().id()))
+}
+
 #[derive(clap::Args, Clone, Copy)]
 pub struct Patience {
     /// How many seconds to wait for a ledger to take the order. Repeating the command is safe
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
-    timeout: Duration,
+    pub timeout: Duration,
 }
 
 pub struct Ledgers {
@@ -37,6 +48,27 @@ impl Ledgers {
         self.continued(Roster::new(self.genesis.clone(), ledger)).await
     }
 
+    /// By id, the roster of each ledger that answers.
+    pub async fn rosters(&self) -> Vec<Option<Roster>> {
+        join_all(self.genesis.ledger_ids().map(async |ledger| self.roster(ledger).await.ok())).await
+    }
+
+    /// The chain of committees from the trust anchor of `site`, as far as `rosters` and the validators show it.
+    pub async fn chain(&self, site: &Site, rosters: &[Option<Roster>]) -> Result<CommitteeChain> {
+        let (genesis, path) = (&self.genesis, anchor_path(site));
+        let anchor = TrustAnchor::load(&path, genesis.network)
+            .with_context(|| format!("cannot use {}", path.display()))?;
+        let mut chain = CommitteeChain::new(
+            genesis.clone(),
+            anchor.unwrap_or_else(|| TrustAnchor::of(genesis)),
+        );
+        rosters.iter().flatten().for_each(|roster| chain.extend_with(roster.changes()));
+        while ask_for_change(genesis, &Dialer::anonymous(), &mut chain, None, VALIDATORS_ANSWER)
+            .await
+        {}
+        Ok(chain)
+    }
+
     /// The same, from a ledger that may be out of reach for a while.
     pub async fn await_roster(&self, ledger: LedgerId, patience: Patience) -> Result<Roster> {
         persist(patience.timeout, |_| true, async || self.roster(ledger).await).await
@@ -50,27 +82,6 @@ impl Ledgers {
 
     pub async fn submit(&self, ledger: LedgerId, submission: Submission) -> Relayed {
         self.destinations[ledger.index()].submit(submission).await
-    }
-
-    /// Hands `order` to a ledger until its `epoch` has ended, by that order or by a rival's.
-    /// Returns the committee that came next.
-    pub async fn end_epoch(
-        &self,
-        ledger: LedgerId,
-        epoch: Epoch,
-        order: Submission,
-        patience: Patience,
-    ) -> Result<Committee> {
-        let (deadline, mut roster) =
-            (Instant::now() + patience.timeout, self.await_roster(ledger, patience).await?);
-        loop {
-            if let Some(next) = roster.committee(epoch.next()) {
-                return Ok(next.clone());
-            }
-            let verdict = self.submit(ledger, order.clone()).await;
-            wait(ledger, &verdict, deadline).await?;
-            roster = self.continued(roster.clone()).await.unwrap_or(roster);
-        }
     }
 
     /// Hands `order` to a ledger until that has acted on it.

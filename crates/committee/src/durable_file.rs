@@ -8,7 +8,7 @@ use std::{
 
 /// Makes `path` appear whole or not at all, and stay.
 pub(crate) fn create(path: &Path, contents: &[u8]) -> io::Result<()> {
-    let draft = path.with_extension("draft");
+    let draft = path.with_added_extension("draft");
     let mut file = File::create(&draft)?;
     // In pages: the kernel caches one large write as large folios, and syncs those whole ever after.
     contents.chunks(4096).try_for_each(|page| file.write_all(page))?;

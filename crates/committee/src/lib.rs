@@ -3,7 +3,8 @@
 //! The core decides, and sees no socket, clock or thread:
 //! - [`Signer`] signs each final checkpoint once, within its [`Pledges`], behind a [`Journal`].
 //! - [`Collector`] turns votes into certificates, and conflicts into accusations.
-//! - [`Roster`] knows which committee answers for each epoch of a source.
+//! - [`Rotation`] agrees with the other members on each change, and keeps the [`CommitteeChain`].
+//! - [`Roster`] knows how far one source has handed over.
 //!
 //! The shells act: [`run`] is a validator's process, and [`follow`] gives anybody the committee's
 //! certificates. A [`Sentry`] proves that a source has forked.
@@ -17,6 +18,9 @@ mod pledges;
 mod proposal;
 mod reading;
 mod roster;
+mod rotation;
+mod rotation_client;
+mod rotation_file;
 mod sentry;
 mod signer;
 mod validator;
@@ -30,6 +34,11 @@ pub use pledges::{Declined, Lineage, Pledges};
 pub use proposal::{ProposalError, ProposalFile};
 pub use reading::read_roster;
 pub use roster::Roster;
+pub use rotation::{
+    Ballot, CommitteeChain, Offer, Phase, Prepared, Reply, Report, Request, Rotation, Synced,
+    TrustAnchor,
+};
+pub use rotation_client::{ask_for_change, largest_proposal};
 pub use sentry::Sentry;
 pub use signer::{Batch, Signer, Withheld};
 pub use validator::{Config, Error, run};

@@ -12,7 +12,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tidewater_proof::{
-    Committee, CommitteeChange, CompactSignature, Epoch, Genesis, NetworkId, Proposal,
+    ApprovedProposal, Committee, CompactSignature, Epoch, Genesis, NetworkId, Proposal,
     QuorumSignature, Refusal, Seat, VoteKey,
 };
 use tidewater_wire::ValidatorInfo;
@@ -100,10 +100,7 @@ impl ProposalFile {
         key: &VoteKey,
     ) -> Result<Seat, ProposalError> {
         let seat = sitting.seat_of(&key.public_key()).ok_or(ProposalError::NotAMember)?;
-        let digest = CommitteeChange::commit_digest(
-            self.proposal(genesis, sitting)?.digest(self.network),
-            0,
-        );
+        let digest = self.proposal(genesis, sitting)?.digest(self.network);
         self.approvals.retain(|it| {
             let verified =
                 it.signature.expand().and_then(|by| sitting.verify(&digest, [it.seat], &by));
@@ -132,16 +129,12 @@ impl ProposalFile {
         &self,
         genesis: &Genesis,
         sitting: &Committee,
-    ) -> Result<CommitteeChange, Refusal> {
+    ) -> Result<ApprovedProposal, Refusal> {
         let signed = self.approvals.iter().map(|it| Ok((it.seat, it.signature.expand()?)));
         let signed = signed.collect::<Result<Vec<_>, Refusal>>()?;
         let approvals =
             QuorumSignature::aggregate(sitting, signed.iter().map(|(seat, it)| (*seat, it)))?;
-        let approved = CommitteeChange {
-            proposal: self.proposal(genesis, sitting)?,
-            attempt: 0,
-            commits: approvals,
-        };
+        let approved = ApprovedProposal { proposal: self.proposal(genesis, sitting)?, approvals };
         approved.verify(genesis, sitting).map(|()| approved)
     }
 }

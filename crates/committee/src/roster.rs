@@ -173,20 +173,11 @@ impl Roster {
         })
     }
 
-    /// The handover that ended `epoch`, once it is complete.
-    pub(crate) fn handover(&self, epoch: Epoch) -> Option<&Handover> {
-        self.endings.get(self.index_of(epoch)?)?.complete()
-    }
-
     /// Those awaited handovers that `key` may sign.
     pub(crate) fn owed_by(&self, key: &PublicKey) -> impl Iterator<Item = &Final> {
         self.awaited().map(|handover| &handover.finality).filter(|block| {
             self.committee(block.header().epoch).is_some_and(|it| it.seat_of(key).is_some())
         })
-    }
-
-    pub(crate) fn has_seated(&self, key: &PublicKey) -> bool {
-        self.committees().any(|committee| committee.seat_of(key).is_some())
     }
 
     /// Whether `checkpoint` names the committee that its epoch is known to have.

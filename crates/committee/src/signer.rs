@@ -1,6 +1,6 @@
 //! Decides what a validator signs.
 //!
-//! Promises that a vote exists only for a final checkpoint, conflicts with no other of this validator's,
+//! Promises that a vote exists only for a final checkpoint of a committee on its own chain, conflicts with no other of this validator's,
 //! and can be had only for the journal's word that it is on disk.
 //! Assumes that batches are recorded in the order in which they were taken.
 //! When checkpoints come faster than batches are taken, it signs only the newest, and every handover.
@@ -8,11 +8,11 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tidewater_proof::{
-    Checkpoint, Committee, Digest, Encode, Epoch, Final, Genesis, Height, LedgerId, PublicKey,
-    Seat, Vote, VoteKey,
+    Checkpoint, CommitteeChange, Digest, Encode, Epoch, Final, Genesis, Height, LedgerId,
+    PublicKey, Seat, Vote, VoteKey,
 };
 
-use crate::{Declined, Durable, Journal, Lineage, Medium, Pledges, Roster};
+use crate::{CommitteeChain, Declined, Durable, Journal, Lineage, Medium, Pledges, Roster};
 
 /// How many of one source's checkpoints a batch holds, handovers aside.
 const BACKLOG: usize = 8;
@@ -22,6 +22,7 @@ const BACKLOG: usize = 8;
 pub struct Signer {
     key: Arc<VoteKey>,
     public: PublicKey,
+    chain: CommitteeChain,
     sources: BTreeMap<LedgerId, Watched>,
 }
 
@@ -41,7 +42,12 @@ impl Signer {
             ready: BTreeMap::new(),
         };
         let sources = genesis.ledger_ids().map(|source| (source, watch(source))).collect();
-        Self { public: key.public_key(), key: Arc::new(key), sources }
+        Self {
+            public: key.public_key(),
+            key: Arc::new(key),
+            chain: CommitteeChain::from_genesis(genesis),
+            sources,
+        }
     }
 
     /// Takes on a final block for the next batch. Offering one again signs the same bytes again.
@@ -55,34 +61,22 @@ impl Signer {
             return Err(Declined::EraOver(header.era));
         }
         // A later era counts only once its recovery has been verified.
-        let committee = roster.committee(epoch).filter(|_| roster.knows(&header.checkpoint()));
+        if header.era > roster.era() {
+            return Err(Declined::UnknownCommittee(epoch));
+        }
+        // A final header is not consent: its committee must be on this validator's own chain,
+        let committee = self.chain.committee(epoch).filter(|it| it.digest() == header.committee);
         let committee = committee.ok_or(Declined::UnknownCommittee(epoch))?;
+        // and so must the successor that it names.
+        let decided = self.chain.change(epoch).map(|change| change.proposal.next.digest());
+        if header.next.is_some() && header.next != decided {
+            return Err(Declined::UnknownCommittee(epoch.next()));
+        }
         let seat = committee.seat_of(&self.public).ok_or(Declined::NoSeat(epoch))?;
         let signed = pledges.newest().map(|newest| newest.height);
         let mut owed = roster.owed_by(&self.public).map(|handover| handover.header().height);
         if let Some(handover) = owed.find(|&owed| Some(owed) > signed && owed < height) {
             return Err(Declined::HandoverFirst(handover));
-        }
-        // On a forked source, only its signers are tied to the branch of the certified handover. So a
-        // newcomer waits for it, and so do all if the outgoing members who did not sign it could
-        // make a quorum with the liars. That takes a committee that has shrunk.
-        let must_wait = |outgoing: &Committee| {
-            outgoing.seat_of(&self.public).is_none()
-                || outgoing.faults() + committee.faults() >= committee.quorum()
-        };
-        if let Some(previous) = epoch.0.checked_sub(1).map(Epoch)
-            && roster.committee(previous).is_some_and(must_wait)
-            && pledges.newest().is_none_or(|newest| newest.epoch < epoch)
-        {
-            let handover = roster.handover(previous).ok_or(Declined::UnknownCommittee(epoch))?;
-            let last = handover.checkpoint();
-            if pledges.newest().is_none_or(|it| it.epoch < previous && it.height < last.height) {
-                pledges.insert(last);
-            } else {
-                // It may yet be asked to sign what it takes on, which must then contradict no vote of its own.
-                pledges.permit(&last, lineage)?;
-                pledges.insert(last);
-            }
         }
         let checkpoint = header.checkpoint();
         pledges.permit(&checkpoint, lineage)?;
@@ -98,6 +92,7 @@ impl Signer {
 
     /// Learns a source's changes of committee. Returns the handovers that await this validator's vote.
     pub fn on_roster(&mut self, mut newer: Roster) -> Vec<Final> {
+        self.chain.extend_with(newer.changes());
         self.sources.values().for_each(|other| newer.share_committees_with(&other.roster));
         let Some(Watched { roster, pledges, ready }) = self.sources.get_mut(&newer.source()) else {
             return Vec::new();
@@ -133,16 +128,40 @@ impl Signer {
         self.public
     }
 
-    /// Whether it once had a seat, and every source has since left it behind and certified that.
+    /// The key itself, for the votes on the next committee.
+    pub fn key(&self) -> Arc<VoteKey> {
+        self.key.clone()
+    }
+
+    /// The committees that it serves.
+    pub fn chain(&self) -> &CommitteeChain {
+        &self.chain
+    }
+
+    /// Takes a longer chain, or one from the trust anchor that its operator has adopted.
+    pub fn on_chain(&mut self, chain: &CommitteeChain) {
+        if chain.anchor() != self.chain.anchor() || chain.epoch() > self.chain.epoch() {
+            self.chain = chain.clone();
+        }
+    }
+
+    /// The first change from epoch `from` on that `source` is not known to have carried out.
+    pub fn change_due(&self, source: LedgerId, from: Epoch) -> Option<&CommitteeChange> {
+        self.chain.change(self.roster(source)?.epoch().max(from).max(self.chain.anchor().epoch))
+    }
+
+    /// The lower median of the heights that it has signed, which no one source can raise.
+    pub fn median_height(&self) -> Height {
+        let height = |source| self.newest(source).map(|it| it.height).unwrap_or_default();
+        let mut heights = Vec::from_iter(self.sources.keys().copied().map(height));
+        heights.sort_unstable();
+        heights[(heights.len() - 1) / 2]
+    }
+
+    /// Whether its chain has dropped it, and no source needs its votes any longer.
     pub fn is_retired(&self) -> bool {
-        let rosters = || self.sources.values().map(|source| &source.roster);
-        let sat = |roster: &&Roster| roster.has_seated(&self.public);
-        // A source that lags may yet adopt a committee that seats this key.
-        let level =
-            |roster: &Roster| rosters().filter(sat).any(|it| it.sitting() == roster.sitting());
-        rosters().all(|roster| {
-            level(roster) && roster.serving().all(|(_, it)| it.seat_of(&self.public).is_none())
-        })
+        let last = self.chain.dropped_after(&self.public);
+        last.is_some_and(|last| self.sources.values().all(|it| it.roster.settled() > last))
     }
 }
 

@@ -51,6 +51,7 @@ fn recover(desk: &Desk) {
         "evidence names",
     );
     desk.run(&format!("recovery propose plan.toml {add} --remove validator/0..2"));
+    desk.run(&format!("recovery trust plan.toml --key {}", [3, 4, 5, 6].map(vote_key).join(" ")));
     assert!(!sign(desk, "adopt", 1, 0), "there is no recovery to adopt yet");
     for step in ["order", "adopt"] {
         for ledger in 0..3 {

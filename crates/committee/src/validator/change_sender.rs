@@ -1,5 +1,7 @@
 //! Submits the decided changes of committee to every ledger, until that ledger has carried them out.
-//! Each ledger is served on its own, so one that is dead or hostile delays no other.
+//!
+//! Each ledger is served on its own, so one that is dead or hostile delays no other. Members start in
+//! the order of their seats, so a ledger that works hears from only a few.
 
 use std::time::Duration;
 
@@ -10,26 +12,38 @@ use tokio::time::sleep;
 
 use super::Node;
 
-const RETRY: Duration = Duration::from_millis(250);
+/// How much later each seat starts than the one before it.
+const STAGGER: Duration = Duration::from_millis(100);
+const FIRST_RETRY: Duration = Duration::from_millis(250);
+const LAST_RETRY: Duration = Duration::from_secs(8);
 
 pub(super) async fn send_changes(node: &Node) {
     join_all(node.destinations.iter().map(|ledger| send_to(node, &**ledger))).await;
 }
 
 async fn send_to(node: &Node, ledger: &dyn Destination) {
-    let mut from = Epoch(0);
+    // The ledger has said that it carried out the changes before this epoch.
+    let mut confirmed = Epoch(0);
+    let (mut pause, mut last) = (FIRST_RETRY, None);
     loop {
-        let change = node.voter.with_roster(tidewater_proof::LedgerId(0), |it| {
-            it.changes().find(|it| it.proposal.epoch >= from).cloned()
+        let due = node.voter.with_signer(|signer| {
+            let change = signer.change_due(ledger.ledger(), confirmed)?.clone();
+            let seat = change.proposal.next.seat_of(&signer.public_key());
+            Some((seat.map_or(change.proposal.next.len(), |it| it.index()), change))
         });
-        match change.flatten() {
-            Some(change)
-                if ledger.submit(Submission::CommitteeChange(change.clone())).await
-                    == Relayed::Redundant =>
-            {
-                from = change.proposal.epoch.next();
-            }
-            _ => sleep(RETRY).await,
+        let Some((rank, change)) = due else {
+            sleep(FIRST_RETRY).await;
+            continue;
+        };
+        let epoch = change.proposal.epoch;
+        if last.replace(epoch) != Some(epoch) {
+            pause = FIRST_RETRY;
+            sleep(STAGGER * rank as u32).await;
+        } else if ledger.submit(Submission::CommitteeChange(change)).await == Relayed::Redundant {
+            confirmed = epoch.next();
+        } else {
+            sleep(pause).await;
+            pause = (2 * pause).min(LAST_RETRY);
         }
     }
 }

@@ -10,8 +10,9 @@ mod config;
 mod diary;
 mod dossier;
 mod growth;
+mod key_erasure;
 mod passing;
-mod retirement;
+mod rotation_task;
 mod service;
 mod standby;
 mod turns;
@@ -28,13 +29,14 @@ use bulletin::Bulletin;
 pub use config::Config;
 use dossier::Dossier;
 use parking_lot::Mutex;
+use rotation_task::{RotationHandle, RotationService, RotationTask};
 use service::Service;
-use tidewater_proof::{Evidence, Genesis, Height, VerifyingKey};
+use tidewater_proof::{Epoch, Evidence, Genesis, Height, VerifyingKey};
 use tidewater_wire::{
     Destination, Limits, Metrics, Network, NetworkError, Ration, Source,
     keyfile::{self, KeyError},
     listen,
-    pb::validator_server::ValidatorServer,
+    pb::{rotation_server::RotationServer, validator_server::ValidatorServer},
     serve,
     tonic::service::Routes,
 };
@@ -87,6 +89,7 @@ struct Node {
     sources: Vec<Arc<dyn Source>>,
     destinations: Vec<Arc<dyn Destination>>,
     voter: Voter,
+    rotation: RotationHandle,
     certificates: Bulletin,
     /// Each reader who wants the collectors' certificates passed on holds a receiver.
     second_hand: watch::Sender<()>,
@@ -108,15 +111,21 @@ pub async fn run(
     std::fs::create_dir_all(data).map_err(Error::file(data))?;
     let journal_path = data.join("journal");
     let journal = open_journal(&journal_path, &genesis)?;
-    let signer = match retirement::has_happened(&config).map_err(Error::file(&config.vote_key))? {
+    let mut signer = match key_erasure::has_happened(&config)
+        .map_err(Error::file(&config.vote_key))?
+    {
         true => None,
         false => Some(Signer::new(&genesis, keyfile::read_vote_key(&config.vote_key)?, &journal)),
     };
+    let open_rotation = |signer| RotationTask::open(&genesis, &config.vote_key, signer);
+    let rotation_task = signer.as_mut().map(open_rotation).transpose()?;
+    let (rotation, offers) = RotationHandle::new();
     let evidence = data.join("evidence");
     let node = Arc::new(Node {
         dossier: Dossier::open(&evidence).map_err(Error::file(&evidence))?,
         signing: sources.iter().map(|_| Arc::new(Semaphore::new(1))).collect(),
         voter: Voter::new(signer),
+        rotation,
         certificates: Bulletin::new(),
         second_hand: watch::Sender::new(()),
         genesis,
@@ -136,7 +145,10 @@ pub async fn run(
     tracing::info!(listen = %config.listen, "the validator is up");
 
     let service = ValidatorServer::new(Service(node.clone()));
-    let routes = Routes::new(service.max_decoding_message_size(LARGEST_REQUEST));
+    let rotation = RotationServer::new(RotationService(node.clone()))
+        .max_decoding_message_size(crate::rotation_client::largest_message(&node.genesis));
+    let routes =
+        Routes::new(service.max_decoding_message_size(LARGEST_REQUEST)).add_service(rotation);
     let member = node.clone();
     let known = move |it: &_| network.description().relayers.contains(it) || member.is_member(it);
     let serving = serve(listener, &identity, routes, limits(), known);
@@ -158,7 +170,11 @@ pub async fn run(
                     .map_err(Error::file(&evidence))
             },
             async {
-                retirement::await_and_erase(&node, &config)
+                let Some(task) = rotation_task else { return Ok(()) };
+                task.run(&node, &dialer, offers).await
+            },
+            async {
+                key_erasure::await_and_erase(&node, &config)
                     .await
                     .map_err(Error::file(&config.vote_key))
             },
@@ -217,8 +233,13 @@ impl Node {
     }
 
     fn is_member(&self, identity: &VerifyingKey) -> bool {
-        let sits = self.voter.with_roster(tidewater_proof::LedgerId(0), |roster| {
-            roster.serving().flat_map(|(_, it)| it.members()).any(|it| it.identity == *identity)
+        let sits = self.voter.with_signer(|signer| {
+            // The outgoing committee still serves the ledgers that have not handed over.
+            let chain = signer.chain();
+            let outgoing = chain.committee(Epoch(chain.epoch().0.saturating_sub(1)));
+            let mut members =
+                outgoing.into_iter().chain([chain.sitting()]).flat_map(|it| it.members());
+            Some(members.any(|it| it.identity == *identity))
         });
         sits == Some(true)
     }

@@ -29,7 +29,7 @@ const ROUND: Duration = Duration::from_secs(1);
 pub(super) async fn pass_on(node: &Node, dialer: &Dialer) {
     let dialer = dialer.clone().with_window(1 << 18);
     let needed = || {
-        let line = || node.voter.with_signer(|signer| first_in_line(signer, LedgerId(0)));
+        let line = || node.voter.with_signer(|signer| Some(first_in_line(signer)));
         (node.second_hand.receiver_count() > 0).then(line).flatten()
     };
     loop {

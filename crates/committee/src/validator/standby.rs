@@ -28,7 +28,7 @@ pub(super) async fn stand_by(node: &Node, dialer: &Dialer, missed: &watch::Sende
     let mut channels = BTreeMap::<VerifyingKey, Channel>::new();
     for source in node.sources.iter().map(|source| source.ledger()).cycle() {
         let deadline = Instant::now() + TIMEOUT;
-        let ahead = node.voter.with_signer(|signer| ahead_of(signer, LedgerId(0)));
+        let ahead = node.voter.with_signer(|signer| ahead_of(signer));
         let ahead = ahead.unwrap_or_default();
         channels.retain(|identity, _| ahead.iter().any(|it| it.member.identity == *identity));
         for member in &ahead {

@@ -6,7 +6,7 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use tidewater_proof::{Encode, Height, LedgerId, Seat, Submission};
+use tidewater_proof::{Committee, Encode, Height, Seat, Submission};
 use tidewater_wire::{Dialer, ValidatorInfo};
 use tokio::{
     sync::watch,
@@ -17,9 +17,11 @@ use tokio::{
 use super::Node;
 use crate::{Finding, Follower, Pace, Signer, follow, follower::BEAT};
 
-/// A turn's length, in heights of the ordering ledger: a minute or two, since a turn costs a connection to each member.
+/// A turn's length, in heights of the median ledger: a minute or two, since a turn costs a connection to each member.
 const TURN: u64 = 4096;
 const AT_A_TIME: usize = 2;
+/// For how many timeouts two seats collect for a source that does not take its handover's certificate.
+const LATE_TURN: u32 = 5;
 /// Long enough for a handover to become final: each collector that joins costs a crowded network more.
 pub(super) const TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -29,34 +31,31 @@ fn rank(seat: Seat, seats: usize, height: Height) -> u32 {
     ((seat.index() + seats - first) % seats / AT_A_TIME) as u32
 }
 
-/// This validator's rank in the oldest committee that still has work to do for `source`.
-fn rank_for(signer: &Signer, source: LedgerId, height: Height) -> Option<u32> {
-    let (_, committee) = signer.roster(source)?.serving().next()?;
-    Some(rank(committee.seat_of(&signer.public_key())?, committee.len(), height))
+/// This validator's rank in `committee`, if it has a seat there.
+fn rank_in(signer: &Signer, committee: &Committee) -> Option<u32> {
+    Some(rank(committee.seat_of(&signer.public_key())?, committee.len(), signer.median_height()))
+}
+
+/// The sitting members whose rank is below `limit`.
+fn ranked_below(signer: &Signer, limit: u32) -> impl Iterator<Item = ValidatorInfo> {
+    let (chain, height) = (signer.chain(), signer.median_height());
+    let seats = chain.sitting().seats().zip(chain.validators(chain.epoch()));
+    seats
+        .filter(move |(seat, _)| rank(*seat, chain.sitting().len(), height) < limit)
+        .map(|(_, it)| it)
 }
 
 /// Whom this validator stands by for. Nobody, if so many are ahead of it that one must be honest.
-pub(super) fn ahead_of(signer: &Signer, ordering: LedgerId) -> Option<Vec<ValidatorInfo>> {
-    let height = signer.newest(ordering).map(|newest| newest.height).unwrap_or_default();
-    let own = rank_for(signer, ordering, height)?;
-    let (epoch, committee) = signer.roster(ordering)?.serving().next()?;
-    let validators = signer.roster(ordering)?.validators(epoch);
-    let ahead = committee.seats().filter(|&seat| rank(seat, committee.len(), height) < own);
-    let ahead: Vec<_> = ahead.filter_map(|seat| validators.get(seat.index()).cloned()).collect();
-    (ahead.len() <= committee.faults()).then_some(ahead)
+pub(super) fn ahead_of(signer: &Signer) -> Option<Vec<ValidatorInfo>> {
+    let sitting = signer.chain().sitting();
+    let ahead = Vec::from_iter(ranked_below(signer, rank_in(signer, sitting)?));
+    (ahead.len() <= sitting.faults()).then_some(ahead)
 }
 
 /// The other seats that are first to collect: more than may be faulty.
-pub(super) fn first_in_line(signer: &Signer, ordering: LedgerId) -> Option<Vec<ValidatorInfo>> {
-    let height = signer.newest(ordering).map(|newest| newest.height).unwrap_or_default();
-    let (epoch, committee) = signer.roster(ordering)?.serving().next()?;
-    let validators = signer.roster(ordering)?.validators(epoch);
-    let is_early = |&seat: &Seat| {
-        rank(seat, committee.len(), height) as usize * AT_A_TIME <= committee.faults()
-    };
-    let members =
-        committee.seats().filter(is_early).filter_map(|seat| validators.get(seat.index()));
-    Some(members.filter(|it| it.member.key != signer.public_key()).cloned().collect())
+pub(super) fn first_in_line(signer: &Signer) -> Vec<ValidatorInfo> {
+    let ranks = signer.chain().sitting().faults() / AT_A_TIME + 1;
+    ranked_below(signer, ranks as u32).filter(|it| it.member.key != signer.public_key()).collect()
 }
 
 /// Collects whenever it should, until the disk fails.
@@ -102,18 +101,27 @@ pub(super) async fn take_turns(
 
 /// Whether to collect now. Notes in `settled_at` when no handover last awaited its certificate.
 fn is_due(node: &Node, missed: u32, settled_at: &mut Instant) -> bool {
-    let ordering = LedgerId(0);
     let due = node.voter.with_signer(|signer| {
-        let height = signer.newest(ordering).map(|newest| newest.height).unwrap_or_default();
-        let awaits = |source: &LedgerId| {
-            signer.roster(*source).is_some_and(|roster| roster.settled() < roster.epoch())
-        };
-        let mut awaiting = node.genesis.ledger_ids().filter(awaits).peekable();
-        if awaiting.peek().is_none() {
+        let rosters = node.genesis.ledger_ids().filter_map(|source| signer.roster(source));
+        let awaiting = rosters.filter(|roster| roster.settled() < roster.epoch());
+        let outgoing = Vec::from_iter(awaiting.filter_map(|it| it.committee(it.settled())));
+        if outgoing.is_empty() {
             *settled_at = Instant::now();
         }
-        let ranks = awaiting.chain([ordering]).filter_map(|it| rank_for(signer, it, height));
-        Some(TIMEOUT * ranks.min()? <= settled_at.elapsed().max(TIMEOUT * missed))
+        let timeouts = settled_at.elapsed().div_duration_f32(TIMEOUT) as u32;
+        let helps_hand_over = |committee: &Committee| {
+            let ranks = committee.len().div_ceil(AT_A_TIME) as u32;
+            // Once all have tried, the source is at fault, and must not keep every member collecting.
+            rank_in(signer, committee).is_some_and(|rank| match timeouts.checked_sub(ranks) {
+                None => rank <= timeouts,
+                Some(late) => rank == late / LATE_TURN % ranks,
+            })
+        };
+        let sitting = signer.chain().sitting();
+        Some(
+            rank_in(signer, sitting).is_some_and(|rank| rank <= missed)
+                || outgoing.into_iter().any(helps_hand_over),
+        )
     });
     due == Some(true)
 }

@@ -6,12 +6,6 @@ use tidewater_wire::Handovers;
 
 use crate::{disk::*, world::*};
 
-/// The founders' certificate for the handover in `last`, as a source tells of it.
-fn certified(genesis: &Genesis, last: &Final, next: Committee) -> Handovers {
-    let certificate = testing::certify(&last.header().checkpoint(), &genesis.committee);
-    Handovers { certified: vec![Handover::certified(certificate, next)], ..Handovers::default() }
-}
-
 #[test]
 fn a_handover_and_a_later_height_of_its_epoch_are_never_both_signed() {
     let (mut history, mut core, _) = start();
@@ -23,6 +17,7 @@ fn a_handover_and_a_later_height_of_its_epoch_are_never_both_signed() {
 
     let (_, mut other, _) = start();
     for (core, one, another) in [(&mut core, &handover, &later), (&mut other, &later, &handover)] {
+        core.signer.on_chain(&history.chain());
         core.signer.on_final(&first, NO_PROOFS).unwrap();
         core.signer.on_final(one, Lineage::Pruned).unwrap();
         let declined = core.signer.on_final(another, Lineage::Pruned);
@@ -46,26 +41,22 @@ fn an_empty_disk_signs_the_handover_that_it_owes_and_then_the_tip_from_its_new_s
 }
 
 #[test]
-fn a_newcomer_signs_only_what_continues_the_certified_handover() {
-    let (mut chosen, _, _) = start();
-    let mut core = Core::start(&chosen.genesis, 4, &Disk::new());
-    let mut other = chosen.clone();
-    chosen.send("a");
-    let last = chosen.hand_over(committee(1..5));
-    other.send("b");
-    let rival = other.hand_over(committee(1..5));
-    let (next, forked) = (chosen.send("c"), other.send("c"));
-
-    let mut roster = other.roster();
-    core.signer.on_roster(roster.clone());
-    assert_eq!(core.signer.on_final(&forked, NO_PROOFS), Err(Declined::UnknownCommittee(Epoch(1))));
-
-    roster.update(certified(&chosen.genesis, &last, committee(1..5)));
-    core.signer.on_roster(roster);
-    let declined = core.signer.on_final(&forked, Lineage::Proven(&other.proofs(&rival, &forked)));
-    assert!(matches!(declined, Err(Declined::Unproven(_))));
-    core.signer.on_final(&next, Lineage::Proven(&chosen.proofs(&last, &next))).unwrap();
-    assert_eq!(heights(core.flush()), [3]);
+fn a_source_cannot_name_its_own_successor_or_committee() {
+    let (mut history, mut core, _) = start();
+    let mut honest = history.clone();
+    honest.hand_over(committee(1..5));
+    let usurpation = history.announce(committee([1, 5, 6, 7]));
+    let usurped = history.send("minted");
+    for chain in [history.chain(), honest.chain()] {
+        core.signer.on_chain(&chain);
+        assert!(core.signer.on_roster(history.roster()).is_empty());
+        for block in [&usurpation, &usurped] {
+            assert_eq!(
+                core.signer.on_final(block, NO_PROOFS),
+                Err(Declined::UnknownCommittee(Epoch(1)))
+            );
+        }
+    }
 }
 
 #[test]
@@ -95,6 +86,7 @@ fn a_handover_is_never_skipped_or_forgotten() {
         core.flush();
     }
     let mut core = Core::start(&history.genesis, 1, &disk);
+    core.signer.on_chain(&history.chain());
     core.signer.on_final(&handover, NO_PROOFS).unwrap();
     assert_eq!(heights(core.flush()), [1]);
 }
@@ -147,4 +139,19 @@ fn a_recovery_frees_a_validator_from_a_losing_fork_and_from_a_handover_that_nobo
     core.signer.on_final(&won, NO_PROOFS).unwrap();
     let late = core.signer.on_final(&losing.send("late"), NO_PROOFS);
     assert_eq!(late, Err(Declined::EraOver(Era(0))));
+}
+
+#[test]
+fn governors_cannot_seat_a_committee_that_its_members_operators_have_not_adopted() {
+    let (mut history, mut core, _) = start();
+    let (committee, addresses) = (committee([1, 5, 6, 7]), testing::addresses(&committee(0..4)));
+    history.recover(committee.clone(), addresses.clone());
+    let recovered = history.send("a");
+    let epoch = recovered.header().epoch;
+    core.signer.on_roster(history.roster());
+    assert_eq!(core.signer.on_final(&recovered, NO_PROOFS), Err(Declined::UnknownCommittee(epoch)));
+
+    let anchor = TrustAnchor { epoch, committee, addresses };
+    core.signer.on_chain(&CommitteeChain::new(history.genesis.clone(), anchor));
+    core.signer.on_final(&recovered, NO_PROOFS).unwrap();
 }

@@ -1,6 +1,7 @@
 //! The committee's promises, from its core up to real sockets.
 #![allow(clippy::unwrap_used)]
 
+mod agreement;
 mod collector;
 mod disk;
 mod handovers;

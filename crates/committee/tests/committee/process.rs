@@ -309,7 +309,12 @@ async fn a_recovery_follows_a_fork(goes_on: bool, ordered: std::ops::Range<usize
 
     (0..4).for_each(|_| drop(chosen.send("chosen")));
     ledger.handovers.lock().clear();
-    chosen.recover(ordered.0, ordered.1);
+    chosen.recover(ordered.0.clone(), ordered.1.clone());
+    let epoch = chosen.clone().send("").header().epoch;
+    let anchor = TrustAnchor { epoch, committee: ordered.0, addresses: ordered.1 };
+    for path in (0..6).map(|number| TrustAnchor::path_beside(&site.config(number).vote_key)) {
+        anchor.save(&path, site.genesis.network).unwrap();
+    }
     let tip = chosen.send("recovered").header().checkpoint();
     ledger.history.send_replace(chosen);
     await_certificate(&mut follower, &tip).await;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_committee::{Lineage, Roster};
+use tidewater_committee::{CommitteeChain, Lineage, Roster};
 pub use tidewater_proof::testing::{committee, identity_key, vote_key};
 use tidewater_proof::*;
 use tidewater_wire::{AwaitedHandover, Handovers, ValidatorInfo};
@@ -105,6 +105,12 @@ impl History {
             changes: self.changes.clone(),
             recoveries: self.recoveries.clone(),
         }
+    }
+
+    pub fn chain(&self) -> CommitteeChain {
+        let mut chain = CommitteeChain::from_genesis(&self.genesis);
+        chain.extend_with(&self.changes);
+        chain
     }
 
     pub fn roster(&self) -> Roster {

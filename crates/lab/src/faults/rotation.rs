@@ -7,11 +7,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use futures::future::{join, join_all};
-use tidewater_committee::{Config, ProposalFile};
+use futures::future::join_all;
+use tidewater_committee::{CommitteeChain, Config, ProposalFile, TrustAnchor, ask_for_change};
 use tidewater_deploy::{Host, Site};
-use tidewater_proof::{CommitteeChange, Epoch, Submission};
-use tidewater_wire::{Destination, Dialer, NodeName, Source, ValidatorInfo, keyfile};
+use tidewater_proof::{ApprovedProposal, Epoch, Genesis};
+use tidewater_wire::{Dialer, NodeName, Source, ValidatorInfo, keyfile};
 use tokio::time::sleep;
 
 use super::stage::Stage;
@@ -19,6 +19,8 @@ use crate::scenario::{Action, Episode};
 
 /// Operators approve a committee once its newcomers run, but do not wait for ever for a dead one.
 const NEWCOMERS_START: Duration = Duration::from_secs(2);
+/// How often the proposal is handed to the validators until they decide, as `committee approve` does.
+const PROPOSE_EVERY: Duration = Duration::from_millis(500);
 const ASK_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
@@ -28,7 +30,7 @@ pub struct Rotation {
     /// Who leaves, and who comes.
     swaps: Vec<(NodeName, NodeName)>,
     /// None if all who were to leave have left before.
-    succession: Option<CommitteeChange>,
+    approved: Option<(TrustAnchor, ApprovedProposal)>,
 }
 
 /// Makes every newcomer's keys and configuration, and has every change approved.
@@ -40,7 +42,7 @@ pub fn plan(site: &Site, host: &Host, episodes: &[Episode]) -> Result<Vec<Rotati
     for (place, episode) in
         episodes.iter().enumerate().filter(|(_, it)| it.action == Action::Rotate)
     {
-        let ((sitting, _), mut swaps) = (ValidatorInfo::split(&members)?, Vec::new());
+        let ((sitting, addresses), mut swaps) = (ValidatorInfo::split(&members)?, Vec::new());
         for &leaver in &episode.who {
             if let Some(seat) = members.iter_mut().find(|it| it.member.name == leaver.to_string()) {
                 *seat = host.add_validator(number)?;
@@ -48,16 +50,18 @@ pub fn plan(site: &Site, host: &Host, episodes: &[Episode]) -> Result<Vec<Rotati
                 number += 1;
             }
         }
-        let mut succession = None;
+        let mut approved = None;
         if !swaps.is_empty() {
             let mut file = ProposalFile::new(genesis.network, epoch, members.clone());
             for member in &sitting.members()[..sitting.quorum()] {
                 let config = Config::load(host.config(member.name.parse()?))?;
                 file.approve(genesis, &sitting, &keyfile::read_vote_key(&config.vote_key)?)?;
             }
-            (succession, epoch) = (Some(file.approved(genesis, &sitting)?), epoch.next());
+            let proposal = file.approved(genesis, &sitting)?;
+            approved = Some((TrustAnchor { epoch, committee: sitting, addresses }, proposal));
+            epoch = epoch.next();
         }
-        rotations.push(Rotation { start: episode.start, episode: place, swaps, succession });
+        rotations.push(Rotation { start: episode.start, episode: place, swaps, approved });
     }
     Ok(rotations)
 }
@@ -73,10 +77,10 @@ pub fn sitting(founders: &[NodeName], rotations: &[Rotation], time: Duration) ->
 pub fn play(stage: &Stage, site: &Site, rotations: &[Rotation], start: Instant) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
-        let (sources, destinations) =
-            tidewater_client::stand_ins(site.network(), &Dialer::anonymous(), 0);
-        let ordering = &*destinations[0];
-        let all = rotations.iter().map(|rotation| rotation.play(stage, start, &sources, ordering));
+        let (sources, _) = tidewater_client::stand_ins(site.network(), &Dialer::anonymous(), 0);
+        let all = rotations
+            .iter()
+            .map(|rotation| rotation.play(stage, start, &sources, site.network().genesis()));
         let closed = async {
             while !stage.is_closed() {
                 sleep(ASK_EVERY).await;
@@ -97,38 +101,42 @@ impl Rotation {
         stage: &Stage,
         start: Instant,
         sources: &[Arc<dyn Source>],
-        ordering: &dyn Destination,
+        genesis: &Arc<Genesis>,
     ) {
         tokio::time::sleep_until((start + self.start).into()).await;
         stage.began(self.episode);
-        if let Some(succession) = &self.succession {
+        if let Some((outgoing, approved)) = &self.approved {
             let deadline = Instant::now() + NEWCOMERS_START;
             for &(_, newcomer) in &self.swaps {
                 stage.wait_for_listener(newcomer, deadline);
             }
             let propose = async {
-                while !has_handed_over(&*sources[ordering.ledger().index()], succession).await {
-                    ordering.submit(Submission::CommitteeChange(succession.clone())).await;
-                    sleep(ASK_EVERY).await;
+                let (mut chain, dialer) =
+                    (CommitteeChain::new(genesis.clone(), outgoing.clone()), Dialer::anonymous());
+                while !ask_for_change(genesis, &dialer, &mut chain, Some(approved), NEWCOMERS_START)
+                    .await
+                {
+                    sleep(PROPOSE_EVERY).await;
                 }
+                std::future::pending().await
             };
             let follow = async |source: &Arc<dyn Source>| {
-                while !has_handed_over(&**source, succession).await {
+                while !has_handed_over(&**source, approved).await {
                     sleep(ASK_EVERY).await;
                 }
             };
             let honest = sources.iter().filter(|it| !stage.captured().contains(&it.ledger()));
-            join(propose, join_all(honest.map(follow))).await;
+            tokio::select! { _ = join_all(honest.map(follow)) => {}, () = propose => {} }
         }
         stage.released(self.episode, stage.episodes[self.episode].who.len());
     }
 }
 
 /// Whether `source` keeps a certified handover to the proposed committee.
-async fn has_handed_over(source: &dyn Source, succession: &CommitteeChange) -> bool {
-    let handovers = source.handovers(succession.proposal.epoch).await.unwrap_or_default();
+async fn has_handed_over(source: &dyn Source, approved: &ApprovedProposal) -> bool {
+    let handovers = source.handovers(approved.proposal.epoch).await.unwrap_or_default();
     handovers
         .certified
         .iter()
-        .any(|handover| handover.next.digest() == succession.proposal.next.digest())
+        .any(|handover| handover.next.digest() == approved.proposal.next.digest())
 }

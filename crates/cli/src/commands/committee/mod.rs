@@ -1,25 +1,31 @@
 //! `tidewater committee`: who sits, and changing that by the approvals of a quorum of them.
 //!
 //! A proposal is a file that goes from operator to operator. The approval that makes a quorum also
-//! hands it to the ordering ledger, which lets only one proposal end each epoch.
+//! hands it to the validators, who decide on one proposal for each epoch.
 
 mod candidate;
 mod show;
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use tidewater_committee::{ProposalFile, Roster};
-use tidewater_proof::Submission;
-use tidewater_wire::keyfile;
+use tidewater_committee::{CommitteeChain, ProposalFile, ask_for_change, largest_proposal};
+use tidewater_proof::Genesis;
+use tidewater_wire::{Dialer, keyfile};
+use tokio::time::{Instant, sleep};
 
 use crate::change::{Change, Wish};
 use crate::ledgers::{Ledgers, Patience};
 use crate::online::with_client;
 use crate::output::Output;
 use crate::place::Place;
+
+/// How often the validators are asked whether they have decided, and how long each time they get to answer.
+const ASK_EVERY: Duration = Duration::from_millis(300);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -61,34 +67,39 @@ enum Task {
 pub fn run(Args { task, place }: Args, out: Output) -> Result<ExitCode> {
     with_client(&place, async |site, client| {
         let ledgers = &Ledgers::of(site.network());
-        let roster = ledgers.roster(tidewater_proof::LedgerId(0));
+        let genesis = &ledgers.genesis;
+        let chain = async { ledgers.chain(site, &ledgers.rosters().await).await };
         match task {
             Task::Candidate(args) => candidate::make(args, site, out),
-            Task::Show { proposal: None } => show::sitting(ledgers, client, out).await,
+            Task::Show { proposal: None } => show::sitting(site, ledgers, client, out).await,
             Task::Show { proposal: Some(file) } => {
-                let (proposal, roster) = (ProposalFile::load(&file)?, roster.await?);
-                proposal.check(ledgers.genesis.network, roster.epoch())?;
-                pending(&proposal, &file, &roster, &place, out)
+                let (proposal, chain) = (ProposalFile::load(&file)?, chain.await?);
+                proposal.check(genesis.network, chain.epoch())?;
+                pending(&proposal, &file, &chain, &place, out)
             }
             Task::Propose { proposal: file, wish } => {
                 ensure!(!file.exists(), "{} exists: name a new file", file.display());
-                let roster = roster.await?;
-                let next = wish.applied_to(&roster.validators(roster.epoch()))?;
-                let changes = next != roster.validators(roster.epoch());
-                ensure!(changes, "that changes nothing: say whom to --remove, or to --add");
-                let proposal = ProposalFile::new(ledgers.genesis.network, roster.epoch(), next);
-                proposal.proposal(&ledgers.genesis, roster.sitting())?;
+                let chain = chain.await?;
+                let sitting = chain.validators(chain.epoch());
+                let (next, most) = (wish.applied_to(&sitting)?, largest_proposal(genesis));
+                ensure!(next != sitting, "that changes nothing: say whom to --remove, or to --add");
+                ensure!(
+                    next.len() <= most,
+                    "validators read no proposal of more than {most} members"
+                );
+                let proposal = ProposalFile::new(genesis.network, chain.epoch(), next);
+                proposal.proposal(genesis, chain.sitting())?;
                 proposal.save(&file)?;
-                pending(&proposal, &file, &roster, &place, out)
+                pending(&proposal, &file, &chain, &place, out)
             }
             Task::Approve { proposal: file, key, patience } => {
-                let roster = ledgers.await_roster(tidewater_proof::LedgerId(0), patience).await?;
-                let proposal = approve(&file, &key, ledgers, &roster)?;
-                let is_over = roster.epoch() > proposal.epoch;
-                if is_over || proposal.approvers().len() >= roster.sitting().quorum() {
-                    enact(&proposal, ledgers, &roster, patience, &place, out).await
+                let chain = chain.await?;
+                let proposal = approve(&file, &key, genesis, &chain)?;
+                let is_over = chain.epoch() > proposal.epoch;
+                if is_over || proposal.approvers().len() >= chain.sitting().quorum() {
+                    enact(&proposal, genesis, chain, patience, &place, out).await
                 } else {
-                    pending(&proposal, &file, &roster, &place, out)
+                    pending(&proposal, &file, &chain, &place, out)
                 }
             }
         }
@@ -100,15 +111,15 @@ pub fn run(Args { task, place }: Args, out: Output) -> Result<ExitCode> {
 fn approve(
     file: &Path,
     keys: &[PathBuf],
-    ledgers: &Ledgers,
-    roster: &Roster,
+    genesis: &Genesis,
+    chain: &CommitteeChain,
 ) -> Result<ProposalFile> {
     let mut proposal = ProposalFile::load(file)?;
-    proposal.check(ledgers.genesis.network, roster.epoch().min(proposal.epoch))?;
-    if proposal.epoch == roster.epoch() {
+    proposal.check(genesis.network, chain.epoch().min(proposal.epoch))?;
+    if proposal.epoch == chain.epoch() {
         for key in keys {
             let approved =
-                proposal.approve(&ledgers.genesis, roster.sitting(), &keyfile::read_vote_key(key)?);
+                proposal.approve(genesis, chain.sitting(), &keyfile::read_vote_key(key)?);
             approved.with_context(|| format!("cannot approve with {}", key.display()))?;
         }
         proposal.save(file)?;
@@ -119,12 +130,12 @@ fn approve(
 fn pending(
     proposal: &ProposalFile,
     file: &Path,
-    roster: &Roster,
+    chain: &CommitteeChain,
     place: &Place,
     out: Output,
 ) -> Result<()> {
-    let sitting = roster.sitting();
-    let change = Change::between(&roster.validators(roster.epoch()), &proposal.members);
+    let sitting = chain.sitting();
+    let change = Change::between(&chain.validators(chain.epoch()), &proposal.members);
     let approvers = proposal.approvers().filter_map(|seat| Some(&sitting.member(seat)?.name));
     let (approvers, needed) = (Vec::from_iter(approvers), sitting.quorum());
     let text = format!(
@@ -140,31 +151,36 @@ fn pending(
     out.result(&result, text)
 }
 
+/// Hands an approved proposal to the validators until they have decided, for it or for a rival.
 async fn enact(
     proposal: &ProposalFile,
-    ledgers: &Ledgers,
-    roster: &Roster,
+    genesis: &Genesis,
+    mut chain: CommitteeChain,
     patience: Patience,
     place: &Place,
     out: Output,
 ) -> Result<()> {
-    let (ended, ordering) = (proposal.epoch, roster.source());
-    let outgoing = roster.committee(ended).context("the proposal's epoch has not begun")?;
-    let next = match roster.committee(ended.next()) {
-        Some(next) => next.clone(),
-        None => {
-            let order = Submission::CommitteeChange(proposal.approved(&ledgers.genesis, outgoing)?);
-            ledgers.end_epoch(ordering, ended, order, patience).await?
+    let (ended, epoch) = (proposal.epoch, proposal.epoch.next());
+    if chain.epoch() == ended {
+        let (approved, dialer) =
+            (proposal.approved(genesis, chain.sitting())?, Dialer::anonymous());
+        let deadline = Instant::now() + patience.timeout;
+        while !ask_for_change(genesis, &dialer, &mut chain, Some(&approved), ANSWER_TIMEOUT).await {
+            ensure!(
+                Instant::now() < deadline,
+                "the validators have not decided yet: {} of them must be running. Repeating this command is safe",
+                chain.sitting().quorum()
+            );
+            sleep(ASK_EVERY).await;
         }
-    };
+    }
     ensure!(
-        next.members().iter().eq(proposal.members.iter().map(|it| &it.member)),
+        chain.validators(epoch) == proposal.members,
         "another proposal ended epoch {ended} first, so this one never can: make a new one"
     );
-    let (change, epoch) =
-        (Change::between(&roster.validators(ended), &proposal.members), ended.next());
+    let change = Change::between(&chain.validators(ended), &proposal.members);
     let text = format!(
-        "In effect: ledger {ordering} has begun epoch {epoch}, and the others follow by themselves.\n\n{change}\n\
+        "Decided: this is the committee of epoch {epoch}, and each ledger hands over to it by itself.\n\n{change}\n\
          Those who leave must run until every ledger has handed over, which this shows:\n  {}",
         place.suggest("committee show"),
     );

@@ -1,11 +1,12 @@
-//! `tidewater committee show`: the ordering ledger's committee, and who has yet to follow it.
+//! `tidewater committee show`: the newest committee, and which ledgers have yet to hand over to it.
 
-use anyhow::{Context, Result};
+use anyhow::{Result, ensure};
 use futures::future::{join, join_all};
 use serde::Serialize;
 use serde_json::json;
 use tidewater_client::Client;
 use tidewater_committee::Roster;
+use tidewater_deploy::Site;
 use tidewater_proof::{Committee, Digest, Epoch, LedgerId};
 use tidewater_wire::InboundLane;
 
@@ -56,22 +57,20 @@ impl Standing {
     }
 }
 
-pub async fn sitting(ledgers: &Ledgers, client: &Client, out: Output) -> Result<()> {
-    let (ids, ordering) = (|| ledgers.genesis.ledger_ids(), LedgerId(0));
-    let rosters = join_all(ids().map(async |ledger| ledgers.roster(ledger).await.ok()));
+pub async fn sitting(site: &Site, ledgers: &Ledgers, client: &Client, out: Output) -> Result<()> {
+    let ids = || ledgers.genesis.ledger_ids();
     let inbound = ids().map(async |to| (to, client.inbound(to).await.unwrap_or_default()));
-    let (rosters, inbound) = join(rosters, join_all(inbound)).await;
-    let ordered = rosters[ordering.index()].as_ref().with_context(|| {
-        format!("ledger {ordering}, which orders the committees, does not answer. {IS_IT_UP}")
-    })?;
-    let (committee, epoch) = (ordered.sitting(), ordered.epoch());
+    let (rosters, inbound) = join(ledgers.rosters(), join_all(inbound)).await;
+    ensure!(rosters.iter().any(Option::is_some), "no ledger answers. {IS_IT_UP}");
+    let chain = ledgers.chain(site, &rosters).await?;
+    let (committee, epoch) = (chain.sitting(), chain.epoch());
     let standings = Vec::from_iter(ids().zip(&rosters).map(|(ledger, roster)| match roster {
         Some(roster) => Standing::of(roster, committee, &inbound),
         None => Standing::silent(ledger),
     }));
 
     let mut members = Table::new(["seat", "name", "key", "address"]).left_aligned();
-    for (seat, it) in committee.seats().zip(ordered.validators(epoch)) {
+    for (seat, it) in committee.seats().zip(chain.validators(epoch)) {
         members.row([
             seat.to_string(),
             it.member.name.clone(),
@@ -91,7 +90,7 @@ pub async fn sitting(ledgers: &Ledgers, client: &Client, out: Output) -> Result<
     let result = json!({
         "epoch": epoch,
         "committee": committee.digest(),
-        "members": ordered.validators(epoch),
+        "members": chain.validators(epoch),
         "quorum": quorum,
         "ledgers": standings,
         "settled": standings.iter().all(|it| it.outstanding.is_empty()),

@@ -8,15 +8,15 @@
 mod adopt;
 mod plan;
 mod report;
+mod trust;
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, ensure};
-use futures::future::join_all;
+use anyhow::{Result, ensure};
 use serde_json::json;
 use tidewater_client::Client;
-use tidewater_committee::Roster;
+use tidewater_deploy::Site;
 use tidewater_explorer::Observer;
 use tidewater_proof::{Committee, Genesis, LedgerId, Recovery, Submission};
 use tidewater_wire::{Network, ValidatorInfo};
@@ -25,7 +25,7 @@ use self::plan::{Governor, Plan};
 use self::report::Report;
 use crate::change::{Change, Wish};
 use crate::ledgers::{Ledgers, Patience};
-use crate::online::{IS_IT_UP, with_client};
+use crate::online::with_client;
 use crate::output::Output;
 use crate::place::{Place, check_ledger};
 use crate::table::listed;
@@ -46,7 +46,7 @@ enum Task {
         /// The ledger that may have been deceived
         ledger: u16,
     },
-    /// Write a plan that names the new era's committee: the one that most ledgers have, with any changes
+    /// Write a plan that names the new era's committee: the sitting one, with any changes
     Propose {
         /// The file to make
         plan: PathBuf,
@@ -57,6 +57,8 @@ enum Task {
     Order(Signing),
     /// As a governor, sign that your ledger accepts the others' recoveries, and thaws their lanes
     Adopt(Signing),
+    /// As a validator's operator, have it serve the plan's committee in place of the one that it follows
+    Trust(trust::Args),
 }
 
 #[derive(clap::Args)]
@@ -88,7 +90,8 @@ pub fn run(Args { task, place }: Args, out: Output) -> Result<ExitCode> {
                 check_ledger(site.network(), LedgerId(ledger))?;
                 examine(LedgerId(ledger), ledgers, client, out).await
             }
-            Task::Propose { plan, wish } => propose(&plan, &wish, ledgers, &place, out).await,
+            Task::Propose { plan, wish } => propose(&plan, &wish, site, ledgers, &place, out).await,
+            Task::Trust(args) => trust::run(&args, site, out),
             Task::Order(signing) => order(&signing, ledgers, &place, out).await,
             Task::Adopt(signing) => adopt::all(&signing, ledgers, client, out).await,
         }
@@ -112,27 +115,30 @@ async fn examine(
 async fn propose(
     file: &Path,
     wish: &Wish,
+    site: &Site,
     ledgers: &Ledgers,
     place: &Place,
     out: Output,
 ) -> Result<()> {
     ensure!(!file.exists(), "{} exists: name a new file", file.display());
-    let rosters = join_all(ledgers.genesis.ledger_ids().map(|ledger| ledgers.roster(ledger))).await;
-    let rosters = Vec::from_iter(rosters.into_iter().flatten());
-    let roster =
-        Roster::prevailing(&rosters).with_context(|| format!("no ledger answers. {IS_IT_UP}"))?;
-    let next = wish.applied_to(&roster.validators(roster.epoch()))?;
+    let chain = ledgers.chain(site, &ledgers.rosters().await).await?;
+    let sitting = chain.validators(chain.epoch());
+    let next = wish.applied_to(&sitting)?;
     let (committee, _) = ValidatorInfo::split(&next)?;
     committee.check_size(ledgers.genesis.min_committee)?;
     check_innocence(&committee, place.site()?.network()).await?;
     // One epoch has one committee, so another committee takes the next epoch.
-    let epoch = if committee == *roster.sitting() { roster.epoch() } else { roster.epoch().next() };
+    let epoch = if committee == *chain.sitting() { chain.epoch() } else { chain.epoch().next() };
     Plan::new(ledgers.genesis.network, epoch, &next).save(file)?;
-    let change = Change::between(&roster.validators(roster.epoch()), &next);
+    let change = Change::between(&sitting, &next);
     let order = place.suggest(&format!("recovery order {} --key GOVERNOR_KEY", file.display()));
-    let text = format!(
+    let mut text = format!(
         "{change}\nThe governors of each ledger that is to be recovered now sign, one after another:\n  {order}"
     );
+    if epoch != chain.epoch() {
+        let trust = place.suggest(&format!("recovery trust {} --key VOTE_KEY", file.display()));
+        text += &format!("\nIts members serve it only once their own operators say so:\n  {trust}");
+    }
     out.result(&json!({ "file": file, "epoch": epoch, "change": change }), text)
 }
 

@@ -1,15 +1,17 @@
 //! Erases the vote key of a validator that has left the committee.
 //!
 //! A destination that has not yet followed the handover still trusts that key, so it must not outlive
-//! its use. Promises to erase it only after every source has confirmed that it holds the certificates
-//! which cannot be made without it. Cannot reach copies of the key.
+//! its use. It is erased once every source has confirmed that it holds the certificates which cannot be
+//! made without it, or else at the deadline in genesis, so that no ledger can keep it alive. Only the
+//! validator's own chain of committees starts either. Copies of the key are out of reach.
 
 use std::{io, path::PathBuf, time::Duration};
 
 use tidewater_proof::{LedgerId, Submission};
 use tidewater_wire::Relayed;
+use tokio::time::sleep;
 
-use super::{Config, Node};
+use super::{Config, Node, rotation_task::now_ms};
 use crate::{Roster, durable_file};
 
 const POLL: Duration = Duration::from_secs(1);
@@ -32,26 +34,43 @@ pub(super) fn has_happened(config: &Config) -> io::Result<bool> {
 
 /// Waits until the validator is no longer needed, and then erases its key from disk and memory.
 pub(super) async fn await_and_erase(node: &Node, config: &Config) -> io::Result<()> {
-    let public_key = loop {
-        tokio::time::sleep(POLL).await;
-        let retired = node.voter.with_signer(|it| it.is_retired().then(|| it.public_key()));
-        if let Some(public_key) = retired
-            && sources_confirm(node).await
-        {
-            break public_key;
+    let Some(public_key) = node.voter.with_signer(|it| Some(it.public_key())) else {
+        return Ok(());
+    };
+    let confirmed = async {
+        while !sources_confirm(node).await {
+            sleep(POLL).await;
         }
     };
+    let overdue = async {
+        while !node
+            .rotation
+            .synced
+            .borrow()
+            .as_ref()
+            .is_some_and(|it| it.is_past_deadline(now_ms()))
+        {
+            sleep(POLL).await;
+        }
+    };
+    tokio::select! {
+        () = confirmed => {}
+        () = overdue => tracing::warn!(
+            "the handover deadline has passed: a ledger that has not handed over now needs a governance recovery"
+        ),
+    }
     node.voter.forget_key();
     durable_file::create(&marker(config), public_key.to_string().as_bytes())?;
     durable_file::erase(&config.vote_key)?;
-    tracing::info!(
-        "retired: every handover is safe and the vote key is erased; this process can be stopped"
-    );
+    tracing::info!("retired: the vote key is erased; this process can be stopped");
     Ok(())
 }
 
 /// One replica can show a handover that its ledger does not hold. "Redundant" takes an honest one.
 async fn sources_confirm(node: &Node) -> bool {
+    if node.voter.with_signer(|it| Some(it.is_retired())) != Some(true) {
+        return false;
+    }
     let handovers = |source: LedgerId| node.voter.with_roster(source, Roster::handovers);
     for source in &node.destinations {
         for handover in handovers(source.ledger()).unwrap_or_default() {

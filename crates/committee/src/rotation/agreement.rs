@@ -1,0 +1,280 @@
+//! Single-shot Byzantine agreement on one of an epoch's approved proposals (protocol.md, section 6).
+//!
+//! It is two-phase voting with locks, as in Tendermint, in numbered attempts that advance by Bracha's
+//! amplification of timeouts. Members exchange their whole state, a [`Report`], and not single
+//! messages, so a lost or repeated report costs nothing but time.
+//!
+//! With at most f faulty members, at most one proposal is decided, whatever the timing. One is decided
+//! once reports arrive within a bounded time. Both assume that [`State`] is on disk before a report leaves.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use tidewater_proof::{
+    ApprovedProposal, Committee, CommitteeChange, CompactSignature, Digest, Encode, Genesis,
+    QuorumSignature, Refusal, Seat, VoteKey, canonical,
+};
+
+/// How long attempt 0 lasts.
+const FIRST_ATTEMPT: Duration = Duration::from_secs(2);
+/// How much longer each later attempt lasts, so that one is eventually long enough.
+const ATTEMPT_GROWTH: Duration = Duration::from_millis(500);
+/// A bound for decoding reports. Each proposal takes a quorum of operators to make.
+const MAX_PROPOSALS: usize = 256;
+
+/// One member's prepare vote or commit vote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ballot {
+    /// The attempt in which it was cast.
+    pub attempt: u32,
+    /// The digest of the proposal.
+    pub proposal: Digest,
+    /// The member's signature over the phase's digest.
+    pub signature: CompactSignature,
+}
+
+canonical!(struct Ballot { attempt, proposal, signature });
+
+/// The two votes of an attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Phase {
+    /// The first, of which a quorum make a prepare certificate.
+    Prepare,
+    /// The second, of which a quorum decide.
+    Commit,
+}
+
+impl Phase {
+    /// Casts this phase's vote.
+    pub fn sign(self, attempt: u32, proposal: Digest, key: &VoteKey) -> Ballot {
+        Ballot { attempt, proposal, signature: key.sign(&self.digest(attempt, proposal)).compact() }
+    }
+
+    fn digest(self, attempt: u32, proposal: Digest) -> Digest {
+        match self {
+            Self::Prepare => Digest::tagged("tidewater/prepare/1", &(proposal, attempt).to_bytes()),
+            Self::Commit => CommitteeChange::commit_digest(proposal, attempt),
+        }
+    }
+}
+
+/// A prepare certificate: an attempt, and a quorum's prepare votes in it for one proposal.
+pub type Prepared = (u32, QuorumSignature);
+
+/// All that a member tells its peers.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Report {
+    /// The digest of each proposal that it holds, with the highest prepare certificate for it.
+    pub proposals: Vec<(Digest, Option<Prepared>)>,
+    /// It has given up on the attempts below this one.
+    pub wanted_attempt: u32,
+    /// Its latest prepare vote. A leader's is also its choice for that attempt.
+    pub prepare: Option<Ballot>,
+    /// Its latest commit vote, which is also its lock.
+    pub commit: Option<Ballot>,
+}
+
+canonical!(struct Report { proposals <= MAX_PROPOSALS, wanted_attempt, prepare, commit });
+
+/// What a member must remember across a restart.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct State {
+    /// In the order of `report.proposals`.
+    pub proposals: Vec<ApprovedProposal>,
+    pub report: Report,
+    attempt: u32,
+}
+
+canonical!(struct State { proposals, report, attempt });
+
+/// One member's part in the agreement of one epoch.
+#[derive(Debug)]
+pub(super) struct Agreement {
+    genesis: Arc<Genesis>,
+    committee: Committee,
+    seat: Seat,
+    state: State,
+    /// When the current attempt began, or resumed after a restart.
+    began: Option<Duration>,
+    /// Each member's latest verified vote of each phase.
+    ballots: BTreeMap<(Phase, Seat), Ballot>,
+    wanted_attempts: BTreeMap<Seat, u32>,
+}
+
+impl Agreement {
+    pub fn new(genesis: Arc<Genesis>, committee: Committee, seat: Seat, state: State) -> Self {
+        let own = [(Phase::Prepare, state.report.prepare), (Phase::Commit, state.report.commit)];
+        let ballots =
+            own.into_iter().filter_map(|(phase, it)| Some(((phase, seat), it?))).collect();
+        Self {
+            genesis,
+            committee,
+            seat,
+            state,
+            began: None,
+            ballots,
+            wanted_attempts: BTreeMap::new(),
+        }
+    }
+
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    /// Takes a proposal for this epoch as a candidate, if a quorum of operators approved it.
+    pub fn on_proposal(&mut self, approved: ApprovedProposal) -> Result<(), Refusal> {
+        let digest = approved.proposal.digest(self.genesis.network);
+        if self.position(digest).is_none() && self.state.proposals.len() < MAX_PROPOSALS {
+            approved.verify(&self.genesis, &self.committee)?;
+            self.state.report.proposals.push((digest, None));
+            self.state.proposals.push(approved);
+        }
+        Ok(())
+    }
+
+    /// Takes in a report, which the connection proves to be from the member in `seat`.
+    /// An error shows that this member is faulty.
+    pub fn on_report(&mut self, seat: Seat, report: Report) -> Result<(), Refusal> {
+        let wanted = self.wanted_attempts.entry(seat).or_default();
+        *wanted = report.wanted_attempt.max(*wanted);
+        for (proposal, prepared) in report.proposals {
+            if let (Some(index), Some((attempt, votes))) = (self.position(proposal), prepared)
+                && self.prepared_in(index) < Some(attempt)
+            {
+                votes.verify(&self.committee, &Phase::Prepare.digest(attempt, proposal))?;
+                self.state.report.proposals[index].1 = Some((attempt, votes));
+            }
+        }
+        for (phase, ballot) in [(Phase::Prepare, report.prepare), (Phase::Commit, report.commit)] {
+            let known = self.ballots.get(&(phase, seat)).map(|it| it.attempt);
+            if let Some(ballot) = ballot.filter(|it| known < Some(it.attempt)) {
+                let digest = phase.digest(ballot.attempt, ballot.proposal);
+                self.committee.verify(&digest, [seat], &ballot.signature.expand()?)?;
+                self.ballots.insert((phase, seat), ballot);
+            }
+        }
+        Ok(())
+    }
+
+    /// Casts whatever votes are due, and returns the decision if there is one.
+    pub fn advance(&mut self, now: Duration, key: &VoteKey) -> Option<CommitteeChange> {
+        if self.state.proposals.is_empty() {
+            return None;
+        }
+        let elapsed = self.synchronize(now);
+        let attempt = self.state.attempt;
+        // One prepare vote in an attempt, so that an attempt has at most one prepare certificate.
+        if self.state.report.prepare.is_none_or(|it| it.attempt < attempt)
+            && let Some(index) = self.choice(elapsed).filter(|&index| self.lock_allows(index))
+        {
+            self.state.report.prepare = Some(self.cast(Phase::Prepare, index, key));
+        }
+        if let Some((index, prepared)) = self.quorum_of(Phase::Prepare) {
+            self.state.report.proposals[index].1 = Some(prepared);
+        }
+        // A commit vote only in the current attempt, so that every later prepare vote obeys its lock.
+        if self.state.report.commit.is_none_or(|it| it.attempt < attempt)
+            && let Some(index) =
+                self.indices().find(|&index| self.prepared_in(index) == Some(attempt))
+        {
+            self.state.report.commit = Some(self.cast(Phase::Commit, index, key));
+        }
+        let (index, (attempt, commits)) = self.quorum_of(Phase::Commit)?;
+        Some(CommitteeChange {
+            proposal: self.state.proposals[index].proposal.clone(),
+            attempt,
+            commits,
+        })
+    }
+
+    /// Moves to the attempt that a quorum wants, and returns how long the current one has lasted.
+    fn synchronize(&mut self, now: Duration) -> Duration {
+        let began = *self.began.get_or_insert(now);
+        let timed_out = now.saturating_sub(began) >= self.duration();
+        let own = self.state.attempt.saturating_add(timed_out.into());
+        // Among f + 1 members one is honest, so faulty ones alone move nobody.
+        let joined = self.wanted_by(self.committee.faults() + 1);
+        let wanted = &mut self.state.report.wanted_attempt;
+        *wanted = own.max(joined).max(*wanted);
+        self.wanted_attempts.insert(self.seat, *wanted);
+        let agreed = self.wanted_by(self.committee.quorum());
+        if agreed > self.state.attempt {
+            (self.state.attempt, self.began) = (agreed, Some(now));
+            return Duration::ZERO;
+        }
+        now.saturating_sub(began)
+    }
+
+    /// The highest attempt that so many members want.
+    fn wanted_by(&self, members: usize) -> u32 {
+        let mut wanted = Vec::from_iter(self.wanted_attempts.values().copied());
+        wanted.sort_unstable();
+        wanted.into_iter().nth_back(members - 1).unwrap_or(0)
+    }
+
+    fn duration(&self) -> Duration {
+        FIRST_ATTEMPT + ATTEMPT_GROWTH * self.state.attempt
+    }
+
+    /// The proposal to prepare in this attempt, once that is known.
+    fn choice(&self, elapsed: Duration) -> Option<usize> {
+        let attempt = self.state.attempt;
+        let leader = Seat((attempt as usize % self.committee.len()) as u16);
+        if self.state.proposals.len() == 1 {
+            // A proposal without a rival needs no leader.
+            Some(0)
+        } else if leader == self.seat {
+            // The leader first waits to hear of every honest member's lock, which its choice must override.
+            let highest = self.indices().max_by_key(|&index| self.prepared_in(index));
+            highest.filter(|_| elapsed >= self.duration() / 4)
+        } else {
+            let ballot = self.ballots.get(&(Phase::Prepare, leader));
+            self.position(ballot.filter(|it| it.attempt == attempt)?.proposal)
+        }
+    }
+
+    /// A locked member prepares only a proposal with a prepare certificate at least as high as its lock.
+    fn lock_allows(&self, index: usize) -> bool {
+        self.prepared_in(index) >= self.state.report.commit.map(|lock| lock.attempt)
+    }
+
+    fn cast(&mut self, phase: Phase, index: usize, key: &VoteKey) -> Ballot {
+        let ballot = phase.sign(self.state.attempt, self.state.report.proposals[index].0, key);
+        self.ballots.insert((phase, self.seat), ballot);
+        ballot
+    }
+
+    /// The proposal for which a quorum's latest votes of `phase` were cast in one attempt, and their sum.
+    /// A prepare certificate that is no higher than the known one is left out.
+    fn quorum_of(&self, phase: Phase) -> Option<(usize, (u32, QuorumSignature))> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for ((_, seat), ballot) in self.ballots.iter().filter(|((of, _), _)| *of == phase) {
+            groups
+                .entry((ballot.attempt, ballot.proposal))
+                .or_default()
+                .push((*seat, ballot.signature));
+        }
+        let ((attempt, proposal), votes) =
+            groups.into_iter().find(|(_, votes)| votes.len() >= self.committee.quorum())?;
+        let index = self.position(proposal)?;
+        if phase == Phase::Prepare && self.prepared_in(index) >= Some(attempt) {
+            return None;
+        }
+        let votes =
+            Vec::from_iter(votes.iter().filter_map(|(seat, it)| Some((*seat, it.expand().ok()?))));
+        let sum =
+            QuorumSignature::aggregate(&self.committee, votes.iter().map(|(seat, it)| (*seat, it)));
+        Some((index, (attempt, sum.ok()?)))
+    }
+
+    fn indices(&self) -> std::ops::Range<usize> {
+        0..self.state.proposals.len()
+    }
+
+    fn position(&self, proposal: Digest) -> Option<usize> {
+        self.state.report.proposals.iter().position(|(digest, _)| *digest == proposal)
+    }
+
+    fn prepared_in(&self, index: usize) -> Option<u32> {
+        self.state.report.proposals[index].1.as_ref().map(|(attempt, _)| *attempt)
+    }
+}

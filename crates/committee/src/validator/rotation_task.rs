@@ -1,0 +1,244 @@
+//! Runs the [`Rotation`] core: feeds it offers, peers' replies and the operator's trust anchor, stores
+//! its state, and shares its chain with the signer.
+//!
+//! It dials the other members only while it holds an undecided proposal. Each member may have one offer
+//! checked at a time, and all other callers share one place, so no flood of offers holds up a vote.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use parking_lot::Mutex;
+use tidewater_proof::{Bytes, Decode, Encode, Genesis, PublicKey, VerifyingKey, VoteKey};
+use tidewater_wire::{
+    Caller, Channel, Dialer, async_trait,
+    pb::{RotationMessage, rotation_server},
+    tonic::{self, Response, Status},
+};
+use tokio::{
+    sync::{mpsc, watch},
+    task::{JoinSet, spawn_blocking},
+    time::{Instant, sleep, timeout},
+};
+
+use super::{Error, Node};
+use crate::{
+    Offer, Reply, Request, Rotation, Signer, Synced, TrustAnchor, largest_proposal,
+    rotation_client::exchange, rotation_file,
+};
+
+/// How often each peer is polled, and the core is stepped, while a proposal is undecided.
+const POLL: Duration = Duration::from_millis(200);
+/// How often the core is stepped otherwise, to see a new trust anchor or a change learnt from a source.
+const IDLE: Duration = Duration::from_millis(500);
+/// How long a peer that gave an invalid reply, or none, is left alone.
+const BACKOFF: Duration = Duration::from_secs(1);
+/// The least time for which an offer holds its caller's place.
+const OFFER_PAUSE: Duration = Duration::from_millis(20);
+
+/// What the task shares with the rest of the validator.
+pub(super) struct RotationHandle {
+    /// The core's state as it is on disk. None for a validator that retired before this start.
+    pub synced: watch::Sender<Option<Arc<Synced>>>,
+    offers: mpsc::Sender<Offer>,
+    /// The members whose offer is being checked.
+    busy: Mutex<BTreeSet<VerifyingKey>>,
+    public_place: Arc<tokio::sync::Mutex<()>>,
+}
+
+/// The core, with its files.
+pub(super) struct RotationTask {
+    genesis: Arc<Genesis>,
+    core: Rotation,
+    state_path: PathBuf,
+    anchor_path: PathBuf,
+    /// When the anchor's file was written, as last read.
+    anchor_written: Option<SystemTime>,
+    began: Instant,
+}
+
+struct Peer {
+    channel: Channel,
+    last: Option<Reply>,
+    /// None while a request is under way.
+    due: Option<Instant>,
+}
+
+impl RotationHandle {
+    pub fn new() -> (Self, mpsc::Receiver<Offer>) {
+        let (offers, inbox) = mpsc::channel(64);
+        let (synced, busy, public_place) = Default::default();
+        (Self { synced, offers, busy, public_place }, inbox)
+    }
+}
+
+impl RotationTask {
+    /// Reads the files beside `vote_key`, and gives `signer` the chain.
+    pub fn open(
+        genesis: &Arc<Genesis>,
+        vote_key: &Path,
+        signer: &mut Signer,
+    ) -> Result<Self, Error> {
+        let state_path = rotation_file::state_path(vote_key);
+        let core = rotation_file::read(&state_path, genesis.network).and_then(|stored| {
+            Rotation::open(genesis, signer.public_key(), stored).map_err(io::Error::other)
+        });
+        let mut task = Self {
+            genesis: genesis.clone(),
+            core: core.map_err(Error::file(&state_path))?,
+            state_path,
+            anchor_path: TrustAnchor::path_beside(vote_key),
+            anchor_written: None,
+            began: Instant::now(),
+        };
+        signer.on_chain(task.step(signer.key())?.chain());
+        Ok(task)
+    }
+
+    /// Runs until the validator retires or a file fails.
+    pub async fn run(
+        mut self,
+        node: &Node,
+        dialer: &Dialer,
+        mut inbox: mpsc::Receiver<Offer>,
+    ) -> Result<(), Error> {
+        let (mut peers, mut requests) = (BTreeMap::<PublicKey, Peer>::new(), JoinSet::new());
+        let (mut offers, mut epoch) = (Vec::new(), None);
+        while let Some((key, chain)) =
+            node.voter.with_signer(|it| Some((it.key(), it.chain().clone())))
+        {
+            let own = key.public_key();
+            let replies = Vec::from_iter(std::iter::from_fn(|| requests.try_join_next()?.ok()));
+            let taken: Vec<Offer> = std::mem::take(&mut offers);
+            let work = spawn_blocking(move || {
+                self.core.on_chain(&chain);
+                taken.into_iter().for_each(|offer| _ = self.core.on_offer(offer));
+                let answered =
+                    replies.into_iter().map(|(from, bytes)| (from, self.on_reply(&from, bytes)));
+                (Vec::from_iter(answered), self.step(key), self)
+            });
+            let (answered, synced);
+            (answered, synced, self) = work.await.expect("the core does not panic");
+            let synced = synced?;
+            node.voter.with_signer(|signer| {
+                signer.on_chain(synced.chain());
+                Some(())
+            });
+            node.rotation.synced.send_replace(Some(synced.clone()));
+
+            let chain = synced.chain();
+            if epoch.replace(chain.epoch()).is_some_and(|known| known != chain.epoch()) {
+                tracing::info!(epoch = %chain.epoch(), members = chain.sitting().len(), "the committee has changed");
+                peers.clear();
+                requests = JoinSet::new();
+            }
+            for (from, last) in answered {
+                if let Some(peer) = peers.get_mut(&from) {
+                    let pause = if last.is_some() { Duration::ZERO } else { BACKOFF };
+                    (peer.last, peer.due) = (last, Some(Instant::now() + pause));
+                }
+            }
+            let others =
+                if synced.is_deciding() { chain.validators(chain.epoch()) } else { Vec::new() };
+            for validator in others.iter().filter(|it| it.member.key != own) {
+                let (to, now) = (validator.member.key, Instant::now());
+                let dial = || Peer {
+                    channel: dialer.channel(&validator.contact()),
+                    last: None,
+                    due: Some(now),
+                };
+                let peer = peers.entry(to).or_insert_with(dial);
+                if peer.due.take_if(|due| *due <= now).is_some() {
+                    let (genesis, channel) = (node.genesis.clone(), peer.channel.clone());
+                    let request = synced.request(peer.last.as_ref());
+                    requests
+                        .spawn(async move { (to, exchange(&genesis, channel, &request).await) });
+                }
+            }
+            let pause = if synced.is_deciding() { POLL } else { IDLE };
+            timeout(pause, inbox.recv_many(&mut offers, 64)).await.ok();
+        }
+        Ok(())
+    }
+
+    /// Hands a peer's reply to the core, and returns it if it is valid.
+    fn on_reply(&mut self, from: &PublicKey, bytes: Option<Bytes>) -> Option<Reply> {
+        let reply = Reply::with_keys_up_to(largest_proposal(&self.genesis), bytes?).ok()?;
+        self.core.on_reply(from, reply.clone()).ok().map(|()| reply)
+    }
+
+    fn step(&mut self, key: Arc<VoteKey>) -> Result<Arc<Synced>, Error> {
+        let network = self.genesis.network;
+        let written = std::fs::metadata(&self.anchor_path).and_then(|it| it.modified()).ok();
+        if std::mem::replace(&mut self.anchor_written, written) != written {
+            let anchor = TrustAnchor::load(&self.anchor_path, network)
+                .map_err(Error::file(&self.anchor_path))?;
+            anchor.iter().for_each(|anchor| self.core.adopt(anchor));
+        }
+        self.core.advance(self.began.elapsed(), now_ms(), &key);
+        let store = |state: &[u8]| rotation_file::write(&self.state_path, network, state);
+        self.core.sync(store).map_err(Error::file(&self.state_path))
+    }
+}
+
+pub(super) fn now_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+/// The `Rotation` gRPC service. Anybody may call it, since every offer proves itself.
+pub(super) struct RotationService(pub Arc<Node>);
+
+#[async_trait]
+impl rotation_server::Rotation for RotationService {
+    async fn exchange(
+        &self,
+        request: tonic::Request<RotationMessage>,
+    ) -> Result<Response<RotationMessage>, Status> {
+        let node = self.0.clone();
+        let member =
+            Caller::of(&request).and_then(|it| it.identity).filter(|it| node.is_member(it));
+        let bytes = request.into_inner().message;
+        // Decoding no key at all is cheap, and is enough for a request without an offer.
+        let request = match Request::with_keys_up_to(0, bytes.clone()) {
+            Ok(request) => request,
+            Err(_) => take_offer(node.clone(), member, bytes).await?,
+        };
+        let synced = node.rotation.synced.borrow().clone();
+        let synced = synced
+            .ok_or_else(|| Status::unavailable("this validator has no committee to report on"))?;
+        Ok(Response::new(RotationMessage {
+            message: synced.reply(request.epoch, request.committee).to_bytes(),
+        }))
+    }
+}
+
+/// Decodes a request in its caller's place, and passes its offer to the core.
+async fn take_offer(
+    node: Arc<Node>,
+    member: Option<VerifyingKey>,
+    bytes: Bytes,
+) -> Result<Request, Status> {
+    let place = match member {
+        Some(identity) if node.rotation.busy.lock().insert(identity) => None,
+        Some(_) => return Err(Status::resource_exhausted("an earlier offer is being checked")),
+        None => Some(node.rotation.public_place.clone().lock_owned().await),
+    };
+    // In a task of its own, so that a caller who hangs up does not free its place early.
+    let checking = tokio::spawn(async move {
+        let keys = largest_proposal(&node.genesis);
+        let mut request =
+            spawn_blocking(move || Request::with_keys_up_to(keys, bytes).ok()).await.ok().flatten();
+        if let Some(offer) = request.as_mut().and_then(|it| it.offer.take()) {
+            node.rotation.offers.send(offer).await.ok();
+        }
+        sleep(OFFER_PAUSE).await;
+        drop(place);
+        member.inspect(|identity| _ = node.rotation.busy.lock().remove(identity));
+        request
+    });
+    checking.await.ok().flatten().ok_or_else(|| Status::invalid_argument("malformed request"))
+}
