@@ -1,0 +1,48 @@
+# Consistency proofs after pruning
+
+## The problem
+
+A validator signs a checkpoint only with proof that each lane extends what it signed last. Sources pruned the nodes for
+that proof with their messages, after ten minutes. A validator that was away for longer could never return, so it had an
+exception, `Lineage::Pruned`: if a quorum of the replicas said "pruned", it signed with no proof. Three keys of one ledger
+could so lead a validator onto a second branch, and its own two votes were then valid evidence against it. A further
+guard, "not if it has proved a fork", lived in the process's shell, and the simulation lacked it.
+
+## The options
+
+Sizes are arithmetic for one ledger at the target: 5 lanes of 667 messages a second, 13 checkpoints a second, so about 51
+messages for each lane and checkpoint.
+
+| option | bytes for each message | for a week | why not |
+| --- | --- | --- | --- |
+| Keep only the trail's proofs | 0 | 0.3 GB | A captured source can extend its trail while it rewrites a lane |
+| Keep every leaf's hash | 32 | 65 GB | Size |
+| Keep the nodes above each page of 64 | 1 | 2 GB | Checkpoints end inside pages |
+| **Keep the largest subtrees between the ends of blocks** | **3.6** | **7.3 GB**, and the trail | Chosen |
+
+A proof between two checkpoints uses only nodes whose parent crosses the end of one of them. So it never looks inside a
+perfect subtree that lies within one block's messages. The store notes where blocks end (64 bits a page), and when it
+prunes a segment it writes those subtrees' roots to files of at most 1,024 pages. The nodes above them are hashed again
+for each proof, which touches a few files. A test counts the bytes for each message: 33 with one message to a block,
+3.6 with 51, and 0.8 with 501. The time of a proof from a week-old archive was not measured.
+
+A replica that restores from a snapshot holds nothing from before it. If all four did so in turn, no proof would be left,
+so a restored replica fetches the archive from its peers, newest first, and checks that each piece hashes to the tree that
+it already has. A Byzantine peer can supply true subtrees that are too large. That replica then lacks some proofs, and
+validators ask another.
+
+## Beyond the week
+
+The validator abstains on that source, logs it, and sets `tidewater_validator_abstaining`. Only two signatures of one
+era and epoch can name a key, so it needs no proof across a change of epoch or era, and it returns with the next one. Its
+operator can also remove its log, which makes it a validator with an empty disk.
+
+## What went
+
+`Lineage`, the validator's table of known forks and its guard, the rule that "pruned" takes a quorum of the replicas, and
+the exception in the protocol's argument that no honest validator is named.
+
+## A wrong guess
+
+The first test of expiry found a proof after the archive was gone. A short lane's pages all stay in memory, so the tests
+restart the store before they ask.
