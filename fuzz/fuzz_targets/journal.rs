@@ -9,7 +9,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
-use tidewater_committee::{Journal, Lineage, Medium, Signer, new_journal};
+use tidewater_committee::{Journal, Medium, Signer, new_journal};
 use tidewater_proof::testing::{Testnet, finalize, vote_key};
 use tidewater_proof::{Checkpoint, LedgerId};
 
@@ -27,7 +27,7 @@ static WRITES: LazyLock<Vec<(Checkpoint, Write)>> = LazyLock::new(|| {
         (Signer::new(&genesis, vote_key(0), &journal), NETWORK.source(SOURCE));
     let sign = |_| {
         let block = finalize(&source.cut()).verify(&genesis).unwrap();
-        signer.on_final(&block, Lineage::Pruned).unwrap();
+        signer.on_final(&block, &[]).unwrap();
         journal.record(&signer.take_batch().unwrap()).unwrap();
         (block.header().checkpoint(), writes.borrow_mut().pop().unwrap())
     };

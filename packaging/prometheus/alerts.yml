@@ -89,6 +89,19 @@ groups:
         annotations:
           summary: Replicas keep refusing what a relayer brings ({{ $labels.reason }}).
 
+      - alert: ValidatorAbstains
+        expr: tidewater_validator_abstaining == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot sign for ledger {{ $labels.source }}. Its log says why."
+
+      - alert: ValidatorLogDamaged
+        expr: tidewater_validator_damaged_logs > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} found its write-ahead log damaged, and has forgotten what it signed before."
+
       - alert: NodeDown
         expr: up{job=~"tidewater.*"} == 0
         for: 5m

@@ -2,7 +2,9 @@
 //!
 //! The core decides, and sees no socket, clock or thread:
 //! - [`Signer`] signs each final checkpoint once, within its [`Pledges`], behind a [`Journal`].
+//! - [`Voting`] gets the signer what it lacks, and decides what its refusals mean.
 //! - [`Collector`] turns votes into certificates, and conflicts into accusations.
+//! - [`SourceAggregator`] gives each vote to the collector of its committee.
 //! - [`Rotation`] agrees with the other members on each change, and keeps the [`CommitteeChain`].
 //! - [`Roster`] knows how far one source has handed over.
 //!
@@ -23,14 +25,16 @@ mod rotation_client;
 mod rotation_file;
 mod sentry;
 mod signer;
+mod source_aggregator;
 mod validator;
+mod voting;
 
 pub use collector::{Collector, Outcome, PATIENCE};
 pub use follower::{Finding, Follower, Pace, follow};
 pub use journal::{
     Damage, Durable, Journal, JournalError, JournalFile, Medium, journal_length, new_journal,
 };
-pub use pledges::{Declined, Lineage, Pledges};
+pub use pledges::{Declined, Pledges};
 pub use proposal::{ProposalError, ProposalFile};
 pub use reading::read_roster;
 pub use roster::Roster;
@@ -41,4 +45,6 @@ pub use rotation::{
 pub use rotation_client::{ask_for_change, largest_proposal};
 pub use sentry::Sentry;
 pub use signer::{Batch, Signer, Withheld};
+pub use source_aggregator::SourceAggregator;
 pub use validator::{Config, Error, run};
+pub use voting::{SourceQuery, SourceReply, Voting, VotingOutcome, VotingStep};

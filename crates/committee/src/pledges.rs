@@ -15,14 +15,9 @@ pub(crate) const WINDOW: usize = 64;
 /// How many of a source's handovers are remembered besides, since they cannot be skipped.
 pub(crate) const HANDOVERS: usize = 16;
 
-/// What ties a checkpoint's lanes to those of the newest one signed.
-#[derive(Clone, Copy, Debug)]
-pub enum Lineage<'a> {
-    /// For each destination whose lane differs, a proof from the shorter tree to the longer.
-    Proven(&'a [(LedgerId, ConsistencyProof)]),
-    /// The source no longer has the shorter trees, so it is trusted not to have forked since.
-    Pruned,
-}
+/// For each destination whose lane differs between two checkpoints, a proof from the shorter tree to
+/// the longer.
+pub(crate) type LaneProofs = [(LedgerId, ConsistencyProof)];
 
 /// Why a validator does not sign a checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -74,7 +69,7 @@ impl Pledges {
     }
 
     /// Whether signing `checkpoint` is compatible with all that was ever signed.
-    pub fn permit(&self, checkpoint: &Checkpoint, lineage: Lineage) -> Result<(), Declined> {
+    pub fn permit(&self, checkpoint: &Checkpoint, proofs: &LaneProofs) -> Result<(), Declined> {
         let height = checkpoint.height;
         // Nothing in one era conflicts with anything in another, and an era that was left is over.
         match checkpoint.era.cmp(&self.era) {
@@ -92,10 +87,10 @@ impl Pledges {
             return Err(Declined::Conflict(before.height));
         }
         match self.recent.range(height..).next() {
-            None => continues(newest, checkpoint, lineage),
+            None => continues(newest, checkpoint, proofs),
             Some(_) if checkpoint.epoch < newest.epoch => Err(Declined::TooOld(height)),
             Some((_, after)) if may_follow(checkpoint, after) => {
-                continues(checkpoint, newest, lineage)
+                continues(checkpoint, newest, proofs)
             }
             Some((&after, _)) => Err(Declined::Conflict(after)),
         }
@@ -142,8 +137,16 @@ fn may_follow(earlier: &Checkpoint, later: &Checkpoint) -> bool {
         && earlier.outbound.len() == later.outbound.len()
 }
 
-fn continues(earlier: &Checkpoint, later: &Checkpoint, lineage: Lineage) -> Result<(), Declined> {
-    let Lineage::Proven(proofs) = lineage else { return Ok(()) };
+/// Checks that each lane extends its earlier self. Only two signatures of one epoch can name a
+/// validator, so a new epoch needs no proof, and ends an abstention for want of one.
+fn continues(
+    earlier: &Checkpoint,
+    later: &Checkpoint,
+    proofs: &LaneProofs,
+) -> Result<(), Declined> {
+    if earlier.epoch != later.epoch {
+        return Ok(());
+    }
     let unproven: Vec<_> = (0..=u16::MAX)
         .map(LedgerId)
         .zip(earlier.outbound.iter().zip(&later.outbound))

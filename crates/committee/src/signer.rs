@@ -12,7 +12,9 @@ use tidewater_proof::{
     PublicKey, Seat, Vote, VoteKey,
 };
 
-use crate::{CommitteeChain, Declined, Durable, Journal, Lineage, Medium, Pledges, Roster};
+use crate::{
+    CommitteeChain, Declined, Durable, Journal, Medium, Pledges, Roster, pledges::LaneProofs,
+};
 
 /// How many of one source's checkpoints a batch holds, handovers aside.
 const BACKLOG: usize = 8;
@@ -51,7 +53,7 @@ impl Signer {
     }
 
     /// Takes on a final block for the next batch. Offering one again signs the same bytes again.
-    pub fn on_final(&mut self, block: &Final, lineage: Lineage) -> Result<(), Declined> {
+    pub fn on_final(&mut self, block: &Final, proofs: &LaneProofs) -> Result<(), Declined> {
         let header = block.header();
         let (height, epoch) = (header.height, header.epoch);
         let source = self.sources.get_mut(&header.ledger).filter(|_| header.is_checkpoint);
@@ -79,7 +81,7 @@ impl Signer {
             return Err(Declined::HandoverFirst(handover));
         }
         let checkpoint = header.checkpoint();
-        pledges.permit(&checkpoint, lineage)?;
+        pledges.permit(&checkpoint, proofs)?;
 
         pledges.insert(checkpoint.clone());
         ready.insert(height, (checkpoint, seat));

@@ -4,11 +4,10 @@
 use std::io;
 use std::sync::Arc;
 
-use tidewater_books::{Afresh, Block, Books, Charter, Item};
-use tidewater_committee::{Declined, Journal, Lineage, Medium, Roster, Signer, new_journal};
-use tidewater_proof::testing::{self, Testnet, committee, vote_key};
+use tidewater_books::{Afresh, Block, Books, Charter};
+use tidewater_committee::{Declined, Journal, Medium, Signer, new_journal};
+use tidewater_proof::testing::{self, Testnet, vote_key};
 use tidewater_proof::*;
-use tidewater_wire::Handovers;
 
 const SOURCE: LedgerId = LedgerId(0);
 
@@ -25,10 +24,10 @@ impl Branch {
     }
 
     /// A checkpoint that moves no lane. Branches differ by the `greeting`.
-    fn cut(&mut self, greeting: u64, items: Vec<Item>) -> Final {
+    fn cut(&mut self, greeting: u64) -> Final {
         let Header { block: parent, height, network, .. } = *self.books.header();
         let (height, greetings) = (height.next(), vec![greeting]);
-        let block = Block { parent, height, cut: true, greetings, items, ..Block::default() };
+        let block = Block { parent, height, cut: true, greetings, ..Block::default() };
         let executed = self.books.execute(&block, &mut Afresh(network));
         executed.sent.iter().flat_map(Run::leaf_hashes).for_each(|leaf| self.trail.append(leaf));
         testing::finalize(&executed.header).verify(&self.books.charter().genesis).unwrap()
@@ -36,12 +35,12 @@ impl Branch {
 
     /// Offers `block` with whatever proofs this branch can give.
     fn offer(&self, block: &Final, signer: &mut Signer) -> Result<(), Declined> {
-        let asked = signer.on_final(block, Lineage::Proven(&[]));
+        let asked = signer.on_final(block, &[]);
         let Err(Declined::Unproven(lanes)) = asked else { return asked };
         let prove = |(to, old, new): (LedgerId, TreeHead, TreeHead)| {
             (to, ConsistencyProof::build(&self.trail, old.size, new.size).unwrap())
         };
-        signer.on_final(block, Lineage::Proven(&Vec::from_iter(lanes.into_iter().map(prove))))
+        signer.on_final(block, &Vec::from_iter(lanes.into_iter().map(prove)))
     }
 }
 
@@ -72,36 +71,11 @@ fn a_validator_keeps_to_its_branch_though_the_lanes_of_both_are_the_same() {
     let net = Testnet::new(4, 2);
     let (mut chosen, mut other) = (Branch::trunk(&net), Branch::trunk(&net));
     let mut signer = signer(&net, 1);
-    let first = chosen.cut(1, Vec::new());
+    let first = chosen.cut(1);
     chosen.offer(&first, &mut signer).unwrap();
 
-    other.cut(2, Vec::new());
-    let (forked, next) = (other.cut(2, Vec::new()), chosen.cut(1, Vec::new()));
+    other.cut(2);
+    let (forked, next) = (other.cut(2), chosen.cut(1));
     assert!(matches!(other.offer(&forked, &mut signer), Err(Declined::Unproven(_))));
     chosen.offer(&next, &mut signer).unwrap();
-}
-
-#[test]
-fn after_a_bare_handover_of_one_branch_nobody_signs_the_other() {
-    let (net, next) = (Testnet::new(4, 2), committee(1..5));
-    let (mut chosen, mut other) = (Branch::trunk(&net), Branch::trunk(&net));
-    let succession = net.change(Epoch(0), &net.genesis.committee, &next);
-    let changes = vec![succession.clone()];
-    let succession = || vec![Submission::CommitteeChange(succession.clone()).into()];
-    let last = chosen.cut(1, succession());
-    other.cut(2, succession());
-    let (forked, later) = (other.cut(2, Vec::new()), chosen.cut(1, Vec::new()));
-
-    let certificate = testing::certify(&last.header().checkpoint(), &net.genesis.committee);
-    let mut roster = Roster::new(Arc::new(net.genesis.clone()), SOURCE);
-    let certified = vec![Handover::certified(certificate, next)];
-    roster.update(Handovers { certified, awaited: Vec::new(), changes, recoveries: Vec::new() });
-
-    let (mut stayer, newcomer) = (signer(&net, 1), signer(&net, 4));
-    chosen.offer(&last, &mut stayer).unwrap();
-    for mut signer in [stayer, newcomer] {
-        signer.on_roster(roster.clone());
-        assert!(matches!(other.offer(&forked, &mut signer), Err(Declined::Unproven(_))));
-        chosen.offer(&later, &mut signer).unwrap();
-    }
 }

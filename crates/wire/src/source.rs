@@ -81,7 +81,7 @@ pub trait Source: Send + Sync {
     async fn final_at(&self, height: Height) -> Result<Final, Unanswered>;
 
     /// Proof that the lane to `destination` at `new` extends the same lane at `old`.
-    /// There is none if either head is not the ledger's own. It is `Pruned` only if a quorum says so.
+    /// There is none if either head is not the ledger's own.
     async fn consistency(
         &self,
         destination: LedgerId,

@@ -1,11 +1,7 @@
 //! The stand-in as a [`Source`]. Each answer is checked against what the caller already trusts,
 //! so one honest replica is enough.
 
-use std::{
-    ops::Range,
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
-    time::Duration,
-};
+use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
@@ -70,24 +66,14 @@ impl Source for StandIn {
         let destination = destination.0.into();
         let request =
             pb::ConsistencyRequest { destination, old_size: old.size, new_size: new.size };
-        let pruned = &AtomicUsize::new(0);
         let question = |stub: Stub| async move {
             let mut stub = stub.max_decoding_message_size(self.replicas.largest_checkpoint_reply());
-            let reply =
-                stub.consistency(request).await.map_err(Miss::from).inspect_err(|miss| {
-                    pruned.fetch_add(matches!(miss, Miss::Pruned).into(), Relaxed);
-                })?;
+            let reply = stub.consistency(request).await?;
             let proof = ConsistencyProof::from_bytes(reply.into_inner().proof)?;
             proof.verify(&old, &new)?;
             Ok(proof)
         };
-        match self.replicas.ask(Route::Near, question).await {
-            // A validator then signs without the proof, and f + 1 replicas are enough to fork a ledger.
-            Err(Unanswered::Pruned) if pruned.load(Relaxed) < quorum(self.replicas.len()) => {
-                Err(Unanswered::Unavailable("too few replicas say that it is pruned".into()))
-            }
-            answer => answer,
-        }
+        self.replicas.ask(Route::Near, question).await
     }
 
     async fn read(

@@ -10,7 +10,7 @@ use futures::{StreamExt, future::join_all};
 use replica::Conduct::{self, Censor, Dead, Forger, Honest, Mute};
 use tidewater_books::{AccountId, Entry, Item, Reason};
 use tidewater_client::{Client, Error, Event, MessageStatus, Session, SessionOptions, stand_ins};
-use tidewater_proof::{Height, LedgerId, Sequence, TreeHead};
+use tidewater_proof::{Height, LedgerId, Sequence};
 use tidewater_wire::{Dialer, Unanswered, pb::Declined};
 use world::{ACCOUNTS, World};
 
@@ -111,17 +111,6 @@ async fn a_source_yields_only_what_is_final() {
         assert_eq!(read.await.unwrap().run, chain.run(2, 6));
     })
     .await;
-}
-
-#[tokio::test]
-async fn two_replicas_who_could_fork_their_ledger_cannot_say_that_its_proofs_are_pruned() {
-    for (replicas, is_believed) in [(2, false), (3, true)] {
-        let world = World::start(Conduct::Pruned(replicas));
-        let (sources, _) = stand_ins(&world.network, &Dialer::anonymous(), 0);
-        let [old, new] = [1, 2].map(|size| TreeHead { size, ..TreeHead::empty() });
-        let answer = sources[0].consistency(LedgerId(1), old, new).await;
-        assert_eq!(answer == Err(Unanswered::Pruned), is_believed, "{answer:?}");
-    }
 }
 
 #[tokio::test]

@@ -28,8 +28,6 @@ pub enum Conduct {
     Censor,
     /// Refuses what is submitted to it, and alters all that it serves.
     Forger,
-    /// Says that it has pruned what consistency proofs are made of. So many replicas do.
-    Pruned(u16),
 }
 
 #[derive(Clone)]
@@ -162,8 +160,7 @@ serving! {{
     }
 
     async fn consistency(&self, _: Request<pb::ConsistencyRequest>) -> Reply<pb::ConsistencyReply> {
-        let Conduct::Pruned(_) = self.1 else { return Err(Status::out_of_range("not yet")) };
-        Err(Status::not_found("pruned"))
+        Err(Status::out_of_range("not yet"))
     }
 
     async fn read(&self, request: Request<pb::ReadRequest>) -> Reply<pb::ReadReply> {

@@ -61,15 +61,12 @@ impl World {
         };
         let network = Network::new(description).expect("a valid network");
         let keys = Bytes::from(owner().verifying_key().0.repeat(ACCOUNTS as usize));
-        let odd_ones = if let Conduct::Pruned(replicas) = conduct { replicas } else { 1 };
         let mut servers = JoinSet::new();
         let chains = ledgers.map(|(ledger, listeners)| {
             let chain = Chain::new(network.genesis(), ledger, keys.clone());
             for (index, listener) in (0..).zip(listeners) {
-                let replica = Replica(
-                    chain.clone(),
-                    if index < odd_ones { conduct } else { Conduct::Honest },
-                );
+                let replica =
+                    Replica(chain.clone(), if index == 0 { conduct } else { Conduct::Honest });
                 servers.spawn(async move {
                     let key = testing::replica_key(ledger, index);
                     let routes = Routes::new(LedgerServer::new(replica));

@@ -3,7 +3,14 @@
 //! Promises that a vote reaches its source's inbox with the identity that TLS proved, and that a
 //! validator who floods slows only its own stream. Checks no signature.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -23,7 +30,7 @@ use tokio_stream::wrappers::BroadcastStream;
 use super::{FRAME_ITEMS, Pace};
 use crate::Roster;
 
-/// What a frame, a vote or a KiB costs a stream, times the number of ledgers. An honest validator
+/// What a frame, a vote or a KiB costs a stream that has one source's share. An honest validator
 /// needs about a third of what this allows, even if every source makes 100 checkpoints a second.
 const TOLL: Duration = Duration::from_micros(1250);
 /// How much unused time a stream can save up.
@@ -33,7 +40,14 @@ const ANSWER: Duration = Duration::from_secs(1);
 /// A vote, and who sent it.
 pub(super) type Arrival = (VerifyingKey, Vote);
 
+/// A stream's rate limit, in thousandths of one source's share. Each source that needs the validator
+/// adds a whole share, or less if it needs more validators than twice the founders. So the members that
+/// one source's governors name cannot take the time of the other sources.
+type Share = Arc<AtomicU32>;
+
 pub(super) struct Links {
+    /// How many validators of one source get a whole share each.
+    whole_shares: usize,
     dialer: Dialer,
     routes: Arc<Routes>,
     asks: broadcast::Sender<pb::SignRequest>,
@@ -44,7 +58,7 @@ pub(super) struct Links {
 struct Open {
     needed: BTreeMap<LedgerId, Vec<Contact>>,
     /// Each set holds one task, which ends when the set is dropped.
-    tasks: Vec<(Contact, JoinSet<()>)>,
+    tasks: Vec<(Contact, Share, JoinSet<()>)>,
 }
 
 struct Routes {
@@ -65,23 +79,33 @@ impl Links {
         let inboxes = sources.iter().map(|source| source.ledger()).zip(senders).collect();
         let routes = Arc::new(Routes { inboxes, ledgers: genesis.ledgers.len(), pace });
         let asks = broadcast::Sender::new(2 * genesis.ledgers.len().max(8));
-        (Self { dialer, routes, asks, open: Mutex::default() }, receivers)
+        let whole_shares = 2 * genesis.committee.len();
+        (Self { whole_shares, dialer, routes, asks, open: Mutex::default() }, receivers)
     }
 
     /// Says whom one source needs from now on.
     pub fn need(&self, roster: &Roster) {
         let Open { needed, tasks } = &mut *self.open.lock();
         let serving = roster.serving().flat_map(|(epoch, _)| roster.validators(epoch));
-        needed.insert(roster.source(), serving.map(|it| it.contact()).collect());
+        let contacts = Vec::from_iter(serving.map(|it| it.contact()));
+        if needed.insert(roster.source(), contacts.clone()) == Some(contacts) {
+            return;
+        }
         let wanted: Vec<_> = needed.values().flatten().collect();
-        tasks.retain(|(contact, _)| wanted.contains(&contact));
+        tasks.retain(|(contact, ..)| wanted.contains(&contact));
         for contact in wanted {
-            if !tasks.iter().any(|(open, _)| open == contact) {
+            if !tasks.iter().any(|(open, ..)| open == contact) {
                 let (dialer, asks) = (self.dialer.clone(), self.asks.subscribe());
-                let mut task = JoinSet::new();
-                task.spawn(listen(dialer, contact.clone(), self.routes.clone(), asks));
-                tasks.push((contact.clone(), task));
+                let (mut task, share) = (JoinSet::new(), Arc::new(AtomicU32::new(1000)));
+                let routes = self.routes.clone();
+                task.spawn(listen(dialer, contact.clone(), share.clone(), routes, asks));
+                tasks.push((contact.clone(), share, task));
             }
+        }
+        for (contact, share, _) in tasks {
+            let sources = needed.values().filter(|members| members.contains(contact));
+            let parts = sources.map(|members| (1000 * self.whole_shares / members.len()).min(1000));
+            share.store(parts.sum::<usize>() as u32, Relaxed);
         }
     }
 
@@ -94,6 +118,7 @@ impl Links {
 async fn listen(
     dialer: Dialer,
     contact: Contact,
+    share: Share,
     routes: Arc<Routes>,
     asks: broadcast::Receiver<pb::SignRequest>,
 ) {
@@ -128,7 +153,8 @@ async fn listen(
             }
         }
         let now = Instant::now();
-        paid_until = paid_until.max(now) + TOLL * units as u32 / routes.ledgers as u32;
+        let cost = TOLL * units as u32 * 1000 / share.load(Relaxed).max(1);
+        paid_until = paid_until.max(now) + cost;
         if paid_until > now + BURST {
             sleep_until(paid_until - BURST).await;
         }

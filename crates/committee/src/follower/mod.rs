@@ -74,8 +74,8 @@ pub fn follow(
     let (links, prosecutor) = (Arc::new(links), Prosecutor::new(genesis.clone(), found.clone()));
     let mut desks = JoinSet::new();
     for (source, inbox) in sources.into_iter().zip(inboxes) {
-        let desk = Desk::new(&genesis, source, links.clone(), prosecutor.clone(), found.clone());
-        desks.spawn(desk.run(inbox, pace));
+        let desk = Desk::new(source, links.clone(), prosecutor.clone(), found.clone());
+        desks.spawn(desk.run(genesis.clone(), inbox, pace));
     }
     Follower { findings, _desks: desks }
 }

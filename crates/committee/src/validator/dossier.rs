@@ -12,9 +12,7 @@ use std::{
 };
 
 use futures::future::join_all;
-use tidewater_proof::{
-    Attestation, Decode, Digest, Encode, Evidence, Height, LedgerId, Submission,
-};
+use tidewater_proof::{Attestation, Decode, Digest, Encode, Evidence, Submission};
 use tidewater_wire::{Destination, Relayed};
 use tokio::sync::watch;
 
@@ -72,11 +70,6 @@ impl Dossier {
         self.pieces.borrow().get(index).cloned()
     }
 
-    /// The forks that it holds proof of.
-    pub fn forks(&self) -> Vec<(LedgerId, Height)> {
-        self.pieces.borrow().iter().filter_map(fork).collect()
-    }
-
     /// Passes every piece on, for ever. A ledger that is down holds up no other.
     pub async fn pass_on(&self, destinations: &[Arc<dyn Destination>]) {
         join_all(destinations.iter().map(|destination| self.inform(&**destination))).await;
@@ -101,20 +94,10 @@ impl Dossier {
     }
 }
 
-/// The source that `evidence` proves to have forked, and a height by which it had.
-pub(super) fn fork(evidence: &Evidence) -> Option<(LedgerId, Height)> {
-    let Evidence { first: Attestation::Finality(_), second: Attestation::Finality(later), .. } =
-        evidence
-    else {
-        return None;
-    };
-    Some((later.header.ledger, later.header.height))
-}
-
 #[cfg(test)]
 mod tests {
     use tidewater_proof::testing::{Testnet, finalize};
-    use tidewater_proof::{Clash, Era, Header};
+    use tidewater_proof::{Clash, Era, Header, LedgerId};
 
     use super::*;
 

@@ -31,7 +31,7 @@ use dossier::Dossier;
 use parking_lot::Mutex;
 use rotation_task::{RotationHandle, RotationService, RotationTask};
 use service::Service;
-use tidewater_proof::{Epoch, Evidence, Genesis, Height, VerifyingKey};
+use tidewater_proof::{Epoch, Evidence, Genesis, Height, LedgerId, VerifyingKey};
 use tidewater_wire::{
     Destination, Limits, Metrics, Network, NetworkError, Ration, Source,
     keyfile::{self, KeyError},
@@ -46,7 +46,7 @@ use tokio::{
 };
 use voter::Voter;
 
-use crate::{Journal, JournalError, JournalFile, Sentry, Signer};
+use crate::{Journal, JournalError, JournalFile, Sentry, Signer, VotingOutcome};
 
 /// No request is longer than a ledger's number and a height.
 const LARGEST_REQUEST: usize = 1024;
@@ -132,7 +132,6 @@ pub async fn run(
         sources,
         destinations,
     });
-    node.dossier.forks().into_iter().for_each(|fork| node.voter.on_fork(fork));
     let listener = listen(config.listen).map_err(Error::Listen)?;
     let metrics_listener = config.metrics.map(listen).transpose().map_err(Error::Listen)?;
     let (dialer, metrics) = (config.dialer()?, Metrics::new());
@@ -207,26 +206,32 @@ impl Node {
             "validator_height",
             "The newest checkpoint that the validator has dealt with",
         );
+        let abstentions = metrics.labelled::<tidewater_wire::Gauge>(
+            "validator_abstaining",
+            "Whether it cannot sign for a source that has forked or has pruned the proofs",
+        );
         let behind = Arc::new(Mutex::new(BTreeSet::from_iter(self.genesis.ledger_ids())));
         let watches = self.sources.iter().cloned().map(|source| {
             let ledger = source.ledger();
-            let gauge = signed.get_or_create(&vec![("source", ledger.to_string())]).clone();
+            let labels = vec![("source", ledger.to_string())];
+            let gauge = signed.get_or_create(&labels).clone();
+            let abstaining = abstentions.get_or_create(&labels).clone();
             let (node, behind, metrics) = (self.clone(), behind.clone(), metrics.clone());
-            let caught_up = move |height: Height| {
+            let report = move |height: Height, outcome| {
+                report_abstention(ledger, height, outcome, &abstaining);
                 gauge.set(height.0 as i64);
                 let mut behind = behind.lock();
                 behind.remove(&ledger);
                 metrics.set_ready(behind.is_empty());
             };
             let sentry = Sentry::new(self.genesis.clone(), source.clone(), forks.clone());
-            async move { node.voter.watch(&node.genesis, &*source, sentry, caught_up).await }
+            async move { node.voter.watch(&node.genesis, &*source, sentry, report).await }
         });
         JoinSet::from_iter(watches).join_all().await;
     }
 
     async fn keep_evidence(&self, mut found: mpsc::Receiver<Evidence>) -> io::Result<()> {
         while let Some(evidence) = found.recv().await {
-            dossier::fork(&evidence).into_iter().for_each(|fork| self.voter.on_fork(fork));
             self.dossier.keep(evidence)?;
         }
         Ok(())
@@ -242,6 +247,26 @@ impl Node {
             Some(members.any(|it| it.identity == *identity))
         });
         sits == Some(true)
+    }
+}
+
+/// Logs only when an abstention begins or ends, so that no source can fill the log by repeating itself.
+fn report_abstention(
+    source: LedgerId,
+    height: Height,
+    outcome: VotingOutcome,
+    abstaining: &tidewater_wire::Gauge,
+) {
+    let reason = match outcome {
+        VotingOutcome::Forked => "its checkpoint conflicts with one that was signed",
+        VotingOutcome::ProofsPruned => "it has pruned the proofs from the last checkpoint signed",
+        VotingOutcome::Accepted if abstaining.set(0) == 1 => {
+            return tracing::info!(%source, %height, "signing for this source again");
+        }
+        _ => return,
+    };
+    if abstaining.set(1) == 0 {
+        tracing::error!(%source, %height, "abstaining on this source, since {reason}");
     }
 }
 

@@ -13,7 +13,7 @@ use tidewater_wire::{
 };
 
 use super::Node;
-use crate::{Pace, Roster};
+use crate::{Pace, Roster, Voting};
 
 /// The least time for which a request to sign holds its source's place.
 const SIGNING_PAUSE: Duration = Duration::from_millis(20);
@@ -84,7 +84,7 @@ impl Validator for Service {
             // In a task of its own, or a caller could free the place by hanging up.
             tokio::spawn(async move {
                 if let Ok(block) = source.final_at(height).await {
-                    node.voter.vote(&*source, &block, Vec::new()).await.ok();
+                    node.voter.vote(&*source, Voting::requested(block)).await;
                 }
                 tokio::time::sleep(SIGNING_PAUSE).await;
                 drop(place);

@@ -1,8 +1,9 @@
-//! Feeds the signer from the sources, and its votes through the journal to the bulletin.
+//! Runs the signer: brings it each source's checkpoints, and takes its votes through the
+//! write-ahead log to the bulletin. [`Voting`] and [`Signer`] make every decision about what is signed.
 //!
-//! Promises a vote on each source's newest checkpoint for as long as the source can be reached, and on
-//! every handover that awaits one. Whatever becomes ready during a sync shares the next.
-//! It never fetches checkpoints that it missed: consistency proofs bridge any distance.
+//! It votes on each source's newest checkpoint for as long as the source can be reached, and on
+//! every handover that awaits a vote. Whatever becomes ready during a sync shares the next.
+//! It never fetches checkpoints that it missed: consistency proofs bridge the distance.
 
 use std::{
     collections::BTreeMap,
@@ -14,23 +15,26 @@ use std::{
 
 use futures::{StreamExt, future::try_join_all};
 use parking_lot::Mutex;
-use tidewater_proof::{
-    Checkpoint, ConsistencyProof, Encode, Epoch, Final, Genesis, Height, LedgerId,
-};
-use tidewater_wire::{Finalized, Source, Unanswered};
+use tidewater_proof::{Encode, Epoch, Genesis, Header, Height, LedgerId};
+use tidewater_wire::{Finalized, Source};
 use tokio::{
     sync::{Notify, watch},
     time::{Instant, sleep, timeout_at},
 };
 
 use super::{bulletin::Bulletin, diary::Diary, growth};
-use crate::{Declined, Journal, JournalFile, Lineage, Roster, Sentry, Signer, read_roster};
+use crate::{
+    Journal, JournalFile, Roster, Sentry, Signer, SourceQuery, SourceReply, Voting, VotingOutcome,
+    VotingStep, read_roster,
+};
 
 /// How long a vote waits for those on other sources, to share their sync and their frame.
 const LINGER: Duration = Duration::from_millis(4);
 /// So long after its last checkpoint, a source's next is worth that wait.
 const DUE: Range<Duration> = Duration::from_millis(25)..Duration::from_millis(150);
 const RETRY: Duration = Duration::from_millis(50);
+/// How soon a source that has pruned the proofs is asked again.
+const PRUNED_RETRY: Duration = Duration::from_secs(2);
 /// How soon a source is asked again whether a handover's certificate has reached it.
 const HANDOVER_POLL: Duration = Duration::from_millis(200);
 
@@ -40,8 +44,6 @@ pub(super) struct Voter {
     ready: Notify,
     /// When each source's stream last brought a checkpoint.
     heard: Mutex<BTreeMap<LedgerId, Instant>>,
-    /// The greatest height by which each source was seen to have forked.
-    forks: Mutex<BTreeMap<LedgerId, Height>>,
     pub votes: Bulletin,
     pub diary: Mutex<Diary>,
 }
@@ -52,7 +54,6 @@ impl Voter {
             signer: Mutex::new(signer),
             ready: Notify::new(),
             heard: Mutex::default(),
-            forks: Mutex::default(),
             votes: Bulletin::new(),
             diary: Mutex::default(),
         }
@@ -69,16 +70,6 @@ impl Voter {
 
     pub fn forget_key(&self) {
         self.signer.lock().take();
-    }
-
-    /// Until it has signed beyond that height, the source's word does not stand in for a proof.
-    pub fn on_fork(&self, (source, height): (LedgerId, Height)) {
-        self.forks.lock().entry(source).and_modify(|it| *it = height.max(*it)).or_insert(height);
-    }
-
-    fn is_at_a_fork(&self, source: LedgerId) -> bool {
-        let fork = self.forks.lock().get(&source).copied();
-        self.newest(source) <= fork
     }
 
     /// Journals, signs and posts, until the disk fails.
@@ -119,13 +110,13 @@ impl Voter {
         is_live && self.newest(source) < Some(height)
     }
 
-    /// Follows one source for ever. Calls `caught_up` whenever it has dealt with a checkpoint.
+    /// Follows one source for ever. Calls `report` whenever it has dealt with a checkpoint.
     pub async fn watch(
         &self,
         genesis: &Genesis,
         source: &dyn Source,
         mut sentry: Sentry,
-        caught_up: impl Fn(Height),
+        mut report: impl FnMut(Height, VotingOutcome),
     ) {
         let (reached, mut epochs) = watch::channel(Epoch(0));
         let voting = async {
@@ -135,18 +126,23 @@ impl Voter {
                 let proofs = genesis.ledger_ids().zip(growth.unwrap_or_default()).collect();
                 let header = finality.header();
                 self.heard.lock().insert(header.ledger, Instant::now());
-                let signed =
-                    self.with_signer(|it| it.newest(header.ledger).map(Checkpoint::position));
-                let stale = Some(header.position()) < signed;
-                if !stale && self.vote(source, &finality, proofs).await.is_err() {
+                let outcome = self.vote(source, Voting::streamed(finality.clone(), proofs)).await;
+                let retry = match outcome {
+                    VotingOutcome::NotYet => Some(RETRY),
+                    VotingOutcome::ProofsPruned => Some(PRUNED_RETRY),
+                    _ => None,
+                };
+                if outcome != VotingOutcome::NotYet {
+                    report(header.height, outcome);
+                }
+                if let Some(retry) = retry {
                     let again = Finalized { finality, growth: None, excerpts: Vec::new() };
-                    let newer = tokio::time::timeout(RETRY, checkpoints.next()).await;
+                    let newer = tokio::time::timeout(retry, checkpoints.next()).await;
                     next = newer.unwrap_or(Some(again));
                     continue;
                 }
                 let epoch = header.next_epoch();
                 reached.send_if_modified(|known| std::mem::replace(known, epoch) != epoch);
-                caught_up(header.height);
                 next = checkpoints.next().await;
             }
         };
@@ -156,7 +152,7 @@ impl Voter {
                 let unsettled = |roster: &Roster| roster.settled() < epoch.max(roster.epoch());
                 let mut pause = HANDOVER_POLL;
                 while self.with_roster(source.ledger(), unsettled) == Some(true) {
-                    self.read_handovers(source).await.ok();
+                    self.vote(source, Voting::handovers(source.ledger())).await;
                     sleep(pause).await;
                     pause = (2 * pause).min(10 * HANDOVER_POLL);
                 }
@@ -165,80 +161,37 @@ impl Voter {
         tokio::join!(voting, handing_over);
     }
 
-    /// Votes on `block` if it may, fetching what that takes. An error means "try again".
-    pub async fn vote(
-        &self,
-        source: &dyn Source,
-        block: &Final,
-        proofs: Vec<(LedgerId, ConsistencyProof)>,
-    ) -> Result<(), Unanswered> {
-        let mut outcome = self.pledge(source, block, proofs).await;
-        if matches!(outcome, Ok(Err(Declined::UnknownCommittee(_) | Declined::HandoverFirst(_)))) {
-            self.read_handovers(source).await?;
-            outcome = self.pledge(source, block, Vec::new()).await;
+    /// Runs `voting` to its end, and asks the source whatever it needs.
+    pub async fn vote(&self, source: &dyn Source, mut voting: Voting) -> VotingOutcome {
+        let is_published = |it: &Header| self.votes.find(it.ledger, it.height).is_some();
+        let mut reply = None;
+        loop {
+            let step = self.with_signer(|signer| Some(voting.step(signer, reply, is_published)));
+            self.ready.notify_one();
+            reply = match step {
+                Some(VotingStep::Ask(query)) => Some(ask(source, query).await),
+                Some(VotingStep::Done(outcome)) => return outcome,
+                None => return VotingOutcome::Skipped,
+            };
         }
-        match outcome? {
-            Err(reason @ Declined::Conflict(_)) => {
-                let (source, height) = (source.ledger().0, block.header().height.0);
-                tracing::error!(source, height, %reason, "not signing: the source has forked");
-                Ok(())
-            }
-            Ok(())
-            | Err(
-                Declined::NotACheckpoint(_)
-                | Declined::NoSeat(_)
-                | Declined::TooOld(_)
-                | Declined::EraOver(_),
-            ) => Ok(()),
-            Err(reason) => Err(Unanswered::Unavailable(reason.to_string())),
-        }
-    }
-
-    async fn read_handovers(&self, source: &dyn Source) -> Result<(), Unanswered> {
-        let ledger = source.ledger();
-        let Some(roster) = self.with_roster(ledger, Roster::clone) else { return Ok(()) };
-        let roster = read_roster(roster, source).await?;
-        let owed = self.with_signer(|signer| Some(signer.on_roster(roster)));
-        for handover in owed.unwrap_or_default() {
-            if self.votes.find(ledger, handover.header().height).is_none() {
-                self.pledge(source, &handover, Vec::new()).await?.ok();
-            }
-        }
-        Ok(())
-    }
-
-    /// Offers `block` to the signer, and once more with the proofs that it asks for.
-    async fn pledge(
-        &self,
-        source: &dyn Source,
-        block: &Final,
-        mut proofs: Vec<(LedgerId, ConsistencyProof)>,
-    ) -> Result<Result<(), Declined>, Unanswered> {
-        let lanes = match self.offer(block, Lineage::Proven(&proofs)) {
-            Err(Declined::Unproven(lanes)) => lanes,
-            outcome => return Ok(outcome),
-        };
-        let fetches = lanes.into_iter().map(|(destination, old, new)| async move {
-            Ok((destination, source.consistency(destination, old, new).await?))
-        });
-        match try_join_all(fetches).await {
-            Ok(fetched) => proofs.extend(fetched),
-            Err(Unanswered::Pruned) if !self.is_at_a_fork(source.ledger()) => {
-                return Ok(self.offer(block, Lineage::Pruned));
-            }
-            Err(error) => return Err(error),
-        }
-        Ok(self.offer(block, Lineage::Proven(&proofs)))
-    }
-
-    fn offer(&self, block: &Final, lineage: Lineage) -> Result<(), Declined> {
-        let outcome = self.with_signer(|signer| Some(signer.on_final(block, lineage)));
-        outcome.unwrap_or(Err(Declined::NoSeat(block.header().epoch)))?;
-        self.ready.notify_one();
-        Ok(())
     }
 
     fn newest(&self, source: LedgerId) -> Option<Height> {
         self.with_signer(|signer| Some(signer.newest(source)?.height))
     }
+}
+
+async fn ask(source: &dyn Source, query: SourceQuery) -> SourceReply {
+    let reply = match query {
+        SourceQuery::Handovers(roster) => {
+            read_roster(*roster, source).await.map(|roster| SourceReply::Handovers(roster.into()))
+        }
+        SourceQuery::Proofs(lanes) => {
+            let fetches = lanes.into_iter().map(|(destination, old, new)| async move {
+                Ok((destination, source.consistency(destination, old, new).await?))
+            });
+            try_join_all(fetches).await.map(SourceReply::Proofs)
+        }
+    };
+    reply.unwrap_or_else(SourceReply::Failed)
 }

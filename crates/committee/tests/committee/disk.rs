@@ -72,8 +72,18 @@ impl Core {
         batch.sign().release(self.journal.record(&batch).unwrap())
     }
 
-    pub fn record(&mut self, block: &Final) -> io::Result<Durable> {
-        self.signer.on_final(block, Lineage::Pruned).unwrap();
+    /// Offers `block` with whatever proofs the signer asks of `history`.
+    pub fn offer(&mut self, block: &Final, history: &History) -> Result<(), Declined> {
+        let asked = self.signer.on_final(block, NO_PROOFS);
+        let Err(Declined::Unproven(lanes)) = asked else { return asked };
+        let prove = |(to, old, new): (LedgerId, TreeHead, TreeHead)| {
+            Some((to, ConsistencyProof::build(&history.lane, old.size, new.size)?))
+        };
+        self.signer.on_final(block, &Vec::from_iter(lanes.into_iter().filter_map(prove)))
+    }
+
+    pub fn record(&mut self, block: &Final, history: &History) -> io::Result<Durable> {
+        self.offer(block, history).unwrap();
         self.journal.record(&self.signer.take_batch().unwrap())
     }
 }

@@ -19,8 +19,8 @@ fn a_handover_and_a_later_height_of_its_epoch_are_never_both_signed() {
     for (core, one, another) in [(&mut core, &handover, &later), (&mut other, &later, &handover)] {
         core.signer.on_chain(&history.chain());
         core.signer.on_final(&first, NO_PROOFS).unwrap();
-        core.signer.on_final(one, Lineage::Pruned).unwrap();
-        let declined = core.signer.on_final(another, Lineage::Pruned);
+        core.offer(one, &fork).unwrap();
+        let declined = core.offer(another, &fork);
         assert_eq!(declined, Err(Declined::Conflict(one.header().height)));
     }
 }
@@ -66,9 +66,9 @@ fn no_height_is_filled_in_once_a_later_epoch_was_signed() {
     let (last, later) = (history.hand_over(committee(0..4)), history.send("c"));
     core.signer.on_roster(history.roster());
     for block in [first, last, later] {
-        core.signer.on_final(&block, Lineage::Pruned).unwrap();
+        core.offer(&block, &history).unwrap();
     }
-    assert_eq!(core.signer.on_final(&skipped, Lineage::Pruned), Err(Declined::TooOld(Height(2))));
+    assert_eq!(core.offer(&skipped, &history), Err(Declined::TooOld(Height(2))));
 }
 
 #[test]
@@ -78,11 +78,11 @@ fn a_handover_is_never_skipped_or_forgotten() {
     core.signer.on_roster(history.roster());
     core.signer.on_final(&handover, NO_PROOFS).unwrap();
     for _ in 0..20 {
-        core.signer.on_final(&history.send("a"), Lineage::Pruned).unwrap();
+        core.offer(&history.send("a"), &history).unwrap();
     }
     assert_eq!(heights(core.flush())[0], 1);
     for _ in 0..500 {
-        core.signer.on_final(&history.send("a"), Lineage::Pruned).unwrap();
+        core.offer(&history.send("a"), &history).unwrap();
         core.flush();
     }
     let mut core = Core::start(&history.genesis, 1, &disk);
@@ -126,7 +126,7 @@ fn a_recovery_frees_a_validator_from_a_losing_fork_and_from_a_handover_that_nobo
     let (mut history, mut core, _) = start();
     let mut losing = history.clone();
     for _ in 0..3 {
-        core.signer.on_final(&losing.send("lost"), Lineage::Pruned).unwrap();
+        core.offer(&losing.send("lost"), &losing).unwrap();
     }
     losing.hand_over(committee(1..5));
     assert_eq!(core.signer.on_roster(losing.roster()).len(), 1);

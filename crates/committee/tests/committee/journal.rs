@@ -15,7 +15,7 @@ fn all_votes_that_are_ready_share_one_sync() {
     for ledger in [SOURCE, DESTINATION] {
         let mut history = History::new(&genesis, ledger);
         for _ in 0..3 {
-            core.signer.on_final(&history.send("a"), Lineage::Pruned).unwrap();
+            core.offer(&history.send("a"), &history).unwrap();
         }
     }
     let before = disk.0.borrow().syncs;
@@ -30,10 +30,10 @@ fn a_torn_write_at_any_point_of_several_laps_loses_nothing_that_was_synced() {
     let mut core = Core::start(&genesis, 0, &disk);
     for step in 0..3 * journal_length(2) / 2 / 512 {
         let synced = history.send("synced");
-        core.record(&synced).unwrap();
+        core.record(&synced, &history).unwrap();
         if step % 3 == 0 {
             disk.0.borrow_mut().failing = true;
-            assert!(core.record(&history.send("torn")).is_err());
+            assert!(core.record(&history.send("torn"), &history).is_err());
             disk.lose_power(step * 37 % 600);
             core = Core::start(&genesis, 0, &disk);
             let remembered = core.journal.pledges()[&SOURCE].at(synced.header().height);
@@ -45,10 +45,11 @@ fn a_torn_write_at_any_point_of_several_laps_loses_nothing_that_was_synced() {
 #[test]
 fn what_a_killed_process_left_unsynced_is_synced_before_it_is_believed() {
     let (genesis, disk) = (genesis(4), Disk::new());
-    let block = History::new(&genesis, SOURCE).send("a");
+    let mut history = History::new(&genesis, SOURCE);
+    let block = history.send("a");
     let mut core = Core::start(&genesis, 0, &disk);
     disk.0.borrow_mut().failing = true;
-    assert!(core.record(&block).is_err());
+    assert!(core.record(&block, &history).is_err());
     disk.0.borrow_mut().failing = false;
 
     Core::start(&genesis, 0, &disk);
@@ -62,7 +63,7 @@ fn damage_before_the_last_record_is_refused() {
     let mut history = History::new(&genesis, SOURCE);
     let mut core = Core::start(&genesis, 0, &disk);
     for _ in 0..3 {
-        core.record(&history.send("a")).unwrap();
+        core.record(&history.send("a"), &history).unwrap();
     }
     for offset in [0, 27, 40, 512, 1024, 1024 + 33, 1024 + 40, 1024 + 100, 1536, 1536 + 200] {
         disk.0.borrow_mut().cached[offset] ^= 1;
@@ -89,8 +90,9 @@ fn two_processes_cannot_share_a_journal() {
 /// The contents of a journal with one vote in it.
 fn used_journal() -> Vec<u8> {
     let (genesis, disk) = (genesis(4), Disk::new());
-    let block = History::new(&genesis, SOURCE).send("a");
-    Core::start(&genesis, 0, &disk).record(&block).unwrap();
+    let mut history = History::new(&genesis, SOURCE);
+    let block = history.send("a");
+    Core::start(&genesis, 0, &disk).record(&block, &history).unwrap();
     disk.0.borrow().cached.clone()
 }
 

@@ -10,4 +10,5 @@ mod ledger;
 mod process;
 mod proposal;
 mod signer;
+mod voting;
 mod world;

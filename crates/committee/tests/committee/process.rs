@@ -332,8 +332,7 @@ async fn a_recovery_is_learned_though_it_seats_the_same_committee_as_the_losing_
 }
 
 #[tokio::test]
-async fn a_validator_that_has_seen_a_fork_does_not_cross_it_for_being_told_that_proofs_are_pruned()
-{
+async fn a_validator_signs_nothing_for_being_told_that_proofs_are_pruned_even_after_a_restart() {
     let mut site = Site::new();
     site.ledgers[0].has_pruned = true;
     let mut other = site.ledgers[0].history.borrow().clone();
@@ -346,21 +345,15 @@ async fn a_validator_that_has_seen_a_fork_does_not_cross_it_for_being_told_that_
     let [validator] = site.start([0]);
     site.send(1);
     until(async || signs(1).await).await;
-    site.send(1);
-    until(async || signs(2).await).await;
-    // Its stream has then brought that checkpoint too.
-    tokio::time::sleep(Duration::from_secs(1)).await;
 
     (0..2).for_each(|_| drop(other.send("other")));
     site.ledgers[0].history.send_replace(other);
-    until(async || !site.ledgers[1].evidence.lock().is_empty()).await;
-    site.send(1);
     for _ in 0..10 {
-        assert!(!signs(3).await);
+        assert!(!signs(2).await);
     }
     stop(validator).await;
     let _again = site.start([0]);
     for _ in 0..10 {
-        assert!(!signs(3).await);
+        assert!(!signs(2).await);
     }
 }

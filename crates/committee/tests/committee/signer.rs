@@ -17,7 +17,7 @@ fn one_height_gets_one_checkpoint_even_after_a_power_cut() {
 
     disk.lose_power(0);
     let mut core = Core::start(&history.genesis, 1, &disk);
-    assert_eq!(core.signer.on_final(&forked, Lineage::Pruned), Err(Declined::Conflict(Height(1))));
+    assert_eq!(core.offer(&forked, &history), Err(Declined::Conflict(Height(1))));
     core.signer.on_final(&block, NO_PROOFS).unwrap();
     assert_eq!(core.flush(), votes);
 }
@@ -30,10 +30,10 @@ fn a_longer_fork_is_declined_for_want_of_a_proof() {
     core.signer.on_final(&signed, NO_PROOFS).unwrap();
 
     let (first, second) = (fork.send("b"), fork.send("c"));
-    let declined = core.signer.on_final(&second, Lineage::Proven(&fork.proofs(&first, &second)));
+    let declined = core.signer.on_final(&second, &fork.proofs(&first, &second));
     assert!(matches!(declined, Err(Declined::Unproven(_))));
     let next = history.send("c");
-    core.signer.on_final(&next, Lineage::Proven(&history.proofs(&signed, &next))).unwrap();
+    core.signer.on_final(&next, &history.proofs(&signed, &next)).unwrap();
 }
 
 #[test]
@@ -41,11 +41,9 @@ fn an_older_height_is_signed_only_if_it_fits_between_its_neighbours() {
     let (mut history, mut core, _) = start();
     let blocks: Vec<_> = (0..6).map(|_| history.send("a")).collect();
     for index in [1, 3, 5] {
-        core.signer.on_final(&blocks[index], Lineage::Pruned).unwrap();
+        core.offer(&blocks[index], &history).unwrap();
     }
-    let mut offer = |block: &Final| {
-        core.signer.on_final(block, Lineage::Proven(&history.proofs(block, &blocks[5])))
-    };
+    let mut offer = |block: &Final| core.signer.on_final(block, &history.proofs(block, &blocks[5]));
     let too_long = history.finalize(Header { height: Height(3), ..blocks[4].header().clone() });
     assert_eq!(offer(&too_long), Err(Declined::Conflict(Height(4))));
     assert_eq!(offer(&blocks[0]), Err(Declined::TooOld(Height(1))));
@@ -57,9 +55,9 @@ fn a_height_that_has_left_the_window_is_never_signed_again() {
     let (mut history, mut core, _) = start();
     let forked = history.clone().send("b");
     for _ in 0..100 {
-        core.signer.on_final(&history.send("a"), Lineage::Pruned).unwrap();
+        core.offer(&history.send("a"), &history).unwrap();
     }
-    assert_eq!(core.signer.on_final(&forked, Lineage::Pruned), Err(Declined::TooOld(Height(1))));
+    assert_eq!(core.offer(&forked, &history), Err(Declined::TooOld(Height(1))));
     assert_eq!(heights(core.flush()), Vec::from_iter(93..=100));
 }
 
@@ -99,14 +97,14 @@ fn a_batch_that_grew_while_it_was_signed_is_journalled_whole() {
     core.signer.on_final(&first, NO_PROOFS).unwrap();
     let mut batch = core.signer.take_batch().unwrap();
     let early = batch.sign();
-    core.signer.on_final(&second, Lineage::Proven(&history.proofs(&first, &second))).unwrap();
+    core.signer.on_final(&second, &history.proofs(&first, &second)).unwrap();
     batch.extend(core.signer.take_batch().unwrap());
     let votes = batch.sign_after(Some(early)).release(core.journal.record(&batch).unwrap());
     assert_eq!(heights(votes), [1, 2]);
 
     disk.lose_power(0);
     let mut core = Core::start(&history.genesis, 1, &disk);
-    assert_eq!(core.signer.on_final(&forked, Lineage::Pruned), Err(Declined::Conflict(Height(2))));
+    assert_eq!(core.offer(&forked, &history), Err(Declined::Conflict(Height(2))));
 }
 
 #[test]
@@ -115,7 +113,7 @@ fn votes_of_a_batch_that_was_never_journalled_cannot_leave_with_another() {
     let (first, second) = (history.send("a"), history.send("b"));
     core.signer.on_final(&first, NO_PROOFS).unwrap();
     let stray = core.signer.take_batch().unwrap().sign();
-    core.signer.on_final(&second, Lineage::Proven(&history.proofs(&first, &second))).unwrap();
+    core.signer.on_final(&second, &history.proofs(&first, &second)).unwrap();
     let batch = core.signer.take_batch().unwrap();
     let votes = batch.sign_after(Some(stray)).release(core.journal.record(&batch).unwrap());
     assert_eq!(heights(votes), [2]);

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use tidewater_committee::{CommitteeChain, Lineage, Roster};
+use tidewater_committee::{CommitteeChain, Roster};
 pub use tidewater_proof::testing::{committee, identity_key, vote_key};
 use tidewater_proof::*;
 use tidewater_wire::{AwaitedHandover, Handovers, ValidatorInfo};
 
 pub const SOURCE: LedgerId = LedgerId(0);
 pub const DESTINATION: LedgerId = LedgerId(1);
-pub const NO_PROOFS: Lineage = Lineage::Proven(&[]);
+pub const NO_PROOFS: &[(LedgerId, ConsistencyProof)] = &[];
 
 pub fn member(number: u16, address: String) -> ValidatorInfo {
     ValidatorInfo { member: testing::member(number), address }

@@ -2,9 +2,10 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use tidewater_proof::Sequence;
 use tidewater_replica::frame::{Answer, Frame};
 
-use crate::rig::{FLOODER, play};
+use crate::rig::{FLOODER, HERE, Rig, play};
 
 #[test]
 fn a_transaction_sent_to_every_replica_pays_once() {
@@ -90,6 +91,36 @@ fn each_replica_in_turn_loses_its_disk_after_its_peers_have_pruned() {
             rig.sleep(40_000).await;
             rig.start(index as u16).await;
             rig.pay_through(index).await;
+        }
+    });
+}
+
+#[test]
+fn a_ledger_proves_its_first_checkpoint_after_pruning_it_and_losing_every_disk_in_turn() {
+    play(async |rig| {
+        let trail = |rig: &Rig, index: usize| {
+            let tip = rig.replica(index).tip().borrow().clone().unwrap();
+            tip.finality.header().outbound[HERE.index()]
+        };
+        rig.pay_through(0).await;
+        let first = trail(rig, 0);
+        while trail(rig, 0).size < 150 {
+            rig.pay_through(0).await;
+        }
+        for index in 0..4 {
+            rig.crash(index).await;
+            rig.wipe(index);
+            rig.sleep(40_000).await;
+            rig.start(index as u16).await;
+            rig.pay_through(index).await;
+            rig.sleep(5000).await;
+        }
+        for index in 0..4 {
+            let (store, last) = (rig.replica(index).store(), trail(rig, index));
+            let message = store.excerpt(HERE, Sequence(0)..Sequence(1), last.size, 100);
+            assert!(message.unwrap().here().is_none());
+            let proof = store.consistency(HERE, first.size, last.size).unwrap().here();
+            proof.unwrap().verify(&first, &last).unwrap();
         }
     });
 }

@@ -4,7 +4,6 @@
 
 mod calls;
 pub mod client;
-mod desk;
 mod front;
 mod relayer;
 mod replica;

@@ -6,7 +6,8 @@ use anyhow::Result;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use tidewater_committee::{Outcome, Roster};
+use tidewater_committee::{Outcome, Roster, SourceAggregator};
+use tidewater_proof::testing::identity_key;
 use tidewater_proof::{
     Attestation, Certificate, Conviction, Epoch, Evidence, Excerpt, Handover, Height, Lane,
     LedgerId, Submission,
@@ -17,7 +18,6 @@ use tidewater_relayer::{
 use tidewater_store::Held;
 use tidewater_wire::{Finalized, Unanswered};
 
-use super::desk::Desk;
 use super::{Caller, REPEAT};
 use crate::net::{Letter, Mailbox, Name};
 use crate::world::{LEDGERS, other};
@@ -32,7 +32,7 @@ enum Answer {
 
 /// What a relayer knows of one ledger.
 struct Followed {
-    desk: Desk,
+    aggregator: SourceAggregator,
     monitor: Monitor,
     checkpoint: Height,
     /// The epoch that its headers have shown.
@@ -53,7 +53,7 @@ struct Relayer {
 pub async fn live(caller: Caller, mut mailbox: Mailbox) -> Result<()> {
     let (world, genesis) = (caller.world.clone(), caller.world.genesis.clone());
     let ledgers = LEDGERS.map(|ledger| Followed {
-        desk: Desk::new(&genesis, Roster::new(genesis.clone(), ledger)),
+        aggregator: SourceAggregator::new(&genesis, ledger),
         monitor: Monitor::new(genesis.clone()),
         checkpoint: Height(0),
         epoch: Epoch(0),
@@ -86,8 +86,11 @@ impl Relayer {
         let (now, genesis) = (self.caller.world.now(), &self.caller.world.genesis);
         match (&*letter, from) {
             (Letter::Votes(votes), Name::Validator { number, .. }) => {
+                let from = identity_key(number).verifying_key();
                 for vote in votes {
-                    self.ledgers[vote.checkpoint.source.index()].desk.on_vote(number, vote);
+                    self.ledgers[vote.checkpoint.source.index()]
+                        .aggregator
+                        .on_vote(from, vote.clone());
                 }
             }
             (Letter::Checkpoint(finality, excerpts), _) => {
@@ -118,16 +121,17 @@ impl Relayer {
     }
 
     fn on_answer(&mut self, answer: Answer) {
-        let (now, genesis) = (self.caller.world.now(), &self.caller.world.genesis);
+        let now = self.caller.world.now();
         match answer {
             Answer::Read(reading, excerpt) => self.courier.on_read(now, reading, excerpt),
             Answer::Claim(lane, grant) => self.courier.on_claim(now, lane, grant),
             Answer::Roster(roster) => {
-                let (desk, handovers) =
-                    (&mut self.ledgers[roster.source().index()].desk, roster.handovers());
-                if (roster.epoch(), roster.settled()) > (desk.roster.epoch(), desk.roster.settled())
+                let (aggregator, handovers) =
+                    (&mut self.ledgers[roster.source().index()].aggregator, roster.handovers());
+                if (roster.epoch(), roster.settled())
+                    > (aggregator.roster().epoch(), aggregator.roster().settled())
                 {
-                    desk.on_roster(genesis, roster);
+                    aggregator.on_roster(roster);
                     handovers.into_iter().for_each(|handover| self.on_handover(handover));
                 }
             }
@@ -149,18 +153,16 @@ impl Relayer {
     /// Presses on with what is unfinished: a source's handovers, and freezing its lane.
     fn repeat(&mut self, source: LedgerId) {
         let (Caller { world, me }, followed) = (self.caller.clone(), &self.ledgers[source.index()]);
-        let roster = followed.desk.roster.clone();
+        let roster = followed.aggregator.roster().clone();
         if roster.settled() < followed.epoch {
             self.call(async |caller| caller.read_roster(roster).await.ok().map(Answer::Roster));
         }
-        for awaited in followed.desk.awaited() {
-            match awaited {
-                Err(height) => world.post(me, Name::is_validator, Letter::Sign(source, height)),
-                Ok(handover) => {
-                    self.on_handover(handover.clone());
-                    world.submit(me, source, Submission::Handover(handover));
-                }
-            }
+        for height in followed.aggregator.uncertified_handovers() {
+            world.post(me, Name::is_validator, Letter::Sign(source, height));
+        }
+        for handover in followed.aggregator.certified_handovers() {
+            self.on_handover(handover.clone());
+            world.submit(me, source, Submission::Handover(handover));
         }
         self.call(async move |caller| {
             let trusted = caller.ask(other(source), |replica, _| {
@@ -180,7 +182,7 @@ impl Relayer {
 
     fn collect_and_monitor(&mut self, source: LedgerId) {
         let (Caller { world, me }, now) = (self.caller.clone(), self.caller.world.now());
-        for outcome in self.ledgers[source.index()].desk.poll(now) {
+        for outcome in self.ledgers[source.index()].aggregator.poll(now) {
             let followed = &mut self.ledgers[source.index()];
             match outcome {
                 Outcome::Certified(certified) => {
@@ -223,7 +225,7 @@ impl Relayer {
     }
 
     fn accuse(&mut self, one: Attestation, other: Attestation) {
-        let handovers = self.ledgers[one.checkpoint().source.index()].desk.roster.chain();
+        let handovers = self.ledgers[one.checkpoint().source.index()].aggregator.roster().chain();
         if let Some(found) = Evidence::find(&self.caller.world.genesis, one, other, &handovers, &[])
         {
             self.file(found);

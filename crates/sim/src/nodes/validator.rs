@@ -1,15 +1,17 @@
-//! A validator: the product's signer behind the product's journal, on a disk that can crash.
+//! A validator: the product's voting and signer behind the product's journal, on a disk that can crash.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
 use anyhow::Result;
-use tidewater_committee::{Declined, Journal, JournalError, Lineage, Medium, Signer, new_journal};
+use tidewater_committee::{
+    Journal, JournalError, Medium, Signer, SourceQuery, SourceReply, Voting, VotingOutcome,
+    VotingStep, new_journal,
+};
 use tidewater_proof::testing::vote_key;
-use tidewater_proof::{Final, Height, Lane, LedgerId, Vote};
+use tidewater_proof::{Header, Height, Lane, LedgerId, Vote};
 use tidewater_store::{Disk, File};
-use tidewater_wire::Unanswered;
 
 use super::{Caller, REPEAT};
 use crate::drive::Drive;
@@ -69,16 +71,15 @@ impl Validator {
         for (_, letter) in letters {
             match &*letter {
                 Letter::Checkpoint(finality, _) => {
-                    let (source, height) = (finality.header.ledger, finality.header.height);
-                    let is_stale = self.signer.newest(source).is_some_and(|it| height < it.height);
-                    let source = source.index();
-                    if is_stale || is_silent[source] || height <= self.dealt_with[source] {
+                    let (source, height) = (finality.header.ledger.index(), finality.header.height);
+                    if is_silent[source] || height <= self.dealt_with[source] {
                         continue;
                     }
                     let Ok(block) = finality.verify(&world.genesis) else { continue };
-                    match self.vote(&block).await {
-                        Ok(()) => self.dealt_with[source] = height,
-                        Err(_) => is_silent[source] = true,
+                    let ledger = block.header().ledger;
+                    match self.vote(ledger, Voting::streamed(block, Vec::new())).await {
+                        true => self.dealt_with[source] = height,
+                        false => is_silent[source] = true,
                     }
                 }
                 &Letter::Sign(source, height) => match self.posted.get(&(source, height)) {
@@ -86,7 +87,8 @@ impl Validator {
                     None if std::mem::replace(&mut is_silent[source.index()], true) => {}
                     None => {
                         if let Ok(block) = self.caller.final_at(source, height).await {
-                            is_silent[source.index()] = self.vote(&block).await.is_err();
+                            is_silent[source.index()] =
+                                !self.vote(source, Voting::requested(block)).await;
                         }
                     }
                 },
@@ -121,55 +123,46 @@ impl Validator {
                 );
             }
             if is_unsettled {
-                _ = self.read_handovers(source).await;
+                self.vote(source, Voting::handovers(source)).await;
             }
         }
     }
 
-    /// An error means "try again".
-    async fn vote(&mut self, block: &Final) -> Result<(), Unanswered> {
-        let mut outcome = self.pledge(block).await?;
-        if let Err(Declined::UnknownCommittee(_) | Declined::HandoverFirst(_)) = outcome {
-            self.read_handovers(block.header().ledger).await?;
-            outcome = self.pledge(block).await?;
-        }
-        if let Err(Declined::Conflict(_) | Declined::Unproven(_)) = outcome {
+    /// Runs `voting` to its end, and tells whether its checkpoint needs no more attention.
+    async fn vote(&mut self, source: LedgerId, mut voting: Voting) -> bool {
+        let (mut reply, mut has_proofs) = (None, false);
+        let outcome = loop {
+            let is_published = |it: &Header| self.posted.contains_key(&(it.ledger, it.height));
+            match voting.step(&mut self.signer, reply, is_published) {
+                VotingStep::Ask(query) => reply = Some(ask(&self.caller, source, query).await),
+                VotingStep::Done(outcome) => break outcome,
+            }
+            has_proofs = matches!(reply, Some(SourceReply::Proofs(_)));
+        };
+        if outcome == VotingOutcome::Forked || outcome == VotingOutcome::NotYet && has_proofs {
             self.caller.world.tally.lock().add("refusals to sign the other branch", 1);
         }
-        match outcome {
-            Err(
-                Declined::UnknownCommittee(_) | Declined::HandoverFirst(_) | Declined::Unproven(_),
-            ) => Err(Unanswered::NotYet),
-            _ => Ok(()),
-        }
+        !matches!(outcome, VotingOutcome::NotYet | VotingOutcome::ProofsPruned)
     }
+}
 
-    async fn read_handovers(&mut self, source: LedgerId) -> Result<(), Unanswered> {
-        let Some(roster) = self.signer.roster(source).cloned() else { return Ok(()) };
-        for handover in self.signer.on_roster(self.caller.read_roster(roster).await?) {
-            if !self.posted.contains_key(&(source, handover.header().height)) {
-                _ = self.pledge(&handover).await?;
+async fn ask(caller: &Caller, source: LedgerId, query: SourceQuery) -> SourceReply {
+    let reply = async {
+        match query {
+            SourceQuery::Handovers(roster) => {
+                Ok(SourceReply::Handovers(caller.read_roster(*roster).await?.into()))
+            }
+            SourceQuery::Proofs(lanes) => {
+                let mut proofs = Vec::new();
+                for (destination, old, new) in lanes {
+                    let lane = Lane { source, destination };
+                    proofs.push((destination, caller.consistency(lane, old.size, new.size).await?));
+                }
+                Ok(SourceReply::Proofs(proofs))
             }
         }
-        Ok(())
-    }
-
-    /// Offers `block` to the signer, and once more with the proofs that it asks for.
-    async fn pledge(&mut self, block: &Final) -> Result<Result<(), Declined>, Unanswered> {
-        let lanes = match self.signer.on_final(block, Lineage::Proven(&[])) {
-            Err(Declined::Unproven(lanes)) => lanes,
-            outcome => return Ok(outcome),
-        };
-        let mut proofs = Vec::new();
-        for (destination, old, new) in lanes {
-            let lane = Lane { source: block.header().ledger, destination };
-            match self.caller.consistency(lane, old.size, new.size).await {
-                Err(Unanswered::Pruned) => return Ok(self.signer.on_final(block, Lineage::Pruned)),
-                proof => proofs.push((destination, proof?)),
-            }
-        }
-        Ok(self.signer.on_final(block, Lineage::Proven(&proofs)))
-    }
+    };
+    reply.await.unwrap_or_else(SourceReply::Failed)
 }
 
 /// The journal's medium on a simulated disk.
