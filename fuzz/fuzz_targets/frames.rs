@@ -59,6 +59,7 @@ async fn play(context: Context, edits: &[[u8; 4]]) {
             journal: format!("votes-{me}"),
             links: Arc::new(Wires { me, inboxes: inboxes.clone(), edits, sent: 0.into() }),
             inbox,
+            validators: None,
             timings: Box::new(|_, _, _| {}),
         };
         let (replica, failure) = Replica::start(context.child("replica"), setup).unwrap();

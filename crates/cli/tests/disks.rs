@@ -8,7 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use rig::{Desk, OPENING, SMALL, Up, eventually};
+use rig::{Desk, OPENING, SMALL, Up, eventually, play};
 use tidewater_deploy::Host;
 use tidewater_wire::NodeName;
 
@@ -86,6 +86,23 @@ fn a_flipped_bit_on_each_of_three_running_replicas_is_found_reported_and_repaire
     pay(&desk);
     desk.awaits("balance 0/1", "/balances/0", OPENING - 4);
     desk.awaits("balance 1/1", "/balances/0", OPENING + 4);
+}
+
+/// By then the first blocks are pruned, and one sound replica cannot vouch for a snapshot alone.
+#[test]
+fn a_ledger_that_has_pruned_survives_damage_on_three_replicas_as_do_the_other_roles() {
+    play(
+        "network = { ledgers = 2, validators = 4, relayers = 2, retention_s = 6 }
+         traffic.accounts = 2000
+         phase = [{ name = 'beyond a snapshot', seconds = 36, rate = 4000 }]
+         expect.evidence = 0
+         [[fault]]
+         at = 32
+         seconds = 1
+         do = 'kill'
+         who = ['ledger/0/0..2', 'validator/0', 'relayer/0']
+         disk = 'damaged'",
+    );
 }
 
 #[test]

@@ -3,14 +3,14 @@
 
 use std::sync::Arc;
 
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, join3};
 use serde::Serialize;
 use tidewater_committee::Roster;
 use tidewater_proof::{Header, Height, Member};
 use utoipa::ToSchema;
 
 use crate::{
-    LaneHealth, Lanes, LedgerHealth, Observer, PendingRecovery,
+    LaneHealth, Lanes, LedgerHealth, Observer, PendingRecovery, ReplicaCondition,
     chain::Chain,
     observer::{STALE_MS, now_ms},
     roll::Answer,
@@ -35,6 +35,8 @@ pub struct Health {
     pub pending_recoveries: Vec<PendingRecovery>,
     /// By seat.
     pub validators: Vec<ValidatorHealth>,
+    /// The replicas that report lost blocks, damage or a wrong clock.
+    pub conditions: Vec<ReplicaCondition>,
 }
 
 /// One member of the committee, by its own account.
@@ -55,8 +57,8 @@ impl Observer {
     }
 
     async fn survey(&self) -> Arc<Health> {
-        let (standings, pending_recoveries) =
-            join(self.standings(), self.pending_recoveries()).await;
+        let (standings, pending_recoveries, conditions) =
+            join3(self.standings(), self.pending_recoveries(), self.conditions.read()).await;
         let time_ms = now_ms();
         let tips = self.network.ledgers().zip(standings.iter());
         let rosters =
@@ -90,6 +92,7 @@ impl Observer {
             lanes,
             pending_recoveries,
             validators,
+            conditions,
         };
         self.history.record(&health);
         Arc::new(health)

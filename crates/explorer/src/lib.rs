@@ -7,6 +7,7 @@
 mod body;
 mod chain;
 mod charge;
+mod conditions;
 mod evidence;
 mod freeze;
 mod health;
@@ -27,6 +28,7 @@ mod waiting;
 
 pub use body::{Contents, Kind, MessageBody};
 pub use charge::{Charge, Guilty};
+pub use conditions::ReplicaCondition;
 pub use evidence::Record;
 pub use freeze::Freeze;
 pub use health::{Health, ValidatorHealth};

@@ -14,7 +14,8 @@ use tidewater_wire::{Destination, Dialer, InboundLane, Network};
 use tokio::{sync::Mutex, time::timeout};
 
 use crate::{
-    Health, Limits, chain::Chain, evidence::Record, history::History, recent::Recent, roll::Roll,
+    Health, Limits, chain::Chain, conditions::Conditions, evidence::Record, history::History,
+    recent::Recent, roll::Roll,
 };
 
 /// A ledger with no block for this long has stalled, and a validator this far behind is no help.
@@ -31,6 +32,7 @@ pub struct Observer {
     pub(crate) client: Client,
     pub(crate) ledgers: Vec<Ledger>,
     pub(crate) roll: Roll,
+    pub(crate) conditions: Conditions,
     pub(crate) health: Recent<Arc<Health>>,
     pub(crate) limits: Recent<Arc<Limits>>,
     pub(crate) evidence: Recent<Result<Arc<Record>, Error>>,
@@ -83,6 +85,7 @@ impl Observer {
                 .zip(network.ledgers())
                 .map(ledger)
                 .collect(),
+            conditions: Conditions::new(network, &dialer),
             roll: Roll::new(dialer),
             health: Recent::lasting(HEALTH_LASTS),
             limits: Recent::lasting(HEALTH_LASTS),

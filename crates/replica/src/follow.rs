@@ -16,6 +16,7 @@ use tidewater_store::transfer::{self, Request, Response};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::candidate::Candidate;
+use crate::clock::RetentionTimer;
 use crate::execute::Job;
 use crate::frame::{Answer, Question};
 use crate::node::Node;
@@ -177,22 +178,25 @@ impl<R: Runtime> Follower<R> {
 
 /// Looks after the disk: scrubs it, fetches the history from before a snapshot, and drops what is old.
 pub async fn tend(context: impl Runtime, node: Arc<Node>) -> Result<(), Failure> {
-    let mut scrubber = Scrubber::default();
+    let (mut scrubber, mut timer) =
+        (Scrubber::default(), RetentionTimer::new(node.store.retention_ms()));
     loop {
         context.sleep(TEND).await;
         scrubber.step(&node.store, SCRUB_BYTES)?;
         node.progress.lock().scrub_passes = scrubber.passes;
-        // The earlier of two clocks, so that one which has leapt ahead prunes nothing too soon.
-        let now_ms = node.time_ms().min(node.executed.borrow().time_ms);
+        let block_ms = node.executed.borrow().time_ms;
+        let ledger_ms = node.time_ms().min(block_ms);
+        // A clock that has leapt ahead prunes nothing that this process has not held for long enough.
+        let now_ms = ledger_ms.min(timer.latest_present_ms(unix_us(&context) / 1000, block_ms));
         let long_ago_ms = now_ms.saturating_sub(DISPUTE_MS);
         let is_disputed = node.books.read().trust().is_disputed_since(long_ago_ms);
         node.store.prune(if is_disputed { long_ago_ms } else { now_ms })?;
         if node.is_voting() {
             let asker = Asker { clock: &context, peers: &node.peers };
             let (store, genesis, me) = (&node.store, node.genesis(), node.peers.me());
-            transfer::backfill(store, &asker, genesis, me, now_ms).await?;
-            transfer::backfill_archive(store, &asker, genesis, me, now_ms).await?;
-            if node.store.discard_replaced(now_ms)? {
+            transfer::backfill(store, &asker, genesis, me, ledger_ms).await?;
+            transfer::backfill_archive(store, &asker, genesis, me, ledger_ms).await?;
+            if node.store.discard_replaced(ledger_ms)? {
                 tracing::info!("the store is repaired, and the damaged files are removed");
             }
         }

@@ -65,8 +65,10 @@ pub struct Status {
     pub sealed: Height,
     /// Its newest snapshot.
     pub snapshot: Height,
-    /// Its own clock, in Unix milliseconds.
+    /// Its clock in Unix milliseconds, corrected by the validators'.
     pub clock_ms: u64,
+    /// Whether it votes, and so knows that the ledger has lost no block of its era.
+    pub is_running: bool,
     /// Whether its disk has no executed block yet.
     pub is_new: bool,
     /// The engine's newest decision, if any. Sent only to one who greets.
@@ -76,7 +78,7 @@ pub struct Status {
 }
 
 canonical!(enum Channel { 0 => Votes, 1 => Certificates, 2 => Repairs });
-canonical!(struct Status { sealed, snapshot, clock_ms, is_new, decision, your_vote });
+canonical!(struct Status { sealed, snapshot, clock_ms, is_running, is_new, decision, your_vote });
 canonical!(enum Question { 0 => Status(greeting), 1 => Transfer(request) });
 canonical!(enum Answer { 0 => Status(status), 1 => Transfer(response) });
 canonical!(enum Frame {

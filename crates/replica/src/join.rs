@@ -10,16 +10,20 @@
 //! waits for the others. Where the peers show that the journal is not whole, it votes only to leave
 //! the views in doubt. A journal can also lack votes that nobody can show, so whenever the disk is
 //! not the one that it had, a replica that starts this way counts as the ledger's one fault.
+//!
+//! That second way also needs somebody's word that the ledger as a whole has lost no block: that of
+//! f + 1 running peers, or else the validators' ([`crate::restore_check`]).
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_proof::Height;
+use tidewater_proof::{Era, Height};
 
-use crate::Runtime;
 use crate::engine::{self, Application, Cast, Channel, Decision, Seats, Start, View};
 use crate::frame::Status;
 use crate::node::Node;
+use crate::restore_check::RestoreCheck;
+use crate::{Hold, Runtime, validators};
 
 const POLL: Duration = Duration::from_millis(10);
 /// Long enough for a ledger that can do without us to show it, past our own missed turn.
@@ -49,6 +53,12 @@ pub struct Findings {
     pub is_level: bool,
     /// All peers answer, and none of them has a block yet.
     pub is_new: bool,
+    /// More peers than can be lying are running, so one has checked that the ledger lost nothing.
+    pub is_vouched: bool,
+    /// By the validators' reports we have every certified header.
+    pub is_current: bool,
+    /// We lack some, but hold a governance recovery that begins this era with the next block.
+    pub recovery: Option<Era>,
     /// For how long nothing has been decided.
     pub stalled: Duration,
 }
@@ -67,6 +77,8 @@ impl Findings {
     pub fn verdict(&self) -> Verdict {
         if self.greeted.is_some_and(|view| view <= self.decided) {
             return Verdict::Vote;
+        } else if !self.is_vouched && !self.is_current && self.recovery.is_none() {
+            return Verdict::Wait;
         }
         let past = self.decided.max(self.executed);
         let has_lost_votes =
@@ -122,6 +134,10 @@ pub async fn run(
         }
         findings.stalled = context.current().duration_since(progress.0).unwrap_or_default();
         node.progress.lock().is_ledger_still = findings.stalled >= STILL;
+        let validators::Findings { check, recovery, .. } = node.validators.lock().clone();
+        findings.is_current = matches!(check, RestoreCheck::Current);
+        findings.recovery = recovery.filter(|_| !findings.is_current && !findings.is_vouched);
+        report_hold(&node, &findings, check);
         shown = statuses;
         match findings.verdict() {
             Verdict::Wait => {}
@@ -137,6 +153,10 @@ pub async fn run(
         None => Start::Genesis(node.first_parent),
     };
     tracing::info!(view = findings.decided, height = %node.sealed_height(), "caught up; voting");
+    {
+        let mut progress = node.progress.lock();
+        (progress.hold, progress.least_era) = (None, findings.recovery.unwrap_or_default());
+    }
     node.on_joined(findings.decided);
     let unrecorded = node.journal.may_have_voted_through().unwrap_or(0);
     let application = application.silent_through(in_doubt_through.max(unrecorded));
@@ -151,6 +171,33 @@ fn survey(node: &Node, statuses: &[(u16, Status)], findings: &mut Findings) {
     let vouched = vouched.max(node.store.salvageable().unwrap_or_default().sealed);
     findings.is_level =
         statuses.len() + 1 >= peers.quorum() && node.executed.borrow().height >= vouched;
+    findings.is_vouched = peers.vouched(|status| status.is_running) == Some(true);
     findings.is_new =
         statuses.iter().filter(|(_, status)| status.is_new).count() == peers.others().count();
+}
+
+/// Tells the operator why the ledger does not start, once it is clear that no peer has more to give.
+fn report_hold(node: &Node, findings: &Findings, check: RestoreCheck) {
+    let hold = match check {
+        _ if findings.is_vouched || findings.stalled < PATIENCE_IN_DOUBT => None,
+        RestoreCheck::Current => None,
+        RestoreCheck::Undecided => Some(Hold::AwaitsValidators),
+        RestoreCheck::Lacks(proof) => Some(Hold::Restored(proof)),
+    };
+    if std::mem::replace(&mut node.progress.lock().hold, hold.clone()) == hold {
+        return;
+    }
+    match hold {
+        None => {}
+        Some(Hold::AwaitsValidators) => tracing::warn!(
+            "not signing until a quorum of validators confirms that this ledger's data is current"
+        ),
+        Some(Hold::Restored(proof)) => tracing::error!(
+            lost = %proof.header().height,
+            height = %node.store.committed(),
+            "not signing: this ledger made a block final that no running replica has, as after a \
+             restore from a backup. Start a replica that has the newer data, or else have the \
+             governors order a recovery: see `tidewater health`"
+        ),
+    }
 }

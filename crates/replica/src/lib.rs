@@ -6,13 +6,16 @@
 //! finality proof (`seal`), with which the `api` shows the block to the world.
 //!
 //! A replica that starts, or falls behind, catches up (`follow`) before it votes (`join`).
+//! A ledger that starts as a whole first asks the `validators` whether it has lost blocks, and for the time.
 //!
-//! All of it but `api` and `process` knows sockets and clocks only through [`Runtime`] and [`Links`],
-//! so a simulation runs the same code.
+//! All of it but `api` and `process` knows sockets and clocks only through [`Runtime`], [`Links`] and
+//! [`Validators`], so a simulation runs the same code.
 
 mod api;
 mod candidate;
 mod certificates;
+mod clock;
+mod diagnostics;
 mod door;
 mod endings;
 mod engine;
@@ -31,10 +34,12 @@ mod peers;
 mod pool;
 mod process;
 mod replica;
+mod restore_check;
 mod router;
 mod seal;
 mod share;
 mod toll;
+mod validators;
 mod witness;
 mod workers;
 
@@ -44,12 +49,14 @@ use commonware_runtime::{Clock, Metrics, Spawner};
 use rand_core::CryptoRng;
 
 pub use api::{Api, service};
+pub use diagnostics::Hold;
 pub use door::{Declined, Relayed, Standing};
 pub use engine::{Channel, Journal, Seats};
 pub use failure::Failure;
 pub use peers::Links;
 pub use process::{Config, Front, run, run_with};
 pub use replica::{Replica, Sealed, Setup, Timings};
+pub use validators::Validators;
 
 /// Tasks, time and randomness: the operating system's, or a simulation's.
 pub trait Runtime: Clock + CryptoRng + Metrics + Spawner {}

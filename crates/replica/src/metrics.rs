@@ -9,7 +9,7 @@ use tidewater_books::{Entry, Verdict};
 use tidewater_wire::{Counter, Gauge, Labelled, Metrics};
 use tokio::sync::broadcast::error::RecvError;
 
-use crate::Replica;
+use crate::{Hold, Replica};
 
 const REFRESH: Duration = Duration::from_millis(250);
 
@@ -38,7 +38,17 @@ async fn condition(replica: &Replica, metrics: &Metrics) {
     let repairing =
         metrics.gauge("storage_repairing", "Whether a damaged store awaits its replacement");
     let passes = metrics.counter("storage_scrub_passes", "Times that the whole store was checked");
+    let lost = metrics.gauge(
+        "ledger_blocks_lost",
+        "Whether the ledger made a block final that no running replica has",
+    );
+    let clock = metrics.gauge(
+        "clock_error_ms",
+        "How far the clock is ahead of the validators', if beyond the skew",
+    );
     loop {
+        lost.set(matches!(replica.hold(), Some(Hold::Restored(_))).into());
+        clock.set(replica.clock_error_ms());
         repairing.set(replica.store().salvageable().is_some().into());
         passes.inc_by(replica.node.progress.lock().scrub_passes - passes.get());
         tokio::time::sleep(REFRESH).await;

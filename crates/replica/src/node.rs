@@ -6,19 +6,21 @@ use std::sync::Arc;
 use parking_lot::{Mutex, RwLock};
 use tidewater_books::{Block, Books, Charter, Trust};
 use tidewater_proof::{
-    Checkpoint, Committee, Digest, Final, Genesis, Height, LedgerId, Refusal, SigningKey,
+    Checkpoint, Committee, Digest, Era, Final, Genesis, Height, LedgerId, Refusal, SigningKey,
 };
 use tidewater_store::{Held, Store};
 use tokio::sync::{Notify, broadcast, mpsc, watch};
 
+use crate::candidate::Candidate;
 use crate::certificates::Certificates;
+use crate::clock::corrected_ms;
 use crate::engine::{Decision, Inlets, Journal, View};
 use crate::order::pace::Stride;
 use crate::order::{Link, Outlook};
 use crate::peers::Peers;
 use crate::pool::Pool;
 use crate::workers::Workers;
-use crate::{Failure, Sealed, Timings};
+use crate::{Failure, Hold, Sealed, Timings, validators};
 
 pub struct Node {
     pub ledger: LedgerId,
@@ -51,6 +53,7 @@ pub struct Node {
     /// Tells it of a new transaction, which only an idle leader cares to know.
     pub fed: Notify,
     pub progress: Mutex<Progress>,
+    pub validators: Mutex<validators::Findings>,
     pub failures: mpsc::Sender<Failure>,
 }
 
@@ -68,6 +71,10 @@ pub struct Progress {
     pub joined_at: (View, Height),
     /// The view of the newest executed block.
     pub executed_in: View,
+    /// Why we refuse to restart the ledger.
+    pub hold: Option<Hold>,
+    /// We vote only for blocks that are in this era or a later one: blocks were lost in the earlier.
+    pub least_era: Era,
     pub stride: Stride,
     /// How often the whole store has been scrubbed.
     pub scrub_passes: u64,
@@ -78,7 +85,10 @@ pub struct Progress {
 impl Progress {
     fn may_show(&self, sealed: &Sealed) -> bool {
         let (view, height) = self.joined_at;
-        self.greeting.is_none() && sealed.block.view >= view && sealed.block.height >= height
+        self.greeting.is_none()
+            && sealed.finality.header().era >= self.least_era
+            && sealed.block.view >= view
+            && sealed.block.height >= height
     }
 }
 
@@ -89,7 +99,55 @@ impl Node {
 
     /// The ledger's time, in Unix milliseconds.
     pub fn time_ms(&self) -> u64 {
-        (self.workers.now().as_millis() as u64).saturating_add_signed(self.peers.ahead_ms())
+        let validators_ms = self.validators.lock().offset_ms;
+        let replicas_ms = self.peers.ahead_ms(self.clock_correction_ms());
+        self.clock_plus(corrected_ms(replicas_ms, validators_ms, self.genesis().max_clock_skew_ms))
+    }
+
+    /// This machine's clock in Unix milliseconds, corrected if the validators show that it is wrong.
+    pub fn clock_ms(&self) -> u64 {
+        self.clock_plus(self.clock_correction_ms())
+    }
+
+    fn clock_plus(&self, offset_ms: i64) -> u64 {
+        (self.workers.now().as_millis() as u64).saturating_add_signed(offset_ms)
+    }
+
+    pub fn clock_correction_ms(&self) -> i64 {
+        corrected_ms(0, self.validators.lock().offset_ms, self.genesis().max_clock_skew_ms)
+    }
+
+    pub fn on_validators_clock(&self, offset_ms: i64) {
+        let before_ms = self.clock_correction_ms();
+        self.validators.lock().offset_ms = Some(offset_ms);
+        let correction_ms = self.clock_correction_ms();
+        if correction_ms.abs_diff(before_ms) > self.genesis().max_clock_skew_ms
+            && correction_ms != 0
+        {
+            tracing::warn!(
+                correction_ms,
+                "this machine's clock is wrong, so the validators' time is used; set the clock and restart the replica"
+            );
+        }
+    }
+
+    /// The era of the last of these blocks' headers, if they were executed next.
+    pub fn era_after<'a>(&self, branch: impl IntoIterator<Item = &'a Candidate>) -> Option<Era> {
+        let mut books = self.books.read().clone();
+        for candidate in branch {
+            if candidate.block.height > books.header().height {
+                Link::of_header(books.header()).is_parent_of(&candidate.block).then_some(())?;
+                books.execute(&candidate.block, &mut candidate.check(self));
+            }
+        }
+        Some(books.header().era)
+    }
+
+    /// Whether the ledger lost blocks, and has yet to seal one in the era of its recovery.
+    pub fn awaits_recovery(&self) -> bool {
+        let progress = self.progress.lock();
+        let era = progress.newest.as_ref().map_or(Era(0), |it| it.finality.header().era);
+        era < progress.least_era
     }
 
     /// Stops the replica.

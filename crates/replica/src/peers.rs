@@ -14,6 +14,7 @@ use tidewater_proof::{Encode, faults, quorum};
 use tidewater_wire::Class;
 use tokio::sync::oneshot;
 
+use crate::clock::median_offset_ms;
 use crate::frame::{Answer, Frame, Question, Status};
 
 /// Clocks that seem closer than this differ by how they were read.
@@ -131,13 +132,11 @@ impl Peers {
         values.into_iter().rev().nth(self.faults())
     }
 
-    /// How far the ledger's time is ahead of our clock. It is the median of the replicas' clocks, so
-    /// that a replica whose own is wrong still makes and accepts the same blocks as the others.
-    pub fn ahead_ms(&self) -> i64 {
-        let mut ahead: Vec<i64> = self.memory.lock().heard.values().map(|h| h.ahead_ms).collect();
-        ahead.push(0);
-        ahead.sort_unstable();
-        let median = if ahead.len() > 2 * self.faults() { ahead[ahead.len() / 2] } else { 0 };
-        if median.unsigned_abs() > NOISE_MS { median } else { 0 }
+    /// How far the median of the replicas' clocks is ahead of this machine's, when ours counts as
+    /// `own_ms` ahead. So a replica whose clock is wrong makes and accepts the same blocks as the others.
+    pub fn ahead_ms(&self, own_ms: i64) -> i64 {
+        let ahead = self.memory.lock().heard.values().map(|h| h.ahead_ms).chain([own_ms]).collect();
+        let median = median_offset_ms(ahead, self.replicas.into());
+        median.filter(|median| median.abs_diff(own_ms) > NOISE_MS).unwrap_or(own_ms)
     }
 }

@@ -13,9 +13,10 @@ use serde::{Deserialize, Serialize};
 use tidewater_books::{Charter, SharedRates};
 use tidewater_proof::{LedgerId, Member, SigningKey};
 use tidewater_store::{Disk, Folder, Options, Store};
+use tidewater_wire::pb::diagnostics_server::DiagnosticsServer;
 use tidewater_wire::tonic::service::Routes;
 use tidewater_wire::{
-    Class, Counter, Dialer, Limits, Mesh, Metrics, Network, Proxy, Runtimes, keyfile, serve_on,
+    Class, Dialer, Limits, Mesh, Metrics, Network, Proxy, Runtimes, keyfile, serve_on, stored,
 };
 use tokio::runtime::{Builder, Runtime};
 
@@ -46,7 +47,11 @@ pub struct Config {
     pub proof_retention_s: Option<u64>,
     /// A file that gets a line for each block: its height, when it was final, when it was on disk.
     pub timings: Option<PathBuf>,
-    /// A proxy through which to reach its peers.
+    /// Starts without asking the validators. This is for a ledger whose committee is gone for good.
+    /// If the data is in fact old, the ledger forks and is frozen.
+    #[serde(default)]
+    pub skip_validator_checks: bool,
+    /// A proxy through which to reach other nodes.
     pub proxy: Option<Proxy>,
 }
 
@@ -110,8 +115,6 @@ struct Process<'a> {
     charter: Charter,
     key: SigningKey,
     disk: Arc<dyn Disk>,
-    /// How often this process has found damage.
-    damage: Counter,
 }
 
 impl<'a> Process<'a> {
@@ -138,7 +141,7 @@ impl<'a> Process<'a> {
             network.description().ledgers.iter().map(|it| it.max_payload as usize).collect();
         charter.snapshots.ms = rules.snapshot_ms;
         let disk = Arc::new(Folder::open(config.data.join("store"))?);
-        Ok(Self { config, network, charter, key, disk, damage: Counter::default() })
+        Ok(Self { config, network, charter, key, disk })
     }
 
     fn run(&self, front: &impl Front) -> Failure {
@@ -151,7 +154,7 @@ impl<'a> Process<'a> {
             if !failure.is_damage() {
                 return failure;
             }
-            self.damage.inc();
+            stored::DAMAGE.inc();
             tracing::error!(%failure, "the store is damaged; rebuilding it from what is intact and from the peers");
             if let Err(error) = Store::quarantine(&*self.disk) {
                 return error.into();
@@ -164,7 +167,7 @@ impl<'a> Process<'a> {
         front: &impl Front,
         threads: &SocketThreads,
     ) -> Result<std::convert::Infallible, Failure> {
-        let Self { config, network, charter, key, disk, damage } = self;
+        let Self { config, network, charter, key, disk } = self;
         let contacts = network.replica_contacts(config.ledger);
         let me = contacts.iter().position(|contact| contact.identity == key.verifying_key());
         let me = me.ok_or(Failure::ForeignKey(config.ledger))? as u16;
@@ -184,7 +187,7 @@ impl<'a> Process<'a> {
         let votes = config.data.join("engine");
         let journal = Journal::open(&Folder::open(&votes)?).map_err(|e| Failure::File(votes, e))?;
         if journal.was_damaged() {
-            damage.inc();
+            stored::DAMAGE.inc();
             tracing::error!("the journal of votes is damaged; rejoining as with an older one");
         }
         let store = Store::open(disk.clone(), options)?;
@@ -197,21 +200,19 @@ impl<'a> Process<'a> {
             peer_throttles: mesh.turns(),
         };
         let (charter, links, timings) = (charter.clone(), front.links(mesh), timings(config)?);
-        let setup = Setup { charter, key: key.clone(), store, journal, links, inbox, timings };
+        let validators = (!config.skip_validator_checks).then(|| Arc::new(dialer.clone()) as _);
+        let setup =
+            Setup { charter, key: key.clone(), store, journal, links, inbox, validators, timings };
         let (replica, failure) = Replica::start(Host::new(), setup)?;
 
         let there = threads.known.enter();
         if let Some(listener) = watched {
             let metrics = Metrics::new();
-            metrics.register(
-                "storage_damage",
-                "Times that stored data was found damaged",
-                damage.clone(),
-            );
             tokio::spawn(crate::metrics::report(replica.clone(), metrics.clone()));
             tokio::spawn(metrics.serve(listener));
         }
         let routes = front.routes(replica.clone()).add_service(peer_service);
+        let routes = routes.add_service(DiagnosticsServer::new(replica.clone()));
         let (network, key) = (network.clone(), key.clone());
         let known = move |identity: &_| {
             let is_theirs = |member: &Member| member.identity == *identity;

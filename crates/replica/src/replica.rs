@@ -22,8 +22,10 @@ use crate::node::{Node, Progress};
 use crate::order::{Link, MAX_LAG, Orderer};
 use crate::peers::{Links, Peers};
 use crate::pool::Pool;
+use crate::restore_check::RestoreCheck;
 use crate::router::Router;
 use crate::seal::Sealer;
+use crate::validators::{self, Validators};
 use crate::workers::Workers;
 use crate::{Failure, Runtime, join};
 
@@ -44,6 +46,9 @@ pub struct Setup {
     pub links: Arc<dyn Links>,
     /// The frames from them.
     pub inbox: mpsc::Receiver<(u16, Bytes)>,
+    /// The way to the validators. Without it, the replica trusts that its ledger has lost no block,
+    /// and that most of its ledger's clocks are right.
+    pub validators: Option<Arc<dyn Validators>>,
     /// Where it reports its times.
     pub timings: Timings,
 }
@@ -78,7 +83,7 @@ impl Replica {
         mut context: R,
         setup: Setup,
     ) -> Result<(Self, impl Future<Output = Failure> + Send + use<R>), Failure> {
-        let Setup { charter, key, store, journal, links, inbox, timings } = setup;
+        let Setup { charter, key, store, journal, links, inbox, validators, timings } = setup;
         let (genesis, ledger) = (&charter.genesis, charter.ledger);
         let replicas = &genesis.ledger(ledger)?.replicas;
         let me = (0..).zip(replicas).find(|(_, known)| **known == key.verifying_key());
@@ -120,6 +125,14 @@ impl Replica {
                 greeting,
                 ..Progress::default()
             }),
+            validators: Mutex::new(validators::Findings {
+                check: if validators.is_some() {
+                    RestoreCheck::Undecided
+                } else {
+                    RestoreCheck::Current
+                },
+                ..Default::default()
+            }),
             failures,
         });
         let (gossip, taken) = mpsc::channel(4096);
@@ -131,6 +144,12 @@ impl Replica {
         context.child("endings").spawn(|_| endings);
         let testimony = crate::witness::testify(node.clone());
         context.child("witness").spawn(|_| testimony);
+        if let Some(validators) = validators {
+            let node = node.clone();
+            context
+                .child("validators")
+                .spawn(|context| validators::consult(context, node, validators));
+        }
         let life = context.child("life").spawn(|context| live(context, node, seats, inbox));
         let failure = async move {
             tokio::select! {

@@ -185,7 +185,8 @@ impl Router {
         Status {
             sealed: node.sealed_height().max(sealed),
             snapshot: node.store.snapshot_height().unwrap_or_default().max(snapshot),
-            clock_ms: u64::try_from(node.workers.now().as_millis()).unwrap_or(u64::MAX),
+            clock_ms: node.clock_ms(),
+            is_running: node.is_voting() && !node.awaits_recovery(),
             is_new: node.store.committed().0 == 0 && salvageable.is_none(),
             decision: decision.unwrap_or_default(),
             your_vote: your_vote.unwrap_or_default(),

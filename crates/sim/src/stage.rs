@@ -93,6 +93,7 @@ impl Stage {
             life.abort();
         }
         self.world.replicas.lock().remove(&name);
+        self.world.signed.lock().remove(&name);
     }
 
     /// Lets a running node's disk do so many more operations, and then fail.

@@ -74,6 +74,8 @@ pub struct World {
     pub net: Mutex<Net>,
     /// The replicas that are running.
     pub replicas: Mutex<BTreeMap<Name, Replica>>,
+    /// The validators that are running, and the newest checkpoint that each signed, by ledger.
+    pub signed: Mutex<BTreeMap<Name, [Option<Checkpoint>; LEDGERS.len()]>>,
     /// What no honest replica would put in a block, and a traitor will, by ledger.
     pub contraband: Mutex<[Vec<Submission>; LEDGERS.len()]>,
     pub referee: Mutex<Referee>,
@@ -91,6 +93,7 @@ impl World {
             genesis: Arc::new(NETWORK.genesis.clone()),
             net: Mutex::default(),
             replicas: Mutex::default(),
+            signed: Mutex::default(),
             contraband: Mutex::default(),
             tally: Mutex::default(),
             broken: Mutex::default(),

@@ -20,6 +20,7 @@ mod resume;
 mod serve;
 mod silence;
 mod source;
+pub mod stored;
 mod tls;
 mod turns;
 

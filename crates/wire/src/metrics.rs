@@ -29,13 +29,15 @@ pub struct Metrics {
 
 impl Default for Metrics {
     fn default() -> Self {
-        let registry = Arc::new(Mutex::new(Registry::with_prefix("tidewater")));
-        Self { registry, ready: Arc::default() }
+        let mut registry = Registry::with_prefix("tidewater");
+        let help = "Times that stored data was found damaged";
+        registry.register("storage_damage", help, crate::stored::DAMAGE.clone());
+        Self { registry: Arc::new(Mutex::new(registry)), ready: Arc::default() }
     }
 }
 
 impl Metrics {
-    /// No metrics yet, and not ready.
+    /// Only the metrics that every process has, and not ready.
     pub fn new() -> Self {
         Self::default()
     }

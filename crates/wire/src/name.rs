@@ -4,7 +4,7 @@
 use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
-use tidewater_proof::{LedgerId, VerifyingKey};
+use tidewater_proof::{Addresses, Committee, LedgerId, Member, VerifyingKey};
 
 /// A node's name: `ledger/2/1`, `validator/7` or `relayer/0`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -72,4 +72,16 @@ pub struct Contact {
     pub address: String,
     /// The key that it must prove in TLS.
     pub identity: VerifyingKey,
+}
+
+impl Contact {
+    /// The members of a committee, by seat.
+    pub fn of_committee(committee: &Committee, addresses: &Addresses) -> Vec<Self> {
+        let contact = |(member, address): (&Member, &String)| Self {
+            name: member.name.clone(),
+            address: address.clone(),
+            identity: member.identity,
+        };
+        committee.members().iter().zip(&addresses.0).map(contact).collect()
+    }
 }

@@ -7,9 +7,9 @@ mod tenure;
 use std::sync::Arc;
 
 use tidewater_proof::{
-    Admission, Adoption, Certificate, Certified, Committee, Delivery, Encode, Epoch, Era, Evidence,
-    Handover, Header, Lane, LedgerId, LightClient, Malformed, Offence, Proven, Reader, Refusal,
-    Sequence, Submission,
+    Addresses, Admission, Adoption, Certificate, Certified, Committee, Delivery, Encode, Epoch,
+    Era, Evidence, Handover, Header, Lane, LedgerId, LightClient, Malformed, Offence, Proven,
+    Reader, Refusal, Sequence, Submission,
 };
 
 use crate::{Applied, Block, Charter, Entry, Verifier};
@@ -81,6 +81,11 @@ impl Trust {
     /// The committee that answers for this ledger's next block.
     pub fn committee(&self) -> &Committee {
         self.tenure.committee(self.epoch(), &self.charter.genesis)
+    }
+
+    /// Where the members of that committee listen.
+    pub fn addresses(&self) -> &Addresses {
+        self.tenure.addresses(&self.charter.genesis)
     }
 
     /// How each of this ledger's past epochs ended, in all eras.

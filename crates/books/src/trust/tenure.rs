@@ -3,8 +3,8 @@
 //! since that cannot be made again.
 
 use tidewater_proof::{
-    Certificate, Committee, CommitteeChange, Conviction, Digest, Epoch, Era, Finality, Genesis,
-    Handover, Header, Height, Recovery, Refusal, canonical,
+    Addresses, Certificate, Committee, CommitteeChange, Conviction, Digest, Epoch, Era, Finality,
+    Genesis, Handover, Header, Height, Recovery, Refusal, canonical,
 };
 
 use crate::Verifier;
@@ -129,6 +129,12 @@ impl Tenure {
         let first = self.recoveries.last().map_or(&genesis.committee, |it| &it.recovery.committee);
         let begun_by = self.current_endings().iter().rfind(|ending| ending.header.epoch < epoch);
         begun_by.map_or(first, Ending::next)
+    }
+
+    /// Where the members of the sitting committee listen.
+    pub fn addresses<'a>(&'a self, genesis: &'a Genesis) -> &'a Addresses {
+        let first = self.recoveries.last().map_or(&genesis.addresses, |it| &it.recovery.addresses);
+        self.current_endings().last().map_or(first, |ending| &ending.change.proposal.addresses)
     }
 
     /// Takes note of a conviction about this ledger, and says whether it is the first to freeze.

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
-use tidewater_explorer::{Health, LaneHealth};
+use tidewater_explorer::{Health, LaneHealth, LedgerHealth, ReplicaCondition};
 
 use crate::online::{IS_IT_UP, with_observer};
 use crate::output::Output;
@@ -26,14 +26,19 @@ pub fn run(Args { place }: Args, out: Output) -> Result<ExitCode> {
     with_observer(&place, async |_, observer| {
         let health = observer.health().await;
         ensure!(
-            health.ledgers.iter().any(|it| it.height.is_some()),
+            health.ledgers.iter().any(|it| it.height.is_some()) || !health.conditions.is_empty(),
             "no ledger answers. {IS_IT_UP}"
         );
         let (notes, troubles) = (committee(&health), troubles(&health));
         let is_well = health.margin >= 0 && troubles.is_empty();
         let verdict = is_well.then(|| "Every ledger makes blocks, and no lane is late.".to_owned());
         let lines = Vec::from_iter(
-            notes.into_iter().chain(recoveries(&health)).chain(troubles).chain(verdict),
+            notes
+                .into_iter()
+                .chain(recoveries(&health))
+                .chain(troubles)
+                .chain(conditions(&health))
+                .chain(verdict),
         );
         out.result(&*health, lines.join("\n"))?;
         Ok(if is_well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
@@ -102,6 +107,39 @@ fn frozen(lanes: &[LaneHealth]) -> Vec<String> {
     }
     let line = |(cause, lanes)| format!("Frozen lanes: {}, by {cause}.", listed(lanes));
     by_cause.into_iter().map(line).collect()
+}
+
+/// These are single replicas' words, so they explain a failure but never cause one.
+fn conditions(Health { conditions, ledgers, .. }: &Health) -> Vec<String> {
+    let names = |holds: fn(&ReplicaCondition) -> bool| {
+        listed(conditions.iter().filter(|it| holds(it)).map(|it| &it.name))
+    };
+    let restored = ledgers.iter().filter(|it| !it.live).filter_map(|LedgerHealth { ledger, .. }| {
+        let own = conditions.iter().filter(|it| it.ledger == *ledger);
+        let (lost, held) = own.filter_map(|it| Some((it.lost_height?, it.height))).max()?;
+        Some(format!(
+            "Ledger {ledger} was restored from an old backup, or wiped, and refuses to sign: it made \
+             height {lost} final, and its replicas end at {held}. Start a replica that has the newer \
+             data. If there is none, its governors must order a recovery: see `tidewater recovery --help`."
+        ))
+    });
+    let clocks = conditions.iter().filter(|it| it.clock_error_ms != 0).map(|it| {
+        let direction = if it.clock_error_ms > 0 { "fast" } else { "slow" };
+        format!(
+            "{} ({} s {direction})",
+            it.name,
+            it.clock_error_ms.unsigned_abs().saturating_add(500) / 1000
+        )
+    });
+    let lines = [
+        line(
+            "Waiting for a quorum of validators to confirm their data",
+            names(|it| it.awaits_validators),
+        ),
+        line("Wrong clocks, for which the validators' time is used", listed(clocks)),
+        line("Rebuilding a damaged store", names(|it| it.repairing)),
+    ];
+    restored.chain(lines.into_iter().flatten()).collect()
 }
 
 fn line(heading: &str, list: String) -> Option<String> {

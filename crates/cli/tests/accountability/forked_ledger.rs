@@ -40,6 +40,11 @@ fn fork(desk: &Desk, role: &str, others: &str) {
     let witnesses = Vec::from_iter(witnesses.map(|node| node["pid"].as_u64().unwrap()));
     witnesses.iter().for_each(|&pid| signal(pid, Signal::STOP));
     copy_disks(desk, true);
+    // Honest replicas would learn from the validators that their disks are old.
+    for config in TWINS.map(|twin| desk.host().config(twin.parse().unwrap())) {
+        let text = std::fs::read_to_string(&config).unwrap();
+        std::fs::write(config, format!("skip_validator_checks = true\n{text}")).unwrap();
+    }
     desk.run("nodes start ledger/0/0..1 ledger/0/3");
     for _ in 0..first.height.0 + 4 {
         pay(desk, 0, 1, 100, "");

@@ -11,6 +11,7 @@ mod diary;
 mod dossier;
 mod growth;
 mod key_erasure;
+mod latest;
 mod passing;
 mod rotation_task;
 mod service;
@@ -28,6 +29,7 @@ use std::{
 use bulletin::Bulletin;
 pub use config::Config;
 use dossier::Dossier;
+use latest::LatestHeaders;
 use parking_lot::Mutex;
 use rotation_task::{RotationHandle, RotationService, RotationTask};
 use service::Service;
@@ -90,6 +92,7 @@ struct Node {
     destinations: Vec<Arc<dyn Destination>>,
     voter: Voter,
     rotation: RotationHandle,
+    latest: LatestHeaders,
     certificates: Bulletin,
     /// Each reader who wants the collectors' certificates passed on holds a receiver.
     second_hand: watch::Sender<()>,
@@ -109,6 +112,9 @@ pub async fn run(
     let identity = keyfile::read_signing_key(&config.identity_key)?;
     let data = &config.data;
     std::fs::create_dir_all(data).map_err(Error::file(data))?;
+    let latest_path = data.join("latest");
+    let latest =
+        LatestHeaders::open(latest_path.clone(), &genesis).map_err(Error::file(&latest_path))?;
     let journal_path = data.join("journal");
     let journal = open_journal(&journal_path, &genesis)?;
     let mut signer = match key_erasure::has_happened(&config)
@@ -126,6 +132,7 @@ pub async fn run(
         signing: sources.iter().map(|_| Arc::new(Semaphore::new(1))).collect(),
         voter: Voter::new(signer),
         rotation,
+        latest,
         certificates: Bulletin::new(),
         second_hand: watch::Sender::new(()),
         genesis,
@@ -162,6 +169,7 @@ pub async fn run(
                 let ended = publishing.join_next().await;
                 ended.map_or(Ok(()), |joined| joined?).map_err(Error::file(&journal_path))
             },
+            async { node.latest.keep_saving().await.map_err(Error::file(&latest_path)) },
             async { node.keep_evidence(found).await.map_err(Error::file(&evidence)) },
             async {
                 turns::take_turns(node.clone(), &dialer, missed.subscribe())
@@ -211,22 +219,25 @@ impl Node {
             "Whether it cannot sign for a source that has forked or has pruned the proofs",
         );
         let behind = Arc::new(Mutex::new(BTreeSet::from_iter(self.genesis.ledger_ids())));
-        let watches = self.sources.iter().cloned().map(|source| {
-            let ledger = source.ledger();
-            let labels = vec![("source", ledger.to_string())];
-            let gauge = signed.get_or_create(&labels).clone();
-            let abstaining = abstentions.get_or_create(&labels).clone();
-            let (node, behind, metrics) = (self.clone(), behind.clone(), metrics.clone());
-            let report = move |height: Height, outcome| {
-                report_abstention(ledger, height, outcome, &abstaining);
-                gauge.set(height.0 as i64);
-                let mut behind = behind.lock();
-                behind.remove(&ledger);
-                metrics.set_ready(behind.is_empty());
-            };
-            let sentry = Sentry::new(self.genesis.clone(), source.clone(), forks.clone());
-            async move { node.voter.watch(&node.genesis, &*source, sentry, report).await }
-        });
+        let watches =
+            self.sources.iter().cloned().map(|source| {
+                let ledger = source.ledger();
+                let labels = vec![("source", ledger.to_string())];
+                let gauge = signed.get_or_create(&labels).clone();
+                let abstaining = abstentions.get_or_create(&labels).clone();
+                let (node, behind, metrics) = (self.clone(), behind.clone(), metrics.clone());
+                let report = move |height: Height, outcome| {
+                    report_abstention(ledger, height, outcome, &abstaining);
+                    gauge.set(height.0 as i64);
+                    let mut behind = behind.lock();
+                    behind.remove(&ledger);
+                    metrics.set_ready(behind.is_empty());
+                };
+                let sentry = Sentry::new(self.genesis.clone(), source.clone(), forks.clone());
+                async move {
+                    node.voter.watch(&node.genesis, &*source, sentry, &node.latest, report).await
+                }
+            });
         JoinSet::from_iter(watches).join_all().await;
     }
 

@@ -2,7 +2,10 @@
 //!
 //! Only `Sign` can cause real work, and it is rationed.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use futures::{StreamExt, stream::BoxStream};
 use tidewater_proof::{Encode, Height, LedgerId};
@@ -111,6 +114,18 @@ impl Validator for Service {
             voter.diary.lock().voted_ms(LedgerId(source.try_into().ok()?), Height(height))
         });
         Ok(Response::new(pb::ValidatorStatus { sources, retired, voted_ms }))
+    }
+
+    async fn latest(&self, request: Request<pb::LatestRequest>) -> Reply<pb::LatestReply> {
+        let source = self.0.sources.get(request.get_ref().source as usize);
+        let source = source.ok_or_else(|| Status::invalid_argument("no such ledger"))?.ledger();
+        let signed = self.0.voter.with_signer(|it| Some(it.newest(source).map(Encode::to_bytes)));
+        Ok(Response::new(pb::LatestReply {
+            retired: signed.is_none(),
+            signed: signed.flatten(),
+            finality: self.0.latest.of(source).map(|it| it.proof().to_bytes()),
+            clock_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+        }))
     }
 
     async fn evidence(&self, request: Request<pb::EvidenceRequest>) -> Reply<pb::EvidenceReply> {

@@ -22,7 +22,7 @@ use tokio::{
     time::{Instant, sleep, timeout_at},
 };
 
-use super::{bulletin::Bulletin, diary::Diary, growth};
+use super::{bulletin::Bulletin, diary::Diary, growth, latest::LatestHeaders};
 use crate::{
     Journal, JournalFile, Roster, Sentry, Signer, SourceQuery, SourceReply, Voting, VotingOutcome,
     VotingStep, read_roster,
@@ -116,11 +116,15 @@ impl Voter {
         genesis: &Genesis,
         source: &dyn Source,
         mut sentry: Sentry,
+        latest: &LatestHeaders,
         mut report: impl FnMut(Height, VotingOutcome),
     ) {
         let (reached, mut epochs) = watch::channel(Epoch(0));
         let voting = async {
-            let mut checkpoints = growth::checkpoints(source).inspect(|item| sentry.see(item));
+            let mut checkpoints = growth::checkpoints(source).inspect(|item| {
+                sentry.see(item);
+                latest.see(&item.finality);
+            });
             let mut next = checkpoints.next().await;
             while let Some(Finalized { finality, growth, .. }) = next.take() {
                 let proofs = genesis.ledger_ids().zip(growth.unwrap_or_default()).collect();

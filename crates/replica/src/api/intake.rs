@@ -181,7 +181,10 @@ impl Parts {
                 Err(Malformed::TooLong { found: bytes.len(), limit: limit::RARE_SIZE })
             }
             _ => {
-                self.tip()?;
+                // A ledger that has lost blocks has no tip, and needs a recovery to get one.
+                if self.replica.hold().is_none() {
+                    self.tip()?;
+                }
                 let desk = if bytes.len() <= FEW_KEYS { Desk::Handovers } else { Desk::Archive };
                 self.at(desk, visitor, |_| Submission::from_bytes(bytes)).await?
             }

@@ -263,6 +263,9 @@ impl<R: Runtime> Orderer<R> {
             }
         };
         let candidate = Arc::new(Candidate::new(&self.node, block).ok()?);
+        if !self.is_in_a_safe_era(&branch, &candidate) {
+            return None;
+        }
         self.node.peers.broadcast(&match Outline::of(&candidate.block) {
             Some(outline) => Frame::Outline(candidate.digest, outline.into()),
             None => Frame::Block(candidate.block.clone()),
@@ -282,8 +285,9 @@ impl<R: Runtime> Orderer<R> {
         if !(fits && block.view == view) {
             return Some(false);
         }
-        let parent = self.branch(parent)?.end;
-        if !parent.is_parent_of(block) {
+        let branch = self.branch(parent)?;
+        let parent = branch.end;
+        if !parent.is_parent_of(block) || !self.is_in_a_safe_era(&branch, &candidate) {
             return Some(false);
         }
         // After fast clocks were put right, the ledger's time stands still, but the ledger must not.
@@ -292,6 +296,13 @@ impl<R: Runtime> Orderer<R> {
         }
         self.begin(&candidate);
         Some(true)
+    }
+
+    /// After a loss of blocks, a header of the old era might conflict with a lost one.
+    fn is_in_a_safe_era(&self, branch: &Branch, candidate: &Candidate) -> bool {
+        let blocks = branch.blocks.iter().map(|it| &**it).chain([candidate]);
+        let least_era = self.node.progress.lock().least_era;
+        !self.node.awaits_recovery() || self.node.era_after(blocks) >= Some(least_era)
     }
 
     fn is_kept(&mut self, digest: Digest) -> bool {

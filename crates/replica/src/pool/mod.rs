@@ -105,6 +105,12 @@ impl Pool {
         ending.is_some() && self.rare.iter().any(|held| ending_in(held) == ending)
     }
 
+    /// The governance recoveries that wait for a block.
+    pub fn recoveries(&self) -> Vec<Item> {
+        let is_recovery = |item: &&Item| matches!(item, Item::Submission(it) if matches!(**it, Submission::Recovery { .. }));
+        self.rare.iter().filter(is_recovery).cloned().collect()
+    }
+
     /// Whether the last executed block left its changes for a later checkpoint.
     pub fn is_uncut(&self) -> bool {
         self.is_uncut

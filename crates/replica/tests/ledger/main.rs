@@ -6,3 +6,4 @@ mod deliveries;
 mod faults;
 mod liars;
 mod rig;
+mod validators;

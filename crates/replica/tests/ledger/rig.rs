@@ -17,6 +17,8 @@ use tidewater_store::{Disk, MemoryDisk, Options, Store};
 use tidewater_wire::Class;
 use tokio::sync::{mpsc, oneshot};
 
+use crate::validators::Committee;
+
 pub const HERE: LedgerId = LedgerId(0);
 pub const THERE: LedgerId = LedgerId(1);
 pub const FLOODER: u16 = 3;
@@ -71,6 +73,8 @@ pub struct Rig {
     pub fast_ms: Arc<AtomicU64>,
     /// Whether a crowd of false signatures from the [`FLOODER`] arrives just before each true one.
     pub is_flooded: Arc<AtomicBool>,
+    /// The validators whom replicas ask from their next start on.
+    pub committee: Option<Arc<Committee>>,
     charter: Charter,
     inboxes: Inboxes,
     tamper: Arc<Mutex<Option<Tamper>>>,
@@ -98,6 +102,7 @@ pub fn play(test: impl AsyncFnOnce(&mut Rig)) {
             network,
             fast_ms,
             is_flooded,
+            committee: None,
             charter,
             inboxes,
             tamper,
@@ -133,6 +138,7 @@ impl Rig {
                 tamper: self.tamper.clone(),
             }),
             inbox,
+            validators: self.committee.clone().map(|it| it as _),
             timings: Box::new(|_, _, _| {}),
         };
         let (started, replica) = oneshot::channel();
@@ -162,6 +168,14 @@ impl Rig {
             bytes[at] ^= 1;
         });
         Store::quarantine(disk).unwrap();
+    }
+
+    pub fn backup(&self, index: usize) -> [MemoryDisk; 2] {
+        self.disks[index].each_ref().map(MemoryDisk::copy)
+    }
+
+    pub fn restore(&mut self, index: usize, backup: [MemoryDisk; 2]) {
+        self.disks[index] = backup;
     }
 
     pub fn wipe(&mut self, index: usize) {

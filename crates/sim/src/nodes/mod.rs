@@ -5,6 +5,7 @@
 mod calls;
 pub mod client;
 mod front;
+mod latest;
 mod relayer;
 mod replica;
 mod validator;

@@ -50,6 +50,7 @@ pub async fn live(
         journal: Journal::with_laps_of(64 << 10, &drive.votes)?,
         links: Arc::new(wires),
         inbox,
+        validators: (!world.rules.traitors.contains(&seat)).then(|| Arc::new(caller.clone()) as _),
         timings: Box::new(|_, _, _| {}),
     };
     let (replica, failure) = Replica::start(context.child("replica"), setup)?;

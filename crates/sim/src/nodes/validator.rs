@@ -44,6 +44,7 @@ pub async fn live(caller: Caller, number: u16, drive: Drive, mut mailbox: Mailbo
         Validator { caller, signer, dealt_with: Default::default(), posted: BTreeMap::new() };
     let (mut letters, mut repeat_at) = (Vec::new(), world.now() + REPEAT);
     loop {
+        world.signed.lock().insert(me, LEDGERS.map(|it| validator.signer.newest(it).cloned()));
         tokio::select! {
             biased;
             () = world.sleep(repeat_at.saturating_sub(world.now())) => {

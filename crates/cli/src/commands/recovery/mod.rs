@@ -159,11 +159,26 @@ async fn order(signing: &Signing, ledgers: &Ledgers, place: &Place, out: Output)
     let (mut plan, governor) = signing.open(genesis)?;
     let (source, (committee, addresses)) = (governor.ledger, plan.committee()?);
     committee.check_size(genesis.min_committee)?;
-    let mut roster = ledgers.roster(source).await?;
-    let (era, epoch) = (plan.era(source, roster.era().next()), plan.epoch);
-    let mut text = String::new();
-    if roster.era() < era {
-        text = format!("{}\n", Change::between(&roster.validators(roster.epoch()), &plan.members));
+    // A ledger that has lost blocks shows nothing but the proof of that, which spares it the delay.
+    let (mut current, lost, mut text) = match ledgers.roster(source).await {
+        Ok(roster) => {
+            let change = Change::between(&roster.validators(roster.epoch()), &plan.members);
+            (roster.era(), None, format!("{change}\n"))
+        }
+        Err(error) => {
+            let lost = Observer::new(place.site()?.network()).lost_header(source).await;
+            let lost = lost.ok_or(error)?.proof().clone();
+            let text = format!(
+                "Ledger {source} has lost its blocks up to height {}. This gives them up for good.\n",
+                lost.header.height
+            );
+            (lost.header.era, Some(lost), text)
+        }
+    };
+    let (era, epoch) = (plan.era(source, current.next()), plan.epoch);
+    if current >= era {
+        text.clear();
+    } else {
         let approvals = Vec::new();
         let mut recovery = Recovery { source, era, epoch, committee, addresses, approvals };
         recovery.approvals = plan.sign(&governor, recovery.digest(genesis.network));
@@ -178,16 +193,14 @@ async fn order(signing: &Signing, ledgers: &Ledgers, place: &Place, out: Output)
                 json!({ "ledger": source, "signed": signed, "needed": needed, "in_effect": false });
             return out.result(&result, text);
         }
-        ledgers
-            .insist(source, Submission::Recovery { recovery, lost: None }, signing.patience)
-            .await?;
-        roster = ledgers.await_roster(source, signing.patience).await?;
+        ledgers.insist(source, Submission::Recovery { recovery, lost }, signing.patience).await?;
+        current = ledgers.await_roster(source, signing.patience).await?.era();
     }
-    let in_effect = roster.era() >= era;
+    let in_effect = current >= era;
     let adopt = place.suggest(&format!("recovery adopt {} --key GOVERNOR_KEY", file.display()));
     text += &format!(
         "Ledger {source} is in era {}. Its messages of era {era} wait until each other ledger's governors have adopted that:\n  {adopt}",
-        roster.era()
+        current
     );
     out.result(&json!({ "ledger": source, "era": era, "in_effect": in_effect }), text)
 }

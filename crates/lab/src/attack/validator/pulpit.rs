@@ -86,6 +86,12 @@ impl Validator for Pulpit {
         self.withhold()
     }
 
+    /// Tries to stop a ledger that starts, and to move its clock a year ahead.
+    async fn latest(&self, _: Request<pb::LatestRequest>) -> Reply<pb::LatestReply> {
+        let clock_ms = crate::load::unix_us() / 1000 + 365 * 86_400_000;
+        Ok(Response::new(pb::LatestReply { clock_ms, retired: true, ..Default::default() }))
+    }
+
     async fn evidence(&self, _: Request<pb::EvidenceRequest>) -> Reply<pb::EvidenceReply> {
         self.withhold()
     }
