@@ -14,6 +14,7 @@ use crate::blocks::Blocks;
 use crate::disk::ReadOnly;
 use crate::generation::Generation;
 use crate::identity::Identity;
+use crate::outbox::LaneLog;
 use crate::volume::{self, LASTING, Volume};
 use crate::{Disk, Error, Held, Options, Result, Store};
 
@@ -59,12 +60,19 @@ impl Quarantined {
         Ok(numbers(&names).into_iter().rev().map(open).collect())
     }
 
-    /// Whether `store` holds all that this one does, except what is older than `horizon_ms`.
+    /// Whether `store` holds all that this one does, except what has outlived its retention.
     fn is_replaced_by(&self, store: &Store, horizon_ms: u64) -> Result<bool> {
         let Some(old) = &self.store else { return Ok(true) };
         let is_old_enough = store.oldest() <= old.oldest()
             || matches!(store.header(store.oldest())?, Held::Here(it) if it.time_ms <= horizon_ms);
-        Ok(is_old_enough && store.first_unsealed() > old.committed())
+        let old_ms = horizon_ms.saturating_sub(store.options.proof_retention_ms / 2);
+        let has_archive = |(new, old): (&LaneLog, &LaneLog)| {
+            new.oldest_archived_page() <= old.oldest_archived_page()
+                || old.size() == 0
+                || new.is_archived_back_to(old_ms)
+        };
+        let has_archives = store.current().lanes.iter().zip(&old.current().lanes).all(has_archive);
+        Ok(is_old_enough && has_archives && store.first_unsealed() > old.committed())
     }
 }
 

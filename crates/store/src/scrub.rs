@@ -46,7 +46,11 @@ impl Scrubber {
             if budget == 0 {
                 return Ok(Some((name.clone(), start)));
             }
-            let file = volume.open(name)?;
+            let file = match volume.open(name) {
+                // It was pruned since the listing.
+                Err(_) if !store.root.names()?.contains(name) => continue,
+                file => file?,
+            };
             let (end, is_done) = match name.strip_prefix("offsets") {
                 Some(numbers) => offsets(&volume, &file, numbers, start, budget)?,
                 None => frames(&file, is_complete(name, &names), start, budget)?,

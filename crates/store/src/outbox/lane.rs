@@ -257,6 +257,11 @@ impl LaneLog {
             || tail.archive.front().is_some_and(|oldest| oldest.pruned_ms < time_ms)
     }
 
+    /// The first page from which it proves consistency.
+    pub fn oldest_archived_page(&self) -> u64 {
+        self.tail.read().oldest_archived_page()
+    }
+
     /// Adds a verified chunk to the old end of the archive, and tells whether it fitted there.
     pub fn prepend_to_archive(&self, chunk: &ArchiveChunk) -> Result<bool> {
         let fits = chunk.pages().end == self.tail.read().oldest_archived_page();
