@@ -10,7 +10,7 @@ use std::process::Command;
 
 use rig::{Desk, OPENING, SMALL, Up, eventually, play};
 use tidewater_deploy::Host;
-use tidewater_wire::NodeName;
+use tidewater_wire::{NodeName, stored};
 
 const VICTIM: &str = "ledger/0/0";
 
@@ -133,4 +133,26 @@ fn a_replica_that_cannot_write_stops_says_why_and_returns_when_there_is_room() {
         assert!(!said.contains("panicked"), "{said}");
     }
     rely_on_the_victim(&desk);
+}
+
+#[test]
+fn every_role_refuses_a_file_of_an_unknown_version_and_leaves_it_as_it_is() {
+    let desk = Desk::new();
+    drop(desk.up(SMALL));
+    let (host, newer) = (desk.host(), stored::encode(99, &0u8));
+    let network = fs::read_to_string(host.folder().join("network.toml")).unwrap();
+    let network = network.replacen("version = 1", "version = 99", 1);
+    let cases = [
+        ("validator/0", "latest", &newer[..]),
+        ("validator/1", "evidence/a.evidence", &newer),
+        ("relayer/0", "a.evidence", &newer),
+        ("ledger/0/0", "../../network.toml", network.as_bytes()),
+    ];
+    for (node, file, contents) in cases {
+        let (name, role) = (node.parse().unwrap(), tidewater_deploy::role(node.parse().unwrap()));
+        let file = host.data(name).join(file);
+        fs::write(&file, contents).unwrap();
+        desk.refuses(&format!("{role} --config {}", host.config(name).display()), "has version 99");
+        assert_eq!(fs::read(file).unwrap(), contents);
+    }
 }

@@ -19,6 +19,9 @@ use tidewater_proof::{
 
 use crate::{Contact, NodeName};
 
+/// The version of the file. One that names none has the first.
+const VERSION: i64 = 1;
+
 /// The rules that every ledger of a network follows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
@@ -236,6 +239,9 @@ pub enum NetworkError {
     /// The file is not a description.
     #[error("{} is not a network's description: {}", .0.display(), .1)]
     Syntax(PathBuf, Box<toml::de::Error>),
+    /// The file was written by another release.
+    #[error("{} has version {}, and this release reads version {VERSION}", .0.display(), .1)]
+    UnknownVersion(PathBuf, String),
     /// What it describes cannot work.
     #[error("the network's description is invalid: {0}")]
     Invalid(String),
@@ -295,9 +301,12 @@ impl Network {
     pub fn load(path: impl AsRef<Path>) -> Result<Self, NetworkError> {
         let path = path.as_ref();
         let text = fs::read_to_string(path).map_err(|e| NetworkError::File(path.into(), e))?;
-        let description = toml::from_str(&text);
-        let network =
-            Self::new(description.map_err(|e| NetworkError::Syntax(path.into(), e.into()))?)?;
+        let syntax = |error: toml::de::Error| NetworkError::Syntax(path.into(), error.into());
+        let mut table: toml::Table = toml::from_str(&text).map_err(syntax)?;
+        if let Some(found) = table.remove("version").filter(|it| it.as_integer() != Some(VERSION)) {
+            return Err(NetworkError::UnknownVersion(path.into(), found.to_string()));
+        }
+        let network = Self::new(table.try_into().map_err(syntax)?)?;
         match fs::read_to_string(Self::pin_path(path)).as_deref().map(str::trim) {
             Ok(id) if id != network.id().to_string() => {
                 Err(NetworkError::Foreign(path.into(), id.into()))
@@ -316,7 +325,7 @@ impl Network {
         let path = path.as_ref();
         let text = toml::to_string(self.description())
             .map_err(|error| NetworkError::Invalid(error.to_string()))?;
-        fs::write(path, text)
+        fs::write(path, format!("version = {VERSION}\n\n{text}"))
             .and_then(|()| fs::File::open(path)?.sync_all())
             .map_err(|error| NetworkError::File(path.into(), error))
     }

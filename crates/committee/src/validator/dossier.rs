@@ -12,12 +12,13 @@ use std::{
 };
 
 use futures::future::join_all;
-use tidewater_proof::{Attestation, Decode, Digest, Encode, Evidence, Submission};
-use tidewater_wire::{Destination, Relayed};
+use tidewater_proof::{Attestation, Evidence, Submission};
+use tidewater_wire::{Destination, Relayed, stored};
 use tokio::sync::watch;
 
 use crate::durable_file;
 
+const VERSION: u16 = 1;
 const EXTENSION: &str = "evidence";
 /// How many proofs of a fork are kept for each source, one to an era.
 const FORK_FILES: u64 = 16;
@@ -35,10 +36,7 @@ impl Dossier {
         for entry in fs::read_dir(folder)? {
             let path = entry?.path();
             if path.extension().is_some_and(|extension| extension == EXTENSION) {
-                let stored = <(Digest, Evidence)>::from_bytes(fs::read(&path)?.into()).ok();
-                let damaged =
-                    || io::Error::other(format!("{} is damaged: move it away", path.display()));
-                pieces.push(stored.filter(|(id, piece)| *id == piece.id()).ok_or_else(damaged)?.1);
+                pieces.extend(stored::read::<Evidence>(&path, VERSION)?);
             }
         }
         Ok(Self { folder: folder.into(), pieces: watch::Sender::new(pieces) })
@@ -59,7 +57,7 @@ impl Dossier {
         };
         let path = self.folder.join(format!("{name}.{EXTENSION}"));
         if !path.try_exists()? {
-            durable_file::create(&path, &(evidence.id(), &evidence).to_bytes())?;
+            durable_file::create(&path, &stored::encode(VERSION, &evidence))?;
             tracing::warn!(file = %path.display(), "found evidence");
             self.pieces.send_modify(|pieces| pieces.push(evidence));
         }

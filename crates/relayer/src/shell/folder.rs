@@ -1,4 +1,4 @@
-//! A relayer's files: each piece of evidence in its canonical bytes, and how far each ledger has been
+//! A relayer's files: each piece of evidence, and how far each ledger has been
 //! reviewed. Evidence is synced and appears whole. The rest may be lost, which costs a second look.
 
 use std::{
@@ -7,11 +7,13 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use tidewater_proof::{Decode, Encode, Evidence, Height, LedgerId};
+use tidewater_proof::{Evidence, Height, LedgerId};
+use tidewater_wire::stored;
 use tokio::task::spawn_blocking;
 
 use super::Error;
 
+const VERSION: u16 = 1;
 const EXTENSION: &str = "evidence";
 
 pub(super) struct Folder(PathBuf);
@@ -28,18 +30,16 @@ impl Folder {
         for entry in fs::read_dir(&self.0).map_err(Error::file(&self.0))? {
             let path = entry.map_err(Error::file(&self.0))?.path();
             if path.extension().is_some_and(|extension| extension == EXTENSION) {
-                let bytes = fs::read(&path).map_err(Error::file(&path))?;
-                match Evidence::from_bytes(bytes.into()) {
-                    Ok(piece) if self.path_of(&piece) == path => pieces.push(piece),
-                    _ => tracing::warn!(file = %path.display(), "this evidence is damaged"),
-                }
+                pieces
+                    .extend(stored::read::<Evidence>(&path, VERSION).map_err(Error::file(&path))?);
             }
         }
         Ok(pieces)
     }
 
     pub async fn keep(&self, evidence: &Evidence) -> Result<(), Error> {
-        let (folder, path, bytes) = (self.0.clone(), self.path_of(evidence), evidence.to_bytes());
+        let (folder, path, bytes) =
+            (self.0.clone(), self.path_of(evidence), stored::encode(VERSION, evidence));
         self.write(move || {
             let draft = path.with_extension("draft");
             let mut file = File::create(&draft)?;
@@ -51,18 +51,17 @@ impl Folder {
         .await
     }
 
-    pub fn reviewed(&self, ledger: LedgerId) -> Height {
-        let text =
-            fs::read_to_string(self.0.join(format!("reviewed-{ledger}"))).unwrap_or_default();
-        text.trim().parse().unwrap_or_default()
+    pub fn reviewed(&self, ledger: LedgerId) -> Result<Height, Error> {
+        let path = self.0.join(format!("reviewed-{ledger}"));
+        Ok(stored::read(&path, VERSION).map_err(Error::file(&path))?.unwrap_or_default())
     }
 
     pub async fn set_reviewed(&self, ledger: LedgerId, height: Height) -> Result<(), Error> {
         let path = self.0.join(format!("reviewed-{ledger}"));
-        // In place and of one length, so that a kill never leaves it empty.
         self.write(move || {
-            let mut file = File::options().write(true).create(true).truncate(false).open(path)?;
-            file.write_all(format!("{:020}\n", height.0).as_bytes())
+            let draft = path.with_extension("draft");
+            fs::write(&draft, stored::encode(VERSION, &height))?;
+            fs::rename(draft, path)
         })
         .await
     }
@@ -102,6 +101,6 @@ mod tests {
 
         let folder = Folder::open(dir.path()).unwrap();
         assert_eq!(folder.evidence().unwrap(), [evidence]);
-        assert_eq!([0, 1].map(|ledger| folder.reviewed(LedgerId(ledger)).0), [0, 70]);
+        assert_eq!([0, 1].map(|ledger| folder.reviewed(LedgerId(ledger)).unwrap().0), [0, 70]);
     }
 }

@@ -44,7 +44,7 @@ pub(super) async fn review(
     destination: LedgerId,
     coverage: watch::Receiver<Coverage>,
 ) -> Result<(), Error> {
-    let mut reviewed = context.folder.reviewed(destination);
+    let mut reviewed = context.folder.reviewed(destination)?;
     let mut seen = reviewed;
     loop {
         let Coverage { missed, reached, .. } = *coverage.borrow();
