@@ -22,6 +22,7 @@ The scrubber checks 1 MiB a second. That rate is a choice, and its cost under fu
 
 **Versions.** The identity's version covers the store's folder, because no file of another folder passes its checksums.
 Snapshots and the records of the engine's journal have their own, and all three are checked before anything is written.
+The small files of validators and relayers share one format (`wire/src/stored.rs`). Key files name their kind, and configuration files refuse unknown keys.
 A version is believed only under a valid checksum, so a flipped version byte is damage.
 
 **Limits.** A rebuild takes the replica out even for a bit in old history, so simultaneous damage on two pauses the ledger.

@@ -7,9 +7,10 @@ use std::fs;
 use std::process::{Child, Command, Stdio};
 use std::time::SystemTime;
 
-use rig::{Desk, OPENING, SMALL, eventually};
+use rig::{Desk, OPENING, PATIENTLY, SMALL, eventually};
 use serde_json::Value;
-use tidewater_wire::NodeName;
+use tidewater_proof::Finality;
+use tidewater_wire::{NodeName, stored};
 
 const REPLICAS: [&str; 4] = ["ledger/0/0", "ledger/0/1", "ledger/0/2", "ledger/0/3"];
 
@@ -41,12 +42,12 @@ fn restore_an_old_backup(desk: &Desk) {
     REPLICAS.iter().for_each(|it| copy(desk, it, "", "old"));
     desk.run("nodes start ledger/0/0..3");
     pay(desk, 10);
-    desk.run("nodes stop ledger/0/0..3");
-    let saved = || fs::read(desk.host().data(name("validator/0")).join("latest")).ok();
-    let before = saved();
-    desk.send("transfer --from 1/1 --to 1/2 --amount 0");
-    eventually(|| saved() != before);
-    desk.run("nodes stop validator/0..3");
+    eventually(|| {
+        let file = desk.host().data(name("validator/0")).join("latest");
+        let saved: Vec<Finality> = stored::read(&file, 1).unwrap().unwrap_or_default();
+        saved.first().is_some_and(|proof| proof.header.outbound[1].size == 2)
+    });
+    desk.run("nodes stop ledger/0/0..3 validator/0..3");
     copy(desk, REPLICAS[3], "", "new");
     REPLICAS.iter().for_each(|it| copy(desk, it, "old", ""));
     desk.run("nodes start ledger/0/0..3 validator/0..3");
@@ -72,6 +73,32 @@ fn a_restored_ledger_refuses_to_sign_says_why_and_goes_on_with_one_replicas_newe
     pay(desk, 1000);
     desk.awaits("balance 0/1", "/balances/0", OPENING - 1011);
     desk.awaits("balance 1/1", "/balances/0", OPENING + 1011);
+    assert_eq!(desk.run("evidence list")["evidence"], Value::Array(Vec::new()));
+}
+
+#[test]
+fn a_restored_ledger_goes_on_at_once_in_a_new_era_when_its_governors_order_it() {
+    let desk = &Desk::new();
+    let _up = desk.up(SMALL);
+    restore_an_old_backup(desk);
+    desk.run("recovery propose plan.toml");
+    for (step, ledger) in [("order", 0), ("adopt", 1)] {
+        let in_effect = [0, 1].map(|governor| {
+            let key = format!(".tidewater/faucet/governor-{ledger}-{governor}.key");
+            desk.run(&format!("recovery {step} plan.toml --key {key} {PATIENTLY}"))["in_effect"]
+                == true
+        });
+        assert_eq!(in_effect, [false, true], "{step}");
+    }
+    pay(desk, 1000);
+    // The payment of 10 was credited, and its debit is lost with the blocks.
+    desk.awaits("balance 0/1", "/balances/0", OPENING - 1001);
+    desk.awaits("balance 1/1", "/balances/0", OPENING + 1011);
+
+    // The validators' headers of the old era do not hold up the next start.
+    desk.run("nodes stop ledger/0/0..3");
+    desk.run("nodes start ledger/0/0..3");
+    pay(desk, 1);
     assert_eq!(desk.run("evidence list")["evidence"], Value::Array(Vec::new()));
 }
 

@@ -94,6 +94,7 @@ impl Dossier {
 
 #[cfg(test)]
 mod tests {
+    use tidewater_proof::Digest;
     use tidewater_proof::testing::{Testnet, finalize};
     use tidewater_proof::{Clash, Era, Header, LedgerId};
 

@@ -177,6 +177,7 @@ async fn order(signing: &Signing, ledgers: &Ledgers, place: &Place, out: Output)
     };
     let (era, epoch) = (plan.era(source, current.next()), plan.epoch);
     if current >= era {
+        ensure!(lost.is_none(), "ledger {source} has used this plan's era: propose a new plan");
         text.clear();
     } else {
         let approvals = Vec::new();
