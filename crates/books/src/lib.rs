@@ -19,6 +19,7 @@ pub mod limits;
 pub mod netting;
 mod nonces;
 mod order;
+mod outcome_proof;
 mod paged;
 mod quotas;
 mod rate_limit;
@@ -44,6 +45,9 @@ pub use execution::MAX_SUBMISSIONS;
 pub use ids::{AccountId, Asset};
 pub use nonces::MAX_GAPS;
 pub use order::{MAX_HOPS, Order, Payload};
+pub use outcome_proof::{
+    Attester, BoundReceipt, OutcomeError, OutcomeProof, ProvenOutcome, VerifiedOutcome,
+};
 pub use rate_limit::{Limit, OverLimit, RateLimiter, SharedRates};
 pub use reasons::{Reason, Rejection, TurnedAway};
 pub use receipt::{Confirmed, Receipt, entries_head, entry_leaves};

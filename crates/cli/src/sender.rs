@@ -1,20 +1,23 @@
 //! Signs a transaction for an account, sends it, and waits until it is final.
 //!
-//! The nonce is the time, so commands that run at once for one account do not collide. A nonce works
-//! once, so the same command with the same `--nonce` can never pay twice.
+//! The nonce is the account's next, so that it leaves no gap. It changes only on proof that another
+//! transaction has used it. A nonce works once, so a command that is repeated with the same
+//! `--nonce` never pays twice, and reports what the first run did.
 
+use std::fs::{File, TryLockError};
 use std::path::PathBuf;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
-use tidewater_books::Action;
-use tidewater_client::{Accepted, Client};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use tidewater_books::{Action, Body, Entry, Receipt, Transaction, Verdict};
+use tidewater_client::{Accepted, Client, Error};
 use tidewater_deploy::Site;
 use tidewater_proof::{Digest, SigningKey};
-use tidewater_wire::keyfile;
+use tidewater_wire::{Unanswered, keyfile, pb::Declined};
+use tokio::time::timeout;
 
 use crate::address::Address;
-use crate::online::seconds;
+use crate::online::{persist, seconds};
 use crate::place::check_ledger;
 
 #[derive(clap::Args)]
@@ -27,7 +30,7 @@ pub struct Sender {
     #[arg(long, value_name = "FILE", display_order = 90)]
     key: Option<PathBuf>,
 
-    /// The nonce to use. Repeating a command with the same one never pays twice [default: the time]
+    /// The nonce to use. Repeating a command with the same one never pays twice [default: the account's next]
     #[arg(long, display_order = 91)]
     nonce: Option<u64>,
 
@@ -52,23 +55,85 @@ impl Sender {
             None => faucet_key(site, self.from)
                 .map_err(|why| anyhow!("{why}. Name the account's key with --key"))?,
         };
-        let is_passing = |error: &_| matches!(error, tidewater_client::Error::Unanswered(_));
+        let _lock = if self.nonce.is_none() { Some(self.lock_account(site).await?) } else { None };
         let wallet = async || client.wallet(ledger, account, key.clone()).await;
-        let mut wallet = crate::online::persist(self.timeout, is_passing, wallet).await?;
-        let nonce = self.nonce.unwrap_or(SystemTime::UNIX_EPOCH.elapsed()?.as_micros().try_into()?);
-        wallet.nonce = nonce;
-        let transaction = wallet.sign(action)?;
-        let id = transaction.id();
-        let undecided = |_| {
-            anyhow!(
-                "ledger {ledger} has not finalized the transaction in {:?}, and still may. To see why, \
-                 run `tidewater status {id}`. To see it through, repeat the command with --nonce {nonce}: that never pays twice",
-                self.timeout
-            )
-        };
-        let accepted = tokio::time::timeout(self.timeout, client.send(transaction));
-        Ok(Sent { id, nonce, accepted: accepted.await.map_err(undecided)?? })
+        let mut wallet = persist(self.timeout, may_pass, wallet).await?;
+        wallet.nonce = self.nonce.unwrap_or(wallet.nonce);
+        loop {
+            let transaction = wallet.sign(action.clone())?;
+            let (id, nonce) = (transaction.id(), transaction.nonce());
+            let undecided = |_| {
+                anyhow!(
+                    "ledger {ledger} has not finalized the transaction in {:?}, and still may. To see why, \
+                     run `tidewater status {id}`. To see it through, repeat the command with --nonce {nonce}: that never pays twice",
+                    self.timeout
+                )
+            };
+            let sending = timeout(self.timeout, client.send(transaction.clone()));
+            let used = match sending.await.map_err(undecided)? {
+                Err(used @ Error::TurnedAway(Declined::NonceUsed, _)) => used,
+                accepted => return Ok(Sent { id, nonce, accepted: accepted? }),
+            };
+            let rival = persist(self.timeout, may_pass, async || client.rival(&transaction).await);
+            let unknown = || format!("nonce {nonce} is used, and what used it cannot be shown");
+            let rival = rival.await.with_context(unknown)?.ok_or(used).with_context(unknown)?;
+            if self.nonce.is_some() {
+                return self.earlier_run(client, &transaction, rival).await;
+            }
+        }
     }
+
+    /// Makes commands for one account on this machine take turns. Two that read the same nonce and
+    /// say the same thing would sign one transaction, and both would report it as their own.
+    async fn lock_account(&self, site: &Site) -> Result<File> {
+        let (Address { ledger, account }, network) = (self.from, site.network().id());
+        let name = format!("tidewater-{network:.16}-{ledger}-{account}.lock");
+        let path = std::env::temp_dir().join(name);
+        let file = File::open(&path).or_else(|_| File::create(&path));
+        let file = file.with_context(|| format!("cannot open {}", path.display()))?;
+        let is_taken = |error: &_| matches!(error, TryLockError::WouldBlock);
+        let locked = persist(self.timeout, is_taken, async || file.try_lock()).await;
+        locked.context("another command is still sending from this account: nothing was sent")?;
+        Ok(file)
+    }
+
+    /// What an earlier run of this command did, whose transaction differs only in its expiry.
+    async fn earlier_run(
+        &self,
+        client: &Client,
+        ours: &Transaction,
+        rival: Receipt,
+    ) -> Result<Sent> {
+        let (header, nonce) = (rival.finality.header, ours.nonce());
+        let Entry::Transaction { id, verdict, .. } = rival.entry else { bail!("a stray receipt") };
+        if let Verdict::Rejected(why) = &verdict {
+            bail!("nonce {nonce} was used by transaction {id}, which the ledger rejected: {why}");
+        }
+        if let (Verdict::Accepted(spans), [order]) = (&verdict, ours.orders())
+            && let ([span], [name]) = (&spans[..], &verdict.messages(ours)[..])
+            && span.sequences.end == name.sequence.next()
+        {
+            let head = header.outbound[name.lane.destination.index()];
+            let sent = persist(self.timeout, may_pass, async || client.sent(*name, head).await);
+            let unknown = || format!("nonce {nonce} sent message {name}, which cannot be read");
+            let message = sent.await.with_context(unknown)?.only_message()?;
+            let timeless = |body| Body { expires_ms: None, ..body };
+            if Body::parse(&message.body).map(timeless)
+                == Some(timeless(order.body(ours.account())))
+            {
+                let accepted = Accepted { height: header.height, messages: vec![message], verdict };
+                return Ok(Sent { id, nonce, accepted });
+            }
+        }
+        bail!(
+            "nonce {nonce} was used for something else, so this command sent nothing: \
+             see `tidewater status {id}`"
+        )
+    }
+}
+
+fn may_pass(error: &Error) -> bool {
+    matches!(error, Error::Unanswered(Unanswered::NotYet | Unanswered::Unavailable(_)))
 }
 
 /// The key of a genesis account.

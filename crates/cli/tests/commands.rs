@@ -8,6 +8,8 @@ use std::process::Stdio;
 
 use rig::{Desk, OPENING, PATIENTLY, SMALL};
 use serde_json::{Value, json};
+use tidewater_books::OutcomeProof;
+use tidewater_proof::{Decode, Encode};
 
 #[test]
 fn a_transfer_arrives_once_is_refunded_if_refused_and_can_be_proven_offline() {
@@ -95,4 +97,64 @@ fn bad_input_gets_a_clear_error_and_costs_nothing() {
     desk.refuses("keys new stranger.key", "exists");
     desk.refuses("nodes stop validator/4", "does not run here");
     desk.awaits("balance 0/0", "/balances/0", OPENING);
+}
+
+#[test]
+fn a_proof_says_what_became_of_the_message_and_only_delivery_exits_with_zero() {
+    let desk = Desk::new();
+    let _up = desk.up(SMALL);
+    let proves = |message: &str, outcome: &str, accept: &str| {
+        desk.awaits(&format!("proof {message} --out it.proof"), "/outcome", outcome);
+        let (succeeded, verified) = desk.attempt("verify it.proof");
+        assert_eq!((succeeded, &verified["outcome"]), (outcome == "delivered", &json!(outcome)));
+        desk.run(&format!("verify it.proof --accept {accept}"));
+        OutcomeProof::from_bytes(fs::read(desk.path("it.proof")).unwrap().into()).unwrap()
+    };
+    desk.run("nodes stop relayer/0");
+    for what in ["transfer --amount 5", "transfer --amount 6", "notice --text lost"] {
+        desk.run(&format!("send {what} --from 0/1 --to 1/999 {PATIENTLY}"));
+    }
+    desk.run(&format!("send transfer --amount 7 --from 0/1 --to 1/2 {PATIENTLY}"));
+    proves("0/1/0", "sent, outcome not shown", "sent");
+    desk.run("nodes start relayer/0");
+    let first = proves("0/1/0", "failed and refunded", "refunded");
+    let second = proves("0/1/1", "failed and refunded", "delivered,failed");
+    proves("0/1/2", "failed, nothing to refund", "failed");
+    proves("0/1/3", "delivered", "delivered");
+
+    let OutcomeProof::Settled { certified, receipt, resolution, .. } = first else { panic!() };
+    let OutcomeProof::Settled { refund: anothers, .. } = second else { panic!() };
+    let verify = |refund| {
+        let (certified, receipt, resolution) =
+            (certified.clone(), receipt.clone(), resolution.clone());
+        let proof = OutcomeProof::Settled { certified, receipt, resolution, refund };
+        fs::write(desk.path("it.proof"), proof.to_bytes()).unwrap();
+        desk.attempt("verify it.proof --accept refunded")
+    };
+    let (succeeded, verified) = verify(None);
+    assert!(!succeeded && verified["outcome"] == "failed, refund not shown", "{verified}");
+    assert!(verify(anothers).1["error"].as_str().unwrap().contains("not this message's refund"));
+}
+
+#[test]
+fn a_repeated_command_with_an_expiry_reports_the_payment_that_was_made() {
+    let desk = Desk::new();
+    let _up = desk.up(SMALL);
+    let pay = "transfer --from 0/1 --to 1/2 --amount 250 --expires-in 600 --nonce 0";
+    assert_eq!(desk.send(pay), desk.send(pay));
+    desk.refuses(&format!("send {}", pay.replace("250", "251")), "used for something else");
+    assert_eq!(desk.run("balance 0/1")["balances"][0], OPENING - 250);
+}
+
+#[test]
+fn equal_commands_at_once_each_pay_and_their_nonces_leave_no_gap() {
+    let desk = Desk::new();
+    let _up = desk.up(SMALL);
+    let pay = || desk.send("transfer --from 0/1 --to 1/2 --amount 1")["nonce"].as_u64().unwrap();
+    let mut nonces = std::thread::scope(|scope| {
+        [(); 6].map(|()| scope.spawn(pay)).map(|command| command.join().unwrap())
+    });
+    nonces.sort_unstable();
+    assert_eq!(nonces, [0, 1, 2, 3, 4, 5]);
+    desk.awaits("balance 1/2", "/balances/0", OPENING + 6);
 }

@@ -3,23 +3,15 @@
 
 use std::{slice, sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream::BoxStream};
-use tidewater_books::{AccountId, Receipt, Transaction, Verdict};
-use tidewater_proof::{
-    Certificate, Chain, Decode, Delivery, Digest, Epoch, Final, Height, LedgerId, MessageId,
-    MessageProof, SigningKey,
-};
-use tidewater_wire::{Dialer, Network, Source, Unanswered};
+use futures::stream::BoxStream;
+use tidewater_books::{AccountId, Entry, Receipt, Transaction, Verdict};
+use tidewater_proof::{Digest, Encode, Height, LedgerId, Message, SigningKey};
+use tidewater_wire::{Dialer, Network, Unanswered};
 use tokio::sync::mpsc::Receiver;
 
 use crate::{
-    Error, Event, Events, FinalBlock, MessageStatus, Session, SessionOptions, Wallet,
-    blocks::blocks,
-    checkpoints::checkpoints,
-    lookup::{inbound, look_up},
-    miss::Miss,
-    replicas::{Replicas, Route},
-    stand_in::StandIn,
+    Error, Event, Events, FinalBlock, Session, SessionOptions, Wallet, blocks::blocks,
+    replicas::Replicas,
 };
 
 /// The pause before a question that got no answer is asked again.
@@ -31,7 +23,7 @@ pub struct Accepted {
     /// Its block.
     pub height: Height,
     /// The message that each of its orders became.
-    pub messages: Vec<MessageId>,
+    pub messages: Vec<Message>,
     /// What the block says of it, such as the number of a new account.
     pub verdict: Verdict,
 }
@@ -52,13 +44,15 @@ impl Client {
         self.ledgers.get(ledger.index()).ok_or(Error::UnknownLedger(ledger))
     }
 
-    /// A wallet that starts at the account's next nonce.
+    /// A wallet that starts at the account's next nonce, as of a quorum's newest block. A stale
+    /// nonce would turn a second, equal payment into a repetition of the first.
     pub async fn wallet(
         &self,
         ledger: LedgerId,
         account: AccountId,
         key: SigningKey,
     ) -> Result<Wallet, Error> {
+        self.ledger(ledger)?.newest().await?;
         let found = self.account(ledger, account).await?;
         if found.key != Some(key.verifying_key()) {
             return Err(Error::WrongKey(ledger, account));
@@ -74,20 +68,25 @@ impl Client {
     }
 
     /// Sends a transaction, to one replica after another, until it is final or turned away.
-    /// Sending the same one again is always safe, and gives the same answer.
+    /// Sending the same one again is always safe, and gives the same answer within the retention.
+    /// After that the answer is [`Error::TooOld`].
     pub async fn send(&self, transaction: Transaction) -> Result<Accepted, Error> {
         let (session, mut events) = self.session(transaction.ledger())?;
         let failed = |why: String| Error::from(Unanswered::Unavailable(why));
-        session.submit(transaction, 0).map_err(|busy| failed(busy.to_string()))?;
+        session.submit(transaction.clone(), 0).map_err(|busy| failed(busy.to_string()))?;
         match events.recv().await.and_then(|batch| batch.events.into_iter().next()) {
             Some(Event::Accepted { height, messages, verdict, .. }) => {
-                Ok(Accepted { height, messages, verdict })
+                let bodies = transaction.orders().iter().map(|it| it.body(transaction.account()));
+                let named = messages.into_iter().zip(bodies);
+                let messages = named.map(|(id, body)| Message { id, body: body.to_bytes() });
+                Ok(Accepted { height, messages: messages.collect(), verdict })
             }
+            Some(Event::TooOld { .. }) => Err(Error::TooOld(transaction.nonce())),
             Some(Event::Rejected { reason, .. }) => Err(Error::Rejected(reason)),
             Some(Event::TurnedAway { reason, detail, .. }) => {
                 Err(Error::TurnedAway(reason, detail))
             }
-            Some(Event::Receipts { .. }) | None => Err(failed("the session has ended".into())),
+            _ => Err(failed("the session has ended".into())),
         }
     }
 
@@ -107,56 +106,14 @@ impl Client {
         Ok(self.ledger(ledger)?.find_id(id).await?)
     }
 
-    /// What the destination can prove about a message now.
-    pub async fn status(&self, id: MessageId) -> Result<MessageStatus, Error> {
-        self.ledger(id.lane.source)?;
-        Ok(self.ledger(id.lane.destination)?.find_message(id).await?)
-    }
-
-    /// Waits until a message is applied, and returns its verified receipt.
-    pub async fn receipt(&self, id: MessageId) -> Result<Receipt, Error> {
-        self.ledger(id.lane.source)?;
-        let destination = self.ledger(id.lane.destination)?;
-        let covers = |block: &Final| {
-            block.header().applied.get(id.lane.source.index()) > Some(&id.sequence.0)
-        };
-        checkpoints(destination.clone(), false).any(async |next| covers(&next.finality)).await;
-        loop {
-            match destination.find_message(id).await {
-                Ok(MessageStatus::Applied(receipt)) => return Ok(*receipt),
-                Ok(MessageStatus::Pruned) => return Err(Unanswered::Pruned.into()),
-                Ok(MessageStatus::Pending { .. }) | Err(_) => tokio::time::sleep(RETRY).await,
-            }
-        }
-    }
-
-    /// A proof that an applied message was sent, which anyone can check offline from the genesis.
-    pub async fn prove(&self, id: MessageId) -> Result<MessageProof, Error> {
-        let (source, destination) =
-            (self.ledger(id.lane.source)?, self.ledger(id.lane.destination)?);
-        let question = |stub| async move {
-            let stand_in = StandIn::new(source.clone());
-            let reply = look_up(stub, inbound(id), true).await?;
-            let certificate = reply.certificate.clone();
-            destination.message_receipt_in(id, reply)?;
-            let certificate = Certificate::from_bytes(certificate)?;
-            let no_proof = || Miss::Failed("a certificate that leads to no proof".into());
-            let head = *certificate.checkpoint.lane(id.lane.destination).ok_or_else(no_proof)?;
-            let sequences = id.sequence..id.sequence.next();
-            let excerpt = stand_in.read(id.lane.destination, sequences, head, 0).await?;
-            let known = stand_in.handovers_in(Some(certificate.checkpoint.era), Epoch(0)).await?;
-            let recovery =
-                known.recoveries.into_iter().find(|it| it.verify(&source.genesis).is_ok());
-            let known = Chain { recovery, handovers: known.certified };
-            let proof = MessageProof::new(Delivery { certificate, excerpt }, &known);
-            let proof = proof.ok_or_else(no_proof)?;
-            proof.verify(&source.genesis)?;
-            Ok(proof)
-        };
-        match destination.ask(Route::Near, question).await {
-            Err(Unanswered::NotYet) => Err(Error::NotApplied(id)),
-            proof => Ok(proof?),
-        }
+    /// The verified receipt of another transaction that used this one's nonce. With it in hand,
+    /// this one can never take effect, and it is safe to sign the same action under a new nonce.
+    pub async fn rival(&self, transaction: &Transaction) -> Result<Option<Receipt>, Error> {
+        let (account, nonce) = (transaction.account(), transaction.nonce());
+        let receipt = self.transaction(transaction.ledger(), account, nonce).await?;
+        let is_other =
+            matches!(receipt.entry, Entry::Transaction { id, .. } if id != transaction.id());
+        Ok(is_other.then_some(receipt))
     }
 
     /// A ledger's final blocks: from the newest, or from a height with no gap until one is pruned.

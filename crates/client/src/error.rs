@@ -1,4 +1,4 @@
-//! The one error of the SDK. It tells "the ledger said no" from "the ledger did not say".
+//! The one error of the SDK. It tells "failed" from "not yet", and both from "too old to know".
 
 use tidewater_books::{AccountId, Rejection};
 use tidewater_proof::{LedgerId, Malformed, MessageId};
@@ -28,6 +28,18 @@ pub enum Error {
     /// The message has not been applied.
     #[error("message {0} has not been applied yet: wait for its receipt")]
     NotApplied(MessageId),
+    /// The destination applied other bytes under the message's number.
+    #[error(
+        "message {0} was displaced: its destination applied another message under that number. \
+         The lane was forged, or its source lost history"
+    )]
+    Displaced(MessageId),
+    /// The transaction's nonce is used, and the record of what used it has been pruned.
+    #[error(
+        "too old to know: nonce {0} is used, perhaps by this very transaction, and its record has \
+         been pruned. Check the balance before paying again"
+    )]
+    TooOld(u64),
     /// The ledger gave no answer.
     #[error(transparent)]
     Unanswered(#[from] Unanswered),

@@ -1,5 +1,6 @@
 //! The Rust SDK, and the stand-in ledger as a source and a destination.
-//! Nothing here believes a single replica: an answer is proven, or f + 1 replicas agree on it.
+//! Nothing here believes a single replica: an answer is proven, or f + 1 replicas agree on it,
+//! and "not yet" is the word of a quorum.
 //!
 //! - [`Client`] sends one transaction at a time, and reads. A [`Wallet`] signs for it.
 //! - [`Session`] sends a hundred thousand a second, and is what [`Client::send`] is made of.
@@ -19,8 +20,8 @@
 //! let payload = Payload::Transfer { asset: Asset(0), amount: 250, memo: "rent".into() };
 //! let order = Order { destination: LedgerId(3), to: AccountId(9), expires_ms: None, payload };
 //! let accepted = client.send(alice.sign(Action::Send(vec![order]))?).await?;
-//! let receipt = client.receipt(accepted.messages[0]).await?;
-//! println!("applied at height {}", receipt.finality.header.height);
+//! let bound = client.receipt(&accepted.messages[0]).await?;
+//! println!("applied at height {}", bound.receipt.finality.header.height);
 //! # Ok(())
 //! # }
 //! ```
@@ -35,6 +36,7 @@ mod follow;
 mod limits;
 mod lookup;
 mod miss;
+mod outcome;
 mod rate_limit;
 mod reads;
 mod replicas;

@@ -1,38 +1,65 @@
 //! Finds the entry that records a transaction's or a message's outcome, with its proof.
-//! An entry that is found is certain. That none is found holds only as of some final block.
+//!
+//! An entry that is found is certain. "Not yet" is the word of a quorum of replicas, and so never
+//! follows a receipt that anybody was given. "Pruned" is the word of f + 1, and denies nothing.
 
-use tidewater_books::{AccountId, Entry, Receipt};
-use tidewater_proof::{Decode, Digest, Encode, Finality, Height, MessageId};
+use futures::{StreamExt, stream::FuturesUnordered};
+use tidewater_books::{AccountId, BoundReceipt, Entry, Receipt};
+use tidewater_proof::{Decode, Digest, Encode, Excerpt, Final, Finality, MessageId, quorum};
 use tidewater_wire::{
     Unanswered,
     pb::{self, lookup_request::Subject},
 };
+use tokio::time::timeout;
 
 use crate::{
     miss::Miss,
-    replicas::{Replicas, Route, Stub},
+    replicas::{DEADLINE, Replicas, Route, Stub},
 };
 
-/// What a message's destination can prove about it.
+/// What a destination has done under one number of a lane.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum MessageStatus {
-    /// It had not been applied at this height. It may not even have been sent.
-    Pending {
-        /// A final height of the destination.
-        as_of: Height,
-    },
-    /// It was applied. The receipt is verified, and its entry is an `Applied` that covers the message.
-    Applied(Box<Receipt>),
-    /// It was applied, and its receipt is older than the retention.
+pub enum MessageStatus<R = BoundReceipt> {
+    /// It has applied nothing under that number yet.
+    Pending,
+    /// It applied a message, and this is the verified receipt.
+    Applied(Box<R>),
+    /// It applied a message so long ago that neither the bytes nor the outcome can be shown.
     Pruned,
 }
 
+impl<R> MessageStatus<R> {
+    fn of(found: Result<R, Unanswered>) -> Result<Self, Unanswered> {
+        match found {
+            Ok(receipt) => Ok(Self::Applied(receipt.into())),
+            Err(Unanswered::NotYet) => Ok(Self::Pending),
+            Err(Unanswered::Pruned) => Ok(Self::Pruned),
+            Err(unavailable) => Err(unavailable),
+        }
+    }
+}
+
 impl Replicas {
+    /// A final header that is no older than any that anybody had been shown before this call.
+    pub async fn newest(&self) -> Result<Final, Unanswered> {
+        let question = async |replica| {
+            let reply = look_up(self.stub(replica), Subject::Newest(true)).await?;
+            self.verify(&Finality::from_bytes(reply.finality)?)
+        };
+        let asked = FuturesUnordered::from_iter((0..self.len()).map(question));
+        let needed = quorum(self.len());
+        let tips = asked.filter_map(|tip| std::future::ready(tip.ok())).take(needed);
+        let tips: Vec<_> = timeout(DEADLINE, tips.collect()).await.unwrap_or_default();
+        let is_enough = tips.len() == needed;
+        let newest = tips.into_iter().max_by_key(|tip| tip.header().height).filter(|_| is_enough);
+        newest.ok_or_else(|| Unanswered::Unavailable("too few replicas answer".into()))
+    }
+
     /// The verified receipt of whichever transaction used a nonce.
     pub async fn find_nonce(&self, account: AccountId, nonce: u64) -> Result<Receipt, Unanswered> {
         let question = |stub| async move {
             let subject = Subject::Nonce(pb::AccountNonce { account: account.0, nonce });
-            let receipt = self.receipt_in(look_up(stub, subject, false).await?)?;
+            let receipt = self.receipt_in(look_up(stub, subject).await?)?;
             let is_it = matches!(receipt.entry, Entry::Transaction { account: a, nonce: n, .. }
                 if (a, n) == (account, nonce));
             Miss::unless(is_it, "another transaction's receipt").map(|()| receipt)
@@ -44,7 +71,7 @@ impl Replicas {
     pub async fn find_id(&self, id: Digest) -> Result<Receipt, Unanswered> {
         let question = |stub| async move {
             let subject = Subject::TransactionId(id.to_bytes());
-            let receipt = self.receipt_in(look_up(stub, subject, false).await?)?;
+            let receipt = self.receipt_in(look_up(stub, subject).await?)?;
             let is_it =
                 matches!(receipt.entry, Entry::Transaction { id: found, .. } if found == id);
             Miss::unless(is_it, "another transaction's receipt").map(|()| receipt)
@@ -52,47 +79,51 @@ impl Replicas {
         self.ask(Route::Spread, question).await
     }
 
-    /// The status of a message to this ledger.
-    pub async fn find_message(&self, id: MessageId) -> Result<MessageStatus, Unanswered> {
+    /// The receipt that covers a number of a lane to this ledger. It does not show the bytes.
+    pub async fn find_number(&self, id: MessageId) -> Result<MessageStatus<Receipt>, Unanswered> {
         let question = |stub| async move {
-            let reply = look_up(stub, inbound(id), false).await?;
-            if reply.held() == pb::Held::Here {
-                return self
-                    .message_receipt_in(id, reply)
-                    .map(|r| MessageStatus::Applied(r.into()));
-            }
-            let newest = self.verify(&Finality::from_bytes(reply.finality)?)?;
-            match newest.header().applied.get(id.lane.source.index()) {
-                Some(applied)
-                    if *applied > id.sequence.0 && reply.held == pb::Held::Pruned as i32 =>
-                {
-                    Err(Miss::Pruned)
-                }
-                Some(applied) if *applied > id.sequence.0 => Err(Miss::NotYet),
-                _ => Ok(MessageStatus::Pending { as_of: newest.header().height }),
-            }
+            let receipt = self.receipt_in(look_up(stub, inbound(id)).await?)?;
+            let covers = matches!(&receipt.entry, Entry::Applied(applied)
+                if applied.source == id.lane.source && applied.sequences.contains(&id.sequence));
+            Miss::unless(covers, "another message's receipt").map(|()| receipt)
         };
-        match self.ask(Route::Spread, question).await {
-            Err(Unanswered::Pruned) => Ok(MessageStatus::Pruned),
-            status => status,
-        }
+        MessageStatus::of(self.ask(Route::Spread, question).await)
     }
 
-    pub fn message_receipt_in(
+    /// The message that this ledger applied under a number, with its receipt.
+    pub async fn find_message(&self, id: MessageId) -> Result<MessageStatus, Unanswered> {
+        let question = |stub| async move { Ok(self.bound_receipt(stub, id, false).await?.0) };
+        MessageStatus::of(self.ask(Route::Spread, question).await)
+    }
+
+    /// Asks one replica for a verified receipt with its message. The certificate is not verified.
+    pub async fn bound_receipt(
         &self,
+        mut stub: Stub,
         id: MessageId,
-        reply: pb::LookupReply,
-    ) -> Result<Receipt, Miss> {
+        with_certificate: bool,
+    ) -> Result<(BoundReceipt, bytes::Bytes), Miss> {
+        let subject = Some(inbound(id));
+        let request = pb::LookupRequest {
+            subject,
+            with_certificate,
+            with_message: true,
+            ..Default::default()
+        };
+        let reply = stub.lookup(request).await?.into_inner();
+        let (excerpt, certificate) = (reply.excerpt.clone(), reply.certificate.clone());
         let receipt = self.receipt_in(reply)?;
-        let covers = matches!(&receipt.entry, Entry::Applied(applied)
-            if applied.source == id.lane.source && applied.sequences.contains(&id.sequence));
-        Miss::unless(covers, "another message's receipt").map(|()| receipt)
+        let bound =
+            BoundReceipt { excerpt: Excerpt::from_bytes(excerpt)?, receipt, resolution: None };
+        Miss::unless(bound.outcome()?.0.id == id, "another message's receipt")?;
+        Ok((bound, certificate))
     }
 
     pub fn receipt_in(&self, reply: pb::LookupReply) -> Result<Receipt, Miss> {
         match reply.held() {
             pb::Held::NotYet => return Err(Miss::NotYet),
             pb::Held::Pruned => return Err(Miss::Pruned),
+            pb::Held::Unknown => return Err(Miss::Failed("the replica cannot say".into())),
             pb::Held::Here => {}
         }
         let receipt = Receipt {
@@ -106,16 +137,11 @@ impl Replicas {
     }
 }
 
-pub fn inbound(id: MessageId) -> Subject {
+fn inbound(id: MessageId) -> Subject {
     Subject::Inbound(pb::LanePlace { ledger: id.lane.source.0.into(), sequence: id.sequence.0 })
 }
 
-pub async fn look_up(
-    mut stub: Stub,
-    subject: Subject,
-    with_certificate: bool,
-) -> Result<pb::LookupReply, Miss> {
-    let request =
-        pb::LookupRequest { subject: Some(subject), with_certificate, ..Default::default() };
+pub async fn look_up(mut stub: Stub, subject: Subject) -> Result<pb::LookupReply, Miss> {
+    let request = pb::LookupRequest { subject: Some(subject), ..Default::default() };
     Ok(stub.lookup(request).await?.into_inner())
 }

@@ -1,5 +1,6 @@
 //! The ways in which one replica can fail to answer. None of them is yet the ledger's answer.
 
+use tidewater_books::OutcomeError;
 use tidewater_proof::{Malformed, Refusal};
 use tidewater_wire::{
     Unanswered,
@@ -48,6 +49,12 @@ impl From<Malformed> for Miss {
 
 impl From<Refusal> for Miss {
     fn from(error: Refusal) -> Self {
+        Self::Failed(format!("a false reply: {error}"))
+    }
+}
+
+impl From<OutcomeError> for Miss {
+    fn from(error: OutcomeError) -> Self {
         Self::Failed(format!("a false reply: {error}"))
     }
 }

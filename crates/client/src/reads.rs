@@ -1,11 +1,15 @@
 //! Reads of a ledger's state. The header does not commit to the state, so these rest on f + 1
 //! replicas that agree. None is older than a block that the same client has already seen.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::{
     StreamExt,
+    future::join_all,
     stream::{self, BoxStream},
 };
 use tidewater_books::{Account, AccountId, Body, ScheduledRecovery};
@@ -13,7 +17,7 @@ use tidewater_proof::{
     Decode, Final, Finality, Height, Lane, LedgerId, MessageId, Sequence, VerifyingKey,
 };
 use tidewater_wire::{Inbound, InboundLane, Unanswered, pb};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::{
     Client, Error,
@@ -25,6 +29,7 @@ use crate::{
 };
 
 const PAGE: u32 = 256;
+const READINESS_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A notice, or a contract's reply, that an account received.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -61,6 +66,17 @@ impl Client {
     /// The newest final block that a quorum of replicas knows of.
     pub async fn tip(&self, ledger: LedgerId) -> Result<Final, Error> {
         Ok(self.ledger(ledger)?.tip().await?)
+    }
+
+    /// By replica, whether it answers in time and says that it is ready.
+    pub async fn readiness(&self, ledger: LedgerId) -> Result<Vec<bool>, Error> {
+        let replicas = self.ledger(ledger)?;
+        let is_ready = async |replica| {
+            let mut stub = replicas.stub(replica);
+            let reply = timeout(READINESS_TIMEOUT, stub.status(pb::StatusRequest {})).await;
+            reply.is_ok_and(|reply| reply.is_ok_and(|reply| reply.get_ref().ready))
+        };
+        Ok(join_all((0..replicas.len()).map(is_ready)).await)
     }
 
     /// Where each lane into a ledger stands, by source.
@@ -101,7 +117,7 @@ impl Client {
             let found = Account { key, balances: reply.balances, next_nonce: reply.next_nonce };
             Ok((Height(reply.height), reply.exists.then_some(found)))
         };
-        self.ledger(ledger)?.agree(question).await?.ok_or(Error::UnknownAccount(ledger, account))
+        self.existing(ledger, account, question).await
     }
 
     /// What a contract has stored under `key`.
@@ -116,7 +132,26 @@ impl Client {
             let reply = stub.contract(request.clone()).await?.into_inner();
             Ok((Height(reply.height), reply.exists.then_some(reply.value)))
         };
-        self.ledger(ledger)?.agree(question).await?.ok_or(Error::UnknownAccount(ledger, contract))
+        self.existing(ledger, contract, question).await
+    }
+
+    /// An answer about an account. That there is no such account is believed only as of a quorum's
+    /// newest block, since f + 1 replicas may all be stale or lying.
+    async fn existing<T: PartialEq, F>(
+        &self,
+        ledger: LedgerId,
+        account: AccountId,
+        question: impl Fn(Stub) -> F + Copy,
+    ) -> Result<T, Error>
+    where
+        F: Future<Output = Result<(Height, Option<T>), Miss>>,
+    {
+        let replicas = self.ledger(ledger)?;
+        if let Some(found) = replicas.agree(question).await? {
+            return Ok(found);
+        }
+        replicas.newest().await?;
+        replicas.agree(question).await?.ok_or(Error::UnknownAccount(ledger, account))
     }
 
     /// One page of an account's notices, oldest first. An empty page ends them.

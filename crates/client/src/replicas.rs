@@ -5,7 +5,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -36,7 +36,7 @@ pub enum Route {
     Near,
     /// The one that this number picks, whatever the salt: those who pass the same number meet there.
     Meeting(usize),
-    /// Each in turn, to spread the work.
+    /// Each in turn, to spread the work. A quorum's "not yet" ends the search.
     Spread,
     /// Each in turn, over the connections for large messages.
     Bulk,
@@ -160,6 +160,9 @@ impl Replicas {
                         self.disgrace(replica);
                     }
                     misses.push(miss);
+                    if matches!(route, Route::Spread) && self.is_denied(&misses) {
+                        return Err(Unanswered::NotYet);
+                    }
                 }
                 Err(_) if line.len() > 0 => {}
                 Ok(None) | Err(_) => return Err(self.sum_up(&misses)),
@@ -202,10 +205,12 @@ impl Replicas {
         F: Future<Output = Result<(Height, T), Miss>>,
     {
         let (_, floor) = *self.newest.lock();
+        let is_stale = &AtomicBool::new(false);
         let fresh = |stub| {
             let reply = question(stub);
             async move {
                 let (height, answer) = reply.await?;
+                is_stale.fetch_or(height < floor, Relaxed);
                 if height < floor { Err(Miss::NotYet) } else { Ok(answer) }
             }
         };
@@ -221,7 +226,7 @@ impl Replicas {
                             return Ok(answers.swap_remove(index));
                         }
                     }
-                    Err(Unanswered::NotYet) => {}
+                    Err(_) if is_stale.swap(false, Relaxed) => {}
                     Err(unanswered) => return Err(unanswered),
                 }
                 sleep(LEAST_HEDGE / 4).await;
@@ -247,18 +252,25 @@ impl Replicas {
         self.disgraced_until.lock()[replica] = Instant::now() + DISGRACE;
     }
 
+    /// Whether a quorum has said "not yet". Any two quorums share an honest replica, so this cannot
+    /// happen once a quorum has signed the block in question. With f + 1 it could: f liars, and one
+    /// honest replica that is cut off.
+    fn is_denied(&self, misses: &[Miss]) -> bool {
+        misses.iter().filter(|miss| matches!(miss, Miss::NotYet)).count() >= quorum(self.len())
+    }
+
     fn sum_up(&self, misses: &[Miss]) -> Unanswered {
         let count = |kind: fn(&Miss) -> bool| misses.iter().filter(|miss| kind(miss)).count();
         if count(|miss| matches!(miss, Miss::Pruned)) >= self.witnesses() {
             return Unanswered::Pruned;
         }
-        if count(|miss| matches!(miss, Miss::NotYet)) > 0 {
+        if self.is_denied(misses) {
             return Unanswered::NotYet;
         }
         let failure = misses.iter().find_map(|miss| match miss {
             Miss::Failed(why) => Some(why.clone()),
             _ => None,
         });
-        Unanswered::Unavailable(failure.unwrap_or_else(|| "the replicas are silent".into()))
+        Unanswered::Unavailable(failure.unwrap_or_else(|| "too few replicas answer".into()))
     }
 }

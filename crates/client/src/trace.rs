@@ -24,7 +24,7 @@ impl Client {
     pub async fn sender(&self, message: MessageId) -> Result<Digest, Error> {
         let replicas = self.ledger(message.lane.source)?;
         let question = |stub| async move {
-            let reply = look_up(stub, Subject::Outbound(outbound(message)), false).await?;
+            let reply = look_up(stub, Subject::Outbound(outbound(message))).await?;
             match replicas.receipt_in(reply)?.entry {
                 Entry::Transaction { id, verdict: Verdict::Accepted(spans), .. }
                     if spans.iter().any(|span| {
@@ -42,12 +42,21 @@ impl Client {
 
     /// When a transaction, waiting or final, first reached a replica that still remembers it.
     pub async fn arrived_ms(&self, ledger: LedgerId, id: Digest) -> Result<Option<u64>, Error> {
+        Ok(self.arrivals(ledger, id).await?.into_iter().min())
+    }
+
+    /// Whether f + 1 replicas, and so an honest one, say that a transaction has reached them.
+    pub async fn has_arrived(&self, ledger: LedgerId, id: Digest) -> Result<bool, Error> {
+        Ok(self.arrivals(ledger, id).await?.len() >= self.ledger(ledger)?.witnesses())
+    }
+
+    async fn arrivals(&self, ledger: LedgerId, id: Digest) -> Result<Vec<u64>, Error> {
         let question = |mut stub: Stub| async move {
             let subject = Some(Subject::TransactionId(id.to_bytes()));
             let request = pb::LookupRequest { subject, with_arrival: true, ..Default::default() };
             Ok(stub.lookup(request).await?.into_inner().arrived_ms)
         };
-        Ok(self.ledger(ledger)?.gather(question, |_| false).await?.into_iter().flatten().min())
+        Ok(self.ledger(ledger)?.gather(question, |_| false).await?.into_iter().flatten().collect())
     }
 
     /// The receipt of the first block of its source, from `first` to `last`, that acknowledged a

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::Serialize;
-use tidewater_proof::{Height, Lane, LedgerId};
+use tidewater_proof::{Height, Lane, LedgerId, faults};
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
@@ -39,6 +39,10 @@ pub struct LedgerHealth {
     pub height: Option<u64>,
     /// Whether it answers, and makes blocks.
     pub live: bool,
+    /// The replicas that are silent, cut off from their peers or far behind, by their own word.
+    pub not_ready: Vec<u16>,
+    /// How many more replicas it can lose. At zero it has no spare.
+    pub margin: i64,
 }
 
 /// One lane. What a silent ledger would have said is null.
@@ -92,12 +96,19 @@ impl Observer {
             lanes.extend(join_all(ids.clone().map(lane)).await);
         }
         lanes.sort_by_key(|lane| (lane.source, lane.destination));
-        let ledger = |ledger: LedgerId| LedgerHealth {
-            ledger: ledger.0,
-            height: of(ledger).map(|it| it.tip.height.0),
-            live: of(ledger).is_some_and(|it| it.block_age_ms() < STALE_MS),
+        let ledger = async |ledger: LedgerId| {
+            let readiness = self.client.readiness(ledger).await.unwrap_or_default();
+            let not_ready = (0..).zip(&readiness).filter(|(_, ready)| !**ready).map(|it| it.0);
+            let not_ready = Vec::from_iter(not_ready);
+            LedgerHealth {
+                ledger: ledger.0,
+                height: of(ledger).map(|it| it.tip.height.0),
+                live: of(ledger).is_some_and(|it| it.block_age_ms() < STALE_MS),
+                margin: faults(readiness.len()) as i64 - not_ready.len() as i64,
+                not_ready,
+            }
         };
-        Lanes { ledgers: ids.map(ledger).collect(), lanes }
+        Lanes { ledgers: join_all(ids.map(ledger)).await, lanes }
     }
 
     pub(crate) async fn lane(

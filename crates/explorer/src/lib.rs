@@ -20,6 +20,7 @@ mod receipts;
 mod recent;
 mod recovery;
 mod roll;
+mod settlement;
 mod status;
 mod timeline;
 mod transaction;

@@ -1,7 +1,7 @@
 //! Receipts as JSON. Each carries its canonical bytes, so its reader need believe nothing else in it.
 
 use serde::Serialize;
-use tidewater_books::{Entry, Receipt, Refused, Verdict};
+use tidewater_books::{BoundReceipt, Entry, Receipt, Refused, Verdict};
 use tidewater_proof::{Encode, Lane, MessageId, Sequence};
 use utoipa::ToSchema;
 
@@ -26,6 +26,9 @@ pub struct MessageReceipt {
     pub replies: Vec<Reply>,
     /// The `Receipt` that proves all this, in hex.
     pub receipt: String,
+    /// The `Excerpt` of the one message that was asked about, under the lane head in the receipt,
+    /// in hex. It proves which bytes had this outcome. A lane's stream has none.
+    pub excerpt: Option<String>,
 }
 
 /// A message that took its number and had no effect.
@@ -73,7 +76,13 @@ impl MessageReceipt {
             refusals: applied.refusals.iter().map(refusal).collect(),
             replies: applied.replies.iter().map(reply).collect(),
             receipt: hex::encode(receipt.to_bytes()),
+            excerpt: None,
         })
+    }
+
+    /// The same, with the message that it is bound to.
+    pub fn bound(BoundReceipt { excerpt, receipt, .. }: &BoundReceipt) -> Option<Self> {
+        Some(Self { excerpt: Some(hex::encode(excerpt.to_bytes())), ..Self::of(receipt)? })
     }
 
     /// Why message `sequence` was refused, if it was.

@@ -1,21 +1,23 @@
 //! How far a message has come, and what it waits for.
 //!
-//! An outcome rests on a verified receipt. That there is none holds only as of a recent final block,
-//! and the reason why is advice: it rests on what validators say of themselves.
+//! An outcome rests on a verified receipt of the message's own bytes. That there is none is the word
+//! of a quorum of the destination's replicas, or else the destination is named as the obstacle.
+//! The reason why is advice: it rests on what validators say of themselves.
 
 use std::sync::Arc;
 
 use futures::future::{join, join3};
 use serde::Serialize;
-use tidewater_books::{Entry, Receipt};
-use tidewater_client::{Error, MessageStatus};
+use tidewater_books::{BoundReceipt, Entry, Outcome};
+use tidewater_client::Error;
 use tidewater_proof::{Digest, Header, Height, MessageId};
 use tidewater_wire::Unanswered;
 use utoipa::ToSchema;
 
 use crate::{
-    Clock, MessageBody, MessageReceipt, Observer, Stage, Step, Waiting,
-    observer::{Standing, now_ms, sent},
+    Cause, Clock, MessageBody, MessageReceipt, Observer, Stage, Step, Waiting,
+    observer::{STALE_MS, Standing, now_ms, sent},
+    settlement::Settlement,
     waiting::Signs,
 };
 
@@ -50,7 +52,8 @@ impl Status {
         self.timeline.push(step);
     }
 
-    fn settle(&mut self, receipt: &Receipt, certified_ms: Option<u64>) {
+    fn settle(&mut self, bound: &BoundReceipt, certified_ms: Option<u64>) {
+        let receipt = &bound.receipt;
         let (MessageId { lane, sequence }, header) = (self.message, &receipt.finality.header);
         let Entry::Applied(applied) = &receipt.entry else { return };
         let certified = Step::by(Stage::Certified, lane.source, header.time_ms);
@@ -58,7 +61,8 @@ impl Status {
         self.reach(Step { height: Some(applied.certified.0), ..certified });
         let stage = applied.refusal(sequence).map_or(Stage::Applied, |_| Stage::Refused);
         self.reach(Step::at(stage, header));
-        self.receipt = MessageReceipt::of(receipt);
+        self.receipt = MessageReceipt::bound(bound);
+        self.body = bound.excerpt.run.iter().find_map(|(_, it)| MessageBody::parse(lane, it));
     }
 
     /// What had happened by some time, had also by the time of any later step.
@@ -79,19 +83,21 @@ impl Observer {
         let MessageId { lane, sequence } = message;
         self.ends(lane)?;
         let (from, to) = (self.standing(lane.source), self.standing(lane.destination));
-        let (from, to, found) = join3(from, to, self.client.status(message)).await;
-        let is_settled = matches!(found, Ok(MessageStatus::Applied(_) | MessageStatus::Pruned));
+        let (from, to, found) = join3(from, to, self.settlement(message)).await;
+        let is_settled = matches!(found, Ok(Settlement::Applied(_) | Settlement::Pruned));
+        let is_displaced = matches!(found, Ok(Settlement::Displaced));
         let tip = match &from {
             // A tip is shared for a moment, and the asker may have sent the message since.
             Some(from) if sent(&from.tip, lane.destination) <= sequence.0 => {
-                Some(Arc::new(self.client.tip(lane.source).await?.header().clone()))
+                match self.client.tip_including(message).await {
+                    Ok(tip) => Some(Arc::new(tip.header().clone())),
+                    Err(_) if is_settled || is_displaced => Some(from.tip.clone()),
+                    Err(error) => return Err(error),
+                }
             }
             from => from.as_ref().map(|it| it.tip.clone()),
         };
         let (block, body) = match &tip {
-            Some(tip) if !is_settled && sent(tip, lane.destination) <= sequence.0 => {
-                return Err(Unanswered::NotYet.into());
-            }
             Some(tip) => self.origin(message, tip).await,
             None if found.is_err() => {
                 return Err(Unanswered::Unavailable("neither ledger answers".into()).into());
@@ -108,21 +114,27 @@ impl Observer {
             if is_settled {
                 return None;
             }
-            Some(self.signs(message, block, from.as_ref(), to.as_ref()).await)
+            let mut signs = self.signs(message, block, from.as_ref(), to.as_ref()).await;
+            // Without a quorum's "not yet", the message may have been applied for all we know.
+            if found.is_err() {
+                signs.block_age_ms.take_if(|age_ms| *age_ms < STALE_MS);
+            }
+            Some(signs)
         };
         let (submission, certified_ms, signs) = join3(submission, voting, signs).await;
 
         let (transaction, submitted) = submission.unzip();
         let reverse = from.as_ref().and_then(|it| it.inbound(lane.destination));
         // What was acknowledged under a waiting message's number was a forgery.
-        let is_waiting = matches!(found, Ok(MessageStatus::Pending { .. }));
+        let is_waiting = is_displaced || matches!(found, Ok(Settlement::Pending));
+        let waiting = signs.as_ref().map(|signs| signs.explain(message));
         let mut status = Status {
             message,
             transaction,
             stage: Stage::Final,
             acknowledged: !is_waiting && reverse.is_some_and(|it| it.acknowledged > sequence.0),
             timeline: Vec::from_iter(submitted),
-            waiting: signs.as_ref().map(|signs| signs.explain(message)),
+            waiting: waiting.filter(|it| !is_displaced || it.cause == Cause::Frozen),
             body,
             receipt: None,
         };
@@ -131,8 +143,9 @@ impl Observer {
             block.map_or(by_now(Stage::Final, lane.source), |it| Step::at(Stage::Final, it)),
         );
         match found {
-            Ok(MessageStatus::Applied(receipt)) => status.settle(&receipt, certified_ms),
-            Ok(MessageStatus::Pruned) => status.reach(by_now(Stage::Pruned, lane.destination)),
+            Ok(Settlement::Applied(bound)) => status.settle(&bound, certified_ms),
+            Ok(Settlement::Displaced) => status.reach(by_now(Stage::Displaced, lane.destination)),
+            Ok(Settlement::Pruned) => status.reach(by_now(Stage::Pruned, lane.destination)),
             _ if block.is_some() && signs.is_some_and(|it| it.shortfall.is_none()) => status
                 .reach(by_now(Stage::Certified, lane.source).refined(Clock::Votes, certified_ms)),
             _ => {}
@@ -155,9 +168,10 @@ impl Observer {
             )));
         }
         if let Some(refund) = refund
-            && let Ok(MessageStatus::Applied(receipt)) = self.client.status(refund).await
+            && let Ok(Settlement::Applied(bound)) = self.settlement(refund).await
+            && matches!(bound.outcome(), Ok((_, Outcome::Delivered)))
         {
-            status.reach(Step::at(Stage::Refunded, &receipt.finality.header));
+            status.reach(Step::at(Stage::Refunded, &bound.receipt.finality.header));
         }
     }
 

@@ -32,7 +32,9 @@ pub enum Stage {
     Applied,
     /// It has taken its number there, and had no effect.
     Refused,
-    /// It was applied or refused so long ago that its receipt is gone.
+    /// Its destination applied other bytes under its number, so it has had no effect.
+    Displaced,
+    /// Too old to know: its number was applied so long ago that the receipt is gone.
     Pruned,
     /// Its source knows that it is settled. Only a timeline has this.
     Acknowledged,

@@ -28,7 +28,7 @@ pub struct TransactionStatus {
 }
 
 impl Observer {
-    /// Fails with "not yet" if no ledger has it, either waiting or within its retention.
+    /// Fails with "not yet" or "too old to know" if no ledger has it, either waiting or final.
     pub async fn transaction_status(
         &self,
         transaction: Digest,
@@ -45,6 +45,7 @@ impl Observer {
                     [self.submitted(transaction, block).await, Step::at(Stage::Final, block)];
                 (Stage::Final, steps.into(), None, TransactionReceipt::of(&receipt))
             }
+            Err(too_old @ Error::Unanswered(Unanswered::Pruned)) => return Err(too_old),
             Err(absent) => {
                 let (ledger, arrived_ms) = arrival.ok_or(absent)?;
                 let block_age_ms = self.standing(ledger).await.map(|it| it.block_age_ms());
@@ -56,18 +57,36 @@ impl Observer {
         Ok(TransactionStatus { transaction, stage, timeline, waiting, receipt })
     }
 
-    /// A transaction's receipt, from whichever ledger has it.
+    /// A transaction's receipt, from whichever ledger has it. An id does not say how old it is, so
+    /// once any ledger has pruned anything, one that is not found is "too old to know", unless it
+    /// is seen to wait for a block. Only a ledger that has pruned nothing can say "not yet".
     pub(crate) async fn transaction(&self, id: Digest) -> Result<Receipt, Error> {
+        let absent = match self.search(id).await {
+            Err(pruned @ Error::Unanswered(Unanswered::Pruned)) => pruned,
+            found => return found,
+        };
+        let asked = self.network.ledgers().map(|ledger| self.client.has_arrived(ledger, id));
+        if !join_all(asked).await.contains(&Ok(true)) {
+            return Err(absent);
+        }
+        // It may have become final since the search.
+        match self.search(id).await {
+            Err(Error::Unanswered(Unanswered::Pruned)) => Err(Unanswered::NotYet.into()),
+            found => found,
+        }
+    }
+
+    async fn search(&self, id: Digest) -> Result<Receipt, Error> {
         let asked = self.network.ledgers().map(|ledger| self.client.transaction_by_id(ledger, id));
-        let (mut asked, mut absent) =
-            (FuturesUnordered::from_iter(asked), Unanswered::NotYet.into());
+        let (mut asked, mut absent) = (FuturesUnordered::from_iter(asked), Unanswered::NotYet);
         while let Some(found) = asked.next().await {
             match found {
-                Ok(receipt) => return Ok(receipt),
-                Err(silent @ Error::Unanswered(Unanswered::Unavailable(_))) => absent = silent,
-                Err(_) => {}
+                Err(Error::Unanswered(silent @ Unanswered::Unavailable(_))) => absent = silent,
+                Err(Error::Unanswered(pruned)) if absent == Unanswered::NotYet => absent = pruned,
+                Err(Error::Unanswered(_)) => {}
+                found => return found,
             }
         }
-        Err(absent)
+        Err(absent.into())
     }
 }

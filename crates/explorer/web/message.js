@@ -1,11 +1,11 @@
 // One message: why it waits, where it has been, what it says, and its proof.
 
 import { ask } from "./api.js";
-import { accountLink, badge, banner, card, download, facts, heading, html, link, messageLink } from "./dom.js";
+import { accountLink, badge, banner, card, facts, heading, html, link, messageLink } from "./dom.js";
 import { count, data, moment } from "./format.js";
 import { timeline, whyItWaits } from "./timeline.js";
 
-const TONES = { applied: "good", refused: "bad", refunded: "warn" };
+const TONES = { applied: "good", refused: "bad", displaced: "bad", refunded: "warn" };
 
 export const untrusted = (hex, longest) => html("bdi", { class: "data" }, data(hex, longest));
 
@@ -30,19 +30,20 @@ export async function message(_, source, destination, sequence) {
   return [
     heading("Message", status.message, badge(TONES[stage] ?? "idle", stage)),
     whyItWaits(status),
+    stage === "displaced" && banner("bad", html("b", {}, "Displaced: "), "its destination applied another message under this number, so this one has had no effect."),
+    stage === "pruned" && banner("warn", html("b", {}, "Too old to know: "), "its number was applied, and the record of the outcome has been pruned."),
     refusal && banner("bad", html("b", {}, "Refused: "), refusal.reason),
     html("div", { class: "pair" }, timeline(status, ["certified", "applied", "acknowledged"]), card("Contents", "", contents)),
     receipt && proofs(status),
   ];
 }
 
-function proofs({ message, receipt }) {
+function proofs({ message }) {
   const name = message.replaceAll("/", "-");
   return card(
     "Proof",
     "you need not believe this page",
-    html("p", {}, "Anyone who has the network's description can check the proof offline, with ", html("code", {}, `tidewater verify ${name}.proof`)),
+    html("p", {}, "Anyone who has the network's description can check the message and its outcome offline, with ", html("code", {}, `tidewater verify ${name}.proof`)),
     html("a", { class: "button", href: `v1/messages/${message}/proof.bin`, download: "" }, "Download the proof"),
-    download("Download the receipt", `${name}.receipt`, receipt.receipt),
   );
 }

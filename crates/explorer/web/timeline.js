@@ -9,6 +9,7 @@ const MEANINGS = {
   certified: "a quorum signed a checkpoint of ledger",
   applied: "took effect on ledger",
   refused: "had no effect on ledger",
+  displaced: "another message took its number on ledger",
   pruned: "settled before the retention of ledger",
   acknowledged: "known to be settled by ledger",
   refunded: "its value is back on ledger",
@@ -24,7 +25,7 @@ export function timeline({ timeline, waiting }, expected) {
   const reached = ({ stage, ledger, height, time_ms, clock }, index) =>
     html(
       "li",
-      { class: stage === "refused" ? "bad" : "good" },
+      { class: ["refused", "displaced"].includes(stage) ? "bad" : "good" },
       html("b", {}, stage),
       html("time", { title: moment(time_ms) }, index && began.clock !== "bound" ? `+${duration(Math.max(0, time_ms - began.time_ms))}` : moment(time_ms)),
       html("div", {}, quiet(`${MEANINGS[stage]} ${ledger}`, height != null && `, at height ${count(height)}`), html("small", {}, quiet(CLOCKS[clock]))),

@@ -119,7 +119,7 @@ async fn standing(replica: &Replica, metrics: &Metrics) {
     loop {
         tokio::time::sleep(REFRESH).await;
         let tip = tip.borrow().clone();
-        metrics.set_ready(tip.is_some());
+        metrics.set_ready(replica.is_ready());
         pending.set(replica.pending() as i64);
         let Some(tip) = tip else { continue };
         let header = tip.finality.header();

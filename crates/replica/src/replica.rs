@@ -29,6 +29,9 @@ use crate::validators::{self, Validators};
 use crate::workers::Workers;
 use crate::{Failure, Runtime, join};
 
+/// How many blocks a replica may be behind and still be ready: a few seconds' worth.
+const READY_LAG: u64 = 64;
+
 /// Told of each block: its height, when it was known to be final and when it was on disk (Unix µs).
 pub type Timings = Box<dyn Fn(Height, u64, u64) + Send + Sync>;
 
@@ -180,6 +183,16 @@ impl Replica {
     /// The newest sealed block, or `None` while this replica has not caught up.
     pub fn tip(&self) -> watch::Receiver<Option<Arc<Sealed>>> {
         self.node.tip.subscribe()
+    }
+
+    /// Whether this replica has caught up, hears from enough peers to make a quorum with them,
+    /// and is not far behind the blocks that they vouch for.
+    pub fn is_ready(&self) -> bool {
+        let peers = &self.node.peers;
+        let vouched = peers.vouched(|status| status.sealed).unwrap_or_default();
+        let own = self.node.tip.borrow().as_ref().map(|tip| tip.block.height);
+        peers.statuses().len() + 1 >= peers.quorum()
+            && own.is_some_and(|own| vouched.0 <= own.0 + READY_LAG)
     }
 
     /// Each new tip. Heights jump when the replica takes a snapshot from its peers.

@@ -14,11 +14,11 @@ use tidewater_proof::{
 /// Why a ledger gave no answer. Every call gives up within seconds.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unanswered {
-    /// Asking again later may succeed.
+    /// A quorum of replicas said so, and none had it. Asking again later may succeed.
     #[error("the ledger has not come that far yet")]
     NotYet,
     /// More replicas said so than may lie, and none had it.
-    #[error("the ledger has pruned it: it is older than the retention")]
+    #[error("too old to know: the ledger has pruned its records from that time")]
     Pruned,
     /// Nobody answered, or nobody truthfully.
     #[error("no replica gave a usable answer: {0}")]

@@ -32,13 +32,15 @@ pub fn run(Args { place }: Args, out: Output) -> Result<ExitCode> {
         let (notes, troubles) = (committee(&health), troubles(&health));
         let is_well = health.margin >= 0 && troubles.is_empty();
         let verdict = is_well.then(|| "Every ledger makes blocks, and no lane is late.".to_owned());
+        let spares = health.ledgers.iter().filter_map(spare);
         let lines = Vec::from_iter(
             notes
                 .into_iter()
                 .chain(recoveries(&health))
                 .chain(troubles)
                 .chain(conditions(&health))
-                .chain(verdict),
+                .chain(verdict)
+                .chain(spares),
         );
         out.result(&*health, lines.join("\n"))?;
         Ok(if is_well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
@@ -69,6 +71,16 @@ fn recoveries(health: &Health) -> impl Iterator<Item = String> {
             it.ledger, it.era, it.committee, it.due_ms.saturating_sub(health.time_ms) / 1000
         )
     })
+}
+
+fn spare(LedgerHealth { ledger, not_ready, margin, .. }: &LedgerHealth) -> Option<String> {
+    let outlook = match margin {
+        1.. => format!("can lose {margin} more"),
+        0 => "has no spare replica".to_owned(),
+        _ => "has too few replicas".to_owned(),
+    };
+    let names = not_ready.iter().map(|replica| format!("ledger/{ledger}/{replica}"));
+    line(&format!("Ledger {ledger} {outlook}. Not ready"), listed(names))
 }
 
 fn troubles(Health { ledgers, lanes, .. }: &Health) -> Vec<String> {

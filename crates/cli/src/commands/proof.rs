@@ -1,11 +1,13 @@
-//! `tidewater proof`: writes a message with its certificate and its Merkle path, for `tidewater verify`.
+//! `tidewater proof`: writes one file with a message and its outcome so far, for `tidewater verify`.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use serde_json::json;
+use tidewater_client::Error;
 use tidewater_proof::{Encode, MessageId};
+use tidewater_wire::Unanswered;
 
 use crate::online::with_client;
 use crate::output::Output;
@@ -29,14 +31,21 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let path = args.out.unwrap_or_else(|| format!("{message}.proof").replace('/', "-").into());
     with_client(&args.place, async |site, client| {
         check_message(site.network(), message)?;
-        let proof = client.prove(message).await?.to_bytes();
+        let proof = client.prove(message).await.map_err(|error| match error {
+            Error::Unanswered(Unanswered::NotYet) => anyhow!("there is no message {message} yet"),
+            error => error.into(),
+        })?;
+        let (outcome, proof) = (proof.verify(site.network().genesis())?.outcome, proof.to_bytes());
         let (file, bytes) = (path.display(), proof.len());
         std::fs::write(&path, &proof).with_context(|| format!("cannot write {file}"))?;
         let verify = args.place.suggest(&format!("verify {file}"));
         let text = format!(
-            "Wrote {file}, {bytes} bytes. Anyone who has network.toml can check it offline:\n  {verify}"
+            "Wrote {file}, {bytes} bytes: {outcome}. Anyone who has network.toml can check it offline:\n  {verify}"
         );
-        out.result(&json!({ "message": message, "file": path, "bytes": bytes }), text)?;
+        let outcome = outcome.to_string();
+        let result =
+            json!({ "message": message, "outcome": outcome, "file": path, "bytes": bytes });
+        out.result(&result, text)?;
         Ok(ExitCode::SUCCESS)
     })
 }

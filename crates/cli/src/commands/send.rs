@@ -1,7 +1,7 @@
 //! `tidewater send`: one message to an account on another ledger.
 //!
-//! It returns once the message is final on its source, or with `--wait`, once its receipt is proven.
-//! A message that its destination refuses makes the command fail.
+//! It returns once the message is final on its source, or with `--wait`, once a receipt proves the
+//! outcome of its very bytes. A message that was refused or displaced makes the command fail.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -146,7 +146,8 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         let began = Instant::now();
         let sent = sender.send(site, client, Action::Send(vec![order])).await?;
         let (height, message) = (sent.accepted.height, sent.accepted.messages.first());
-        let message = *message.context("the ledger sent no message")?;
+        let bytes = message.context("the ledger sent no message")?;
+        let message = bytes.id;
         let next = |command| args.place.suggest(&format!("{command} {message}"));
         let mut text =
             format!("Message {message} is final on ledger {source}, at height {height}.\n");
@@ -159,8 +160,8 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
                     "message {message} is final, but not applied after {timeout:?}. Do not send it again: follow it with `{status}`"
                 )
             };
-            let receipt = tokio::time::timeout(sender.timeout, client.receipt(message)).await;
-            let receipt = MessageReceipt::of(&receipt.map_err(late)??);
+            let receipt = tokio::time::timeout(sender.timeout, client.receipt(bytes)).await;
+            let receipt = MessageReceipt::bound(&receipt.map_err(late)??);
             let fate = fate.insert(Fate::of(message, &receipt.context("a stray receipt")?));
             let took = began.elapsed().as_millis();
             text += &format!(

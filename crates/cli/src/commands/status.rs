@@ -47,9 +47,9 @@ pub fn run(Args { subject, place }: Args, out: Output) -> Result<ExitCode> {
             out.result(&status, of_message(&status))
         }
         Subject::Transaction(id) => {
-            let status = observer.transaction_status(id).await.map_err(not_yet(format!(
-                "no ledger has transaction {id:.16}, either waiting or within its retention"
-            )))?;
+            let status = observer.transaction_status(id).await;
+            let status =
+                status.map_err(not_yet(format!("no ledger has transaction {id:.16} yet")))?;
             out.result(&status, of_transaction(&status))
         }
     })?;
@@ -65,6 +65,14 @@ fn not_yet(words: String) -> impl FnOnce(Error) -> anyhow::Error {
 
 fn of_message(Status { message, stage, timeline, waiting, body, receipt, .. }: &Status) -> String {
     let mut lines = vec![format!("Message {message} is {}.", word(*stage))];
+    lines.extend(match stage {
+        Stage::Displaced => Some(format!(
+            "Ledger {} applied another message under its number, so it has had no effect.",
+            message.lane.destination
+        )),
+        Stage::Pruned => Some("Too old to know: the record of its outcome is gone.".into()),
+        _ => None,
+    });
     lines.extend(receipt.iter().map(|receipt| Fate::of(*message, receipt).to_string()));
     lines.extend(body.iter().map(|body| format!("It is {}", described(*message, Some(body)))));
     page(lines, waiting.as_ref(), timeline)

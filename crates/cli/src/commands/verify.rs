@@ -1,12 +1,15 @@
-//! `tidewater verify`: checks a message's proof with nothing but the network's description.
+//! `tidewater verify`: checks a proof of a message and its outcome, with nothing but the network file.
+//!
+//! It succeeds only if the message was delivered, unless other outcomes are asked for.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use serde_json::json;
+use tidewater_books::{Attester, OutcomeProof, ProvenOutcome, VerifiedOutcome};
 use tidewater_explorer::Contents;
-use tidewater_proof::{Decode, MessageProof};
+use tidewater_proof::Decode;
 
 use crate::contents::described;
 use crate::output::Output;
@@ -17,6 +20,10 @@ pub struct Args {
     /// A file that `tidewater proof` wrote
     file: PathBuf,
 
+    /// The outcomes for which the exit code is 0. Any other gives 3, and an invalid proof gives 1
+    #[arg(long, value_name = "OUTCOMES", value_delimiter = ',', default_value = "delivered")]
+    accept: Vec<Accept>,
+
     /// The description to trust [default: network.toml in --dir]
     #[arg(long, value_name = "FILE")]
     network: Option<PathBuf>,
@@ -25,28 +32,65 @@ pub struct Args {
     place: Place,
 }
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Accept {
+    /// It took effect on its destination
+    Delivered,
+    /// It failed, and its value is back with its sender
+    Refunded,
+    /// It failed, with or without a refund
+    Failed,
+    /// It was sent, whatever became of it
+    Sent,
+}
+
+impl Accept {
+    fn covers(self, outcome: ProvenOutcome) -> bool {
+        match self {
+            Self::Delivered => outcome == ProvenOutcome::Delivered,
+            Self::Refunded => matches!(outcome, ProvenOutcome::Refunded(_)),
+            Self::Failed => outcome.reason().is_some(),
+            Self::Sent => true,
+        }
+    }
+}
+
+/// The exit code for a valid proof of an outcome that was not asked for.
+const OTHER_OUTCOME: u8 = 3;
+
 pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let network = args.place.network(args.network.as_deref())?;
     let file = args.file.display();
     let bytes = std::fs::read(&args.file).with_context(|| format!("cannot read {file}"))?;
     let proof =
-        MessageProof::from_bytes(bytes.into()).with_context(|| format!("{file} is not a proof"))?;
-    let (message, certified) =
+        OutcomeProof::from_bytes(bytes.into()).with_context(|| format!("{file} is not a proof"))?;
+    let VerifiedOutcome { message, outcome, attester } =
         proof.verify(network.genesis()).with_context(|| format!("{file} proves nothing"))?;
 
-    let (contents, checkpoint) = (Contents::of(message.id, &message.body), certified.checkpoint());
-    let signers = certified.certificate().signers.count();
+    let (checkpoint, signers, attestation) = match &attester {
+        Attester::Committee(certified) => {
+            let (checkpoint, signers) =
+                (certified.checkpoint().clone(), certified.certificate().signers.count());
+            let words = format!("Certified by {signers} validators (epoch {})", checkpoint.epoch);
+            (checkpoint, Some(signers), words)
+        }
+        Attester::Replicas(finality) => {
+            (finality.header().checkpoint(), None, "Signed by a quorum of its replicas".into())
+        }
+    };
+    let (contents, reason) = (Contents::of(message.id, &message.body), outcome.reason());
     let text = format!(
-        "Valid. Message {} is {}\nLedger {} had sent it by height {}, say {signers} validators of epoch {} on network {:.16}.",
+        "Message {}: {outcome}{}.\nIt is {}\nSent by ledger {} at or before height {}. {attestation}, on network {:.16}.",
         message.id,
+        reason.map(|reason| format!(" ({reason})")).unwrap_or_default(),
         described(message.id, contents.body.as_ref()),
         checkpoint.source,
         checkpoint.height,
-        checkpoint.epoch,
         checkpoint.network,
     );
     let result = json!({
-        "valid": true,
+        "outcome": outcome.to_string(),
+        "reason": reason.map(|reason| reason.to_string()),
         "network": checkpoint.network,
         "height": checkpoint.height,
         "epoch": checkpoint.epoch,
@@ -54,5 +98,6 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         "contents": contents,
     });
     out.result(&result, text)?;
-    Ok(ExitCode::SUCCESS)
+    let is_accepted = args.accept.iter().any(|accept| accept.covers(outcome));
+    Ok(if is_accepted { ExitCode::SUCCESS } else { ExitCode::from(OTHER_OUTCOME) })
 }

@@ -1,6 +1,8 @@
 //! The HTTP API and the reasons for waiting, on a running network.
 
+mod answers;
 mod client;
+mod partition;
 #[path = "../rig/mod.rs"]
 mod rig;
 mod routes;

@@ -1,8 +1,10 @@
 //! A client that has only HTTP, its own key and the genesis.
 
 use serde_json::{Value, json};
-use tidewater_books::{AccountId, Action, Entry, Order, Payload, Receipt, Transaction};
-use tidewater_proof::{Decode, LedgerId, MessageProof, SigningKey};
+use tidewater_books::{
+    AccountId, Action, Entry, Order, OutcomeProof, Payload, ProvenOutcome, Receipt, Transaction,
+};
+use tidewater_proof::{Decode, LedgerId, SigningKey};
 use tidewater_wire::Network;
 
 use crate::client::Gateway;
@@ -53,8 +55,9 @@ fn every_outcome_can_be_checked_without_trusting_the_gateway() {
 
     let receipt = gateway.get("/v1/messages/0/1/0/receipt?wait_ms=30000").ok();
     decode::<Receipt>(&receipt["receipt"]).verify(network.genesis()).unwrap();
-    let proof = decode::<MessageProof>(&gateway.get("/v1/messages/0/1/0/proof").ok()["proof"]);
-    assert!(proof.verify(network.genesis()).unwrap().0.body.ends_with(b"hello"));
+    let proof = decode::<OutcomeProof>(&gateway.get("/v1/messages/0/1/0/proof").ok()["proof"]);
+    let proven = proof.verify(network.genesis()).unwrap();
+    assert!(proven.message.body.ends_with(b"hello") && proven.outcome == ProvenOutcome::Delivered);
     assert_eq!(gateway.get("/v1/messages/0/1/0").ok()["body"]["data"], hex::encode("hello"));
 }
 

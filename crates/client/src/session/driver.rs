@@ -3,6 +3,7 @@
 
 use std::{
     collections::HashSet,
+    mem::discriminant,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
@@ -19,13 +20,17 @@ use tidewater_proof::{Digest, MessageId};
 use tidewater_wire::{Resumed, SendQueue, Unanswered, pb, resume};
 use tokio::{
     sync::mpsc,
-    time::{MissedTickBehavior, interval, sleep_until},
+    time::{MissedTickBehavior, interval, sleep, sleep_until},
 };
 
 use super::{
-    Command, Counts, Event, Events, dispatch::Dispatch, receipts::Receipts, settle::Settle,
+    Command, Counts, Events,
+    binding::{self, Finding},
+    dispatch::Dispatch,
+    receipts::Receipts,
+    settle::Settle,
 };
-use crate::{FinalBlock, MessageStatus, blocks::blocks, replicas::Replicas};
+use crate::{FinalBlock, blocks::blocks, replicas::Replicas};
 
 /// After sending, what comes next is gathered for this long: a frame costs more than a transaction.
 const LINGER: Duration = Duration::from_millis(7);
@@ -35,6 +40,8 @@ const WARM_UP: Duration = Duration::from_secs(1);
 const MAX_BATCH: usize = 256 << 10;
 const BACKLOG: usize = 64 << 20;
 const MAX_LOOKUPS: usize = 32;
+/// The pause after a lookup of messages that learned nothing.
+const LOOKUP_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Sought {
@@ -46,11 +53,14 @@ enum Sought {
 enum News {
     Block(FinalBlock),
     Declines(usize, Vec<pb::Decline>),
-    Found(Sought, Box<Result<Receipt, Unanswered>>),
+    NonceFound(Digest, Box<Result<Receipt, Unanswered>>),
+    MessagesFound(MessageId, Vec<Finding>),
 }
 
 pub struct Driver {
     replicas: Arc<Replicas>,
+    /// Every ledger of the session.
+    ledgers: Vec<Arc<Replicas>>,
     dispatch: Dispatch,
     receipts: Arc<Mutex<Receipts>>,
     events: mpsc::Sender<Events>,
@@ -63,13 +73,15 @@ pub struct Driver {
 impl Driver {
     pub fn new(
         replicas: Arc<Replicas>,
+        ledgers: &[Arc<Replicas>],
         receipts: Arc<Mutex<Receipts>>,
         events: mpsc::Sender<Events>,
         counts: Arc<Counts>,
     ) -> Self {
         let queues = (0..replicas.len()).map(|_| SendQueue::new(BACKLOG)).collect();
         let (dispatch, (sought, lookups)) = (Dispatch::new(replicas.len()), Default::default());
-        Self { replicas, dispatch, receipts, events, counts, queues, sought, lookups }
+        let ledgers = ledgers.to_vec();
+        Self { replicas, ledgers, dispatch, receipts, events, counts, queues, sought, lookups }
     }
 
     pub async fn run(mut self, mut inbox: mpsc::Receiver<Command>) {
@@ -162,29 +174,30 @@ impl Driver {
         for transaction in self.dispatch.on_tick(Instant::now()) {
             let (replicas, id) = (self.replicas.clone(), transaction.id());
             self.seek(Sought::Transaction(id), async move {
-                replicas.find_nonce(transaction.account(), transaction.nonce()).await
+                let found = replicas.find_nonce(transaction.account(), transaction.nonce()).await;
+                News::NonceFound(id, found.into())
             });
         }
-        let missed: Vec<_> = self.receipts.lock().missed(self.replicas.ledger).collect();
-        for id in missed {
-            let replicas = self.replicas.clone();
-            self.seek(Sought::Message(id), async move {
-                match replicas.find_message(id).await? {
-                    MessageStatus::Applied(receipt) => Ok(*receipt),
-                    MessageStatus::Pending { .. } => Err(Unanswered::NotYet),
-                    MessageStatus::Pruned => Err(Unanswered::Pruned),
+        let unsettled: Vec<_> = self.receipts.lock().unsettled(self.replicas.ledger).collect();
+        for ours in unsettled {
+            let source = self.ledgers.iter().find(|it| it.ledger == ours.lane.source).cloned();
+            let (Some(source), destination) = (source, self.replicas.clone()) else { continue };
+            let first = MessageId { lane: ours.lane, sequence: ours.sequences.start };
+            self.seek(Sought::Message(first), async move {
+                let findings = binding::look_up(source, &destination, ours).await;
+                if findings.iter().all(|it| matches!(it, Finding::Unproven(_))) {
+                    sleep(LOOKUP_PAUSE).await;
                 }
+                News::MessagesFound(first, findings)
             });
         }
     }
 
-    fn seek(
-        &mut self,
-        sought: Sought,
-        lookup: impl Future<Output = Result<Receipt, Unanswered>> + Send + 'static,
-    ) {
-        if self.sought.len() < MAX_LOOKUPS && self.sought.insert(sought) {
-            self.lookups.push(lookup.map(move |found| News::Found(sought, found.into())).boxed());
+    fn seek(&mut self, sought: Sought, lookup: impl Future<Output = News> + Send + 'static) {
+        // Each kind has its own budget, so that an unreachable source holds up no transaction.
+        let is_alike = |other: &&Sought| discriminant(*other) == discriminant(&sought);
+        if self.sought.iter().filter(is_alike).count() < MAX_LOOKUPS && self.sought.insert(sought) {
+            self.lookups.push(lookup.boxed());
         }
     }
 
@@ -195,17 +208,18 @@ impl Driver {
         match news {
             News::Block(block) => settle.block(block),
             News::Declines(replica, declines) => settle.declines(replica, declines),
-            News::Found(sought, found) => {
-                self.sought.remove(&sought);
-                match sought {
-                    Sought::Transaction(id) => settle.nonce_found(id, *found),
-                    Sought::Message(id) => settle.message_found(id, *found),
-                }
+            News::NonceFound(id, found) => {
+                self.sought.remove(&Sought::Transaction(id));
+                settle.nonce_found(id, *found);
+            }
+            News::MessagesFound(first, findings) => {
+                self.sought.remove(&Sought::Message(first));
+                settle.messages_found(findings);
             }
         }
         let mut receipts = self.receipts.lock();
         let told = settle.finish(&mut receipts);
-        let ended = told.events.iter().filter(|it| !matches!(it, Event::Receipts { .. })).count();
+        let ended = told.events.iter().filter(|it| it.tag().is_some()).count();
         self.counts.pending.fetch_sub(ended, Relaxed);
         if let (Ok(permit), false) = (permit, told.events.is_empty()) {
             permit.send(told);

@@ -42,8 +42,15 @@ pub enum Event {
         /// Why.
         reason: Rejection,
     },
-    /// A transaction will get into no block. If the reason is a used nonce whose record has been
-    /// pruned, it may have been this very transaction that used it.
+    /// A transaction's nonce is used, and the record of what used it has been pruned. It may have
+    /// been this very transaction.
+    TooOld {
+        /// What it was submitted with.
+        tag: u64,
+        /// Its ledger.
+        ledger: LedgerId,
+    },
+    /// A transaction is in no block, and will get into none.
     TurnedAway {
         /// What it was submitted with.
         tag: u64,
@@ -54,7 +61,12 @@ pub enum Event {
         /// The same, in one replica's words.
         detail: String,
     },
-    /// Messages of this session were applied. Each is reported once, after its acceptance.
+    /// The destination applied other bytes under the number of one of this session's messages.
+    /// The session awaits it no longer, though a recovery of the lane may still deliver it.
+    Displaced(MessageId),
+    /// A message's number was applied so long ago that its outcome cannot be shown.
+    ReceiptTooOld(MessageId),
+    /// These very messages of this session were applied. Each is reported once, after its acceptance.
     Receipts {
         /// Their lane.
         lane: Lane,
@@ -65,4 +77,17 @@ pub enum Event {
         /// Those that had no effect. All others succeeded.
         refusals: Vec<(Sequence, Reason)>,
     },
+}
+
+impl Event {
+    /// For the one event that ends a submission, what that was submitted with.
+    pub fn tag(&self) -> Option<u64> {
+        match self {
+            Self::Accepted { tag, .. }
+            | Self::Rejected { tag, .. }
+            | Self::TooOld { tag, .. }
+            | Self::TurnedAway { tag, .. } => Some(*tag),
+            _ => None,
+        }
+    }
 }

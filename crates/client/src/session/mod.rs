@@ -2,6 +2,7 @@
 //! Every outcome is proven by a final block, or else stated by f + 1 replicas.
 //! A session keeps nothing on disk: after a crash, submit the same transactions again.
 
+mod binding;
 mod dispatch;
 mod driver;
 mod event;
@@ -91,8 +92,13 @@ impl Session {
         let open = |replicas: &Arc<Replicas>| {
             let (commands, inbox) = mpsc::channel(options.max_pending.max(1));
             let counts = Arc::<Counts>::default();
-            let driver =
-                Driver::new(replicas.clone(), receipts.clone(), events.clone(), counts.clone());
+            let driver = Driver::new(
+                replicas.clone(),
+                ledgers,
+                receipts.clone(),
+                events.clone(),
+                counts.clone(),
+            );
             drivers.spawn(driver.run(inbox));
             Desk { ledger: replicas.ledger, commands, counts }
         };

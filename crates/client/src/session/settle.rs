@@ -1,10 +1,10 @@
 //! Turns what a ledger has proven, or enough of its replicas have said, into a session's events.
 //! Assumes that blocks and receipts have been verified.
 
-use std::{ops::Range, time::Instant};
+use std::time::Instant;
 
 use tidewater_books::{Applied, Entry, Receipt, Verdict};
-use tidewater_proof::{Digest, Header, Lane, MessageId, Sequence, quorum};
+use tidewater_proof::{Digest, Header, Lane, quorum};
 use tidewater_wire::{
     Unanswered,
     pb::{self, Declined},
@@ -12,8 +12,9 @@ use tidewater_wire::{
 
 use super::{
     Event, Events,
+    binding::Finding,
     dispatch::{Dispatch, Parcel},
-    receipts::Receipts,
+    receipts::{Anchored, Receipts},
 };
 use crate::{FinalBlock, replicas::Replicas};
 
@@ -27,10 +28,10 @@ pub struct Settle<'a> {
 
 /// News for [`Receipts`]. All ledgers share those, so it is gathered first and told at once.
 enum Note {
-    Accepted(Lane, Range<Sequence>),
+    Accepted(Anchored),
     Applied(Box<(Header, Applied)>),
     EndOfBlock(Box<Header>),
-    Pruned(MessageId),
+    Found(Box<Finding>),
 }
 
 impl<'a> Settle<'a> {
@@ -42,10 +43,10 @@ impl<'a> Settle<'a> {
         let Self { mut events, notes, .. } = self;
         for note in notes {
             match note {
-                Note::Accepted(lane, sequences) => receipts.expect(lane, sequences),
+                Note::Accepted(ours) => receipts.expect(ours),
                 Note::Applied(it) => receipts.on_applied(&it.0, it.1, &mut events),
                 Note::EndOfBlock(header) => receipts.on_block(&header, &mut events),
-                Note::Pruned(id) => receipts.abandon(id),
+                Note::Found(finding) => on_finding(*finding, receipts, &mut events),
             }
         }
         Events { at: Instant::now(), events }
@@ -80,7 +81,9 @@ impl<'a> Settle<'a> {
                 "another transaction has used this nonce"
             }
             Err(Unanswered::Pruned) if said_used >= quorum(self.replicas.len()) => {
-                "the nonce is used, and the record of it has been pruned"
+                let ledger = self.replicas.ledger;
+                let tags = self.dispatch.give_up(&id, self.now).into_iter().flat_map(|it| it.tags);
+                return self.events.extend(tags.map(|tag| Event::TooOld { tag, ledger }));
             }
             Err(Unanswered::NotYet) if said_used == self.replicas.len() => "the nonce is retired",
             Err(_) => return,
@@ -90,15 +93,8 @@ impl<'a> Settle<'a> {
         }
     }
 
-    pub fn message_found(&mut self, id: MessageId, found: Result<Receipt, Unanswered>) {
-        match found {
-            Ok(Receipt { finality, entry, .. }) => self.entry(&finality.header, entry),
-            Err(Unanswered::Pruned) => {
-                tracing::warn!(message = %id, "applied, but its receipt was pruned before we saw it");
-                self.notes.push(Note::Pruned(id));
-            }
-            Err(_) => {}
-        }
+    pub fn messages_found(&mut self, findings: Vec<Finding>) {
+        self.notes.extend(findings.into_iter().map(|finding| Note::Found(finding.into())));
     }
 
     fn entry(&mut self, header: &Header, entry: Entry) {
@@ -120,7 +116,9 @@ impl<'a> Settle<'a> {
         if let Verdict::Accepted(spans) = &verdict {
             for span in spans {
                 let lane = Lane { source: ledger, destination: span.destination };
-                self.notes.push(Note::Accepted(lane, span.sequences.clone()));
+                let Some(&anchor) = header.outbound.get(span.destination.index()) else { continue };
+                let sequences = span.sequences.clone();
+                self.notes.push(Note::Accepted(Anchored { lane, sequences, anchor }));
             }
         }
         let verdicts = std::iter::repeat_n(verdict, parcel.tags.len());
@@ -145,5 +143,24 @@ impl<'a> Settle<'a> {
         let ledger = self.replicas.ledger;
         let event = |tag| Event::TurnedAway { tag, ledger, reason, detail: detail.to_owned() };
         self.events.extend(parcel.tags.into_iter().map(event));
+    }
+}
+
+fn on_finding(finding: Finding, receipts: &mut Receipts, events: &mut Vec<Event>) {
+    let (receipt, proven) = match finding {
+        Finding::Unproven(receipt) => (receipt, None),
+        Finding::Proven(receipt, sequences) => (receipt, Some(sequences)),
+        Finding::Displaced(id) => {
+            return events.extend(receipts.abandon(id).then_some(Event::Displaced(id)));
+        }
+        Finding::TooOld(id) => {
+            return events.extend(receipts.abandon(id).then_some(Event::ReceiptTooOld(id)));
+        }
+    };
+    if let Receipt { finality, entry: Entry::Applied(applied), .. } = receipt {
+        if let Some(sequences) = proven {
+            receipts.on_proven(&finality.header, &applied, &sequences, events);
+        }
+        receipts.on_applied(&finality.header, applied, events);
     }
 }

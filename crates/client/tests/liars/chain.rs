@@ -6,7 +6,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_books::{Afresh, Block, Books, Charter, Entry, Item};
 use tidewater_proof::{
-    Finality, Genesis, Lane, LedgerId, MemoryTree, Run, RunBuilder, Sequence, testing,
+    Excerpt, Finality, Genesis, Lane, LedgerId, MemoryTree, Run, RunBuilder, Sequence, testing,
 };
 use tokio::sync::watch;
 
@@ -19,6 +19,8 @@ pub struct Chain {
     /// The bodies of the messages to the one other ledger.
     outbox: Mutex<Vec<Bytes>>,
     lane: Lane,
+    /// The batches that were delivered to it.
+    pub delivered: Mutex<Vec<Excerpt>>,
 }
 
 impl Chain {
@@ -27,6 +29,7 @@ impl Chain {
             books: Mutex::new(Books::new(Charter::new(genesis.clone(), ledger, keys))),
             history: watch::Sender::default(),
             outbox: Mutex::default(),
+            delivered: Mutex::default(),
             lane: Lane { source: ledger, destination: LedgerId(1 - ledger.0) },
         };
         chain.finalize(Vec::new());
@@ -38,6 +41,7 @@ impl Chain {
         let last = books.header().clone();
         let (parent, height) = (last.block, last.height.next());
         let block = Block { parent, height, cut: true, items, ..Block::default() };
+        self.delivered.lock().extend(block.deliveries().map(|it| it.excerpt.clone()));
         let executed = books.execute(&block, &mut Afresh(last.network));
         let runs = executed.sent.iter().filter(|run| run.lane().destination != last.ledger);
         let bodies = runs.flat_map(Run::iter);

@@ -1,5 +1,6 @@
 //! The client against real sockets and real books, with one bad replica in each ledger.
 
+mod answers;
 mod chain;
 mod replica;
 mod world;
@@ -8,7 +9,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, future::join_all};
 use replica::Conduct::{self, Censor, Dead, Forger, Honest, Mute};
-use tidewater_books::{AccountId, Entry, Item, Reason};
+use tidewater_books::{AccountId, Item, Outcome, Reason};
 use tidewater_client::{Client, Error, Event, MessageStatus, Session, SessionOptions, stand_ins};
 use tidewater_proof::{Height, LedgerId, Sequence};
 use tidewater_wire::{Dialer, Unanswered, pb::Declined};
@@ -71,11 +72,11 @@ async fn sending_again_gives_the_same_answer_and_pays_once() {
         assert_eq!(client.send(world.transfer(0, 0, 0, 5)).await.unwrap(), first);
         assert_eq!(balance().await, before - 5);
 
-        let id = first.messages[0];
-        assert!(matches!(client.status(id).await, Ok(MessageStatus::Pending { .. })));
+        let message = &first.messages[0];
+        assert_eq!(client.status(message.id).await, Ok(MessageStatus::Pending));
         world.deliver();
-        let Entry::Applied(applied) = client.receipt(id).await.unwrap().entry else { panic!() };
-        assert!(applied.sequences.contains(&id.sequence));
+        let outcome = client.receipt(message).await.unwrap().outcome();
+        assert_eq!(outcome, Ok((message.clone(), Outcome::Delivered)));
     })
     .await;
 }

@@ -8,7 +8,9 @@ use futures::{
     stream::{self, BoxStream},
 };
 use tidewater_books::{AccountId, Entry, Item, Receipt, Transaction, TurnedAway, Verdict};
-use tidewater_proof::{Decode, Digest, Encode, Excerpt, Finality, Height, Sequence};
+use tidewater_proof::{
+    Decode, Digest, Encode, Excerpt, Finality, Height, InclusionProver, Sequence,
+};
 use tidewater_wire::{
     async_trait,
     pb::{self, Declined, ledger_server::Ledger, lookup_request::Subject},
@@ -28,6 +30,10 @@ pub enum Conduct {
     Censor,
     /// Refuses what is submitted to it, and alters all that it serves.
     Forger,
+    /// Has pruned every entry. All replicas have.
+    Pruned,
+    /// Has seen no block since the first. So many replicas have not, and the others are dead.
+    CutOff(u16),
 }
 
 #[derive(Clone)]
@@ -84,6 +90,9 @@ impl Replica {
     }
 
     fn find(&self, subject: &Subject) -> pb::LookupReply {
+        if self.1 == Conduct::Pruned {
+            return pb::LookupReply { held: pb::Held::Pruned.into(), ..Default::default() };
+        }
         let is_it = |entry: &Entry| match (subject, entry) {
             _ if self.1 == Conduct::Forger => true,
             (Subject::Nonce(wanted), Entry::Transaction { account, nonce, .. }) => {
@@ -100,9 +109,18 @@ impl Replica {
         let Some(Receipt { finality, index, entry, path }) = found else {
             return pb::LookupReply { finality: self.0.tip().to_bytes(), ..Default::default() };
         };
+        let excerpt = match (subject, &entry) {
+            (Subject::Inbound(wanted), Entry::Applied(applied)) => {
+                let batches = self.0.delivered.lock();
+                let prover = batches.iter().find_map(|it| InclusionProver::new(it, applied.head));
+                prover.and_then(|it| it.prove(Sequence(wanted.sequence))).map(|it| it.to_bytes())
+            }
+            _ => None,
+        };
+        let excerpt = excerpt.unwrap_or_default();
         let (finality, entry, path) = (finality.to_bytes(), entry.to_bytes(), path.to_bytes());
         let held = pb::Held::Here.into();
-        pb::LookupReply { held, finality, entry, index, path, ..Default::default() }
+        pb::LookupReply { held, finality, entry, index, path, excerpt, ..Default::default() }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_books::{AccountId, Action, Asset, Order, Payload, Transaction};
+use tidewater_books::{AccountId, Action, Asset, Item, Order, Payload, Transaction};
 use tidewater_proof::{Delivery, Digest, Excerpt, LedgerId, SigningKey, Submission, testing};
 use tidewater_wire::{
     Description, LedgerInfo, Limits, Network, Parameters, ReplicaInfo, listen,
@@ -33,6 +33,7 @@ fn describe(ledger: LedgerId, listeners: &[TcpListener], conduct: Conduct) -> Le
         identity: testing::replica_key(ledger, index).verifying_key(),
         address: match (index, conduct) {
             (0, Conduct::Dead) => "127.0.0.1:1".into(),
+            (_, Conduct::CutOff(replicas)) if index >= replicas => "127.0.0.1:1".into(),
             _ => listener.local_addr().expect("an address").to_string(),
         },
     };
@@ -65,8 +66,17 @@ impl World {
         let chains = ledgers.map(|(ledger, listeners)| {
             let chain = Chain::new(network.genesis(), ledger, keys.clone());
             for (index, listener) in (0..).zip(listeners) {
-                let replica =
-                    Replica(chain.clone(), if index == 0 { conduct } else { Conduct::Honest });
+                let replica = Replica(
+                    match conduct {
+                        Conduct::CutOff(_) => Chain::new(network.genesis(), ledger, keys.clone()),
+                        _ => chain.clone(),
+                    },
+                    if index == 0 || conduct == Conduct::Pruned {
+                        conduct
+                    } else {
+                        Conduct::Honest
+                    },
+                );
                 servers.spawn(async move {
                     let key = testing::replica_key(ledger, index);
                     let routes = Routes::new(LedgerServer::new(replica));
@@ -90,7 +100,19 @@ impl World {
 
     /// Carries all that ledger 0 has sent to ledger 1.
     pub fn deliver(&self) {
-        let [source, destination] = &self.chains;
+        self.deliver_from(&self.chains[0]);
+    }
+
+    /// Another history of ledger 0, in which these transactions are all that happened.
+    pub fn other_history(&self, transactions: Vec<Transaction>) -> Arc<Chain> {
+        let keys = Bytes::from(owner().verifying_key().0.repeat(ACCOUNTS as usize));
+        let chain = Chain::new(self.network.genesis(), LedgerId(0), keys);
+        chain.finalize(transactions.into_iter().map(Item::Transaction).collect());
+        chain
+    }
+
+    pub fn deliver_from(&self, source: &Chain) {
+        let destination = &self.chains[1];
         let checkpoint = source.tip().header.checkpoint();
         let size = checkpoint.outbound[1].size;
         let delivery = Delivery {

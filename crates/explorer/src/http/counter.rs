@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tidewater_books::Transaction;
 use tidewater_client::{Client, Error, Event, Events, Session};
 use tidewater_proof::LedgerId;
+use tidewater_wire::Unanswered;
 use tokio::sync::{mpsc, oneshot};
 
 use super::problem::{Answer, Problem};
@@ -40,8 +41,12 @@ impl Counter {
             waiting.push(Some(tell));
             waiting.len() - 1
         };
+        let nonce = transaction.nonce();
         shift.session.submit(transaction, tag as u64).map_err(|_| Problem::full())?;
-        Ok(verdict.await.map_err(|_| Problem::full())??)
+        match verdict.await.map_err(|_| Problem::full())? {
+            Err(Error::Unanswered(Unanswered::Pruned)) => Err(Error::TooOld(nonce).into()),
+            verdict => Ok(verdict?),
+        }
     }
 
     fn shift(&self, client: &Client, ledger: LedgerId) -> Result<Arc<Shift>, Error> {
@@ -61,12 +66,11 @@ impl Counter {
 async fn announce(mut events: mpsc::Receiver<Events>, shift: Weak<Shift>) {
     while let Some((batch, shift)) = events.recv().await.zip(shift.upgrade()) {
         for event in batch.events {
-            let (tag, verdict) = match event {
-                Event::Accepted { tag, .. } | Event::Rejected { tag, .. } => (tag, Ok(())),
-                Event::TurnedAway { tag, reason, detail, .. } => {
-                    (tag, Err(Error::TurnedAway(reason, detail)))
-                }
-                Event::Receipts { .. } => continue,
+            let Some(tag) = event.tag() else { continue };
+            let verdict = match event {
+                Event::TurnedAway { reason, detail, .. } => Err(Error::TurnedAway(reason, detail)),
+                Event::TooOld { .. } => Err(Unanswered::Pruned.into()),
+                _ => Ok(()),
             };
             if let Some(tell) = shift.waiting.lock().get_mut(tag as usize).and_then(Option::take) {
                 tell.send(verdict).ok();

@@ -152,6 +152,7 @@ pub async fn open_account(
     let gift = payment(lane, account, 0, GIFT, String::new());
     let paid = gateway.spend(&headers, (lane.source, 0), gift).await?;
     let sequence = Sequence(paid.spans.first().ok_or_else(|| rejected(&paid))?.start);
-    gateway.await_receipt(MessageId { lane, sequence }).await?;
+    let id = MessageId { lane, sequence };
+    gateway.once_applied(id, || gateway.receipt(id, false)).await?;
     Ok(Json(Opened { ledger, account }))
 }

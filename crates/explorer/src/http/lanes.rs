@@ -89,7 +89,9 @@ pub async fn receipts(
     let place = gateway.streams.clone().try_acquire_owned().map_err(|_| Problem::full())?;
     let events = stream::unfold(Some((gateway, place, first)), move |state| async move {
         let (gateway, place, next) = state?;
-        Some(match gateway.await_receipt(MessageId { lane, sequence: Sequence(next) }).await {
+        let id = MessageId { lane, sequence: Sequence(next) };
+        let found = gateway.once_applied(id, || gateway.lane_receipt(id)).await;
+        Some(match found.map_err(Problem::from) {
             Ok(receipt) => {
                 let event = Event::default().event("receipt").id(receipt.end.to_string());
                 (event.json_data(&receipt), Some((gateway, place, receipt.end)))

@@ -19,7 +19,7 @@ use super::{
     input::{MessagePath, Path, Query},
     problem::{Answer, Kind, Problem},
 };
-use crate::{MessageReceipt, Status, observer::applied};
+use crate::{MessageReceipt, Status, observer::applied, settlement::Settlement};
 
 /// How often one who waits looks again.
 pub const POLL: Duration = Duration::from_millis(25);
@@ -47,9 +47,12 @@ pub struct Wait {
     /// How long to wait for the message to be applied.
     #[param(maximum = 30000)]
     wait_ms: Option<u64>,
+    /// Give the receipt of whichever bytes took the number, without asking the source what it sent.
+    /// For a sender that compares the `excerpt` with its own message.
+    any_bytes: Option<bool>,
 }
 
-/// The receipt that covers a message.
+/// The receipt of a message, with the proof that it is about the message's own bytes.
 #[utoipa::path(
     get,
     path = "/v1/messages/{source}/{destination}/{sequence}/receipt",
@@ -59,54 +62,84 @@ pub struct Wait {
 pub async fn receipt(
     Extension(gateway): Shared,
     Path(path): Path<MessagePath>,
-    Query(Wait { wait_ms }): Query<Wait>,
+    Query(Wait { wait_ms, any_bytes }): Query<Wait>,
 ) -> Answer<Json<MessageReceipt>> {
     let id = path.on(&gateway.observer.network)?;
     let wait = match wait_ms.unwrap_or_default() {
         wait_ms @ ..=LONGEST_WAIT_MS => Duration::from_millis(wait_ms),
         _ => return Err(Kind::Malformed.because(format!("`wait_ms` is at most {LONGEST_WAIT_MS}"))),
     };
-    if let Ok(receipt) = timeout(wait, gateway.await_receipt(id)).await {
-        return receipt.map(Json);
-    }
-    let last_look = gateway.observer.client.status(id).await?;
-    settled(last_look).ok_or(Error::NotApplied(id))?.map(Json)
+    let look = || gateway.receipt(id, any_bytes.unwrap_or_default());
+    let found = match timeout(wait, gateway.once_applied(id, look)).await {
+        Ok(found) => found,
+        Err(_) => look().await,
+    };
+    Ok(Json(found?))
 }
 
 impl Gateway {
-    /// Waits through any outage. All who wait on a ledger share its tip, and ask only once it is due.
-    pub async fn await_receipt(&self, id: MessageId) -> Answer<MessageReceipt> {
+    pub async fn receipt(&self, id: MessageId, any_bytes: bool) -> Result<MessageReceipt, Error> {
+        let status = match any_bytes {
+            true => self.observer.client.status(id).await?,
+            false => match self.observer.settlement(id).await? {
+                Settlement::Applied(bound) => MessageStatus::Applied(bound),
+                Settlement::Displaced => return Err(Error::Displaced(id)),
+                Settlement::Pending => MessageStatus::Pending,
+                Settlement::Pruned => MessageStatus::Pruned,
+            },
+        };
+        shown(id, status, MessageReceipt::bound)
+    }
+
+    /// The receipt that covers a number, for a reader of the whole lane.
+    pub async fn lane_receipt(&self, id: MessageId) -> Result<MessageReceipt, Error> {
+        shown(id, self.observer.client.lane_receipt(id).await?, MessageReceipt::of)
+    }
+
+    /// Waits through any outage until `look` gives a final answer. All who wait on a ledger share
+    /// its tip, and look only once the number has been applied.
+    pub async fn once_applied<F: Future<Output = Result<MessageReceipt, Error>>>(
+        &self,
+        id: MessageId,
+        look: impl Fn() -> F,
+    ) -> Result<MessageReceipt, Error> {
         loop {
             if let Ok(tip) = self.observer.tip(id.lane.destination).await
                 && applied(&tip, id.lane.source) > id.sequence.0
-                && let Some(receipt) = self.observer.client.status(id).await.ok().and_then(settled)
             {
-                return receipt;
+                match look().await {
+                    Err(Error::NotApplied(_) | Error::Unanswered(Unanswered::Unavailable(_))) => {}
+                    answer => return answer,
+                }
             }
             sleep(POLL).await;
         }
     }
 }
 
-fn settled(status: MessageStatus) -> Option<Answer<MessageReceipt>> {
+fn shown<R>(
+    id: MessageId,
+    status: MessageStatus<R>,
+    show: fn(&R) -> Option<MessageReceipt>,
+) -> Result<MessageReceipt, Error> {
     match status {
-        MessageStatus::Pending { .. } => None,
-        MessageStatus::Pruned => Some(Err(Unanswered::Pruned.into())),
-        MessageStatus::Applied(it) => {
-            Some(MessageReceipt::of(&it).ok_or_else(Problem::stray_receipt))
+        MessageStatus::Pending => Err(Error::NotApplied(id)),
+        MessageStatus::Pruned => Err(Unanswered::Pruned.into()),
+        MessageStatus::Applied(receipt) => {
+            show(&receipt).ok_or_else(|| Unanswered::Unavailable("a stray receipt".into()).into())
         }
     }
 }
 
-/// Proof that a message was sent, which anyone can check from the genesis.
+/// Proof of a message and of its outcome so far, which anyone can check from the genesis.
 #[derive(Serialize, ToSchema)]
 pub struct Proof {
     message: String,
-    /// The `MessageProof`, in hex.
+    /// The `OutcomeProof`, in hex.
     proof: String,
 }
 
-/// The proof of an applied message.
+/// The proof of a message, and of as much of its outcome as can be shown now.
 #[utoipa::path(
     get,
     path = "/v1/messages/{source}/{destination}/{sequence}/proof",

@@ -34,7 +34,9 @@ fn measure(health: &Health) -> Metrics {
     let seconds = |name, help| metrics.labelled::<Gauge<f64, AtomicU64>>(name, help);
 
     let live = count("ledger_live", "Whether the ledger answers and makes blocks");
+    let margin = count("ledger_margin", "How many more replicas the ledger can lose");
     for ledger in &health.ledgers {
+        margin.get_or_create(&vec![("ledger", ledger.ledger.to_string())]).set(ledger.margin);
         live.get_or_create(&vec![("ledger", ledger.ledger.to_string())]).set(ledger.live.into());
     }
 

@@ -25,6 +25,7 @@ pub enum Kind {
     NotYet,
     Method,
     NonceUsed,
+    Displaced,
     Pruned,
     TurnedAway,
     Unavailable,
@@ -39,7 +40,8 @@ impl Kind {
             Self::NotYet => (404, "/problems/not-yet", "Not yet"),
             Self::Method => (405, "/problems/method", "Method not allowed"),
             Self::NonceUsed => (409, "/problems/nonce-used", "Nonce used"),
-            Self::Pruned => (410, "/problems/pruned", "Pruned"),
+            Self::Displaced => (409, "/problems/displaced", "Displaced"),
+            Self::Pruned => (410, "/problems/pruned", "Too old to know"),
             Self::TurnedAway => (422, "/problems/turned-away", "Turned away"),
             Self::Unavailable => (503, "/problems/unavailable", "Unavailable"),
         };
@@ -83,7 +85,8 @@ impl From<Error> for Problem {
         let kind = match error {
             Error::UnknownLedger(_) | Error::UnknownAccount(..) => Kind::NotFound,
             Error::NotApplied(_) | Error::Unanswered(Unanswered::NotYet) => Kind::NotYet,
-            Error::Unanswered(Unanswered::Pruned) => Kind::Pruned,
+            Error::Unanswered(Unanswered::Pruned) | Error::TooOld(_) => Kind::Pruned,
+            Error::Displaced(_) => Kind::Displaced,
             Error::Unanswered(Unanswered::Unavailable(_)) => Kind::Unavailable,
             Error::TurnedAway(Declined::NonceUsed, _) => Kind::NonceUsed,
             Error::TurnedAway(..) | Error::Rejected(_) | Error::WrongKey(..) => Kind::TurnedAway,

@@ -87,7 +87,7 @@ pub async fn transaction_by_id(
     Extension(gateway): Shared,
     Path(IdPath { id }): Path<IdPath>,
 ) -> Answer<Json<TransactionReceipt>> {
-    let absent = "no ledger has finalized this transaction within its retention";
+    let absent = "no ledger has finalized this transaction yet";
     shown(&gateway.observer.transaction(id).await.map_err(Problem::not_yet(absent))?).map(Json)
 }
 
@@ -102,7 +102,7 @@ pub async fn transaction_status(
     Extension(gateway): Shared,
     Path(IdPath { id }): Path<IdPath>,
 ) -> Answer<Json<TransactionStatus>> {
-    let absent = "no ledger has this transaction, either waiting or within its retention";
+    let absent = "no ledger has this transaction yet";
     gateway.observer.transaction_status(id).await.map(Json).map_err(Problem::not_yet(absent))
 }
 

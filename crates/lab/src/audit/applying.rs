@@ -82,16 +82,17 @@ fn check_outcome(case: Case, name: MessageId, message: &Tracking, findings: &mut
         entry.map(|(height, entry, _)| (*height, entry.refusal(name.sequence).map(|it| it.reason)));
     let told = (message.receipt_height != 0)
         .then_some((Height(message.receipt_height.into()), message.told));
+    // What the destination holds under a displaced message's number is no receipt of that message.
+    let is_displaced =
+        inbox.messages.get(name.sequence.0 as usize).is_some_and(|it| it.body != message.body);
+    let held = held.filter(|_| !is_displaced);
     // The load does not wait for a frozen lane, so it may have missed that lane's last receipts.
     if told != held && !(told.is_none() && is_excused(case, name.lane)) {
         findings
             .add(Promise::Receipts, || format!("{name} has {held:?}, and the receipt {told:?}"));
     }
-    let displaced =
-        || inbox.messages.get(name.sequence.0 as usize).is_some_and(|it| it.body != message.body);
     if let Some((_, outcome)) = held
         && outcome != message.intended
-        && !displaced()
     {
         let intended = message.intended;
         findings.add(Promise::Intended, || format!("{name} got {outcome:?}, not {intended:?}"));

@@ -59,6 +59,11 @@ impl Recorder {
             }
             Event::Rejected { tag, height, .. } => self.answered(*tag, Answer::Rejected, *height),
             Event::TurnedAway { tag, .. } => self.answered(*tag, Answer::TurnedAway, Height(0)),
+            Event::TooOld { tag, .. } => self.answered(*tag, Answer::TurnedAway, Height(0)),
+            // The audit finds that the message has no receipt, and judges whether it should.
+            Event::Displaced(id) | Event::ReceiptTooOld(id) => {
+                self.stop_awaiting(id.lane, id.sequence);
+            }
             Event::Receipts { lane, sequences, height, refusals } => {
                 self.receipts(*lane, sequences, *height, refusals, now_us);
             }

@@ -94,7 +94,13 @@ impl State {
                     *progress.awaited.entry(message.lane).or_default() += 1;
                 }
             }
-            Event::Rejected { .. } | Event::TurnedAway { .. } => progress.answered += 1,
+            Event::Rejected { .. } | Event::TurnedAway { .. } | Event::TooOld { .. } => {
+                progress.answered += 1
+            }
+            Event::Displaced(id) | Event::ReceiptTooOld(id) => {
+                let awaited = progress.awaited.entry(id.lane).or_default();
+                *awaited = awaited.saturating_sub(1);
+            }
             Event::Receipts { lane, sequences, refusals, .. } => {
                 let count = sequences.end.0 - sequences.start.0;
                 progress.applied += count;

@@ -38,12 +38,18 @@ fn a_record_survives_its_file_and_half_a_file_is_refused() {
 
 #[test]
 fn a_message_that_the_source_altered_is_caught() {
-    assert_eq!(Miniature::played().broken(|record, _| record.messages[5].body.0 ^= 1), [Intact]);
+    assert_eq!(
+        Miniature::played().broken(|record, _| record.messages[5].body.0 ^= 1),
+        [Intact, Receipts]
+    );
 }
 
 #[test]
 fn a_message_that_was_altered_on_its_way_is_caught() {
-    assert_eq!(Miniature::played().broken(|_, held| inbox(held).messages[2].body.0 ^= 1), [Intact]);
+    assert_eq!(
+        Miniature::played().broken(|_, held| inbox(held).messages[2].body.0 ^= 1),
+        [Intact, Receipts]
+    );
 }
 
 #[test]

@@ -44,6 +44,13 @@ impl Revealed {
         Some((self.known.head_at(size)?.root, proof))
     }
 
+    /// The proof of one of the range's leaves.
+    pub(crate) fn leaf(&self, index: u64) -> Option<RangeProof> {
+        let left = RangeProof::build(&self.known, index..index + 1, index + 1)?.left;
+        let right = spans_after(index + 1, self.head.size).map(|leaves| self.root(leaves));
+        Some(RangeProof { left, right: right.collect::<Option<_>>()? })
+    }
+
     fn root(&self, leaves: Range<u64>) -> Option<Digest> {
         if leaves.start >= self.known.size() {
             return self.after.iter().find(|(span, _)| *span == leaves).map(|(_, root)| *root);

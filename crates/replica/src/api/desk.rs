@@ -127,10 +127,16 @@ impl Parts {
             (books.header().height, ask(&books))
         });
         let (height, answer) = asked.await?;
+        self.sealed_through(height).await?;
+        Ok((height, answer))
+    }
+
+    /// Waits briefly until every block up to `height` has its finality proof.
+    pub(super) async fn sealed_through(&self, height: Height) -> Answer<()> {
         let mut tip = self.tip.clone();
         let sealed = tip.wait_for(|tip| tip.as_ref().is_some_and(|tip| tip.block.height >= height));
         let is_sealed = matches!(tokio::time::timeout(SEALING, sealed).await, Ok(Ok(_)));
-        is_sealed.then_some((height, answer)).ok_or_else(behind)
+        is_sealed.then_some(()).ok_or_else(behind)
     }
 }
 

@@ -1,5 +1,8 @@
 //! Questions about the past: receipts. "Not yet" and "pruned" are told apart wherever
 //! the replica can know, which it cannot for a transaction id once any history is gone.
+//!
+//! A replica says "not yet" only of what is in no block that it has signed. A receipt has a quorum's
+//! signatures, so a quorum of such answers cannot contradict one.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -8,7 +11,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_books::{AccountId, Applied, Books, Entry, Receipt, Verdict, entry_leaves};
 use tidewater_proof::{
-    Decode, Digest, Encode, Finality, Header, Height, LedgerId, MemoryTree, Sequence,
+    Decode, Digest, Encode, Finality, Header, Height, InclusionProver, LedgerId, MemoryTree,
+    Sequence,
 };
 use tidewater_store::{Held, Store};
 use tidewater_wire::pb::{self, ACKNOWLEDGEMENT_BLOCKS, lookup_request};
@@ -20,6 +24,8 @@ use super::{Answer, Parts, Visitor};
 /// Most questions are about the last few blocks, whose trees are then built once.
 const PAGES: usize = 32;
 const PAGE_ENTRIES: usize = 1 << 16;
+/// How many deliveries are kept ready for inclusion proofs. Each may be a few megabytes.
+const PROVERS: usize = 16;
 
 /// One sealed block's entries, ready to be proved.
 struct Page {
@@ -30,6 +36,10 @@ struct Page {
 
 #[derive(Default)]
 pub struct Pages(Mutex<VecDeque<Arc<Page>>>);
+
+/// The deliveries most recently asked about, by the height and the index of their entry.
+#[derive(Default)]
+pub struct Provers(Mutex<VecDeque<(Height, u64, Arc<InclusionProver>)>>);
 
 #[derive(Clone, Copy)]
 pub enum Subject {
@@ -85,7 +95,31 @@ impl Parts {
         visitor: &Visitor,
         request: pb::LookupRequest,
     ) -> Answer<pb::LookupReply> {
-        let subject = self.subject(request.subject.clone())?;
+        let signed = self.replica.node.executed.borrow().height;
+        let Some(subject) = self.subject(request.subject.clone())? else {
+            self.sealed_through(signed).await?;
+            return self.absent(pb::Held::NotYet, None);
+        };
+        // A block that is signed and not yet sealed may be sealed elsewhere. Its absence is no answer.
+        let is_sealed = self.tip()?.block.height >= signed;
+        let reply = self.search(visitor, subject, request.clone()).await?;
+        if is_sealed || reply.held() == pb::Held::Here {
+            return Ok(reply);
+        }
+        match self.sealed_through(signed).await {
+            Ok(()) => self.search(visitor, subject, request).await,
+            // That a transaction has arrived stays true, and says nothing of its outcome.
+            Err(_) if request.with_arrival => self.absent(pb::Held::Unknown, reply.arrived_ms),
+            Err(behind) => Err(behind),
+        }
+    }
+
+    async fn search(
+        self: &Arc<Self>,
+        visitor: &Visitor,
+        subject: Subject,
+        request: pb::LookupRequest,
+    ) -> Answer<pb::LookupReply> {
         let has_happened = match subject {
             Subject::Nonce(account, nonce) => {
                 self.settled(Desk::Enquiries, visitor, move |books| books.has_used(account, nonce))
@@ -115,11 +149,14 @@ impl Parts {
         let is_scan = matches!(subject, Subject::Acknowledgement(..));
         let desk = if is_scan { Desk::Archive } else { Desk::Enquiries };
         let found = if has_happened { self.at(desk, visitor, find).await?? } else { Held::NotYet };
-        let held = match found {
-            Held::Here(reply) => return Ok(reply),
-            Held::Pruned => pb::Held::Pruned,
-            Held::NotYet => pb::Held::NotYet,
-        };
+        match found {
+            Held::Here(reply) => Ok(reply),
+            Held::Pruned => self.absent(pb::Held::Pruned, arrived_ms),
+            Held::NotYet => self.absent(pb::Held::NotYet, arrived_ms),
+        }
+    }
+
+    fn absent(&self, held: pb::Held, arrived_ms: Option<u64>) -> Answer<pb::LookupReply> {
         Ok(pb::LookupReply {
             held: held.into(),
             finality: self.tip()?.finality.proof().to_bytes(),
@@ -128,8 +165,11 @@ impl Parts {
         })
     }
 
-    fn subject(&self, subject: Option<lookup_request::Subject>) -> Answer<Subject> {
-        match subject.ok_or_else(|| Status::invalid_argument("say what to look up"))? {
+    fn subject(&self, subject: Option<lookup_request::Subject>) -> Answer<Option<Subject>> {
+        let subject = match subject
+            .ok_or_else(|| Status::invalid_argument("say what to look up"))?
+        {
+            lookup_request::Subject::Newest(_) => return Ok(None),
             lookup_request::Subject::Nonce(used) => {
                 Ok(Subject::Nonce(AccountId(used.account), used.nonce))
             }
@@ -142,7 +182,8 @@ impl Parts {
             lookup_request::Subject::Acknowledged(place) => {
                 self.about(place, Subject::Acknowledgement)
             }
-        }
+        };
+        subject.map(Some)
     }
 
     fn about(
@@ -185,6 +226,15 @@ impl Parts {
                 }
                 _ => None,
             };
+            let excerpt = match (&entry, subject) {
+                (Entry::Applied(applied), Subject::Message(_, sequence))
+                    if request.with_message =>
+                {
+                    let prover = self.prover(applied, &finality.header, index)?;
+                    prover.and_then(|it| it.prove(sequence)).map(|it| it.to_bytes())
+                }
+                _ => None,
+            };
             let arrived_ms = match &entry {
                 Entry::Transaction { id, .. } if request.with_arrival => {
                     self.arrived_ms(*id, &finality.header)?
@@ -198,6 +248,7 @@ impl Parts {
                 index,
                 path: path.to_bytes(),
                 certificate: certificate.unwrap_or_default(),
+                excerpt: excerpt.unwrap_or_default(),
                 arrived_ms,
             }))
         })
@@ -215,6 +266,33 @@ impl Parts {
         let block = self.stored(|store| store.block_at(height))?.here();
         let trust = self.replica.books().trust().clone();
         Ok(block.and_then(|block| trust.certificate_of(applied, &block).map(Encode::to_bytes)))
+    }
+
+    /// The delivery from which `applied` took its messages. It is entry `index` under `header`.
+    fn prover(
+        &self,
+        applied: &Applied,
+        header: &Header,
+        index: u64,
+    ) -> Answer<Option<Arc<InclusionProver>>> {
+        let provers = &self.provers.0;
+        if let Some((.., prover)) =
+            provers.lock().iter().find(|it| (it.0, it.1) == (header.height, index))
+        {
+            return Ok(Some(prover.clone()));
+        }
+        let block = self.stored(|store| store.block_at(header.height))?.here();
+        let prover = block.and_then(|block| {
+            let mut carriers =
+                block.deliveries().filter(|it| applied.is_carried_by(it, header.ledger));
+            carriers.find_map(|it| InclusionProver::new(&it.excerpt, applied.head)).map(Arc::new)
+        });
+        let mut provers = provers.lock();
+        provers.extend(prover.clone().map(|prover| (header.height, index, prover)));
+        if provers.len() > PROVERS {
+            provers.pop_front();
+        }
+        Ok(prover)
     }
 
     /// A block's finality proof and entries, which are `NotYet` until it is sealed.

@@ -32,7 +32,7 @@ use crate::{Replica, Sealed};
 use blocks::Blocks;
 use checkpoints::Checkpoints;
 use desk::Desks;
-use history::Pages;
+use history::{Pages, Provers};
 use inbound::Inbound;
 use visitor::{Visitor, Visitors};
 
@@ -52,6 +52,7 @@ struct Parts {
     known_desks: Desks,
     public_desks: Desks,
     pages: Pages,
+    provers: Provers,
     blocks: Blocks,
     checkpoints: Checkpoints,
     inbound: Inbound,
@@ -72,6 +73,7 @@ impl Api {
             known_desks: Desks::default(),
             public_desks: Desks::default(),
             pages: Pages::default(),
+            provers: Provers::default(),
             blocks: Blocks::default(),
             checkpoints: Checkpoints::default(),
             inbound: Inbound::default(),

@@ -1,0 +1,154 @@
+//! What became of a message. Every answer is about bytes, and not only about a number: a forged
+//! or restored source can give one number to two messages.
+
+use futures::StreamExt;
+use tidewater_books::{BoundReceipt, Outcome, OutcomeProof, Receipt};
+use tidewater_proof::{
+    Certificate, Chain, Decode, Delivery, Epoch, Excerpt, Final, Message, MessageId, MessageProof,
+    TreeHead,
+};
+use tidewater_wire::{Source, Unanswered};
+
+use crate::{
+    Client, Error, MessageStatus, checkpoints::checkpoints, client::RETRY, miss::Miss,
+    replicas::Route, stand_in::StandIn,
+};
+
+impl Client {
+    /// What the destination has applied under a number. Compare the bytes with those that you mean.
+    pub async fn status(&self, id: MessageId) -> Result<MessageStatus, Error> {
+        self.ledger(id.lane.source)?;
+        match self.ledger(id.lane.destination)?.find_message(id).await? {
+            MessageStatus::Applied(bound) => match self.resolved(*bound).await {
+                Err(Error::Unanswered(Unanswered::Pruned)) => Ok(MessageStatus::Pruned),
+                bound => Ok(MessageStatus::Applied(bound?.into())),
+            },
+            status => Ok(status),
+        }
+    }
+
+    /// Adds the receipt of a held message's release or failure, unless it is still held.
+    async fn resolved(&self, bound: BoundReceipt) -> Result<BoundReceipt, Error> {
+        let Ok((message, Outcome::Held)) = bound.outcome() else { return Ok(bound) };
+        match self.resolution(message.id, Some(message.leaf_hash())).await {
+            Err(Error::Unanswered(Unanswered::NotYet)) => Ok(bound),
+            resolution => Ok(BoundReceipt { resolution: Some(resolution?), ..bound }),
+        }
+    }
+
+    /// The receipt that covers a number, for one who reads a whole lane. It shows no bytes.
+    pub async fn lane_receipt(&self, id: MessageId) -> Result<MessageStatus<Receipt>, Error> {
+        self.ledger(id.lane.source)?;
+        Ok(self.ledger(id.lane.destination)?.find_number(id).await?)
+    }
+
+    /// Waits until the destination has applied a message's number, and returns the verified
+    /// receipt of these very bytes. Fails with [`Error::Displaced`] if other bytes took the number.
+    /// Its outcome may be "held": see [`await_resolution`](Self::await_resolution).
+    pub async fn receipt(&self, message: &Message) -> Result<BoundReceipt, Error> {
+        let id = message.id;
+        self.ledger(id.lane.source)?;
+        let destination = self.ledger(id.lane.destination)?;
+        let covers = |block: &Final| {
+            block.header().applied.get(id.lane.source.index()) > Some(&id.sequence.0)
+        };
+        checkpoints(destination.clone(), false).any(async |next| covers(&next.finality)).await;
+        loop {
+            match self.status(id).await {
+                Ok(MessageStatus::Applied(bound)) => {
+                    let is_ours = bound.excerpt.only_message().is_ok_and(|it| it == *message);
+                    return if is_ours { Ok(*bound) } else { Err(Error::Displaced(id)) };
+                }
+                Ok(MessageStatus::Pruned) => return Err(Unanswered::Pruned.into()),
+                Ok(MessageStatus::Pending) | Err(_) => tokio::time::sleep(RETRY).await,
+            }
+        }
+    }
+
+    /// A final header of the source that includes a message. "Not yet" if there is no such message.
+    pub async fn tip_including(&self, id: MessageId) -> Result<Final, Error> {
+        let includes = |tip: &Final| {
+            let head = tip.header().outbound.get(id.lane.destination.index());
+            head.is_some_and(|head| head.size > id.sequence.0)
+        };
+        if let Some(tip) = Some(self.tip(id.lane.source).await?).filter(includes) {
+            return Ok(tip);
+        }
+        let newest = self.ledger(id.lane.source)?.newest().await?;
+        Ok(Some(newest).filter(includes).ok_or(Unanswered::NotYet)?)
+    }
+
+    /// A message as its source has it, with its verified inclusion proof under `head`.
+    pub async fn sent(&self, id: MessageId, head: TreeHead) -> Result<Excerpt, Error> {
+        let source = StandIn::new(self.ledger(id.lane.source)?.clone());
+        Ok(source.read(id.lane.destination, id.sequence..id.sequence.next(), head, 0).await?)
+    }
+
+    /// A proof of the message that the source sent under a number, and of as much of its outcome
+    /// as can be shown now. Anyone can check it offline from the genesis.
+    pub async fn prove(&self, id: MessageId) -> Result<OutcomeProof, Error> {
+        self.ledger(id.lane.destination)?;
+        let tip = self.tip_including(id).await?;
+        let head = tip.header().outbound[id.lane.destination.index()];
+        let (sent, settled) = futures::join!(self.sent(id, head), self.certified_receipt(id));
+        let is_the_same = |applied: &Excerpt| match &sent {
+            Ok(sent) => sent.run == applied.run,
+            Err(error) => *error == Unanswered::Pruned.into(),
+        };
+        match settled {
+            Ok((certified, bound)) if is_the_same(&bound.excerpt) => {
+                let refund = self.refund(&bound).await;
+                let BoundReceipt { receipt, resolution, .. } = bound;
+                let genesis = &self.ledger(id.lane.source)?.genesis;
+                let mut proof = OutcomeProof::Settled { certified, receipt, resolution, refund };
+                // The refund's number may have been taken by other bytes, or its credit held or refused.
+                if proof.verify(genesis).is_err()
+                    && let OutcomeProof::Settled { refund, .. } = &mut proof
+                {
+                    *refund = None;
+                }
+                Ok(proof)
+            }
+            _ => Ok(OutcomeProof::Sent { finality: tip.proof().clone(), excerpt: sent? }),
+        }
+    }
+
+    /// What the destination applied under a number, with the certificate that it came under.
+    async fn certified_receipt(
+        &self,
+        id: MessageId,
+    ) -> Result<(MessageProof, BoundReceipt), Error> {
+        let (source, destination) =
+            (self.ledger(id.lane.source)?, self.ledger(id.lane.destination)?);
+        let question = |stub| async move {
+            let (bound, certificate) = destination.bound_receipt(stub, id, true).await?;
+            let certificate = Certificate::from_bytes(certificate)?;
+            let (stand_in, era) = (StandIn::new(source.clone()), certificate.checkpoint.era);
+            let known = stand_in.handovers_in(Some(era), Epoch(0)).await?;
+            let recovery =
+                known.recoveries.into_iter().find(|it| it.verify(&source.genesis).is_ok());
+            let handovers = &Chain { recovery, handovers: known.certified };
+            let no_proof = || Miss::Failed("a certificate that leads to no proof".into());
+            let proof = MessageProof::new(
+                Delivery { certificate, excerpt: bound.excerpt.clone() },
+                handovers,
+            );
+            let proof = proof.ok_or_else(no_proof)?;
+            proof.verify(&source.genesis)?;
+            Ok((proof, bound))
+        };
+        let (proof, bound) = destination.ask(Route::Spread, question).await?;
+        Ok((proof, self.resolved(bound).await?))
+    }
+
+    async fn refund(&self, bound: &BoundReceipt) -> Option<BoundReceipt> {
+        let Ok((Message { id, .. }, Outcome::Failed(refused))) = bound.outcome() else {
+            return None;
+        };
+        let sequence = refused.refund?;
+        match self.status(MessageId { lane: id.lane.reverse(), sequence }).await {
+            Ok(MessageStatus::Applied(refund)) => Some(*refund),
+            _ => None,
+        }
+    }
+}
