@@ -131,6 +131,13 @@ class Reader:
     def message_proof(self):
         return self.chain(), self.delivery()
 
+    def outcome_proof(self):
+        """A settled message's proof, its receipt, its resolution and its refund."""
+        if self.take(2) != b"\1\1":
+            raise ValueError("not a settled message's proof of version 1")
+        refund = lambda: (self.excerpt(), self.receipt(), self.maybe(self.receipt))
+        return self.message_proof(), self.receipt(), self.maybe(self.receipt), self.maybe(refund)
+
     def committee(self):
         return self.many(lambda: Member(self.blob(), self.take(48), self.take(96), self.hash()))
 

@@ -167,12 +167,12 @@ class Customers:
     async def verify_offline(self, file):
         """Shows `tidewater verify` a proof as it is, and then with a bit of its message or its signature flipped."""
         true = file.read_bytes()
-        certificate, excerpt = read("message_proof", true)[1]
+        certificate, excerpt = read("outcome_proof", true)[0][1]
         ends = dict(message=excerpt.packed, signature=certificate.signature)
-        places = {part: true.rindex(data) + len(data) - 1 for part, data in ends.items()}
+        places = {part: true.index(data) + len(data) - 1 for part, data in ends.items()}
         for part, data in [(None, true), *((part, flip(true, at)) for part, at in places.items())]:
             file.write_bytes(data)
             code, *_ = await self.network.attempt(
-                "verify", file, "--network", self.network.folder / "record/network.toml"
+                "verify", file, "--accept", "delivered,failed", "--network", self.network.folder / "record/network.toml"
             )
             self.record("verified", part, code)

@@ -3,7 +3,7 @@
 from .. import trust
 from ..actors.courier import INVALID, VALID
 from ..api import REFUSED, TAKEN
-from ..formats import ACCEPTED, Applied, Frozen, Outcome, bodies, checkpoint_of, read
+from ..formats import ACCEPTED, Applied, Frozen, Outcome, bodies, checkpoint_of, digest, read
 
 
 def only_certified_final_messages_are_applied(history, tally):
@@ -87,10 +87,15 @@ def invalid_deliveries_are_never_taken(history, tally):
 
 def a_message_proof_needs_only_genesis(history, tally):
     for _, name, data in history.notes["proof"]:
-        chain, (certificate, excerpt) = read("message_proof", data)
-        _, body = history.arrival(*name)
+        (chain, (certificate, excerpt)), (finality, index, entry, path), *_ = read("outcome_proof", data)
+        run, body = history.arrival(*name)
         tally.expect(excerpt[:3] == name and [*bodies(excerpt)] == [body], "the proof of", name, "is another's")
         tally.verify(f"the proof of {name}", trust.check_message, chain, certificate, excerpt, history.genesis)
+        header = finality.header
+        is_its_own = (header, read("entry", entry)) == (run.block.finality.header, run.entry)
+        tally.expect(is_its_own, "the proof of", name, "has another's receipt")
+        tally.verify(f"the receipt of {name}", trust.check_finality, finality, history.genesis)
+        tally.verify(f"the receipt of {name}", trust.check_range, [digest(b"\0" + entry)], index, header.entries, *path)
 
 
 def the_verifier_takes_true_proofs_and_no_others(history, tally):

@@ -74,7 +74,7 @@ def an_altered_proof_verifies(history):
 @caught_by(lanes.a_message_proof_needs_only_genesis)
 def a_proof_has_another_root(history):
     time, name, data = history.notes["proof"][0]
-    history.notes["proof"][0] = time, name, flip(data, 60)
+    history.notes["proof"][0] = time, name, flip(data, 62)
 
 
 @caught_by(durability.each_ledger_has_one_final_chain)

@@ -16,15 +16,20 @@ from tidewater import (
     Account,
     Client,
     MessageId,
+    NonceTaken,
     Notice,
+    Order,
     Receipt,
     Refusal,
+    TooOld,
     Transfer,
     Undecided,
     decode,
     encode,
 )
+from tidewater.outcome import Excerpt
 from tidewater.receipt import Applied
+from tidewater.transaction import Send
 
 
 class Mallory(HTTPServer):
@@ -132,13 +137,43 @@ def test_a_retry_sends_the_same_bytes_and_an_old_receipt_settles_nothing(
     network: Network, client: Client, alice: Account, mallory: Mallory, victim: Client
 ) -> None:
     sent = network.command("send notice --from 0/1 --to 1/2 --text old")
+    mallory.says({"next_nonce": sent["nonce"] + 1})
     mallory.says({"type": "/problems/unavailable"}, 503)
     mallory.says(truth(network, f"transactions/{sent['transaction']}"))
     with pytest.raises(Undecided, match="WrongEntry") as raised:
         victim.send(alice, 1, 2, Notice(b"new"))
-    first, second = mallory.asked
+    _, first, second = mallory.asked
     assert first == second and encode(raised.value.transaction).hex().encode() in first[1]
     client.submit(raised.value.transaction)
+
+
+def test_an_old_nonce_does_not_make_an_earlier_equal_payment_pass_for_a_new_one(
+    network: Network, alice: Account, mallory: Mallory, victim: Client
+) -> None:
+    sent = network.command("send notice --from 0/1 --to 1/2 --text rent")
+    mallory.says({"next_nonce": sent["nonce"]})
+    mallory.says(truth(network, f"transactions/{sent['transaction']}"))
+    with pytest.raises(NonceTaken):
+        victim.submit(victim.sign(alice, Send((Order(1, 2, None, Notice(b"rent")),))))
+
+
+def test_a_pruned_record_is_too_old_and_neither_failed_nor_undecided(
+    alice: Account, mallory: Mallory, victim: Client
+) -> None:
+    mallory.says({"next_nonce": 0})
+    mallory.says({"type": "/problems/pruned"}, 410)
+    with pytest.raises(TooOld):
+        victim.send(alice, 1, 2, Notice(b""))
+
+
+def test_a_receipt_cannot_be_tied_to_other_bytes(
+    mallory: Mallory, victim: Client, receipts: list[Any]
+) -> None:
+    excerpt = decode(Excerpt, bytes.fromhex(receipts[0]["excerpt"]))
+    forged = replace(excerpt, run=replace(excerpt.run, packed=excerpt.run.packed[:-1] + b"\7"))
+    mallory.says(receipts[0] | {"excerpt": encode(forged).hex()})
+    with pytest.raises(Refusal, match="WrongRoot"):
+        victim.wait(forged.message())
 
 
 def test_a_stream_cannot_skip_or_repeat_a_message(

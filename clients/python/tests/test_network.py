@@ -2,6 +2,8 @@
 
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from itertools import islice
 from pathlib import Path
 
@@ -12,18 +14,21 @@ from tidewater import (
     Account,
     Call,
     Client,
+    Displaced,
+    Invalid,
     Key,
     MessageId,
-    MessageProof,
     Notice,
     NotSent,
+    NotYet,
     Order,
+    OutcomeProof,
     Transfer,
-    Undecided,
     body,
     decode,
     encode,
 )
+from tidewater.outcome import Settled
 from tidewater.receipt import Accepted, Deployed, Opened, Overdraft, Rejected
 from tidewater.transaction import Deploy, Open, Send
 
@@ -43,12 +48,13 @@ def test_the_readmes_example_runs(network: Network) -> None:
 
 
 def test_a_transaction_sent_twice_pays_once(client: Client, alice: Account) -> None:
+    client.send(alice, 1, 2, Notice(b"so that the next nonce is known"))
     transaction = client.sign(alice, Send((Order(1, 2, None, Transfer(1, 70)),)))
     before = client.reported_balances(1, 2)[1]
     verdict = client.submit(transaction)
     assert isinstance(verdict, Accepted) and client.submit(transaction) == verdict
     later = client.send(alice, 1, 2, Notice(b"behind any second payment"))
-    assert later.sequence == verdict.spans[0].sequences.end
+    assert later.id.sequence == verdict.spans[0].sequences.end
     assert client.wait(later).refused is None
     assert client.reported_balances(1, 2)[1] == before + 70
     status = client.reported_status(later)
@@ -59,7 +65,7 @@ def test_a_transaction_sent_twice_pays_once(client: Client, alice: Account) -> N
 
 
 def test_a_gateway_keeps_taking_transactions(client: Client, alice: Account) -> None:
-    sent = [client.send(alice, 1, 2, Notice(b"")).sequence for _ in range(40)]
+    sent = [client.send(alice, 1, 2, Notice(b"")).id.sequence for _ in range(40)]
     assert sent == list(range(sent[0], sent[0] + 40))
 
 
@@ -83,15 +89,15 @@ def test_an_overdraft_is_provably_not_sent(client: Client, alice: Account) -> No
     assert raised.value.verdict == Rejected(Overdraft(3, client.reported_balances(0, 1)[3]))
 
 
-def test_a_strangers_key_is_turned_away_without_proof(client: Client) -> None:
-    with pytest.raises(Undecided, match="turned-away"):
+def test_a_strangers_key_is_invalid_and_not_undecided(client: Client) -> None:
+    with pytest.raises(Invalid, match="turned-away"):
         client.send(Account(0, 1, Key.generate()), 1, 2, Transfer(0, 1))
 
 
 def test_a_contract_is_deployed(client: Client, alice: Account) -> None:
     sections = "010401600000 03020100 0503010001 071302066d656d6f727902000668616e646c650000"
     idle = bytes.fromhex(f"0061736d01000000 {sections} 0a040102000b")
-    assert isinstance(client.submit(client.sign(alice, Deploy(idle))), Deployed)
+    assert isinstance(client.execute(alice, Deploy(idle)), Deployed)
 
 
 def test_a_key_made_here_works_in_the_command_line(
@@ -101,7 +107,7 @@ def test_a_key_made_here_works_in_the_command_line(
     key.save(network.folder / "new.key")
     with pytest.raises(FileExistsError):
         Key.generate().save(network.folder / "new.key")
-    opened = client.submit(client.sign(alice, Open(key.public)))
+    opened = client.execute(alice, Open(key.public))
     assert isinstance(opened, Opened)
     sent = network.command(
         f"send notice --from 0/{opened.account} --key new.key --to 1/2 --text hi"
@@ -113,7 +119,7 @@ def test_following_gives_each_outcome_once_from_the_middle_of_a_receipt(
     client: Client, alice: Account
 ) -> None:
     orders = tuple(Order(1, 2, 1 if n == 7 else None, Notice(b"")) for n in range(20))
-    verdict = client.submit(client.sign(alice, Send(orders)))
+    verdict = client.execute(alice, Send(orders))
     assert isinstance(verdict, Accepted)
     first = verdict.spans[0].sequences.start
     client.send(alice, 1, 2, Notice(b"in a later block"))
@@ -121,6 +127,63 @@ def test_following_gives_each_outcome_once_from_the_middle_of_a_receipt(
         (o.message.sequence - first, o.refused) for o in islice(client.follow(0, 1, first + 5), 16)
     ]
     assert found == [(n, "Expired" if n == 7 else None) for n in range(5, 21)]
+
+
+def test_the_receipt_of_other_bytes_with_the_same_number_is_not_ours(
+    client: Client, alice: Account
+) -> None:
+    message = client.send(alice, 1, 2, Notice(b"applied"))
+    assert client.wait(message).refused is None
+    with pytest.raises(Displaced):
+        client.wait(replace(message, body=message.body + b", but not this"))
+
+
+def test_not_yet_is_an_answer_of_its_own(network: Network, client: Client) -> None:
+    with Client(network.url, client.genesis, patience_s=3) as hasty, pytest.raises(NotYet):
+        hasty.read(MessageId(0, 1, 10**9))
+
+
+def test_clients_that_share_an_account_each_pay_and_leave_no_gap(
+    network: Network, client: Client
+) -> None:
+    shared = client.faucet(0, Key.generate())
+
+    def pay_thrice(_: int) -> list[MessageId]:
+        with Client(network.url, client.genesis) as own:
+            return [own.send(shared, 1, 2, Transfer(0, 1)).id for _ in range(3)]
+
+    with ThreadPoolExecutor() as pool:
+        assert len({name for names in pool.map(pay_thrice, range(3)) for name in names}) == 9
+    with pytest.raises(Invalid):
+        client.send(shared, 1, 2, Transfer(999, 1))
+    assert client.sign(shared, Open(shared.key.public)).nonce == 9
+
+
+def test_both_verifiers_name_the_same_outcome_and_exit_alike(
+    network: Network, client: Client, alice: Account
+) -> None:
+    (network.folder / "genesis").write_bytes(encode(client.genesis))
+
+    def check(message: MessageId, outcome: str) -> None:
+        assert network.command(f"proof {message} --out it.proof")["outcome"] == outcome
+        command = [sys.executable, "-m", "tidewater", "verify", "it.proof", "--genesis", "genesis"]
+        ran = subprocess.run(command, cwd=network.folder, capture_output=True, text=True)
+        assert f"{message}: {outcome}" in ran.stdout, ran.stderr
+        assert ran.returncode == (0 if outcome == "delivered" else 3)
+
+    network.command("nodes stop relayer/0")
+    try:
+        paid, astray = (client.send(alice, 1, to, Transfer(0, 5)) for to in (2, 10**9))
+        lost = client.send(alice, 1, 10**9, Notice(b""))
+        check(paid.id, "sent, outcome not shown")
+    finally:
+        network.command("nodes start relayer/0")
+    client.wait(lost)
+    refund = client.wait(astray).refund
+    assert refund and client.wait(refund)
+    check(paid.id, "delivered")
+    check(astray.id, "failed and refunded")
+    check(lost.id, "failed, nothing to refund")
 
 
 def test_an_honest_network_has_no_convictions(client: Client) -> None:
@@ -138,10 +201,10 @@ def test_both_verifiers_accept_a_proof_that_crosses_a_handover(
     message = client.send(alice, 1, 2, Notice(b"after the handover"))
     client.wait(message)
 
-    network.command(f"proof {message} --out theirs.proof")
-    proof = decode(MessageProof, (network.folder / "theirs.proof").read_bytes())
-    assert len(proof.chain.handovers) == 1
-    assert decode(body.Body, proof.verify(client.genesis).body).content == body.Notice(
+    network.command(f"proof {message.id} --out theirs.proof")
+    proof = decode(OutcomeProof, (network.folder / "theirs.proof").read_bytes())
+    assert isinstance(proof.shown, Settled) and len(proof.shown.certified.chain.handovers) == 1
+    assert decode(body.Body, proof.verify(client.genesis).message.body).content == body.Notice(
         b"after the handover"
     )
 

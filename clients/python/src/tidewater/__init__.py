@@ -1,14 +1,16 @@
 """A client for Tidewater that believes only what is proved."""
 
-from .client import Client, NotSent, Outcome, Undecided, reported_genesis
+from .client import Client, Outcome, reported_genesis
 from .delivery import Message, MessageId, MessageProof
 from .encoding import decode, encode
+from .errors import Displaced, Invalid, NonceTaken, NotSent, Undecided
 from .evidence import Conviction, Evidence
 from .finality import Finality
-from .gateway import Problem
+from .gateway import NotYet, Problem, TooOld
 from .genesis import Genesis
 from .keys import Key
 from .light_client import LightClient
+from .outcome import OutcomeProof
 from .receipt import Receipt
 from .refusal import Refusal
 from .status import Status
@@ -19,22 +21,28 @@ __all__ = [
     "Call",
     "Client",
     "Conviction",
+    "Displaced",
     "Evidence",
     "Finality",
     "Genesis",
+    "Invalid",
     "Key",
     "LightClient",
     "Message",
     "MessageId",
     "MessageProof",
+    "NonceTaken",
     "NotSent",
+    "NotYet",
     "Notice",
     "Order",
     "Outcome",
+    "OutcomeProof",
     "Problem",
     "Receipt",
     "Refusal",
     "Status",
+    "TooOld",
     "Transaction",
     "Transfer",
     "Undecided",

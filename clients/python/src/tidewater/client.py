@@ -2,48 +2,34 @@
 
 Every outcome is read from a proof that was checked against the caller's genesis, never from the
 JSON beside it. A gateway can still withhold, and names that begin `reported_` return its bare word.
-A transaction is never signed anew, so no lie and no retry can make it pay twice.
+A payment is signed anew only on proof that another transaction has used its nonce, so no lie and
+no retry can make it pay twice.
 """
 
 import threading
-import time
 from collections.abc import Iterator
 from contextlib import closing
 from dataclasses import dataclass
 from typing import Any, Self
 
 from .body import Body
-from .delivery import MessageId, MessageProof
+from .delivery import Message, MessageId
 from .encoding import decode, encode
+from .errors import Displaced, Invalid, NonceTaken, NotSent, Undecided
 from .evidence import Conviction, Evidence
-from .gateway import Gateway, Problem, hexadecimal
+from .gateway import Gateway, Problem, TooOld, hexadecimal
 from .genesis import Genesis
 from .keys import Key
+from .outcome import BoundReceipt, Excerpt, OutcomeProof
 from .receipt import REASONS, Accepted, Applied, Executed, Receipt, Verdict
 from .refusal import Refusal, require
 from .status import Status
 from .transaction import Account, Action, Call, Notice, Order, Send, Transaction, Transfer
 
 
-class Undecided(Exception):
-    """Nothing proves what became of `transaction`. Submit it again: a new one may pay twice."""
-
-    def __init__(self, transaction: Transaction, cause: Exception) -> None:
-        super().__init__(f"transaction {transaction.id().hex()}: {cause}")
-        self.transaction = transaction
-
-
-class NotSent(Exception):
-    """The ledger rejected the transaction, provably and for good."""
-
-    def __init__(self, verdict: Verdict) -> None:
-        super().__init__(verdict)
-        self.verdict = verdict
-
-
 @dataclass(frozen=True)
 class Outcome:
-    """What its destination did with a message. `refused` is `None` if it took effect."""
+    """What its destination did with a message. It took effect unless `refused` or `held`."""
 
     message: MessageId
     height: int
@@ -51,6 +37,11 @@ class Outcome:
     refused: str | None
     refund: MessageId | None
     reply: MessageId | None
+    held: bool
+
+
+def _name(message: Message | MessageId) -> MessageId:
+    return message.id if isinstance(message, Message) else message
 
 
 def reported_genesis(url: str) -> Genesis:
@@ -64,7 +55,10 @@ class Client:
         """A request is repeated for `patience_s` before it ends in `TimeoutError`."""
         self.genesis = genesis
         self._gateway = Gateway(url, patience_s)
-        self._nonce, self._nonce_lock = 0, threading.Lock()
+        self._nonce_lock = threading.Lock()
+        self._next_nonce: dict[tuple[int, int], int] = {}
+        self._unused_nonces: dict[tuple[int, int], set[int]] = {}
+        self._called_invalid: set[bytes] = set()
 
     def __enter__(self) -> Self:
         return self
@@ -73,24 +67,54 @@ class Client:
         self._gateway.close()
 
     def sign(self, account: Account, action: Action) -> Transaction:
-        """The nonce is the time in microseconds, so that nobody has to be asked for it."""
+        """Takes the account's next nonce, so that none is left out.
+
+        The first is the gateway's word. The signature is randomised, so that an earlier or
+        concurrent transaction with the same nonce and action cannot pass for this one.
+        """
+        key = account.ledger, account.number
         with self._nonce_lock:
-            nonce = self._nonce = max(self._nonce + 1, time.time_ns() // 1000)
-        return account.sign(self.genesis.network, nonce, action)
+            if unused := self._unused_nonces.get(key):
+                nonce = unused.pop()
+            else:
+                nonce = self._next_nonce.get(key) or self._reported_nonce(*key)
+                self._next_nonce[key] = nonce + 1
+        return account.sign(self.genesis.network, nonce, action, unique=True)
 
     def submit(self, transaction: Transaction) -> Verdict:
-        """The final verdict, or `Undecided`. Safe to repeat."""
-        post = {"transaction": encode(transaction).hex()}
+        """The final verdict. Safe to repeat.
+
+        Raises `Undecided`, `Invalid`, `NonceTaken` or `TooOld`.
+        """
         try:
-            answer = self._gateway.ask("/v1/transactions", post)
-            entry = decode(Receipt, hexadecimal(answer, "receipt")).verify(
-                self.genesis, transaction.ledger
-            )
-            if not isinstance(entry, Executed) or entry.id != transaction.id():
-                raise Refusal("WrongEntry", "a receipt for something else")
+            entry = self._user_of_nonce(transaction)
+        except TooOld:
+            raise
         except (Problem, Refusal, TimeoutError) as error:
-            raise Undecided(transaction, error) from error
+            if not (isinstance(error, Problem) and error.kind in ("turned-away", "malformed")):
+                raise Undecided(transaction, error) from error
+            key = transaction.ledger, transaction.account
+            with self._nonce_lock:
+                self._called_invalid.add(transaction.id())
+                self._unused_nonces.setdefault(key, set()).add(transaction.nonce)
+            raise Invalid(transaction, error) from error
+        if entry.id != transaction.id():
+            raise NonceTaken(transaction.nonce, entry.id)
         return entry.verdict
+
+    def execute(self, account: Account, action: Action) -> Verdict:
+        """Signs and submits, and again under a later nonce if another signer took that one."""
+        key = account.ledger, account.number
+        while True:
+            try:
+                return self.submit(self.sign(account, action))
+            except NonceTaken as taken:
+                # What was called invalid took effect after all, and this may be its correction.
+                if taken.by in self._called_invalid:
+                    raise
+            reported = self._reported_nonce(*key)
+            with self._nonce_lock:
+                self._next_nonce[key] = max(self._next_nonce.get(key, 0), reported)
 
     def send(
         self,
@@ -99,20 +123,37 @@ class Client:
         to: int,
         payload: Transfer | Notice | Call,
         expires_ms: int | None = None,
-    ) -> MessageId:
-        """Returns once the message is final on its source. Raises `NotSent` or `Undecided`."""
+    ) -> Message:
+        """Returns once the message is final on its source. Raises `NotSent`, or as `submit`."""
         order = Order(destination, to, expires_ms, payload)
-        verdict = self.submit(self.sign(account, Send((order,))))
+        verdict = self.execute(account, Send((order,)))
         if not isinstance(verdict, Accepted):
             raise NotSent(verdict)
-        return MessageId(account.ledger, destination, verdict.spans[0].sequences.start)
+        name = MessageId(account.ledger, destination, verdict.spans[0].sequences.start)
+        return Message(name, order.body(account.number))
 
-    def wait(self, message: MessageId) -> Outcome:
-        answer = self._gateway.ask(f"/v1/messages/{message}/receipt", wait_ms=10_000)
-        return next(self._outcomes(answer, message))
+    def wait(self, message: Message | MessageId) -> Outcome:
+        """The proved outcome of these very bytes. Raises `Displaced`, `NotYet` or `TooOld`.
+
+        Given only a name, the gateway's word is taken for which bytes the source sent under it.
+        """
+        name, is_known = _name(message), isinstance(message, Message)
+        path = f"/v1/messages/{name}/receipt"
+        answer = self._gateway.ask(path, wait_ms=10_000, any_bytes=str(is_known).lower())
+        outcome = next(self._outcomes(answer, name))
+        excerpt = decode(Excerpt, hexadecimal(answer, "excerpt"))
+        receipt = decode(Receipt, hexadecimal(answer, "receipt"))
+        BoundReceipt(excerpt, receipt, None).verify(self.genesis)
+        require(excerpt.message().id == name, "WrongMessage", excerpt.message().id)
+        if is_known and excerpt.message() != message:
+            raise Displaced(name)
+        return outcome
 
     def follow(self, source: int, destination: int, start: int = 0) -> Iterator[Outcome]:
-        """A lane's outcomes from `start` on, for ever: in order, each once, none left out."""
+        """A lane's outcomes from `start` on, for ever: in order, each once, none left out.
+
+        They are by number, and show no bytes. A sender learns of its own message from `wait`.
+        """
         path = f"/v1/lanes/{source}/{destination}/receipts"
         while True:
             for answer in self._gateway.events(path, **{"from": start}):
@@ -120,17 +161,17 @@ class Client:
                     start += 1
                     yield outcome
 
-    def proof(self, message: MessageId) -> MessageProof:
-        """Verified. Its `encode` is the file that `tidewater verify` reads."""
-        answer = self._gateway.ask(f"/v1/messages/{message}/proof")
-        proof = decode(MessageProof, hexadecimal(answer, "proof"))
-        proved = proof.verify(self.genesis).id
-        require(proved == message, "WrongMessage", proved)
+    def proof(self, message: Message | MessageId) -> OutcomeProof:
+        """Verified, with the outcome so far. Its `encode` is the file for `tidewater verify`."""
+        answer = self._gateway.ask(f"/v1/messages/{_name(message)}/proof")
+        proof = decode(OutcomeProof, hexadecimal(answer, "proof"))
+        proved = proof.verify(self.genesis).message
+        require(message in (proved, proved.id), "WrongMessage", proved.id)
         return proof
 
-    def read(self, message: MessageId) -> Body:
-        """What the message says, from its proof. Only `wait` tells whether it took effect."""
-        return decode(Body, self.proof(message).delivery.run.messages[0].body)
+    def read(self, message: Message | MessageId) -> Body:
+        """What the message says, from its proof."""
+        return decode(Body, self.proof(message).shown.message().body)
 
     def convictions(self) -> Iterator[Conviction]:
         for item in self._gateway.pages("/v1/evidence"):
@@ -144,11 +185,30 @@ class Client:
     def reported_balances(self, ledger: int, account: int) -> list[int]:
         return list(self._gateway.ask(f"/v1/ledgers/{ledger}/accounts/{account}")["balances"])
 
-    def reported_status(self, subject: MessageId | Transaction) -> Status:
+    def reported_status(self, subject: Message | MessageId | Transaction) -> Status:
         """How far it has come, when it reached each stage, and what it waits for."""
         if isinstance(subject, Transaction):
             return Status.of(self._gateway.ask(f"/v1/transactions/{subject.id().hex()}/status"))
-        return Status.of(self._gateway.ask(f"/v1/messages/{subject}"))
+        return Status.of(self._gateway.ask(f"/v1/messages/{_name(subject)}"))
+
+    def _reported_nonce(self, ledger: int, account: int) -> int:
+        return int(self._gateway.ask(f"/v1/ledgers/{ledger}/accounts/{account}")["next_nonce"])
+
+    def _user_of_nonce(self, transaction: Transaction) -> Executed:
+        """Submits `transaction`, and gives the proved entry of whichever one used its nonce."""
+        ledger, account, nonce = transaction.ledger, transaction.account, transaction.nonce
+        try:
+            post = {"transaction": encode(transaction).hex()}
+            answer = self._gateway.ask("/v1/transactions", post)
+        except Problem as problem:
+            if problem.kind != "nonce-used":
+                raise
+            path = f"/v1/ledgers/{ledger}/accounts/{account}/transactions/{nonce}"
+            answer = self._gateway.ask(path)
+        entry = decode(Receipt, hexadecimal(answer, "receipt")).verify(self.genesis, ledger)
+        if not isinstance(entry, Executed) or (entry.account, entry.nonce) != (account, nonce):
+            raise Refusal("WrongEntry", "a receipt for something else")
+        return entry
 
     def _outcomes(self, answer: dict[str, Any], first: MessageId) -> Iterator[Outcome]:
         """Of `first`, which the receipt must cover, and of those after it in the receipt."""
@@ -169,4 +229,5 @@ class Client:
                     refund = MessageId(first.destination, first.source, refusal.refund)
             message = MessageId(first.source, first.destination, sequence)
             reply = replies.get(sequence)
-            yield Outcome(message, header.height, header.time_ms, refused, refund, reply)
+            held = sequence in entry.held
+            yield Outcome(message, header.height, header.time_ms, refused, refund, reply, held)

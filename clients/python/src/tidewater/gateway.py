@@ -26,6 +26,14 @@ class Problem(Exception):
         super().__init__(f"{self.kind}: {answer.get('detail')}")
 
 
+class TooOld(Problem):
+    """Too old to know: the record has been pruned. A payment may well have been made."""
+
+
+class NotYet(TimeoutError):
+    """When patience ran out, the gateway said that it had not happened so far."""
+
+
 class Passing(Exception):
     """A failure that asking again may cure."""
 
@@ -47,7 +55,8 @@ def _object(text: bytes) -> dict[str, Any]:
 
 
 def _error(text: bytes) -> Exception:
-    problem = Problem(_object(text))
+    answer = _object(text)
+    problem = TooOld(answer) if answer.get("type") == "/problems/pruned" else Problem(answer)
     return Passing(problem) if problem.kind in ("not-yet", "unavailable") else problem
 
 
@@ -96,6 +105,9 @@ class Gateway:
             except (httpx.TransportError, Passing) as error:
                 cause = error
                 time.sleep(PAUSE_S)
+        problem = cause.args[0] if isinstance(cause, Passing) else None
+        if isinstance(problem, Problem) and problem.kind == "not-yet":
+            raise NotYet(f"after {self._patience_s} s: {problem}") from cause
         raise TimeoutError(f"no answer to {path} in {self._patience_s} s: {cause}") from cause
 
     def pages(self, path: str) -> Iterator[Any]:

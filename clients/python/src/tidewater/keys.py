@@ -3,10 +3,12 @@
 The file is guarded by its mode alone.
 """
 
+import hashlib
 import os
 import secrets
 from pathlib import Path
 
+from nacl import bindings as sodium
 from nacl.signing import SigningKey
 
 
@@ -35,3 +37,19 @@ class Key:
 
     def sign(self, message: bytes) -> bytes:
         return self._secret.sign(message).signature
+
+    def sign_hedged(self, message: bytes) -> bytes:
+        """An ordinary Ed25519 signature that differs each time: RFC 8032, section 5.1.6, with
+        fresh randomness hashed into `r` beside the secret prefix and the message."""
+        expanded = hashlib.sha512(bytes(self._secret)).digest()
+        clamped = bytes([expanded[0] & 248, *expanded[1:31], expanded[31] & 127 | 64])
+        secret = sodium.crypto_core_ed25519_scalar_reduce(clamped + bytes(32))
+        r = _scalar(secrets.token_bytes(32) + expanded[32:] + message)
+        commitment = sodium.crypto_scalarmult_ed25519_base_noclamp(r)
+        challenge = _scalar(commitment + self.public + message)
+        product = sodium.crypto_core_ed25519_scalar_mul(challenge, secret)
+        return commitment + sodium.crypto_core_ed25519_scalar_add(r, product)
+
+
+def _scalar(data: bytes) -> bytes:
+    return sodium.crypto_core_ed25519_scalar_reduce(hashlib.sha512(data).digest())

@@ -4,7 +4,15 @@ from dataclasses import dataclass
 from typing import Any, Literal, Self
 
 Stage = Literal[
-    "submitted", "final", "certified", "applied", "refused", "pruned", "acknowledged", "refunded"
+    "submitted",
+    "final",
+    "certified",
+    "applied",
+    "refused",
+    "displaced",
+    "pruned",
+    "acknowledged",
+    "refunded",
 ]
 
 

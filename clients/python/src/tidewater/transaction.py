@@ -7,9 +7,13 @@ and fuel are the ledger's to enforce.
 from dataclasses import dataclass, replace
 from typing import Annotated
 
+from . import body as bodies
 from .ed25519 import EdKey, EdSignature
 from .encoding import U16, U32, U64, AtMost, Digest, encode, sha256, tagged
 from .keys import Key
+
+HOPS = 4
+"""How many messages may follow from an account's call."""
 
 
 @dataclass(frozen=True)
@@ -36,6 +40,18 @@ class Order:
     to: U64
     expires_ms: U64 | None
     payload: Transfer | Notice | Call
+
+    def body(self, sender: int) -> bytes:
+        """The bytes of the message that this order becomes."""
+        content: bodies.Transfer | bodies.Notice | bodies.Call
+        match self.payload:
+            case Transfer(asset, amount, memo):
+                content = bodies.Transfer(asset, amount, memo)
+            case Notice(text):
+                content = bodies.Notice(text)
+            case Call(fuel, data):
+                content = bodies.Call(fuel, HOPS, data)
+        return encode(bodies.Body(sender, self.to, self.expires_ms, content))
 
 
 @dataclass(frozen=True)
@@ -82,7 +98,11 @@ class Account:
     number: int
     key: Key
 
-    def sign(self, network: Digest, nonce: int, action: Action) -> Transaction:
+    def sign(
+        self, network: Digest, nonce: int, action: Action, unique: bool = False
+    ) -> Transaction:
+        """With `unique`, no other call gives the same transaction, even for the same arguments."""
         blank = Transaction(self.ledger, self.number, nonce, self.key.public, action, bytes(64))
         digest = tagged("tidewater/transaction/1", network, encode(blank)[:-64])
-        return replace(blank, signature=self.key.sign(b"\0" + digest))
+        sign = self.key.sign_hedged if unique else self.key.sign
+        return replace(blank, signature=sign(b"\0" + digest))

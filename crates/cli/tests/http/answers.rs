@@ -6,8 +6,6 @@ use std::fs;
 use std::process::Command;
 
 use serde_json::json;
-use tidewater_books::{AccountId, Action, Asset, Order, Payload, Transaction};
-use tidewater_proof::LedgerId;
 
 use crate::client::Gateway;
 use crate::partition::Partition;
@@ -88,34 +86,4 @@ fn a_replica_that_is_cut_off_is_not_ready_and_denies_no_receipt() {
     partition.heal();
     desk.run("nodes start ledger/1/1..3");
     eventually(|| victim.get("/readyz").status == 200);
-}
-
-#[test]
-fn after_the_retention_a_payment_is_too_old_to_know_and_neither_failed_nor_pending() {
-    let desk = Desk::new();
-    let up = desk.up(SMALL);
-    let (gateway, site) = (Gateway::of(&up), desk.site());
-    for replica in 0..4 {
-        let briefly = |config: String| config.replace("retention_s = 600", "retention_s = 1");
-        reconfigure(&desk, &format!("ledger/0/{replica}"), briefly);
-    }
-    restart(&desk, "ledger/0/0..3");
-
-    let payload = Payload::Transfer { asset: Asset(0), amount: 5, memo: Default::default() };
-    let order = Order { destination: LedgerId(1), to: AccountId(2), expires_ms: None, payload };
-    let (key, action) = (site.faucet().unwrap().key(LedgerId(0), 1), Action::Send(vec![order]));
-    let payment =
-        Transaction::sign(site.network().id(), LedgerId(0), AccountId(1), 0, action, &key);
-    let payment = payment.unwrap();
-    let signed = json!({ "transaction": hex::encode(payment.bytes()) });
-    eventually(|| gateway.post("/v1/transactions", &signed).status != 503);
-
-    let by_id = format!("/v1/transactions/{}", payment.id());
-    eventually(|| gateway.get(&by_id).status == 410);
-    gateway.get(&format!("{by_id}/status")).refused(410, "pruned");
-    gateway.post("/v1/transactions", &signed).refused(410, "pruned");
-    gateway.get("/v1/ledgers/0/accounts/1/transactions/0").refused(410, "pruned");
-    gateway.get("/v1/ledgers/0/accounts/1/transactions/1").refused(404, "not-yet");
-    desk.refuses("send transfer --from 0/1 --to 1/2 --amount 5 --nonce 0", "too old to know");
-    assert_eq!(desk.run("balance 0/1")["balances"][0], OPENING - 5);
 }

@@ -1,0 +1,47 @@
+"""`python -m tidewater verify`: checks a file from `tidewater proof`, offline.
+
+The exit code is 0 for an accepted outcome, 3 for another, and 1 if the file proves nothing.
+"""
+
+import argparse
+import sys
+from pathlib import Path
+
+from .encoding import decode
+from .genesis import Genesis
+from .outcome import OutcomeProof
+from .refusal import Refusal
+
+ACCEPTS = {
+    "delivered": "delivered",
+    "refunded": "failed and refunded",
+    "failed": "failed",
+    "sent": "",
+}
+"""For each value of `--accept`, how the outcomes begin that it covers."""
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="python -m tidewater")
+    verify = parser.add_subparsers(required=True).add_parser("verify", description=__doc__)
+    verify.add_argument("file", type=Path)
+    verify.add_argument("--genesis", type=Path, required=True, help="a file of encode(genesis)")
+    verify.add_argument("--accept", default="delivered", help=f"any of {','.join(ACCEPTS)}")
+    args = parser.parse_args()
+    accepted = args.accept.split(",")
+    if not ACCEPTS.keys() >= set(accepted):
+        verify.error(f"--accept takes any of {','.join(ACCEPTS)}")
+    try:
+        genesis = decode(Genesis, args.genesis.read_bytes())
+        proven = decode(OutcomeProof, args.file.read_bytes()).verify(genesis)
+    except (OSError, Refusal) as error:
+        print(f"error: {args.file} proves nothing: {error}", file=sys.stderr)
+        return 1
+    reason = f" ({proven.reason})" if proven.reason else ""
+    print(f"Message {proven.message.id}: {proven.outcome}{reason}.")
+    print(f"Its body is {proven.message.body.hex()}")
+    return 0 if proven.outcome.startswith(tuple(ACCEPTS[name] for name in accepted)) else 3
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,147 @@
+"""Outcome proofs (docs/ledger.md): a message, and what became of those very bytes.
+
+A receipt names messages by number only. Its entry holds the lane head under which they were
+applied, and an inclusion proof under that head binds it to the bytes.
+"""
+
+from dataclasses import dataclass
+from typing import Literal
+
+from .body import Body, Refund, Transfer
+from .delivery import Message, MessageId, MessageProof, Run
+from .encoding import U8, decode, encode
+from .finality import Finality
+from .genesis import Genesis
+from .receipt import REASONS, Applied, Receipt, Refused, Resolved
+from .refusal import Refusal, require
+from .tree import RangeProof, TreeHead
+
+Proven = Literal[
+    "delivered",
+    "failed and refunded",
+    "failed, refund not shown",
+    "failed, nothing to refund",
+    "held, outcome not shown",
+    "sent, outcome not shown",
+]
+
+
+@dataclass(frozen=True)
+class Excerpt:
+    run: Run
+    proof: RangeProof
+
+    def message(self) -> Message:
+        """Its one message, unverified."""
+        require(len(self.run.messages) == 1, "Malformed", f"{len(self.run.messages)} messages")
+        return self.run.messages[0]
+
+    def verify(self, head: TreeHead) -> None:
+        self.proof.verify(head, self.run.first, [self.message().leaf()])
+
+
+@dataclass(frozen=True)
+class BoundReceipt:
+    excerpt: Excerpt
+    receipt: Receipt
+    resolution: Receipt | None
+
+    def verify(self, genesis: Genesis) -> Refused | Literal["delivered", "held"]:
+        """What the destination did with the excerpt's message."""
+        message = self.excerpt.message()
+        name = message.id
+        entry = self.receipt.verify(genesis, name.destination)
+        if not isinstance(entry, Applied):
+            raise Refusal("WrongEntry", "a receipt for no message")
+        covers = entry.source == name.source and name.sequence in entry.sequences
+        require(covers, "WrongEntry", f"a receipt without {name}")
+        self.excerpt.verify(entry.head)
+
+        is_held = name.sequence in entry.held
+        if self.resolution is None:
+            refused = next((it for it in entry.refusals if it.sequence == name.sequence), None)
+            return refused or ("held" if is_held else "delivered")
+        later = self.resolution.verify(genesis, name.destination)
+        if not (is_held and isinstance(later, Resolved) and later.leaf == message.leaf()):
+            raise Refusal("WrongEntry", f"a resolution that is not of {name}")
+        return later.refused or "delivered"
+
+
+@dataclass(frozen=True)
+class Verified:
+    """What an outcome proof shows. `reason` is why the message failed, if it did."""
+
+    message: Message
+    outcome: Proven
+    reason: str | None = None
+
+
+@dataclass(frozen=True)
+class Sent:
+    finality: Finality
+    excerpt: Excerpt
+
+    def message(self) -> Message:
+        """Unverified."""
+        return self.excerpt.message()
+
+    def verify(self, genesis: Genesis) -> Verified:
+        header, run = self.finality.header, self.excerpt.run
+        known = run.source == header.ledger and run.destination < len(header.outbound)
+        require(known, "WrongLane", f"{run.source}/{run.destination}")
+        self.excerpt.verify(header.outbound[run.destination])
+        self.finality.verify(genesis)
+        return Verified(self.excerpt.message(), "sent, outcome not shown")
+
+
+@dataclass(frozen=True)
+class Settled:
+    certified: MessageProof
+    receipt: Receipt
+    resolution: Receipt | None
+    refund: BoundReceipt | None
+
+    def message(self) -> Message:
+        """Unverified."""
+        return self.certified.delivery.run.messages[0]
+
+    def verify(self, genesis: Genesis) -> Verified:
+        excerpt = Excerpt(self.certified.delivery.run, self.certified.delivery.proof)
+        outcome = BoundReceipt(excerpt, self.receipt, self.resolution).verify(genesis)
+        message = self.certified.verify(genesis)
+        if not isinstance(outcome, Refused):
+            require(self.refund is None, "WrongRefund", "a refund of what did not fail")
+            is_held = outcome == "held"
+            return Verified(message, "held, outcome not shown" if is_held else "delivered")
+        reason = REASONS[outcome.reason]
+        if self.refund is not None:
+            is_credited = self.refund.verify(genesis) == "delivered"
+            is_due = self.refund.excerpt.message() == _refund_of(message, outcome)
+            require(is_credited and is_due, "WrongRefund", self.refund.excerpt.message().id)
+            return Verified(message, "failed and refunded", reason)
+        if outcome.refund is None:
+            return Verified(message, "failed, nothing to refund", reason)
+        return Verified(message, "failed, refund not shown", reason)
+
+
+def _refund_of(message: Message, refused: Refused) -> Message | None:
+    name, body = message.id, decode(Body, message.body)
+    if refused.refund is None or not isinstance(body.content, Transfer):
+        return None
+    refund = Refund(name.sequence, body.content.asset, body.content.amount)
+    back = MessageId(name.destination, name.source, refused.refund)
+    return Message(back, encode(Body(body.to, body.sender, None, refund)))
+
+
+@dataclass(frozen=True)
+class OutcomeProof:
+    """The file that `tidewater proof` writes."""
+
+    version: U8
+    shown: Sent | Settled
+
+    def __post_init__(self) -> None:
+        require(self.version == 1, "Malformed", f"a proof file of version {self.version}")
+
+    def verify(self, genesis: Genesis) -> Verified:
+        return self.shown.verify(genesis)
