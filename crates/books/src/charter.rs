@@ -40,7 +40,7 @@ pub struct Charter {
 pub struct SnapshotPace {
     /// Milliseconds of block time.
     pub ms: u64,
-    /// Items executed, plus messages sent and applied.
+    /// Items executed, plus messages sent and applied, plus one for each 512 bytes of them.
     pub work: u64,
     /// Blocks.
     pub blocks: u64,

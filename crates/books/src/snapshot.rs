@@ -12,7 +12,7 @@ use crate::limits::Limits;
 use crate::quotas::Quotas;
 use crate::sponsors::Sponsors;
 use crate::{
-    Block, Books, Charter, RateLimiter, SnapshotPace, Trust, accounts::Accounts,
+    Block, Books, Charter, Item, RateLimiter, SnapshotPace, Trust, accounts::Accounts,
     contracts::Contracts,
 };
 
@@ -29,6 +29,9 @@ pub(crate) struct SinceSnapshot {
 
 canonical!(struct SinceSnapshot { ms, work, blocks });
 
+/// Nothing after the newest snapshot can be pruned, so large messages must bring one on as many small ones do.
+const BYTES_PER_WORK: u64 = 512;
+
 impl SinceSnapshot {
     /// Counts the block that led from one header to the next, and says whether a snapshot is due.
     pub fn count(
@@ -44,6 +47,11 @@ impl SinceSnapshot {
         // The first block's time is no time passed.
         self.ms += if before.time_ms == 0 { 0 } else { after.time_ms - before.time_ms };
         self.work += block.items.len() as u64 + messages(after).saturating_sub(messages(before));
+        let size = |item: &Item| match item {
+            Item::Transaction(transaction) => transaction.bytes().len(),
+            Item::Submission(_) => item.delivery().map_or(0, |it| it.excerpt.run.packed().len()),
+        };
+        self.work += block.items.iter().map(size).sum::<usize>() as u64 / BYTES_PER_WORK;
         self.blocks += 1;
         let due = (self.ms >= pace.ms && self.work >= pace.work) || self.blocks >= pace.blocks;
         if due {
