@@ -2,7 +2,7 @@
 //! Attempts overlap, so a network that heals is used at once, however long its round trip.
 //! A node that refuses costs one system call, and one that is frozen one handshake a dial.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, net::IpAddr, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use rustls::{pki_types::ServerName, sign::SingleCertAndKey};
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_proof::SigningKey;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpStream,
+    net::{TcpSocket, TcpStream, lookup_host},
     time::{Instant, MissedTickBehavior, interval, timeout},
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
@@ -40,6 +40,7 @@ pub struct Dialer {
     credentials: Option<Arc<SingleCertAndKey>>,
     proxy: Option<Proxy>,
     window: Option<u32>,
+    local: Option<IpAddr>,
     turns: Turns,
 }
 
@@ -64,6 +65,11 @@ impl Dialer {
         Self { window: Some(bytes), ..self }
     }
 
+    /// Calls from this one of the machine's addresses.
+    pub fn from_address(self, local: IpAddr) -> Self {
+        Self { local: Some(local), ..self }
+    }
+
     pub(crate) fn taking(self, turns: Turns) -> Self {
         Self { turns, ..self }
     }
@@ -76,6 +82,7 @@ impl Dialer {
         Channel::new(Route {
             contact: contact.clone(),
             window: self.window,
+            local: self.local,
             turns: self.turns.clone(),
             proxy: self.proxy.as_ref().filter(serves).map(|proxy| proxy.address.clone()),
             tls: Arc::new(tls::client(self.credentials.clone(), contact.identity)).into(),
@@ -88,6 +95,7 @@ pub(crate) struct Route {
     pub contact: Contact,
     pub window: Option<u32>,
     pub turns: Turns,
+    local: Option<IpAddr>,
     proxy: Option<String>,
     tls: TlsConnector,
 }
@@ -118,13 +126,23 @@ impl Route {
     async fn attempt(&self) -> io::Result<Watched> {
         let first_hop = self.proxy.as_ref().unwrap_or(&self.contact.address);
         let began = Instant::now();
-        let mut socket = TcpStream::connect(first_hop).await?;
+        let mut socket = match self.local {
+            Some(local) => connect_from(local, first_hop).await?,
+            None => TcpStream::connect(first_hop).await?,
+        };
         socket.set_nodelay(true)?;
         if self.proxy.is_some() {
             tunnel(&mut socket, &self.contact).await?;
         }
         Ok(Watched::new(socket, began.elapsed()))
     }
+}
+
+async fn connect_from(local: IpAddr, remote: &str) -> io::Result<TcpStream> {
+    let socket = if local.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.bind((local, 0).into())?;
+    let remote = lookup_host(remote).await?.find(|it| it.is_ipv4() == local.is_ipv4());
+    socket.connect(remote.ok_or(io::ErrorKind::AddrNotAvailable)?).await
 }
 
 /// In TLS the client speaks first, so all that arrives here is the proxy's own reply.

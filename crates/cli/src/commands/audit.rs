@@ -58,7 +58,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let timed = records.iter().map(on_its_clock).collect::<Result<Vec<_>>>()?;
     let mut replicas = replica_names(network);
     replicas.retain(|name| !args.down.contains(name) && !args.byzantine.contains(name));
-    let archive = Archive::new(network, Dialer::anonymous(), Default::default());
+    let archive = Archive::new(network, Dialer::anonymous(), Default::default(), 0..0);
     let holdings = tokio::runtime::Runtime::new()?.block_on(survey(archive, &replicas, false))?;
     let byzantine = args.byzantine.into_iter().collect();
     let circumstances = Circumstances { byzantine, shared: !args.whole, ..Default::default() };

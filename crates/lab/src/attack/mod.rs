@@ -8,6 +8,7 @@ pub mod forgery;
 pub mod relayer;
 pub mod replica;
 mod tally;
+pub mod user;
 pub mod usurpation;
 pub mod validator;
 

@@ -20,6 +20,8 @@ const REWRITE: Duration = Duration::from_millis(250);
 struct Counts {
     /// What it sent to an honest node.
     sent: u64,
+    /// The size of that, where it is the attack.
+    bytes: u64,
     /// What an honest node would have sent, and it did not.
     withheld: u64,
     /// What it saw refused. Much is dropped without a word, and is not counted here.
@@ -49,6 +51,11 @@ impl Tally {
     /// Adds to what was sent.
     pub fn sent(&self, count: u64) {
         self.0.lock().sent += count;
+    }
+
+    /// Adds to the bytes that were sent.
+    pub fn sent_bytes(&self, bytes: u64) {
+        self.0.lock().bytes += bytes;
     }
 
     /// Adds to what was withheld.

@@ -3,7 +3,7 @@
 //! It only grows, and each step goes on from where the last one stopped. So it can be read in one go
 //! after a run, or follow a network that prunes its history while the run lasts.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use futures::{TryStreamExt, future::join_all};
@@ -35,10 +35,18 @@ pub struct Archive {
 
 impl Archive {
     /// An empty archive, which will read every ledger but the `captured`, as the caller that `dialer` is.
-    pub fn new(network: &Network, dialer: Dialer, captured: BTreeSet<LedgerId>) -> Arc<Self> {
+    /// No load keeps a record of the `hostile` accounts, so what they asked for is read from the blocks.
+    pub fn new(
+        network: &Network,
+        dialer: Dialer,
+        captured: BTreeSet<LedgerId>,
+        hostile: Range<u64>,
+    ) -> Arc<Self> {
         let empty = |id| Ledger::new(id, network.ledgers().len()).into();
         Arc::new(Self {
-            examiner: Arc::new(Examiner::new(network.genesis().clone(), Vec::new())),
+            examiner: Arc::new(
+                Examiner::new(network.genesis().clone(), Vec::new()).with_hostile_accounts(hostile),
+            ),
             ledgers: network.ledgers().map(empty).collect(),
             network: network.clone(),
             flaws: Mutex::default(),

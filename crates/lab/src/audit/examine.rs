@@ -6,6 +6,7 @@
 
 use std::{
     collections::HashMap,
+    ops::Range,
     sync::{Arc, OnceLock},
 };
 
@@ -15,17 +16,18 @@ use parking_lot::Mutex;
 use tidewater_books::{Applied, Block, Entry, Item, Rejection, Resolution, Verdict};
 use tidewater_proof::{
     Certificate, Checkpoint, Committee, Decode, Delivery, Digest, Encode, Finality, Frontier,
-    Genesis, Header, Lane, LedgerId, Submission, leaf_hash,
+    Genesis, Header, Lane, LedgerId, MessageId, Sequence, Submission, leaf_hash,
 };
 use tidewater_wire::pb;
 
 use super::{Carried, Findings, Gist, Ledger, Promise, Ruling};
-use crate::record::Answer;
+use crate::record::{Answer, Fingerprint};
 
 /// Examines a network's blocks, and verifies each certificate only once.
 pub struct Examiner {
     genesis: Arc<Genesis>,
     committees: Mutex<Vec<Committee>>,
+    hostile: Range<u64>,
     verified: Mutex<HashMap<Digest, Arc<OnceLock<bool>>>>,
 }
 
@@ -40,6 +42,7 @@ pub struct Examined {
     /// Each entry of applied messages, with what proves it, if anything does.
     applied: Vec<(Applied, Option<Backing>)>,
     frozen: Vec<LedgerId>,
+    unrecorded: Vec<(MessageId, Fingerprint)>,
     /// The resolutions of held transfers, and the changes of limits.
     limits: Vec<Entry>,
     carried: Carried,
@@ -49,7 +52,12 @@ impl Examiner {
     /// `successors` need no vouching for: a checkpoint names its committee by digest.
     pub fn new(genesis: Arc<Genesis>, mut successors: Vec<Committee>) -> Self {
         successors.push(genesis.committee.clone());
-        Self { genesis, committees: successors.into(), verified: Mutex::default() }
+        Self { genesis, committees: successors.into(), hostile: 0..0, verified: Mutex::default() }
+    }
+
+    /// Also checks the transactions of these accounts, and works out what they asked for.
+    pub fn with_hostile_accounts(self, hostile: Range<u64>) -> Self {
+        Self { hostile, ..self }
     }
 
     /// Notes the committees that `block` followed handovers to. Call it for each block, in order,
@@ -89,10 +97,13 @@ impl Examiner {
         ensure!(content.digest() == header.block, "the block is not the header's");
         let deliveries = Vec::from_iter(content.deliveries());
         let (mut rulings, mut applied, mut frozen) = (Vec::new(), Vec::new(), Vec::new());
-        let mut limits = Vec::new();
+        let (mut limits, mut unrecorded) = (Vec::new(), Vec::new());
         for entry in &block.entries {
             match Entry::from_bytes(entry.clone())? {
-                Entry::Transaction { id, verdict, .. } => {
+                Entry::Transaction { id, verdict, account, .. } => {
+                    if self.hostile.contains(&account.0) {
+                        unrecorded.extend(self.asked_for(&content, id, &verdict)?);
+                    }
                     rulings.push(Ruling { id: id.into(), height, answer: answer(&verdict) });
                 }
                 Entry::Applied(entry) => {
@@ -107,7 +118,47 @@ impl Examiner {
                 entry @ (Entry::Resolved(_) | Entry::LimitsChanged { .. }) => limits.push(entry),
             }
         }
-        Ok(Examined { header, rulings, applied, frozen, limits, carried: weigh(&deliveries) })
+        Ok(Examined {
+            header,
+            rulings,
+            applied,
+            frozen,
+            unrecorded,
+            limits,
+            carried: weigh(&deliveries),
+        })
+    }
+
+    /// The messages that the transaction `id` of `block` asked for, if it is properly signed.
+    fn asked_for(
+        &self,
+        block: &Block,
+        id: Digest,
+        verdict: &Verdict,
+    ) -> anyhow::Result<Vec<(MessageId, Fingerprint)>> {
+        let transaction = block.items.iter().find_map(|item| match item {
+            Item::Transaction(transaction) if transaction.id() == id => Some(transaction),
+            _ => None,
+        });
+        let transaction = transaction.context("an entry has no transaction")?;
+        transaction
+            .verify(self.genesis.network)
+            .context("a badly signed transaction was executed")?;
+        let Verdict::Accepted(spans) = verdict else { return Ok(Vec::new()) };
+        let mut messages = Vec::new();
+        for span in spans {
+            let lane = Lane { source: transaction.ledger(), destination: span.destination };
+            let orders =
+                transaction.orders().iter().filter(|it| it.destination == lane.destination);
+            messages.extend((span.sequences.start.0..span.sequences.end.0).zip(orders).map(
+                |(sequence, order)| {
+                    let body = order.body(transaction.account()).to_bytes();
+                    (MessageId { lane, sequence: Sequence(sequence) }, Fingerprint::of(&body))
+                },
+            ));
+        }
+        ensure!(messages.len() == transaction.orders().len(), "an order became no message");
+        Ok(messages)
     }
 
     fn proves(
@@ -160,7 +211,7 @@ fn weigh(deliveries: &[&Delivery]) -> Carried {
 impl Ledger {
     /// Adds the next block. Fails if it does not follow the one before.
     pub fn append(&mut self, block: Examined, flaws: &mut Findings) -> anyhow::Result<()> {
-        let Examined { header, rulings, applied, frozen, limits, carried } = block;
+        let Examined { header, rulings, applied, frozen, unrecorded, limits, carried } = block;
         let (id, height) = (self.id, header.height);
         let linked = self.headers.last().is_none_or(|last| last.digest() == header.parent);
         ensure!(linked && height.0 == self.headers.len() as u64 + 1, "it does not follow");
@@ -192,6 +243,7 @@ impl Ledger {
             }
         }
         self.rulings.extend(rulings);
+        self.unrecorded.extend(unrecorded);
         self.carried.body_bytes += carried.body_bytes;
         self.carried.proof_bytes += carried.proof_bytes;
         self.headers.push(header);

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_books::{Applied, Asset, Body, Content, Outcome, Resolution};
 use tidewater_proof::{
-    Checkpoint, Digest, Evidence, Header, Height, Lane, LedgerId, LimitChange, Sequence,
+    Checkpoint, Digest, Evidence, Header, Height, Lane, LedgerId, LimitChange, MessageId, Sequence,
 };
 use tidewater_wire::NodeName;
 
@@ -32,6 +32,8 @@ pub struct Ledger {
     pub headers: Vec<Header>,
     /// Every transaction that left an entry.
     pub rulings: Vec<Ruling>,
+    /// The messages that hostile users asked for, as their transactions in its blocks have them.
+    pub unrecorded: Vec<(MessageId, Fingerprint)>,
     /// By destination, every message that it sent.
     pub outboxes: Vec<Vec<Gist>>,
     /// By source, what it applied.

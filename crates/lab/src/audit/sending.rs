@@ -29,6 +29,13 @@ pub(super) fn check(case: Case, ledger: &Ledger, findings: &mut Findings) {
             }
         }
     }
+    for &(name, body) in &ledger.unrecorded {
+        if outboxes.claim(name).is_none_or(|gist| gist.body != body) {
+            outboxes
+                .findings
+                .add(Promise::Intact, || format!("{name} is not what a hostile user sent"));
+        }
+    }
     outboxes.claim_owed();
     outboxes.leave_nothing(case.circumstances.shared);
 }

@@ -66,7 +66,12 @@ pub async fn play(
     let load = Load::start(network, keyring, scenario, Options::new(seed), start)?;
     player.play(start);
     let honest = Vec::from_iter(host.nodes().into_iter().filter(|&name| player.is_honest(name)));
-    let archive = Archive::new(network, Dialer::new(&auditor), player.captured());
+    let archive = Archive::new(
+        network,
+        Dialer::new(&auditor),
+        player.captured(),
+        scenario.hostile_accounts(),
+    );
     let mut following = JoinSet::new();
     if scenario.retention_s.is_some() {
         following.spawn(archive.clone().follow(honest.clone()));
@@ -129,7 +134,8 @@ pub async fn play(
 
 fn found(scenario: &Scenario, folder: &Path, auditor: &SigningKey) -> Result<Site> {
     let Size { ledgers, replicas, validators, relayers } = scenario.network;
-    let shape = Shape { ledgers, replicas, validators, relayers, accounts: scenario.accounts };
+    let accounts = scenario.hostile_accounts().end * u64::from(ledgers);
+    let shape = Shape { ledgers, replicas, validators, relayers, accounts };
     let mut topology = Topology::local(shape, Ipv4Addr::LOCALHOST.into())?;
     topology.timings = true;
     topology.listed.push(auditor.verifying_key());

@@ -90,7 +90,15 @@ impl Report {
             let deeds = Vec::from_iter(deeds.map(|(deed, count)| format!("{deed} {count}")));
             writeln!(f, "{name:<16}{behaviour:<14}{}", deeds.join(", "))?;
         }
-        if self.faults.byzantine.is_empty() { Ok(()) } else { writeln!(f) }
+        for (name, deeds) in &self.faults.hostile_users {
+            let deeds = Vec::from_iter(deeds.iter().map(|(deed, count)| format!("{deed} {count}")));
+            writeln!(f, "{:<30}{}", format!("users of {name}"), deeds.join(", "))?;
+        }
+        if self.faults.byzantine.is_empty() && self.faults.hostile_users.is_empty() {
+            Ok(())
+        } else {
+            writeln!(f)
+        }
     }
 }
 

@@ -84,6 +84,16 @@ pub(super) async fn run(
         let expects_evidence = scenario.expects_evidence();
         let captured = player.captured();
         let drained = drained(load, network, honest, &captured, expects_evidence, settled);
+        let stop_hostile_users = async {
+            while !load.is_complete_except_for(&captured) {
+                sleep(TICK).await;
+            }
+            player.stop_hostile_users();
+            std::future::pending().await
+        };
+        let drained = async {
+            tokio::select! { () = drained => {}, () = stop_hostile_users => {} }
+        };
         timeout(scenario.drain_timeout, drained).await
     };
     let outcome = tokio::select! {

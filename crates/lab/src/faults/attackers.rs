@@ -15,7 +15,7 @@ use tidewater_committee::Config;
 use tidewater_deploy::{Host, Launch, role};
 use tidewater_wire::NodeName;
 
-use crate::attack::{Members, captured};
+use crate::attack::{self, Members, captured};
 use crate::scenario::{Action, Behaviour, Episode};
 
 /// What an attacker did, by the names in its tally file: `sent`, `withheld`, `refused`.
@@ -125,6 +125,13 @@ impl Attackers {
         fs::write(&file, serde_json::to_vec(&plan)?)?;
         let args = vec!["capture".into(), file.into()];
         Ok(Launch { program: self.binary.clone(), args, log: self.host.log(name) })
+    }
+
+    /// A tally for hostile users, which goes by the name of the first replica of the ledger that they attack.
+    pub fn user_tally(&self, name: NodeName, behaviour: Behaviour) -> attack::Tally {
+        let mut launched = self.launched.lock();
+        launched.push((name, behaviour));
+        attack::Tally::start(&self.tally_file(launched.len() - 1))
     }
 
     /// What each node has done under each behaviour.

@@ -4,6 +4,7 @@
 //! combine in any way. Each node has a thread of its own, so that a slow disk delays nobody else's
 //! fault. The player judges only what it alone can see: the audit judges the rest.
 
+mod abuse;
 mod attackers;
 mod disk;
 mod line;
@@ -88,8 +89,15 @@ impl Player {
             links::play(stage, &proxy, start);
             Ok(())
         });
+        let site = self.site.clone();
+        self.spawn(move |stage| abuse::play(stage, &site, start));
         let (site, rotations) = (self.site.clone(), self.rotations.clone());
         self.spawn(move |stage| rotation::play(stage, &site, &rotations, start));
+    }
+
+    /// Ends the abuse that has no end of its own. Until then the lanes cannot come to rest.
+    pub fn stop_hostile_users(&self) {
+        self.stage.set_load_done();
     }
 
     /// How many episodes have yet to end: those with an end, and the rotations.

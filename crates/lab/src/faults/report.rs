@@ -10,7 +10,7 @@ use super::attackers::Tally;
 use super::rotation::{self, Rotation};
 use super::stage::{Stage, Times};
 use super::tolerance::tolerates;
-use crate::scenario::{Action, Disk, Episode};
+use crate::scenario::{Action, Behaviour, Disk, Episode};
 
 /// An episode that has begun. Times are Unix microseconds, read when the deed was done.
 #[derive(Clone, Debug, Serialize)]
@@ -39,6 +39,8 @@ pub struct Report {
     pub captured_us: BTreeMap<LedgerId, u64>,
     /// What each attacker counted.
     pub tallies: BTreeMap<NodeName, Tally>,
+    /// What the hostile users counted, by ledger and behaviour.
+    pub hostile_users: BTreeMap<String, Tally>,
     /// Processes that died unbidden, attackers that did nothing, and faults that could not be played.
     pub violations: Vec<String>,
 }
@@ -70,6 +72,12 @@ impl Report {
                 report
                     .violations
                     .push(format!("{name} was to attack ({behaviour}) and did nothing"));
+            }
+            if let (NodeName::Replica(ledger, _), true) =
+                (name, Behaviour::OF_USERS.contains(&behaviour))
+            {
+                report.hostile_users.insert(format!("ledger/{ledger} {behaviour}"), tally);
+                continue;
             }
             let ways = report.byzantine.entry(name).or_default();
             *ways += &format!("{}{behaviour}", if ways.is_empty() { "" } else { ", " });
@@ -120,6 +128,7 @@ fn describe(action: &Action) -> String {
         Action::Delay { by, jitter, .. } if jitter.is_zero() => format!("delay {by:?}"),
         Action::Delay { by, jitter, .. } => format!("delay {by:?}, jitter {jitter:?}"),
         Action::Byzantine(_) => "byzantine".into(),
+        Action::Abuse(_) => "abuse".into(),
         Action::Capture(_) => "capture".into(),
         Action::Rotate => "rotate".into(),
     }

@@ -45,6 +45,7 @@ struct Record {
     released: Vec<usize>,
     failures: Vec<String>,
     closed: bool,
+    load_done: bool,
 }
 
 impl Stage {
@@ -60,6 +61,7 @@ impl Stage {
             released: vec![0; episodes.len()],
             failures: Vec::new(),
             closed: false,
+            load_done: false,
         });
         Ok(Self {
             supervisor: Arc::new(Supervisor::new()?),
@@ -106,6 +108,14 @@ impl Stage {
 
     pub fn is_closed(&self) -> bool {
         self.record.lock().closed
+    }
+
+    pub fn is_load_done(&self) -> bool {
+        self.record.lock().load_done
+    }
+
+    pub fn set_load_done(&self) {
+        self.record.lock().load_done = true;
     }
 
     pub fn close(&self) {

@@ -23,7 +23,7 @@ use std::{
 use anyhow::ensure;
 use parking_lot::Mutex;
 use tidewater_client::{Session, SessionOptions};
-use tidewater_proof::LedgerId;
+use tidewater_proof::{Lane, LedgerId};
 use tidewater_wire::{Dialer, Network};
 use tokio::task::JoinHandle;
 
@@ -147,6 +147,18 @@ impl Load {
             || state.progress.all_sent
                 && !excused.is_empty()
                 && state.recorder.as_ref().is_some_and(is_excused)
+    }
+
+    /// Whether every transaction is answered and every receipt is in, but for those of the `excused` ledgers.
+    pub fn is_complete_except_for(&self, excused: &BTreeSet<LedgerId>) -> bool {
+        let is_excused =
+            |lane: &Lane| excused.contains(&lane.source) || excused.contains(&lane.destination);
+        self.is_answered_except_by(excused)
+            && self
+                .progress()
+                .awaited
+                .iter()
+                .all(|(lane, &awaited)| awaited == 0 || is_excused(lane))
     }
 
     /// How long after their scheduled times transactions have left.

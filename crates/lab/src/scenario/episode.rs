@@ -43,8 +43,13 @@ impl Episode {
 
     /// The ledgers that it captures.
     pub fn captured(&self) -> impl Iterator<Item = LedgerId> {
+        self.ledgers().filter(|_| matches!(self.action, Action::Capture(_)))
+    }
+
+    /// The ledgers that it hits, if it is aimed at whole ledgers.
+    pub fn ledgers(&self) -> impl Iterator<Item = LedgerId> {
         self.who.iter().filter_map(|&node| match node {
-            NodeName::Replica(ledger, 0) if self.captures(node) => Some(ledger),
+            NodeName::Replica(ledger, 0) => Some(ledger),
             _ => None,
         })
     }

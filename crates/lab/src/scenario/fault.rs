@@ -3,6 +3,7 @@
 use std::{fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};
+use tidewater_proof::LedgerId;
 use tidewater_wire::NodeName;
 use toml::Spanned;
 
@@ -56,10 +57,25 @@ pub enum Action {
     },
     /// The nodes keep their keys and misbehave, in these ways, dealt out in turn.
     Byzantine(Vec<Behaviour>),
+    /// Hostile users attack these ledgers.
+    Abuse(Abuse),
     /// An attacker holds every replica key of these ledgers, and behaves in these ways, one after another.
     Capture(Vec<Behaviour>),
     /// The committee replaces the nodes with new validators, which take the next free numbers.
     Rotate,
+}
+
+/// How hostile users attack.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Abuse {
+    /// What they do, all at once.
+    pub behaviours: Vec<Behaviour>,
+    /// Requests a second, for each behaviour and ledger.
+    pub rate: f64,
+    /// How many funded accounts they have on each ledger.
+    pub accounts: u64,
+    /// Where their messages go.
+    pub to: Vec<LedgerId>,
 }
 
 /// What a killed node finds when it starts again.
@@ -76,7 +92,7 @@ pub enum Disk {
 }
 
 /// A way to misbehave. `scenarios/README.md` says what each means for each role.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 #[expect(missing_docs, reason = "that page documents each")]
 pub enum Behaviour {
@@ -102,9 +118,31 @@ pub enum Behaviour {
     Bloat,
     Fork,
     Frame,
+    Junk,
+    Rejects,
+    Bulk,
+    Compute,
+    Amplify,
+    Deploy,
+    State,
+    Queries,
+    Connections,
 }
 
 impl Behaviour {
+    /// The behaviours of hostile users.
+    pub const OF_USERS: [Self; 9] = [
+        Self::Junk,
+        Self::Rejects,
+        Self::Bulk,
+        Self::Compute,
+        Self::Amplify,
+        Self::Deploy,
+        Self::State,
+        Self::Queries,
+        Self::Connections,
+    ];
+
     /// The behaviours of a captured ledger.
     pub const OF_CAPTURE: [Self; 5] =
         [Self::Mint, Self::Usurp, Self::Bloat, Self::Fork, Self::Frame];
@@ -133,7 +171,7 @@ impl fmt::Display for Behaviour {
 impl Fault {
     /// What `pick` draws from: whole ledgers if the action is aimed at ledgers, and otherwise single nodes.
     pub fn targets(&self) -> Vec<&[NodeName]> {
-        targets(&self.who, matches!(self.action, Action::Capture(_)))
+        targets(&self.who, matches!(self.action, Action::Capture(_) | Action::Abuse(_)))
     }
 
     /// When each occurrence begins, in a scenario whose phases last `length`.
@@ -159,6 +197,7 @@ enum Verb {
     Partition,
     Delay,
     Byzantine,
+    Abuse,
     Capture,
     Rotate,
 }
@@ -189,6 +228,9 @@ pub(super) struct FaultKeys {
     ms: Key<f64>,
     jitter_ms: Key<f64>,
     behaviour: Key<Vec<Behaviour>>,
+    rate: Key<f64>,
+    accounts: Key<u64>,
+    to: Key<Vec<Spanned<u16>>>,
 }
 
 /// Checks the faults. They may name the validators that a rotation brings in.
@@ -206,7 +248,7 @@ impl FaultKeys {
     fn check(&self, size: Size, length: Duration) -> Result<Fault, Flaw> {
         self.refuse_strays()?;
         let who = size.resolve(&self.who)?;
-        let whole_ledgers = *self.verb.get_ref() == Verb::Capture;
+        let whole_ledgers = matches!(self.verb.get_ref(), Verb::Capture | Verb::Abuse);
         let targets = targets(&who, whole_ledgers);
         let is_ledger = |nodes: &&[NodeName]| {
             matches!(nodes[0], NodeName::Replica(..)) && nodes.len() == usize::from(size.replicas)
@@ -247,12 +289,15 @@ impl FaultKeys {
         stray(&self.stale_s, stale, "`disk = \"stale\"`")?;
         stray(&self.from, matches!(verb, Verb::Partition | Verb::Delay), "`partition` or `delay`")?;
         stray(&self.one_way, verb == Verb::Partition, "`partition`")?;
+        stray(&self.rate, verb == Verb::Abuse, "`abuse`")?;
+        stray(&self.accounts, verb == Verb::Abuse, "`abuse`")?;
+        stray(&self.to, verb == Verb::Abuse, "`abuse`")?;
         stray(&self.ms, verb == Verb::Delay, "`delay`")?;
         stray(&self.jitter_ms, verb == Verb::Delay, "`delay`")?;
         stray(
             &self.behaviour,
-            matches!(verb, Verb::Byzantine | Verb::Capture),
-            "`byzantine` or `capture`",
+            matches!(verb, Verb::Byzantine | Verb::Capture | Verb::Abuse),
+            "`byzantine`, `capture` or `abuse`",
         )?;
         stray(&self.seconds, !matches!(verb, Verb::Rotate | Verb::Capture), "a fault that can end")
     }
@@ -274,11 +319,36 @@ impl FaultKeys {
                 Action::Delay { from, by: millis(&self.ms)?, jitter: millis(&self.jitter_ms)? }
             }
             Verb::Byzantine => Action::Byzantine(self.behaviours(who, pick)?),
+            Verb::Abuse => Action::Abuse(self.abuse(size, who)?),
             Verb::Capture => Action::Capture(self.behaviours_among(&Behaviour::OF_CAPTURE)?),
             Verb::Rotate if who.iter().all(|node| matches!(node, NodeName::Validator(_))) => {
                 Action::Rotate
             }
             Verb::Rotate => return Err(Flaw::at(self.who.span(), "only validators rotate")),
+        })
+    }
+
+    fn abuse(&self, size: Size, who: &[NodeName]) -> Result<Abuse, Flaw> {
+        let rate = self
+            .rate
+            .as_ref()
+            .ok_or_else(|| Flaw::at(self.verb.span(), "`abuse` needs a `rate`"))?;
+        let mut to = Vec::from_iter((0..size.ledgers).map(LedgerId));
+        if let Some(key) = &self.to {
+            let ledger = |it| bounded(it, 0..=size.ledgers - 1).map(LedgerId);
+            to = key.get_ref().iter().map(ledger).collect::<Result<_, _>>()?;
+            if who.iter().any(|node| to.iter().all(|&it| *node == NodeName::Replica(it, 0))) {
+                return Err(Flaw::at(
+                    key.span(),
+                    "each attacked ledger needs another ledger to send to",
+                ));
+            }
+        }
+        Ok(Abuse {
+            behaviours: self.behaviours_among(&Behaviour::OF_USERS)?,
+            rate: bounded(rate, 0.001..=1e7)?,
+            accounts: or(&self.accounts, 1, 1..=100_000)?,
+            to,
         })
     }
 

@@ -17,7 +17,7 @@ use serde::Deserialize;
 
 pub use episode::Episode;
 pub use expect::{Bound, Expectation};
-pub use fault::{Action, Behaviour, Disk, Fault};
+pub use fault::{Abuse, Action, Behaviour, Disk, Fault};
 pub use keys::Mistake;
 pub use names::Size;
 pub use random::random;
@@ -68,6 +68,15 @@ impl Scenario {
     /// How many accounts each ledger opens with.
     pub fn accounts_per_ledger(&self) -> u64 {
         self.accounts.div_ceil(self.network.ledgers.into())
+    }
+
+    /// The accounts that each ledger opens with beside those, for hostile users.
+    pub fn hostile_accounts(&self) -> Range<u64> {
+        let needed = self.faults.iter().map(|fault| match &fault.action {
+            Action::Abuse(abuse) => abuse.accounts * fault.starts(self.length()).count() as u64,
+            _ => 0,
+        });
+        self.accounts_per_ledger()..self.accounts_per_ledger() + needed.sum::<u64>()
     }
 
     /// Whether the file asks for a conflict to be proven.

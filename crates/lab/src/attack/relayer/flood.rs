@@ -11,18 +11,12 @@ use tidewater_wire::{
     Channel, Contact, Source,
     pb::{self, ledger_client::LedgerClient, lookup_request::Subject},
 };
-use tokio::{
-    sync::watch,
-    time::{sleep, timeout},
-};
+use tokio::{sync::watch, task::yield_now, time::timeout};
 
 use super::{Smuggler, forge::unsigned};
 use crate::attack::forgery;
 
 const CONNECTIONS_PER_REPLICA: usize = 16;
-/// Each connection's pace. A replica gets 160 queries and 32 false certificates a second.
-const QUERY_EVERY: Duration = Duration::from_millis(100);
-const CERTIFICATE_EVERY: Duration = Duration::from_millis(500);
 const LIFETIME_MS: std::ops::Range<u64> = 1000..4000;
 
 /// A false certificate's ingredients: a source's newest checkpoint, and a well-formed signature.
@@ -76,7 +70,7 @@ async fn query(smuggler: &Smuggler, mut client: LedgerClient<Channel>) {
         };
         smuggler.tally.sent(1);
         smuggler.tally.refused((!answered).into());
-        sleep(QUERY_EVERY).await;
+        yield_now().await;
     }
 }
 
@@ -87,8 +81,7 @@ async fn relay(
     ammunition: watch::Receiver<Option<(Checkpoint, Certificate)>>,
 ) -> Option<()> {
     let tally = smuggler.tally.clone();
-    let pauses = stream::iter([Duration::ZERO]).chain(stream::repeat(CERTIFICATE_EVERY));
-    let requests = pauses.then(sleep).filter_map(move |()| {
+    let requests = stream::repeat(()).then(|()| yield_now()).filter_map(move |()| {
         let request = ammunition.borrow().clone().map(|(truth, mut certificate)| {
             certificate.checkpoint = forgery::checkpoint(&truth);
             // No two alike, so that no cache can answer for the check.

@@ -3,21 +3,17 @@
 //! The votes are for heights and epochs to come, and for rivals of the newest checkpoint, so that a
 //! careless collector would push honest votes out to make room.
 
-use std::time::Duration;
-
 use futures::{StreamExt, future::join_all};
 use tidewater_proof::{Checkpoint, Digest, Encode, Epoch, Height, Vote};
 use tidewater_wire::{
     ValidatorInfo,
     pb::{self, validator_client::ValidatorClient},
 };
-use tokio::{sync::watch, time::sleep};
+use tokio::{sync::watch, task::yield_now};
 
 use super::Impostor;
 
 const VOTES_IN_FRAME: u64 = 120;
-const FRAME_PAUSE: Duration = Duration::from_millis(2);
-const CALL_PAUSE: Duration = Duration::from_millis(25);
 
 pub async fn attack(impostor: &Impostor) {
     let newest = watch::Sender::new(None);
@@ -31,7 +27,7 @@ pub async fn attack(impostor: &Impostor) {
                 let frame = (0..VOTES_IN_FRAME).map(|index| variant(vote, index).to_bytes());
                 impostor.pulpit.tell(|_| true, frame.collect());
             }
-            sleep(FRAME_PAUSE).await;
+            yield_now().await;
         }
     };
     let members = &impostor.network.description().validators;
@@ -57,7 +53,7 @@ async fn pester(impostor: &Impostor, member: &ValidatorInfo, newest: &watch::Sen
     let mut client = ValidatorClient::new(impostor.dialer.channel(&member.contact()));
     let mut certificates = None;
     loop {
-        sleep(CALL_PAUSE).await;
+        yield_now().await;
         if certificates.is_none() {
             certificates =
                 client.certificates(pb::CertificatesRequest { second_hand: true }).await.ok();

@@ -1,0 +1,95 @@
+//! Plays the `abuse` episodes: hostile users, on threads of the player's own process.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use futures::future::try_join_all;
+use tidewater_deploy::Site;
+use tidewater_wire::NodeName;
+use tokio::{
+    task::JoinSet,
+    time::{sleep, sleep_until},
+};
+
+use super::stage::Stage;
+use crate::attack::user::{Accounts, HostileUser};
+use crate::scenario::{Abuse, Action, Episode};
+
+const THREADS: usize = 6;
+const CHECK_EVERY: Duration = Duration::from_millis(50);
+
+/// Plays every such episode until it ends, or until the hostile users are told to stop.
+/// Their accounts are the last ones that are funded, and each episode has its own.
+pub fn play(stage: &Stage, site: &Site, start: Instant) -> Result<()> {
+    let abuses =
+        stage.episodes.iter().enumerate().filter_map(|(number, episode)| match &episode.action {
+            Action::Abuse(abuse) => Some((number, abuse)),
+            _ => None,
+        });
+    let (network, faucet) = (site.network(), site.faucet()?);
+    let mut end = network.description().ledgers[0].accounts;
+    let episodes = Vec::from_iter(abuses.map(|(number, abuse)| {
+        end -= abuse.accounts;
+        let accounts = Accounts::new(network, &faucet, end..end + abuse.accounts);
+        play_episode(stage, site, start, (number, abuse), accounts)
+    }));
+    if !episodes.is_empty() {
+        let mut runtime = tokio::runtime::Builder::new_multi_thread();
+        runtime
+            .worker_threads(THREADS)
+            .thread_name("hostile-user")
+            .enable_all()
+            .build()?
+            .block_on(try_join_all(episodes))?;
+    }
+    Ok(())
+}
+
+async fn play_episode(
+    stage: &Stage,
+    site: &Site,
+    start: Instant,
+    (number, abuse): (usize, &Abuse),
+    accounts: Accounts,
+) -> Result<()> {
+    let (episode, network, accounts) =
+        (&stage.episodes[number], site.network(), Arc::new(accounts));
+    let attack = async {
+        sleep_until((start + episode.start).into()).await;
+        stage.began(number);
+        accounts.deploy(network, &abuse.to, &abuse.behaviours).await;
+        let mut users = JoinSet::new();
+        for (ledger, &behaviour) in
+            episode.ledgers().flat_map(|it| abuse.behaviours.iter().map(move |b| (it, b)))
+        {
+            let user = HostileUser {
+                network: network.clone(),
+                destinations: abuse.to.iter().copied().filter(|&it| it != ledger).collect(),
+                tally: stage.attackers.user_tally(NodeName::Replica(ledger, 0), behaviour),
+                rate: abuse.rate,
+                opened: 0.into(),
+                ledger,
+                behaviour,
+            };
+            let accounts = accounts.clone();
+            users.spawn(async move { user.attack(&accounts).await });
+        }
+        users.join_next().await.map_or(Ok(()), |ended| ended?)
+    };
+    tokio::select! {
+        failed = attack => failed?,
+        () = ended(stage, episode, start) => stage.released(number, episode.who.len()),
+    }
+    Ok(())
+}
+
+async fn ended(stage: &Stage, episode: &Episode, start: Instant) {
+    while !stage.is_closed()
+        && episode.end.map_or(!stage.is_load_done(), |end| start.elapsed() < end)
+    {
+        sleep(CHECK_EVERY).await;
+    }
+}
