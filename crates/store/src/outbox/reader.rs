@@ -214,13 +214,16 @@ impl<'a> Reader<'a> {
         }
         // Of the pruned part, most proofs need only its peaks, which the oldest page knows.
         let oldest = self.log.oldest() / MESSAGES;
-        let top = self.top(number.max(oldest))?;
         if number < oldest {
-            return match top.before.node(level, index) {
+            // A page that is in memory may not be on disk, and its peaks were tried above.
+            let on_disk = (oldest < nearest.number()).then(|| self.top(oldest)).transpose()?;
+            return match on_disk.and_then(|top| top.before.node(level, index)) {
                 None => self.find_archived(number, level, index),
                 peak => Ok(peak),
             };
-        } else if let Some(height) = level.checked_sub(LEVEL) {
+        }
+        let top = self.top(number)?;
+        if let Some(height) = level.checked_sub(LEVEL) {
             return Ok(top.crown.get(usize::from(height)).copied());
         }
         let mut page = Page::new(self.log.lane, top.before.clone());
