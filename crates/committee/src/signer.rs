@@ -75,6 +75,10 @@ impl Signer {
             return Err(Declined::UnknownCommittee(epoch.next()));
         }
         let seat = committee.seat_of(&self.public).ok_or(Declined::NoSeat(epoch))?;
+        // A handover cannot be signed after a later epoch, so learn first which ones await a vote.
+        if epoch > roster.epoch() {
+            return Err(Declined::UnknownCommittee(epoch));
+        }
         let signed = pledges.newest().map(|newest| newest.height);
         let mut owed = roster.owed_by(&self.public).map(|handover| handover.header().height);
         if let Some(handover) = owed.find(|&owed| Some(owed) > signed && owed < height) {

@@ -60,6 +60,15 @@ fn a_source_cannot_name_its_own_successor_or_committee() {
 }
 
 #[test]
+fn a_validator_that_learnt_a_change_elsewhere_does_not_skip_this_sources_handover() {
+    let (mut history, mut core, _) = start();
+    history.hand_over(committee(1..5));
+    core.signer.on_chain(&history.chain());
+    let tip = history.send("a");
+    assert_eq!(core.signer.on_final(&tip, NO_PROOFS), Err(Declined::UnknownCommittee(Epoch(1))));
+}
+
+#[test]
 fn no_height_is_filled_in_once_a_later_epoch_was_signed() {
     let (mut history, mut core, _) = start();
     let (first, skipped) = (history.send("a"), history.send("b"));
