@@ -101,6 +101,12 @@ impl Destination for Ledger {
         let (mut handovers, mut recorded) = (self.handovers.lock(), self.evidence.lock());
         match submission {
             Submission::Handover(handover) => {
+                // Like a real ledger, it takes no certificate for another branch's or era's handover.
+                let history = self.history.borrow();
+                let mut own = history.awaited.iter().map(|it| it.finality.header().checkpoint());
+                if !own.any(|own| own == handover.certificate.checkpoint) {
+                    return Relayed::Redundant;
+                }
                 match (handover.epoch().0 as usize).cmp(&handovers.len()) {
                     std::cmp::Ordering::Less => return Relayed::Redundant,
                     std::cmp::Ordering::Equal => handovers.push(handover),
