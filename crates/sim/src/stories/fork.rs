@@ -217,10 +217,11 @@ fn check_one_branch_is_certified(world: &World, trunk: &Checkpoint) -> Result<()
         let on_branch = certified.iter().filter(|it| is_new(it) && holds(own, it) == Some(true));
         Vec::from_iter(on_branch.map(|it| (it.height, it.epoch, size(it), it.next)))
     };
+    // A validator's signing history binds within an epoch, so the next may follow the other branch.
     let branches = [(2, 3), (3, 2)].map(certified_on);
     ensure!(
-        branches.iter().any(Vec::is_empty),
-        "two certificates formed, one for each branch, from {} messages: {branches:?}",
+        branches[0].iter().all(|left| branches[1].iter().all(|right| left.1 != right.1)),
+        "two certificates of one epoch formed, one for each branch, from {} messages: {branches:?}",
         size(trunk)
     );
     Ok(())
