@@ -46,3 +46,6 @@ the exception in the protocol's argument that no honest validator is named.
 
 The first test of expiry found a proof after the archive was gone. A short lane's pages all stay in memory, so the tests
 restart the store before they ask.
+
+A test on four replicas then found a real fault. A restored replica whose lane had no full page on disk looked for one
+when a proof needed the archive, and took its store for damaged.

@@ -48,3 +48,15 @@ An aggregator kept each seat's last 128 votes, so a needed validator that stayed
 quorum. A larger buffer only moves the limit. A full buffer now first loses votes that a certificate covers, and then the vote
 with the greatest `age >> leading zero bits of its digest`. All seats keep the same few old checkpoints, with no
 coordination. The test has a lag of 800.
+
+## One copy of each decision
+
+The simulation had its own voter and its own aggregator for each source, and both had drifted: they lacked the guard
+against "pruned", the handling of recoveries, early votes, and the check that a certified handover names the awaited
+committee. `Voting` and `SourceAggregator` now hold those decisions with no I/O, and the processes and the simulation only
+carry their questions and answers. The rule for which of a replica's messages wait for a sync is a pure function too, and a
+vote that does not decode now waits.
+
+Once they ran together with the validators' own chain of committees, seed 6 stopped a lane. A validator that had learnt the
+new committee from one source signed another source's next epoch, and could then no longer sign its handover. The signer
+now reads a source's handovers first.
