@@ -5,7 +5,7 @@ from struct import pack
 
 from blspy import PopSchemeMPL, PrivateKey
 
-from .formats import NOTICE, Certificate, Excerpt, Head, Order, blob, body_bytes, checkpoint_bytes, tagged
+from .formats import NOTICE, Certificate, Excerpt, Head, Order, blob, body_bytes, checkpoint_bytes, digest, tagged
 from .genesis import secret
 from .trust import FIELD, leaves_of, walk
 
@@ -30,12 +30,26 @@ def any_hashes(used):
         yield used[-1]
 
 
-def invent(checkpoint, destination, first, count):
-    """A checkpoint like the true one, and under it `count` notices that nobody sent."""
+def frontier_after(excerpt):
+    """The roots of the full subtrees that hold a lane up to the end of `excerpt`, from left to right."""
+    roots = list(excerpt.left)
+    for number, root in enumerate(leaves_of(excerpt), excerpt.first):
+        while number & 1:
+            root, number = digest(b"\1" + roots.pop() + root), number >> 1
+        roots.append(root)
+    return roots
+
+
+def invent(checkpoint, destination, first, count, before=None):
+    """A checkpoint like the true one, and under it `count` notices that nobody sent.
+
+    A destination takes them only if they continue what it has applied, whose end the excerpt `before` shows.
+    """
     body = body_bytes(0, Order(destination, 0, None, NOTICE, None, 0, b"forged"))
     excerpt = Excerpt(checkpoint.source, destination, first, blob(body) * count, [], [])
     outbound, size = list(checkpoint.outbound), max(first + count, checkpoint.outbound[destination].size)
-    root = walk(leaves_of(excerpt), first, size, any_hashes(excerpt.left), any_hashes(excerpt.right))
+    excerpt.left.extend(frontier_after(before) if before else (os.urandom(32) for _ in range(first.bit_count())))
+    root = walk(leaves_of(excerpt), first, size, iter(excerpt.left), any_hashes(excerpt.right))
     outbound[destination] = Head(size, root)
     return checkpoint._replace(outbound=tuple(outbound)), excerpt
 

@@ -142,7 +142,10 @@ class Fork(Play):
             true = read("certificate", reply.certificate).checkpoint
             longer = tuple(head._replace(size=head.size + 1000 * ahead) for head in true.outbound)
             later, count = true._replace(height=true.height + ahead, outbound=longer), self.size.load // 20 + 50
-            false, excerpt = forgery.invent(later, destination, cursor, count)
+            last = dict(destination=destination, sequences=dict(start=cursor - 1, end=cursor), size=cursor)
+            if not (reply := await self.customers.links[source][0].ask("Read", **last)):
+                continue
+            false, excerpt = forgery.invent(later, destination, cursor, count, read("excerpt", reply.excerpt))
             certificate = forgery.certify(false, keys, len(keys), self.size.validators)
             record("forged", checkpoint_bytes(false))
             await asyncio.gather(*(offer(link.peer, record, "quorum", certificate, excerpt) for link in links))

@@ -25,7 +25,7 @@ def evidence_is_valid_and_spares_the_honest(history, tally):
         guilty = tally.verify(f"evidence on ledger {ledger}", trust.guilty, evidence, history.genesis) or set()
         tally.expect(guilty <= history.stolen, "evidence on ledger", ledger, "names an honest key")
         named |= guilty
-    # Of each four impostors, one equivocates. Only its own two votes can name it. A small run may be too slow to hear them all.
+    # Of each four impostors, one equivocates. A small run may be too slow to hear them all.
     for seat, member in enumerate(history.genesis.committee) if history.timed and "done" in history.scenes else ():
         if member.name.decode() in history.impostors and seat % 4 == 0:
             tally.expect(member.key in named, "validator", seat, "equivocated, and is not named")

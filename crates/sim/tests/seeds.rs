@@ -50,3 +50,8 @@ fn thirteen_twins_cannot_fork_a_lane() {
     let tally = pass(seeds_of(Story::Fork { twins: 13 }, 6));
     assert!(tally.of("rotations") > 0 && tally.of("refusals to sign the other branch") > 0);
 }
+
+#[test]
+fn a_handover_at_a_far_height_is_convicted_by_a_relayer_that_never_saw_it() {
+    assert_eq!(pass(Story::USURPATIONS.take(6)).of("usurpations"), 6);
+}

@@ -109,13 +109,23 @@ class Conviction:
 class Evidence:
     first: Vote | Certificate | Finality
     second: Vote | Certificate | Finality
-    clash: SameHeight | PastHandover | LaneShrank | LanesDiverge | TimeFell | EpochsDisagree | AppliedFell
+    clash: (
+        SameHeight
+        | PastHandover
+        | LaneShrank
+        | LanesDiverge
+        | TimeFell
+        | EpochsDisagree
+        | AppliedFell
+    )
     chain: Chain
 
     def verify(self, genesis: Genesis) -> Conviction:
         a, b = self.first.checkpoint, self.second.checkpoint
         genesis.verify_network(a.network)
-        genesis.verify_lane_count(a.outbound, a.applied, a.adopted, b.outbound, b.applied, b.adopted)
+        genesis.verify_lane_count(
+            a.outbound, a.applied, a.adopted, b.outbound, b.applied, b.adopted
+        )
         require((a.network, a.source) == (b.network, b.source), "NoClash", "two sources")
         require(a.era == b.era, "NoClash", "two eras")
         require(self.clash.holds(a, b), "NoClash", type(self.clash).__name__)

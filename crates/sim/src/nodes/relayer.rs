@@ -10,7 +10,7 @@ use tidewater_committee::{Outcome, Roster, SourceAggregator};
 use tidewater_proof::testing::identity_key;
 use tidewater_proof::{
     Attestation, Certificate, Conviction, Epoch, Evidence, Excerpt, Handover, Height, Lane,
-    LedgerId, Submission,
+    LedgerId, Offence, Submission,
 };
 use tidewater_relayer::{
     Courier, Dossier, Errand, EvidenceInputs, EvidenceRequest, Grant, Monitor, Reading, TICK,
@@ -175,6 +175,10 @@ impl Relayer {
         let followed = &self.ledgers[other(source).index()];
         let mut pieces = self.dossier.pieces().iter();
         let freezing = pieces.rfind(|(_, it)| it.freezes() && it.source() == source);
+        // The source answers a dispute with a checkpoint, whose certificate names the signers.
+        if let Some((dispute, _)) = freezing.filter(|(_, it)| it.offence() == Offence::Dispute) {
+            world.submit(me, source, Submission::Evidence(dispute.clone()));
+        }
         if let Some((evidence, _)) = freezing.filter(|_| !followed.has_frozen) {
             world.submit(me, other(source), Submission::Evidence(evidence.clone()));
         }

@@ -2,6 +2,7 @@
 
 mod fork;
 mod storm;
+mod usurpation;
 
 use anyhow::Result;
 use commonware_runtime::deterministic::Context;
@@ -22,12 +23,18 @@ pub enum Story {
         /// 13 or 14.
         twins: usize,
     },
+    /// A quorum hands over to puppets at a height that never comes.
+    Usurpation,
 }
 
 impl Story {
-    /// Seeds that end in 8 or 9 fork a source.
+    /// The seeds of [`Story::Usurpation`].
+    pub const USURPATIONS: std::ops::Range<u64> = 1_000_000_000..1_000_100_000;
+
+    /// Other seeds that end in 8 or 9 fork a source.
     pub fn of(seed: u64) -> Self {
         match seed % 10 {
+            _ if Self::USURPATIONS.contains(&seed) => Self::Usurpation,
             8 => Self::Fork { twins: 13 },
             9 => Self::Fork { twins: 14 },
             _ => Self::Storm,
@@ -39,6 +46,7 @@ impl Story {
         let stage = match self {
             Self::Storm => storm::play(context, dice).await?,
             Self::Fork { twins } => fork::play(context, dice, twins).await?,
+            Self::Usurpation => usurpation::play(context, dice).await?,
         };
         let (mut tally, referee) = (stage.world.tally.lock().clone(), stage.world.referee.lock());
         for chain in &referee.chains {
