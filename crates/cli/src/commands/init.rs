@@ -4,6 +4,7 @@ use std::fmt::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use indicatif::HumanCount;
 use serde_json::json;
 use tidewater_deploy::Topology;
 
@@ -55,6 +56,16 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<ExitCode> {
         "  {:<32} secret: the funded accounts and the governors",
         format!("{dir}/faucet")
     )?;
+    let parameters = site.network().description().parameters;
+    let cap = parameters.limits.cap;
+    writeln!(
+        text,
+        "\nEach ledger credits at most {} more of an asset from another ledger than it has sent there.",
+        HumanCount(cap)
+    )?;
+    if cap > parameters.opening_balance {
+        text += "That is more than an account opens with: check `[parameters.limits]` in the topology.\n";
+    }
     text += "\nCopy each host's folder to that host alone, keeping its modes (`rsync -a`), and run there:\n";
     text += "  tidewater up --host NAME --dir FOLDER";
     out.result(&json!({ "network": id, "dir": site.folder(), "hosts": hosts }), text)?;
