@@ -210,3 +210,22 @@ def test_both_verifiers_accept_a_proof_that_crosses_a_handover(
 
     (network.folder / "ours.proof").write_bytes(encode(client.proof(message)))
     assert network.command("verify ours.proof")["network"] == client.genesis.network.hex()
+
+
+def test_a_held_transfer_is_not_called_applied_until_it_is_released(
+    network: Network, client: Client, alice: Account
+) -> None:
+    governors = "--key faucet/governor-1-0.key --key faucet/governor-1-1.key"
+    network.command(f"limits set 0/1 --asset 3 --cap 10 {governors}")
+    released, cancelled = (client.send(alice, 1, 2, Transfer(3, amount)) for amount in (20, 900))
+    assert client.wait(released).held and client.wait(cancelled).held
+    assert client.reported_status(released).stage == "held"
+    assert client.proof(released).verify(client.genesis).outcome == "held, outcome not shown"
+
+    network.command(f"limits cancel 0/1 {cancelled.id.sequence} {governors}")
+    outcome = client.wait_while_held(cancelled)
+    assert outcome.refused == "Cancelled" and outcome.refund and not outcome.held
+    network.command(f"limits set 0/1 --asset 3 --cap 1000000 {governors}")
+    outcome = client.wait_while_held(released)
+    assert (outcome.held, outcome.refused) == (False, None) and client.wait(released) == outcome
+    assert client.proof(released).verify(client.genesis).outcome == "delivered"

@@ -37,7 +37,9 @@ pub use http::serve;
 pub use lanes::{LaneHealth, Lanes, LedgerHealth};
 pub use limits::{AssetLimits, Held, LaneLimits, Limits, Paused};
 pub use observer::Observer;
-pub use receipts::{MessageReceipt, RefusedMessage, Reply, Span, TransactionReceipt};
+pub use receipts::{
+    HoldResolution, MessageReceipt, RefusedMessage, Reply, Span, TransactionReceipt,
+};
 pub use recovery::PendingRecovery;
 pub use status::Status;
 pub use timeline::{Clock, Stage, Step};

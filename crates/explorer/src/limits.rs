@@ -11,7 +11,8 @@ use tidewater_proof::{Lane, LedgerId, MessageId, Pause};
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
-use crate::{Observer, observer::PATIENCE};
+use crate::observer::{PATIENCE, Standing};
+use crate::{Cause, Observer, Waiting};
 
 /// Every lane's limits.
 #[derive(Clone, Debug, Default, Serialize, ToSchema)]
@@ -147,6 +148,42 @@ impl Observer {
             Arc::new(limits)
         };
         self.limits.or(read).await
+    }
+
+    /// What keeps a held transfer from being released.
+    pub(crate) async fn why_held(&self, id: MessageId, destination: Option<&Standing>) -> Waiting {
+        let Lane { source, destination: ledger } = id.lane;
+        let inbound = destination.and_then(|standing| standing.inbound(source));
+        let (cause, why) = match inbound.map(|lane| (lane.frozen, lane.paused)) {
+            Some((true, _)) => (Cause::Frozen, "evidence has frozen its lane".into()),
+            Some((_, Some(pause @ (Pause::Governors | Pause::Review)))) => {
+                (Cause::Paused, format!("its lane is paused: {pause}"))
+            }
+            _ => (Cause::Limit, self.limit_met(id).await.unwrap_or("it met a limit".into())),
+        };
+        Waiting { cause, reason: format!("ledger {ledger} holds it, and {why}") }
+    }
+
+    /// The transfer with this name, if its destination is known to hold it.
+    pub(crate) async fn find_held(&self, id: MessageId) -> Option<Held> {
+        self.held(id).await.ok()?.into_iter().find(|held| held.message == id)
+    }
+
+    /// The limit that a held transfer meets now.
+    async fn limit_met(&self, id: MessageId) -> Option<String> {
+        let own = self.find_held(id).await?;
+        let lanes = self.client.limits(id.lane.destination).await.ok()?;
+        let lane = lanes.iter().find(|lane| lane.source == id.lane.source)?;
+        let AssetSummary { position, cap, rate, available, .. } =
+            *lane.assets.get(usize::from(own.asset))?;
+        Some(if position.saturating_add_unsigned(own.amount) > cap as i128 {
+            format!("it would take the position from {position} past the cap of {cap}")
+        } else if own.amount > available {
+            let (amount, seconds) = (rate.amount, f64::from(rate.period_ms) / 1000.0);
+            format!("the rate limit of {amount} in {seconds} s allows only {available} now")
+        } else {
+            format!("an earlier transfer of asset {} is held before it", own.asset)
+        })
     }
 
     /// One page of a lane's held transfers, from the number of `first` on.

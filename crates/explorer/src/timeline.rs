@@ -28,6 +28,8 @@ pub enum Stage {
     Final,
     /// A quorum of validators has voted for it.
     Certified,
+    /// It has taken its number on its destination, and a limit there holds its value.
+    Held,
     /// It has taken effect on its destination.
     Applied,
     /// It has taken its number there, and had no effect.

@@ -93,6 +93,18 @@ def a_transaction_that_no_block_holds_says_why(page):
     sees(page, "accepted")
 
 
+def a_held_transfer_names_its_limit_and_moves_on_when_that_is_raised(page):
+    keys = [f"--key={os.environ['TIDEWATER_DIR']}/faucet/governor-1-{index}.key" for index in (0, 1)]
+    tidewater("limits", "set", "0/1", "--cap", "0", *keys)
+    send(page, amount="777")
+    sees(page, "past the cap of 0", "held")
+    page.get_by_role("link", name="Limits").click()
+    sees(page, "1, worth 777", "limits")
+    page.go_back()
+    tidewater("limits", "set", "0/1", "--cap", "1000000000000", *keys)
+    sees(page, "took effect", "released")
+
+
 def evidence_names_its_validator_and_verifies(page):
     tidewater("nodes", "stop", "validator/3")
     Path("nobody.toml").write_text("validators = []")
@@ -130,6 +142,7 @@ with sync_playwright() as playwright:
         one_box_finds_accounts_transactions_and_messages,
         a_stuck_message_says_why_and_moves_on_by_itself,
         a_transaction_that_no_block_holds_says_why,
+        a_held_transfer_names_its_limit_and_moves_on_when_that_is_raised,
         evidence_names_its_validator_and_verifies,
     ]
     for claim in claims:

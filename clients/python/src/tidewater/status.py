@@ -7,6 +7,7 @@ Stage = Literal[
     "submitted",
     "final",
     "certified",
+    "held",
     "applied",
     "refused",
     "displaced",

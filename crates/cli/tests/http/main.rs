@@ -2,6 +2,7 @@
 
 mod answers;
 mod client;
+mod limits;
 mod partition;
 #[path = "../rig/mod.rs"]
 mod rig;

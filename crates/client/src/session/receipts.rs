@@ -94,7 +94,8 @@ fn receipts(lane: Lane, sequences: Range<Sequence>, height: Height, applied: &Ap
     let first = applied.refusals.partition_point(|r| r.sequence < sequences.start);
     let ours = applied.refusals[first..].iter().take_while(|r| r.sequence < sequences.end);
     let refusals = ours.map(|refused| (refused.sequence, refused.reason)).collect();
-    Event::Receipts { lane, sequences, height, refusals }
+    let held = applied.held.iter().copied().filter(|held| sequences.contains(held)).collect();
+    Event::Receipts { lane, sequences, height, refusals, held }
 }
 
 #[derive(Default)]

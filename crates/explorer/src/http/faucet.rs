@@ -153,6 +153,9 @@ pub async fn open_account(
     let paid = gateway.spend(&headers, (lane.source, 0), gift).await?;
     let sequence = Sequence(paid.spans.first().ok_or_else(|| rejected(&paid))?.start);
     let id = MessageId { lane, sequence };
-    gateway.once_applied(id, || gateway.receipt(id, false)).await?;
+    if gateway.once_applied(id, || gateway.receipt(id, false)).await?.is_held(sequence) {
+        let why = format!("account {account} is open, but a limit holds its funds: message {id}");
+        return Err(Kind::Unavailable.because(why));
+    }
     Ok(Json(Opened { ledger, account }))
 }

@@ -118,6 +118,7 @@ fn api() -> OpenApiRouter {
         .routes(routes!(lanes::receipts))
         .routes(routes!(limits::limits))
         .routes(routes!(limits::held))
+        .routes(routes!(limits::resolution))
         .routes(routes!(faucet::open_account))
         .routes(routes!(faucet::transfer))
 }

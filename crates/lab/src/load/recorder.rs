@@ -64,7 +64,8 @@ impl Recorder {
             Event::Displaced(id) | Event::ReceiptTooOld(id) => {
                 self.stop_awaiting(id.lane, id.sequence);
             }
-            Event::Receipts { lane, sequences, height, refusals } => {
+            // The audit finds a hold in the ledger's own entries, and fails the run for it.
+            Event::Receipts { lane, sequences, height, refusals, .. } => {
                 self.receipts(*lane, sequences, *height, refusals, now_us);
             }
         }

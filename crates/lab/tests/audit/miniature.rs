@@ -135,6 +135,7 @@ impl Miniature {
                     lane: Lane { source: applied.source, destination },
                     height: run.books[destination.index()].header().height,
                     refusals: applied.refusals.iter().map(|it| (it.sequence, it.reason)).collect(),
+                    held: applied.held.clone(),
                     sequences: applied.sequences,
                 };
                 recorder.told(&event, 2);
