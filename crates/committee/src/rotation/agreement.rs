@@ -7,7 +7,11 @@
 //! With at most f faulty members, at most one proposal is decided, whatever the timing. One is decided
 //! once reports arrive within a bounded time. Both assume that [`State`] is on disk before a report leaves.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use tidewater_proof::{
     ApprovedProposal, Committee, CommitteeChange, CompactSignature, Digest, Encode, Genesis,
@@ -95,8 +99,10 @@ pub(super) struct Agreement {
     state: State,
     /// When the current attempt began, or resumed after a restart.
     began: Option<Duration>,
-    /// Each member's latest verified vote of each phase.
+    /// Each member's latest vote of each phase. Signatures are checked together, once they are a quorum.
     ballots: BTreeMap<(Phase, Seat), Ballot>,
+    /// The members that sent an invalid signature, and are no longer heard.
+    faulty: BTreeSet<Seat>,
     wanted_attempts: BTreeMap<Seat, u32>,
 }
 
@@ -112,6 +118,7 @@ impl Agreement {
             state,
             began: None,
             ballots,
+            faulty: BTreeSet::new(),
             wanted_attempts: BTreeMap::new(),
         }
     }
@@ -134,6 +141,9 @@ impl Agreement {
     /// Takes in a report, which the connection proves to be from the member in `seat`.
     /// An error shows that this member is faulty.
     pub fn on_report(&mut self, seat: Seat, report: Report) -> Result<(), Refusal> {
+        if self.faulty.contains(&seat) {
+            return Err(Refusal::BadSignature);
+        }
         let wanted = self.wanted_attempts.entry(seat).or_default();
         *wanted = report.wanted_attempt.max(*wanted);
         for (proposal, prepared) in report.proposals {
@@ -147,8 +157,6 @@ impl Agreement {
         for (phase, ballot) in [(Phase::Prepare, report.prepare), (Phase::Commit, report.commit)] {
             let known = self.ballots.get(&(phase, seat)).map(|it| it.attempt);
             if let Some(ballot) = ballot.filter(|it| known < Some(it.attempt)) {
-                let digest = phase.digest(ballot.attempt, ballot.proposal);
-                self.committee.verify(&digest, [seat], &ballot.signature.expand()?)?;
                 self.ballots.insert((phase, seat), ballot);
             }
         }
@@ -245,7 +253,7 @@ impl Agreement {
 
     /// The proposal for which a quorum's latest votes of `phase` were cast in one attempt, and their sum.
     /// A prepare certificate that is no higher than the known one is left out.
-    fn quorum_of(&self, phase: Phase) -> Option<(usize, (u32, QuorumSignature))> {
+    fn quorum_of(&mut self, phase: Phase) -> Option<(usize, (u32, QuorumSignature))> {
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         for ((_, seat), ballot) in self.ballots.iter().filter(|((of, _), _)| *of == phase) {
             groups
@@ -259,11 +267,29 @@ impl Agreement {
         if phase == Phase::Prepare && self.prepared_in(index) >= Some(attempt) {
             return None;
         }
-        let votes =
-            Vec::from_iter(votes.iter().filter_map(|(seat, it)| Some((*seat, it.expand().ok()?))));
+        let digest = phase.digest(attempt, proposal);
+        let sum = self.sum(&digest, &votes).or_else(|| {
+            let is_valid = |(seat, signature): &(Seat, CompactSignature)| {
+                signature
+                    .expand()
+                    .and_then(|it| self.committee.verify(&digest, [*seat], &it))
+                    .is_ok()
+            };
+            let (valid, invalid): (Vec<_>, Vec<_>) = votes.into_iter().partition(is_valid);
+            self.faulty.extend(invalid.into_iter().map(|(seat, _)| seat));
+            self.ballots.retain(|(_, seat), _| !self.faulty.contains(seat));
+            self.sum(&digest, &valid)
+        });
+        Some((index, (attempt, sum?)))
+    }
+
+    /// The sum of `votes`, if it is a quorum's valid signature over `digest`.
+    fn sum(&self, digest: &Digest, votes: &[(Seat, CompactSignature)]) -> Option<QuorumSignature> {
+        let votes = votes.iter().map(|(seat, it)| Some((*seat, it.expand().ok()?)));
+        let votes = votes.collect::<Option<Vec<_>>>()?;
         let sum =
             QuorumSignature::aggregate(&self.committee, votes.iter().map(|(seat, it)| (*seat, it)));
-        Some((index, (attempt, sum.ok()?)))
+        sum.ok().filter(|sum| sum.verify(&self.committee, digest).is_ok())
     }
 
     fn indices(&self) -> std::ops::Range<usize> {

@@ -101,7 +101,7 @@ impl Rotation {
     /// Casts the votes that are due. `now` is a monotonic time, and `now_ms` the Unix time.
     pub fn advance(&mut self, now: Duration, now_ms: u64, key: &VoteKey) {
         if let Some(change) = self.agreement.as_mut().and_then(|it| it.advance(now, key)) {
-            self.on_change(&change).expect("its proposal and every vote in it were verified");
+            self.on_change(&change).expect("its proposal and its commit votes were verified");
         }
         let is_dropped = self.chain.dropped_after(&self.key).is_some();
         self.dropped_at_ms = is_dropped.then(|| self.dropped_at_ms.unwrap_or(now_ms));

@@ -248,3 +248,25 @@ fn the_deadline_for_erasure_runs_from_the_decision_and_across_restarts() {
         assert_eq!(is_past, [false, is_dropped]);
     }
 }
+
+#[test]
+fn a_liars_invalid_signature_spoils_no_quorum() {
+    let genesis = genesis(4);
+    let ([proposal, _], sitting) = (rivals(&genesis), &genesis.committee);
+    let digest = proposal.proposal.digest(genesis.network);
+    let mut member = Honest::start(&genesis, 3, None);
+    member.core.on_offer(Offer::Proposal(proposal)).unwrap();
+    for (seat, signer) in [(0, 9), (1, 1), (2, 2)] {
+        assert!(member.decision().is_none());
+        let [prepare, commit] =
+            [Phase::Prepare, Phase::Commit].map(|it| Some(it.sign(0, digest, &vote_key(signer))));
+        let reply = Reply::Undecided(
+            Epoch(0),
+            sitting.digest(),
+            Report { prepare, commit, ..Report::default() },
+        );
+        member.core.on_reply(&sitting.members()[seat].key, reply).unwrap();
+        member.step(Duration::ZERO);
+    }
+    assert!(member.decision().is_some());
+}
