@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_books::Transaction;
+use tidewater_committee::{Reply, Request};
 use tidewater_proof::{Certificate, Excerpt, Finality, Height, LedgerId, Submission, Vote};
 use tidewater_wire::InboundLane;
 use tokio::sync::mpsc;
@@ -56,6 +57,8 @@ pub enum Letter {
     Votes(Vec<Vote>),
     /// Asks a validator for its vote at a height.
     Sign(LedgerId, Height),
+    RotationRequest(Request),
+    RotationReply(Reply),
 }
 
 pub type Mailbox = mpsc::Receiver<(Name, Arc<Letter>)>;

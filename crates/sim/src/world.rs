@@ -78,6 +78,8 @@ pub struct World {
     pub signed: Mutex<BTreeMap<Name, [Option<Checkpoint>; LEDGERS.len()]>>,
     /// What no honest replica would put in a block, and a traitor will, by ledger.
     pub contraband: Mutex<[Vec<Submission>; LEDGERS.len()]>,
+    /// What each validator keeps beside its key, where a lost disk does not reach it.
+    pub rotation_files: Mutex<BTreeMap<Name, bytes::Bytes>>,
     pub referee: Mutex<Referee>,
     pub tally: Mutex<Tally>,
     broken: Mutex<Option<anyhow::Error>>,
@@ -95,6 +97,7 @@ impl World {
             replicas: Mutex::default(),
             signed: Mutex::default(),
             contraband: Mutex::default(),
+            rotation_files: Mutex::default(),
             tally: Mutex::default(),
             broken: Mutex::default(),
         }

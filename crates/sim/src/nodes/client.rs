@@ -3,6 +3,8 @@
 use std::sync::Arc;
 
 use tidewater_books::{AccountId, Action, Asset, Books, Order, Payload, Transaction};
+use tidewater_committee::{Offer, Request};
+use tidewater_proof::testing::{approve, proposal};
 use tidewater_proof::{Encode, Epoch, LedgerId, Submission};
 use tidewater_store::Held;
 
@@ -36,13 +38,34 @@ pub fn pay(
     insist(Caller { world, me }, ledger, letter, move |books| books.has_used(ACCOUNT, nonce))
 }
 
-/// Has the founders hand over to their successors.
+/// Hands the validators an approved proposal, until a ledger has handed over to the successors.
+pub async fn propose(world: Arc<World>, me: Name) {
+    world.note("rotations", me);
+    let founders = &world.genesis.committee;
+    let approved =
+        approve(world.genesis.network, proposal(Epoch(0), founders, &SUCCESSORS), founders);
+    let request = Request {
+        epoch: Epoch(0),
+        committee: founders.digest(),
+        offer: Some(Offer::Proposal(approved)),
+    };
+    while world.referee.lock().chains.iter().all(|chain| chain.header().next_epoch() == Epoch(0)) {
+        let chosen = Name::Validator {
+            number: world.dice.within(0..founders.len() as u64) as u16,
+            twin: false,
+        };
+        world.post(me, |to| to == chosen, Letter::RotationRequest(request.clone()));
+        world.sleep(REPEAT / 2).await;
+    }
+}
+
+/// Hands ledger 0 a change that the founders have already decided on, so that a fork's branch can be chosen.
 pub fn rotate(world: Arc<World>, me: Name) -> impl Future<Output = ()> {
     world.note("rotations", me);
-    let succession = NETWORK.change(Epoch(0), &world.genesis.committee, &SUCCESSORS);
-    let (ordering, submission) = (LedgerId(0), Submission::CommitteeChange(succession));
+    let change = NETWORK.change(Epoch(0), &world.genesis.committee, &SUCCESSORS);
+    let (ledger, submission) = (LedgerId(0), Submission::CommitteeChange(change));
     let letter = move || Letter::Submission(submission.clone());
-    insist(Caller { world, me }, ordering, letter, |books| books.trust().epoch() > Epoch(0))
+    insist(Caller { world, me }, ledger, letter, |books| books.trust().epoch() > Epoch(0))
 }
 
 async fn insist(

@@ -8,6 +8,7 @@ mod front;
 mod latest;
 mod relayer;
 mod replica;
+mod rotation;
 mod validator;
 
 use std::sync::Arc;

@@ -13,6 +13,7 @@ use tidewater_proof::testing::vote_key;
 use tidewater_proof::{Header, Height, Lane, LedgerId, Vote};
 use tidewater_store::{Disk, File};
 
+use super::rotation::RotationNode;
 use super::{Caller, REPEAT};
 use crate::drive::Drive;
 use crate::net::{Letter, Mailbox, Name};
@@ -23,6 +24,7 @@ const FILE: &str = "journal";
 struct Validator {
     caller: Caller,
     signer: Signer,
+    rotation: RotationNode,
     /// By source, the newest checkpoint that needs no more attention.
     dealt_with: [Height; 2],
     /// This life's votes.
@@ -39,9 +41,15 @@ pub async fn live(caller: Caller, number: u16, drive: Drive, mut mailbox: Mailbo
         journal => journal?,
     };
     world.judge(|referee| referee.votes.on_journal_opened(me, drive.id, journal.pledges()));
-    let signer = Signer::new(&world.genesis, vote_key(number), &journal);
-    let mut validator =
-        Validator { caller, signer, dealt_with: Default::default(), posted: BTreeMap::new() };
+    let mut signer = Signer::new(&world.genesis, vote_key(number), &journal);
+    let rotation = RotationNode::open(caller.clone(), &mut signer)?;
+    let mut validator = Validator {
+        caller,
+        signer,
+        rotation,
+        dealt_with: Default::default(),
+        posted: BTreeMap::new(),
+    };
     let (mut letters, mut repeat_at) = (Vec::new(), world.now() + REPEAT);
     loop {
         world.signed.lock().insert(me, LEDGERS.map(|it| validator.signer.newest(it).cloned()));
@@ -69,7 +77,7 @@ impl Validator {
     /// A source that does not answer is asked once for all that has piled up: the rest is repeated.
     async fn on_letters(&mut self, letters: Vec<(Name, Arc<Letter>)>) {
         let (Caller { world, me }, mut is_silent) = (self.caller.clone(), [false; 2]);
-        for (_, letter) in letters {
+        for (from, letter) in letters {
             match &*letter {
                 Letter::Checkpoint(finality, _) => {
                     let (source, height) = (finality.header.ledger.index(), finality.header.height);
@@ -93,13 +101,14 @@ impl Validator {
                         }
                     }
                 },
-                _ => {}
+                other => self.rotation.on_letter(from, other, &mut self.signer),
             }
         }
     }
 
     /// Posts the newest vote on each source and all on handovers, and looks for handovers to sign.
     async fn repeat(&mut self) {
+        self.rotation.repeat(&mut self.signer);
         for source in LEDGERS {
             let signed = self.posted.values().filter(|vote| vote.checkpoint.source == source);
             let repeated = signed.rev().enumerate();
@@ -112,17 +121,6 @@ impl Validator {
             let is_unsettled = self.signer.roster(source).is_some_and(|roster| {
                 roster.settled() < hands_over.map_or(roster.epoch(), |it| it.epoch.next())
             });
-            let changes =
-                LEDGERS.iter().filter_map(|it| self.signer.roster(*it)).flat_map(|it| it.changes());
-            let reached = self.signer.roster(source).map(|it| it.epoch());
-            if let Some(change) = changes.into_iter().find(|it| Some(it.proposal.epoch) == reached)
-            {
-                self.caller.world.submit(
-                    self.caller.me,
-                    source,
-                    tidewater_proof::Submission::CommitteeChange(change.clone()),
-                );
-            }
             if is_unsettled {
                 self.vote(source, Voting::handovers(source)).await;
             }

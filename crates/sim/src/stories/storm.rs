@@ -54,7 +54,7 @@ pub async fn play(context: Context, dice: Dice) -> Result<Stage> {
     for step in 0..steps {
         stage.wait(world.dice.ms(0..pause_ms)).await?;
         if rotation == Some(step) {
-            stage.spawn(|world| client::rotate(world, CLIENT));
+            stage.spawn(|world| client::propose(world, CLIENT));
         }
         if world.dice.within(0..steps) < 10 {
             send(&stage, world.dice.one_of(LEDGERS));
