@@ -1,8 +1,11 @@
-//! The committee replaces itself, with rival proposals and with a ledger away.
+//! The committee replaces itself, with rival proposals and with a ledger away, dead or captured.
 
-use serde_json::Value;
-use tidewater_proof::{Checkpoint, Height};
-use tidewater_wire::Relayed;
+use std::process::{Child, Stdio};
+
+use serde_json::{Value, json};
+use tidewater_proof::{Checkpoint, Epoch, Height};
+use tidewater_wire::pb::{SignRequest, validator_client::ValidatorClient};
+use tidewater_wire::{Dialer, Relayed};
 
 use crate::rig::{Desk, OPENING, PATIENTLY, eventually};
 use crate::traitors::Traitors;
@@ -83,4 +86,87 @@ fn one_of_two_rival_proposals_takes_effect_and_a_ledger_that_missed_three_handov
         assert!(matches!(traitors.show(&traitors.forged_delivery(&late)), Relayed::Refused(_)));
     }
     assert_eq!(desk.run("balance 1/0")["balances"][0], OPENING);
+}
+
+/// The process that holds ledger 0's replica keys. Dropping it stops it.
+struct Usurper(Child);
+
+impl Usurper {
+    fn start(desk: &Desk) -> Self {
+        desk.run("nodes stop ledger/0/0..3");
+        let replicas =
+            [0, 1, 2, 3].map(|it| desk.host().config(format!("ledger/0/{it}").parse().unwrap()));
+        let steps = [("usurp", desk.path("tally.json"))];
+        let plan =
+            json!({ "replicas": replicas, "steps": steps, "each": { "secs": 0, "nanos": 0 } });
+        std::fs::write(desk.path("capture.json"), plan.to_string()).unwrap();
+        Self(desk.command("capture capture.json").stderr(Stdio::null()).spawn().unwrap())
+    }
+}
+
+impl Drop for Usurper {
+    fn drop(&mut self) {
+        _ = self.0.kill();
+        _ = self.0.wait();
+    }
+}
+
+#[test]
+fn a_ledger_that_announces_its_own_committee_gets_no_vote_erases_no_key_and_blocks_no_change() {
+    let desk = &Desk::new();
+    let _up = desk.up(THREE_LEDGERS);
+    pay(desk, 0, 1, 1, "--wait");
+    let _usurper = Usurper::start(desk);
+
+    let (network, runtime) =
+        (desk.site().network().clone(), tokio::runtime::Runtime::new().unwrap());
+    let _inside = runtime.enter();
+    let (sources, _) = tidewater_client::stand_ins(&network, &Dialer::anonymous(), 0);
+    let mut announced = None;
+    eventually(|| {
+        announced =
+            runtime.block_on(sources[0].handovers(Epoch(0))).unwrap_or_default().awaited.pop();
+        announced.is_some()
+    });
+    let request = SignRequest { source: 0, height: announced.unwrap().finality.header().height.0 };
+    // A vote that is not made within a moment would be given in the next round.
+    for validator in network.description().validators.iter().cycle().take(12) {
+        let mut client = ValidatorClient::new(Dialer::anonymous().channel(&validator.contact()));
+        eventually(|| {
+            let reply = runtime.block_on(client.sign(request));
+            reply.map(|it| assert!(it.get_ref().votes.is_empty(), "{validator:?} voted")).is_ok()
+        });
+    }
+    pay(desk, 1, 2, 1, "--wait");
+    assert_eq!(desk.run("committee show")["epoch"], 0);
+    assert!((0..4).all(|founder| desk.path(vote_key(founder)).exists()));
+
+    propose(desk, "next.toml", "0", &[4]);
+    assert!(takes_effect(&desk.run(&approval("next.toml", &[1, 2, 3]))));
+    for ledger in [1, 2] {
+        desk.awaits("committee show", &format!("/ledgers/{ledger}/epoch"), 1);
+    }
+    // The newcomer is needed for a quorum now.
+    desk.run("nodes stop validator/1");
+    pay(desk, 2, 1, 1, "--wait");
+    assert!((0..4).all(|founder| desk.path(vote_key(founder)).exists()));
+}
+
+#[test]
+fn a_dead_ledger_keeps_no_retired_key_alive_past_the_deadline() {
+    let desk = &Desk::new();
+    let _up = desk.up(&format!("{THREE_LEDGERS} --handover-deadline 15"));
+    desk.run("nodes stop ledger/0/0..3");
+    propose(desk, "next.toml", "0", &[4]);
+    let before_the_decision = std::time::Instant::now();
+    assert!(takes_effect(&desk.run(&approval("next.toml", &[1, 2, 3]))));
+    pay(desk, 1, 2, 1, "--wait");
+
+    desk.run("nodes stop validator/0");
+    std::fs::remove_dir_all(desk.host().data("validator/0".parse().unwrap())).unwrap();
+    desk.run("nodes start validator/0");
+    eventually(|| !desk.path(vote_key(0)).exists());
+    assert!(before_the_decision.elapsed().as_secs() >= 15, "the key was erased early");
+    assert!((1..5).all(|member| desk.path(vote_key(member)).exists()));
+    pay(desk, 2, 1, 1, "--wait");
 }

@@ -37,6 +37,10 @@ pub struct Sizes {
     #[arg(long, value_name = "SECONDS")]
     recovery_delay: Option<u32>,
 
+    /// How long a validator that has lost its seat keeps its key for a ledger that is away [default: 604800]
+    #[arg(long, value_name = "SECONDS")]
+    handover_deadline: Option<u32>,
+
     /// The address of this machine that the nodes listen on [default: 127.0.0.1]
     #[arg(long, value_name = "IP")]
     listen: Option<IpAddr>,
@@ -66,6 +70,8 @@ impl Sizes {
         let parameters = &mut topology.parameters;
         parameters.recovery_delay_ms =
             self.recovery_delay_ms().unwrap_or(parameters.recovery_delay_ms);
+        parameters.handover_deadline_ms =
+            self.handover_deadline_ms().unwrap_or(parameters.handover_deadline_ms);
         let site = tidewater_deploy::init(&topology, &place.dir)?;
         let host = site.local()?;
         Ok((site, host))
@@ -73,6 +79,10 @@ impl Sizes {
 
     fn recovery_delay_ms(&self) -> Option<u64> {
         self.recovery_delay.map(|seconds| 1000 * u64::from(seconds))
+    }
+
+    fn handover_deadline_ms(&self) -> Option<u64> {
+        self.handover_deadline.map(|seconds| 1000 * u64::from(seconds))
     }
 
     fn over(&self, base: Shape) -> Shape {
@@ -105,6 +115,9 @@ impl Sizes {
         let delay_ms = description.parameters.recovery_delay_ms;
         if asked != found
             || self.recovery_delay_ms().is_some_and(|ms| ms != delay_ms)
+            || self
+                .handover_deadline_ms()
+                .is_some_and(|ms| ms != description.parameters.handover_deadline_ms)
             || self.listen.is_some_and(|listen| Some(listen) != ip)
         {
             let Shape { ledgers, replicas, validators, relayers, accounts } = found;
