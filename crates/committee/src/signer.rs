@@ -62,8 +62,9 @@ impl Signer {
         if header.era < roster.era() {
             return Err(Declined::EraOver(header.era));
         }
-        // A later era counts only once its recovery has been verified.
-        if header.era > roster.era() {
+        // A later era counts only once its recovery has been verified, and a later epoch only once
+        // the handovers before it are known, since this validator may owe one of them its vote.
+        if header.era > roster.era() || epoch > roster.epoch() {
             return Err(Declined::UnknownCommittee(epoch));
         }
         // A final header is not consent: its committee must be on this validator's own chain,

@@ -164,3 +164,12 @@ fn governors_cannot_seat_a_committee_that_its_members_operators_have_not_adopted
     core.signer.on_chain(&CommitteeChain::new(history.genesis.clone(), anchor));
     core.signer.on_final(&recovered, NO_PROOFS).unwrap();
 }
+
+#[test]
+fn a_validator_that_knows_the_next_committee_still_does_not_skip_the_handover_to_it() {
+    let (mut history, mut core, _) = start();
+    history.hand_over(committee(1..5));
+    core.signer.on_chain(&history.chain());
+    let declined = core.signer.on_final(&history.send("a"), NO_PROOFS);
+    assert_eq!(declined, Err(Declined::UnknownCommittee(Epoch(1))));
+}
