@@ -30,6 +30,8 @@ pub struct Charter {
     pub shared_rates: SharedRates,
     /// The bytes of lasting state that a genesis account and all that it creates may hold.
     pub state_quota: u64,
+    /// The time between checkpoints that leaders aim at. Execution does not depend on it.
+    pub checkpoint_ms: u64,
     /// When snapshots are taken.
     pub snapshots: SnapshotPace,
 }
@@ -67,6 +69,7 @@ impl Charter {
             limits: LimitsConfig::default(),
             shared_rates: SharedRates::default(),
             state_quota: 4 << 20,
+            checkpoint_ms: 76,
             snapshots: SnapshotPace::default(),
         }
     }

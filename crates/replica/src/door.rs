@@ -114,7 +114,8 @@ impl Replica {
     /// Waits for as long as costs a transaction nothing, so that more can be checked together.
     pub(crate) async fn wait_for_company(&self) {
         let tip_ms = self.node.executed.borrow().time_ms;
-        let pause_ms = pace::door_pause_ms(tip_ms, self.node.time_ms());
+        let pause_ms =
+            pace::door_pause_ms(self.node.charter.checkpoint_ms, tip_ms, self.node.time_ms());
         if pause_ms > 0 {
             self.node.workers.sleep(Duration::from_millis(pause_ms)).await;
         }

@@ -83,7 +83,11 @@ pub async fn tell(node: Arc<Node>, mut taken: mpsc::Receiver<Vec<Transaction>>) 
     let size = |batch: &[Transaction]| batch.iter().map(|it| it.bytes().len()).sum::<usize>();
     let mut due_ms = 0;
     while let Some(mut transactions) = taken.recv().await {
-        let pause = Duration::from_millis(pace::gossip_pause_ms(node.time_ms(), due_ms));
+        let pause = Duration::from_millis(pace::gossip_pause_ms(
+            node.charter.checkpoint_ms,
+            node.time_ms(),
+            due_ms,
+        ));
         let (mut due, mut bytes) = (std::pin::pin!(node.workers.sleep(pause)), size(&transactions));
         while transactions.len() < BUNDLE && bytes < limit::TRANSACTION_BYTES / 8 {
             tokio::select! {
@@ -102,6 +106,6 @@ pub async fn tell(node: Arc<Node>, mut taken: mpsc::Receiver<Vec<Transaction>>) 
         if !transactions.is_empty() {
             node.peers.broadcast(&Frame::Gossip(transactions));
         }
-        due_ms = pace::gossip_ms(node.time_ms());
+        due_ms = pace::gossip_ms(node.charter.checkpoint_ms, node.time_ms());
     }
 }

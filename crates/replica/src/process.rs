@@ -139,6 +139,7 @@ impl<'a> Process<'a> {
         };
         charter.max_payloads =
             network.description().ledgers.iter().map(|it| it.max_payload as usize).collect();
+        charter.checkpoint_ms = rules.checkpoint_ms.get();
         charter.snapshots.ms = rules.snapshot_ms;
         let disk = Arc::new(Folder::open(config.data.join("store"))?);
         Ok(Self { config, network, charter, key, disk })

@@ -100,6 +100,7 @@ impl Replica {
         let (failures, mut failed) = mpsc::channel(1);
         let (greeting, mut secret) = (Some(context.next_u64()), [0; 32]);
         context.fill_bytes(&mut secret);
+        let stride = crate::order::pace::Stride::new(charter.checkpoint_ms);
         let node = Arc::new(Node {
             ledger,
             first_parent: Books::first_parent(&charter),
@@ -123,6 +124,7 @@ impl Replica {
             stirred: Notify::new(),
             fed: Notify::new(),
             progress: Mutex::new(Progress {
+                stride,
                 sealed: header.height,
                 executed_in,
                 greeting,

@@ -5,6 +5,7 @@
 use std::{
     fs, io,
     num::NonZeroU32,
+    num::NonZeroU64,
     ops::RangeInclusive,
     path::{Path, PathBuf},
     sync::Arc,
@@ -32,6 +33,9 @@ pub struct Parameters {
     pub opening_balance: u64,
     /// How many unacknowledged messages a lane may hold.
     pub lane_limit: u64,
+    /// The time between a busy ledger's checkpoints. A shorter one costs more processor time.
+    /// No rule depends on it, so it is not part of the network's id.
+    pub checkpoint_ms: NonZeroU64,
     /// The least block time from one snapshot to the next.
     pub snapshot_ms: u64,
     /// The bytes a second that a ledger's accounts share beyond their own allowances.
@@ -86,6 +90,7 @@ impl Default for Parameters {
             assets: 4,
             opening_balance: 1_000_000_000_000,
             lane_limit: 16_000_000,
+            checkpoint_ms: NonZeroU64::new(76).expect("it is not zero"),
             snapshot_ms: 20_000,
             shared_bytes_per_s: 16 << 20,
             shared_fuel_per_s: 32_000_000,

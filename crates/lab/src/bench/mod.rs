@@ -138,6 +138,8 @@ fn found(scenario: &Scenario, folder: &Path, auditor: &SigningKey) -> Result<Sit
     let shape = Shape { ledgers, replicas, validators, relayers, accounts };
     let mut topology = Topology::local(shape, Ipv4Addr::LOCALHOST.into())?;
     topology.timings = true;
+    topology.parameters.checkpoint_ms =
+        scenario.checkpoint_ms.unwrap_or(topology.parameters.checkpoint_ms);
     topology.listed.push(auditor.verifying_key());
     let whole_run = scenario.length() + scenario.drain_timeout + AUDIT_TIME;
     topology.retention_s = scenario.retention_s.or(Some(whole_run.as_secs()));

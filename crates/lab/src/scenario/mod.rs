@@ -11,7 +11,7 @@ mod names;
 mod random;
 mod traffic;
 
-use std::{ops::Range, str::FromStr, time::Duration};
+use std::{num::NonZeroU64, ops::Range, str::FromStr, time::Duration};
 
 use serde::Deserialize;
 
@@ -34,6 +34,8 @@ pub struct Scenario {
     pub drain_timeout: Duration,
     /// How many nodes of each kind start.
     pub network: Size,
+    /// The time between checkpoints, if not the default.
+    pub checkpoint_ms: Option<NonZeroU64>,
     /// How long replicas keep their history, if not for longer than the run.
     pub retention_s: Option<u64>,
     /// How many accounts are funded at genesis, over all the ledgers.
@@ -123,6 +125,7 @@ impl File {
             about: self.about,
             drain_timeout: seconds(&self.drain_timeout_s)?.unwrap_or(Duration::from_secs(120)),
             network,
+            checkpoint_ms: self.network.checkpoint_ms.as_ref().map(|it| *it.get_ref()),
             retention_s: self
                 .network
                 .retention_s

@@ -1,5 +1,7 @@
 //! The network's size, and the names by which faults choose among its nodes.
 
+use std::num::NonZeroU64;
+
 use serde::Deserialize;
 use tidewater_deploy::Names;
 use tidewater_wire::NodeName;
@@ -27,6 +29,7 @@ pub(super) struct SizeKeys {
     replicas: Key<u16>,
     validators: Key<u16>,
     relayers: Key<u16>,
+    pub(super) checkpoint_ms: Key<NonZeroU64>,
     pub(super) retention_s: Key<u64>,
 }
 

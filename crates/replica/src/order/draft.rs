@@ -48,14 +48,17 @@ pub fn draft(node: &Node, branch: &Branch, turn: &mut Turn, now_ms: u64) -> Draf
     } else {
         Work::Inbound
     };
-    let due_ms = pace::due_ms(parent_ms, work);
+    let due_ms = pace::due_ms(node.charter.checkpoint_ms, parent_ms, work);
     if now_ms < due_ms {
         return Draft::NotBefore { due_ms, is_idle: false };
     }
     // A liar who takes the first turn of each beat may not cut in it, or cut and leave everybody out.
     let cut_ms = pool.cut_ms(&pending).min(parent_ms);
     let cut = stride.cuts(cut_ms, now_ms);
-    let is_overdue = pool.transactions.oldest_ms().is_some_and(|it| pace::is_overdue(it, now_ms));
+    let is_overdue = pool
+        .transactions
+        .oldest_ms()
+        .is_some_and(|it| pace::is_overdue(node.charter.checkpoint_ms, it, now_ms));
     if cut || is_overdue || pool.transactions.len() >= CROWD {
         pool.select_transactions(&pending, now_ms, &mut items);
     }

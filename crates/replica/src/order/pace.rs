@@ -8,8 +8,6 @@
 //!
 //! This is the leader's choice alone: no replica refuses a block for its pace.
 
-/// The least time from one checkpoint to the next, on average.
-pub const BEAT_MS: u64 = 76;
 /// How long a delivery waits for those of other lanes that are expected in the same beat.
 const GAP_MS: u64 = 20;
 /// How long before each beat transactions are passed on.
@@ -37,8 +35,8 @@ pub enum Work {
 }
 
 /// The earliest time for a block whose parent was made at `parent_ms`.
-pub fn due_ms(parent_ms: u64, work: Work) -> u64 {
-    let next_beat_ms = (parent_ms + 1).next_multiple_of(BEAT_MS);
+pub fn due_ms(beat_ms: u64, parent_ms: u64, work: Work) -> u64 {
+    let next_beat_ms = (parent_ms + 1).next_multiple_of(beat_ms);
     match work {
         Work::Nothing => parent_ms + IDLE_MS,
         Work::Outbound => next_beat_ms,
@@ -49,43 +47,48 @@ pub fn due_ms(parent_ms: u64, work: Work) -> u64 {
 
 /// When to pass transactions on next: most of them early enough to be checked before the beat's
 /// block is made, and the rest just in time for it.
-pub fn gossip_ms(now_ms: u64) -> u64 {
-    let before = |lead_ms: u64| (now_ms + lead_ms + 1).next_multiple_of(BEAT_MS) - lead_ms;
+pub fn gossip_ms(beat_ms: u64, now_ms: u64) -> u64 {
+    let before = |lead_ms: u64| (now_ms + lead_ms + 1).next_multiple_of(beat_ms) - lead_ms;
     before(EARLY_MS).min(before(LATE_MS))
 }
 
 /// How long it is until `due_ms`, even if the ledger's time has leapt back.
-pub fn gossip_pause_ms(now_ms: u64, due_ms: u64) -> u64 {
-    due_ms.saturating_sub(now_ms).min(BEAT_MS)
+pub fn gossip_pause_ms(beat_ms: u64, now_ms: u64, due_ms: u64) -> u64 {
+    due_ms.saturating_sub(now_ms).min(beat_ms)
 }
 
 /// How long transactions can wait at the door for company and lose nothing by it, if the newest block
 /// was made at `tip_ms`: once this beat has had its cut, until just before they would be passed on.
-pub fn door_pause_ms(tip_ms: u64, now_ms: u64) -> u64 {
-    let needed_ms = due_ms(tip_ms, Work::Outbound).saturating_sub(EARLY_MS + 2 * LATE_MS);
+pub fn door_pause_ms(beat_ms: u64, tip_ms: u64, now_ms: u64) -> u64 {
+    let needed_ms = due_ms(beat_ms, tip_ms, Work::Outbound).saturating_sub(EARLY_MS + 2 * LATE_MS);
     needed_ms.saturating_sub(now_ms).min(DOOR_MS)
 }
 
 /// Whether a transaction that came at `arrived_ms` has been left out of a cut.
-pub fn is_overdue(arrived_ms: u64, now_ms: u64) -> bool {
-    now_ms >= arrived_ms + 2 * BEAT_MS
+pub fn is_overdue(beat_ms: u64, arrived_ms: u64, now_ms: u64) -> bool {
+    now_ms >= arrived_ms + 2 * beat_ms
 }
 
 /// How often this replica would have its ledger cut.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Stride {
+    beat_ms: u64,
     /// A running mean of how long a block takes from final to stored.
     delay_us: u64,
 }
 
 impl Stride {
+    pub fn new(beat_ms: u64) -> Self {
+        Self { beat_ms, delay_us: 0 }
+    }
+
     /// No one block counts for much, so a moment's stall changes nothing.
     pub fn on_stored(&mut self, delay_us: u64) {
-        self.delay_us = (self.delay_us * 15 + delay_us.min(BEAT_MS * 1000)) / 16;
+        self.delay_us = (self.delay_us * 15 + delay_us.min(self.beat_ms * 1000)) / 16;
     }
 
     fn ms(self) -> u64 {
-        if self.delay_us > STRAIN_MS * 1000 { 2 * BEAT_MS } else { BEAT_MS }
+        if self.delay_us > STRAIN_MS * 1000 { 2 * self.beat_ms } else { self.beat_ms }
     }
 
     fn next_cut_ms(self, cut_ms: u64) -> u64 {
@@ -100,7 +103,7 @@ impl Stride {
     /// Until when a leader holds back an empty block. Transactions may be waiting for the next cut.
     pub fn idles_until_ms(self, cut_ms: u64, parent_ms: u64, now_ms: u64) -> u64 {
         match self.cuts(cut_ms, now_ms) {
-            true => due_ms(parent_ms, Work::Nothing),
+            true => due_ms(self.beat_ms, parent_ms, Work::Nothing),
             false => self.next_cut_ms(cut_ms),
         }
     }
@@ -115,6 +118,8 @@ impl Stride {
 mod tests {
     use super::*;
 
+    const BEAT_MS: u64 = 76;
+
     fn cuts_in_ten_beats(stride: Stride) -> usize {
         let mut cut_ms = 0;
         let cuts = |&time_ms: &u64| {
@@ -127,7 +132,7 @@ mod tests {
 
     #[test]
     fn a_ledger_cuts_half_as_often_only_while_its_blocks_keep_being_slow() {
-        let mut stride = Stride::default();
+        let mut stride = Stride::new(BEAT_MS);
         (0..100).for_each(|_| stride.on_stored(5_000));
         stride.on_stored(10_000_000);
         assert_eq!(cuts_in_ten_beats(stride), 10);
@@ -139,7 +144,8 @@ mod tests {
 
     #[test]
     fn a_leader_that_lets_a_beat_pass_looks_again_in_the_next() {
-        let (strained, parent_ms) = (Stride { delay_us: 2 * STRAIN_MS * 1000 }, BEAT_MS - 1);
+        let (strained, parent_ms) =
+            (Stride { beat_ms: BEAT_MS, delay_us: 2 * STRAIN_MS * 1000 }, BEAT_MS - 1);
         let idles_until_ms = |now_ms| strained.idles_until_ms(parent_ms, parent_ms, now_ms);
         assert_eq!(idles_until_ms(BEAT_MS), 2 * BEAT_MS);
         assert_eq!(idles_until_ms(2 * BEAT_MS), parent_ms + IDLE_MS);

@@ -12,7 +12,9 @@ use std::time::Duration;
 use tidewater_proof::faults;
 
 use super::{LEADER_TIMEOUT, View};
-use crate::order::pace::BEAT_MS;
+
+/// No view is expected to be shorter than this.
+const BEAT_MS: u64 = 76;
 
 /// How many views' lengths are remembered.
 const RECENT: usize = 32;
