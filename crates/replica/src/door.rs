@@ -338,9 +338,15 @@ fn take(node: &Node, submission: Submission) -> Result<Relayed, Refusal> {
 fn take_delivery(node: &Node, delivery: Delivery) -> Result<Relayed, Refusal> {
     let committee = node.committee_for(&delivery.certificate.checkpoint)?;
     // First, since a false certificate could demand the hashing of millions of empty messages.
-    node.certificates.verify(&delivery.certificate, &committee)?;
+    let certified = node.certificates.verify(&delivery.certificate, &committee)?;
     let proven = delivery.prove()?;
     let found = proven.delivery().lane();
+    // Whether it continues what was applied costs no hashing of messages if it begins at the cursor.
+    // For any other delivery, execution decides.
+    node.ask_light_client(found.source, |client| match client.cursor() == proven.run().first() {
+        true => client.check(&proven, &certified),
+        false => Ok(()),
+    })?;
     let mut pool = node.pool.lock();
     Ok(outcome(
         pool.lane(found.source).ok_or(Refusal::WrongLane { found })?.hold(proven),

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use parking_lot::{Mutex, RwLock};
 use tidewater_books::{Block, Books, Charter, Trust};
 use tidewater_proof::{
-    Checkpoint, Committee, Digest, Era, Final, Genesis, Height, LedgerId, Refusal, SigningKey,
+    Checkpoint, Committee, Digest, Era, Final, Genesis, Height, LedgerId, LightClient, Refusal,
+    SigningKey,
 };
 use tidewater_store::{Held, Store};
 use tokio::sync::{Notify, broadcast, mpsc, watch};
@@ -157,9 +158,17 @@ impl Node {
 
     /// The committee whose certificate for this checkpoint the books would believe.
     pub fn committee_for(&self, checkpoint: &Checkpoint) -> Result<Committee, Refusal> {
+        self.ask_light_client(checkpoint.source, |client| client.committee_for(checkpoint).cloned())
+    }
+
+    /// Asks the light client of `source`, without waiting for a heavy block to be executed.
+    pub fn ask_light_client<T>(
+        &self,
+        source: LedgerId,
+        ask: impl Fn(&LightClient) -> Result<T, Refusal>,
+    ) -> Result<T, Refusal> {
         let by = |trust: &Trust| {
-            let unknown = Refusal::UnknownLedger { ledger: checkpoint.source };
-            trust.light_client(checkpoint.source).ok_or(unknown)?.committee_for(checkpoint).cloned()
+            ask(trust.light_client(source).ok_or(Refusal::UnknownLedger { ledger: source })?)
         };
         let meanwhile = self.trust_meanwhile.lock().as_ref().map(by);
         meanwhile.unwrap_or_else(|| by(self.books.read().trust()))
