@@ -171,6 +171,7 @@ class Fork(Play):
         net.kill(*traitors)
         await net.command("recovery", "propose", plan, "--remove", *traitors, "--add", *await net.enlist(len(traitors)))
         net.record("rotated", traitors)
+        await net.command("recovery", "trust", plan, "--key", *sorted(net.host.glob("keys/validator-*.vote.key")))
 
         async def govern(step, ledger):
             copy = plan.with_name(f"plan-{ledger}.toml")

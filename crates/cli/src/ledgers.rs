@@ -14,7 +14,7 @@ use tidewater_proof::{Genesis, LedgerId, Submission};
 use tidewater_wire::{Destination, Dialer, Network, Relayed, Source};
 use tokio::time::{Instant, sleep};
 
-use crate::online::{ASK_EVERY, IS_IT_UP, persist, seconds};
+use crate::online::{ASK_EVERY, IS_IT_UP, seconds};
 
 /// How long validators get to say that their committee has been succeeded.
 const VALIDATORS_ANSWER: Duration = Duration::from_secs(1);
@@ -67,11 +67,6 @@ impl Ledgers {
             .await
         {}
         Ok(chain)
-    }
-
-    /// The same, from a ledger that may be out of reach for a while.
-    pub async fn await_roster(&self, ledger: LedgerId, patience: Patience) -> Result<Roster> {
-        persist(patience.timeout, |_| true, async || self.roster(ledger).await).await
     }
 
     async fn continued(&self, roster: Roster) -> Result<Roster> {

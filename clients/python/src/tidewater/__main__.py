@@ -33,13 +33,16 @@ def main() -> int:
         verify.error(f"--accept takes any of {','.join(ACCEPTS)}")
     try:
         genesis = decode(Genesis, args.genesis.read_bytes())
-        proven = decode(OutcomeProof, args.file.read_bytes()).verify(genesis)
+        proof = decode(OutcomeProof, args.file.read_bytes())
+        proven = proof.verify(genesis)
     except (OSError, Refusal) as error:
         print(f"error: {args.file} proves nothing: {error}", file=sys.stderr)
         return 1
     reason = f" ({proven.reason})" if proven.reason else ""
     print(f"Message {proven.message.id}: {proven.outcome}{reason}.")
     print(f"Its body is {proven.message.body.hex()}")
+    if proof.rests_on_governors:
+        print(f"This rests on the word of ledger {proven.message.id.source}'s governors.")
     return 0 if proven.outcome.startswith(tuple(ACCEPTS[name] for name in accepted)) else 3
 
 

@@ -145,3 +145,8 @@ class OutcomeProof:
 
     def verify(self, genesis: Genesis) -> Verified:
         return self.shown.verify(genesis)
+
+    @property
+    def rests_on_governors(self) -> bool:
+        """Whether the committee that certified the message goes back to a recovery."""
+        return isinstance(self.shown, Settled) and self.shown.certified.rests_on_governors

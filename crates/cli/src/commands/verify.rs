@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use serde_json::json;
 use tidewater_books::{Attester, OutcomeProof, ProvenOutcome, VerifiedOutcome};
 use tidewater_explorer::Contents;
-use tidewater_proof::Decode;
+use tidewater_proof::{Decode, Era};
 
 use crate::contents::described;
 use crate::output::Output;
@@ -79,7 +79,8 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         }
     };
     let (contents, reason) = (Contents::of(message.id, &message.body), outcome.reason());
-    let text = format!(
+    let rests_on_governors = signers.is_some() && checkpoint.era > Era(0);
+    let mut text = format!(
         "Message {}: {outcome}{}.\nIt is {}\nSent by ledger {} at or before height {}. {attestation}, on network {:.16}.",
         message.id,
         reason.map(|reason| format!(" ({reason})")).unwrap_or_default(),
@@ -88,11 +89,19 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         checkpoint.height,
         checkpoint.network,
     );
+    if rests_on_governors {
+        text += &format!(
+            "\nThis rests on the word of ledger {}'s governors, who named that committee in a recovery (era {}).",
+            checkpoint.source, checkpoint.era
+        );
+    }
     let result = json!({
         "outcome": outcome.to_string(),
         "reason": reason.map(|reason| reason.to_string()),
         "network": checkpoint.network,
         "height": checkpoint.height,
+        "era": checkpoint.era,
+        "rests_on_governors": rests_on_governors,
         "epoch": checkpoint.epoch,
         "signers": signers,
         "contents": contents,

@@ -5,7 +5,8 @@ use std::process::Command;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::rig::{Desk, signal};
+use crate::governors::govern;
+use crate::rig::{Desk, OPENING, signal};
 use crate::traitors::Traitors;
 use crate::{THREE_LEDGERS, each, pay};
 
@@ -92,5 +93,31 @@ fn validators_prove_a_forked_ledger_and_certify_nothing_on_its_second_branch() {
     assert_eq!(desk.run("lanes")["lanes"][0]["applied"], 2);
     let evidence = desk.run("evidence list")["evidence"].clone();
     assert_names_the_twins(&evidence[0]);
+    assert!(each(&evidence, "validators").iter().all(|named| **named == json!([])), "{evidence}");
+}
+
+/// The delay is a day, so only the evidence can explain that the recovery takes effect.
+#[test]
+fn a_forked_ledger_goes_on_in_a_new_era_with_the_same_committee() {
+    let desk = &Desk::new();
+    let _up = desk.up(THREE_LEDGERS);
+    fork(desk, "validator", "relayer/0");
+    desk.run("nodes start relayer/0");
+    assert_eq!(desk.run("recovery propose plan.toml")["epoch"], 0);
+    assert_eq!(govern(desk, "order", 0)["in_effect"], true);
+    let adopted = govern(desk, "adopt", 1);
+    assert_eq!(
+        adopted["lanes"][0]["report"]["worth"]["0"],
+        json!({ "forged": "10", "displaced": "100" })
+    );
+    govern(desk, "adopt", 2);
+
+    pay(desk, 0, 1, 7, "--wait");
+    let amount = |account| desk.run(&format!("balance {account}"))["balances"][0].as_u64().unwrap();
+    // Every payment of the surviving branch has arrived once, and that of the other is not undone.
+    assert_eq!(amount("1/5") - OPENING, OPENING - amount("0/5") + 10);
+    pay(desk, 0, 2, 1, "--wait");
+    let evidence = desk.run("evidence list")["evidence"].clone();
+    assert!(each(&evidence, "effect").iter().all(|effect| **effect == "recovered"), "{evidence}");
     assert!(each(&evidence, "validators").iter().all(|named| **named == json!([])), "{evidence}");
 }

@@ -4,6 +4,7 @@
 mod far_handover;
 mod forked_ledger;
 mod framing;
+mod governors;
 mod recovery;
 #[path = "../rig/mod.rs"]
 mod rig;

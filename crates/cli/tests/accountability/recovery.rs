@@ -64,7 +64,7 @@ fn recover(desk: &Desk) {
 #[test]
 fn a_fork_freezes_its_source_and_governors_bring_every_true_message_home_once() {
     let desk = &Desk::new();
-    let up = desk.up(THREE_LEDGERS);
+    let up = desk.up(&format!("{THREE_LEDGERS} --recovery-delay 0"));
     let traitors = &Traitors::of(desk);
     fork(desk, traitors);
     FROZEN.iter().for_each(|lane| desk.awaits("lanes", lane, true));
@@ -164,7 +164,7 @@ fn a_forgery_at_a_height_that_no_honest_certificate_has_is_found() {
 #[test]
 fn a_lane_that_was_led_away_by_forged_handovers_is_recovered_and_rotates_again() {
     let desk = &Desk::new();
-    let _up = desk.up(THREE_LEDGERS);
+    let _up = desk.up(&format!("{THREE_LEDGERS} --recovery-delay 0"));
     let traitors = Traitors::of(desk);
     pay(desk, 0, 1, 1, "--wait");
     let truth = traitors.truth();

@@ -49,6 +49,11 @@ impl Traitors {
         self.runtime.block_on(self.sources[0].final_at(height)).unwrap().proof().clone()
     }
 
+    /// The proof of ledger 0's newest recovery.
+    pub fn recovery(&self) -> Option<RecoveryProof> {
+        self.runtime.block_on(self.sources[0].handovers(Epoch(0))).ok()?.recoveries.pop()
+    }
+
     /// A million from nowhere for account 1/0, as the message after the last of `truth`. The other
     /// lanes are left true, so that no later head gives it away to a replica.
     pub fn forged_delivery(&self, truth: &Checkpoint) -> Submission {

@@ -9,7 +9,7 @@ use anyhow::Result;
 use serde::Serialize;
 use serde_json::json;
 use tidewater_client::Client;
-use tidewater_proof::{Adoption, Lane, Resumption, Submission};
+use tidewater_proof::{Adoption, Lane, Resumption, Sequence, Submission};
 use tidewater_wire::Relayed;
 
 use super::Signing;
@@ -24,6 +24,8 @@ struct Outcome {
     #[serde(flatten)]
     stage: Stage,
     report: Option<Report>,
+    /// How many displaced messages lie before the place where the lane resumes.
+    left_out: usize,
 }
 
 #[derive(Serialize)]
@@ -43,7 +45,7 @@ pub async fn all(signing: &Signing, ledgers: &Ledgers, client: &Client, out: Out
         let lane = Lane { source, destination };
         match to_adopt(lane, &plan, ledgers).await {
             Ok(adoption) => open.push(adoption),
-            Err(stage) => outcomes.push(Outcome { lane, stage, report: None }),
+            Err(stage) => outcomes.push(Outcome { lane, stage, report: None, left_out: 0 }),
         }
     }
     let sources = Vec::from_iter(open.iter().map(|adoption| adoption.proof.recovery.source));
@@ -52,6 +54,8 @@ pub async fn all(signing: &Signing, ledgers: &Ledgers, client: &Client, out: Out
     for (mut adoption, examination) in open.into_iter().zip(examinations) {
         let sent = adoption.proof.finality.header.outbound[destination.index()];
         adoption.resumption = client.resumption(&examination, sent).await?;
+        let earlier = examination.differences.range(..Sequence(adoption.resumption.from.size));
+        let left_out = earlier.count();
         adoption.approvals = plan.sign(&governor, adoption.digest());
         plan.save(&signing.plan)?;
         let (signed, needed) = (adoption.approvals.len(), governor.quorum);
@@ -65,6 +69,7 @@ pub async fn all(signing: &Signing, ledgers: &Ledgers, client: &Client, out: Out
             lane: examination.lane,
             stage,
             report: Some(Report::of(&examination)),
+            left_out,
         });
     }
     outcomes.sort_by_key(|outcome| outcome.lane);
@@ -90,6 +95,13 @@ impl fmt::Display for Outcome {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Lane { source, destination } = self.lane;
         self.report.iter().try_for_each(|report| report.fmt(f))?;
+        if self.left_out > 0 {
+            writeln!(
+                f,
+                "The first {} displaced messages are beyond an adoption's reach, and will never be applied.",
+                self.left_out
+            )?;
+        }
         match &self.stage {
             Stage::Unanswered { why } => writeln!(f, "Nothing was signed about {why}"),
             Stage::Unrecovered => {

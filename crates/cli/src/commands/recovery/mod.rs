@@ -6,6 +6,7 @@
 //! here asks the old committee for anything.
 
 mod adopt;
+mod order;
 mod plan;
 mod report;
 mod trust;
@@ -18,7 +19,7 @@ use serde_json::json;
 use tidewater_client::Client;
 use tidewater_deploy::Site;
 use tidewater_explorer::Observer;
-use tidewater_proof::{Committee, Genesis, LedgerId, Recovery, Submission};
+use tidewater_proof::{Committee, Genesis, LedgerId};
 use tidewater_wire::{Network, ValidatorInfo};
 
 use self::plan::{Governor, Plan};
@@ -92,7 +93,7 @@ pub fn run(Args { task, place }: Args, out: Output) -> Result<ExitCode> {
             }
             Task::Propose { plan, wish } => propose(&plan, &wish, site, ledgers, &place, out).await,
             Task::Trust(args) => trust::run(&args, site, out),
-            Task::Order(signing) => order(&signing, ledgers, &place, out).await,
+            Task::Order(signing) => order::run(&signing, ledgers, client, &place, out).await,
             Task::Adopt(signing) => adopt::all(&signing, ledgers, client, out).await,
         }
     })?;
@@ -152,56 +153,4 @@ async fn check_innocence(committee: &Committee, network: &Network) -> Result<()>
     let guilty = listed(guilty.map(|member| &member.name));
     ensure!(guilty.is_empty(), "evidence names {guilty}: a recovery must `--remove` them");
     Ok(())
-}
-
-async fn order(signing: &Signing, ledgers: &Ledgers, place: &Place, out: Output) -> Result<()> {
-    let (file, genesis) = (&signing.plan, &ledgers.genesis);
-    let (mut plan, governor) = signing.open(genesis)?;
-    let (source, (committee, addresses)) = (governor.ledger, plan.committee()?);
-    committee.check_size(genesis.min_committee)?;
-    // A ledger that has lost blocks shows nothing but the proof of that, which spares it the delay.
-    let (mut current, lost, mut text) = match ledgers.roster(source).await {
-        Ok(roster) => {
-            let change = Change::between(&roster.validators(roster.epoch()), &plan.members);
-            (roster.era(), None, format!("{change}\n"))
-        }
-        Err(error) => {
-            let lost = Observer::new(place.site()?.network()).lost_header(source).await;
-            let lost = lost.ok_or(error)?.proof().clone();
-            let text = format!(
-                "Ledger {source} has lost its blocks up to height {}. This gives them up for good.\n",
-                lost.header.height
-            );
-            (lost.header.era, Some(lost), text)
-        }
-    };
-    let (era, epoch) = (plan.era(source, current.next()), plan.epoch);
-    if current >= era {
-        ensure!(lost.is_none(), "ledger {source} has used this plan's era: propose a new plan");
-        text.clear();
-    } else {
-        let approvals = Vec::new();
-        let mut recovery = Recovery { source, era, epoch, committee, addresses, approvals };
-        recovery.approvals = plan.sign(&governor, recovery.digest(genesis.network));
-        plan.save(file)?;
-        let (signed, needed) = (recovery.approvals.len(), governor.quorum);
-        if signed < needed {
-            text += &format!(
-                "Ledger {source}'s recovery has {signed} of the {needed} signatures that it needs. Pass {} on to another of its governors.",
-                file.display()
-            );
-            let result =
-                json!({ "ledger": source, "signed": signed, "needed": needed, "in_effect": false });
-            return out.result(&result, text);
-        }
-        ledgers.insist(source, Submission::Recovery { recovery, lost }, signing.patience).await?;
-        current = ledgers.await_roster(source, signing.patience).await?.era();
-    }
-    let in_effect = current >= era;
-    let adopt = place.suggest(&format!("recovery adopt {} --key GOVERNOR_KEY", file.display()));
-    text += &format!(
-        "Ledger {source} is in era {}. Its messages of era {era} wait until each other ledger's governors have adopted that:\n  {adopt}",
-        current
-    );
-    out.result(&json!({ "ledger": source, "era": era, "in_effect": in_effect }), text)
 }
