@@ -1,5 +1,7 @@
 # Recovering from a committee that lied
 
+*This describes `aace26a`. Decrees, displaced ranges and the rules for a fork's other branch have since given way to [eras](eras.md).*
+
 **The problem.** A corrupt quorum can do more than forge messages. It can hand a destination over to puppets, at
 height 2⁶⁰, a thousand epochs on. A recovery must work from whatever state that leaves, and the old keys must not
 be able to undo it. These options were reasoned about, not measured; the story "recovery" in
