@@ -190,6 +190,11 @@ impl Replica {
         cpu.reward(credit(pool.transactions.len() - count, pool.transactions.bytes() - bytes));
         let bad = declined.iter().filter(|(_, why)| matches!(why, Declined::BadSignature));
         cpu.penalize(BAD_SIGNATURE_PENALTY * bad.count() as u32);
+        for (_, why) in &declined {
+            if let Declined::TurnedAway(TurnedAway::OverLimit(over)) = why {
+                self.rate_limited.count(&over.limit);
+            }
+        }
         if !taken.is_empty() {
             let _ = self.gossip.try_send(taken);
             self.node.fed.notify_one();

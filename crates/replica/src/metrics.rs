@@ -86,6 +86,8 @@ async fn limits(replica: &Replica, metrics: &Metrics) {
 async fn refusals(replica: &Replica, metrics: &Metrics) {
     let help = "False submissions, by reason. One that lost a race is not false";
     metrics.register("submissions_refused", help, replica.refused.0.clone());
+    let help = "Transactions that were told to try later, by the limit that they met";
+    metrics.register("transactions_rate_limited", help, replica.rate_limited.0.clone());
     let refused =
         Reasons(metrics.labelled("messages_refused", "Messages with no effect, by reason"));
     let rejected =

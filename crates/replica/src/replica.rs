@@ -77,6 +77,7 @@ pub struct Replica {
     pub(crate) node: Arc<Node>,
     pub(crate) turns: Arc<Turns>,
     pub(crate) refused: Reasons,
+    pub(crate) rate_limited: Reasons,
     pub(crate) gossip: mpsc::Sender<Vec<Transaction>>,
 }
 
@@ -142,7 +143,13 @@ impl Replica {
         });
         let (gossip, taken) = mpsc::channel(4096);
         let turns = Arc::new(Turns::new(node.genesis().ledgers.len()));
-        let replica = Self { node: node.clone(), turns, refused: Reasons::default(), gossip };
+        let replica = Self {
+            node: node.clone(),
+            turns,
+            refused: Reasons::default(),
+            rate_limited: Reasons::default(),
+            gossip,
+        };
         let gossip = crate::gossip::tell(node.clone(), taken);
         context.child("gossip").spawn(|_| gossip);
         let endings = crate::endings::keep_finality(node.clone());
