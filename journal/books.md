@@ -30,7 +30,7 @@ These were reasoned about, not measured. A lane's messages cannot be reordered o
 calls can only be spread over blocks. Counting the fuel that callers *declare* would let a leader cut deliveries
 beforehand, but generous limits would then slow a lane that burns little. So execution counts what was burned, and
 stops in the middle of a delivery. The budget is for each source: with one budget for the block, whichever lane came
-first could starve the rest.
+first could starve the rest. That budget proved far too large: see [fair-shares.md](fair-shares.md).
 
 `wasmi` compiles lazily by default and charges the first caller for it. A restarted replica has another first
 caller, and would fork. Contracts are compiled eagerly, and the tests execute every block a second time on books

@@ -83,4 +83,6 @@ fn a_sender_over_its_rate_is_slowed_and_loses_nothing_while_others_pay() {
     sendings.into_iter().for_each(|sending| runtime.block_on(sending).unwrap().unwrap());
     // The lane's rate lets one such transaction out in each half of a second, after the first two.
     assert!(start.elapsed() > Duration::from_millis(3500), "{:?}", start.elapsed());
+    // This is behind all the calls, each transaction of which takes the destination several blocks.
+    desk.send("transfer --from 0/1 --to 1/2 --amount 1");
 }

@@ -61,11 +61,19 @@ pub struct Lane {
     /// By chunk.
     claims: BTreeMap<u64, Claim>,
     is_paused: bool,
+    /// Whether the lane last stopped in the middle of a delivery, for want of fuel.
+    is_throttled: bool,
 }
 
 impl Lane {
     pub fn new(cursor: Sequence) -> Self {
-        Self { cursor, held: BTreeMap::new(), claims: BTreeMap::new(), is_paused: false }
+        Self {
+            cursor,
+            held: BTreeMap::new(),
+            claims: BTreeMap::new(),
+            is_paused: false,
+            is_throttled: false,
+        }
     }
 
     /// A paused lane keeps no deliveries, takes none and grants no claims.
@@ -88,6 +96,12 @@ impl Lane {
     /// The delivery that goes furthest from `cursor`.
     pub fn next(&self, cursor: Sequence) -> Option<&Proven> {
         self.reaching(cursor).map(|held| &held.proven)
+    }
+
+    /// The same, for a block. While the lane is short of fuel, only the delivery at its own cursor:
+    /// later ones would be sent and stored with block after block, and not be reached.
+    pub fn next_to_propose(&self, cursor: Sequence) -> Option<&Proven> {
+        self.next(cursor).filter(|_| !self.is_throttled || cursor == self.cursor)
     }
 
     fn reaching(&self, from: Sequence) -> Option<&Held> {
@@ -150,6 +164,9 @@ impl Lane {
             held.end > cursor && !(is_stuck && first <= cursor && was_tried(&held.id))
         });
         self.claims = self.claims.split_off(&(cursor.0 / CHUNK));
+        if !is_stuck {
+            self.is_throttled = self.held.range(..cursor).any(|(_, held)| was_tried(&held.id));
+        }
     }
 
     /// What a relayer that can prove the lane up to `size` should deliver next: what is missing of
@@ -197,6 +214,22 @@ mod tests {
     fn granted(lane: &mut Lane, now_ms: u64, size: u64) -> Option<Range<u64>> {
         let range = lane.claim(Duration::from_millis(now_ms), Sequence(size))?;
         Some(range.start.0..range.end.0)
+    }
+
+    #[test]
+    fn a_lane_that_is_short_of_fuel_puts_one_delivery_in_a_block() {
+        use tidewater_proof::{LedgerId, testing::Testnet};
+        let mut source = Testnet::new(4, 2).source(LedgerId(1));
+        (0..30).for_each(|_| _ = source.send(LedgerId(0), b""));
+        let (checkpoint, mut lane) = (source.cut().checkpoint(), Lane::new(Sequence(0)));
+        for range in [0..10, 10..20, 20..30] {
+            lane.hold(source.delivery(&checkpoint, LedgerId(0), range).prove().unwrap());
+        }
+        let offers = |lane: &Lane, cursor| lane.next_to_propose(Sequence(cursor)).is_some();
+        lane.advance(Sequence(4), |_| true);
+        assert!(offers(&lane, 4) && !offers(&lane, 10));
+        lane.advance(Sequence(10), |_| true);
+        assert!(offers(&lane, 10) && offers(&lane, 20));
     }
 
     #[test]

@@ -174,7 +174,7 @@ impl Pool {
         for turn in 0.. {
             let before = items.len();
             for (lane, cursor) in self.lanes.iter().zip(&mut cursors) {
-                let Some(proven) = lane.next(*cursor) else { continue };
+                let Some(proven) = lane.next_to_propose(*cursor) else { continue };
                 let run = &proven.delivery().excerpt.run;
                 let fits = bytes + run.packed().len() <= limit::DELIVERY_BYTES
                     || (turn == 0 && bytes <= 2 * limit::DELIVERY_BYTES);
