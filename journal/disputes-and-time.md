@@ -35,8 +35,8 @@ An accepted forgery is at most 2 s ahead of the destination's clock. Any later t
 lanes and counts can be compared, or lower with a later time, which is a conflict. Recording evidence makes a ledger cut
 a checkpoint, so even an idle source soon has a true certificate that turns the dispute into names.
 
-The cost: block time never falls, so a ledger whose replicas all ran an hour fast holds up its own outbound lanes for that
-hour, even after the clocks are corrected. `status` says so. Letting time fall would make honest headers conflict.
+The cost: block time never falls, so a ledger whose block time has leapt an hour ahead holds up its own outbound lanes for
+that hour, even after its clocks are corrected. `status` says so. Letting time fall would make honest headers conflict.
 
 ## A monitor with no memory
 
@@ -62,3 +62,9 @@ which nothing refutes, so the earliest time wins.
 Voiding, in the ledger, the explorer and the commands. Evidence from a single vote, with the aggregator's search for dissent
 and its requests for headers. The monitor's fetching of forged messages from the destination's blocks. The ledger and the relayer
 each had a rule for what evidence is new, and now share `Conviction::findings`.
+
+## What was run
+
+On a 32-core machine at a load average of 130 to 200, so nothing here says how fast a lane freezes. `fork.toml` passed and named
+its 30 validators. The first run of `far-handover.toml` named the 27 but failed, because one attacker had done nothing within its
+two seconds: it made the puppets' keys before it connected. With that changed, the second run passed, froze all 30 lanes and named the 27.
