@@ -2,7 +2,8 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
+use tidewater_wire::listen;
 use tokio::net::TcpListener;
 
 const USUAL_PORT: u16 = 7480;
@@ -17,14 +18,11 @@ pub struct Gateway {
 impl Gateway {
     /// The socket, and its URL.
     pub async fn listen(&self) -> Result<(TcpListener, String)> {
+        // This listener's backlog has room for thousands of clients that connect at once.
         let listener = match self.http {
-            Some(address) => TcpListener::bind(address)
-                .await
-                .with_context(|| format!("cannot listen on {address}"))?,
-            None => match TcpListener::bind((Ipv4Addr::LOCALHOST, USUAL_PORT)).await {
-                Ok(listener) => listener,
-                Err(_) => TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?,
-            },
+            Some(address) => listen(address)?,
+            None => listen((Ipv4Addr::LOCALHOST, USUAL_PORT).into())
+                .or_else(|_| listen((Ipv4Addr::LOCALHOST, 0).into()))?,
         };
         let url = format!("http://{}", listener.local_addr()?);
         Ok((listener, url))

@@ -59,6 +59,7 @@ impl Sender {
         let wallet = async || client.wallet(ledger, account, key.clone()).await;
         let mut wallet = persist(self.timeout, may_pass, wallet).await?;
         wallet.nonce = self.nonce.unwrap_or(wallet.nonce);
+        let mut losses = 0;
         loop {
             let transaction = wallet.sign(action.clone())?;
             let (id, nonce) = (transaction.id(), transaction.nonce());
@@ -80,6 +81,8 @@ impl Sender {
             if self.nonce.is_some() {
                 return self.earlier_run(client, &transaction, rival).await;
             }
+            losses += 1;
+            client.skip_taken_nonces(&mut wallet, losses).await.context("nothing was sent")?;
         }
     }
 

@@ -6,7 +6,7 @@ use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
-use rig::{Desk, OPENING, PATIENTLY, SMALL};
+use rig::{Desk, OPENING, PATIENTLY, SMALL, eventually};
 use serde_json::{Value, json};
 use tidewater_books::OutcomeProof;
 use tidewater_proof::{Decode, Encode};
@@ -157,4 +157,13 @@ fn equal_commands_at_once_each_pay_and_their_nonces_leave_no_gap() {
     nonces.sort_unstable();
     assert_eq!(nonces, [0, 1, 2, 3, 4, 5]);
     desk.awaits("balance 1/2", "/balances/0", OPENING + 6);
+}
+
+#[test]
+fn a_command_gets_through_beside_a_load_that_keeps_the_same_account_busy() {
+    let desk = Desk::new();
+    let _up = desk.up("--ledgers 2 --validators 4 --relayers 1 --accounts 4 --load 200");
+    eventually(|| desk.run("lanes")["lanes"][0]["sent"].as_u64() > Some(100));
+    let sent = desk.send("notice --from 0/0 --to 1/0 --text hello");
+    assert!(sent["nonce"].as_u64() < Some(1_000_000), "the load left a gap: {sent}");
 }

@@ -36,6 +36,7 @@ mod follow;
 mod limits;
 mod lookup;
 mod miss;
+mod nonces;
 mod outcome;
 mod rate_limit;
 mod reads;

@@ -107,6 +107,11 @@ impl Observer {
         Ok(self.dated_tip(ledger).await?.0)
     }
 
+    /// The tip, if one has just been read. This asks nobody.
+    pub(crate) fn last_tip(&self, ledger: LedgerId) -> Option<Arc<Header>> {
+        Some(self.ledger(ledger).ok()?.tip.peek()?.ok()?.0)
+    }
+
     async fn dated_tip(&self, ledger: LedgerId) -> Result<(Arc<Header>, u64), Error> {
         let fetch = async {
             let read_ms = now_ms();

@@ -15,6 +15,12 @@ impl<T: Clone> Recent<T> {
         Self { lasts, latest: Mutex::new(None) }
     }
 
+    /// The latest answer, if it is fresh and nobody is fetching another.
+    pub fn peek(&self) -> Option<T> {
+        let latest = self.latest.try_lock().ok()?;
+        latest.as_ref().filter(|(at, _)| at.elapsed() < self.lasts).map(|(_, it)| it.clone())
+    }
+
     /// The latest answer, or what `fetch` gives if that one is too old.
     pub async fn or(&self, fetch: impl Future<Output = T>) -> T {
         let mut latest = self.latest.lock().await;

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use serde_json::json;
 use tidewater_lab::audit::{clocks, replica_names};
 use tidewater_lab::figures::{Calendar, Latency};
-use tidewater_lab::load::{Load, Options, Share, drained, unix_us};
+use tidewater_lab::load::{Load, NextNonces, Options, Share, drained, unix_us};
 use tidewater_lab::seed::Seed;
 use tokio::time::{sleep, timeout_at};
 
@@ -60,15 +60,16 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
 async fn play(args: Args, out: Output) -> Result<ExitCode> {
     let (scenario, site) = (super::bench::read(&args.file)?, args.place.site()?);
     let (network, faucet) = (site.network(), site.faucet()?);
+    let nonces = NextNonces::read(network).await?;
     let (seed, now_us) = (args.seed.unwrap_or_else(Seed::fresh), unix_us());
     let wait = args.start_at.map_or(Some(RUN_UP), |time| {
         Duration::from_secs(time.into()).checked_sub(Duration::from_micros(now_us))
     });
     let start = Instant::now() + wait.context("--start-at has passed")?;
     let share = Share { index: args.share, of: args.of };
-    let options = Options { seed, share, first_nonce: now_us, record: true };
+    let options = Options { seed, share, record: true };
     let keyring = Arc::new(move |ledger, account| faucet.seed(ledger, account));
-    let load = Load::start(network, keyring, &scenario, options, start)?;
+    let load = Load::resume(network, keyring, &scenario, options, start, nonces)?;
 
     let replicas = replica_names(network);
     let deadline = start + scenario.length() + scenario.drain_timeout;

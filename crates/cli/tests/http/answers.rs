@@ -3,9 +3,13 @@
 #![allow(clippy::unwrap_used)]
 
 use std::fs;
+use std::net::Ipv4Addr;
 use std::process::Command;
 
 use serde_json::json;
+use tidewater_books::{AccountId, Action, Asset, Order, Payload, Transaction};
+use tidewater_deploy::{Shape, Topology};
+use tidewater_proof::LedgerId;
 
 use crate::client::Gateway;
 use crate::partition::Partition;
@@ -86,4 +90,42 @@ fn a_replica_that_is_cut_off_is_not_ready_and_denies_no_receipt() {
     partition.heal();
     desk.run("nodes start ledger/1/1..3");
     eventually(|| victim.get("/readyz").status == 200);
+}
+
+#[test]
+fn after_the_retention_a_payment_is_too_old_to_know_and_neither_failed_nor_pending() {
+    let desk = Desk::new();
+    let shape = Shape { ledgers: 2, replicas: 4, validators: 4, relayers: 1, accounts: 200 };
+    let mut topology = Topology::local(shape, Ipv4Addr::LOCALHOST.into()).unwrap();
+    topology.parameters.snapshot_ms = 500;
+    topology.retention_s = Some(1);
+    tidewater_deploy::init(&topology, &desk.path(".tidewater")).unwrap();
+    let site = desk.site();
+    let up = desk.up("");
+    let (gateway, key) = (Gateway::of(&up), site.faucet().unwrap().key(LedgerId(0), 1));
+    let send = |nonce, payload, count| {
+        let order = Order { destination: LedgerId(1), to: AccountId(2), expires_ms: None, payload };
+        let (network, action) = (site.network().id(), Action::Send(vec![order; count]));
+        let sent =
+            Transaction::sign(network, LedgerId(0), AccountId(1), nonce, action, &key).unwrap();
+        let signed = json!({ "transaction": hex::encode(sent.bytes()) });
+        eventually(|| gateway.post("/v1/transactions", &signed).status != 503);
+        (format!("/v1/transactions/{}", sent.id()), signed)
+    };
+    let payment = Payload::Transfer { asset: Asset(0), amount: 5, memo: Default::default() };
+    let (by_id, signed) = send(0, payment, 1);
+
+    // History is pruned only behind a snapshot, which takes some work.
+    let mut nonce = 0;
+    eventually(|| {
+        nonce += 1;
+        send(nonce, Payload::Notice { text: Default::default() }, 20_000);
+        gateway.get(&by_id).status == 410
+    });
+    gateway.get(&format!("{by_id}/status")).refused(410, "pruned");
+    gateway.post("/v1/transactions", &signed).refused(410, "pruned");
+    gateway.get("/v1/ledgers/0/accounts/1/transactions/0").refused(410, "pruned");
+    gateway.get("/v1/ledgers/0/accounts/1/transactions/99999").refused(404, "not-yet");
+    desk.refuses("send transfer --from 0/1 --to 1/2 --amount 5 --nonce 0", "too old to know");
+    assert_eq!(desk.run("balance 0/1")["balances"][0], OPENING - 5);
 }

@@ -26,13 +26,16 @@ impl Gateway {
 
     /// `request` is a method and a path. Each of `headers` ends its line.
     pub fn send(&self, request: &str, headers: &str, body: &str) -> Response {
+        Response::read(self.begin(request, headers, body))
+    }
+
+    /// Sends a request, and does not wait for its response.
+    pub fn begin(&self, request: &str, headers: &str, body: &str) -> TcpStream {
         let mut socket = TcpStream::connect(&self.0).expect("the gateway listens");
         let length = body.len();
-        write!(socket, "{request} HTTP/1.0\r\n{headers}Content-Length: {length}\r\n\r\n{body}")
-            .expect("the gateway reads");
-        let (mut body, mut head) = (BufReader::new(socket), String::new());
-        while body.read_line(&mut head).expect("a head") > "\r\n".len() {}
-        Response { status: head[9..12].parse().expect("a status"), head, body }
+        let text = format!("{request} HTTP/1.0\r\n{headers}Content-Length: {length}\r\n\r\n{body}");
+        socket.write_all(text.as_bytes()).expect("the gateway reads");
+        socket
     }
 
     pub fn get(&self, path: &str) -> Response {
@@ -46,6 +49,12 @@ impl Gateway {
 }
 
 impl Response {
+    pub fn read(socket: TcpStream) -> Self {
+        let (mut body, mut head) = (BufReader::new(socket), String::new());
+        while body.read_line(&mut head).expect("a head") > "\r\n".len() {}
+        Self { status: head[9..12].parse().expect("a status"), head, body }
+    }
+
     pub fn text(self) -> String {
         std::io::read_to_string(self.body).expect("text")
     }

@@ -1,6 +1,7 @@
 //! The HTTP API and the reasons for waiting, on a running network.
 
 mod answers;
+mod budgets;
 mod client;
 mod limits;
 mod partition;

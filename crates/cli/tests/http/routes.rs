@@ -125,7 +125,28 @@ fn every_error_has_one_shape_and_no_foreign_page_reaches_the_faucet() {
         json!({ "source": 0, "from": 1, "destination": 1, "to": 2, "amount": 5 }).to_string();
     let post = |headers| gateway.send("POST /v1/faucet/transfers", headers, &theft);
     post("Host: evil.example\r\nContent-Type: application/json\r\n").refused(403, "forbidden");
+    for proxied in [
+        "Host: localhost\r\nContent-Type: application/json\r\nX-Forwarded-For: 203.0.113.7\r\n",
+        "Host: localhost\r\nContent-Type: application/json\r\nVia: 1.1 proxy\r\n",
+    ] {
+        post(proxied).refused(403, "forbidden");
+    }
     post("Host: localhost\r\nContent-Type: text/plain\r\n").refused(400, "malformed");
 
     assert!(gateway.get("/openapi.json").ok()["paths"]["/v1/transactions"]["post"].is_object());
+}
+
+#[test]
+fn equal_faucet_requests_each_pay_and_their_nonces_leave_no_gap() {
+    let desk = Desk::new();
+    let up = desk.up(SMALL);
+    let gateway = Gateway::of(&up);
+    desk.send("transfer --from 0/1 --to 1/2 --amount 1");
+    let transfer = json!({ "source": 0, "from": 1, "destination": 1, "to": 2, "amount": 5 });
+    let pay = || gateway.post("/v1/faucet/transfers", &transfer).ok()["nonce"].as_u64();
+    let mut nonces = std::thread::scope(|scope| {
+        [(); 4].map(|()| scope.spawn(pay)).map(|request| request.join().unwrap().unwrap())
+    });
+    nonces.sort_unstable();
+    assert_eq!(nonces, [1, 2, 3, 4]);
 }

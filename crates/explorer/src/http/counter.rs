@@ -5,7 +5,10 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use parking_lot::Mutex;
@@ -18,7 +21,8 @@ use tokio::sync::{mpsc, oneshot};
 use super::problem::{Answer, Problem};
 
 /// A session takes no more than this, which bounds what it holds for requests that have left.
-const TRANSACTIONS_A_SHIFT: usize = 1024;
+const TRANSACTIONS_A_SHIFT: usize = 16_384;
+const BYTES_A_SHIFT: usize = 64 << 20;
 
 #[derive(Default)]
 pub struct Counter(Mutex<BTreeMap<LedgerId, Weak<Shift>>>);
@@ -27,6 +31,7 @@ type Verdict = Result<(), Error>;
 
 struct Shift {
     session: Session,
+    bytes: AtomicUsize,
     /// By tag.
     waiting: Mutex<Vec<Option<oneshot::Sender<Verdict>>>>,
 }
@@ -35,6 +40,7 @@ impl Counter {
     /// Waits until `transaction` is final, whatever its outcome, or is turned away.
     pub async fn hand_in(&self, client: &Client, transaction: Transaction) -> Answer<()> {
         let shift = self.shift(client, transaction.ledger())?;
+        shift.bytes.fetch_add(transaction.bytes().len(), Relaxed);
         let (tell, verdict) = oneshot::channel();
         let tag = {
             let mut waiting = shift.waiting.lock();
@@ -52,11 +58,15 @@ impl Counter {
     fn shift(&self, client: &Client, ledger: LedgerId) -> Result<Arc<Shift>, Error> {
         let mut shifts = self.0.lock();
         let current = shifts.get(&ledger).and_then(Weak::upgrade);
-        if let Some(shift) = current.filter(|it| it.waiting.lock().len() < TRANSACTIONS_A_SHIFT) {
+        let has_room = |it: &Arc<Shift>| {
+            it.waiting.lock().len() < TRANSACTIONS_A_SHIFT && it.bytes.load(Relaxed) < BYTES_A_SHIFT
+        };
+        if let Some(shift) = current.filter(has_room) {
             return Ok(shift);
         }
         let (session, events) = client.session(ledger)?;
-        let shift = Arc::new(Shift { session, waiting: Mutex::default() });
+        let shift =
+            Arc::new(Shift { session, bytes: AtomicUsize::new(0), waiting: Mutex::default() });
         tokio::spawn(announce(events, Arc::downgrade(&shift)));
         shifts.insert(ledger, Arc::downgrade(&shift));
         Ok(shift)

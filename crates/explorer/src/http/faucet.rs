@@ -1,43 +1,49 @@
 //! Routes that spend a local network's genesis accounts, for trying it out.
 //!
 //! Anybody on this machine may use them, but no foreign web page: a browser lets none post JSON here,
-//! and one that has pointed its own name at this address is known by its `Host`.
+//! and one that has pointed its own name at this address is known by its `Host`. A request that
+//! a proxy says it has forwarded is refused whatever its `Host`, which its sender chose.
 
-use std::{
-    net::IpAddr,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
-};
+use std::net::IpAddr;
 
 use axum::{
     Extension, Json,
     http::{HeaderMap, header::HOST, uri::Authority},
 };
 use serde::{Deserialize, Serialize};
-use tidewater_books::{AccountId, Action, Asset, Order, Payload, Transaction};
+use tidewater_books::{AccountId, Action, Asset, Order, Payload};
 use tidewater_client::Error;
 use tidewater_deploy::Faucet;
 use tidewater_proof::{Lane, LedgerId, MessageId, Sequence, VerifyingKey};
+use tokio::sync::Mutex;
 use utoipa::ToSchema;
 
 use super::{
     Gateway, Shared,
+    budgets::Budget,
     input::{Body, LanePath},
     problem::{Answer, Kind},
 };
-use crate::{TransactionReceipt, observer::now_ms};
+use crate::TransactionReceipt;
 
 /// What a new account gets, of asset 0.
 const GIFT: u64 = 1_000_000;
 
+/// How many transactions the faucet has in flight on one ledger, each for another account.
+const SIGNERS: usize = 16;
+/// Headers by which proxies make themselves known, besides all that begin with `x-forwarded-`.
+const PROXY_HEADERS: [&str; 5] =
+    ["forwarded", "via", "x-real-ip", "cf-connecting-ip", "true-client-ip"];
+
 pub struct Tap {
     faucet: Faucet,
-    /// It starts from the time, so that no restart uses one again.
-    nonce: AtomicU64,
+    /// By ledger. An account's requests take turns, so that each gets the account's next nonce.
+    turns: Vec<[Mutex<()>; SIGNERS]>,
 }
 
 impl Tap {
-    pub fn new(faucet: Faucet) -> Self {
-        Self { faucet, nonce: AtomicU64::new(now_ms() * 1000) }
+    pub fn new(faucet: Faucet, ledgers: usize) -> Self {
+        Self { faucet, turns: (0..ledgers).map(|_| Default::default()).collect() }
     }
 }
 
@@ -48,19 +54,40 @@ impl Gateway {
         (ledger, account): (LedgerId, u64),
         action: Action,
     ) -> Answer<TransactionReceipt> {
-        let tap = self.tap.as_ref().filter(|_| is_addressed_to_loopback(headers));
-        let tap =
-            tap.ok_or_else(|| Kind::Forbidden.because("only a local network has a faucet"))?;
+        let tap = self
+            .tap
+            .as_ref()
+            .filter(|_| is_addressed_to_loopback(headers) && !is_forwarded(headers));
+        let tap = tap.ok_or_else(|| {
+            Kind::Forbidden.because("only a local network has a faucet, and not through a proxy")
+        })?;
         let network = &self.observer.network;
         let funded = network.ledger(ledger).ok_or(Error::UnknownLedger(ledger))?.accounts;
         if account >= funded {
             return Err(Kind::NotFound.because(format!("the faucet's accounts are below {funded}")));
         }
-        let (key, nonce) = (tap.faucet.key(ledger, account), tap.nonce.fetch_add(1, Relaxed));
-        let signed =
-            Transaction::sign(network.id(), ledger, AccountId(account), nonce, action, &key);
-        self.send(signed.map_err(Error::from)?).await
+        let _place = self.budgets.take(Budget::Faucet(ledger), 1)?;
+        let _turn = tap.turns[ledger.index()][account as usize % SIGNERS].lock().await;
+        let (client, key) = (&self.observer.client, tap.faucet.key(ledger, account));
+        let mut wallet = client.wallet(ledger, AccountId(account), key).await?;
+        let mut losses = 0;
+        loop {
+            let transaction = wallet.sign(action.clone())?;
+            match self.send(transaction.clone()).await {
+                Err(problem) if problem.is(Kind::NonceUsed) => {
+                    client.rival(&transaction).await?.ok_or(problem)?;
+                    losses += 1;
+                    client.skip_taken_nonces(&mut wallet, losses).await?;
+                }
+                answer => return answer,
+            }
+        }
     }
+}
+
+fn is_forwarded(headers: &HeaderMap) -> bool {
+    let mut names = headers.keys().map(|name| name.as_str());
+    names.any(|name| name.starts_with("x-forwarded-") || PROXY_HEADERS.contains(&name))
 }
 
 fn is_addressed_to_loopback(headers: &HeaderMap) -> bool {
@@ -153,6 +180,7 @@ pub async fn open_account(
     let paid = gateway.spend(&headers, (lane.source, 0), gift).await?;
     let sequence = Sequence(paid.spans.first().ok_or_else(|| rejected(&paid))?.start);
     let id = MessageId { lane, sequence };
+    let _place = gateway.budgets.take(Budget::Waiting(lane.destination), 1)?;
     if gateway.once_applied(id, || gateway.receipt(id, false)).await?.is_held(sequence) {
         let why = format!("account {account} is open, but a limit holds its funds: message {id}");
         return Err(Kind::Unavailable.because(why));

@@ -18,6 +18,7 @@ use utoipa::IntoParams;
 
 use super::{
     Shared,
+    budgets::Budget,
     input::{LanePath, Path, Query},
     page::{Page, Paging},
     problem::{Answer, Kind, Problem},
@@ -86,7 +87,7 @@ pub async fn receipts(
         Some(first) => first,
         None => applied(&*gateway.observer.tip(lane.destination).await?, lane.source),
     };
-    let place = gateway.streams.clone().try_acquire_owned().map_err(|_| Problem::full())?;
+    let place = gateway.budgets.take(Budget::Waiting(lane.destination), 1)?;
     let events = stream::unfold(Some((gateway, place, first)), move |state| async move {
         let (gateway, place, next) = state?;
         let id = MessageId { lane, sequence: Sequence(next) };

@@ -1,6 +1,6 @@
 //! Routes about one message: its status, its receipt and its proof.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     Extension, Json,
@@ -16,6 +16,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{
     Gateway, Shared,
+    budgets::Budget,
     input::{MessagePath, Path, Query},
     problem::{Answer, Kind, Problem},
 };
@@ -70,9 +71,14 @@ pub async fn receipt(
         _ => return Err(Kind::Malformed.because(format!("`wait_ms` is at most {LONGEST_WAIT_MS}"))),
     };
     let look = || gateway.receipt(id, any_bytes.unwrap_or_default());
+    if wait.is_zero() {
+        let _place = gateway.budgets.take(Budget::Lane(id.lane), 1)?;
+        return Ok(Json(Box::pin(look()).await?));
+    }
+    let _place = gateway.budgets.take(Budget::Waiting(id.lane.destination), 1)?;
     let found = match timeout(wait, gateway.once_applied(id, look)).await {
         Ok(found) => found,
-        Err(_) => look().await,
+        Err(_) => gateway.budgets.queue(Budget::Wakeups(id.lane), Box::pin(look())).await,
     };
     Ok(Json(found?))
 }
@@ -96,21 +102,24 @@ impl Gateway {
         shown(id, self.observer.client.lane_receipt(id).await?, MessageReceipt::of)
     }
 
-    /// Waits through any outage until `look` gives a final answer. All who wait on a ledger share
-    /// its tip, and look only once the number has been applied.
+    /// Waits through any outage until `look` gives a final answer, and looks only once the number
+    /// has been applied. The caller holds a place in the destination's [`Budget::Waiting`].
     pub async fn once_applied<F: Future<Output = Result<MessageReceipt, Error>>>(
-        &self,
+        self: &Arc<Self>,
         id: MessageId,
         look: impl Fn() -> F,
     ) -> Result<MessageReceipt, Error> {
+        let destination = id.lane.destination;
         loop {
-            if let Ok(tip) = self.observer.tip(id.lane.destination).await
-                && applied(&tip, id.lane.source) > id.sequence.0
-            {
-                match look().await {
-                    Err(Error::NotApplied(_) | Error::Unanswered(Unanswered::Unavailable(_))) => {}
-                    answer => return answer,
-                }
+            let tip = self.observer.last_tip(destination);
+            if tip.is_none_or(|tip| applied(&tip, id.lane.source) <= id.sequence.0) {
+                self.number_applied(id).await;
+            }
+            // Boxed, so that a waiting client does not hold the memory of a lookup.
+            let lookup = async { Box::pin(look()).await };
+            match self.budgets.queue(Budget::Wakeups(id.lane), lookup).await {
+                Err(Error::NotApplied(_) | Error::Unanswered(Unanswered::Unavailable(_))) => {}
+                answer => return answer,
             }
             sleep(POLL).await;
         }

@@ -4,6 +4,7 @@
 //! no TLS and does not ration connections, so in public it belongs behind a reverse proxy.
 
 mod accounts;
+mod budgets;
 mod counter;
 mod faucet;
 mod input;
@@ -11,11 +12,12 @@ mod lanes;
 mod limits;
 mod messages;
 mod metrics;
+mod middleware;
 mod network;
 mod page;
-mod porter;
 mod problem;
 mod transactions;
+mod waiters;
 mod web;
 
 use std::{io, sync::Arc};
@@ -27,19 +29,20 @@ use axum::{
 use tidewater_books::MAX_TRANSACTION;
 use tidewater_deploy::Faucet;
 use tidewater_wire::Network;
-use tokio::{net::TcpListener, sync::Semaphore};
+use tokio::net::TcpListener;
 use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use self::{
+    budgets::Budgets,
     counter::Counter,
     faucet::Tap,
-    porter::{Porter, admit},
+    middleware::{Connections, admit},
     problem::{Kind, Problem},
+    waiters::Waiters,
 };
 use crate::Observer;
 
-const STREAMS: usize = 256;
 /// The largest transaction, in hex, with room for the JSON around it.
 const LARGEST_BODY: usize = 2 * MAX_TRANSACTION + 1024;
 
@@ -59,7 +62,8 @@ struct Gateway {
     observer: Observer,
     counter: Counter,
     tap: Option<Tap>,
-    streams: Arc<Semaphore>,
+    budgets: Budgets,
+    waiters: Waiters,
 }
 
 type Shared = Extension<Arc<Gateway>>;
@@ -69,8 +73,9 @@ impl Gateway {
         Self {
             observer: Observer::new(network),
             counter: Counter::default(),
-            tap: faucet.map(Tap::new),
-            streams: Arc::new(Semaphore::new(STREAMS)),
+            tap: faucet.map(|faucet| Tap::new(faucet, network.ledgers().len())),
+            budgets: Budgets::default(),
+            waiters: Waiters::default(),
         }
     }
 }
@@ -82,7 +87,7 @@ pub async fn serve(
     faucet: Option<Faucet>,
 ) -> io::Result<()> {
     let is_private = listener.local_addr()?.ip().is_loopback();
-    let porter = Porter::new(network, faucet.filter(|_| is_private));
+    let connections = Connections::new(network, faucet.filter(|_| is_private));
     let (api, mut description) = api().split_for_parts();
     problem::describe(&mut description);
     let routes = api
@@ -92,9 +97,10 @@ pub async fn serve(
         .fallback(async || Kind::NotFound.because("no such route: see /openapi.json"))
         .method_not_allowed_fallback(async || Kind::Method.because("see /openapi.json"))
         .layer(DefaultBodyLimit::max(LARGEST_BODY))
-        .layer(from_fn_with_state(porter, admit));
+        .layer(from_fn_with_state(connections, admit));
     let listener = listener.tap_io(|connection| _ = connection.set_nodelay(true));
-    axum::serve(listener, routes).await
+    // Served directly, a router would be rebuilt for each connection, at a megabyte each.
+    axum::serve(listener, routes.into_make_service()).await
 }
 
 fn api() -> OpenApiRouter {

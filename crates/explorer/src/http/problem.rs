@@ -2,7 +2,10 @@
 
 use axum::{
     Json,
-    http::{StatusCode, header::CONTENT_TYPE},
+    http::{
+        StatusCode,
+        header::{CONTENT_TYPE, RETRY_AFTER},
+    },
     response::{IntoResponse, Response},
 };
 use serde::Serialize;
@@ -62,6 +65,10 @@ pub struct Problem {
 }
 
 impl Problem {
+    pub fn is(&self, kind: Kind) -> bool {
+        self.kind == kind.because("").kind
+    }
+
     pub fn full() -> Self {
         Kind::Unavailable.because("the gateway is full: try again shortly")
     }
@@ -105,7 +112,8 @@ impl From<Unanswered> for Problem {
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
         let status = StatusCode::from_u16(self.status).unwrap_or(StatusCode::SERVICE_UNAVAILABLE);
-        (status, [(CONTENT_TYPE, MEDIA_TYPE)], Json(self)).into_response()
+        let retry = (status == StatusCode::SERVICE_UNAVAILABLE).then_some([(RETRY_AFTER, "1")]);
+        (status, retry, [(CONTENT_TYPE, MEDIA_TYPE)], Json(self)).into_response()
     }
 }
 

@@ -11,6 +11,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{
     Gateway, Shared,
+    budgets::{BYTES_A_PLACE, Budget},
     input::{Body, Path, unhex},
     messages::POLL,
     problem::{Answer, Kind, Problem},
@@ -40,6 +41,7 @@ pub async fn submit(
     Body(signed): Body<Signed>,
 ) -> Answer<Json<TransactionReceipt>> {
     let transaction = Transaction::from_bytes(unhex("transaction", &signed.transaction)?);
+    drop(signed);
     let malformed = |why| Kind::Malformed.because(format!("this is no transaction: {why}"));
     let transaction = transaction.map_err(malformed)?;
     // Replicas hold a bad signature against the connection, which all our clients share.
@@ -53,10 +55,14 @@ impl Gateway {
     pub async fn send(&self, transaction: Transaction) -> Answer<TransactionReceipt> {
         let client = &self.observer.client;
         let (ledger, id) = (transaction.ledger(), transaction.id());
+        self.observer.ledger(ledger)?;
+        let places = 1 + transaction.bytes().len() / BYTES_A_PLACE;
+        let _places = self.budgets.take(Budget::Submissions(ledger), places)?;
         let undecided = |_| Kind::Unavailable.because(format!("transaction {id} is not final yet"));
         timeout(PATIENCE, self.counter.hand_in(client, transaction)).await.map_err(undecided)??;
         loop {
-            match client.transaction_by_id(ledger, id).await {
+            let lookup = async { Box::pin(client.transaction_by_id(ledger, id)).await };
+            match self.budgets.queue(Budget::Confirmations(ledger), lookup).await {
                 Ok(receipt) => return shown(&receipt),
                 Err(_) => sleep(POLL).await,
             }

@@ -20,9 +20,9 @@ use std::{
     time::{Instant, SystemTime},
 };
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use parking_lot::Mutex;
-use tidewater_client::{Session, SessionOptions};
+use tidewater_client::{Client, Session, SessionOptions};
 use tidewater_proof::{Lane, LedgerId};
 use tidewater_wire::{Dialer, Network};
 use tokio::task::JoinHandle;
@@ -53,8 +53,6 @@ pub struct Options {
     pub seed: Seed,
     /// The part of the traffic that this load plays.
     pub share: Share,
-    /// Where each account's nonces begin. On a network that was loaded before, [`unix_us`] is safe.
-    pub first_nonce: u64,
     /// Whether to keep a [`Record`]. Without one, a load can go on for ever.
     pub record: bool,
 }
@@ -66,6 +64,22 @@ pub struct Share {
     pub index: u32,
     /// Of how many.
     pub of: u32,
+}
+
+/// By ledger and account, the nonce at which a load begins, so that it leaves no gap.
+#[derive(Default)]
+pub struct NextNonces(Vec<Vec<u64>>);
+
+impl NextNonces {
+    /// Asks the ledgers about their funded accounts.
+    pub async fn read(network: &Network) -> anyhow::Result<Self> {
+        let client = Client::new(network, &Dialer::anonymous());
+        let ledgers = network.ledgers().zip(&network.description().ledgers);
+        let asked =
+            ledgers.map(|(ledger, info)| client.next_nonces(ledger, info.accounts as usize));
+        let nonces = futures::future::try_join_all(asked).await;
+        Ok(Self(nonces.context("cannot read the accounts' nonces")?))
+    }
 }
 
 /// A running load. Dropping it stops it.
@@ -83,7 +97,7 @@ pub fn unix_us() -> u64 {
 impl Options {
     /// All the traffic, recorded, on a network that has had none.
     pub fn new(seed: Seed) -> Self {
-        Self { seed, share: Share { index: 0, of: 1 }, first_nonce: 0, record: true }
+        Self { seed, share: Share { index: 0, of: 1 }, record: true }
     }
 }
 
@@ -103,6 +117,18 @@ impl Load {
         options: Options,
         start: Instant,
     ) -> anyhow::Result<Self> {
+        Self::resume(network, keyring, scenario, options, start, NextNonces::default())
+    }
+
+    /// The same, on a network whose accounts may have sent before.
+    pub fn resume(
+        network: &Network,
+        keyring: Keyring,
+        scenario: &Scenario,
+        options: Options,
+        start: Instant,
+        nonces: NextNonces,
+    ) -> anyhow::Result<Self> {
         check_fit(network, scenario, options.share)?;
         ensure!(start >= Instant::now(), "the time to start at has passed");
         let mut limits = SessionOptions::default();
@@ -121,7 +147,7 @@ impl Load {
         let load = Self { session: session.clone(), state: state.clone(), listener };
 
         let (slices_in, slices) = sync_channel(pace::SLICES_AHEAD);
-        let schedule = Schedule::new(scenario, &options);
+        let schedule = Schedule::new(scenario, &options).after(nonces.0);
         let composer = Composer::new(network, keyring, scenario, &options);
         let signers = rayon::ThreadPoolBuilder::new().num_threads(signers(scenario, options.share));
         let signers = signers.thread_name(|_| "load-signer".into()).build()?;

@@ -47,7 +47,6 @@ pub struct Schedule {
     phase_start: Duration,
     /// How many arrivals the phase was expected to have had by the latest one.
     expected: f64,
-    first_nonce: u64,
     nonces_used: Vec<Vec<u64>>,
     spoiled: u64,
     /// An invalid transaction that goes with the valid one just drawn.
@@ -69,11 +68,19 @@ impl Schedule {
             phase: 0,
             phase_start: Duration::ZERO,
             expected: 0.0,
-            first_nonce: options.first_nonce,
             nonces_used: (0..scenario.network.ledgers).map(|_| vec![0; accounts]).collect(),
             spoiled: 0,
             extra: None,
         }
+    }
+
+    /// Begins each account at this nonce, by ledger and account, and not at 0.
+    #[must_use]
+    pub fn after(mut self, next_nonces: Vec<Vec<u64>>) -> Self {
+        for (used, next) in self.nonces_used.iter_mut().zip(next_nonces) {
+            used.iter_mut().zip(next).for_each(|(used, next)| *used = next);
+        }
+        self
     }
 
     fn next_arrival(&mut self) -> Option<Duration> {
@@ -116,7 +123,7 @@ impl Iterator for Schedule {
             phase: self.phase,
             source,
             account,
-            nonce: self.first_nonce + *used,
+            nonce: *used,
             intent: Intent::Valid,
             resubmitted: self.draws.random_bool(traffic.resubmitted),
             seed: self.draws.random(),
@@ -130,7 +137,7 @@ impl Iterator for Schedule {
                 *used += 1;
                 draft.nonce + 1
             } else {
-                SPOILED_NONCES + self.first_nonce + self.spoiled
+                SPOILED_NONCES + self.spoiled
             };
             self.spoiled += 1;
             self.extra = Some(Draft { nonce, intent, resubmitted: false, ..draft });

@@ -55,10 +55,15 @@ impl Parts {
         let asked = self.settled(Desk::Enquiries, visitor, move |books| {
             let numbers = (request.first..=u64::MAX).take(ACCOUNTS_A_PAGE);
             let accounts = numbers.map_while(|number| books.account(AccountId(number)));
-            accounts.flat_map(|account| account.balances).collect()
+            let (mut balances, mut next_nonces) = (Vec::new(), Vec::new());
+            for account in accounts {
+                balances.extend(account.balances);
+                next_nonces.push(account.next_nonce);
+            }
+            (balances, next_nonces)
         });
-        let (height, balances) = asked.await?;
-        Ok(pb::BalancesReply { height: height.0, balances })
+        let (height, (balances, next_nonces)) = asked.await?;
+        Ok(pb::BalancesReply { height: height.0, balances, next_nonces })
     }
 
     pub(super) async fn contract(

@@ -103,7 +103,10 @@ impl Up {
         if self.args.host.is_none() {
             self.wait_for_ledgers(&surveys).await?;
         }
-        let _load = self.args.load.map(|rate| traffic::start(&self.site, rate)).transpose()?;
+        let _load = match self.args.load {
+            Some(rate) => Some(traffic::start(&self.site, rate).await?),
+            None => None,
+        };
         self.announce(&url)?;
         loop {
             for death in self.keeper.tend()? {

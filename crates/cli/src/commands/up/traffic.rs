@@ -5,14 +5,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use tidewater_deploy::Site;
-use tidewater_lab::load::{Load, Options, unix_us};
+use tidewater_lab::load::{Load, NextNonces, Options};
 use tidewater_lab::scenario::Scenario;
 use tidewater_lab::seed::Seed;
 
 const A_YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
 const HEAD_START: Duration = Duration::from_secs(1);
 
-pub fn start(site: &Site, rate: u32) -> Result<Load> {
+pub async fn start(site: &Site, rate: u32) -> Result<Load> {
     let ledgers = &site.network().description().ledgers;
     let accounts: u64 = ledgers.iter().map(|ledger| ledger.accounts).sum();
     let mut scenario: Scenario = format!(
@@ -26,6 +26,7 @@ pub fn start(site: &Site, rate: u32) -> Result<Load> {
 
     let faucet = site.faucet()?;
     let keyring = Arc::new(move |ledger, account| faucet.seed(ledger, account));
-    let options = Options { first_nonce: unix_us(), record: false, ..Options::new(Seed::fresh()) };
-    Load::start(site.network(), keyring, &scenario, options, Instant::now() + HEAD_START)
+    let options = Options { record: false, ..Options::new(Seed::fresh()) };
+    let nonces = NextNonces::read(site.network()).await?;
+    Load::resume(site.network(), keyring, &scenario, options, Instant::now() + HEAD_START, nonces)
 }

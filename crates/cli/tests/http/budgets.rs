@@ -1,0 +1,49 @@
+//! Waiting clients, and a ledger that is down, take nothing from the gateway's other users.
+#![allow(clippy::unwrap_used)]
+
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+use serde_json::json;
+
+use crate::client::{Gateway, Response};
+use crate::rig::{Desk, SMALL, eventually, signal};
+
+#[test]
+fn ten_thousand_long_polls_leave_room_for_everything_else_and_are_all_answered() {
+    let files = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).unwrap();
+    let desk = Desk::new();
+    let up = desk.up(SMALL);
+    let gateway = Gateway::of(&up);
+    let poll = "GET /v1/messages/0/1/0/receipt?wait_ms=30000";
+    let waiting = Vec::from_iter((0..10_000).map(|_| gateway.begin(poll, "", "")));
+
+    assert_eq!(gateway.get("/metrics").status, 200);
+    gateway.get("/v1/ledgers/1/accounts/2").ok();
+    let transfer = json!({ "source": 0, "from": 1, "destination": 1, "to": 2, "amount": 5 });
+    gateway.post("/v1/faucet/transfers", &transfer).ok();
+    for socket in waiting {
+        assert_eq!(Response::read(socket).ok()["end"], 1);
+    }
+}
+
+#[test]
+fn requests_that_wait_on_a_frozen_ledger_fill_only_that_ledgers_budget() {
+    let desk = Desk::new();
+    let up = desk.up(SMALL);
+    let gateway = Gateway::of(&up);
+    let replicas =
+        [0, 1, 2, 3].map(|it| up.ready["pids"][format!("ledger/1/{it}")].as_u64().unwrap());
+    replicas.iter().for_each(|pid| signal(*pid, Signal::STOP));
+
+    let mut stuck = Vec::new();
+    eventually(|| {
+        stuck =
+            Vec::from_iter((0..600).map(|_| gateway.begin("GET /v1/ledgers/1/accounts/2", "", "")));
+        let refused = gateway.get("/v1/ledgers/1/accounts/2");
+        refused.head.contains("retry-after: 1")
+            && refused.text().contains("requests about ledger 1")
+    });
+    let others = ["/v1/ledgers/0/accounts/2", "/metrics", "/"].map(|it| gateway.get(it).status);
+    replicas.iter().for_each(|pid| signal(*pid, Signal::CONT));
+    assert_eq!(others, [200; 3]);
+}
