@@ -102,6 +102,25 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found its write-ahead log damaged, and has forgotten what it signed before."
 
+      - alert: StorageDamaged
+        # A counter that is new may have found the damage as its process started.
+        expr: increase(tidewater_storage_damage_total[1h]) > 0 or (tidewater_storage_damage_total > 0 unless tidewater_storage_damage_total offset 1h)
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} found stored data damaged. Check its disk."
+
+      - alert: LedgerBlocksLost
+        expr: tidewater_ledger_blocks_lost == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} refuses to sign, because its ledger has lost final blocks. See `tidewater health`."
+
+      - alert: ClockWrong
+        expr: tidewater_clock_error_ms != 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is {{ $value }} ms ahead of the validators'."
+
       - alert: NodeDown
         expr: up{job=~"tidewater.*"} == 0
         for: 5m
