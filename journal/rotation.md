@@ -2,6 +2,7 @@
 
 The rules are in `docs/protocol.md`. This is how a validator lives by them. The options below were reasoned about;
 what was run is said at the end.
+Who decides on the next committee has changed since, and the waits under "One branch" are gone: see [committee-agreement.md](committee-agreement.md).
 
 ## The problem
 
