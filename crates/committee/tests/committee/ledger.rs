@@ -98,9 +98,11 @@ impl Destination for Ledger {
     }
 
     async fn submit(&self, submission: Submission) -> Relayed {
+        let era = self.history.borrow().recoveries.last().map_or(Era(0), |it| it.recovery.era);
         let (mut handovers, mut recorded) = (self.handovers.lock(), self.evidence.lock());
         match submission {
-            Submission::Handover(handover) => {
+            // As on a real ledger, a handover of an earlier era changes nothing.
+            Submission::Handover(handover) if handover.certificate.checkpoint.era >= era => {
                 // Like a real ledger, it takes no certificate for another branch's or era's handover.
                 let history = self.history.borrow();
                 let mut own = history.awaited.iter().map(|it| it.finality.header().checkpoint());
