@@ -197,7 +197,9 @@ impl Agreement {
     /// Moves to the attempt that a quorum wants, and returns how long the current one has lasted.
     fn synchronize(&mut self, now: Duration) -> Duration {
         let began = *self.began.get_or_insert(now);
-        let timed_out = now.saturating_sub(began) >= self.duration();
+        // Only a rival can spoil an attempt. Without one, a slow attempt is better finished than begun again.
+        let timed_out =
+            self.state.proposals.len() > 1 && now.saturating_sub(began) >= self.duration();
         let own = self.state.attempt.saturating_add(timed_out.into());
         // Among f + 1 members one is honest, so faulty ones alone move nobody.
         let joined = self.wanted_by(self.committee.faults() + 1);

@@ -37,6 +37,8 @@ const POLL: Duration = Duration::from_millis(200);
 const IDLE: Duration = Duration::from_millis(500);
 /// How long a peer that gave an invalid reply, or none, is left alone.
 const BACKOFF: Duration = Duration::from_secs(1);
+/// How many more peers are dialled in each poll, so that the handshakes do not hold up votes on checkpoints.
+const DIALS_PER_POLL: usize = 8;
 /// The least time for which an offer holds its caller's place.
 const OFFER_PAUSE: Duration = Duration::from_millis(20);
 
@@ -64,6 +66,7 @@ pub(super) struct RotationTask {
 struct Peer {
     channel: Channel,
     last: Option<Reply>,
+    asked: Instant,
     /// None while a request is under way.
     due: Option<Instant>,
 }
@@ -138,22 +141,29 @@ impl RotationTask {
             }
             for (from, last) in answered {
                 if let Some(peer) = peers.get_mut(&from) {
-                    let pause = if last.is_some() { Duration::ZERO } else { BACKOFF };
+                    // The slower a peer answers, the less often it is asked, so polling cannot deepen an overload.
+                    let slowness = 2 * peer.asked.elapsed().saturating_sub(2 * POLL);
+                    let pause = if last.is_some() { slowness } else { BACKOFF.max(slowness) };
                     (peer.last, peer.due) = (last, Some(Instant::now() + pause));
                 }
             }
             let others =
                 if synced.is_deciding() { chain.validators(chain.epoch()) } else { Vec::new() };
-            for validator in others.iter().filter(|it| it.member.key != own) {
+            // Each member starts after its own seat, so that no one is dialled by all at once.
+            let seat = others.iter().position(|it| it.member.key == own).unwrap_or(0);
+            let dialled = others.len().saturating_sub(1).min(peers.len() + DIALS_PER_POLL);
+            for validator in others.iter().cycle().skip(seat + 1).take(dialled) {
                 let (to, now) = (validator.member.key, Instant::now());
                 let dial = || Peer {
                     channel: dialer.channel(&validator.contact()),
                     last: None,
+                    asked: now,
                     due: Some(now),
                 };
                 let peer = peers.entry(to).or_insert_with(dial);
                 if peer.due.take_if(|due| *due <= now).is_some() {
                     let (genesis, channel) = (node.genesis.clone(), peer.channel.clone());
+                    peer.asked = now;
                     let request = synced.request(peer.last.as_ref());
                     requests
                         .spawn(async move { (to, exchange(&genesis, channel, &request).await) });

@@ -142,7 +142,7 @@ fn play(genesis: &Arc<Genesis>, rivals: &[ApprovedProposal; 2], seed: u64, storm
         member.core.on_offer(Offer::Proposal(rivals[index % 2].clone())).unwrap();
         member.step(Duration::ZERO);
     }
-    let (arrives, keep_lying) = (10 + rng.below(40), rng.percent(50));
+    let (arrives, keep_lying) = (10 + rng.below(40), seed % 2 == 1);
     for step in 1..stormy + 400 {
         let (now, is_stormy) = (STEP * step, step < stormy);
         for (index, &number) in numbers.iter().enumerate() {
@@ -217,6 +217,11 @@ fn seven_with_two_liars_decide_on_exactly_one_of_two_rivals() {
 #[test]
 fn forty_with_thirteen_liars_decide_on_exactly_one_of_two_rivals() {
     play_seeds(40, 0..2, 12);
+}
+
+#[test]
+fn an_even_split_is_resolved_though_the_first_thirteen_leaders_are_silent() {
+    play_seeds(40, 0..1, 0);
 }
 
 #[test]
