@@ -1,6 +1,7 @@
 //! Evidence, freezing, recovery and rotation, through the commands that an operator would type.
 #![allow(clippy::unwrap_used)]
 
+mod displaced;
 mod far_handover;
 mod forked_ledger;
 mod framing;
