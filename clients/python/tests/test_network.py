@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from itertools import islice
@@ -198,6 +199,9 @@ def test_both_verifiers_accept_a_proof_that_crosses_a_handover(
         network.command(
             f"committee approve next.toml --key hosts/local/keys/validator-{seat}.vote.key"
         )
+    deadline = time.monotonic() + 120
+    while not ((shown := network.command("committee show"))["epoch"] == 1 and shown["settled"]):
+        assert time.monotonic() < deadline, shown
     message = client.send(alice, 1, 2, Notice(b"after the handover"))
     client.wait(message)
 
