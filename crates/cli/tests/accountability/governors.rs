@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 use tidewater_proof::*;
-use tidewater_wire::Relayed;
+use tidewater_wire::{NodeName, Relayed};
 
 use crate::rig::{Desk, OPENING, PATIENTLY, SMALL, eventually};
 use crate::traitors::Traitors;
@@ -99,8 +99,13 @@ fn a_ledger_that_missed_a_handover_returns_by_a_recovery() {
     desk.awaits("committee show", "/ledgers/1/epoch", 1);
     desk.send("transfer --from 1/6 --to 2/6 --amount 1");
 
-    // Without the leavers, nobody can certify ledger 0's handover.
+    // Without the leavers, nobody can certify ledger 0's handover, or confirm its data.
     desk.run("nodes stop validator/0..1");
+    for index in 0..4 {
+        let config = desk.host().config(NodeName::Replica(LedgerId(0), index));
+        let text = std::fs::read_to_string(&config).unwrap();
+        std::fs::write(config, format!("skip_validator_checks = true\n{text}")).unwrap();
+    }
     desk.run("nodes start ledger/0/0..3");
     desk.awaits("committee show", "/ledgers/0/outstanding/0", "awaits its handover's certificate");
     pay(desk, 0, 1, 10, "");
