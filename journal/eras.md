@@ -50,6 +50,10 @@ choose to resume later than they should: that loses messages on their own ledger
 
 - That the relayer needed no notice of a recovery once handovers were keyed by era. Its test showed it offering the losing branch's handovers until it heard the destination's new era.
 - That a ledger could drop the handovers of its earlier eras. Proofs of messages from those eras need them.
+- That the frontier check in the light client was enough. The replica's admission still answered "taken" to a delivery that diverged, which a real-process test showed.
+- That a ledger which missed a handover could simply start. It first waits for its old committee to confirm its data, and that committee is gone, so its operators must waive the check.
+- That the simulation's rule "a released vote is remembered" held as it was. Seeds 1000006 and 1000015 crashed a validator after it had journalled a vote of the new era, which rightly
+  replaces the old history. The rule now accepts a journal that is in a later era.
 
 ## What was deleted
 

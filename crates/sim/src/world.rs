@@ -26,7 +26,11 @@ pub const LEAVING: std::ops::Range<u16> = 37..40;
 pub const COMING: std::ops::Range<u16> = 40..43;
 
 // Made once for all seeds, since 40 proofs of possession take long to check.
-pub static NETWORK: LazyLock<Testnet> = LazyLock::new(|| Testnet::new(40, LEDGERS.len() as u16));
+pub static NETWORK: LazyLock<Testnet> = LazyLock::new(|| {
+    let mut network = Testnet::new(40, LEDGERS.len() as u16);
+    network.genesis.recovery_delay_ms = 500;
+    network
+});
 pub static SUCCESSORS: LazyLock<Committee> = LazyLock::new(|| committee(COMING.chain(STAYING)));
 
 /// The key of each ledger's one account.

@@ -55,3 +55,8 @@ fn thirteen_twins_cannot_fork_a_lane() {
 fn a_handover_at_a_far_height_is_convicted_by_a_relayer_that_never_saw_it() {
     assert_eq!(pass(Story::USURPATIONS.take(6)).of("usurpations"), 6);
 }
+
+#[test]
+fn a_recovery_in_a_storm_loses_no_message_and_repeats_none() {
+    assert_eq!(pass(Story::RECOVERY_SEEDS.take(6)).of("recoveries"), 6);
+}

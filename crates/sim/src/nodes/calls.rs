@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use tidewater_committee::Roster;
 use tidewater_proof::{
-    ConsistencyProof, Excerpt, Final, Header, Height, Lane, LedgerId, Sequence, TreeHead, faults,
+    ConsistencyProof, Excerpt, Final, Header, Height, Lane, LedgerId, RecoveryProof, Sequence,
+    TreeHead, faults,
 };
 use tidewater_replica::Replica;
 use tidewater_store::Held;
@@ -105,6 +106,14 @@ impl Caller {
             let (mut handovers, books) = (Handovers::default(), replica.books());
             if books.header().height > tip.height {
                 return Ok(Held::NotYet);
+            }
+            if let Some(start) = books.trust().recoveries().last() {
+                let stored = replica.store().finality(start.header.height)?.here();
+                let (recovery, finality) =
+                    (start.recovery.clone(), start.finality.clone().or(stored));
+                handovers
+                    .recoveries
+                    .extend(finality.map(|finality| RecoveryProof { recovery, finality }));
             }
             for ending in books.trust().endings() {
                 self.world.judge(|referee| referee.on_final(&ending.header));

@@ -68,7 +68,7 @@ pub fn rotate(world: Arc<World>, me: Name) -> impl Future<Output = ()> {
     insist(Caller { world, me }, ledger, letter, |books| books.trust().epoch() > Epoch(0))
 }
 
-async fn insist(
+pub(super) async fn insist(
     caller: Caller,
     ledger: LedgerId,
     letter: impl Fn() -> Letter,

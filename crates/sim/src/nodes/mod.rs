@@ -5,6 +5,7 @@
 mod calls;
 pub mod client;
 mod front;
+pub mod governors;
 mod latest;
 mod relayer;
 mod replica;

@@ -9,7 +9,7 @@ use futures::{FutureExt, StreamExt};
 use tidewater_committee::{Outcome, Roster, SourceAggregator};
 use tidewater_proof::testing::identity_key;
 use tidewater_proof::{
-    Attestation, Certificate, Conviction, Epoch, Evidence, Excerpt, Handover, Height, Lane,
+    Attestation, Certificate, Conviction, Epoch, Era, Evidence, Excerpt, Handover, Height, Lane,
     LedgerId, Offence, Submission,
 };
 use tidewater_relayer::{
@@ -35,8 +35,8 @@ struct Followed {
     aggregator: SourceAggregator,
     monitor: Monitor,
     checkpoint: Height,
-    /// The epoch that its headers have shown.
-    epoch: Epoch,
+    /// The era and epoch that its headers have shown.
+    term: (Era, Epoch),
     inbound: Height,
     /// Whether it has frozen the lane from the other ledger.
     has_frozen: bool,
@@ -56,7 +56,7 @@ pub async fn live(caller: Caller, mut mailbox: Mailbox) -> Result<()> {
         aggregator: SourceAggregator::new(&genesis, ledger),
         monitor: Monitor::new(genesis.clone()),
         checkpoint: Height(0),
-        epoch: Epoch(0),
+        term: Default::default(),
         inbound: Height(0),
         has_frozen: false,
     });
@@ -99,7 +99,7 @@ impl Relayer {
                 let is_news = header.height > source.checkpoint;
                 let Some(Ok(finality)) = is_news.then(|| finality.verify(genesis)) else { return };
                 source.checkpoint = header.height;
-                source.epoch = header.next_epoch();
+                source.term = (header.era, header.next_epoch());
                 let finalized = Finalized { finality, growth: None, excerpts: excerpts.clone() };
                 source.monitor.on_finalized(&finalized);
                 self.courier.on_finalized(now, finalized);
@@ -126,11 +126,17 @@ impl Relayer {
             Answer::Read(reading, excerpt) => self.courier.on_read(now, reading, excerpt),
             Answer::Claim(lane, grant) => self.courier.on_claim(now, lane, grant),
             Answer::Roster(roster) => {
+                let followed = &mut self.ledgers[roster.source().index()];
+                if let Some(proof) =
+                    roster.recovery().filter(|_| roster.era() > followed.aggregator.roster().era())
+                {
+                    followed.monitor.on_recovery(proof.clone());
+                    self.courier.on_recovery(roster.source(), roster.era());
+                }
                 let (aggregator, handovers) =
                     (&mut self.ledgers[roster.source().index()].aggregator, roster.handovers());
-                if (roster.epoch(), roster.settled())
-                    > (aggregator.roster().epoch(), aggregator.roster().settled())
-                {
+                let progress = |roster: &Roster| (roster.era(), roster.epoch(), roster.settled());
+                if progress(&roster) > progress(aggregator.roster()) {
                     aggregator.on_roster(roster);
                     handovers.into_iter().for_each(|handover| self.on_handover(handover));
                 }
@@ -154,7 +160,7 @@ impl Relayer {
     fn repeat(&mut self, source: LedgerId) {
         let (Caller { world, me }, followed) = (self.caller.clone(), &self.ledgers[source.index()]);
         let roster = followed.aggregator.roster().clone();
-        if roster.settled() < followed.epoch {
+        if (roster.era(), roster.settled()) < followed.term {
             self.call(async |caller| caller.read_roster(roster).await.ok().map(Answer::Roster));
         }
         for height in followed.aggregator.uncertified_handovers() {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use tidewater_committee::Pledges;
-use tidewater_proof::{Certificate, Checkpoint, Height, LedgerId, Seat, Vote, VoteSignature};
+use tidewater_proof::{Certificate, Checkpoint, Era, Height, LedgerId, Seat, Vote, VoteSignature};
 
 use super::QUORUM;
 use crate::drive::DriveId;
@@ -14,14 +14,14 @@ use crate::net::Name;
 pub struct Votes {
     pub cast: BTreeMap<Checkpoint, BTreeMap<Seat, VoteSignature>>,
     /// The highest vote on each source that was released from each disk.
-    released: BTreeMap<(DriveId, LedgerId), Height>,
+    released: BTreeMap<(DriveId, LedgerId), (Era, Height)>,
 }
 
 impl Votes {
     pub fn record(&mut self, drive: DriveId, Vote { checkpoint, seat, signature }: &Vote) {
         self.cast.entry(checkpoint.clone()).or_default().insert(*seat, *signature);
         let released = self.released.entry((drive, checkpoint.source)).or_default();
-        *released = checkpoint.height.max(*released);
+        *released = checkpoint.position().max(*released);
     }
 
     /// Whether its seat has signed nothing else at that height.
@@ -31,16 +31,21 @@ impl Votes {
         rivals.filter(|(_, seats)| seats.contains_key(&vote.seat)).count() == 1
     }
 
-    /// A vote that has left is remembered after any crash.
+    /// A vote that has left is remembered after any crash, unless the journal has entered a later era,
+    /// which forbids every vote in that one.
     pub fn on_journal_opened(
         &self,
         name: Name,
         drive: DriveId,
         pledges: &BTreeMap<LedgerId, Pledges>,
     ) -> Result<()> {
-        for ((_, source), height) in self.released.iter().filter(|((of, _), _)| *of == drive) {
+        for ((_, source), (era, height)) in self.released.iter().filter(|((of, _), _)| *of == drive)
+        {
             let pledge = pledges.get(source).and_then(|pledges| pledges.at(*height));
-            ensure!(pledge.is_some(), "{name:?} voted at {source}/{height}, and has forgotten it");
+            let newest = pledges.get(source).and_then(Pledges::newest);
+            let is_safe =
+                pledge.is_some_and(|it| it.era == *era) || newest.is_some_and(|it| it.era > *era);
+            ensure!(is_safe, "{name:?} voted at {source}/{height}, and has forgotten it");
         }
         Ok(())
     }

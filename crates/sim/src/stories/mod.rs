@@ -18,6 +18,8 @@ use crate::world::{COMING, LEDGERS};
 pub enum Story {
     /// Every kind of fault within the limits, and then exactly 27 validators and one relayer.
     Storm,
+    /// The same, while governors recover one ledger.
+    Recovery,
     /// A source forks, and so many validators sign both branches.
     Fork {
         /// 13 or 14.
@@ -28,12 +30,17 @@ pub enum Story {
 }
 
 impl Story {
+    /// They lie apart, so that the seeds which once failed keep their stories.
+    pub const RECOVERY_SEEDS: std::ops::Range<u64> = 1_000_000..2_000_000;
+
     /// The seeds of [`Story::Usurpation`].
     pub const USURPATIONS: std::ops::Range<u64> = 1_000_000_000..1_000_100_000;
 
     /// Other seeds that end in 8 or 9 fork a source.
+    /// Those of [`Self::RECOVERY_SEEDS`] recover one.
     pub fn of(seed: u64) -> Self {
         match seed % 10 {
+            _ if Self::RECOVERY_SEEDS.contains(&seed) => Self::Recovery,
             _ if Self::USURPATIONS.contains(&seed) => Self::Usurpation,
             8 => Self::Fork { twins: 13 },
             9 => Self::Fork { twins: 14 },
@@ -44,7 +51,8 @@ impl Story {
     pub(crate) async fn play(self, context: Context, seed: u64) -> Result<Tally> {
         let dice = Dice::new(seed);
         let stage = match self {
-            Self::Storm => storm::play(context, dice).await?,
+            Self::Storm => storm::play(context, dice, false).await?,
+            Self::Recovery => storm::play(context, dice, true).await?,
             Self::Fork { twins } => fork::play(context, dice, twins).await?,
             Self::Usurpation => usurpation::play(context, dice).await?,
         };

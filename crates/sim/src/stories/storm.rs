@@ -9,21 +9,23 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use commonware_runtime::deterministic::Context;
-use tidewater_proof::{Epoch, Height, LedgerId};
+use tidewater_proof::{Epoch, Era, Height, LedgerId};
 use tidewater_store::Fault;
 
 use super::assemble;
 use crate::dice::Dice;
 use crate::net::{Name, Side, Weather};
-use crate::nodes::client;
+use crate::nodes::{client, governors};
 use crate::referee::QUORUM;
 use crate::stage::{FOR_GOOD, Stage};
 use crate::world::{LEDGERS, Rules, STAYING, other};
 
 const PROMISED: Duration = Duration::from_secs(10);
+const RECOVERED: LedgerId = LedgerId(0);
 const CLIENT: Name = Name::Client(0);
 
-pub async fn play(context: Context, dice: Dice) -> Result<Stage> {
+/// If it `recovers`, the governors take ledger 0 into a new era meanwhile, and nobody rotates.
+pub async fn play(context: Context, dice: Dice, recovers: bool) -> Result<Stage> {
     let validators = dice.shuffled(STAYING);
     let (survivors, others) = validators.split_at(QUORUM);
     let others = dice.shuffled(others.iter().copied().chain(crate::world::LEAVING));
@@ -37,7 +39,7 @@ pub async fn play(context: Context, dice: Dice) -> Result<Stage> {
         corrupt: others[..dice.one_of([0, 4, 13, 13])].iter().copied().collect(),
         traitors: traitors.into_iter().flatten().collect(),
     };
-    let rotates = dice.percent(25);
+    let rotates = dice.percent(25) && !recovers;
     let mut stage = Stage::new(context, dice, rules);
     let world = stage.world.clone();
     assemble(&mut stage, rotates);
@@ -51,8 +53,12 @@ pub async fn play(context: Context, dice: Dice) -> Result<Stage> {
 
     let (steps, pause_ms) = world.dice.one_of([(20, 700), (40, 350), (60, 150)]);
     let rotation = rotates.then(|| world.dice.within(0..steps));
+    let recovery = recovers.then(|| world.dice.within(0..steps));
     for step in 0..steps {
         stage.wait(world.dice.ms(0..pause_ms)).await?;
+        if recovery == Some(step) {
+            stage.spawn(|world| governors::recover(world, CLIENT, RECOVERED));
+        }
         if rotation == Some(step) {
             stage.spawn(|world| client::propose(world, CLIENT));
         }
@@ -67,6 +73,9 @@ pub async fn play(context: Context, dice: Dice) -> Result<Stage> {
 
     heal(&mut stage, &survivors.iter().copied().collect());
     LEDGERS.into_iter().for_each(|ledger| send(&stage, ledger));
+    if recovers {
+        stage.reach(PROMISED, is_adopted).await?;
+    }
     let (healed, epoch) = (world.now(), Epoch(rotates.into()));
     let heights = world.referee.lock().chains.each_ref().map(|chain| chain.header().height);
     stage.reach(PROMISED, |stage| is_delivered(stage, epoch)).await?;
@@ -180,6 +189,13 @@ fn heal(stage: &mut Stage, survivors: &BTreeSet<u16>) {
     let mut net = world.net.lock();
     net.weather = Weather { jitter_ms: 10, ..Weather::default() };
     net.sides.clear();
+}
+
+fn is_adopted(stage: &Stage) -> Result<()> {
+    let chains = &stage.world.referee.lock().chains;
+    let adopted = chains[other(RECOVERED).index()].header().adopted[RECOVERED.index()];
+    ensure!(adopted == Era(1), "the recovery has not been adopted");
+    Ok(())
 }
 
 fn is_delivered(stage: &Stage, epoch: Epoch) -> Result<()> {
