@@ -8,7 +8,7 @@ off, until it is started or resumed. So the time that it takes to restart, recon
 from collections import defaultdict
 from math import inf
 
-from ..formats import Adoption, checkpoint_of, read
+from ..formats import Adoption, read
 from ..trust import tolerated
 
 

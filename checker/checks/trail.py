@@ -29,11 +29,12 @@ def blocks_descend_and_keep_their_limits(history, tally):
 
 def checkpoints_are_cut_when_there_is_news(history, tally, ledger):
     """Before its first checkpoint a ledger has nothing to compare with, so that one may come at any cut."""
-    told, greeted = None, False
+    told, greeted, era = None, False, 0
     for block in history.chains[ledger]:
         header, greeted = block.finality.header, greeted or bool(block.outline.greetings)
-        state = [head.size for to, head in enumerate(header.outbound) if to != ledger], header.applied, header.epoch
-        due = bool(header.next or block.outline.cut and (greeted or state != told))
+        sizes = [head.size for to, head in enumerate(header.outbound) if to != ledger]
+        state, begins_era, era = (sizes, header.applied, header.adopted, header.epoch), header.era != era, header.era
+        due = bool(header.next or begins_era or block.outline.cut and (greeted or state != told))
         if told or header.cut:
             tally.expect(header.cut == due, f"header {ledger}@{header.height} has `is_checkpoint`", header.cut)
         if header.cut:
