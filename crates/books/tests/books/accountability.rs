@@ -125,7 +125,7 @@ fn a_certificate_from_the_future_waits_until_the_destinations_clock_is_near() {
 }
 
 #[test]
-fn a_committee_that_was_thrown_out_cannot_return_through_the_ordering_ledger() {
+fn a_committee_that_was_thrown_out_cannot_return_through_another_ledger() {
     let mut net = Network::new();
     recover(&mut net, B, &committee(4..8));
     let handover = rotate(&mut net, &committee(0..3));

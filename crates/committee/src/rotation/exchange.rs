@@ -33,7 +33,6 @@ canonical!(enum Offer { 0 => Proposal(proposal), 1 => Change(change) });
 
 /// A validator's answer to a [`Request`].
 #[derive(Clone, Debug)]
-#[expect(clippy::large_enum_variant, reason = "one is kept for each peer")]
 pub enum Reply {
     /// That committee is not on its chain, which ends with this epoch.
     Unknown(Epoch),
