@@ -30,6 +30,7 @@ Body = namedtuple("Body", "sender to expires_ms kind of asset amount data")
 Outline = namedtuple("Outline", "parent height time_ms cut greetings ids transaction_bytes fields")
 Outcome = namedtuple("Outcome", "account nonce id verdict detail")
 Applied = namedtuple("Applied", "source start end certified head refusals replies held")
+Convicted = namedtuple("Convicted", "source evidence")
 Frozen = namedtuple("Frozen", "source")
 Acknowledged = namedtuple("Acknowledged", "source certified count")
 
@@ -240,7 +241,7 @@ class Reader:
             self.applied,
             lambda: (self.u64(), self.hash()),
             lambda: (self.u16(), self.u64()),
-            lambda: (self.u16(), self.hash()),
+            lambda: Convicted(self.u16(), self.hash()),
             lambda: Frozen(self.u16()),
             lambda: Acknowledged(self.u16(), self.u64(), self.u64()),
             lambda: (self.u16(), self.u64(), self.hash(), self.maybe(self.refused)),

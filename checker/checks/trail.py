@@ -2,7 +2,7 @@
 
 from struct import pack
 
-from ..formats import Outcome, digest, tagged
+from ..formats import Convicted, Outcome, digest, tagged
 
 MOST_ITEMS, MOST_SUBMISSIONS, MOST_TRANSACTION_BYTES = 8192, 96, 4 << 20
 
@@ -28,17 +28,21 @@ def blocks_descend_and_keep_their_limits(history, tally):
 
 
 def checkpoints_are_cut_when_there_is_news(history, tally, ledger):
-    """Before its first checkpoint a ledger has nothing to compare with, so that one may come at any cut."""
-    told, greeted, era = None, False, 0
+    """Before its first checkpoint a ledger has nothing to compare with, so that one may come at any cut.
+
+    A greeting or evidence earns a checkpoint even if no lane has moved.
+    """
+    told, earned, era = None, False, 0
     for block in history.chains[ledger]:
-        header, greeted = block.finality.header, greeted or bool(block.outline.greetings)
+        header, earned = block.finality.header, earned or bool(block.outline.greetings)
+        earned |= any(isinstance(entry, Convicted) for entry in block.entries)
         sizes = [head.size for to, head in enumerate(header.outbound) if to != ledger]
         state, begins_era, era = (sizes, header.applied, header.adopted, header.epoch), header.era != era, header.era
-        due = bool(header.next or begins_era or block.outline.cut and (greeted or state != told))
+        due = bool(header.next or begins_era or block.outline.cut and (earned or state != told))
         if told or header.cut:
             tally.expect(header.cut == due, f"header {ledger}@{header.height} has `is_checkpoint`", header.cut)
         if header.cut:
-            told, greeted = state, False
+            told, earned = state, False
 
 
 def the_trail_lists_each_checkpoint(history, tally):

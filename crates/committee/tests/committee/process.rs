@@ -243,7 +243,7 @@ async fn two_votes_of_one_validator_become_evidence_that_outlives_a_restart_and_
     let [collector, other, liar] = site.start([0, 1, 3]);
     let request = pb::CertificatesRequest::default();
     until(async || {
-        let Ok(stream) = site.client(0).certificates(request.clone()).await else { return false };
+        let Ok(stream) = site.client(0).certificates(request).await else { return false };
         let next = timeout(Duration::from_secs(1), stream.into_inner().message()).await;
         matches!(next, Ok(Ok(Some(batch))) if !batch.certificates.is_empty())
     })

@@ -25,7 +25,7 @@ use crate::world::{LEDGERS, other};
 enum Answer {
     Read(Reading, Option<Excerpt>),
     Claim(Lane, Grant),
-    Roster(Roster),
+    Roster(Box<Roster>),
     Inputs(Box<EvidenceRequest>, EvidenceInputs),
     Trusted(Vec<Certificate>),
 }
@@ -126,6 +126,7 @@ impl Relayer {
             Answer::Read(reading, excerpt) => self.courier.on_read(now, reading, excerpt),
             Answer::Claim(lane, grant) => self.courier.on_claim(now, lane, grant),
             Answer::Roster(roster) => {
+                let roster = *roster;
                 let followed = &mut self.ledgers[roster.source().index()];
                 if let Some(proof) =
                     roster.recovery().filter(|_| roster.era() > followed.aggregator.roster().era())
@@ -161,7 +162,9 @@ impl Relayer {
         let (Caller { world, me }, followed) = (self.caller.clone(), &self.ledgers[source.index()]);
         let roster = followed.aggregator.roster().clone();
         if (roster.era(), roster.settled()) < followed.term {
-            self.call(async |caller| caller.read_roster(roster).await.ok().map(Answer::Roster));
+            self.call(async |caller| {
+                caller.read_roster(roster).await.ok().map(Box::new).map(Answer::Roster)
+            });
         }
         for height in followed.aggregator.uncertified_handovers() {
             world.post(me, Name::is_validator, Letter::Sign(source, height));
