@@ -38,8 +38,8 @@ can call a transaction from a newly opened account invalid.
 
 The time as a nonce left a gap for each transaction. The account's next nonce leaves none, but brings back races. A loser signs again only with the
 verified receipt of another transaction under its nonce. The subtle case is two signers of the *same* action, whose deterministic signatures make one transaction
-that both report as their own. A salt in the transaction would cure that for 8 bytes each. Instead the command takes a file lock and the faucet a mutex, and both
-then read the nonce as of a quorum's newest block. Python cannot trust its gateway's nonce, so it randomises its signatures. Two machines that run the
+that both report as their own. A salt in the transaction would cure that for 8 bytes each. Instead the command takes a file lock and then reads the nonce as of a quorum's
+newest block. The faucet takes a mutex and asks only f + 1 replicas: with a quorum, the browser's test showed that a stalled ledger got no transaction to queue. Python cannot trust its gateway's nonce, so it randomises its signatures. Two machines that run the
 same command at once still make one payment.
 
 A repeated command with `--nonce` reads the message that the nonce sent, and compares all but its expiry.

@@ -12,7 +12,7 @@ use axum::{
 };
 use serde::{Deserialize, Serialize};
 use tidewater_books::{AccountId, Action, Asset, Order, Payload};
-use tidewater_client::Error;
+use tidewater_client::{Error, Wallet};
 use tidewater_deploy::Faucet;
 use tidewater_proof::{Lane, LedgerId, MessageId, Sequence, VerifyingKey};
 use tokio::sync::Mutex;
@@ -69,7 +69,11 @@ impl Gateway {
         let _place = self.budgets.take(Budget::Faucet(ledger), 1)?;
         let _turn = tap.turns[ledger.index()][account as usize % SIGNERS].lock().await;
         let (client, key) = (&self.observer.client, tap.faucet.key(ledger, account));
-        let mut wallet = client.wallet(ledger, AccountId(account), key).await?;
+        // This needs only f + 1 replicas, so a stalled ledger still gets the transaction. The nonce
+        // is above our own earlier ones, since the client reads nothing older than their receipts.
+        let (network, account) = (network.id(), AccountId(account));
+        let nonce = client.account(ledger, account).await?.next_nonce;
+        let mut wallet = Wallet { network, ledger, account, key, nonce };
         let mut losses = 0;
         loop {
             let transaction = wallet.sign(action.clone())?;
