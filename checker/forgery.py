@@ -55,7 +55,7 @@ def invent(checkpoint, destination, first, count, before=None):
 
 
 def vote_bytes(key, seat, checkpoint):
-    return checkpoint_bytes(checkpoint) + pack(">H", seat) + decompress(bytes(sign(key, checkpoint)))
+    return checkpoint_bytes(checkpoint) + pack(">HB", seat, 0) + decompress(bytes(sign(key, checkpoint)))
 
 
 def decompress(compact):

@@ -14,10 +14,12 @@ Checkpoint = namedtuple(
     "Checkpoint", "network source height time_ms block era epoch committee outbound applied adopted next"
 )
 Vote = namedtuple("Vote", "checkpoint seat signature")
+# The signature of a vote or a certificate is the bytes of a BLS point, or else a tuple of groups.
+Group = namedtuple("Group", "path signatures")
 Certificate = namedtuple("Certificate", "checkpoint bitmap signature")
 Excerpt = namedtuple("Excerpt", "source destination first packed left right")
 Delivery = namedtuple("Delivery", "certificate excerpt")
-Member = namedtuple("Member", "name key possession identity")
+Member = namedtuple("Member", "name key batch_key possession identity")
 Handover = namedtuple("Handover", "certificate next")
 Recovery = namedtuple("Recovery", "source era epoch committee addresses approvals")
 RecoveryProof = namedtuple("RecoveryProof", "order finality")
@@ -115,10 +117,16 @@ class Reader:
         return Checkpoint(*fields, *self.lanes(), self.maybe(self.hash))
 
     def vote(self):
-        return Vote(self.checkpoint(), self.u16(), self.take(192))
+        checkpoint, seat = self.checkpoint(), self.u16()
+        batch = lambda: (Group(self.batch_path(), ((seat, self.take(64)),)),)
+        return Vote(checkpoint, seat, self.choice(lambda: self.take(192), batch))
+
+    def batch_path(self):
+        return self.many(lambda: (self.u8(), self.hash()))
 
     def certificate(self):
-        return Certificate(self.checkpoint(), self.blob(), self.take(96))
+        groups = lambda: self.many(lambda: Group(self.batch_path(), self.approvals()))
+        return Certificate(self.checkpoint(), self.blob(), self.choice(lambda: self.take(96), groups))
 
     def path(self):
         return self.many(self.hash), self.many(self.hash)
@@ -140,7 +148,7 @@ class Reader:
         return self.message_proof(), self.receipt(), self.maybe(self.receipt), self.maybe(refund)
 
     def committee(self):
-        return self.many(lambda: Member(self.blob(), self.take(48), self.take(96), self.hash()))
+        return self.many(lambda: Member(self.blob(), self.take(48), self.hash(), self.take(96), self.hash()))
 
     def committee_change(self):
         proposal = self.u64(), self.hash(), self.committee(), self.many(self.blob)
@@ -322,8 +330,17 @@ def header_bytes(h):
     return fixed + optional(h.next) + lanes_bytes(h) + bytes([h.cut])
 
 
+def signature_bytes(signature):
+    if isinstance(signature, bytes):
+        return b"\0" + signature
+    return b"\1" + listed(
+        listed(pack(">B32s", *step) for step in path) + listed(pack(">H64s", *vote) for vote in votes)
+        for path, votes in signature
+    )
+
+
 def certificate_bytes(certificate):
-    return checkpoint_bytes(certificate.checkpoint) + blob(certificate.bitmap) + certificate.signature
+    return checkpoint_bytes(certificate.checkpoint) + blob(certificate.bitmap) + signature_bytes(certificate.signature)
 
 
 def delivery_submission(certificate, e):

@@ -12,6 +12,7 @@ from nacl.signing import VerifyKey
 
 from .formats import Certificate, Finality, Vote, blob, bodies, checkpoint_bytes, checkpoint_of, digest, listed, tagged
 
+POSSESSION = b"BLS_POP_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_"
 FIELD = 0x1A0111EA397FE69A4B1BA7B6434BACD764774B84F38512BF6730D2A0F6B0F6241EABFFFEB153FFFFB9FEFFFFFFFFAAAB
 
 
@@ -109,7 +110,8 @@ def check_finality(finality, genesis):
 
 @cache
 def committee_digest(committee):
-    return tagged("committee", listed(blob(m.name) + m.key + m.possession + m.identity for m in committee))
+    members = (blob(m.name) + m.key + m.batch_key + m.possession + m.identity for m in committee)
+    return tagged("committee", listed(members))
 
 
 point = cache(G1Element.from_bytes)
@@ -118,8 +120,21 @@ point = cache(G1Element.from_bytes)
 @cache
 def check_committee(committee):
     require(len({member.key for member in committee}) == len(committee), "a key has two seats")
+    require(len({member.batch_key for member in committee}) == len(committee), "a batch key has two seats")
     for member in committee:
-        require(PopSchemeMPL.pop_verify(point(member.key), G2Element.from_bytes(member.possession)), "no possession")
+        keys, proof = G2Element.from_message(member.key + member.batch_key, POSSESSION), member.possession
+        require(point(member.key).pair(keys) == G1Element.generator().pair(G2Element.from_bytes(proof)), "no possession")
+
+
+def check_batch_votes(groups, message, seats, committee):
+    require(sorted(seat for group in groups for seat, _ in group.signatures) == seats, "other signers than it names")
+    for path, signatures in groups:
+        require(signatures and len(path) <= 6, "an empty group or a long path")
+        root = digest(b"\0" + message)
+        for is_left, sibling in path:
+            root = digest(b"\1" + (sibling + root if is_left else root + sibling))
+        for seat, signature in signatures:
+            require(signed_by(committee[seat].batch_key, tagged("batch-vote", root), signature), "a bad signature")
 
 
 def compress(full):
@@ -133,15 +148,18 @@ def check_signers(proof, committee):
     require(proof.checkpoint.committee == committee_digest(committee), "another committee's checkpoint")
     check_committee(committee)
     if isinstance(proof, Vote):
-        seats, signature = [proof.seat], compress(proof.signature)
+        seats = [proof.seat]
     else:
         require(len(proof.bitmap) == (len(committee) + 7) // 8, "the bitmap has the wrong length")
         seats = [seat for seat in range(8 * len(proof.bitmap)) if proof.bitmap[seat // 8] >> seat % 8 & 1]
         require(len(seats) >= quorum(len(committee)), f"{len(seats)} signers are too few")
-        signature = proof.signature
     require(seats[-1] < len(committee), "no such seat")
-    keys = [point(committee[seat].key) for seat in seats]
     message = tagged("checkpoint", checkpoint_bytes(proof.checkpoint))
+    if not isinstance(proof.signature, bytes):
+        check_batch_votes(proof.signature, message, seats, committee)
+        return frozenset(seats)
+    keys = [point(committee[seat].key) for seat in seats]
+    signature = compress(proof.signature) if isinstance(proof, Vote) else proof.signature
     require(PopSchemeMPL.fast_aggregate_verify(keys, message, G2Element.from_bytes(signature)), "a bad signature")
     return frozenset(seats)
 
@@ -168,6 +186,7 @@ def follow(chain, source, genesis):
         require((last.network, last.source) == (genesis.network, source), "another source's handover")
         one_lane_each(genesis, last)
         require((last.era, last.epoch) == (era, epoch) and last.height > began, "a handover out of turn")
+        require(isinstance(handover.certificate.signature, bytes), "a handover without an aggregate")
         check_signers(handover.certificate, committee)
         require(last.next == committee_digest(handover.next), "the handover names another committee")
         require(len(handover.next) >= genesis.min_committee, "the next committee is too small")

@@ -15,6 +15,7 @@ from nacl.signing import SigningKey
 from .. import genesis
 from ..api import HERE, ROOT, Link
 from ..formats import ACCEPTED, CALL, NOTICE, TRANSFER, Order, digest, flip, listed, order_bytes, read, tagged
+from ..formats import signature_bytes
 
 NOBODY = 1 << 50
 
@@ -168,7 +169,7 @@ class Customers:
         """Shows `tidewater verify` a proof as it is, and then with a bit of its message or its signature flipped."""
         true = file.read_bytes()
         certificate, excerpt = read("outcome_proof", true)[0][1]
-        ends = dict(message=excerpt.packed, signature=certificate.signature)
+        ends = dict(message=excerpt.packed, signature=signature_bytes(certificate.signature))
         places = {part: true.index(data) + len(data) - 1 for part, data in ends.items()}
         for part, data in [(None, true), *((part, flip(true, at)) for part, at in places.items())]:
             file.write_bytes(data)

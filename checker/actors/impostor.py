@@ -61,7 +61,7 @@ class Impostor:
         key = forgery.stolen_key(self.folder, self.number)
         signed = ([true, false], [false], [false._replace(height=false.height + 1000)], [])[self.number % 4]
         votes = [forgery.vote_bytes(key, self.number, checkpoint) for checkpoint in signed]
-        garbage = [checkpoint_bytes(true) + pack(">H", self.number) + forgery.vote_bytes(key, 0, false)[-192:]]
+        garbage = [checkpoint_bytes(true) + pack(">HB", self.number, 0) + forgery.vote_bytes(key, 0, false)[-192:]]
         self.latest["Validator/Votes"] = pb.VoteBatch(votes=votes or garbage + [os.urandom(99)])
         self.latest["Validator/Certificates"] = pb.CertificateBatch(certificates=[certificate])
 

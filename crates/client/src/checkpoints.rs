@@ -16,8 +16,8 @@ use crate::{
     replicas::{Replicas, Stub},
 };
 
-/// A replica may send 25 checkpoints a second: twice as many as a ledger cuts.
-const COST_PER_CHECKPOINT: Duration = Duration::from_millis(40);
+/// A replica may send at least 25 checkpoints a second, and twice as many as a ledger cuts.
+const MAX_COST_PER_CHECKPOINT: Duration = Duration::from_millis(40);
 /// Or 64 MiB of messages a second.
 const COST_PER_KIB: Duration = Duration::from_micros(15);
 /// Twice as much as a replica attaches to a checkpoint for one lane.
@@ -49,10 +49,11 @@ impl Feed for Checkpoints {
         Ok((Era(raw.era), Height(raw.height)))
     }
 
-    fn cost(raw: &pb::FinalCheckpoint) -> Duration {
+    fn cost(&self, raw: &pb::FinalCheckpoint) -> Duration {
         let parts = raw.excerpts.iter().chain(&raw.growth).chain([&raw.finality]);
         let kib: usize = parts.map(|part| 1 + part.len() / 1024).sum();
-        COST_PER_CHECKPOINT + COST_PER_KIB * kib as u32
+        (self.replicas.checkpoint_interval / 2).min(MAX_COST_PER_CHECKPOINT)
+            + COST_PER_KIB * kib as u32
     }
 
     fn verify(&mut self, _: usize, raw: pb::FinalCheckpoint) -> Result<Finalized, Miss> {

@@ -50,7 +50,7 @@ pub trait Feed: Send + 'static {
     fn position(raw: &Self::Raw) -> Result<Position, Miss>;
 
     /// What `raw` costs of its replica's rate limit, which allows one second in each second.
-    fn cost(_raw: &Self::Raw) -> Duration {
+    fn cost(&self, _raw: &Self::Raw) -> Duration {
         Duration::ZERO
     }
 
@@ -162,7 +162,8 @@ impl<F: Feed> Follower<F> {
         let place = &mut self.places[index];
         while let Poll::Ready(next) = place.stream.poll_next_unpin(cx) {
             let raw = next.ok_or_else(|| Miss::Failed("the stream ended".into()))??;
-            let is_allowed = self.limits[place.replica].charge(Instant::now(), F::cost(&raw));
+            let is_allowed =
+                self.limits[place.replica].charge(Instant::now(), self.feed.cost(&raw));
             Miss::unless(is_allowed, "it exceeds its rate limit")?;
             let position = F::position(&raw)?;
             Miss::unless(place.reached < Some(position), "heights that do not rise")?;

@@ -45,6 +45,7 @@ pub enum Route {
 pub struct Replicas {
     pub ledger: LedgerId,
     pub genesis: Arc<Genesis>,
+    pub checkpoint_interval: Duration,
     pub salt: usize,
     pub distances: Distances,
     small: Vec<Stub>,
@@ -66,6 +67,9 @@ impl Replicas {
             Arc::new(Self {
                 ledger,
                 genesis: network.genesis().clone(),
+                checkpoint_interval: Duration::from_millis(
+                    network.description().parameters.checkpoint_ms.get(),
+                ),
                 salt: (salt % contacts.len() as u64) as usize,
                 distances: Distances::new(stubs().collect()),
                 small: stubs().collect(),

@@ -21,7 +21,7 @@ pub fn largest_proposal(genesis: &Genesis) -> usize {
 
 /// The most bytes in a request or a reply.
 pub(crate) fn largest_message(genesis: &Genesis) -> usize {
-    1024 * largest_proposal(genesis)
+    1152 * largest_proposal(genesis)
 }
 
 /// The reply to `request`, not yet decoded, unless the validator gives none in time.

@@ -113,6 +113,16 @@ impl Signer {
         roster.owed_by(&self.public).cloned().collect()
     }
 
+    /// Whether every source has a checkpoint ready, so that waiting would add nothing to the batch.
+    pub fn is_batch_full(&self) -> bool {
+        self.sources.values().all(|source| !source.ready.is_empty())
+    }
+
+    /// Whether any checkpoint is ready.
+    pub fn has_batch(&self) -> bool {
+        self.sources.values().any(|source| !source.ready.is_empty())
+    }
+
     /// All that is ready to be journalled and signed.
     pub fn take_batch(&mut self) -> Option<Batch> {
         let ready = self.sources.values_mut().map(|source| std::mem::take(&mut source.ready));
@@ -180,24 +190,13 @@ pub struct Batch {
 }
 
 impl Batch {
-    /// Adds the batch that was taken next.
-    pub fn extend(&mut self, later: Self) {
-        self.entries.extend(later.entries);
-    }
-
-    /// Signs them, which may overlap with the journal's sync.
+    /// Signs them with one batch signature, except that each handover gets a BLS vote.
     pub fn sign(&self) -> Withheld {
-        self.sign_after(None)
-    }
-
-    /// Signs those that were added since it gave `earlier`.
-    pub fn sign_after(&self, earlier: Option<Withheld>) -> Withheld {
-        let mut votes = earlier.map(|earlier| earlier.votes).unwrap_or_default();
-        let is_ours = |(vote, (ours, _)): (&Vote, &(Checkpoint, Seat))| vote.checkpoint == *ours;
-        votes.truncate(votes.iter().zip(&self.entries).take_while(|&pair| is_ours(pair)).count());
-        for (checkpoint, seat) in &self.entries[votes.len()..] {
-            votes.push(Vote::sign(checkpoint.clone(), *seat, &self.key));
-        }
+        let (handovers, others): (Vec<_>, Vec<_>) =
+            self.entries.iter().cloned().partition(|(checkpoint, _)| checkpoint.next.is_some());
+        let handovers = handovers.into_iter().map(|(it, seat)| Vote::sign(it, seat, &self.key));
+        let mut votes = Vec::from_iter(handovers.chain(Vote::sign_batch(&others, &self.key)));
+        votes.sort_by_key(|vote| (vote.checkpoint.source, vote.checkpoint.height));
         Withheld { batch: self.id(), votes }
     }
 

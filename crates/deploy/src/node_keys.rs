@@ -20,6 +20,7 @@ pub struct PublicKeys(BTreeMap<NodeName, Public>);
 struct Public {
     identity: VerifyingKey,
     key: Option<PublicKey>,
+    batch_key: Option<VerifyingKey>,
     possession: Option<CompactSignature>,
 }
 
@@ -50,6 +51,7 @@ impl PublicKeys {
             let public = Public {
                 identity: identity.verifying_key(),
                 key: vote.as_ref().map(VoteKey::public_key),
+                batch_key: vote.as_ref().map(|vote| vote.batch_key().verifying_key()),
                 possession: vote.as_ref().map(VoteKey::possession),
             };
             keys.insert(name, public);
@@ -64,10 +66,11 @@ impl PublicKeys {
 
     /// A validator as a committee lists it.
     pub fn member(&self, name: NodeName, address: &str) -> Result<ValidatorInfo> {
-        let Public { identity, key, possession } = self.of(name)?.clone();
-        let (key, possession) = key.zip(possession).ok_or_else(|| missing(name))?;
+        let Public { identity, key, batch_key, possession } = self.of(name)?.clone();
+        let ((key, batch_key), possession) =
+            key.zip(batch_key).zip(possession).ok_or_else(|| missing(name))?;
         Ok(ValidatorInfo {
-            member: Member { name: name.to_string(), key, possession, identity },
+            member: Member { name: name.to_string(), key, batch_key, possession, identity },
             address: address.into(),
         })
     }

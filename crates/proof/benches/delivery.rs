@@ -52,8 +52,8 @@ fn main() -> Outcome<()> {
     let keys: Vec<_> =
         keys.flat_map(|key| min_pk::PublicKey::from_bytes(&key.to_bytes())).collect();
     let keys: Vec<_> = keys.iter().collect();
-    let signature =
-        min_pk::Signature::from_bytes(&certificate.signature.0).map_err(|_| "no point")?;
+    let signature = min_pk::Signature::from_bytes(&certificate.signature.to_bytes()[1..])
+        .map_err(|_| "no point")?;
     let digest = checkpoint.digest();
     let bare_pairing = || match signature.fast_aggregate_verify(true, &digest.0, SUITE, &keys) {
         BLST_ERROR::BLST_SUCCESS => Ok(()),

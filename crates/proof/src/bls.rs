@@ -10,26 +10,34 @@ use core::hash::{Hash, Hasher};
 use blst::{BLST_ERROR, blst_scalar, min_pk};
 
 use crate::text::hexadecimal;
-use crate::{Decode, Digest, Encode, Malformed, Reader, Refusal, canonical, memo};
+use crate::{
+    Decode, Digest, Encode, Malformed, Reader, Refusal, SigningKey, VerifyingKey, canonical, memo,
+};
 
 const SIGNING: &[u8] = b"BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION: &[u8] = b"BLS_POP_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
 /// A false claim passes among true ones once in 2^63 tries, each of which needs the verifier.
 const WEIGHT_BITS: usize = 64;
 
-/// A validator's secret key.
+/// A validator's secret BLS key, and the Ed25519 key of its batch votes. The second is derived
+/// from the first and never stored, so erasing one erases both.
 #[derive(Clone)]
-pub struct VoteKey(min_pk::SecretKey);
+pub struct VoteKey(min_pk::SecretKey, SigningKey);
 
 impl VoteKey {
+    fn new(secret: min_pk::SecretKey) -> Self {
+        let seed = Digest::tagged("tidewater/batch-key/1", &secret.to_bytes());
+        Self(secret, SigningKey::from_seed(seed.0))
+    }
+
     /// Derives a key from 32 random bytes.
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self(min_pk::SecretKey::key_gen(&seed, &[]).expect("32 bytes are enough"))
+        Self::new(min_pk::SecretKey::key_gen(&seed, &[]).expect("32 bytes are enough"))
     }
 
     /// The key with this big-endian scalar, if it is one.
     pub fn from_scalar(scalar: [u8; 32]) -> Option<Self> {
-        min_pk::SecretKey::from_bytes(&scalar).ok().map(Self)
+        min_pk::SecretKey::from_bytes(&scalar).ok().map(Self::new)
     }
 
     /// The secret scalar.
@@ -43,9 +51,15 @@ impl VoteKey {
         PublicKey { point, bytes: point.compress() }
     }
 
-    /// The proof that this key's owner knows it.
+    /// The key of its batch votes.
+    pub fn batch_key(&self) -> &SigningKey {
+        &self.1
+    }
+
+    /// The proof that this key's owner knows it, and has chosen its batch key.
     pub fn possession(&self) -> CompactSignature {
-        CompactSignature(self.0.sign(&self.public_key().bytes, POSSESSION, &[]).compress())
+        let keys = (self.public_key(), self.1.verifying_key()).to_bytes();
+        CompactSignature(self.0.sign(&keys, POSSESSION, &[]).compress())
     }
 
     /// Signs a tagged digest.
@@ -70,17 +84,17 @@ pub struct PublicKey {
 hexadecimal!(PublicKey, "a BLS key of 96 hexadecimal digits");
 
 impl PublicKey {
-    /// Whether `proof` shows that somebody knows this key's secret.
-    pub fn is_possessed(&self, proof: &CompactSignature) -> bool {
-        if memo::recall(&self.bytes).is_some_and(|(_, known)| known == *proof) {
+    /// Whether `proof` shows that somebody knows this key's secret, and chose `batch_key`.
+    pub fn is_possessed(&self, batch_key: &VerifyingKey, proof: &CompactSignature) -> bool {
+        if memo::recall(&self.bytes).is_some_and(|known| known == (*self, *batch_key, *proof)) {
             return true;
         }
         let is_possessed = proof.expand().is_ok_and(|proof| {
-            proof.0.verify(true, &self.bytes, POSSESSION, &[], &self.point, false)
+            proof.0.verify(true, &(self, batch_key).to_bytes(), POSSESSION, &[], &self.point, false)
                 == BLST_ERROR::BLST_SUCCESS
         });
         if is_possessed {
-            memo::remember(self.bytes, *self, *proof);
+            memo::remember(self.bytes, (*self, *batch_key, *proof));
         }
         is_possessed
     }
@@ -121,7 +135,7 @@ impl Decode for PublicKey {
     fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
         reader.allow_key()?;
         let bytes: [u8; 48] = reader.read()?;
-        if let Some((key, _)) = memo::recall(&bytes) {
+        if let Some((key, ..)) = memo::recall(&bytes) {
             return Ok(key);
         }
         let point = min_pk::PublicKey::key_validate(&bytes);

@@ -1,13 +1,16 @@
-//! A quorum's votes as one signature, with a bitmap that says who signed. Any two certificates of
-//! one committee share more signers than may be faulty. Assumes that the caller knows the committee.
+//! A quorum's votes, with a bitmap that says who signed. Any two certificates of one committee, of
+//! either kind, share more signers than may be faulty. Assumes that the caller knows the committee.
 
+use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
 use alloc::vec;
 use alloc::vec::Vec;
 
+use crate::batch_vote::{self, Claim};
 use crate::{
-    Checkpoint, Committee, CompactSignature, Digest, Encode, MAX_MEMBERS, PublicKey, Refusal, Seat,
-    VoteSignature, canonical,
+    Checkpoint, CheckpointSignature, Committee, CompactSignature, Decode, Digest, Encode,
+    MAX_MEMBERS, Malformed, PublicKey, Reader, Refusal, Seat, SignatureGroup, VoteSignature,
+    canonical,
 };
 
 /// A set of seats: seat `i` is bit `i % 8` of byte `i / 8`, counted from the least significant.
@@ -61,14 +64,83 @@ pub struct Certificate {
     pub checkpoint: Checkpoint,
     /// Who signed.
     pub signers: Signers,
-    /// The sum of their signatures.
-    pub signature: CompactSignature,
+    /// Their signatures.
+    pub signature: CertificateSignature,
 }
 
 canonical!(struct Certificate { checkpoint, signers, signature });
 
+/// The signatures of a certificate, which are all of one kind.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum CertificateSignature {
+    /// The sum of BLS votes.
+    Aggregate(CompactSignature),
+    /// Batch votes, grouped by the batch that was signed.
+    Batch(Vec<SignatureGroup>),
+}
+
+impl Encode for CertificateSignature {
+    fn encode(&self, out: &mut Vec<u8>) {
+        match self {
+            Self::Aggregate(signature) => (0u8, signature).encode(out),
+            Self::Batch(groups) => (1u8, groups).encode(out),
+        }
+    }
+}
+
+impl Decode for CertificateSignature {
+    fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+        match reader.read::<u8>()? {
+            0 => reader.read().map(Self::Aggregate),
+            1 => {
+                let groups: Vec<SignatureGroup> = reader.list(MAX_MEMBERS)?;
+                match groups.iter().map(|group| group.signatures.len()).sum() {
+                    ..=MAX_MEMBERS => Ok(Self::Batch(groups)),
+                    found => Err(Malformed::TooLong { found, limit: MAX_MEMBERS }),
+                }
+            }
+            tag => Err(Malformed::UnknownTag(tag)),
+        }
+    }
+}
+
+/// The signature checks that remain to be made, for one certificate or several.
+#[derive(Default)]
+struct Claims<'a> {
+    aggregates: Vec<(VoteSignature, Digest, Vec<&'a PublicKey>)>,
+    batch_votes: Vec<Claim>,
+}
+
 impl Certificate {
-    /// Adds up votes without checking them or their number. A seat's first vote is the one counted.
+    /// Combines votes without checking them or their number. A seat's first vote is the one counted,
+    /// and votes of another kind than the very first are left out.
+    pub fn from_votes<'a>(
+        checkpoint: Checkpoint,
+        committee: &Committee,
+        votes: impl IntoIterator<Item = (Seat, &'a CheckpointSignature)>,
+    ) -> Result<Self, Refusal> {
+        let mut votes = votes.into_iter().peekable();
+        if votes.peek().is_none_or(|(_, first)| first.bls().is_some()) {
+            let votes = votes.filter_map(|(seat, signature)| Some((seat, signature.bls()?)));
+            return Self::aggregate(checkpoint, committee, votes);
+        }
+        let (mut signers, mut groups) = (Signers::none(committee.len()), BTreeMap::new());
+        for (seat, signature) in votes {
+            committee.member(seat).ok_or(Refusal::NoSuchSeat { seat })?;
+            if let CheckpointSignature::Batch(path, signature) = signature
+                && signers.insert(seat)
+            {
+                groups.entry(path).or_insert_with(BTreeMap::new).insert(seat, *signature);
+            }
+        }
+        let groups = groups.into_iter().map(|(path, signatures)| SignatureGroup {
+            path: path.clone(),
+            signatures: signatures.into_iter().collect(),
+        });
+        Ok(Self { checkpoint, signers, signature: CertificateSignature::Batch(groups.collect()) })
+    }
+
+    /// Adds up BLS votes without checking them or their number. A seat's first vote is the one counted.
     pub fn aggregate<'a>(
         checkpoint: Checkpoint,
         committee: &Committee,
@@ -82,7 +154,12 @@ impl Certificate {
         }
         let sum = VoteSignature::sum(signatures)
             .ok_or(Refusal::TooFewSigners { found: 0, needed: committee.quorum() })?;
-        Ok(Self { checkpoint, signers, signature: sum.compact() })
+        Ok(Self { checkpoint, signers, signature: CertificateSignature::Aggregate(sum.compact()) })
+    }
+
+    /// Whether its signature is one BLS aggregate.
+    pub fn is_aggregate(&self) -> bool {
+        matches!(self.signature, CertificateSignature::Aggregate(_))
     }
 
     /// A digest of every byte: the only safe key for remembering that a certificate was valid.
@@ -92,29 +169,47 @@ impl Certificate {
 
     /// Checks that the checkpoint names `committee`, and that a quorum of it signed.
     pub fn verify(&self, committee: &Committee) -> Result<Certified, Refusal> {
-        let (signature, digest, keys) = self.claim(committee)?;
-        signature.verify(&digest.0, keys)?;
+        let mut claims = Claims::default();
+        self.add_claims(committee, &mut claims)?;
+        for (signature, digest, keys) in claims.aggregates {
+            signature.verify(&digest.0, keys)?;
+        }
+        batch_vote::verify_claims(claims.batch_votes)?;
         Ok(Certified(Arc::new(self.clone())))
     }
 
     /// Verifies several at once, unless any is invalid. `secret` must be random, and kept from
     /// whoever makes certificates.
     pub fn verify_all(all: &[(&Self, &Committee)], secret: &Digest) -> Option<Vec<Certified>> {
-        let claims = all.iter().map(|(certificate, committee)| certificate.claim(committee).ok());
+        let mut claims = Claims::default();
+        all.iter().try_for_each(|(it, committee)| it.add_claims(committee, &mut claims)).ok()?;
+        batch_vote::verify_claims(claims.batch_votes).ok()?;
         let certified = all.iter().map(|&(it, _)| Certified(Arc::new(it.clone())));
-        VoteSignature::all_hold(&claims.collect::<Option<Vec<_>>>()?, secret)
+        (claims.aggregates.is_empty() || VoteSignature::all_hold(&claims.aggregates, secret))
             .then(|| certified.collect())
     }
 
-    /// Makes every check but the pairing, and says what that must show: who signed what.
-    fn claim<'a>(
+    /// Makes every check but those of the signatures, and adds what they must show to `claims`.
+    fn add_claims<'a>(
         &self,
         committee: &'a Committee,
-    ) -> Result<(VoteSignature, Digest, Vec<&'a PublicKey>), Refusal> {
+        claims: &mut Claims<'a>,
+    ) -> Result<(), Refusal> {
         self.checkpoint.check_committee(committee)?;
         self.signers.check_quorum(committee)?;
-        let signature = self.signature.expand()?;
-        Ok((signature, self.checkpoint.digest(), committee.possessed_keys(self.signers.iter())?))
+        let digest = self.checkpoint.digest();
+        match &self.signature {
+            CertificateSignature::Aggregate(signature) => {
+                let signature = signature.expand()?;
+                let keys = committee.possessed_keys(self.signers.iter())?;
+                claims.aggregates.push((signature, digest, keys));
+            }
+            CertificateSignature::Batch(groups) => {
+                let votes = batch_vote::claims(groups, &digest, &self.signers, committee)?;
+                claims.batch_votes.extend(votes);
+            }
+        }
+        Ok(())
     }
 }
 

@@ -38,20 +38,23 @@ pub const fn quorum(n: usize) -> usize {
 pub struct Member {
     /// What people call it: 1 to 64 printable ASCII characters.
     pub name: String,
-    /// The key of its votes.
+    /// The key of its BLS votes, by which evidence names it.
     pub key: PublicKey,
-    /// The proof that it knows that key's secret.
+    /// The key of its batch votes.
+    pub batch_key: VerifyingKey,
+    /// The proof that it knows the BLS key's secret, and chose that batch key.
     pub possession: CompactSignature,
     /// The key of its connections.
     pub identity: VerifyingKey,
 }
 
-canonical!(struct Member { name, key, possession, identity });
+canonical!(struct Member { name, key, batch_key, possession, identity });
 
 impl Member {
     /// The member who holds `key`.
     pub fn new(name: String, key: &VoteKey, identity: VerifyingKey) -> Self {
-        Self { name, key: key.public_key(), possession: key.possession(), identity }
+        let batch_key = key.batch_key().verifying_key();
+        Self { name, key: key.public_key(), batch_key, possession: key.possession(), identity }
     }
 
     fn is_legible(&self) -> bool {
@@ -83,12 +86,16 @@ impl Committee {
         if !(1..=MAX_MEMBERS).contains(&members.len()) {
             return Err(Refusal::CommitteeSize { found: members.len() });
         }
-        let (mut keys, mut names) = (BTreeSet::new(), BTreeSet::new());
+        let (mut keys, mut batch_keys, mut names) =
+            (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         for (seat, member) in (0..).map(Seat).zip(&members) {
             if !member.is_legible() {
                 return Err(Refusal::IllegibleMember { seat });
             }
-            if !keys.insert(member.key.unsigned()) || !names.insert(&member.name) {
+            if !keys.insert(member.key.unsigned())
+                || !batch_keys.insert(member.batch_key)
+                || !names.insert(&member.name)
+            {
                 return Err(Refusal::SeatedTwice { seat });
             }
         }
@@ -107,7 +114,7 @@ impl Committee {
     pub fn check_possession(&self) -> Result<(), Refusal> {
         for (seat, (member, checked)) in self.seats().zip(self.checks()) {
             if !checked.load(Ordering::Relaxed) {
-                if !member.key.is_possessed(&member.possession) {
+                if !member.key.is_possessed(&member.batch_key, &member.possession) {
                     return Err(Refusal::NoPossession { seat });
                 }
                 checked.store(true, Ordering::Relaxed);
@@ -119,10 +126,10 @@ impl Committee {
     /// Spares this committee the proofs of possession that `other` has already checked.
     pub fn inherit_possession(&self, other: &Self) {
         let proven = other.checks().filter(|(_, checked)| checked.load(Ordering::Relaxed));
-        let proven: BTreeSet<_> =
-            proven.map(|(member, _)| (member.key, member.possession)).collect();
+        let claim = |member: &Member| (member.key, member.batch_key, member.possession);
+        let proven: BTreeSet<_> = proven.map(|(member, _)| claim(member)).collect();
         for (member, checked) in self.checks() {
-            checked.fetch_or(proven.contains(&(member.key, member.possession)), Ordering::Relaxed);
+            checked.fetch_or(proven.contains(&claim(member)), Ordering::Relaxed);
         }
     }
 

@@ -13,6 +13,7 @@ extern crate alloc;
 extern crate std;
 
 mod addresses;
+mod batch_vote;
 mod bls;
 mod certificate;
 mod checkpoint;
@@ -45,9 +46,10 @@ mod tree;
 mod vote;
 
 pub use addresses::Addresses;
+pub use batch_vote::{BatchPath, MAX_BATCH, SignatureGroup};
 pub use bls::{CompactSignature, PublicKey, VoteKey, VoteSignature};
 pub use bytes::Bytes;
-pub use certificate::{Certificate, Certified, Signers};
+pub use certificate::{Certificate, CertificateSignature, Certified, Signers};
 pub use checkpoint::Checkpoint;
 pub use codec::{Decode, Encode, Malformed, Reader};
 pub use committee::{Committee, MAX_MEMBERS, Member, faults, quorum};
@@ -74,7 +76,7 @@ pub use text::Unreadable;
 pub use tree::{
     ConsistencyProof, Frontier, MemoryTree, Nodes, RangeProof, TreeHead, leaf_hash, node_hash,
 };
-pub use vote::Vote;
+pub use vote::{CheckpointSignature, Vote};
 
 #[doc(hidden)]
 pub use alloc::vec::Vec as __Vec;

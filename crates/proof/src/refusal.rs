@@ -40,6 +40,8 @@ pub enum Refusal {
     NoSuchSigner { index: u16 },
     #[error("the signers are repeated or out of order")]
     SignersOutOfOrder,
+    #[error("the groups do not hold exactly one signature for each signer in the bitmap")]
+    SignersMismatch,
     #[error("the bitmap has {found} bytes, not {expected}")]
     BitmapLength { found: usize, expected: usize },
     #[error("{found} signed, and {needed} are needed")]

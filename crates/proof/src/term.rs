@@ -106,7 +106,11 @@ impl Term {
         let Handover { certificate, next } = handover;
         self.certify(certificate)?;
         let last = &certificate.checkpoint;
-        if last.next != Some(next.digest()) || last.epoch.next() == last.epoch {
+        // A handover is kept for ever and travels in every later proof, so it must be an aggregate.
+        if !certificate.is_aggregate()
+            || last.next != Some(next.digest())
+            || last.epoch.next() == last.epoch
+        {
             return Err(Refusal::NotAHandover);
         }
         next.check_size(self.min_committee)?;

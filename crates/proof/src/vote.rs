@@ -1,7 +1,14 @@
-//! One validator's signature over a checkpoint.
+//! One validator's signature over a checkpoint, of either kind. Both bind the validator alike.
 //! Signing here is only arithmetic: the validator must journal the checkpoint first.
 
-use crate::{Checkpoint, Committee, Refusal, Seat, VoteKey, VoteSignature, canonical};
+use alloc::vec;
+use alloc::vec::Vec;
+
+use crate::batch_vote::verify_claims;
+use crate::{
+    BatchPath, Checkpoint, Committee, MAX_BATCH, Refusal, Seat, Signature, VoteKey, VoteSignature,
+    canonical,
+};
 
 /// A claim that the member in `seat` signed `checkpoint`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -10,21 +17,68 @@ pub struct Vote {
     pub checkpoint: Checkpoint,
     /// The signer's seat in the checkpoint's committee.
     pub seat: Seat,
-    /// The signature over the checkpoint's digest.
-    pub signature: VoteSignature,
+    /// The signature.
+    pub signature: CheckpointSignature,
 }
 
 canonical!(struct Vote { checkpoint, seat, signature });
 
+/// The two ways in which a validator signs a checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum CheckpointSignature {
+    /// BLS over the checkpoint's digest. It is slow to make and check, and can be aggregated.
+    Bls(VoteSignature),
+    /// Ed25519 over the root of a batch, with the checkpoint's path to that root.
+    Batch(BatchPath, Signature),
+}
+
+canonical!(enum CheckpointSignature { 0 => Bls(signature), 1 => Batch(path, signature) });
+
+impl CheckpointSignature {
+    /// The signature, if it is a BLS one.
+    pub fn bls(&self) -> Option<&VoteSignature> {
+        match self {
+            Self::Bls(signature) => Some(signature),
+            Self::Batch(..) => None,
+        }
+    }
+}
+
 impl Vote {
-    /// Signs `checkpoint`.
+    /// Signs `checkpoint` with BLS.
     pub fn sign(checkpoint: Checkpoint, seat: Seat, key: &VoteKey) -> Self {
-        Self { signature: key.sign(&checkpoint.digest()), checkpoint, seat }
+        let signature = CheckpointSignature::Bls(key.sign(&checkpoint.digest()));
+        Self { checkpoint, seat, signature }
+    }
+
+    /// Signs all `entries` with one Ed25519 signature for every [`MAX_BATCH`] of them.
+    pub fn sign_batch(entries: &[(Checkpoint, Seat)], key: &VoteKey) -> Vec<Self> {
+        let mut votes = Vec::with_capacity(entries.len());
+        for batch in entries.chunks(MAX_BATCH) {
+            let digests = Vec::from_iter(batch.iter().map(|(checkpoint, _)| checkpoint.digest()));
+            let paths = BatchPath::of_each(&digests);
+            let signature = key.batch_key().sign_digest(&paths[0].signed_digest(&digests[0]));
+            votes.extend(batch.iter().cloned().zip(paths).map(|((checkpoint, seat), path)| Self {
+                checkpoint,
+                seat,
+                signature: CheckpointSignature::Batch(path, signature),
+            }));
+        }
+        votes
     }
 
     /// Checks that the checkpoint names `committee`, and that its member in the seat signed.
     pub fn verify(&self, committee: &Committee) -> Result<(), Refusal> {
         self.checkpoint.check_committee(committee)?;
-        committee.verify(&self.checkpoint.digest(), [self.seat], &self.signature)
+        let (digest, seat) = (self.checkpoint.digest(), self.seat);
+        match &self.signature {
+            CheckpointSignature::Bls(signature) => committee.verify(&digest, [seat], signature),
+            CheckpointSignature::Batch(path, signature) => {
+                let member = committee.member(seat).ok_or(Refusal::NoSuchSeat { seat })?;
+                // Only the proof of possession ties a batch key to the BLS key that evidence names.
+                committee.check_possession()?;
+                verify_claims(vec![(member.batch_key, path.signed_digest(&digest), *signature)])
+            }
+        }
     }
 }

@@ -35,8 +35,10 @@ def unsigned(key: bytes) -> bytes:
 
 
 @lru_cache(maxsize=4096)
-def is_possessed(key: bytes, possession: bytes) -> bool:
-    return Scheme.PopVerify(BLSPubkey(key), BLSSignature(possession))
+def is_possessed(key: bytes, batch_key: bytes, possession: bytes) -> bool:
+    """`PopVerify`, with the batch key after the BLS key in the message."""
+    signature = BLSSignature(possession)
+    return Scheme._CoreVerify(BLSPubkey(key), key + batch_key, signature, Scheme.POP_TAG)
 
 
 def compress(full: bytes) -> bytes:

@@ -8,10 +8,11 @@ from typing import Annotated
 
 from . import bls
 from .bls import BlsCompact, BlsFull
+from .ed25519 import Approvals, EdSignature
 from .encoding import U8, U16, U64, AtMost, Digest, encode, tagged
 from .genesis import Committee, quorum
 from .refusal import require
-from .tree import TreeHead
+from .tree import TreeHead, leaf, node
 
 Heads = Annotated[tuple[TreeHead, ...], AtMost(1024)]
 Counts = Annotated[tuple[U64, ...], AtMost(1024)]
@@ -40,24 +41,87 @@ class Checkpoint:
 
 
 @dataclass(frozen=True)
+class Sibling:
+    is_left: bool
+    hash: Digest
+
+
+@dataclass(frozen=True)
+class BatchPath:
+    siblings: Annotated[tuple[Sibling, ...], AtMost(6)]
+
+    def signed_digest(self, checkpoint: Checkpoint) -> bytes:
+        root = leaf(checkpoint.digest())
+        for sibling in self.siblings:
+            root = node(sibling.hash, root) if sibling.is_left else node(root, sibling.hash)
+        return tagged("tidewater/batch-vote/1", root)
+
+
+@dataclass(frozen=True)
+class BlsVote:
+    point: BlsFull
+
+
+@dataclass(frozen=True)
+class BatchVote:
+    path: BatchPath
+    signature: EdSignature
+
+
+@dataclass(frozen=True)
 class Vote:
     checkpoint: Checkpoint
     seat: U16
-    signature: BlsFull
+    signature: BlsVote | BatchVote
 
     def verify(self, committee: Committee) -> set[int]:
         """The one seat that signed."""
-        signature = bls.compress(self.signature)
-        self.checkpoint.verify_committee(committee)
-        committee.verify_signed({self.seat}, self.checkpoint.digest(), signature)
+        if isinstance(self.signature, BlsVote):
+            signature = bls.compress(self.signature.point)
+            self.checkpoint.verify_committee(committee)
+            committee.verify_signed({self.seat}, self.checkpoint.digest(), signature)
+        else:
+            self.checkpoint.verify_committee(committee)
+            digest = self.signature.path.signed_digest(self.checkpoint)
+            committee.verify_batch_vote(self.seat, digest, self.signature.signature)
         return {self.seat}
+
+
+@dataclass(frozen=True)
+class Aggregate:
+    point: BlsCompact
+
+
+@dataclass(frozen=True)
+class SignatureGroup:
+    path: BatchPath
+    signatures: Approvals
+
+
+@dataclass(frozen=True)
+class BatchVotes:
+    groups: Annotated[tuple[SignatureGroup, ...], AtMost(1024)]
+
+    def __post_init__(self) -> None:
+        count = sum(len(group.signatures) for group in self.groups)
+        require(count <= 1024, "Malformed", f"{count} signatures")
+
+    def verify(self, checkpoint: Checkpoint, seats: set[int], committee: Committee) -> None:
+        found = sorted(vote.index for group in self.groups for vote in group.signatures)
+        require(all(seat < len(committee) for seat in found), "NoSuchSeat", found)
+        has_no_empty_group = all(group.signatures for group in self.groups)
+        require(has_no_empty_group and found == sorted(seats), "SignersMismatch", found)
+        for group in self.groups:
+            digest = group.path.signed_digest(checkpoint)
+            for vote in group.signatures:
+                committee.verify_batch_vote(vote.index, digest, vote.signature)
 
 
 @dataclass(frozen=True)
 class Certificate:
     checkpoint: Checkpoint
     signers: Annotated[tuple[U8, ...], AtMost(128)]
-    signature: BlsCompact
+    signature: Aggregate | BatchVotes
 
     def verify(self, committee: Committee) -> set[int]:
         """The seats that signed, which are a quorum."""
@@ -66,5 +130,8 @@ class Certificate:
         require(length == (len(committee) + 7) // 8, "BitmapLength", length)
         seats = {seat for seat in range(8 * length) if self.signers[seat // 8] >> seat % 8 & 1}
         require(len(seats) >= needed, "TooFewSigners", f"{len(seats)} of {needed}")
-        committee.verify_signed(seats, self.checkpoint.digest(), self.signature)
+        if isinstance(self.signature, Aggregate):
+            committee.verify_signed(seats, self.checkpoint.digest(), self.signature.point)
+        else:
+            self.signature.verify(self.checkpoint, seats, committee)
         return seats

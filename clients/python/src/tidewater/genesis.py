@@ -11,7 +11,7 @@ from typing import Annotated
 
 from . import bls
 from .bls import BlsCompact, BlsKey
-from .ed25519 import Approvals, EdKey, approvers
+from .ed25519 import Approvals, EdKey, approvers, is_valid
 from .encoding import U16, U64, AtMost, Digest, encode, tagged
 from .refusal import require
 
@@ -30,6 +30,7 @@ def quorum(signers: int) -> int:
 class Member:
     name: str
     key: BlsKey
+    batch_key: EdKey
     possession: BlsCompact
     identity: EdKey
 
@@ -45,7 +46,9 @@ class Committee:
     def __post_init__(self) -> None:
         names = {member.name for member in self.members}
         keys = {bls.unsigned(member.key) for member in self.members}
-        require(0 < len(self) == len(names) == len(keys), "Malformed", "no member, or one twice")
+        batch_keys = {member.batch_key for member in self.members}
+        is_distinct = len(self) == len(names) == len(keys) == len(batch_keys)
+        require(len(self) > 0 and is_distinct, "Malformed", "no member, or one twice")
 
     def __len__(self) -> int:
         return len(self.members)
@@ -59,12 +62,18 @@ class Committee:
 
     def verify_possession(self) -> None:
         for member in self.members:
-            require(bls.is_possessed(member.key, member.possession), "NoPossession", member.name)
+            is_possessed = bls.is_possessed(member.key, member.batch_key, member.possession)
+            require(is_possessed, "NoPossession", member.name)
 
     def verify_signed(self, seats: set[int], digest: bytes, signature: bytes) -> None:
         require(all(seat < len(self) for seat in seats), "NoSuchSeat", sorted(seats))
         self.verify_possession()
         bls.verify([self.members[seat].key for seat in sorted(seats)], digest, signature)
+
+    def verify_batch_vote(self, seat: int, digest: bytes, signature: bytes) -> None:
+        require(seat < len(self), "NoSuchSeat", seat)
+        self.verify_possession()
+        require(is_valid(self.members[seat].batch_key, digest, signature), "BadSignature", seat)
 
 
 @dataclass(frozen=True)

@@ -6,7 +6,7 @@ Assumes that retired committees erased their keys. Cannot tell that a chain is t
 from dataclasses import dataclass, replace
 from typing import Annotated
 
-from .checkpoint import Certificate, Checkpoint
+from .checkpoint import Aggregate, Certificate, Checkpoint
 from .ed25519 import Approvals
 from .encoding import U16, U64, U64_MAX, AtMost, encode, tagged
 from .finality import Finality
@@ -116,6 +116,8 @@ class Term:
         self.verify(handover.certificate)
         last = handover.certificate.checkpoint
         names_it = last.next == handover.next.digest()
+        is_aggregate = isinstance(handover.certificate.signature, Aggregate)
+        require(is_aggregate, "NotAHandover", "its certificate is not an aggregate")
         require(names_it and last.epoch < U64_MAX, "NotAHandover", f"at height {last.height}")
         _verify_seatable(handover.next, self.genesis)
         return replace(self, epoch=last.epoch + 1, committee=handover.next, began=last.height)

@@ -8,13 +8,15 @@
 mod ballots;
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
 use ballots::{Ballot, Ballots, SHELF};
 use tidewater_proof::{
-    Certificate, Certified, Committee, Epoch, Genesis, Height, LedgerId, NetworkId, Seat, Vote,
+    Certificate, Certified, CheckpointSignature, Committee, Epoch, Genesis, Height, LedgerId,
+    NetworkId, Seat, Vote,
 };
 
 /// How long honest votes may wait for a certificate before the collector does something about it.
@@ -157,17 +159,15 @@ impl Collector {
         Some(certified)
     }
 
-    /// Aggregates first and verifies once. Only a failure costs a check for each vote.
+    /// Combines the votes first and verifies once. Only a failure costs a check for each vote.
     fn certify(&mut self, ballot: Ballot) -> Option<Certified> {
         loop {
             let trusted = |vote: &&Vote| !self.records[&vote.seat].suspect;
-            let votes: Vec<_> = self.ballots.votes(ballot).filter(trusted).collect();
-            if votes.len() < self.committee.quorum() {
-                return None;
-            }
+            let votes =
+                choose(self.ballots.votes(ballot).filter(trusted), self.committee.quorum())?;
             let checkpoint = votes.first()?.checkpoint.clone();
             let signatures = votes.iter().map(|vote| (vote.seat, &vote.signature));
-            let certificate = Certificate::aggregate(checkpoint, &self.committee, signatures);
+            let certificate = Certificate::from_votes(checkpoint, &self.committee, signatures);
             if let Ok(certified) = certificate.and_then(|made| made.verify(&self.committee)) {
                 return Some(certified);
             }
@@ -227,4 +227,20 @@ impl Collector {
         self.records.entry(seat).or_default().accused = true;
         Some(outcome)
     }
+}
+
+/// The votes for a certificate, if a quorum are of one kind. Every verifier pays for each batch
+/// vote, so it takes no more of them than a quorum, and prefers those that share a batch.
+fn choose<'a>(votes: impl Iterator<Item = &'a Vote>, quorum: usize) -> Option<Vec<&'a Vote>> {
+    let (mut bls, mut by_path) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+    for vote in votes {
+        match &vote.signature {
+            CheckpointSignature::Bls(_) => bls.push(vote),
+            CheckpointSignature::Batch(path, _) => by_path.entry(path).or_default().push(vote),
+        }
+    }
+    let mut groups = Vec::from_iter(by_path.into_values());
+    groups.sort_by_key(|group| Reverse(group.len()));
+    let batched = Vec::from_iter(groups.into_iter().flatten().take(quorum));
+    [bls, batched].into_iter().find(|votes| votes.len() >= quorum)
 }

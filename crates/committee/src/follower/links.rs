@@ -31,7 +31,7 @@ use super::{FRAME_ITEMS, Pace};
 use crate::Roster;
 
 /// What a frame, a vote or a KiB costs a stream that has one source's share. An honest validator
-/// needs about a third of what this allows, even if every source makes 100 checkpoints a second.
+/// needs at most half of what this allows, even if every source makes 200 checkpoints a second.
 const TOLL: Duration = Duration::from_micros(1250);
 /// How much unused time a stream can save up.
 const BURST: Duration = Duration::from_millis(500);

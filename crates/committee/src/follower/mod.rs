@@ -24,8 +24,8 @@ pub(crate) const FRAME_ITEMS: usize = 128;
 
 /// The most bytes in one frame, in a network of so many ledgers.
 pub(crate) fn largest_frame(ledgers: usize) -> usize {
-    // A signature, and a seat or a bitmap of signers, take less than 256 bytes.
-    FRAME_ITEMS * (256 + crate::journal::largest_checkpoint(ledgers))
+    // A vote's seat, signature and path, or an aggregate and its bitmap, take less than 288 bytes.
+    FRAME_ITEMS * (288 + crate::journal::largest_checkpoint(ledgers))
 }
 
 /// Whether a follower spends CPU to save time.

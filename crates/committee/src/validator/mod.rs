@@ -156,12 +156,13 @@ pub async fn run(
     let routes =
         Routes::new(service.max_decoding_message_size(LARGEST_REQUEST)).add_service(rotation);
     let member = node.clone();
+    let batch_window = voter::batch_window(network.description().parameters.checkpoint_ms.get());
     let known = move |it: &_| network.description().relayers.contains(it) || member.is_member(it);
     let serving = serve(listener, &identity, routes, limits(), known);
     let missed = watch::Sender::new(0);
     let publisher = node.clone();
     let mut publishing =
-        JoinSet::from_iter([async move { publisher.voter.publish(journal).await }]);
+        JoinSet::from_iter([async move { publisher.voter.publish(journal, batch_window).await }]);
     let (forks, found) = mpsc::channel(1);
     let failure = async {
         tokio::try_join!(

@@ -8,7 +8,6 @@
 use std::{
     collections::BTreeMap,
     io,
-    ops::Range,
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -19,7 +18,7 @@ use tidewater_proof::{Encode, Epoch, Genesis, Header, Height, LedgerId};
 use tidewater_wire::{Finalized, Source};
 use tokio::{
     sync::{Notify, watch},
-    time::{Instant, sleep, timeout_at},
+    time::{Instant, sleep, timeout},
 };
 
 use super::{bulletin::Bulletin, diary::Diary, growth, latest::LatestHeaders};
@@ -28,15 +27,19 @@ use crate::{
     VotingStep, read_roster,
 };
 
-/// How long a vote waits for those on other sources, to share their sync and their frame.
-const LINGER: Duration = Duration::from_millis(4);
-/// So long after its last checkpoint, a source's next is worth that wait.
-const DUE: Range<Duration> = Duration::from_millis(25)..Duration::from_millis(150);
+/// A source that has sent a checkpoint this lately is expected to send more.
+const LIVE: Duration = Duration::from_millis(150);
 const RETRY: Duration = Duration::from_millis(50);
 /// How soon a source that has pruned the proofs is asked again.
 const PRUNED_RETRY: Duration = Duration::from_secs(2);
 /// How soon a source is asked again whether a handover's certificate has reached it.
 const HANDOVER_POLL: Duration = Duration::from_millis(200);
+
+/// How long a vote may wait for those on other sources, to share their sync and their signature.
+/// It is all that a slow or idle source can cost the others.
+pub(super) fn batch_window(checkpoint_ms: u64) -> Duration {
+    Duration::from_millis((checkpoint_ms / 4).clamp(1, 8))
+}
 
 pub(super) struct Voter {
     /// Gone, and the key with it, once the validator has retired.
@@ -72,22 +75,21 @@ impl Voter {
         self.signer.lock().take();
     }
 
-    /// Journals, signs and posts, until the disk fails.
-    pub async fn publish(&self, mut journal: Journal<JournalFile>) -> io::Result<()> {
+    /// Journals, signs and posts, until the disk fails. A batch closes when every source has a
+    /// checkpoint in it, or `batch_window` after its first.
+    pub async fn publish(
+        &self,
+        mut journal: Journal<JournalFile>,
+        batch_window: Duration,
+    ) -> io::Result<()> {
         loop {
-            self.ready.notified().await;
-            let Some(mut batch) = self.with_signer(Signer::take_batch) else { continue };
-            let (mut withheld, deadline) = (None, Instant::now() + LINGER);
-            while self.expects_more() && Instant::now() < deadline {
-                withheld = Some(batch.sign_after(withheld));
-                timeout_at(deadline, self.ready.notified()).await.ok();
-                self.with_signer(|signer| signer.take_batch().map(|more| batch.extend(more)));
-            }
-            let batch = Arc::new(batch);
+            self.wait_until(Signer::has_batch).await;
+            timeout(batch_window, self.wait_until(Signer::is_batch_full)).await.ok();
+            let Some(batch) = self.with_signer(Signer::take_batch).map(Arc::new) else { continue };
             let to_record = batch.clone();
             let syncing =
                 tokio::task::spawn_blocking(move || (journal.record(&to_record), journal));
-            let withheld = batch.sign_after(withheld);
+            let withheld = batch.sign();
             let durable;
             (durable, journal) = syncing.await?;
             let votes = withheld.release(durable?);
@@ -99,14 +101,15 @@ impl Voter {
         }
     }
 
-    /// Whether some source has been sending checkpoints, and its next is about due.
-    fn expects_more(&self) -> bool {
-        self.heard.lock().values().any(|heard| DUE.contains(&heard.elapsed()))
+    async fn wait_until(&self, condition: fn(&Signer) -> bool) {
+        while self.with_signer(|signer| Some(condition(signer))) != Some(true) {
+            self.ready.notified().await;
+        }
     }
 
     /// Whether `height` lies ahead on a source from which checkpoints keep coming by themselves.
     pub fn will_hear_of(&self, source: LedgerId, height: Height) -> bool {
-        let is_live = self.heard.lock().get(&source).is_some_and(|at| at.elapsed() < DUE.end);
+        let is_live = self.heard.lock().get(&source).is_some_and(|at| at.elapsed() < LIVE);
         is_live && self.newest(source) < Some(height)
     }
 
@@ -141,7 +144,7 @@ impl Voter {
                 }
                 if let Some(retry) = retry {
                     let again = Finalized { finality, growth: None, excerpts: Vec::new() };
-                    let newer = tokio::time::timeout(retry, checkpoints.next()).await;
+                    let newer = timeout(retry, checkpoints.next()).await;
                     next = newer.unwrap_or(Some(again));
                     continue;
                 }

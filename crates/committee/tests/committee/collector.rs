@@ -30,7 +30,7 @@ fn cast(collector: &mut Collector, checkpoint: &Checkpoint, seats: Range<u16>) {
 }
 
 fn garbage(checkpoint: &Checkpoint, seat: u16) -> Vote {
-    Vote::sign(checkpoint.clone(), Seat(seat), &vote_key(1000 + seat))
+    vote_with(checkpoint, seat, &vote_key(1000 + seat))
 }
 
 fn certified(outcomes: &[Outcome]) -> Vec<&Checkpoint> {
@@ -200,4 +200,35 @@ fn fourteen_twins_yield_two_certificates_that_share_exactly_them() {
     assert!(
         signers.filter(|&seat| other.certificate().signers.contains(seat)).eq((13..27).map(Seat))
     );
+}
+
+#[test]
+fn votes_of_the_other_kind_neither_count_nor_spoil_a_certificate() {
+    let bls =
+        |checkpoint: &Checkpoint, seat| Vote::sign(checkpoint.clone(), Seat(seat), &vote_key(seat));
+    let kinds: [&dyn Fn(&Checkpoint, u16) -> Vote; 2] = [&vote, &bls];
+    let (mut history, mut collector) = start();
+    for (honest, hostile) in [(0, 1), (1, 0)] {
+        let checkpoint = next(&mut history);
+        ATTACKERS.for_each(|seat| collector.on_vote(Seat(seat), kinds[hostile](&checkpoint, seat)));
+        for seat in HONEST {
+            assert!(collector.poll(START).is_empty());
+            collector.on_vote(Seat(seat), kinds[honest](&checkpoint, seat));
+        }
+        assert_eq!(certified(&collector.poll(START)), [&checkpoint]);
+    }
+}
+
+#[test]
+fn a_certificate_holds_only_a_quorum_of_batch_votes_and_prefers_the_commonest_batch() {
+    let (mut history, mut collector) = start();
+    let (checkpoint, other) = (next(&mut history), next(&mut history));
+    cast(&mut collector, &checkpoint, ATTACKERS);
+    for seat in HONEST {
+        let batch = [checkpoint.clone(), other.clone()].map(|it| (it, Seat(seat)));
+        collector.on_vote(Seat(seat), Vote::sign_batch(&batch, &vote_key(seat)).remove(0));
+    }
+    let outcomes = collector.poll(START);
+    let [Outcome::Certified(certified)] = &outcomes[..] else { panic!("{outcomes:?}") };
+    assert!(certified.certificate().signers.iter().eq(HONEST.map(Seat)));
 }

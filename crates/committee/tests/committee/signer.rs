@@ -90,17 +90,26 @@ fn with_thirteen_silent_all_others_restart_between_journal_and_send_and_still_ce
 }
 
 #[test]
-fn a_batch_that_grew_while_it_was_signed_is_journalled_whole() {
+fn one_signature_covers_a_whole_batch_and_all_of_it_is_journalled() {
     let (mut history, mut core, disk) = start();
     let first = history.send("a");
     let (forked, second) = (history.clone().send("c"), history.send("b"));
     core.signer.on_final(&first, NO_PROOFS).unwrap();
-    let mut batch = core.signer.take_batch().unwrap();
-    let early = batch.sign();
     core.signer.on_final(&second, &history.proofs(&first, &second)).unwrap();
-    batch.extend(core.signer.take_batch().unwrap());
-    let votes = batch.sign_after(Some(early)).release(core.journal.record(&batch).unwrap());
-    assert_eq!(heights(votes), [1, 2]);
+    assert!(core.signer.has_batch() && !core.signer.is_batch_full());
+    let other = History::new(&history.genesis, DESTINATION).send("d");
+    core.signer.on_final(&other, NO_PROOFS).unwrap();
+    assert!(core.signer.is_batch_full());
+    let votes = core.flush();
+    let signature = |vote: &Vote| match vote.signature {
+        CheckpointSignature::Batch(_, signature) => signature,
+        CheckpointSignature::Bls(_) => panic!("a BLS vote"),
+    };
+    for vote in &votes {
+        assert_eq!(vote.verify(&history.genesis.committee), Ok(()));
+        assert_eq!(signature(vote), signature(&votes[0]));
+    }
+    assert_eq!(heights(votes), [1, 2, 1]);
 
     disk.lose_power(0);
     let mut core = Core::start(&history.genesis, 1, &disk);
@@ -108,6 +117,7 @@ fn a_batch_that_grew_while_it_was_signed_is_journalled_whole() {
 }
 
 #[test]
+#[should_panic(expected = "not the ones that were journalled")]
 fn votes_of_a_batch_that_was_never_journalled_cannot_leave_with_another() {
     let (mut history, mut core, _) = start();
     let (first, second) = (history.send("a"), history.send("b"));
@@ -115,6 +125,5 @@ fn votes_of_a_batch_that_was_never_journalled_cannot_leave_with_another() {
     let stray = core.signer.take_batch().unwrap().sign();
     core.signer.on_final(&second, &history.proofs(&first, &second)).unwrap();
     let batch = core.signer.take_batch().unwrap();
-    let votes = batch.sign_after(Some(stray)).release(core.journal.record(&batch).unwrap());
-    assert_eq!(heights(votes), [2]);
+    stray.release(core.journal.record(&batch).unwrap());
 }

@@ -24,7 +24,15 @@ pub fn genesis(validators: u16) -> Arc<Genesis> {
 }
 
 pub fn vote(checkpoint: &Checkpoint, seat: u16) -> Vote {
-    Vote::sign(checkpoint.clone(), Seat(seat), &vote_key(seat))
+    vote_with(checkpoint, seat, &vote_key(seat))
+}
+
+/// A vote of the kind that a validator would cast.
+pub fn vote_with(checkpoint: &Checkpoint, seat: u16, key: &VoteKey) -> Vote {
+    match checkpoint.next {
+        Some(_) => Vote::sign(checkpoint.clone(), Seat(seat), key),
+        None => Vote::sign_batch(&[(checkpoint.clone(), Seat(seat))], key).remove(0),
+    }
 }
 
 /// One history of a ledger, with a checkpoint at every height. Clone it to fork it.

@@ -122,7 +122,31 @@ pub fn certify_by(
 ) -> Certificate {
     let votes: Vec<_> = seats.into_iter().map(|seat| vote(checkpoint, committee, seat)).collect();
     let votes = votes.iter().map(|vote| (vote.seat, &vote.signature));
-    Certificate::aggregate(checkpoint.clone(), committee, votes).expect("a seat")
+    Certificate::from_votes(checkpoint.clone(), committee, votes).expect("a seat")
+}
+
+/// The batch vote of the member in `seat`, for a batch that holds `others` after `checkpoint`.
+pub fn batch_vote(
+    checkpoint: &Checkpoint,
+    others: &[Checkpoint],
+    committee: &Committee,
+    seat: u16,
+) -> Vote {
+    let entries = [checkpoint].into_iter().chain(others).map(|it| (it.clone(), Seat(seat)));
+    Vote::sign_batch(&Vec::from_iter(entries), &key_in(committee, Seat(seat))).swap_remove(0)
+}
+
+/// The batch votes of `seats`, however few. Each seat's batch holds `seat % 3` other checkpoints.
+pub fn certify_in_batches(
+    checkpoint: &Checkpoint,
+    committee: &Committee,
+    seats: impl IntoIterator<Item = u16>,
+) -> Certificate {
+    let others = [1, 2].map(|id| Checkpoint { source: LedgerId(100 + id), ..checkpoint.clone() });
+    let vote = |seat| batch_vote(checkpoint, &others[..usize::from(seat % 3)], committee, seat);
+    let votes: Vec<_> = seats.into_iter().map(vote).collect();
+    let votes = votes.iter().map(|vote| (vote.seat, &vote.signature));
+    Certificate::from_votes(checkpoint.clone(), committee, votes).expect("a seat")
 }
 
 /// The finality proof of the first three replicas.

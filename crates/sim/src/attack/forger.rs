@@ -7,8 +7,8 @@ use std::ops::Range;
 use anyhow::Result;
 use tidewater_proof::testing::{finalize_by, vote_key};
 use tidewater_proof::{
-    Certificate, Checkpoint, Committee, Delivery, Digest, Header, Lane, LedgerId, Run, Seat,
-    Sequence, Submission, Vote, VoteSignature,
+    Certificate, Checkpoint, CheckpointSignature, Committee, Delivery, Digest, Header, Lane,
+    LedgerId, Run, Seat, Sequence, Submission, Vote,
 };
 
 use crate::net::{Letter, Mailbox, Name};
@@ -21,7 +21,7 @@ const HOLD: usize = 3;
 
 pub struct Forger {
     caller: Caller,
-    votes: BTreeMap<Checkpoint, BTreeMap<Seat, VoteSignature>>,
+    votes: BTreeMap<Checkpoint, BTreeMap<Seat, CheckpointSignature>>,
     /// True deliveries, to be played again.
     past: Vec<Delivery>,
 }
@@ -36,7 +36,7 @@ impl Forger {
             let Letter::Votes(votes) = &*letter else { continue };
             for Vote { checkpoint, seat, signature } in votes {
                 let votes = self.votes.entry(checkpoint.clone()).or_default();
-                match votes.insert(*seat, *signature).is_none().then_some(votes.len()) {
+                match votes.insert(*seat, signature.clone()).is_none().then_some(votes.len()) {
                     Some(1) => drop(self.lie_about(checkpoint).await),
                     Some(QUORUM) => drop(self.misdeliver(checkpoint).await),
                     _ => {}
@@ -52,8 +52,11 @@ impl Forger {
         let number = *world.rules.corrupt.first()?;
         let (key, liar) = (vote_key(number), Name::Validator { number, twin: true });
         let seat = committee.seat_of(&key.public_key())?;
-        let mut vote =
-            Vote::sign(Checkpoint { block: Digest::of(b"forged"), ..truth.clone() }, seat, &key);
+        let forged = Checkpoint { block: Digest::of(b"forged"), ..truth.clone() };
+        let mut vote = match truth.next {
+            Some(_) => Vote::sign(forged, seat, &key),
+            None => Vote::sign_batch(&[(forged, seat)], &key).remove(0),
+        };
         let lie = match world.dice.within(0..10) {
             0 => "attacks: a vote for what is not final",
             1 => {
@@ -154,7 +157,7 @@ impl Forger {
         let excerpt = self.caller.read(lane, range, *head).await?;
         let votes = self.votes[checkpoint].iter().take(signers).map(|(seat, it)| (*seat, it));
         let certificate =
-            Certificate::aggregate(checkpoint.clone(), committee_of(checkpoint), votes);
+            Certificate::from_votes(checkpoint.clone(), committee_of(checkpoint), votes);
         Some(Delivery { certificate: certificate.ok()?, excerpt })
     }
 

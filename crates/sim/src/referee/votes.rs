@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use tidewater_committee::Pledges;
-use tidewater_proof::{Certificate, Checkpoint, Era, Height, LedgerId, Seat, Vote, VoteSignature};
+use tidewater_proof::{
+    Certificate, Checkpoint, CheckpointSignature, Era, Height, LedgerId, Seat, Vote,
+};
 
 use super::QUORUM;
 use crate::drive::DriveId;
@@ -12,14 +14,14 @@ use crate::net::Name;
 
 #[derive(Default)]
 pub struct Votes {
-    pub cast: BTreeMap<Checkpoint, BTreeMap<Seat, VoteSignature>>,
+    pub cast: BTreeMap<Checkpoint, BTreeMap<Seat, CheckpointSignature>>,
     /// The highest vote on each source that was released from each disk.
     released: BTreeMap<(DriveId, LedgerId), (Era, Height)>,
 }
 
 impl Votes {
     pub fn record(&mut self, drive: DriveId, Vote { checkpoint, seat, signature }: &Vote) {
-        self.cast.entry(checkpoint.clone()).or_default().insert(*seat, *signature);
+        self.cast.entry(checkpoint.clone()).or_default().insert(*seat, signature.clone());
         let released = self.released.entry((drive, checkpoint.source)).or_default();
         *released = checkpoint.position().max(*released);
     }

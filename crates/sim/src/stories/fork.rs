@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context as _, Result, ensure};
 use commonware_runtime::deterministic::Context;
 use tidewater_proof::testing::vote_key;
-use tidewater_proof::{Certificate, Checkpoint, Clash, Epoch, LedgerId, Offence};
+use tidewater_proof::{Certificate, Checkpoint, Clash, Epoch, LedgerId, Offence, Vote};
 use tidewater_store::Held;
 
 use super::assemble;
@@ -186,10 +186,14 @@ fn check_one_branch_is_certified(world: &World, trunk: &Checkpoint) -> Result<()
         let (committee, mut votes) = (committee_of(checkpoint), votes.clone());
         for key in world.rules.corrupt.iter().map(|&number| vote_key(number)) {
             let seat = committee.seat_of(&key.public_key()).context("a twin has no seat")?;
-            votes.entry(seat).or_insert_with(|| key.sign(&checkpoint.digest()));
+            let vote = || match checkpoint.next {
+                Some(_) => Vote::sign(checkpoint.clone(), seat, &key),
+                None => Vote::sign_batch(&[(checkpoint.clone(), seat)], &key).remove(0),
+            };
+            votes.entry(seat).or_insert_with(|| vote().signature);
         }
         let votes = votes.iter().map(|(seat, signature)| (*seat, signature));
-        let certificate = Certificate::aggregate(checkpoint.clone(), committee, votes)?;
+        let certificate = Certificate::from_votes(checkpoint.clone(), committee, votes)?;
         certified.extend(certificate.verify(committee).is_ok().then_some(checkpoint));
     }
     let heights = BTreeSet::from_iter(certified.iter().map(|checkpoint| checkpoint.height));

@@ -79,5 +79,6 @@ fn certify(conspiracy: &Conspiracy, committee: &Committee, checkpoint: Checkpoin
 /// A certificate that names nobody, with a stranger's signature.
 pub(super) fn unsigned(checkpoint: Checkpoint, committee: &Committee) -> Certificate {
     let signature = VoteKey::from_seed(rand::random()).sign(&checkpoint.digest()).compact();
+    let signature = tidewater_proof::CertificateSignature::Aggregate(signature);
     Certificate { checkpoint, signers: Signers::none(committee.len()), signature }
 }

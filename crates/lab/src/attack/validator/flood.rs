@@ -17,9 +17,8 @@ const VOTES_IN_FRAME: u64 = 120;
 
 pub async fn attack(impostor: &Impostor) {
     let newest = watch::Sender::new(None);
-    let signature = impostor.key.sign(&Digest::default());
     let watching = impostor.duties().for_each(async |duty| {
-        newest.send_replace(Some(Vote { checkpoint: duty.truth, seat: duty.seat, signature }));
+        newest.send_replace(Some(impostor.sign(&duty, duty.truth.clone())));
     });
     let voting = async {
         loop {
@@ -45,7 +44,7 @@ fn variant(vote: &Vote, index: u64) -> Vote {
     };
     let checkpoint =
         Checkpoint { height, epoch, block: Digest(rand::random()), ..vote.checkpoint.clone() };
-    Vote { checkpoint, ..*vote }
+    Vote { checkpoint, ..vote.clone() }
 }
 
 /// Holds a stream of `member` open unread, and asks it to sign heights that it must look up first.

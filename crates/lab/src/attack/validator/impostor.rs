@@ -91,9 +91,13 @@ impl Impostor {
         stream::select_all(self.sources.iter().map(of_source))
     }
 
-    /// A valid signature on `checkpoint`, true or not.
+    /// A valid vote for `checkpoint`, true or not, of the kind that an honest one would be.
+    /// A batch of its own makes it the costliest such vote to check.
     pub fn sign(&self, duty: &Duty, checkpoint: Checkpoint) -> Vote {
-        Vote::sign(checkpoint, duty.seat, &self.key)
+        match checkpoint.next {
+            Some(_) => Vote::sign(checkpoint, duty.seat, &self.key),
+            None => Vote::sign_batch(&[(checkpoint, duty.seat)], &self.key).remove(0),
+        }
     }
 
     /// Now and then, tries a certificate on a ledger, which unlike a collector says when it refuses.

@@ -23,7 +23,7 @@ fn one_vote_cannot_count_27_times() {
     let sitting = &NET.genesis.committee;
     let only = vote(&target.checkpoint, sitting, 0).signature;
     let aggregate =
-        |votes: Vec<_>| Certificate::aggregate(target.checkpoint.clone(), sitting, votes);
+        |votes: Vec<_>| Certificate::from_votes(target.checkpoint.clone(), sitting, votes);
     target.refuses("TooFewSigners", |d| {
         d.certificate = aggregate(vec![(Seat(0), &only); 27]).unwrap()
     });
@@ -34,8 +34,12 @@ fn one_vote_cannot_count_27_times() {
 #[test]
 fn a_key_its_negation_or_a_name_cannot_take_a_second_seat() {
     let first = member(0);
-    let changes: [&dyn Fn(&mut Member); 3] =
-        [&|m| m.key = first.key, &|m| m.key = negated(first.key), &|m| m.name = first.name.clone()];
+    let changes: [&dyn Fn(&mut Member); 4] = [
+        &|m| m.batch_key = first.batch_key,
+        &|m| m.key = first.key,
+        &|m| m.key = negated(first.key),
+        &|m| m.name = first.name.clone(),
+    ];
     for change in changes {
         let members = vec![first.clone(), changed(&member(1), change)];
         assert_eq!(Committee::from_bytes(members.to_bytes()), Err(Malformed::Invalid("committee")));
@@ -75,11 +79,11 @@ fn a_rogue_key_cannot_sign_for_an_honest_member() {
 fn an_ordinary_signature_over_the_key_is_no_proof_of_possession() {
     let secret = blst::min_pk::SecretKey::from_bytes(&vote_key(0).scalar()).unwrap();
     let key = vote_key(0).public_key();
-    let ordinary =
-        secret.sign(&key.to_bytes(), b"BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_", &[]);
+    let keys = (key, member(0).batch_key).to_bytes();
+    let ordinary = secret.sign(&keys, b"BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_", &[]);
     let ordinary = CompactSignature(ordinary.compress());
-    assert_eq!(ordinary.expand().unwrap().verify(&key.to_bytes(), [&key]), Ok(()));
-    assert!(!key.is_possessed(&ordinary));
+    assert_eq!(ordinary.expand().unwrap().verify(&keys, [&key]), Ok(()));
+    assert!(!key.is_possessed(&member(0).batch_key, &ordinary));
 }
 
 #[test]
@@ -100,9 +104,11 @@ fn only_canonical_points_of_the_subgroup_are_signatures() {
     let on_curve = |bytes: &[u8; 96]| SignaturePoint::uncompress(bytes).is_ok();
     let outside = (1..=255).map(|x| point(0x80, x)).find(on_curve).unwrap();
     for bytes in [point(0xc0, 0), point(0xe0, 0), outside, [0; 96], [0xff; 96]] {
-        target.refuses("BadSignature", |d| d.certificate.signature = CompactSignature(bytes));
+        target.refuses("BadSignature", |d| {
+            d.certificate.signature = CertificateSignature::Aggregate(CompactSignature(bytes))
+        });
     }
-    let compressed = target.honest.certificate.signature.0;
+    let compressed = vote_key(0).sign(&Digest::default()).compact().0;
     let padded = [compressed, [0; 96]].concat();
     assert_eq!(VoteSignature::from_bytes(padded.into()), Err(Malformed::Invalid("BLS signature")));
 }

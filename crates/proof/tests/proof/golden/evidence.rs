@@ -67,6 +67,24 @@ fn evidence_keeps_its_bytes_and_verdicts() {
         &[1],
         &accuse(low(&true_1), cast(&false_1, 1), SameHeight),
     );
+    let batched =
+        |header: &Header, seats| testing::certify_in_batches(&header.checkpoint(), founders, seats);
+    let both = accuse(batched(&true_1, 0..5), batched(&false_1, 2..7), SameHeight);
+    convicts("two certificates of batch votes", &[2, 3, 4], &both);
+    let mixed = accuse(low(&true_1), batched(&false_1, 2..7), SameHeight);
+    convicts("one certificate of each kind", &[2, 3, 4], &mixed);
+    let one_batch = [&true_1, &false_1].map(|header| (header.checkpoint(), Seat(6)));
+    let in_one = Vote::sign_batch(&one_batch, &testing::vote_key(6));
+    convicts(
+        "two votes in one batch",
+        &[6],
+        &accuse(in_one[0].clone(), in_one[1].clone(), SameHeight),
+    );
+    convicts(
+        "one vote of each kind",
+        &[6],
+        &accuse(cast(&true_1, 6), in_one[1].clone(), SameHeight),
+    );
     let later = changed(&true_1, |header| header.time_ms = 1);
     convicts("time fell", &[2, 3, 4], &accuse(low(&later), high(&true_2), TimeFell));
     let counted = changed(&true_1, |header| header.applied[2] = 1);

@@ -2,7 +2,7 @@
 
 use serde_json::json;
 use tidewater_proof::testing::fuzz::{FORGED, LANE, network};
-use tidewater_proof::testing::{certify, certify_by, committee, finalize, member, vote, vote_key};
+use tidewater_proof::testing::{certify, certify_by, committee, finalize, member, vote_key};
 use tidewater_proof::*;
 
 use super::{Cases, pin};
@@ -90,18 +90,52 @@ fn message_proofs_keep_their_bytes_and_verdicts() {
         "BadSignature",
         &with(&|d| d.certificate.checkpoint.height.0 += 1),
     );
-    let repeated = VoteSignature::sum([&vote(&checkpoint, founders, 0).signature; 5]).unwrap();
+    let repeated = VoteSignature::sum([&vote_key(0).sign(&checkpoint.digest()); 5]).unwrap();
     cases.refused(
         "one vote five times",
         "BadSignature",
-        &with(&|d| d.certificate.signature = repeated.compact()),
+        &with(&|d| d.certificate.signature = CertificateSignature::Aggregate(repeated.compact())),
     );
     let identity = CompactSignature(std::array::from_fn(|i| if i == 0 { 0xc0 } else { 0 }));
     cases.refused(
         "the identity as signature",
         "BadSignature",
-        &with(&|d| d.certificate.signature = identity),
+        &with(&|d| d.certificate.signature = CertificateSignature::Aggregate(identity)),
     );
+    let batched = testing::certify_in_batches(&checkpoint, founders, 0..5);
+    let regrouped = |change: &dyn Fn(&mut Vec<SignatureGroup>)| {
+        signed(changed(&batched, |certificate| {
+            if let CertificateSignature::Batch(groups) = &mut certificate.signature {
+                change(groups);
+            }
+        }))
+    };
+    cases.valid("batch votes in three groups", &signed(batched.clone()));
+    let four = testing::certify_in_batches(&checkpoint, founders, 0..4);
+    cases.refused("four batch votes of seven", "TooFewSigners", &signed(four.clone()));
+    let padded = changed(&four, |it| it.signers = batched.signers.clone());
+    cases.refused("a signer without a batch vote", "SignersMismatch", &signed(padded));
+    let twice = regrouped(&|groups| groups.push(groups[0].clone()));
+    cases.refused("a batch vote twice", "SignersMismatch", &twice);
+    let empty = SignatureGroup { path: BatchPath::default(), signatures: Vec::new() };
+    cases.refused("an empty group", "SignersMismatch", &regrouped(&|it| it.push(empty.clone())));
+    let stranger = regrouped(&|groups| groups[0].signatures[0].0 = Seat(7));
+    cases.refused("a batch vote past the last seat", "NoSuchSeat", &stranger);
+    let flipped = regrouped(&|groups| groups[1].path.0[0].0 ^= true);
+    cases.refused("a sibling on the wrong side", "BadSignature", &flipped);
+    let borrowed = regrouped(&|groups| groups[0].signatures[0].1 = groups[0].signatures[1].1);
+    cases.refused("a batch vote in another's name", "BadSignature", &borrowed);
+    let long = regrouped(&|groups| groups[0].path.0 = vec![(false, Digest::default()); 7]);
+    cases.refused("a path of seven hashes", "Malformed", &long);
+    let moved = changed(&batched, |it| it.checkpoint.height.0 += 1);
+    cases.refused("batch votes for another height", "BadSignature", &signed(moved));
+    let mut rotated = source.clone();
+    let mut handover = rotated.hand_over(&committee(1..8));
+    handover.certificate = testing::certify_in_batches(&handover.checkpoint(), founders, 0..5);
+    let after = rotated.cut().checkpoint();
+    let unaggregated = proof(&[&handover], &rotated.delivery(&after, TO, 6..7));
+    cases.refused("a handover with batch votes", "NotAHandover", &unaggregated);
+
     let mut shrunk = source.clone();
     let handover = shrunk.hand_over(&committee(0..3));
     let after = shrunk.cut().checkpoint();
@@ -128,6 +162,13 @@ fn message_proofs_keep_their_bytes_and_verdicts() {
         let checkpoint = source.cut().checkpoint();
         proof(&[&handover], &source.delivery(&checkpoint, TO, 6..7))
     };
+    let rebound = changed(&member(8), |it| it.batch_key = member(9).batch_key);
+    let members = [member(0), member(1), member(2), rebound];
+    cases.refused(
+        "a member with a batch key that it did not choose",
+        "NoPossession",
+        &unsound(&members),
+    );
     let ordinary = vote_key(8).sign(&Digest::default()).compact();
     let pretender = changed(&member(8), |member| member.possession = ordinary);
     cases.refused(
