@@ -141,6 +141,8 @@ pub enum OutcomeProof {
         /// If a transfer failed and its refund has been credited, the source's receipt for that.
         refund: Option<BoundReceipt>,
     },
+    /// The committee certified the message. `tidewater proof --aggregate` writes this.
+    Certified(MessageProof),
 }
 
 /// Who attests that a message was sent.
@@ -171,6 +173,11 @@ impl OutcomeProof {
                 let message = excerpt.only_message().map_err(Refusal::from)?;
                 excerpt.verify_under(&finality.header.checkpoint())?;
                 let attester = Attester::Replicas(finality.verify(genesis)?);
+                Ok(VerifiedOutcome { message, outcome: ProvenOutcome::Sent, attester })
+            }
+            Self::Certified(proof) => {
+                let (message, certified) = proof.verify(genesis)?;
+                let attester = Attester::Committee(certified);
                 Ok(VerifiedOutcome { message, outcome: ProvenOutcome::Sent, attester })
             }
             Self::Settled { certified, receipt, resolution, refund } => {
@@ -233,6 +240,7 @@ impl Encode for OutcomeProof {
                 (1u8, certified, receipt).encode(out);
                 (resolution, refund).encode(out);
             }
+            Self::Certified(proof) => (2u8, proof).encode(out),
         }
     }
 }
@@ -250,6 +258,7 @@ impl Decode for OutcomeProof {
                 resolution: reader.read()?,
                 refund: reader.read()?,
             }),
+            2 => reader.read().map(Self::Certified),
             _ => Err(Malformed::Invalid("kind of proof")),
         }
     }

@@ -30,7 +30,14 @@ fn a_transfer_arrives_once_is_refunded_if_refused_and_can_be_proven_offline() {
     desk.awaits("lanes", "/lanes/0/applied", 2);
 
     desk.run("proof 0/1/0 --out rent.proof");
+    desk.run("proof 0/1/0 --aggregate --out aggregate.proof");
     drop(up);
+    let aggregate =
+        OutcomeProof::from_bytes(fs::read(desk.path("aggregate.proof")).unwrap().into());
+    assert!(
+        matches!(aggregate, Ok(OutcomeProof::Certified(it)) if it.delivery.certificate.is_aggregate())
+    );
+    assert_eq!(desk.run("verify aggregate.proof --accept sent")["contents"]["body"]["amount"], 250);
     let contents = &desk.run("verify rent.proof")["contents"]["body"];
     assert_eq!(
         (&contents["amount"], &contents["data"]),

@@ -26,6 +26,7 @@
 //! # }
 //! ```
 
+mod aggregate_proof;
 mod blocks;
 mod checkpoints;
 mod client;

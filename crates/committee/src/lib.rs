@@ -3,6 +3,7 @@
 //! The core decides, and sees no socket, clock or thread:
 //! - [`Signer`] signs each final checkpoint once, within its [`Pledges`], behind a [`Journal`].
 //! - [`Voting`] gets the signer what it lacks, and decides what its refusals mean.
+//! - [`BlsSchedule`] chooses the few checkpoints that also get a BLS vote.
 //! - [`Collector`] turns votes into certificates, and conflicts into accusations.
 //! - [`SourceAggregator`] gives each vote to the collector of its committee.
 //! - [`Rotation`] agrees with the other members on each change, and keeps the [`CommitteeChain`].
@@ -12,6 +13,7 @@
 //! certificates. A [`Sentry`] proves that a source has forked.
 //! A [`ProposalFile`] carries a change of members from one operator to the next.
 
+mod bls_schedule;
 mod collector;
 mod durable_file;
 mod follower;
@@ -29,6 +31,7 @@ mod source_aggregator;
 mod validator;
 mod voting;
 
+pub use bls_schedule::BlsSchedule;
 pub use collector::{Collector, Outcome, PATIENCE};
 pub use follower::{Finding, Follower, Pace, follow};
 pub use journal::{

@@ -124,6 +124,18 @@ class Settled:
         return Verified(message, "failed, refund not shown", reason)
 
 
+@dataclass(frozen=True)
+class Certified:
+    certified: MessageProof
+
+    def message(self) -> Message:
+        """Unverified."""
+        return self.certified.delivery.run.messages[0]
+
+    def verify(self, genesis: Genesis) -> Verified:
+        return Verified(self.certified.verify(genesis), "sent, outcome not shown")
+
+
 def _refund_of(message: Message, refused: Refused) -> Message | None:
     name, body = message.id, decode(Body, message.body)
     if refused.refund is None or not isinstance(body.content, Transfer):
@@ -138,7 +150,7 @@ class OutcomeProof:
     """The file that `tidewater proof` writes."""
 
     version: U8
-    shown: Sent | Settled
+    shown: Sent | Settled | Certified
 
     def __post_init__(self) -> None:
         require(self.version == 1, "Malformed", f"a proof file of version {self.version}")
@@ -149,4 +161,4 @@ class OutcomeProof:
     @property
     def rests_on_governors(self) -> bool:
         """Whether the committee that certified the message goes back to a recovery."""
-        return isinstance(self.shown, Settled) and self.shown.certified.rests_on_governors
+        return not isinstance(self.shown, Sent) and self.shown.certified.rests_on_governors

@@ -5,10 +5,12 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow};
 use serde_json::json;
+use tidewater_books::OutcomeProof;
 use tidewater_client::Error;
 use tidewater_proof::{Encode, MessageId};
-use tidewater_wire::Unanswered;
+use tidewater_wire::{Dialer, Unanswered};
 
+use crate::ledgers::Ledgers;
 use crate::online::with_client;
 use crate::output::Output;
 use crate::place::{Place, check_message};
@@ -22,6 +24,10 @@ pub struct Args {
     #[arg(long, short, value_name = "FILE")]
     out: Option<PathBuf>,
 
+    /// Prove only that it was sent, under one BLS aggregate of the committee's signatures
+    #[arg(long)]
+    aggregate: bool,
+
     #[command(flatten)]
     place: Place,
 }
@@ -31,7 +37,16 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let path = args.out.unwrap_or_else(|| format!("{message}.proof").replace('/', "-").into());
     with_client(&args.place, async |site, client| {
         check_message(site.network(), message)?;
-        let proof = client.prove(message).await.map_err(|error| match error {
+        let proof = if args.aggregate {
+            let roster = Ledgers::of(site.network()).roster(message.lane.source).await?;
+            let (validators, dialer) = (roster.validators(roster.epoch()), Dialer::anonymous());
+            let validators =
+                Vec::from_iter(validators.iter().map(|it| dialer.channel(&it.contact())));
+            client.prove_with_aggregate(message, &validators).await.map(OutcomeProof::Certified)
+        } else {
+            client.prove(message).await
+        };
+        let proof = proof.map_err(|error| match error {
             Error::Unanswered(Unanswered::NotYet) => anyhow!("there is no message {message} yet"),
             error => error.into(),
         })?;

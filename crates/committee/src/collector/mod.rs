@@ -63,6 +63,7 @@ pub struct Collector {
     ripe: BTreeSet<Ballot>,
     certified: BTreeMap<Height, (Ballot, Certified)>,
     forked: bool,
+    patience: Duration,
     waiting_since: Option<Duration>,
 }
 
@@ -80,8 +81,14 @@ impl Collector {
             ripe: BTreeSet::new(),
             certified: BTreeMap::new(),
             forked: false,
+            patience: PATIENCE,
             waiting_since: None,
         }
+    }
+
+    /// The same, but it waits `patience` in place of [`PATIENCE`].
+    pub fn with_patience(self, patience: Duration) -> Self {
+        Self { patience, ..self }
     }
 
     /// Files a vote that arrived from `from`, with no cryptography. Call [`Self::poll`] afterwards.
@@ -132,7 +139,7 @@ impl Collector {
 
     /// When to poll again even if no vote arrives.
     pub fn deadline(&self) -> Option<Duration> {
-        self.waiting_since.map(|since| since + PATIENCE)
+        self.waiting_since.map(|since| since + self.patience)
     }
 
     /// The height of the newest certificate.

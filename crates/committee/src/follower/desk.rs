@@ -1,11 +1,11 @@
-//! The task that runs one source's [`SourceAggregator`].
+//! Runs one source's [`SourceAggregator`].
 //!
 //! Whatever it must ask of the source runs beside the votes, so a slow source delays no certificate.
 
 use std::{sync::Arc, time::Duration};
 
 use futures::StreamExt;
-use tidewater_proof::{Attestation, Genesis};
+use tidewater_proof::{Attestation, Era, Genesis};
 use tidewater_wire::Source;
 use tokio::{
     sync::mpsc,
@@ -18,7 +18,7 @@ use super::{
     links::{Arrival, Links},
     prosecutor::Prosecutor,
 };
-use crate::{Outcome, PATIENCE, SourceAggregator, read_roster};
+use crate::{BlsSchedule, Outcome, PATIENCE, SourceAggregator, read_roster};
 
 /// How often the source is asked for handovers when nothing hints at one.
 const ROUTINE: Duration = Duration::from_secs(2);
@@ -49,9 +49,13 @@ impl Desk {
         mut inbox: mpsc::Receiver<Arrival>,
         pace: Pace,
     ) {
-        let (start, mut core) =
-            (Instant::now(), SourceAggregator::new(&genesis, self.source.ledger()));
-        let pause = if pace == Pace::Paced { BEAT } else { Duration::ZERO };
+        let (pause, patience) = match pace {
+            Pace::Live => (Duration::ZERO, PATIENCE),
+            // Each validator casts its BLS votes in passes of its own, so they arrive far apart.
+            Pace::Paced => (BEAT, 4 * BlsSchedule::PASS),
+        };
+        let mut core = SourceAggregator::with_patience(&genesis, self.source.ledger(), patience);
+        let start = Instant::now();
         let (mut arrivals, mut polled_at, mut poll_at) = (Vec::new(), start, None);
         let (mut reading, mut read_at) = (JoinSet::new(), start - ROUTINE);
         self.links.need(core.roster());
@@ -79,12 +83,12 @@ impl Desk {
                 poll_at = Some(polled_at + pause);
                 continue;
             }
+            // A paced follower shares a thread with a validator, whose votes must not wait for it.
+            // And after a recovery the committee is of one source's choosing, so it may be costly.
+            let is_inline = pace == Pace::Live && core.roster().era() == Era(0);
             let poll = move || (core.poll(now - start), core);
-            let polled = match pace {
-                Pace::Live => Ok(poll()),
-                // A paced follower shares a thread with a validator, whose votes must not wait for it.
-                Pace::Paced => tokio::task::spawn_blocking(poll).await,
-            };
+            let polled =
+                if is_inline { Ok(poll()) } else { tokio::task::spawn_blocking(poll).await };
             let Ok((outcomes, polled)) = polled else { return };
             core = polled;
             self.act_on(outcomes, &core).await;

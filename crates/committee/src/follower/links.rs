@@ -126,7 +126,7 @@ async fn listen(
     // What a throttled stream has sent ahead waits in our memory.
     let channel = dialer.with_window((4 * largest_frame) as u32).channel(&contact);
     let client = ValidatorClient::new(channel).max_decoding_message_size(largest_frame);
-    let request = pb::VotesRequest { paced: routes.pace == Pace::Paced };
+    let request = pb::VotesRequest { paced: false, bls: routes.pace == Pace::Paced };
     let subscriber = client.clone();
     let streamed = resume(move || {
         let mut client = subscriber.clone();
@@ -138,7 +138,15 @@ async fn listen(
     });
     let answers = BroadcastStream::new(asks).map(|ask| {
         let mut client = client.clone();
-        async move { Some(timeout(ANSWER, client.sign(ask.ok()?)).await.ok()?.ok()?.into_inner()) }
+        async move {
+            let mut answer = timeout(ANSWER, client.sign(ask.ok()?)).await.ok()?.ok()?.into_inner();
+            // A seat's batch vote would take the place of the BLS vote that follows on the stream.
+            let is_bls = |vote: Vote| vote.signature.bls().is_some();
+            answer
+                .votes
+                .retain(|it| !request.bls || Vote::from_bytes(it.clone()).is_ok_and(is_bls));
+            Some(answer)
+        }
     });
     let mut frames = stream::select(streamed, answers.buffer_unordered(routes.ledgers));
 

@@ -11,6 +11,7 @@ mod prosecutor;
 use std::{sync::Arc, time::Duration};
 
 use desk::Desk;
+use futures::{StreamExt, stream::FuturesUnordered};
 use links::Links;
 use prosecutor::Prosecutor;
 use tidewater_proof::{Certified, Evidence, Genesis, Handover};
@@ -33,7 +34,7 @@ pub(crate) fn largest_frame(ledgers: usize) -> usize {
 pub enum Pace {
     /// Each vote at once, and a certificate as soon as one is possible.
     Live,
-    /// Votes in batches, and a few certificates a second for each source.
+    /// Only the BLS votes, and so about two aggregate certificates a second for each source.
     Paced,
 }
 
@@ -62,7 +63,8 @@ impl Follower {
     }
 }
 
-/// Starts following the committees of `sources`, with one task for each. Call it inside a runtime.
+/// Starts following the committees of `sources`, in one task. Call it inside a runtime.
+/// Since the sources take turns, the first to meet a batch vote verifies it for all.
 pub fn follow(
     genesis: Arc<Genesis>,
     dialer: Dialer,
@@ -72,10 +74,10 @@ pub fn follow(
     let (found, findings) = mpsc::channel(256);
     let (links, inboxes) = Links::new(&genesis, dialer, &sources, pace);
     let (links, prosecutor) = (Arc::new(links), Prosecutor::new(genesis.clone(), found.clone()));
-    let mut desks = JoinSet::new();
-    for (source, inbox) in sources.into_iter().zip(inboxes) {
-        let desk = Desk::new(source, links.clone(), prosecutor.clone(), found.clone());
-        desks.spawn(desk.run(genesis.clone(), inbox, pace));
-    }
-    Follower { findings, _desks: desks }
+    let desks =
+        FuturesUnordered::from_iter(sources.into_iter().zip(inboxes).map(|(source, inbox)| {
+            let desk = Desk::new(source, links.clone(), prosecutor.clone(), found.clone());
+            desk.run(genesis.clone(), inbox, pace)
+        }));
+    Follower { findings, _desks: JoinSet::from_iter([desks.collect::<()>()]) }
 }

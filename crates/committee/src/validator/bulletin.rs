@@ -68,7 +68,8 @@ impl Bulletin {
 
     /// Posts encoded items, each about a checkpoint, so that they travel together.
     pub fn post<'a>(&self, items: impl IntoIterator<Item = (&'a Checkpoint, Bytes)>) {
-        self.board.send_modify(|board| {
+        self.board.send_if_modified(|board| {
+            let before = board.posted;
             for (&Checkpoint { source, era, height, next, .. }, bytes) in items {
                 if era < board.era(source) {
                     continue;
@@ -93,6 +94,7 @@ impl Bulletin {
                 board.recent.push_back(((source, era, height), bytes));
                 board.posted += 1;
             }
+            board.posted > before
         });
     }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use tidewater_proof::{Height, LedgerId};
 
-/// For each source: twenty minutes' worth on a busy ledger.
+/// For each source: five minutes' worth at 50 checkpoints a second.
 const VOTES: usize = 1 << 14;
 
 /// Rising heights, each with its Unix time in milliseconds.

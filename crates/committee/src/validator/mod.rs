@@ -195,6 +195,7 @@ pub async fn run(
     let working = async {
         tokio::join!(
             serving,
+            node.voter.publish_bls_votes(),
             node.clone().watch_sources(&metrics, forks),
             change_sender::send_changes(&node),
             passing::pass_on(&node, &dialer),

@@ -44,7 +44,9 @@ impl Validator for Service {
 
     async fn votes(&self, request: Request<pb::VotesRequest>) -> Reply<Self::VotesStream> {
         let pace = if request.get_ref().paced { Pace::Paced } else { Pace::Live };
-        let frames = self.0.voter.votes.read(connection(&request), pace).ok_or_else(one_stream)?;
+        let votes =
+            if request.get_ref().bls { &self.0.voter.bls_votes } else { &self.0.voter.votes };
+        let frames = votes.read(connection(&request), pace).ok_or_else(one_stream)?;
         Ok(Response::new(frames.map(|votes| Ok(pb::VoteBatch { votes })).boxed()))
     }
 

@@ -1,7 +1,7 @@
 //! Watches the collectors whose turn comes before this validator's.
 //!
-//! Believes that they work only on a valid certificate as high as its own last vote, so a collector
-//! cannot lull it. Checks one source at a time, and one certificate from each collector at most.
+//! Believes that they work only on a valid certificate as high as its own last BLS vote, so a
+//! collector cannot lull it. Checks one source at a time, and one certificate from each collector at most.
 
 use std::collections::BTreeMap;
 
@@ -36,7 +36,7 @@ pub(super) async fn stand_by(node: &Node, dialer: &Dialer, missed: &watch::Sende
                 .entry(member.member.identity)
                 .or_insert_with(|| dialer.channel(&member.contact()));
         }
-        if let Some(voted) = node.voter.votes.position(source) {
+        if let Some(voted) = node.voter.bls_votes.position(source) {
             let checks =
                 channels.values().map(|channel| serves(node, channel.clone(), source, voted));
             let any = FuturesUnordered::from_iter(checks).any(async |served| served.is_some());

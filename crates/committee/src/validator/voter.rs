@@ -14,7 +14,7 @@ use std::{
 
 use futures::{StreamExt, future::try_join_all};
 use parking_lot::Mutex;
-use tidewater_proof::{Encode, Epoch, Genesis, Header, Height, LedgerId};
+use tidewater_proof::{Encode, Epoch, Genesis, Header, Height, LedgerId, Vote};
 use tidewater_wire::{Finalized, Source};
 use tokio::{
     sync::{Notify, watch},
@@ -23,8 +23,8 @@ use tokio::{
 
 use super::{bulletin::Bulletin, diary::Diary, growth, latest::LatestHeaders};
 use crate::{
-    Journal, JournalFile, Roster, Sentry, Signer, SourceQuery, SourceReply, Voting, VotingOutcome,
-    VotingStep, read_roster,
+    BlsSchedule, Journal, JournalFile, Roster, Sentry, Signer, SourceQuery, SourceReply, Voting,
+    VotingOutcome, VotingStep, read_roster,
 };
 
 /// A source that has sent a checkpoint this lately is expected to send more.
@@ -47,7 +47,10 @@ pub(super) struct Voter {
     ready: Notify,
     /// When each source's stream last brought a checkpoint.
     heard: Mutex<BTreeMap<LedgerId, Instant>>,
+    /// Every checkpoint's first vote: a batch vote, or a BLS vote for a handover.
     pub votes: Bulletin,
+    pub bls_votes: Bulletin,
+    bls_schedule: Mutex<BlsSchedule>,
     pub diary: Mutex<Diary>,
 }
 
@@ -58,6 +61,8 @@ impl Voter {
             ready: Notify::new(),
             heard: Mutex::default(),
             votes: Bulletin::new(),
+            bls_votes: Bulletin::new(),
+            bls_schedule: Mutex::default(),
             diary: Mutex::default(),
         }
     }
@@ -93,11 +98,27 @@ impl Voter {
             let durable;
             (durable, journal) = syncing.await?;
             let votes = withheld.release(durable?);
-            self.votes.post(votes.iter().map(|vote| (&vote.checkpoint, vote.to_bytes())));
+            post(&self.votes, &votes);
+            post(&self.bls_votes, votes.iter().filter(|vote| vote.signature.bls().is_some()));
             let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
             for checkpoint in votes.iter().map(|vote| &vote.checkpoint) {
                 self.diary.lock().note(checkpoint.source, checkpoint.height, now_ms);
             }
+            votes.into_iter().for_each(|vote| self.bls_schedule.lock().on_vote(vote));
+        }
+    }
+
+    /// Casts the BLS votes that are due, on another thread so that no batch vote waits for them.
+    pub async fn publish_bls_votes(&self) {
+        loop {
+            sleep(BlsSchedule::PASS).await;
+            let due = self.bls_schedule.lock().take_due();
+            let Some(key) = self.with_signer(|it| (!due.is_empty()).then(|| it.key())) else {
+                continue;
+            };
+            let sign = move |vote: Vote| Vote::sign(vote.checkpoint, vote.seat, &key);
+            let signing = tokio::task::spawn_blocking(|| Vec::from_iter(due.into_iter().map(sign)));
+            post(&self.bls_votes, &signing.await.unwrap_or_default());
         }
     }
 
@@ -186,6 +207,10 @@ impl Voter {
     fn newest(&self, source: LedgerId) -> Option<Height> {
         self.with_signer(|signer| Some(signer.newest(source)?.height))
     }
+}
+
+fn post<'a>(bulletin: &Bulletin, votes: impl IntoIterator<Item = &'a Vote>) {
+    bulletin.post(votes.into_iter().map(|vote| (&vote.checkpoint, vote.to_bytes())));
 }
 
 async fn ask(source: &dyn Source, query: SourceQuery) -> SourceReply {

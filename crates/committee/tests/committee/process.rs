@@ -200,7 +200,7 @@ async fn a_validator_out_of_turn_serves_certificates_when_those_in_turn_are_dead
         let event = futures::StreamExt::next(&mut certificates).await;
         let Some(Resumed::Item(batch)) = event else { return false };
         let mut all = batch.certificates.into_iter().map(|it| Certificate::from_bytes(it).unwrap());
-        all.any(|certificate| certificate.checkpoint == tip)
+        all.any(|certificate| certificate.checkpoint == tip && certificate.is_aggregate())
     })
     .await;
 }
