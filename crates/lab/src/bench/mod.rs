@@ -3,6 +3,7 @@
 //! Every node is a process of the given binary on this machine. They all end when [`play`] does,
 //! also if its future is dropped. The folder is the caller's to remove.
 
+mod catch_up;
 mod page;
 mod report;
 mod table;
@@ -123,6 +124,7 @@ pub async fn play(
         load_usage: watched.load.total(),
         start_us: record.start_us,
         drain_s: watched.drain.as_secs_f64(),
+        catch_up_s: watched.catch_up_s,
         audit_s,
         audit,
         faults,

@@ -45,6 +45,9 @@ pub struct Report {
     pub start_us: u64,
     /// From the end of the last phase until the network was seen to be at rest.
     pub drain_s: f64,
+    /// The longest that a node took to vote again after a fault. The figures repeat it.
+    #[serde(skip)]
+    pub catch_up_s: Option<f64>,
     /// How long the audit took.
     pub audit_s: f64,
     /// What it found.
@@ -128,6 +131,9 @@ impl Report {
             ("rate", rate),
             ("recovery_s", self.latency.recoveries_s.iter().copied().reduce(f64::max)),
             ("evidence", Some(self.audit.conflicts as f64)),
+            ("worst_second_p99_ms", self.latency.worst_second_p99_ms),
+            ("resent", Some(self.load.resent as f64 / self.load.valid.max(1) as f64)),
+            ("catch_up_s", self.catch_up_s),
             ("cores", usage.cores),
             ("memory_gb", usage.memory_gb),
             ("disk_gb", Some(disk_bytes as f64 / 1e9)),
@@ -135,8 +141,8 @@ impl Report {
         for &Expectation { key, bound } in expect {
             let failure = match figures.get(key).copied().flatten() {
                 Some(figure) => (!bound.admits(figure)).then(|| format!("is {figure:.2}")),
-                // These two are the worst of a set, and the worst of none breaks no bound.
-                None if matches!(key, "recovery_s" | "worst_lane_p99_ms") => None,
+                // These are the worst of a set, and the worst of none breaks no bound.
+                None if matches!(key, "recovery_s" | "worst_lane_p99_ms" | "catch_up_s") => None,
                 None => Some("had nothing to measure".into()),
             };
             self.expectations.push(Judged {

@@ -15,6 +15,7 @@ use tokio::{
     time::{sleep, sleep_until, timeout},
 };
 
+use super::catch_up::CatchUp;
 use crate::{
     audit::standings,
     faults::Player,
@@ -33,6 +34,7 @@ pub(super) struct Watched {
     /// This process: the load, and the proxy through which faults are played.
     pub(super) load: Meter,
     pub(super) drain: Duration,
+    pub(super) catch_up_s: Option<f64>,
     pub(super) violations: Vec<String>,
 }
 
@@ -96,7 +98,9 @@ pub(super) async fn run(
         };
         timeout(scenario.drain_timeout, drained).await
     };
+    let mut catch_up = CatchUp::default();
     let outcome = tokio::select! {
+        never = catch_up.watch(network, player) => match never {},
         outcome = draining => outcome,
         never = sample(scenario, player, load, start, &mut watched, say) => match never {},
     };
@@ -104,7 +108,7 @@ pub(super) async fn run(
         let limit = scenario.drain_timeout;
         watched.violations.push(format!("the network had not come to rest after {limit:?}"));
     }
-    Watched { drain: end.elapsed(), ..watched }
+    Watched { drain: end.elapsed(), catch_up_s: catch_up.longest_s(), ..watched }
 }
 
 async fn sample(

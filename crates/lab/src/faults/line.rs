@@ -5,9 +5,11 @@
 //! news that the other end has closed: the bytes wait, as they would for TCP to send them again.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
+use parking_lot::Mutex;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -16,6 +18,9 @@ use tokio::time::{Instant, sleep_until};
 
 /// The window of a well-tuned TCP connection: 150 MB/s across 110 ms.
 const MOST_IN_FLIGHT: usize = 16 << 20;
+
+/// The same behind a throttle, where a larger window would only queue before the node's other connections.
+const THROTTLED_IN_FLIGHT: usize = 64 << 10;
 
 /// The room that a read is sure to find.
 const READ_ROOM: usize = 8 << 10;
@@ -27,9 +32,26 @@ pub struct Condition {
     pub delay: Duration,
     /// An extra delay, drawn evenly up to this much.
     pub jitter: Duration,
+    /// The most that the sender sends on all its links, and the most that the receiver receives.
+    pub bytes_per_s: [Option<u64>; 2],
 }
 
+/// One direction of a node's network interface: the time until which it is busy.
+pub type Interface = Arc<Mutex<Instant>>;
+
 impl Condition {
+    /// When `count` bytes will have passed the sender's and the receiver's interface.
+    fn transmit(&self, interfaces: &[Interface; 2], count: usize) -> Instant {
+        let limited =
+            interfaces.iter().zip(self.bytes_per_s).filter_map(|(it, rate)| Some((it, rate?)));
+        limited.fold(Instant::now(), |ready, (interface, bytes_per_s)| {
+            let mut busy_until = interface.lock();
+            *busy_until =
+                ready.max(*busy_until) + Duration::from_secs_f64(count as f64 / bytes_per_s as f64);
+            *busy_until
+        })
+    }
+
     pub fn draw_delay(&self, rng: &mut SmallRng) -> Duration {
         self.delay + self.jitter.mul_f64(rng.random())
     }
@@ -40,6 +62,7 @@ pub async fn carry(
     mut from: impl AsyncRead + Unpin,
     mut to: impl AsyncWrite + Unpin,
     mut link: watch::Receiver<Condition>,
+    interfaces: [Interface; 2],
     mut rng: SmallRng,
 ) {
     let mut arriving = BytesMut::new();
@@ -52,7 +75,10 @@ pub async fn carry(
     while open || !in_flight.is_empty() || !landed.is_empty() {
         let condition = *link.borrow_and_update();
         let passes = !condition.cut;
-        let has_room = arriving.len() + landed.len() < MOST_IN_FLIGHT;
+        let window =
+            if condition.bytes_per_s == [None; 2] { MOST_IN_FLIGHT } else { THROTTLED_IN_FLIGHT };
+        let has_room = arriving.len() + landed.len() < window;
+        let mut from = (&mut from).take(window as u64);
         arriving.reserve(READ_ROOM);
         tokio::select! {
             biased;
@@ -66,7 +92,7 @@ pub async fn carry(
                 // The end of the stream travels too, as a piece of no length.
                 let count = read.unwrap_or(0);
                 open = count > 0;
-                in_flight.push_back((Instant::now() + condition.draw_delay(&mut rng), count));
+                in_flight.push_back((condition.transmit(&interfaces, count) + condition.draw_delay(&mut rng), count));
             }
         }
 
@@ -95,7 +121,13 @@ mod tests {
     fn line(condition: Condition) -> (DuplexStream, DuplexStream, watch::Sender<Condition>) {
         let ((near, from), (to, far)) = (duplex(1024), duplex(1024));
         let (link, watched) = watch::channel(condition);
-        tokio::spawn(carry(from, to, watched, SmallRng::seed_from_u64(1)));
+        tokio::spawn(carry(
+            from,
+            to,
+            watched,
+            [(); 2].map(|()| Arc::new(Instant::now().into())),
+            SmallRng::seed_from_u64(1),
+        ));
         (near, far, link)
     }
 

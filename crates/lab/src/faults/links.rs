@@ -1,4 +1,4 @@
-//! What partitions and delays do to each link. Cuts prevail, and delays that overlap add up.
+//! What partitions, delays and throttles do to each link. Cuts prevail, and delays that overlap add up.
 
 use std::collections::BTreeSet;
 use std::time::Instant;
@@ -8,6 +8,7 @@ use tidewater_wire::NodeName;
 use super::line::Condition;
 use super::proxy::{Link, Proxy};
 use super::stage::{Stage, turning_points};
+use super::throttle;
 use crate::scenario::{Action, Episode};
 
 /// The links that any episode ever touches.
@@ -19,20 +20,28 @@ pub fn affected(episodes: &[Episode], everyone: &[NodeName]) -> BTreeSet<Link> {
 /// A link's condition while these episodes are in force.
 pub fn condition<'a>(in_force: impl IntoIterator<Item = &'a Episode>, link: Link) -> Condition {
     let mut condition = Condition::default();
-    for episode in in_force.into_iter().filter(|episode| touches(episode, link)) {
-        if let Action::Delay { by, jitter, .. } = episode.action {
-            condition.delay += by;
-            condition.jitter += jitter;
-        } else {
-            condition.cut = true;
+    let in_force = Vec::from_iter(in_force.into_iter().filter(|episode| touches(episode, link)));
+    for episode in &in_force {
+        match episode.action {
+            Action::Delay { by, jitter, .. } => {
+                condition.delay += by;
+                condition.jitter += jitter;
+            }
+            Action::Partition { .. } => condition.cut = true,
+            _ => {}
         }
     }
+    condition.bytes_per_s =
+        [link.0, link.1].map(|node| throttle::of(node, in_force.iter().copied()).bytes_per_s);
     condition
 }
 
 pub fn play(stage: &Stage, proxy: &Proxy, start: Instant) {
     let on_links = |episode: &Episode| {
-        matches!(episode.action, Action::Partition { .. } | Action::Delay { .. })
+        matches!(
+            episode.action,
+            Action::Partition { .. } | Action::Delay { .. } | Action::Throttle(_)
+        )
     };
     let episodes = || stage.episodes.iter().enumerate().filter(|(_, episode)| on_links(episode));
     for time in turning_points(episodes().map(|(_, episode)| episode)) {
@@ -41,7 +50,10 @@ pub fn play(stage: &Stage, proxy: &Proxy, start: Instant) {
         }
         let in_force: Vec<_> = stage.episodes.iter().filter(|it| it.covers(time)).collect();
         proxy.set(|link| condition(in_force.iter().copied(), link));
-        for (number, episode) in episodes() {
+        // A throttle's beginning and end are recorded by its nodes.
+        for (number, episode) in
+            episodes().filter(|(_, it)| !matches!(it.action, Action::Throttle(_)))
+        {
             if episode.start == time {
                 stage.began(number);
             }
@@ -56,6 +68,7 @@ fn touches(episode: &Episode, (sender, receiver): Link) -> bool {
     let (others, both_ways) = match &episode.action {
         Action::Partition { from, one_way } => (from, !one_way),
         Action::Delay { from, .. } => (from, true),
+        Action::Throttle(throttle) if throttle.bytes_per_s.is_some() => (&None, true),
         _ => return false,
     };
     let crosses = |inside, outside| {

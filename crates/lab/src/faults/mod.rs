@@ -14,6 +14,7 @@ mod proxy;
 mod report;
 mod rotation;
 mod stage;
+mod throttle;
 mod tolerance;
 
 use std::collections::BTreeSet;
@@ -113,6 +114,27 @@ impl Player {
         let turns =
             |it: &Episode| it.captures(name) || it.attackers().any(|(node, _)| node == name);
         !self.stage.episodes.iter().any(turns)
+    }
+
+    /// Each node that an episode has hit and let go, with the time of that end in Unix microseconds.
+    pub fn ended(&self) -> impl Iterator<Item = (NodeName, u64)> {
+        let episodes = self.stage.episodes.iter().zip(self.stage.times());
+        let ended = episodes
+            .filter_map(|(episode, times)| Some((episode, episode.end.and(times.ended_us)?)));
+        ended.flat_map(|(episode, ended_us)| episode.who.iter().map(move |&node| (node, ended_us)))
+    }
+
+    /// Whether the node is neither down, Byzantine, cut off nor out of the committee now.
+    pub fn is_sound(&self, name: NodeName) -> bool {
+        let mut episodes = self.stage.episodes.iter().zip(self.stage.times());
+        !episodes.any(|(episode, times)| {
+            let takes_away = episode.disables(name)
+                || matches!(episode.action, Action::Partition { .. } | Action::Rotate)
+                    && episode.who.contains(&name);
+            takes_away
+                && times.began_us.is_some()
+                && (times.ended_us.is_none() || episode.end.is_none())
+        })
     }
 
     /// The ledgers that are captured in this run.

@@ -12,9 +12,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use tidewater_wire::NodeName;
 
-use super::disk;
 use super::stage::{Stage, turning_points};
-use crate::scenario::{Action, Behaviour, Disk, Episode};
+use super::{disk, throttle};
+use crate::scenario::{Action, Behaviour, Disk, Episode, Throttle};
 use crate::seed::Seed;
 
 /// The longest that a node waits for another process before it goes on regardless.
@@ -36,6 +36,8 @@ pub struct Actor {
     joins: Option<Duration>,
     stage: Arc<Stage>,
     stance: Stance,
+    /// The share of the time in which it may run.
+    cpu: f64,
     seed: Seed,
 }
 
@@ -46,7 +48,7 @@ impl Actor {
         stage: Arc<Stage>,
         seed: Seed,
     ) -> Result<Self> {
-        let mut actor = Self { name, joins, stage, stance: Stance::default(), seed };
+        let mut actor = Self { name, joins, stage, cpu: 1.0, stance: Stance::default(), seed };
         actor.take(Stance { running: joins.is_none(), ..Stance::default() })?;
         Ok(actor)
     }
@@ -54,20 +56,50 @@ impl Actor {
     pub fn play(&mut self, start: Instant) -> Result<()> {
         let stage = self.stage.clone();
         let episodes = stage.episodes.iter().enumerate();
-        let own: Vec<_> = episodes.filter(|(_, episode)| episode.disables(self.name)).collect();
+        let own: Vec<_> = episodes
+            .filter(|(_, episode)| episode.disables(self.name) || episode.throttles(self.name))
+            .collect();
         let mut times: BTreeSet<_> = turning_points(own.iter().map(|(_, episode)| *episode));
         times.extend(own.iter().filter_map(|(_, episode)| copy_time(episode)).chain(self.joins));
 
         for time in times {
-            if !stage.wait_until(start + time) {
-                break;
+            if !self.wait_until(start + time) {
+                return Ok(());
             }
             self.turn(time, &own).with_context(|| format!("{} at {time:?}", self.name))?;
         }
+        while self.cpu < 1.0 && self.wait_until(Instant::now() + throttle::PERIOD) {}
         Ok(())
     }
 
+    /// Waits until `moment`, and meanwhile keeps the process to its share of the processor.
+    /// False if playing has stopped.
+    fn wait_until(&self, moment: Instant) -> bool {
+        let (stage, mut period) = (&self.stage, Instant::now());
+        while self.cpu < 1.0 && !self.stance.paused && period < moment && !stage.is_closed() {
+            stage.supervisor.pause(self.name);
+            stage.wait_until(moment.min(period + throttle::PERIOD.mul_f64(1.0 - self.cpu)));
+            stage.supervisor.resume(self.name);
+            period += throttle::PERIOD;
+            stage.wait_until(moment.min(period));
+        }
+        stage.wait_until(moment)
+    }
+
+    fn has_slow_syncs(&self) -> bool {
+        !throttle::of(self.name, &self.stage.episodes).sync.is_zero()
+    }
+
+    fn slow_down(&mut self, to: Throttle) -> Result<()> {
+        self.cpu = to.cpu;
+        match self.has_slow_syncs() {
+            true => throttle::set_sync_delay(&self.stage.host, self.name, to.sync),
+            false => Ok(()),
+        }
+    }
+
     pub fn heal(&mut self) -> Result<()> {
+        self.slow_down(Throttle::NONE)?;
         self.take(Stance {
             running: self.has_process(self.stance.capture),
             paused: false,
@@ -89,6 +121,10 @@ impl Actor {
         }
         stage.attackers.convene(&stage.episodes, time)?;
         self.take(stance)?;
+        self.slow_down(throttle::of(
+            self.name,
+            stage.episodes.iter().filter(|it| it.covers(time)),
+        ))?;
 
         for &(number, episode) in own {
             if episode.start == time {
@@ -133,6 +169,7 @@ impl Actor {
     }
 
     fn take(&mut self, new: Stance) -> Result<()> {
+        let has_slow_syncs = self.has_slow_syncs();
         let Self { name, stage, .. } = self;
         let old = std::mem::replace(&mut self.stance, new);
         if !new.running {
@@ -144,6 +181,11 @@ impl Actor {
                 }
                 (None, Some(behaviour)) => stage.attackers.launch(*name, behaviour),
                 (None, None) => stage.honest_launch(*name),
+            };
+            let launch = if has_slow_syncs {
+                throttle::with_slow_syncs(&stage.host, *name, launch)?
+            } else {
+                launch
             };
             stage.supervisor.start(*name, launch)?;
         }

@@ -18,11 +18,13 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
-use super::line::{Condition, carry};
+use super::line::{Condition, Interface, carry};
 
 /// From one node, to another.
 pub type Link = (NodeName, NodeName);
 
+/// By node, its interface for sending and its interface for receiving.
+type Interfaces = BTreeMap<NodeName, [Interface; 2]>;
 type Conditions = BTreeMap<Link, watch::Sender<Condition>>;
 
 const MOST_THREADS: usize = 4;
@@ -48,6 +50,9 @@ impl Proxy {
             .enable_all()
             .build()?;
 
+        let interface = |()| Interface::new(tokio::time::Instant::now().into());
+        let interfaces = conditions.keys().map(|link| (link.0, [(); 2].map(interface)));
+        let interfaces = Arc::new(Interfaces::from_iter(interfaces));
         let mut rng = SmallRng::seed_from_u64(seed);
         let mut doors = BTreeMap::new();
         for dialler in conditions.keys().map(|link| link.0).collect::<BTreeSet<_>>() {
@@ -57,6 +62,7 @@ impl Proxy {
             let listener = socket.listen(BACKLOG)?;
             doors.insert(dialler, listener.local_addr()?);
             let (conditions, mut rng) = (conditions.clone(), SmallRng::from_rng(&mut rng));
+            let interfaces = interfaces.clone();
             runtime.spawn(async move {
                 loop {
                     let Ok((near, _)) = listener.accept().await else {
@@ -64,7 +70,13 @@ impl Proxy {
                         continue;
                     };
                     let rng = SmallRng::from_rng(&mut rng);
-                    tokio::spawn(tunnel(dialler, near, conditions.clone(), rng));
+                    tokio::spawn(tunnel(
+                        dialler,
+                        near,
+                        conditions.clone(),
+                        interfaces.clone(),
+                        rng,
+                    ));
                 }
             });
         }
@@ -100,6 +112,7 @@ async fn tunnel(
     dialler: NodeName,
     mut near: TcpStream,
     conditions: Arc<Conditions>,
+    interfaces: Arc<Interfaces>,
     mut rng: SmallRng,
 ) -> Result<()> {
     let (target, address) = read_request(&mut near).await?;
@@ -123,9 +136,10 @@ async fn tunnel(
 
     let ((from_near, to_near), (from_far, to_far)) = (near.split(), far.split());
     let other_rng = SmallRng::from_rng(&mut rng);
+    let between = |from, to| [interfaces[&from][0].clone(), interfaces[&to][1].clone()];
     tokio::join!(
-        carry(from_near, to_far, outward, rng),
-        carry(from_far, to_near, inward, other_rng)
+        carry(from_near, to_far, outward, between(dialler, target), rng),
+        carry(from_far, to_near, inward, between(target, dialler), other_rng)
     );
     Ok(())
 }

@@ -49,6 +49,8 @@ pub struct Latency {
     pub applied_to_receipt: Option<Spread>,
     /// The lane with the worst 99th percentile from final to applied.
     pub worst_lane: Option<(String, Spread)>,
+    /// The highest 99th percentile from scheduled to known, among the measured messages of any one second.
+    pub worst_second_p99_ms: Option<f64>,
     /// Messages applied a second, within the measured phases.
     pub rate: Option<f64>,
     /// Each recovery's length, in the order of their starts.
@@ -73,6 +75,7 @@ struct SecondSums {
     applied: u64,
     relay: Times,
     whole: Times,
+    measured: Times,
 }
 
 impl Calendar {
@@ -127,6 +130,7 @@ impl Latency {
             second.whole.add(due_us, told_us);
             if measured {
                 whole.add(due_us, told_us);
+                second.measured.add(due_us, told_us);
             }
             let Some((final_us, _)) = relay_us else { continue };
             second.relay.add(final_us, applied_us);
@@ -151,6 +155,7 @@ impl Latency {
             final_to_applied: relay.spread(),
             applied_to_receipt: last.spread(),
             worst_lane: worst(&lanes),
+            worst_second_p99_ms: seconds.iter().filter_map(|it| p99(&it.measured)).reduce(f64::max),
             rate: (measured_s > 0.0).then(|| applied_while_measured as f64 / measured_s),
             recoveries_s: recovery.lengths_s(),
             timeline: seconds.iter().map(second).collect(),

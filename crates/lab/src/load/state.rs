@@ -20,6 +20,8 @@ use crate::{figures::Times, scenario::Scenario};
 pub struct Progress {
     /// Transactions sent, valid or not. Second copies are not counted.
     pub transactions: u64,
+    /// The valid ones.
+    pub valid: u64,
     /// Those that were accepted, rejected or turned away.
     pub answered: u64,
     /// Messages in the valid transactions.
@@ -77,6 +79,7 @@ impl State {
         let tag = self.progress.transactions;
         self.phase_ends.resize(composed.draft.phase, tag);
         self.progress.transactions += 1;
+        self.progress.valid += u64::from(composed.draft.intent == crate::record::Intent::Valid);
         self.progress.messages += composed.messages.len() as u64;
         Some(self.recorder.as_mut().map_or(tag, |recorder| recorder.sending(composed)))
     }

@@ -36,6 +36,11 @@ impl Episode {
         ) && self.who.contains(&node)
     }
 
+    /// Whether it slows `node`.
+    pub fn throttles(&self, node: NodeName) -> bool {
+        matches!(self.action, Action::Throttle(_)) && self.who.contains(&node)
+    }
+
     /// Whether it hands `node`'s key to the attacker of a captured ledger.
     pub fn captures(&self, node: NodeName) -> bool {
         matches!(self.action, Action::Capture(_)) && self.who.contains(&node)

@@ -7,7 +7,7 @@ use toml::Spanned;
 
 use super::keys::{Flaw, bounded};
 
-const KEYS: [&str; 11] = [
+const KEYS: [&str; 14] = [
     "p50_ms",
     "p99_ms",
     "max_ms",
@@ -19,6 +19,9 @@ const KEYS: [&str; 11] = [
     "cores",
     "memory_gb",
     "disk_gb",
+    "worst_second_p99_ms",
+    "resent",
+    "catch_up_s",
 ];
 
 /// A bound on one figure.

@@ -55,6 +55,8 @@ pub enum Action {
         /// The most that is added at random.
         jitter: Duration,
     },
+    /// The nodes stay up, but are slow.
+    Throttle(Throttle),
     /// The nodes keep their keys and misbehave, in these ways, dealt out in turn.
     Byzantine(Vec<Behaviour>),
     /// Hostile users attack these ledgers.
@@ -63,6 +65,22 @@ pub enum Action {
     Capture(Vec<Behaviour>),
     /// The committee replaces the nodes with new validators, which take the next free numbers.
     Rotate,
+}
+
+/// How slow a node is.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Throttle {
+    /// The share of each 100 ms in which it may run.
+    pub cpu: f64,
+    /// What is added to every sync.
+    pub sync: Duration,
+    /// The most that it sends to other nodes, and the most that it receives from them.
+    pub bytes_per_s: Option<u64>,
+}
+
+impl Throttle {
+    /// Not slow at all.
+    pub const NONE: Self = Self { cpu: 1.0, sync: Duration::ZERO, bytes_per_s: None };
 }
 
 /// How hostile users attack.
@@ -196,6 +214,7 @@ enum Verb {
     Pause,
     Partition,
     Delay,
+    Throttle,
     Byzantine,
     Abuse,
     Capture,
@@ -228,6 +247,9 @@ pub(super) struct FaultKeys {
     ms: Key<f64>,
     jitter_ms: Key<f64>,
     behaviour: Key<Vec<Behaviour>>,
+    cpu: Key<f64>,
+    sync_ms: Key<f64>,
+    mbit: Key<f64>,
     rate: Key<f64>,
     accounts: Key<u64>,
     to: Key<Vec<Spanned<u16>>>,
@@ -289,6 +311,9 @@ impl FaultKeys {
         stray(&self.stale_s, stale, "`disk = \"stale\"`")?;
         stray(&self.from, matches!(verb, Verb::Partition | Verb::Delay), "`partition` or `delay`")?;
         stray(&self.one_way, verb == Verb::Partition, "`partition`")?;
+        for key in [&self.cpu, &self.sync_ms, &self.mbit] {
+            stray(key, verb == Verb::Throttle, "`throttle`")?;
+        }
         stray(&self.rate, verb == Verb::Abuse, "`abuse`")?;
         stray(&self.accounts, verb == Verb::Abuse, "`abuse`")?;
         stray(&self.to, verb == Verb::Abuse, "`abuse`")?;
@@ -317,6 +342,22 @@ impl FaultKeys {
             }
             Verb::Delay => {
                 Action::Delay { from, by: millis(&self.ms)?, jitter: millis(&self.jitter_ms)? }
+            }
+            Verb::Throttle
+                if [&self.cpu, &self.sync_ms, &self.mbit].iter().all(|it| it.is_none()) =>
+            {
+                return Err(Flaw::at(
+                    self.verb.span(),
+                    "`throttle` needs `cpu`, `sync_ms` or `mbit`",
+                ));
+            }
+            Verb::Throttle => {
+                let mbit = self.mbit.as_ref().map(|it| bounded(it, 0.001..=1e6)).transpose()?;
+                Action::Throttle(Throttle {
+                    cpu: or(&self.cpu, 1.0, 0.01..=1.0)?,
+                    sync: millis(&self.sync_ms)?,
+                    bytes_per_s: mbit.map(|mbit| (mbit * 125_000.0) as u64),
+                })
             }
             Verb::Byzantine => Action::Byzantine(self.behaviours(who, pick)?),
             Verb::Abuse => Action::Abuse(self.abuse(size, who)?),

@@ -17,7 +17,7 @@ use serde::Deserialize;
 
 pub use episode::Episode;
 pub use expect::{Bound, Expectation};
-pub use fault::{Abuse, Action, Behaviour, Disk, Fault};
+pub use fault::{Abuse, Action, Behaviour, Disk, Fault, Throttle};
 pub use keys::Mistake;
 pub use names::Size;
 pub use random::random;

@@ -123,7 +123,7 @@ impl Author {
         let who = format!("ledger/{ledger}/{}", self.draws.random_range(0..4));
         match self.draws.random_range(0..6) {
             0 => self.byzantine(&who, NodeName::Replica(LedgerId(ledger), 0)),
-            1 => self.kill(&who, &["empty", "stale"]),
+            1 => self.kill(&who, &["empty", "stale", "damaged"]),
             _ => {}
         }
     }
@@ -139,7 +139,18 @@ impl Author {
         let replica = self.draws.random_range(0..4);
         let (whole, column) = (format!("ledger/{ledger}"), format!("ledger/0..5/{replica}"));
         let who = self.one_of(&["validator/13..29", "validator/20", "relayer/3", &whole, &column]);
-        match self.draws.random_range(0..5) {
+        match self.draws.random_range(0..7) {
+            5 => {
+                self.fault("throttle", who, true);
+                let slowness = self.one_of(&["cpu = 0.2", "sync_ms = 80", "mbit = 20"]);
+                self.line(slowness);
+            }
+            6 => {
+                self.fault("abuse", &whole, true);
+                let behaviours = Behaviour::OF_USERS.choose_multiple(&mut self.draws, 3);
+                let names = Vec::from_iter(behaviours.map(Behaviour::to_string));
+                self.line(format_args!("behaviour = {names:?}\nrate = 20\naccounts = 10"));
+            }
             0 | 1 if who.starts_with("ledger") => self.kill(who, &["kept"]),
             0 | 1 => self.kill(who, &["kept", "empty", "stale"]),
             2 => self.fault("pause", who, true),

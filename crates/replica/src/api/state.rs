@@ -24,6 +24,7 @@ impl Parts {
             scheduled_recovery: tip.scheduled_recovery.map(|it| it.to_bytes()),
             inbound: inbound::lanes(&tip.inbound),
             ready: self.replica.is_ready(),
+            voting: self.replica.node.is_voting(),
             clock_us: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_micros() as u64),
         })
     }
