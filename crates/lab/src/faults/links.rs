@@ -106,7 +106,7 @@ mod tests {
             on(&[a], Action::Delay { from: None, by: ms(40), jitter: ms(1) }),
             on(&[b], Action::Delay { from: Some(vec![a]), by: ms(80), jitter: ms(2) }),
         ];
-        let both = Condition { cut: false, delay: ms(120), jitter: ms(3) };
+        let both = Condition { delay: ms(120), jitter: ms(3), ..Condition::default() };
         assert_eq!([(a, b), (b, a)].map(|link| condition(&delays, link)), [both; 2]);
         assert_eq!(condition(&delays, (c, a)).delay, ms(40));
         assert_eq!(condition(&delays, (b, c)), Condition::default());
