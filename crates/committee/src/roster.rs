@@ -4,13 +4,16 @@
 //! A certified handover in it is valid, but only the source can say that it holds it.
 //! The proof of a later era replaces all of it.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use tidewater_proof::{
     Chain, Checkpoint, Committee, CommitteeChange, Epoch, Era, Final, Genesis, Handover, LedgerId,
     PublicKey, RecoveryProof, Term,
 };
-use tidewater_wire::{AwaitedHandover, Handovers, ValidatorInfo};
+use tidewater_wire::{AwaitedHandover, Contact, Handovers, ValidatorInfo};
 
 /// How an epoch ended.
 #[derive(Clone, Debug)]
@@ -143,6 +146,35 @@ impl Roster {
         known.map_or_else(Vec::new, |(committee, addresses)| {
             ValidatorInfo::join(committee, addresses)
         })
+    }
+
+    /// Whom to dial for the votes of `epoch`, given the rosters of `all` sources.
+    ///
+    /// After a recovery, one ledger's governors may have chosen every member and address, and a
+    /// validator closes a caller's oldest connection when it has too many. So each identity is dialled
+    /// once, and a committee that no other ledger has gets twice as many connections as the founders.
+    pub fn contacts<'a>(
+        &self,
+        epoch: Epoch,
+        all: impl IntoIterator<Item = &'a Self>,
+    ) -> Vec<Contact> {
+        let contacts = self.validators(epoch).into_iter().map(|it| it.contact());
+        if self.recovery.is_none() {
+            return contacts.collect();
+        }
+        let mut others = all.into_iter().filter(|other| other.source != self.source);
+        let is_shared = others.any(|other| other.committee(epoch) == self.committee(epoch));
+        let limit = if is_shared { usize::MAX } else { 2 * self.genesis.committee.len() };
+        let mut identities = BTreeSet::new();
+        contacts.filter(|contact| identities.insert(contact.identity)).take(limit).collect()
+    }
+
+    /// The epochs whose members to dial. After a recovery the governors can make any number of
+    /// handovers wait, so those are collected one at a time.
+    pub(crate) fn epochs_to_dial(&self) -> impl Iterator<Item = Epoch> {
+        let ends = [self.settled(), self.epoch()];
+        let serving = self.serving().map(|(epoch, _)| epoch);
+        serving.filter(move |epoch| self.recovery.is_none() || ends.contains(epoch))
     }
 
     /// The verified decisions that the source has carried out, oldest first.

@@ -70,7 +70,7 @@ pub use message_proof::MessageProof;
 pub use recovery::{Adoption, Recovery, RecoveryProof};
 pub use refusal::Refusal;
 pub use resumption::{MAX_REOPENED, Resumption};
-pub use submission::Submission;
+pub use submission::{MAX_SUBMISSION_BYTES, Submission};
 pub use term::Term;
 pub use text::Unreadable;
 pub use tree::{

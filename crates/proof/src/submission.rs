@@ -6,6 +6,9 @@ use crate::{
     Handover, LimitOrder, Recovery, Refusal, canonical,
 };
 
+/// The most bytes that a ledger takes in one submission, unless it is a delivery.
+pub const MAX_SUBMISSION_BYTES: usize = 2 << 20;
+
 /// Something for a ledger to check and act on.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(clippy::large_enum_variant, reason = "deliveries, the common kind, are nearly as large")]

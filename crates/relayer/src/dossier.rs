@@ -2,29 +2,46 @@
 //! a validator who lies at every height fills neither this disk nor the ledgers' blocks.
 //! Assumes that each conviction is the verdict on the evidence that comes with it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_proof::{Conviction, Digest, Evidence};
+use tidewater_proof::{
+    Conviction, Digest, Encode, Evidence, LedgerId, MAX_SUBMISSION_BYTES, Offence,
+};
 
-/// How many pieces it takes for one source and one kind of offence.
-const ROOM: usize = 256;
+/// How many pieces one budget holds.
+const MAX_PIECES: usize = 256;
+/// How many bytes a budget holds for the first pieces of eras, and for the further ones.
+const MAX_FIRST_BYTES: usize = 8 * MAX_SUBMISSION_BYTES;
+const MAX_FURTHER_BYTES: usize = 2 * MAX_SUBMISSION_BYTES;
 
 /// Verified evidence, oldest first.
 #[derive(Debug, Default)]
 pub struct Dossier {
     pieces: Vec<(Evidence, Conviction)>,
     findings: BTreeSet<Digest>,
+    /// The pieces and bytes used, by source, offence, and whether each was the first of its era.
+    /// Only that one is needed to freeze a lane, so further pieces must not take its room.
+    budgets: BTreeMap<(LedgerId, Offence, bool), (usize, usize)>,
 }
 
 impl Dossier {
-    /// Takes `evidence` if it proves something new. Says whether it did.
+    /// Takes `evidence` if it proves something new and fits. Says whether it did.
     pub fn file(&mut self, evidence: &Evidence, conviction: &Conviction) -> bool {
-        let kind = |it: &Conviction| (it.source(), it.offence());
-        let held = self.pieces.iter().filter(|(_, it)| kind(it) == kind(conviction)).count();
+        // No ledger would take a larger piece, so it must not make a smaller one look redundant.
+        let size = evidence.to_bytes().len();
         let is_new = conviction.findings().any(|finding| !self.findings.contains(&finding));
-        if held >= ROOM || !is_new {
+        if size >= MAX_SUBMISSION_BYTES || !is_new {
             return false;
         }
+        let kind = |it: &Conviction| (it.source(), it.offence(), it.era());
+        let is_first = self.pieces.iter().all(|(_, it)| kind(it) != kind(conviction));
+        let budget = (conviction.source(), conviction.offence(), is_first);
+        let (pieces, bytes) = self.budgets.entry(budget).or_default();
+        let max_bytes = if is_first { MAX_FIRST_BYTES } else { MAX_FURTHER_BYTES };
+        if *pieces >= MAX_PIECES || *bytes + size > max_bytes {
+            return false;
+        }
+        (*pieces, *bytes) = (*pieces + 1, *bytes + size);
         self.findings.extend(conviction.findings());
         self.pieces.push((evidence.clone(), conviction.clone()));
         true

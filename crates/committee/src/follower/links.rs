@@ -56,6 +56,7 @@ pub(super) struct Links {
 
 #[derive(Default)]
 struct Open {
+    rosters: BTreeMap<LedgerId, Roster>,
     needed: BTreeMap<LedgerId, Vec<Contact>>,
     /// Each set holds one task, which ends when the set is dropped.
     tasks: Vec<(Contact, Share, JoinSet<()>)>,
@@ -85,9 +86,10 @@ impl Links {
 
     /// Says whom one source needs from now on.
     pub fn need(&self, roster: &Roster) {
-        let Open { needed, tasks } = &mut *self.open.lock();
-        let serving = roster.serving().flat_map(|(epoch, _)| roster.validators(epoch));
-        let contacts = Vec::from_iter(serving.map(|it| it.contact()));
+        let Open { rosters, needed, tasks } = &mut *self.open.lock();
+        rosters.insert(roster.source(), roster.clone());
+        let contacts = |epoch| roster.contacts(epoch, rosters.values());
+        let contacts = Vec::from_iter(roster.epochs_to_dial().flat_map(contacts));
         if needed.insert(roster.source(), contacts.clone()) == Some(contacts) {
             return;
         }

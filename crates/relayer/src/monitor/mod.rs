@@ -36,8 +36,10 @@ const MAX_UNMATCHED: usize = 1024;
 const MAX_SUSPECTS: usize = 16;
 const MAX_CLEARED: usize = 4096;
 
-/// A checkpoint's time, and a digest. When there is no room the latest time gives way: certificates
-/// from the far future cannot be refuted yet, and must not keep out one that a ledger has accepted.
+/// A certificate's rank, and a digest. The rank is its checkpoint's time, or the source's time when it
+/// was shown if that is later. When there is no room the greatest gives way. So neither certificates
+/// from the far future, which cannot be refuted yet, nor a stream of backdated ones can keep out one
+/// that a ledger has accepted.
 type ByTime = (u64, Digest);
 
 #[derive(Debug)]
@@ -56,6 +58,8 @@ pub struct Monitor {
     /// The source's true committees in its newest era.
     chain: Chain,
     record: Record,
+    /// The time of the source's newest header that it has seen, checkpoint or not.
+    source_ms: u64,
     /// Unverified certificates that the record does not confirm, and when to take them up.
     unmatched: BTreeMap<ByTime, (Certificate, Duration)>,
     /// The committee's certificates that came before their checkpoints did.
@@ -75,6 +79,7 @@ impl Monitor {
             genesis,
             chain: Chain::EMPTY,
             record: Record::default(),
+            source_ms: 0,
             unmatched: BTreeMap::new(),
             early: Vec::new(),
             suspects: BTreeMap::new(),
@@ -91,6 +96,7 @@ impl Monitor {
             self.found.extend(self.accuse(tip, finality, excerpts));
         }
         self.record.keep(finality);
+        self.source_ms = finality.header().time_ms;
         let arrived = |it: &mut Certified| it.checkpoint().height <= finality.header().height;
         self.early.extract_if(.., arrived).for_each(|certified| self.record.attach(certified));
     }
@@ -123,8 +129,10 @@ impl Monitor {
             Some(false) => now,
             None => now + GRACE,
         };
-        let key = (certificate.checkpoint.time_ms, certificate.id());
-        self.unmatched.entry(key).or_insert((certificate, due));
+        let key = (certificate.checkpoint.time_ms.max(self.source_ms), certificate.id());
+        if key_of(&self.unmatched, key.1).is_none() {
+            self.unmatched.insert(key, (certificate, due));
+        }
         if self.unmatched.len() > MAX_UNMATCHED {
             self.unmatched.pop_last();
         }
@@ -133,19 +141,17 @@ impl Monitor {
     /// What is to be asked now. Answer each with [`on_inputs`](Self::on_inputs), even if empty.
     pub fn poll(&mut self, now: Duration) -> Vec<EvidenceRequest> {
         // The reads are planned from the source's tip.
-        if self.record.tip().is_none() {
-            return Vec::new();
-        }
+        let Some(tip) = self.record.tip().cloned() else { return Vec::new() };
         self.take_up_unmatched(now);
         let due = self.suspects.values_mut().filter(|it| it.due.is_some_and(|due| due <= now));
         let request = |suspect: &mut Suspect| {
             suspect.due = None;
             let claimed = suspect.certified.checkpoint();
-            let rival = self.record.rivals(claimed).last().map(|it| it.checkpoint().clone());
-            let tip = self.record.tip().map(|tip| tip.header().checkpoint());
-            let truths: BTreeSet<_> = rival.into_iter().chain(tip).collect();
+            let (rival, tip) = (self.record.rivals(claimed).last().cloned(), tip.clone());
+            let truths = rival.iter().map(|it| it.checkpoint().clone());
+            let truths: BTreeSet<_> = truths.chain([tip.header().checkpoint()]).collect();
             let reads = truths.iter().flat_map(|truth| request::reads(claimed, truth)).collect();
-            EvidenceRequest { suspect: suspect.certified.clone(), reads }
+            EvidenceRequest { suspect: suspect.certified.clone(), reads, rival, tip }
         };
         due.map(request).collect()
     }
@@ -153,8 +159,12 @@ impl Monitor {
     /// What the source answered to `request`.
     pub fn on_inputs(&mut self, now: Duration, request: &EvidenceRequest, inputs: EvidenceInputs) {
         let claimed = request.suspect.checkpoint();
-        let key = (claimed.time_ms, claimed.digest());
-        let Some(mut suspect) = self.suspects.remove(&key) else { return };
+        let key = key_of(&self.suspects, claimed.digest());
+        let Some((key, mut suspect)) = key.and_then(|key| self.suspects.remove_entry(&key)) else {
+            return;
+        };
+        let newest_ms = inputs.newest.as_ref().map(|newest| newest.header().time_ms);
+        self.source_ms = self.source_ms.max(newest_ms.unwrap_or(0));
         let streamed = self.record.final_at(claimed.height);
         if let Some((streamed, fetched)) = streamed.zip(inputs.finality.as_ref()) {
             self.found.extend(self.accuse(streamed, fetched, &[]));
@@ -165,7 +175,7 @@ impl Monitor {
             self.record.attach(suspect.certified);
             return self.clear(key.1);
         }
-        if let Some(found) = self.refute(&suspect, &inputs) {
+        if let Some(found) = self.refute(&suspect, request, &inputs) {
             let offence = found.1.offence();
             self.found.push(found);
             suspect.is_disputed = true;
@@ -176,11 +186,14 @@ impl Monitor {
                     .retain(|_, it| term(it.certified.checkpoint()) != term(claimed));
             }
         }
+        // The reads cover all its lanes only if they were planned from a later checkpoint of its era.
+        let planned_from = request.tip.header();
+        let was_compared = planned_from.era == claimed.era && planned_from.height > claimed.height;
         // A dispute stays open for its whole era, since a true certificate may yet name the signers.
         match self.record.tip().map(|tip| tip.header().era.cmp(&claimed.era)) {
             Some(Ordering::Less) => return,
             Some(Ordering::Greater) => return self.clear(key.1),
-            _ if inputs.pruned && !suspect.is_disputed => return self.clear(key.1),
+            _ if inputs.pruned && was_compared && !suspect.is_disputed => return self.clear(key.1),
             _ => {}
         }
         suspect.due = Some(now + suspect.pause);
@@ -197,11 +210,11 @@ impl Monitor {
     fn take_up_unmatched(&mut self, now: Duration) {
         for (id, (certificate, due)) in std::mem::take(&mut self.unmatched) {
             let checkpoint = &certificate.checkpoint;
-            let key = (checkpoint.time_ms, checkpoint.digest());
+            let key = (id.0, checkpoint.digest());
             let confirmed = self.record.confirms(checkpoint);
             if confirmed == Some(true)
                 || self.cleared.contains(&key.1)
-                || self.suspects.contains_key(&key)
+                || key_of(&self.suspects, key.1).is_some()
                 || self.convicted.contains(&term(checkpoint))
             {
                 continue;
@@ -219,23 +232,34 @@ impl Monitor {
         }
     }
 
-    /// Verifies against the source's true committees. Whatever a false committee signed follows a
-    /// forged handover, which a true committee signed.
+    /// Verifies against the source's true terms, since evidence can be made in no other. Whatever was
+    /// accepted in a false term follows a forged handover, which is of a true one.
     fn verify(&self, certificate: &Certificate) -> Option<Certified> {
-        let Checkpoint { network, committee, .. } = certificate.checkpoint;
-        let mut committees = self.chain.committees().chain([&self.genesis.committee]);
-        let signers = committees.find(|known| known.digest() == committee)?;
-        certificate.verify(signers).ok().filter(|_| network == self.genesis.network)
+        let (checkpoint, genesis) = (&certificate.checkpoint, &self.genesis);
+        let recovered = self.chain.recovery.iter().map(|it| &it.recovery);
+        let recovered = recovered.map(|it| (it.era, it.epoch, &it.committee));
+        let later = self.chain.handovers.iter().map(|it| (it.era(), it.epoch().next(), &it.next));
+        let mut terms = recovered.chain(later).chain([(Era(0), Epoch(0), &genesis.committee)]);
+        let (.., signers) =
+            terms.find(|&(era, epoch, known)| (era, epoch, known.digest()) == term(checkpoint))?;
+        checkpoint.check_lane_count(genesis.ledgers.len()).ok()?;
+        certificate.verify(signers).ok().filter(|_| checkpoint.network == genesis.network)
     }
 
     /// The gravest new evidence against `suspect`: true certificates first, then finality proofs.
-    fn refute(&self, suspect: &Suspect, inputs: &EvidenceInputs) -> Option<(Evidence, Conviction)> {
+    fn refute(
+        &self,
+        suspect: &Suspect,
+        request: &EvidenceRequest,
+        inputs: &EvidenceInputs,
+    ) -> Option<(Evidence, Conviction)> {
         let claimed = suspect.certified.checkpoint();
         let handovers = self.chain.handovers.iter().map(|handover| &handover.certificate);
         let handover = handovers.filter(|it| term(&it.checkpoint) == term(claimed)).cloned();
-        let rivals = self.record.rivals(claimed).map(Attestation::from);
+        let rivals = self.record.rivals(claimed).chain(&request.rival).map(Attestation::from);
         let rivals = rivals.chain(handover.map(Attestation::from));
-        let streamed = [self.record.final_at(claimed.height), self.record.tip()];
+        let streamed =
+            [self.record.final_at(claimed.height), self.record.tip(), Some(&request.tip)];
         let finals = streamed.into_iter().flatten().chain(&inputs.finality).chain(&inputs.newest);
         let finals = finals.filter(|_| !suspect.is_disputed).map(Attestation::from);
         rivals.chain(finals).find_map(|truth| self.accuse(&suspect.certified, truth, &inputs.read))
@@ -256,6 +280,10 @@ impl Monitor {
     ) -> Option<(Evidence, Conviction)> {
         Evidence::find(&self.genesis, a, b, &self.chain, excerpts)
     }
+}
+
+fn key_of<T>(ranked: &BTreeMap<ByTime, T>, digest: Digest) -> Option<ByTime> {
+    ranked.keys().find(|key| key.1 == digest).copied()
 }
 
 /// What two certificates must share to name their signers.

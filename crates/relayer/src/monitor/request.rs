@@ -11,6 +11,10 @@ pub struct EvidenceRequest {
     pub suspect: Certified,
     /// Messages to read from the source: the lane's destination, their numbers, and a true head.
     pub reads: Vec<(LedgerId, Range<Sequence>, TreeHead)>,
+    /// The true certificate and the tip under which those are read. The source moves on meanwhile,
+    /// and the answers prove nothing about its later checkpoints.
+    pub(super) rival: Option<Certified>,
+    pub(super) tip: Final,
 }
 
 /// The source's answers to an [`EvidenceRequest`]. Any may be missing.

@@ -27,8 +27,7 @@ pub(super) async fn borrow(context: Arc<Context>, dialer: Dialer) {
         if is_starved(&context).await {
             tracing::info!("too few votes arrive: asking validators for their certificates");
             let committee = context.sitting();
-            let lenders: Vec<_> =
-                committee.iter().map(|it| dialer.channel(&it.contact())).collect();
+            let lenders: Vec<_> = committee.iter().map(|it| dialer.channel(it)).collect();
             let hear_all = |second_hand| {
                 let request = CertificatesRequest { second_hand };
                 let context = &*context;

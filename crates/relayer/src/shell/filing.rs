@@ -10,13 +10,13 @@ use std::{
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use tidewater_committee::Roster;
-use tidewater_proof::{Conviction, Decode, Evidence, LedgerId, Submission};
+use tidewater_proof::{Conviction, Decode, Era, Evidence, LedgerId, Submission};
 use tidewater_wire::{
     Destination, Dialer, Relayed,
     pb::{EvidenceRequest, validator_client::ValidatorClient},
 };
 use tokio::{
-    sync::{Notify, mpsc},
+    sync::{Notify, mpsc, watch},
     task::{JoinSet, spawn_blocking},
     time::{sleep, timeout},
 };
@@ -59,8 +59,10 @@ pub(super) async fn file(
             && let Some(conviction) = judge(&context, evidence.clone()).await
             && dossier.file(&evidence, &conviction)
         {
+            let freezes = conviction.freezes().then_some(conviction.era());
             for destination in &context.destinations {
-                offers.spawn(offer(destination.clone(), evidence.clone(), conviction.freezes()));
+                let roster = context.progress[conviction.source().index()].roster.subscribe();
+                offers.spawn(offer(destination.clone(), evidence.clone(), freezes, roster));
             }
             writes.push(keep(&context, evidence, conviction));
         }
@@ -80,11 +82,23 @@ async fn keep(context: &Context, evidence: Evidence, conviction: Conviction) -> 
     Ok(())
 }
 
-async fn offer(destination: Arc<dyn Destination>, evidence: Evidence, freezes: bool) {
+/// Offers a piece until the ledger has or refuses it. One that `freezes` an era is offered again now
+/// and then, but only while that is the source's era.
+async fn offer(
+    destination: Arc<dyn Destination>,
+    evidence: Evidence,
+    freezes: Option<Era>,
+    mut roster: watch::Receiver<Roster>,
+) {
     loop {
         match destination.submit(Submission::Evidence(evidence.clone())).await {
-            Relayed::Redundant | Relayed::Refused(_) if freezes => sleep(REMIND_AFTER).await,
-            Relayed::Redundant | Relayed::Refused(_) => return,
+            Relayed::Redundant | Relayed::Refused(_) => {
+                let Some(era) = freezes else { return };
+                sleep(REMIND_AFTER).await;
+                if roster.wait_for(|roster| roster.era() == era).await.is_err() {
+                    return;
+                }
+            }
             Relayed::Taken | Relayed::NotYet | Relayed::TryLater => sleep(OFFER_AGAIN).await,
         }
     }
@@ -104,7 +118,7 @@ pub(super) async fn visit_ledger(context: &Context, ledger: LedgerId, froze: &No
 pub(super) async fn visit_validators(context: Arc<Context>, dialer: Dialer) {
     let mut taken = BTreeMap::new();
     loop {
-        for member in context.sitting().iter().map(|it| it.contact()) {
+        for member in context.sitting() {
             sleep(BETWEEN_VALIDATOR_VISITS).await;
             let skip = taken.entry(member.identity).or_insert(0);
             let mut validator = ValidatorClient::new(dialer.channel(&member));

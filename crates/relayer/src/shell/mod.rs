@@ -21,7 +21,7 @@ use tidewater_committee::Roster;
 use tidewater_proof::{
     Certificate, Certified, Era, Evidence, Genesis, Handover, Height, LedgerId, RecoveryProof,
 };
-use tidewater_wire::{Destination, Finalized, InboundLane, Network, Source, ValidatorInfo, listen};
+use tidewater_wire::{Contact, Destination, Finalized, InboundLane, Network, Source, listen};
 use tokio::{
     sync::{mpsc, watch},
     task::JoinSet,
@@ -87,13 +87,14 @@ impl Context {
         &self.destinations[ledger.index()]
     }
 
-    /// The members of every source's newest committee, each once.
-    fn sitting(&self) -> Vec<ValidatorInfo> {
+    /// The members of every source's newest committee that may be dialled, each once.
+    fn sitting(&self) -> Vec<Contact> {
+        let rosters = Vec::from_iter(self.progress.iter().map(|it| it.roster.borrow().clone()));
         let mut all = Vec::new();
-        for roster in self.progress.iter().map(|it| it.roster.borrow()) {
-            let others =
-                roster.validators(roster.epoch()).into_iter().filter(|it| !all.contains(it));
-            all.extend(others.collect::<Vec<_>>());
+        for contact in rosters.iter().flat_map(|it| it.contacts(it.epoch(), &rosters)) {
+            if !all.contains(&contact) {
+                all.push(contact);
+            }
         }
         all
     }
@@ -132,7 +133,8 @@ pub async fn run(
     let (courier, for_courier) = mpsc::channel(1024);
     let (monitors, for_monitors): (_, Vec<_>) =
         genesis.ledger_ids().map(|_| mpsc::channel(1024)).unzip();
-    let (evidence, for_filing) = mpsc::channel(64);
+    // Senders take turns, so a ledger that shows much evidence delays a monitor's by a piece or two.
+    let (evidence, for_filing) = mpsc::channel(1);
     let context = Context {
         genesis,
         sources,

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use tidewater_proof::{
     Chain,
-    testing::{TestSource, Testnet, certify_by, finalize, finalize_by, vote},
+    testing::{TestSource, Testnet, certify_by, committee, finalize, finalize_by, vote},
     *,
 };
 use tidewater_relayer::{Dossier, EvidenceInputs, Monitor};
@@ -22,6 +22,8 @@ struct Post {
     /// The source has pruned the headers below this height.
     pruned: Height,
     requests: usize,
+    /// What happens in each round, after the requests are made and before they are answered.
+    meanwhile: fn(&mut Self),
 }
 
 impl Post {
@@ -30,7 +32,8 @@ impl Post {
         let (source, monitor) =
             (net.source(LedgerId(0)), Monitor::new(Arc::new(net.genesis.clone())));
         let (headers, pruned) = (Vec::new(), Height(0));
-        Self { net, source, headers, monitor, now: Duration::ZERO, pruned, requests: 0 }
+        let (now, meanwhile) = (Duration::ZERO, |_: &mut Self| {});
+        Self { net, source, headers, monitor, now, pruned, requests: 0, meanwhile }
     }
 
     fn cut(&mut self, messages: u8) -> Header {
@@ -71,7 +74,9 @@ impl Post {
     fn evidence(&mut self) -> Vec<Conviction> {
         for _ in 0..40 {
             self.now += Duration::from_millis(50);
-            for request in self.monitor.poll(self.now) {
+            let requests = self.monitor.poll(self.now);
+            (self.meanwhile)(self);
+            for request in requests {
                 self.requests += 1;
                 let height = request.suspect.checkpoint().height;
                 let pruned = height < self.pruned;
@@ -214,6 +219,55 @@ fn certificates_from_the_far_future_do_not_crowd_out_one_that_was_accepted() {
 }
 
 #[test]
+fn certificates_of_an_invented_epoch_do_not_crowd_out_the_handover_that_invented_it() {
+    let mut post = Post::new();
+    post.certify(3);
+    let (mut fork, members) = (post.source.clone(), post.source.committee().clone());
+    let handover = fork.hand_over(&members);
+    let mut client =
+        LightClient::new(&post.net.genesis, Lane { source: LedgerId(0), destination: TO });
+    client.follow(&handover).unwrap();
+    post.show(handover.certificate);
+    fork.header.time_ms = 0;
+    for _ in 0..16 {
+        fork.send(TO, b"forged");
+        let decoy = fork.cut().checkpoint();
+        assert!(client.committee_for(&decoy).is_ok(), "a destination accepts it");
+        post.show(fork.certify(&decoy));
+    }
+    post.meanwhile = |post| _ = post.cut(0);
+    (0..20).for_each(|_| _ = post.finalize(0));
+    assert!(post.evidence().iter().any(Conviction::freezes));
+}
+
+#[test]
+fn a_forgery_at_height_zero_is_convicted_though_the_source_moves_during_each_request() {
+    let mut post = Post::new();
+    let forged = Checkpoint { height: Height(0), ..post.forge(1, 0).checkpoint };
+    post.pruned = post.certify(3).checkpoint.height;
+    post.show(certify_by(&forged, post.source.committee(), 2..7));
+    post.meanwhile = |post| _ = post.certify(1);
+    assert_eq!(post.guilty(), [2, 3, 4]);
+}
+
+#[test]
+fn a_stream_of_harmless_certificates_with_early_times_does_not_starve_a_forgery() {
+    let mut post = Post::new();
+    post.pruned = post.certify(3).checkpoint.height;
+    post.meanwhile = |post| {
+        let truth = post.cut(0).checkpoint();
+        for time_ms in 0..16 {
+            let decoy = Checkpoint { height: Height(0), time_ms, ..truth.clone() };
+            post.show(certify_by(&decoy, post.source.committee(), 2..7));
+        }
+    };
+    assert!(post.evidence().is_empty());
+    let forged = post.forge(1, 0);
+    post.show(forged);
+    assert!(post.evidence().iter().any(Conviction::freezes));
+}
+
+#[test]
 fn a_forked_source_convicts_its_replicas_and_no_validator() {
     let mut post = Post::new();
     let mut fork = post.source.clone();
@@ -238,4 +292,75 @@ fn a_dossier_takes_one_piece_for_a_validator_who_lies_at_every_height() {
         dossier.file(&evidence, &conviction);
     }
     assert_eq!(dossier.pieces().len(), 2);
+}
+
+/// Two attestations for the next height of `source`, whose committee `chain` leads to.
+fn conflict(
+    net: &Testnet,
+    source: &TestSource,
+    chain: Chain,
+    offence: Offence,
+) -> (Evidence, Conviction) {
+    let header = source.clone().cut();
+    let lie = source.certify(&Checkpoint { block: Digest::default(), ..header.checkpoint() });
+    let first = match offence {
+        Offence::Dispute => finalize(&header).into(),
+        _ => source.certify(&header.checkpoint()).into(),
+    };
+    let evidence = Evidence { first, second: lie.into(), clash: Clash::SameHeight, chain };
+    let conviction = evidence.verify(&net.genesis).unwrap();
+    assert_eq!(conviction.offence(), offence);
+    (evidence, conviction)
+}
+
+#[test]
+fn a_replaced_committee_cannot_use_up_the_room_for_evidence_of_the_next_era() {
+    let (net, mut dossier) = (Testnet::new(4, 2), Dossier::default());
+    let mut source = net.source(LedgerId(0));
+    let members = net.genesis.committee.members();
+    for number in 0..260 {
+        // The same keys under another identity make another committee.
+        let identity = testing::identity_key(100 + number).verifying_key();
+        let changed = [Member { identity, ..members[0].clone() }];
+        let next = Committee::new([&changed, &members[1..]].concat()).unwrap();
+        let mut invented = source.clone();
+        let chain = vec![invented.hand_over(&next)].into();
+        let (evidence, conviction) = conflict(&net, &invented, chain, Offence::GuiltyCommittee);
+        dossier.file(&evidence, &conviction);
+    }
+    assert!(dossier.pieces().len() < 260);
+    let chain = source.recover(&committee(4..8)).into();
+    let (evidence, conviction) = conflict(&net, &source, chain, Offence::GuiltyCommittee);
+    assert!(dossier.file(&evidence, &conviction));
+}
+
+#[test]
+fn evidence_that_is_too_large_for_a_ledger_does_not_take_the_place_of_evidence_that_fits() {
+    let (net, mut dossier) = (Testnet::new(4, 2), Dossier::default());
+    let source = net.source(LedgerId(0));
+    let (mut invented, next) = (source.clone(), committee(0..64));
+    let chain = Vec::from_iter((0..175).map(|_| invented.hand_over(&next)));
+    let (huge, conviction) = conflict(&net, &invented, chain.into(), Offence::Dispute);
+    assert!(huge.to_bytes().len() > 2 << 20);
+    dossier.file(&huge, &conviction);
+    let (evidence, conviction) = conflict(&net, &source, Chain::EMPTY, Offence::Dispute);
+    assert!(dossier.file(&evidence, &conviction));
+}
+
+#[test]
+fn a_captured_source_and_its_governors_get_a_bounded_number_of_bytes_in_a_dossier() {
+    let (net, mut dossier) = (Testnet::new(4, 2), Dossier::default());
+    let mut source = net.source(LedgerId(0));
+    let (founders, large) = (committee(0..4), committee(0..64));
+    // Only the conviction is verified here, since a chain this long is slow to make.
+    let handover = source.clone().hand_over(&large);
+    let padding = vec![handover.clone(); (3 << 19) / handover.to_bytes().len()];
+    for _ in 0..40 {
+        let chain = source.recover(&founders).into();
+        let (mut evidence, conviction) = conflict(&net, &source, chain, Offence::Dispute);
+        evidence.chain.handovers = padding.clone();
+        dossier.file(&evidence, &conviction);
+    }
+    let bytes: usize = dossier.pieces().iter().map(|(it, _)| it.to_bytes().len()).sum();
+    assert!((1..=16 << 20).contains(&bytes), "{bytes}");
 }
