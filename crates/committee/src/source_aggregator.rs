@@ -9,7 +9,9 @@ use std::{
     time::Duration,
 };
 
-use tidewater_proof::{Certified, Epoch, Genesis, Handover, Height, LedgerId, VerifyingKey, Vote};
+use tidewater_proof::{
+    Certified, Epoch, Genesis, Handover, Height, LedgerId, MAX_MEMBERS, VerifyingKey, Vote,
+};
 
 use crate::{Collector, Outcome, PATIENCE, Roster};
 
@@ -23,7 +25,7 @@ pub struct SourceAggregator {
     early: BTreeMap<VerifyingKey, Vote>,
     /// Certificates of handovers that the source may lack.
     handovers: BTreeMap<Epoch, Certified>,
-    /// Who has voted as if the newest known epoch were over.
+    /// Which sitting members have voted as if the newest known epoch were over.
     hints: BTreeSet<VerifyingKey>,
     patience: Duration,
 }
@@ -58,11 +60,16 @@ impl SourceAggregator {
             return;
         }
         let (epoch, is_early) = (checkpoint.epoch, !self.roster.knows(checkpoint));
-        if is_early || epoch == self.roster.epoch() && checkpoint.next.is_some() {
+        let hints = is_early || epoch == self.roster.epoch() && checkpoint.next.is_some();
+        // A sender may be dialled only because another source's governors named it.
+        let sits = || self.roster.sitting().members().iter().any(|it| it.identity == from);
+        if hints && sits() {
             self.hints.insert(from);
         }
         if is_early {
-            self.early.insert(from, vote);
+            if self.early.len() < MAX_MEMBERS || self.early.contains_key(&from) || sits() {
+                self.early.insert(from, vote);
+            }
         } else if let Some(collector) = self.collectors.get_mut(&epoch) {
             // An invalid vote is held against its seat, so only that seat's member may cast one.
             let member = self.roster.committee(epoch).and_then(|it| it.member(vote.seat));
@@ -138,5 +145,30 @@ impl SourceAggregator {
                 .then_some(Handover { certificate, next })
         });
         complete.collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_proof::testing::{Testnet, vote};
+    use tidewater_proof::{Checkpoint, Digest};
+
+    use super::*;
+
+    #[test]
+    fn members_that_another_ledgers_governors_invented_cannot_fill_it_or_hint_at_a_handover() {
+        let net = Testnet::new(4, 2);
+        let checkpoint = net.source(LedgerId(0)).cut().checkpoint();
+        let early = vote(&Checkpoint { epoch: Epoch(1), ..checkpoint }, &net.genesis.committee, 0);
+        let mut aggregator = SourceAggregator::new(&Arc::new(net.genesis.clone()), LedgerId(0));
+        for number in 0..4096u32 {
+            aggregator.on_vote(VerifyingKey(Digest::of(&number.to_be_bytes()).0), early.clone());
+        }
+        assert_eq!((aggregator.early.len(), aggregator.expects_handover()), (1024, false));
+
+        for member in net.genesis.committee.members() {
+            aggregator.on_vote(member.identity, early.clone());
+        }
+        assert_eq!((aggregator.early.len(), aggregator.expects_handover()), (1028, true));
     }
 }

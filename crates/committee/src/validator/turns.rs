@@ -6,7 +6,7 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use tidewater_proof::{Committee, Encode, Height, Seat, Submission};
+use tidewater_proof::{Checkpoint, Committee, Encode, Height, Seat, Submission};
 use tidewater_wire::{Dialer, ValidatorInfo};
 use tokio::{
     sync::watch,
@@ -93,7 +93,14 @@ pub(super) async fn take_turns(
                         submissions.spawn(async move { source.submit(submission).await });
                     }
                 }
-                Finding::Evidence(evidence) => node.dossier.keep(evidence)?,
+                Finding::Evidence(evidence) => {
+                    // A ledger's governors can invent any number of committees that equivocate.
+                    let Checkpoint { epoch, committee, .. } = evidence.first.checkpoint();
+                    let is_ours = |it: &mut Signer| Some(it.chain().contains(epoch, committee));
+                    if node.voter.with_signer(is_ours) == Some(true) {
+                        node.dossier.keep(evidence)?;
+                    }
+                }
             },
         }
     }

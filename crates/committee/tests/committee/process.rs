@@ -357,3 +357,67 @@ async fn a_validator_signs_nothing_for_being_told_that_proofs_are_pruned_even_af
         assert!(!signs(2).await);
     }
 }
+
+#[tokio::test]
+async fn governors_who_name_a_validator_many_times_do_not_use_up_a_followers_connections_to_it() {
+    let site = Site::new();
+    let honest = &site.members[0];
+    let alias = |number| {
+        let member = Member { identity: honest.member.identity, ..testing::member(number) };
+        ValidatorInfo { member, address: honest.address.clone() }
+    };
+    let (aliases, addresses) = ValidatorInfo::split(&Vec::from_iter((8..40).map(alias))).unwrap();
+    site.ledgers[1].history.send_modify(|history| history.recover(aliases, addresses));
+    let _running = site.start([0, 1, 2]);
+
+    // A validator closes the oldest of an identity's connections when it has too many.
+    let dialer = Dialer::new(&identity_key(3));
+    let mut oldest = ValidatorClient::new(dialer.channel(&honest.contact()));
+    let mut votes = None;
+    until(async || {
+        votes = oldest.votes(pb::VotesRequest::default()).await.ok();
+        votes.is_some()
+    })
+    .await;
+    let mut votes = votes.unwrap().into_inner();
+    let mut follower = follow(site.genesis.clone(), dialer, site.sources(None), Pace::Live);
+    for _ in 0..20 {
+        await_certificate(&mut follower, &site.send(1)).await;
+        timeout(FOR_EVER, votes.message()).await.unwrap().unwrap().unwrap();
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+#[tokio::test]
+async fn governors_cannot_make_a_validator_store_evidence_against_a_committee_that_they_invented() {
+    let site = Site::new();
+    let (invented, addresses) = ValidatorInfo::split(&site.members[4..8]).unwrap();
+    let ledger = &site.ledgers[0];
+    ledger.history.send_modify(|it| it.recover(invented.clone(), addresses.clone()));
+    let anchor = TrustAnchor { epoch: Epoch(1), committee: invented, addresses };
+    for path in (4..8).map(|number| TrustAnchor::path_beside(&site.config(number).vote_key)) {
+        anchor.save(&path, site.genesis.network).unwrap();
+    }
+    let fork = Ledger::new(ledger.history.borrow().clone());
+    fork.grow(|history| history.send("false"));
+    let tip = site.send(1);
+
+    // Validator 0 is a founder, and 4 is of the invented committee. Both collect.
+    let [_founder, _collector, _other, liar] = site.start([0, 4, 5, 7]);
+    let status =
+        async |number| site.client(number).status(pb::ValidatorStatusRequest::default()).await;
+    for number in [0, 4] {
+        let has_certified = |it: &pb::ValidatorStatus| it.sources[0].certified == tip.height.0;
+        until(async || status(number).await.is_ok_and(|it| has_certified(it.get_ref()))).await;
+    }
+    stop(liar).await;
+    std::fs::remove_dir_all(site.config(7).data).unwrap();
+    let _liar = site.start_on(7, vec![Arc::new(fork), Arc::new(site.ledgers[1].clone())]);
+    let has_evidence = async |number| {
+        let reply = site.client(number).evidence(pb::EvidenceRequest { skip: 0 }).await;
+        !reply.unwrap().get_ref().evidence.is_empty()
+    };
+    until(async || has_evidence(4).await).await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert!(!has_evidence(0).await);
+}
