@@ -17,11 +17,11 @@ pub const DELIVERY_BYTES: usize = 12 << 20;
 /// What those first deliveries can come to: the last is taken at twice the above.
 const MOST_DELIVERY_BYTES: usize = 2 * DELIVERY_BYTES + tidewater_wire::MAX_MESSAGE;
 /// Handovers, evidence and the like, which hold committees, whose keys are slow to check.
-pub const RARE: usize = 32;
+const RARE: usize = 32;
 /// Their bytes, which the first may exceed: a few handovers' worth.
 const RARE_BYTES: usize = 64 << 10;
 /// The size of the largest.
-pub const RARE_SIZE: usize = 2 << 20;
+pub const RARE_SIZE: usize = tidewater_proof::MAX_SUBMISSION_BYTES;
 
 /// Whether `block` keeps to all of these.
 pub fn fits(block: &Block) -> bool {

@@ -10,6 +10,7 @@ mod transactions;
 mod waits;
 
 use std::collections::{BTreeMap, HashSet};
+use std::mem::{Discriminant, discriminant};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -23,6 +24,10 @@ pub use lane::{Lane, Room};
 use rates::Rates;
 pub use transactions::{Origin, Transactions};
 use waits::{UNKNOWN, Waits};
+
+/// How many rare submissions of one [`class`] may wait. The classes share no room, so neither a
+/// captured ledger's forks nor a guilty quorum's handovers can keep anything else out.
+const RARE_PER_CLASS: usize = 8;
 
 pub struct Pool {
     executed: Height,
@@ -91,7 +96,8 @@ impl Pool {
         let is_held = self.holds_twin_of(&submission);
         let item = Item::from(submission);
         let is_held = is_held || self.rare.iter().any(|held| held.id() == item.id());
-        let has_room = self.rare.len() < limit::RARE;
+        let rivals = self.rare.iter().filter(|held| class(held) == class(&item));
+        let has_room = rivals.count() < RARE_PER_CLASS;
         if !is_held && has_room {
             self.rare.push(item);
         }
@@ -227,6 +233,17 @@ impl Pool {
     }
 }
 
+/// A submission's kind, and the source that it is about if others than this ledger can make it.
+fn class(item: &Item) -> Option<(Discriminant<Submission>, Option<LedgerId>)> {
+    let Item::Submission(submission) = item else { return None };
+    let source = match &**submission {
+        Submission::Handover(handover) => Some(handover.source()),
+        Submission::Evidence(evidence) => Some(evidence.source()),
+        _ => None,
+    };
+    Some((discriminant(&**submission), source))
+}
+
 /// The checkpoint at which a handover ends its epoch.
 fn ending_of(submission: &Submission) -> Option<Checkpoint> {
     let Submission::Handover(handover) = submission else { return None };
@@ -236,4 +253,47 @@ fn ending_of(submission: &Submission) -> Option<Checkpoint> {
 fn ending_in(item: &Item) -> Option<Checkpoint> {
     let Item::Submission(submission) = item else { return None };
     ending_of(submission)
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_books::Charter;
+    use tidewater_proof::testing::{Testnet, finalize};
+    use tidewater_proof::{Bytes, Chain, Clash, Evidence};
+
+    use super::*;
+
+    fn pool(net: &Testnet) -> Pool {
+        let accounts = Bytes::from(net.genesis.ledgers[0].replicas[0].0.to_vec());
+        Pool::new(&Books::new(Charter::new(net.genesis.clone(), LedgerId(0), accounts)))
+    }
+
+    fn fork(net: &Testnet, source: u16, time_ms: u64) -> Submission {
+        let header = net.source(LedgerId(source)).cut();
+        let (first, second) = (finalize(&header), finalize(&Header { time_ms, ..header }));
+        let (first, second, clash) = (first.into(), second.into(), Clash::SameHeight);
+        Submission::Evidence(Evidence { first, second, clash, chain: Chain::EMPTY })
+    }
+
+    fn handover(net: &Testnet, source: u16, time_ms: u64) -> Submission {
+        let mut source = net.source(LedgerId(source));
+        source.header.time_ms = time_ms;
+        Submission::Handover(source.hand_over(&net.genesis.committee))
+    }
+
+    #[test]
+    fn a_captured_ledgers_forks_do_not_keep_out_what_concerns_another_ledger() {
+        let net = Testnet::new(4, 3);
+        let mut pool = pool(&net);
+        assert!((1..100).any(|time_ms| !pool.hold(fork(&net, 1, time_ms))));
+        assert!(pool.hold(handover(&net, 2, 1)) && pool.hold(fork(&net, 2, 1)));
+    }
+
+    #[test]
+    fn a_guilty_quorums_handovers_do_not_keep_out_the_evidence_that_would_stop_them() {
+        let net = Testnet::new(4, 3);
+        let mut pool = pool(&net);
+        assert!((1..100).any(|time_ms| !pool.hold(handover(&net, 1, time_ms))));
+        assert!(pool.hold(fork(&net, 1, 1)));
+    }
 }
