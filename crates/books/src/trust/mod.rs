@@ -17,6 +17,9 @@ use evidence_log::EvidenceLog;
 use tenure::Tenure;
 pub use tenure::{Ending, EraStart, ScheduledRecovery};
 
+/// Beyond the committees that a ledger knows, evidence may hold so many times the founders' keys.
+const UNKNOWN_COMMITTEES: usize = 4;
+
 /// The part of the books that judges submissions. Cloning is cheap.
 #[derive(Clone)]
 pub struct Trust {
@@ -247,6 +250,7 @@ impl Trust {
     }
 
     fn convict(&mut self, evidence: &Evidence, entries: &mut Vec<Entry>) -> Result<bool, Refusal> {
+        self.check_cost(evidence)?;
         let conviction = evidence.verify(&self.charter.genesis)?;
         let source = conviction.source();
         let froze = self.client(source).is_ok_and(|client| client.freeze(&conviction));
@@ -263,6 +267,26 @@ impl Trust {
         entries.extend(filed.then(|| Entry::Convicted { source, evidence: evidence.id() }));
         entries.extend(froze.then_some(Entry::Frozen { source }));
         Ok(filed || froze || disgraced)
+    }
+
+    /// Refuses, with no cryptography, a chain that goes far beyond the one that this ledger knows.
+    /// Each key costs a pairing, and governors or a guilty quorum can invent any number of them.
+    fn check_cost(&self, evidence: &Evidence) -> Result<(), Refusal> {
+        let (known, era, epoch) = match self.light_client(evidence.source()) {
+            Some(it) => (Vec::from_iter(it.chain().committees()), it.era(), it.epoch()),
+            None => (Vec::from_iter(self.tenure.committees()), self.era(), self.epoch()),
+        };
+        let claimed = || evidence.chain.committees();
+        let shared = claimed().zip(known).take_while(|(claimed, known)| claimed == known).count();
+        let keys: usize = claimed().skip(shared).map(Committee::len).sum();
+        if keys <= UNKNOWN_COMMITTEES * self.charter.genesis.committee.len() {
+            return Ok(());
+        }
+        let checkpoint = evidence.first.checkpoint();
+        Err(match checkpoint.era == era {
+            true => Refusal::EpochAhead { found: checkpoint.epoch, current: epoch },
+            false => Refusal::OtherEra { found: checkpoint.era, current: era },
+        })
     }
 
     fn client(&mut self, source: LedgerId) -> Result<&mut LightClient, Refusal> {

@@ -131,6 +131,12 @@ impl Tenure {
         begun_by.map_or(first, Ending::next)
     }
 
+    /// The committees that the current era's recovery and handovers have seated, in that order.
+    pub fn committees(&self) -> impl Iterator<Item = &Committee> {
+        let recovered = self.recoveries.last().map(|it| &it.recovery.committee);
+        recovered.into_iter().chain(self.current_endings().iter().map(Ending::next))
+    }
+
     /// Where the members of the sitting committee listen.
     pub fn addresses<'a>(&'a self, genesis: &'a Genesis) -> &'a Addresses {
         let first = self.recoveries.last().map_or(&genesis.addresses, |it| &it.recovery.addresses);

@@ -1,6 +1,7 @@
 //! What a ledger's governors can and cannot do with a recovery.
 
-use tidewater_proof::testing::{adoption, committee, finalize};
+use tidewater_books::Entry;
+use tidewater_proof::testing::{TestSource, adoption, committee, finalize};
 use tidewater_proof::*;
 
 use crate::accountability::recover;
@@ -107,4 +108,59 @@ fn a_count_from_before_an_adoption_acknowledges_nothing() {
     assert_eq!(net.wants(A, &acknowledgement), Ok(true));
     recover(&mut net, A, &committee(4..8));
     assert_eq!(net.wants(A, &acknowledgement), Ok(false));
+}
+
+/// Two certificates for the next height of `source`, after it has invented so many handovers.
+fn conflict_after(handovers: u16, mut source: TestSource, mut chain: Chain) -> Evidence {
+    let invented = (1..=handovers).map(|number| committee(8 * number..8 * number + 8));
+    chain.handovers.extend(invented.map(|next| source.hand_over(&next)));
+    let truth = source.cut().checkpoint();
+    let lie = Checkpoint { block: Digest::default(), ..truth.clone() };
+    let [first, second] = [truth, lie].map(|it| source.certify(&it).into());
+    Evidence { first, second, clash: Clash::SameHeight, chain }
+}
+
+#[test]
+fn governors_cannot_make_another_ledger_check_the_keys_of_any_number_of_invented_committees() {
+    let net = Network::new();
+    let mut source = net.keys.source(A);
+    let proof = source.recover(&committee(4..8));
+    let [small, large] = [0, 8].map(|handovers| {
+        Submission::Evidence(conflict_after(handovers, source.clone(), proof.clone().into()))
+    });
+    assert_eq!(net.wants(B, &small), Ok(true));
+    assert!(matches!(net.wants(B, &large), Err(Refusal::OtherEra { .. })));
+}
+
+#[test]
+fn a_long_chain_in_evidence_is_checked_only_by_a_ledger_that_has_followed_it() {
+    let mut net = Network::new();
+    let evidence = conflict_after(8, net.keys.source(A), Chain::EMPTY);
+    let submission = Submission::Evidence(evidence.clone());
+    for ledger in [A, B] {
+        assert!(matches!(net.wants(ledger, &submission), Err(Refusal::EpochAhead { .. })));
+    }
+    for handover in evidence.chain.handovers {
+        net.execute(B, Submission::Handover(handover));
+    }
+    assert_eq!(net.execute(B, submission).entries.last(), Some(&Entry::Frozen { source: A }));
+}
+
+/// This is a known limit (protocol.md, section 10).
+#[test]
+fn a_forgery_between_a_recovery_and_its_adoption_is_accepted_and_cannot_be_disputed() {
+    let mut net = Network::new();
+    let last = net.execute_block(A, true, Vec::new()).header;
+    let proof = recover(&mut net, A, &committee(4..8));
+    let mut forger = net.keys.source(A);
+    (forger.header.height, forger.header.time_ms) = (proof.finality.header.height, net.time_ms);
+    forger.send(B, &transfer(B, ALICE, 500).body(ALICE).to_bytes());
+    let checkpoint = forger.cut().checkpoint();
+    let forged = forger.delivery(&checkpoint, B, 0..1);
+    net.execute(B, Submission::Delivery(forged.clone()));
+    assert_eq!(net.balance(B, ALICE), OPENING + 500);
+    for truth in [finalize(&last), proof.finality] {
+        let forged = forged.certificate.clone();
+        assert!(Evidence::find(&net.keys.genesis, forged, truth, &Chain::EMPTY, &[]).is_none());
+    }
 }
