@@ -104,7 +104,7 @@ impl Books {
             RateLimiter::new(charter.shared_rates, frontiers.len(), sponsors).load(&mut reader)?;
         let quotas = Quotas::load(charter.state_quota, &mut reader)?;
         let fuel_budget: FuelBudget = reader.read()?;
-        if fuel_budget.ledgers() != frontiers.len() {
+        if !fuel_budget.is_for(frontiers.len()) {
             return Err(Malformed::Invalid("fuel budget"));
         }
         reader.finish()?;

@@ -48,6 +48,9 @@ impl Execution<'_> {
                 .send(destination, &Body { from: body.to, to, expires_ms: None, content }))
         });
         let sent = sent.transpose()?;
+        if sent.is_some_and(|sent| sent.lane.destination != source) {
+            self.fuel_budget.forward(source, burned + u64::from(fuel));
+        }
         if let Some(contract) = self.contracts.get_mut(body.to) {
             let before = contract.storage.size();
             contract.storage.commit(storage);

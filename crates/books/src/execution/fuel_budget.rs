@@ -6,6 +6,10 @@
 //!
 //! Each message also brings a little fuel of its own, for its block only. So a backlog of ordinary
 //! traffic drains as fast as it can be delivered, and only a lane that is mostly calls waits for fuel.
+//!
+//! A contract can pass a call's fuel on to a third ledger while it burns almost none. Another bucket
+//! keeps each source to the rate at which an honest one lets fuel out, or a captured source could
+//! fill the lane between two others with calls that take hours to run.
 
 use tidewater_proof::{LedgerId, canonical};
 
@@ -19,6 +23,8 @@ const SPARE_CAPACITY: u64 = 6_000_000;
 const FUEL_PER_MESSAGE: u64 = 256;
 /// What one source's messages can bring in a block.
 const MOST_FROM_MESSAGES: u64 = 16_000_000;
+/// How much of one source's fuel may be passed on ahead of the rate.
+const FORWARDING_BURST: u64 = 16_000_000;
 
 /// What one source has done in the block that is executing.
 #[derive(Clone, Copy, Default)]
@@ -40,21 +46,26 @@ pub(crate) struct FuelBudget {
     /// By source. The ledger's own is never drawn on, so its share becomes spare.
     own: Vec<u64>,
     spare: u64,
+    /// By source: the fuel of calls that were passed on, which the rate has yet to pay for.
+    forwarded: Vec<u64>,
 }
 
-canonical!(struct FuelBudget { own, spare });
+canonical!(struct FuelBudget { own, spare, forwarded });
 
 impl FuelBudget {
     pub fn new(ledgers: usize) -> Self {
-        Self { own: vec![0; ledgers], spare: 0 }
+        Self { own: vec![0; ledgers], spare: 0, forwarded: vec![0; ledgers] }
     }
 
-    pub fn ledgers(&self) -> usize {
-        self.own.len()
+    /// Whether a decoded budget is for so many ledgers.
+    pub fn is_for(&self, ledgers: usize) -> bool {
+        [self.own.len(), self.forwarded.len()] == [ledgers; 2]
     }
 
-    /// Lets `ms` of block time pass.
-    pub fn refill(&mut self, ms: u64) {
+    /// Lets `ms` of block time pass. Each source may pass on `forwarded_per_s`.
+    pub fn refill(&mut self, ms: u64, forwarded_per_s: u64) {
+        let paid = forwarded_per_s.saturating_mul(ms) / 1000;
+        self.forwarded.iter_mut().for_each(|owed| *owed = owed.saturating_sub(paid));
         let sources = self.own.len() as u64;
         let (share, capacity) = (ms.min(1000) * FUEL_PER_MS / sources, OWN_CAPACITY / sources);
         for own in &mut self.own {
@@ -64,9 +75,20 @@ impl FuelBudget {
         }
     }
 
-    /// Whether the source's next message may be applied. Its first call in a block always may.
+    /// Whether the source's next message may be applied. Its first call in a block may even if there is
+    /// no fuel, unless the source has passed on twice its burst.
     pub fn allows(&self, source: LedgerId, usage: &SourceUsage) -> bool {
-        !usage.has_called || usage.credit() > 0 || self.own[source.index()] > 0 || self.spare > 0
+        let forwarded = self.forwarded[source.index()];
+        if !usage.has_called {
+            return forwarded <= 2 * FORWARDING_BURST;
+        }
+        let has_fuel = usage.credit() > 0 || self.own[source.index()] > 0 || self.spare > 0;
+        has_fuel && forwarded <= FORWARDING_BURST
+    }
+
+    /// Records that a call from `source`, which was granted `fuel`, sent a message to a third ledger.
+    pub fn forward(&mut self, source: LedgerId, fuel: u64) {
+        self.forwarded[source.index()] += fuel;
     }
 
     /// A call that has begun runs to its end, so it may burn more than is left.

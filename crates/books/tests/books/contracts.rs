@@ -151,6 +151,24 @@ fn a_costly_lane_gets_fuel_by_block_time_and_leaves_other_lanes_their_share() {
 }
 
 #[test]
+fn a_captured_ledger_cannot_flood_the_lane_between_two_others_through_a_contract() {
+    let mut net = Network::new();
+    let forward_to_c = "(call $call (i32.const 2) (i64.const 0) (i32.const 0) (i32.const 0))";
+    let forwarder = deploy(&mut net, B, forward_to_c);
+    // An honest source would have let these out over half a minute.
+    let body = call(B, forwarder, MAX_FUEL, "").body(ALICE).to_bytes();
+    let flood = Submission::Delivery(net.forge(&vec![body; 1000]));
+    for _ in 0..100 {
+        net.time_ms += 10;
+        net.execute(B, flood.clone());
+    }
+    let shared_calls_per_s = SharedRates::default().fuel_per_s / u64::from(MAX_FUEL);
+    let forwarded = net.sent(B, C);
+    assert!((shared_calls_per_s..=2 * shared_calls_per_s + 1).contains(&forwarded), "{forwarded}");
+    assert_eq!(net.cursor(A, B), forwarded, "the rest wait, and none is refused");
+}
+
+#[test]
 fn a_backlog_of_ordinary_traffic_does_not_wait_for_fuel() {
     let mut net = Network::new();
     let mut twenty = vec![order(B, BOB, Payload::Notice { text: Bytes::new() }); 19];
