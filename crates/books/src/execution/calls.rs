@@ -43,9 +43,17 @@ impl Execution<'_> {
             if !self.has_room(destination, 1) {
                 return Err(Reason::Trapped);
             }
-            Ok(self
-                .outbox
-                .send(destination, &Body { from: body.to, to, expires_ms: None, content }))
+            let acknowledged = self.trust.light_clients()[destination.index()].acknowledged();
+            let (backlog, limit) =
+                (&mut self.limits.unacknowledged[destination.index()], self.charter.lane_limit);
+            if !backlog.has_room(acknowledged, limit) {
+                return Err(Reason::Trapped);
+            }
+            let bytes = content.data().len() as u64;
+            let message = Body { from: body.to, to, expires_ms: None, content };
+            let sent = self.outbox.send(destination, &message);
+            backlog.record(sent.sequence, bytes, acknowledged, limit);
+            Ok(sent)
         });
         let sent = sent.transpose()?;
         if sent.is_some_and(|sent| sent.lane.destination != source) {

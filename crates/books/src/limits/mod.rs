@@ -9,6 +9,7 @@ mod inbound;
 mod outbound;
 mod summary;
 mod traffic;
+mod unacknowledged;
 
 use tidewater_proof::{Genesis, Lane, LedgerId, LimitChange, LimitOrder, Rate, Refusal, canonical};
 
@@ -16,6 +17,7 @@ pub use asset::{AssetLimits, HeldTransfer};
 pub use inbound::InboundLimits;
 pub use outbound::OutboundRate;
 pub use summary::{AssetSummary, LaneSummary};
+pub(crate) use unacknowledged::UnacknowledgedBytes;
 
 /// The limits with which every lane and asset starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,9 +48,11 @@ pub struct Limits {
     inbound: Vec<InboundLimits>,
     /// By destination, and then by asset.
     outbound: Vec<Vec<OutboundRate>>,
+    /// What contracts have sent, by destination.
+    pub(crate) unacknowledged: Vec<UnacknowledgedBytes>,
 }
 
-canonical!(struct Limits { ledger, time_ms, inbound, outbound });
+canonical!(struct Limits { ledger, time_ms, inbound, outbound, unacknowledged });
 
 impl Limits {
     /// The limits at genesis of `ledger`, one of `ledgers`.
@@ -58,6 +62,7 @@ impl Limits {
             time_ms: 0,
             inbound: vec![InboundLimits::new(config, assets); ledgers],
             outbound: vec![vec![OutboundRate::new(config.rate); assets.into()]; ledgers],
+            unacknowledged: vec![UnacknowledgedBytes::default(); ledgers],
         }
     }
 
@@ -69,7 +74,7 @@ impl Limits {
         let outbound = |lane: &Vec<OutboundRate>| {
             lane.len() == assets.into() && lane.iter().all(|asset| asset.rate().is_valid())
         };
-        [self.inbound.len(), self.outbound.len()] == [ledgers; 2]
+        [self.inbound.len(), self.outbound.len(), self.unacknowledged.len()] == [ledgers; 3]
             && self.inbound.iter().all(inbound)
             && self.outbound.iter().all(outbound)
     }

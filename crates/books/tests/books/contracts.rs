@@ -169,6 +169,24 @@ fn a_captured_ledger_cannot_flood_the_lane_between_two_others_through_a_contract
 }
 
 #[test]
+fn a_captured_ledger_cannot_fill_anothers_disk_with_replies_that_it_never_acknowledges() {
+    let mut net = Network::with(|charter| charter.lane_limit = 1000);
+    let contract = deploy(&mut net, B, "(call $reply (i32.const 0) (i32.const 50000))");
+    let ask = |net: &mut Network| {
+        net.time_ms += 1000;
+        net.send(A, [call(B, contract, MAX_FUEL, "")]);
+        reasons(&net.carry(A, B))
+    };
+    (0..20).for_each(|_| drop(ask(&mut net)));
+    assert_eq!(net.sent(B, A), 6, "256 bytes for each message of the lane's limit");
+    assert_eq!(ask(&mut net), [Reason::Trapped]);
+
+    net.carry(B, A);
+    net.execute(B, Submission::Acknowledgement(net.certificate(A)));
+    assert_eq!(ask(&mut net), []);
+}
+
+#[test]
 fn a_backlog_of_ordinary_traffic_does_not_wait_for_fuel() {
     let mut net = Network::new();
     let mut twenty = vec![order(B, BOB, Payload::Notice { text: Bytes::new() }); 19];
