@@ -6,9 +6,10 @@
 
 use alloc::vec::Vec;
 
+use crate::ed25519::verify_together;
 use crate::{
     Committee, Digest, MAX_MEMBERS, Refusal, Seat, Signature, Signers, VerifyingKey, canonical,
-    leaf_hash, memo, node_hash, verify_batch,
+    leaf_hash, memo, node_hash,
 };
 
 /// The longest path. It bounds what a faulty signer can add to a certificate.
@@ -98,7 +99,12 @@ pub(crate) fn verify_claims(mut claims: Vec<Claim>) -> Result<(), Refusal> {
     memo::drop_verified(&mut claims);
     claims.sort_unstable();
     claims.dedup();
-    let verdicts = verify_batch(&claims);
-    memo::remember_verified(claims.iter().zip(&verdicts).filter(|it| *it.1).map(|it| *it.0));
-    verdicts.iter().all(|&is_valid| is_valid).then_some(()).ok_or(Refusal::BadSignature)
+    // Unlike `verify_batch`, it does not go on to find the false one, which a forger would make us pay for.
+    match &claims[..] {
+        [] => return Ok(()),
+        [(key, digest, signature)] => key.verify_raw(&digest.0, signature)?,
+        _ => verify_together(&claims).then_some(()).ok_or(Refusal::BadSignature)?,
+    }
+    memo::remember_verified(claims);
+    Ok(())
 }

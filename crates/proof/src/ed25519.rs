@@ -97,7 +97,7 @@ pub fn verify_batch<M: AsRef<[u8]>>(signed: &[(VerifyingKey, M, Signature)]) -> 
     signed.iter().map(valid).collect()
 }
 
-fn verify_together<M: AsRef<[u8]>>(signed: &[(VerifyingKey, M, Signature)]) -> bool {
+pub(crate) fn verify_together<M: AsRef<[u8]>>(signed: &[(VerifyingKey, M, Signature)]) -> bool {
     let mut batch = zebra::batch::Verifier::new();
     let mut transcript = Vec::with_capacity(signed.len() * 132);
     for (key, message, signature) in signed {

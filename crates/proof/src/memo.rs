@@ -55,7 +55,7 @@ pub(crate) fn drop_verified(claims: &mut Vec<Claim>) {
     }
 }
 
-pub(crate) fn remember_verified(claims: impl Iterator<Item = Claim>) {
+pub(crate) fn remember_verified(claims: Vec<Claim>) {
     #[cfg(feature = "std")]
     if let Ok(mut generations) = VERIFIED.lock() {
         if generations[0].len() >= CAPACITY {

@@ -1,4 +1,5 @@
-//! Remembers which certificates verified, so that each costs one pairing however often it is met.
+//! Remembers which certificates verified, so that each is checked once however often it is met.
+//! Certificates that share batch votes also share their check: see `memo.rs` in the proof crate.
 //!
 //! The key is the certificate's every byte and the committee: the same height with another root,
 //! or other signers, is verified afresh. A second asker waits for the first instead of repeating it.

@@ -28,9 +28,14 @@ impl Ballots {
     /// Files a vote, unless it repeats one or its seat already has two at that height.
     /// `certified` is the height of the newest certificate.
     pub fn cast(&mut self, vote: Vote, certified: Option<Height>) -> Option<Ballot> {
-        let ballot = (vote.checkpoint.height, vote.checkpoint.digest());
-        let seat = vote.seat;
-        if self.vote(ballot, seat).is_some() || self.cast_by(seat, ballot.0).count() >= 2 {
+        let (height, seat) = (vote.checkpoint.height, vote.seat);
+        // Only the first vote for a checkpoint hashes it.
+        let is_for_it = |ballot: &Ballot| {
+            self.votes(*ballot).next().is_some_and(|held| held.checkpoint == vote.checkpoint)
+        };
+        let ballot = self.at(height).find(is_for_it);
+        let ballot = ballot.unwrap_or_else(|| (height, vote.checkpoint.digest()));
+        if self.vote(ballot, seat).is_some() || self.cast_by(seat, height).count() >= 2 {
             return None;
         }
         self.votes.entry(ballot).or_default().insert(seat, Box::new(vote));
@@ -51,8 +56,10 @@ impl Ballots {
     }
 
     pub fn withdraw(&mut self, ballot: Ballot, seat: Seat) {
-        if let Some(shelf) = self.shelves.get_mut(&seat) {
-            shelf.retain(|(_, held)| *held != ballot);
+        if let Some(shelf) = self.shelves.get_mut(&seat)
+            && let Some(index) = shelf.iter().position(|(_, held)| *held == ballot)
+        {
+            shelf.remove(index);
         }
         if let Some(votes) = self.votes.get_mut(&ballot) {
             votes.remove(&seat);
