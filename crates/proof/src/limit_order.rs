@@ -39,7 +39,9 @@ pub enum Pause {
     Governors,
     #[error("its list of held transfers is full")]
     HeldListFull,
-    #[error("it was frozen while transfers were held, which the governors must review")]
+    #[error(
+        "it was frozen or recovered while transfers were held, which the governors must review"
+    )]
     Review,
     #[error("its source has not acknowledged the refunds that it caused")]
     UnacknowledgedRefunds,

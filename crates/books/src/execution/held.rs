@@ -1,7 +1,7 @@
 //! Credits under the limits: holding what exceeds them, releasing it, and the governors' orders.
 //! Every balance that another ledger raises is raised here.
 
-use tidewater_proof::{Encode, Lane, LedgerId, LimitChange, LimitOrder, MessageId};
+use tidewater_proof::{Encode, Lane, LedgerId, LimitChange, LimitOrder, MessageId, Run};
 
 use super::Execution;
 use crate::limits::HeldTransfer;
@@ -49,7 +49,7 @@ impl Execution<'_> {
         for source in self.charter.genesis.ledger_ids() {
             let Some(client) = self.trust.light_client(source) else { continue };
             if client.is_frozen() {
-                self.limits.inbound_mut(source).on_frozen();
+                self.limits.inbound_mut(source).require_review();
                 continue;
             }
             for _ in 0..RELEASES_PER_BLOCK {
@@ -65,6 +65,15 @@ impl Execution<'_> {
                 };
                 self.resolve(source, &held, outcome);
             }
+        }
+    }
+
+    /// Discards what is held under the numbers of `fresh`, unless it is that very message.
+    /// So no two held transfers share a number, and an order about one cannot reach another.
+    pub(super) fn discard_superseded(&mut self, fresh: &Run) {
+        let source = fresh.lane().source;
+        for held in self.limits.inbound_mut(source).remove_superseded(fresh) {
+            self.resolve(source, &held, Err(Reason::Discarded));
         }
     }
 

@@ -38,6 +38,7 @@ impl Execution<'_> {
             held: Vec::new(),
         };
         let fresh = run.skip_to(first);
+        self.discard_superseded(&fresh);
         let (mut ahead, mut body_bytes) = (fresh.iter(), 0);
         for (count, (sequence, bytes)) in fresh.iter().enumerate() {
             if count % LOOK_AHEAD == 0 {

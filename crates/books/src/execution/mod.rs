@@ -115,6 +115,11 @@ impl Execution<'_> {
         match submission {
             Submission::Delivery(delivery) => self.deliver(delivery, verifier),
             Submission::LimitOrder(order) => self.execute_limit_order(order),
+            Submission::Adoption(adoption) => {
+                if self.trust.apply(submission, verifier, &mut self.effects.entries) == Ok(true) {
+                    self.limits.inbound_mut(adoption.proof.recovery.source).require_review();
+                }
+            }
             other => _ = self.trust.apply(other, verifier, &mut self.effects.entries),
         }
     }

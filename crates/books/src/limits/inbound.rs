@@ -1,6 +1,8 @@
 //! The limits on one inbound lane: each asset's, the bound on held transfers, and the pause.
 
-use tidewater_proof::{Digest, LimitChange, Pause, Sequence, canonical};
+use std::collections::BTreeSet;
+
+use tidewater_proof::{Digest, LimitChange, Pause, Run, Sequence, canonical};
 
 use super::traffic::TrafficLimit;
 use super::{AssetLimits, HeldTransfer, LimitsConfig};
@@ -118,12 +120,23 @@ impl InboundLimits {
         released
     }
 
-    /// Takes note that evidence has frozen the lane. What is held may be forged, so it must not be
-    /// released merely because a recovery thaws the lane: the governors have to resume it.
-    pub fn on_frozen(&mut self) {
+    /// For a lane that evidence has frozen, or whose source's recovery was adopted. What is held may be
+    /// forged, so it must not be released merely because the lane goes on: the governors have to resume it.
+    pub fn require_review(&mut self) {
         if self.held() > 0 {
             self.paused.get_or_insert(Pause::Review);
         }
+    }
+
+    /// Removes the held transfers whose numbers `run` gives to other messages. Only an adoption
+    /// makes a number come twice. They were not sent in the adopted history, so the ledger discards them.
+    pub fn remove_superseded(&mut self, run: &Run) -> Vec<HeldTransfer> {
+        let is_in_run = |held: &HeldTransfer| run.range().contains(&held.sequence);
+        if !self.assets.iter().flat_map(AssetLimits::held).any(is_in_run) {
+            return Vec::new();
+        }
+        let leaves = BTreeSet::from_iter(run.leaf_hashes());
+        self.remove(|held| is_in_run(held) && !leaves.contains(&held.leaf))
     }
 
     pub(super) fn record_debit(&mut self, asset: u16, amount: u128) {

@@ -7,7 +7,7 @@ use tidewater_books::limits::{Limits, LimitsConfig};
 use tidewater_books::*;
 use tidewater_proof::*;
 
-use crate::accountability::accuse;
+use crate::accountability::{accuse, recover};
 use crate::network::*;
 
 const LANE: Lane = Lane { source: A, destination: B };
@@ -55,13 +55,20 @@ impl Network {
     }
 
     /// B's governors change the limits on the lane from A.
-    fn govern(&mut self, change: LimitChange) -> Executed {
+    pub fn govern(&mut self, change: LimitChange) -> Executed {
         let number = self.of(B).limits().inbound(A).expect("a lane").next_order();
         self.execute(B, signed(self, B, 2, LimitOrder::new(LANE, number, change)))
     }
 
     fn position(&self, ledger: LedgerId, source: LedgerId) -> i128 {
         self.of(ledger).limits().inbound(source).expect("a lane").assets()[0].position()
+    }
+
+    /// A recovers, and B reopens the lane from its start, where it has applied `leaves`.
+    fn adopt(&mut self, leaves: &MemoryTree) -> Executed {
+        let recovery = recover(self, A, &testing::committee(4..8));
+        let adoption = testing::adoption(B, &recovery, self.resumption(0, leaves));
+        self.execute(B, Submission::Adoption(adoption))
     }
 
     fn wait(&mut self, ms: u64) -> Executed {
@@ -184,6 +191,66 @@ fn a_freeze_keeps_held_transfers_for_the_governors_to_review() {
     net.execute(B, accuse(forged.certificate, other.certificate));
     assert_eq!(resolutions(&net.wait(1000)), []);
     assert_eq!(net.of(B).pause(A), Some(Pause::Review));
+}
+
+#[test]
+fn limits_positions_and_held_transfers_survive_an_adoption() {
+    let mut net = network(10, UNLIMITED, 10);
+    let rate = Rate { amount: 500, period_ms: u32::MAX };
+    net.govern(LimitChange::Set { asset: 0, cap: 100, rate });
+    net.send(A, [90, 50].map(|amount| transfer(B, BOB, amount)));
+    let Submission::Delivery(delivery) = net.delivery(A, B, 0..2) else { unreachable!() };
+    net.carry(A, B);
+    let limits = |net: &Network| {
+        let lane = net.of(B).limits().inbound(A).expect("a lane");
+        let asset = &lane.assets()[0];
+        (asset.cap(), asset.rate(), asset.position(), asset.held().clone(), lane.next_order())
+    };
+    let before = limits(&net);
+    net.adopt(&delivery.excerpt.run.leaf_hashes().collect());
+    assert_eq!((net.cursor(A, B), limits(&net)), (0, before));
+
+    // Both true messages come again. Neither is credited or held a second time.
+    net.govern(LimitChange::Resume);
+    net.send(A, [transfer(B, BOB, 1)]);
+    assert_eq!(applied(&net.carry(A, B)).held, [Sequence(2)]);
+    let raised = net.govern(LimitChange::Set { asset: 0, cap: 999, rate });
+    assert_eq!(resolutions(&raised), [(1, None), (2, None)]);
+    assert_eq!((net.position(B, A), net.balance(B, BOB), net.in_flight()), (141, OPENING + 141, 0));
+}
+
+#[test]
+fn an_adoption_keeps_held_transfers_for_review_even_without_a_freeze() {
+    let mut net = network(1000, Rate { amount: 10, period_ms: 100 }, 10);
+    net.send(A, [1, 2].map(|amount| transfer(B, BOB, amount)));
+    let forged = net.forge(&[pay(BOB, 10), pay(BOB, 10)]);
+    net.execute(B, Submission::Delivery(forged.clone()));
+    assert_eq!(resolutions(&net.adopt(&forged.excerpt.run.leaf_hashes().collect())), []);
+    assert_eq!(net.of(B).pause(A), Some(Pause::Review));
+}
+
+#[test]
+fn a_held_forgery_is_discarded_when_the_true_message_takes_its_number() {
+    for (amount, outcome) in [(7, Outcome::Delivered), (70, Outcome::Held)] {
+        let mut net = network(10, UNLIMITED, 10);
+        net.send(A, [transfer(B, BOB, amount)]);
+        let forged = net.forge(&[pay(ALICE, 500)]);
+        let leaves = Vec::from_iter(forged.excerpt.run.leaf_hashes());
+        net.execute(B, Submission::Delivery(forged));
+        net.adopt(&leaves.iter().copied().collect());
+        net.govern(LimitChange::Resume);
+
+        let entries = net.carry(A, B).entries;
+        let [Entry::Resolved(dropped), Entry::Applied(truth)] = &entries[..] else {
+            panic!("{entries:?}")
+        };
+        let reason = dropped.refused.map(|it| it.reason);
+        assert_eq!((dropped.leaf, reason), (leaves[0], Some(Reason::Discarded)));
+        assert_eq!(truth.outcome(Sequence(0)), outcome);
+        net.govern(LimitChange::Set { asset: 0, cap: 999, rate: UNLIMITED });
+        assert_eq!([ALICE, BOB].map(|it| net.balance(B, it)), [OPENING, OPENING + amount]);
+        assert_eq!(net.in_flight(), 0);
+    }
 }
 
 #[test]
