@@ -48,6 +48,16 @@ pub struct Examined {
     carried: Carried,
 }
 
+impl Examined {
+    /// The held transfers that the block released, by source and number.
+    pub(super) fn released(&self) -> impl Iterator<Item = (LedgerId, Sequence)> {
+        self.limits.iter().filter_map(|entry| match entry {
+            Entry::Resolved(it) if it.refused.is_none() => Some((it.source, it.sequence)),
+            _ => None,
+        })
+    }
+}
+
 impl Examiner {
     /// `successors` need no vouching for: a checkpoint names its committee by digest.
     pub fn new(genesis: Arc<Genesis>, mut successors: Vec<Committee>) -> Self {

@@ -81,6 +81,8 @@ pub struct Witness {
     pub headers: Vec<Digest>,
     /// By account and then asset, unless it is behind or a lane moved while they were read.
     pub balances: Option<Vec<u64>>,
+    /// The held transfers that its blocks released while the balances were read, by source and number.
+    pub released: Vec<(LedgerId, Sequence)>,
 }
 
 /// The bytes of deliveries in final blocks.
@@ -151,10 +153,10 @@ impl Inbox {
     }
 
     /// The transfers and refunds that are still held.
-    pub fn still_held(&self) -> impl Iterator<Item = &Gist> {
+    pub fn still_held(&self) -> impl Iterator<Item = (Sequence, &Gist)> {
         let ended = BTreeSet::from_iter(self.resolutions.iter().map(|(_, it)| it.sequence));
         let held = self.entries.iter().flat_map(|(_, entry, _)| &entry.held);
-        held.filter(move |it| !ended.contains(it)).filter_map(|&sequence| self.message(sequence))
+        held.filter(move |it| !ended.contains(it)).filter_map(|&it| Some((it, self.message(it)?)))
     }
 
     fn message(&self, sequence: Sequence) -> Option<&Gist> {

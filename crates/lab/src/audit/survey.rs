@@ -11,7 +11,7 @@ use futures::{
     future::{join_all, try_join_all},
 };
 use parking_lot::Mutex;
-use tidewater_proof::{Digest, Evidence, Header, Lane, LedgerId, TreeHead};
+use tidewater_proof::{Digest, Evidence, Header, Lane, LedgerId, Sequence, TreeHead};
 use tidewater_wire::{Dialer, Network, NodeName};
 use tokio::{task::spawn_blocking, time::sleep};
 
@@ -159,6 +159,8 @@ impl Survey {
         let at_rest = [newest(&after, id), newest(&self.standings, id)]
             .iter()
             .all(|other| other.is_none_or(|other| lanes(other) == lanes(tip)));
+        let read_by = newest(&after, id).unwrap_or(tip).height;
+        let released = self.released(replica, tip.height.0 + 1..read_by.0 + 1).await?;
         let evidence = replica.evidence().await?;
         self.evidence.lock().extend(evidence.into_iter().map(|it| (it.id(), it)));
 
@@ -170,7 +172,21 @@ impl Survey {
                 headers => break (first, headers?),
             }
         };
-        Ok(Witness { name: replica.name, first, headers, balances: at_rest.then_some(balances) })
+        let balances = at_rest.then_some(balances);
+        Ok(Witness { name: replica.name, first, headers, balances, released })
+    }
+
+    /// The held transfers that were released at these heights.
+    async fn released(
+        &self,
+        replica: &Replica,
+        heights: Range<u64>,
+    ) -> Result<Vec<(LedgerId, Sequence)>> {
+        let mut released = Vec::new();
+        for block in replica.blocks(heights, true).try_collect::<Vec<_>>().await? {
+            released.extend(self.archive.examiner.examine(replica.ledger, &block)?.released());
+        }
+        Ok(released)
     }
 
     async fn header_digests(&self, replica: &Replica, heights: Range<u64>) -> Result<Vec<Digest>> {

@@ -1,6 +1,8 @@
 //! Value: each balance is what the messages make it, and each asset adds up to what genesis gave.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewater_proof::LedgerId;
 
 use super::{Case, Findings, Gist, Inbox, Kind, Ledger, Promise};
 
@@ -9,7 +11,7 @@ pub(super) fn check_balances(case: Case, ledger: &Ledger, findings: &mut Finding
     let description = case.network.description();
     let assets = usize::from(description.parameters.assets);
     let funded = description.ledgers[ledger.id.index()].accounts as usize * assets;
-    let stated = || ledger.witnesses.iter().filter_map(|it| Some((it.name, it.balances.as_ref()?)));
+    let stated = || ledger.witnesses.iter().filter_map(|it| Some((it, it.balances.as_ref()?)));
     let mut due = vec![i128::from(description.parameters.opening_balance); funded];
     due.resize(stated().map(|(_, balances)| balances.len()).fold(funded, usize::max), 0);
     let mut change = |account: u32, gist: &Gist, sign: i128| {
@@ -23,13 +25,16 @@ pub(super) fn check_balances(case: Case, ledger: &Ledger, findings: &mut Finding
     for (_, gist) in ledger.inboxes.iter().flat_map(Inbox::credits) {
         change(gist.to, gist, 1);
     }
-    // A rate limit may release these between the reading of the chain and that of the balances.
-    let mut releasable = BTreeMap::<usize, i128>::new();
-    for gist in ledger.inboxes.iter().flat_map(Inbox::still_held) {
-        let place = gist.to as usize * assets + gist.asset.index();
-        *releasable.entry(place).or_default() += i128::from(gist.amount);
-    }
-    for (name, balances) in stated() {
+    for (witness, balances) in stated() {
+        // What was released while the balances were read may be in them, or not yet.
+        let (name, released) = (witness.name, BTreeSet::from_iter(&witness.released));
+        let mut releasable = BTreeMap::<usize, i128>::new();
+        for (source, inbox) in (0..).map(LedgerId).zip(&ledger.inboxes) {
+            for (_, gist) in inbox.still_held().filter(|it| released.contains(&(source, it.0))) {
+                let place = gist.to as usize * assets + gist.asset.index();
+                *releasable.entry(place).or_default() += i128::from(gist.amount);
+            }
+        }
         for (place, &due) in due.iter().enumerate() {
             let held = balances.get(place).copied().unwrap_or(0);
             if !(due..=due + releasable.get(&place).unwrap_or(&0)).contains(&held.into()) {
@@ -68,7 +73,7 @@ pub(super) fn check_conservation(case: Case, findings: &mut Findings) -> Vec<i12
             displaced.inspect(|displaced| add(&mut forged, displaced, -1));
         }
         let in_flight = holdings.outbox(lane).iter().skip(holdings.inbox(lane).messages.len());
-        let in_flight = in_flight.chain(holdings.inbox(lane).still_held());
+        let in_flight = in_flight.chain(holdings.inbox(lane).still_held().map(|(_, gist)| gist));
         in_flight.for_each(|gist| add(&mut total, gist, 1));
     }
     for ledger in &holdings.ledgers {

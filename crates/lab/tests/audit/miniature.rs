@@ -200,6 +200,7 @@ impl Miniature {
                 Finality::from_bytes(it.finality.clone()).unwrap().header.digest()
             };
             let witness = |index| Witness {
+                released: Vec::new(),
                 name: NodeName::Replica(id, index),
                 first: 1,
                 headers: chain.iter().map(digest).collect(),
