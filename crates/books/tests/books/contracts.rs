@@ -134,8 +134,9 @@ fn two_contracts_cannot_answer_each_other_for_ever() {
 #[test]
 fn a_costly_lane_gets_fuel_by_block_time_and_leaves_other_lanes_their_share() {
     let mut net = Network::new();
-    let burner = deploy(&mut net, B, "(loop (br 0))");
-    for _ in 0..4 {
+    let fill = "(loop (memory.fill (i32.const 0) (i32.const 0) (i32.const 4096)) (br 0))";
+    let burners = ["(loop (br 0))", fill].map(|code| deploy(&mut net, B, code));
+    for burner in burners.repeat(2) {
         net.time_ms += 1000;
         net.send(A, vec![call(B, burner, MAX_FUEL, ""); 16]);
     }
@@ -148,6 +149,11 @@ fn a_costly_lane_gets_fuel_by_block_time_and_leaves_other_lanes_their_share() {
         let Range { start, end } = applied(&net.carry(A, B)).sequences;
         assert_eq!(end.0 - start.0, calls, "after {ms} ms");
     }
+    for _ in 0..6 {
+        net.time_ms += 1000;
+        net.carry(A, B);
+    }
+    assert_eq!(net.cursor(A, B), 64);
 }
 
 #[test]

@@ -41,12 +41,15 @@ fn another_ledgers_handover_changes_no_committee_here() {
 
 #[test]
 fn only_the_sitting_quorums_commit_votes_seat_a_committee_and_never_a_small_one() {
-    let net = Network::new();
+    let mut net = Network::new();
     let (sitting, next) = (committee(0..4), committee(1..5));
     let mut approved = net.keys.change(Epoch(0), &sitting, &next);
     let approval = approved.proposal.digest(net.keys.genesis.network);
     approved.commits = testing::quorum_signature(&sitting, &approval);
     assert_eq!(net.wants(A, &Submission::CommitteeChange(approved)), Err(Refusal::BadSignature));
+    let mut minority = net.keys.change(Epoch(0), &sitting, &next);
+    minority.commits.signers.0[0] &= !1;
+    assert_eq!(net.execute(A, Submission::CommitteeChange(minority)).header.next, None);
     let foreign = net.wants(A, &change(&net, 0, &committee(4..8), &next));
     assert!(matches!(foreign, Err(Refusal::WrongCommittee { .. })));
     let small = net.wants(A, &change(&net, 0, &sitting, &committee(0..3)));
@@ -60,7 +63,7 @@ fn a_ledger_that_was_away_for_three_changes_makes_each_in_turn() {
     let changes = [0, 1, 2].map(|it| change(&net, it as u64, &chain[it], &chain[it + 1]));
     assert!(matches!(net.wants(B, &changes[1]), Err(Refusal::EpochAhead { .. })));
     let named = changes.map(|change| net.execute(B, change).header.next);
-    assert!(named.into_iter().flatten().eq(chain[1..].iter().map(Committee::digest)));
+    assert_eq!(named, [1, 2, 3].map(|it| Some(chain[it].digest())));
 }
 
 #[test]

@@ -41,6 +41,41 @@ fn an_empty_disk_signs_the_handover_that_it_owes_and_then_the_tip_from_its_new_s
 }
 
 #[test]
+fn a_member_who_stays_never_signs_a_certified_handover_against_its_vote_on_the_other_branch() {
+    let (mut chosen, mut core, _) = start();
+    let (mut other, next) = (chosen.clone(), committee(1..5));
+    core.offer(&other.send("b"), &other).unwrap();
+    chosen.send("a");
+    let last = chosen.hand_over(next.clone());
+    let certificate = testing::certify(&last.header().checkpoint(), &chosen.genesis.committee);
+    let mut roster = Roster::new(chosen.genesis.clone(), SOURCE);
+    roster.update(Handovers {
+        certified: vec![Handover { certificate, next }],
+        ..chosen.handovers()
+    });
+    core.signer.on_roster(roster);
+
+    assert_eq!(core.offer(&last, &chosen), Err(Declined::Conflict(Height(1))));
+    core.offer(&chosen.send("c"), &chosen).unwrap();
+    assert!(core.offer(&last, &chosen).is_err());
+    assert_eq!(heights(core.flush()), [1, 3]);
+}
+
+#[test]
+fn a_vote_in_a_later_era_forbids_the_earlier_era_after_a_power_cut() {
+    let (mut history, mut core, disk) = start();
+    let (forked, other) = (history.clone().send("b"), history.clone());
+    core.record(&history.send("a"), &history).unwrap();
+    history.recover(committee(0..4), testing::addresses(&committee(0..4)));
+    core.signer.on_roster(history.roster());
+    core.record(&history.send("c"), &history).unwrap();
+
+    disk.lose_power(0);
+    let mut core = Core::start(&history.genesis, 1, &disk);
+    assert_eq!(core.offer(&forked, &other), Err(Declined::EraOver(Era(0))));
+}
+
+#[test]
 fn a_source_cannot_name_its_own_successor_or_committee() {
     let (mut history, mut core, _) = start();
     let mut honest = history.clone();
