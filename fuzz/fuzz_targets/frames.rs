@@ -15,7 +15,7 @@ use tidewater_books::Charter;
 use tidewater_proof::testing::{Testnet, replica_key};
 use tidewater_proof::{Decode, Encode, Height, LedgerId};
 use tidewater_replica::frame::Frame;
-use tidewater_replica::{Links, Replica, Setup};
+use tidewater_replica::{Journal, Links, Replica, Setup};
 use tidewater_store::{MemoryDisk, Options, Store};
 use tidewater_wire::Class;
 use tokio::sync::mpsc;
@@ -56,7 +56,7 @@ async fn play(context: Context, edits: &[[u8; 4]]) {
             charter: CHARTER.clone(),
             key: replica_key(LEDGER, me),
             store: Store::open(Arc::new(MemoryDisk::new()), options).unwrap(),
-            journal: format!("votes-{me}"),
+            journal: Journal::with_laps_of(64 << 10, &MemoryDisk::new()).unwrap(),
             links: Arc::new(Wires { me, inboxes: inboxes.clone(), edits, sent: 0.into() }),
             inbox,
             validators: None,
