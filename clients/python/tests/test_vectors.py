@@ -16,12 +16,14 @@ from tidewater import (
     Message,
     MessageId,
     MessageProof,
+    OutcomeProof,
     Refusal,
     decode,
     encode,
 )
 from tidewater.checkpoint import Certificate
 from tidewater.delivery import Delivery
+from tidewater.governance import CommitteeChange, LimitOrder
 from tidewater.handover import Handover
 from tidewater.light_client import Adoption
 from tidewater.tree import RangeProof, TreeHead, verify_consistency
@@ -105,6 +107,37 @@ def test_message_proofs_get_the_references_verdict(case: Any) -> None:
         height = proof.delivery.certificate.checkpoint.height
         found = {"id": str(message.id), "body": message.body.hex(), "height": height}
         return {**found, "rests_on_governors": proof.rests_on_governors}
+
+    agree(case, verify)
+
+
+@each_case_of("outcome_proofs")
+def test_outcome_proofs_get_the_references_verdict(case: Any) -> None:
+    def verify(data: bytes) -> object:
+        proven = decode(OutcomeProof, data).verify(GENESIS)
+        found = {"id": str(proven.message.id), "body": proven.message.body.hex()}
+        return {**found, "outcome": proven.outcome, "reason": proven.reason}
+
+    agree(case, verify)
+
+
+@each_case_of("committee_changes")
+def test_committee_changes_get_the_references_verdict(case: Any) -> None:
+    def verify(data: bytes) -> object:
+        change = decode(CommitteeChange, data)
+        change.verify(GENESIS, GENESIS.committee)
+        digest = change.proposal.digest(GENESIS).hex()
+        return {"proposal_digest": digest, "next": change.proposal.next.digest().hex()}
+
+    agree(case, verify)
+
+
+@each_case_of("limit_orders")
+def test_limit_orders_get_the_references_verdict(case: Any) -> None:
+    def verify(data: bytes) -> object:
+        order = decode(LimitOrder, data)
+        order.verify(GENESIS)
+        return {"digest": order.digest(GENESIS).hex()}
 
     agree(case, verify)
 

@@ -10,7 +10,7 @@ from . import bls
 from .bls import BlsCompact, BlsFull
 from .ed25519 import Approvals, EdSignature
 from .encoding import U8, U16, U64, AtMost, Digest, encode, tagged
-from .genesis import Committee, quorum
+from .genesis import Committee
 from .refusal import require
 from .tree import TreeHead, leaf, node
 
@@ -126,10 +126,7 @@ class Certificate:
     def verify(self, committee: Committee) -> set[int]:
         """The seats that signed, which are a quorum."""
         self.checkpoint.verify_committee(committee)
-        length, needed = len(self.signers), quorum(len(committee))
-        require(length == (len(committee) + 7) // 8, "BitmapLength", length)
-        seats = {seat for seat in range(8 * length) if self.signers[seat // 8] >> seat % 8 & 1}
-        require(len(seats) >= needed, "TooFewSigners", f"{len(seats)} of {needed}")
+        seats = committee.quorum_in(self.signers)
         if isinstance(self.signature, Aggregate):
             committee.verify_signed(seats, self.checkpoint.digest(), self.signature.point)
         else:

@@ -65,6 +65,14 @@ class Committee:
             is_possessed = bls.is_possessed(member.key, member.batch_key, member.possession)
             require(is_possessed, "NoPossession", member.name)
 
+    def quorum_in(self, bitmap: tuple[int, ...]) -> set[int]:
+        """The seats that a bitmap of signers names, which must be a quorum."""
+        length, needed = len(bitmap), quorum(len(self))
+        require(length == (len(self) + 7) // 8, "BitmapLength", length)
+        seats = {seat for seat in range(8 * length) if bitmap[seat // 8] >> seat % 8 & 1}
+        require(len(seats) >= needed, "TooFewSigners", f"{len(seats)} of {needed}")
+        return seats
+
     def verify_signed(self, seats: set[int], digest: bytes, signature: bytes) -> None:
         require(all(seat < len(self) for seat in seats), "NoSuchSeat", sorted(seats))
         self.verify_possession()

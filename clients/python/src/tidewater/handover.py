@@ -38,7 +38,7 @@ class Recovery:
         genesis.ledger(self.source).verify_governed(self.approvals, digest)
         require(self.epoch < 2**32, "Malformed", f"a recovery in epoch {self.epoch}")
         self.committee.verify_addresses(self.addresses)
-        _verify_seatable(self.committee, genesis)
+        verify_seatable(self.committee, genesis)
 
 
 @dataclass(frozen=True)
@@ -69,7 +69,7 @@ class Chain:
     handovers: Annotated[tuple[Handover, ...], AtMost(4096)] = ()
 
 
-def _verify_seatable(committee: Committee, genesis: Genesis) -> None:
+def verify_seatable(committee: Committee, genesis: Genesis) -> None:
     require(len(committee) >= genesis.min_committee, "CommitteeTooSmall", len(committee))
     committee.verify_possession()
 
@@ -119,7 +119,7 @@ class Term:
         is_aggregate = isinstance(handover.certificate.signature, Aggregate)
         require(is_aggregate, "NotAHandover", "its certificate is not an aggregate")
         require(names_it and last.epoch < U64_MAX, "NotAHandover", f"at height {last.height}")
-        _verify_seatable(handover.next, self.genesis)
+        verify_seatable(handover.next, self.genesis)
         return replace(self, epoch=last.epoch + 1, committee=handover.next, began=last.height)
 
     def recover(self, proof: RecoveryProof) -> "Term":

@@ -50,6 +50,8 @@ class BoundReceipt:
         """What the destination did with the excerpt's message."""
         message = self.excerpt.message()
         name = message.id
+        ledgers = {it.finality.header.ledger for it in (self.receipt, self.resolution) if it}
+        require(ledgers == {name.destination}, "WrongEntry", "another ledger's receipt")
         entry = self.receipt.verify(genesis, name.destination)
         if not isinstance(entry, Applied):
             raise Refusal("WrongEntry", "a receipt for no message")

@@ -207,11 +207,14 @@ class Discard:
     sequences: Span
 
 
+LimitChange = SetLimit | Pause | Resume | Cancel | Discard
+
+
 @dataclass(frozen=True)
 class LimitsChanged:
     source: U16
     number: U64
-    change: SetLimit | Pause | Resume | Cancel | Discard
+    change: LimitChange
 
 
 Entry = (

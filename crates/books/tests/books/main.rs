@@ -4,6 +4,7 @@ mod accountability;
 mod contracts;
 mod fair_shares;
 mod formats;
+mod golden;
 mod host_failure;
 mod lanes;
 mod limits;

@@ -66,7 +66,10 @@ impl Network {
     }
 
     pub fn with(amend: impl Fn(&mut Charter)) -> Self {
-        let keys = Testnet::new(4, 3);
+        Self::under(Testnet::new(4, 3), amend)
+    }
+
+    pub fn under(keys: Testnet, amend: impl Fn(&mut Charter)) -> Self {
         let accounts = Bytes::from_iter((0..4).flat_map(|n| key(AccountId(n)).verifying_key().0));
         let books = [A, B, C].map(|ledger| {
             let usual = Charter::new(keys.genesis.clone(), ledger, accounts.clone());

@@ -3,6 +3,7 @@
 
 mod evidence;
 mod finality;
+mod governance;
 mod light_client;
 mod message_proofs;
 mod tree;

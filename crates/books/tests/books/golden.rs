@@ -1,0 +1,173 @@
+//! `vectors/outcome_proofs.json`, which must match byte for byte. `TIDEWATER_BLESS=1` rewrites it.
+
+use serde_json::{Value, json};
+use tidewater_books::*;
+use tidewater_proof::testing::{finalize, fuzz};
+use tidewater_proof::*;
+
+use crate::network::*;
+
+const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/outcome_proofs.json");
+
+fn receipt(executed: &Executed, index: usize) -> Receipt {
+    Receipt::build(&finalize(&executed.header), &executed.entries, index).expect("an entry")
+}
+
+fn delivery(net: &Network, source: LedgerId, destination: LedgerId, number: u64) -> Delivery {
+    let Submission::Delivery(delivery) = net.delivery(source, destination, number..number + 1)
+    else {
+        unreachable!()
+    };
+    delivery
+}
+
+fn settled(
+    delivery: &Delivery,
+    receipt: &Receipt,
+    resolution: Option<&Receipt>,
+    refund: Option<&BoundReceipt>,
+) -> OutcomeProof {
+    OutcomeProof::Settled {
+        certified: MessageProof { chain: Chain::EMPTY, delivery: delivery.clone() },
+        receipt: receipt.clone(),
+        resolution: resolution.cloned(),
+        refund: refund.cloned(),
+    }
+}
+
+/// A case of the file, and its outcome or the name of its refusal.
+fn case(about: &str, bytes: Bytes) -> (Value, String) {
+    let proof = OutcomeProof::from_bytes(bytes.clone()).map_err(Refusal::from);
+    let verified =
+        proof.map_err(OutcomeError::from).and_then(|it| it.verify(&fuzz::network().genesis));
+    let bytes = hex::encode(bytes);
+    match verified {
+        Ok(VerifiedOutcome { message, outcome, .. }) => {
+            let valid = json!({
+                "id": message.id.to_string(),
+                "body": hex::encode(message.body),
+                "outcome": outcome.to_string(),
+                "reason": outcome.reason().map(|reason| format!("{reason:?}")),
+            });
+            (json!({ "about": about, "bytes": bytes, "valid": valid }), outcome.to_string())
+        }
+        Err(error) => {
+            let text = match error {
+                OutcomeError::Invalid(refusal) => format!("{refusal:?}"),
+                other => format!("{other:?}"),
+            };
+            let name = String::from_iter(text.chars().take_while(char::is_ascii_alphabetic));
+            (json!({ "about": about, "bytes": bytes, "refused": name }), name)
+        }
+    }
+}
+
+#[test]
+fn outcome_proofs_keep_their_bytes_and_verdicts() {
+    let mut net = Network::under(fuzz::network(), |charter| charter.limits.cap = 100);
+    let notice = order(B, NOBODY, Payload::Notice { text: "lost".into() });
+    let payments = [(BOB, 5), (NOBODY, 6), (NOBODY, 7), (BOB, 200), (BOB, 300)];
+    let orders = payments.map(|(to, amount)| transfer(B, to, amount));
+    let finality = finalize(&net.send(A, orders.into_iter().chain([notice])).header);
+    let [paid, astray, _, released, cancelled, lost] =
+        [0, 1, 2, 3, 4, 5].map(|it| delivery(&net, A, B, it));
+    let applied = &receipt(&net.carry(A, B), 0);
+    let cancellation = &receipt(&net.govern(LimitChange::Cancel(Sequence(4)..Sequence(5))), 1);
+    let excerpts = [0, 1, 2].map(|number| delivery(&net, B, A, number).excerpt);
+    let returned = &receipt(&net.carry(B, A), 0);
+    let [refund, anothers, late] = &excerpts.map(|excerpt| BoundReceipt {
+        excerpt,
+        receipt: returned.clone(),
+        resolution: None,
+    });
+    let rate = Rate { amount: 1000, period_ms: 1000 };
+    let release = &receipt(&net.govern(LimitChange::Set { asset: 0, cap: 1000, rate }), 1);
+
+    let sent = |it: &Delivery| OutcomeProof::Sent {
+        finality: finality.clone(),
+        excerpt: it.excerpt.clone(),
+    };
+    let mut twin = net.keys.source(A);
+    (0..6).for_each(|_| _ = twin.send(B, &transfer(B, BOB, 900).body(ALICE).to_bytes()));
+    let checkpoint = twin.cut().checkpoint();
+    let twin = twin.delivery(&checkpoint, B, 0..1);
+    let mut unsigned = applied.clone();
+    unsigned.finality.signatures.pop();
+    let mut altered = applied.clone();
+    let Entry::Applied(entry) = &mut altered.entry else { unreachable!() };
+    entry.refusals.clear();
+    let proofs = [
+        ("a final message", sent(&paid), "sent, outcome not shown"),
+        ("a credited transfer", settled(&paid, applied, None, None), "delivered"),
+        ("a refused transfer", settled(&astray, applied, None, None), "failed, refund not shown"),
+        (
+            "a refused transfer and its refund",
+            settled(&astray, applied, None, Some(refund)),
+            "failed and refunded",
+        ),
+        ("a refused notice", settled(&lost, applied, None, None), "failed, nothing to refund"),
+        ("a held transfer", settled(&released, applied, None, None), "held, outcome not shown"),
+        ("a released transfer", settled(&released, applied, Some(release), None), "delivered"),
+        (
+            "a cancelled transfer and its refund",
+            settled(&cancelled, applied, Some(cancellation), Some(late)),
+            "failed and refunded",
+        ),
+        ("other bytes under a final header", sent(&twin), "WrongRoot"),
+        (
+            "other certified bytes with the receipt's number",
+            settled(&twin, applied, None, None),
+            "WrongRoot",
+        ),
+        (
+            "the source's receipt for that number",
+            settled(&paid, returned, None, None),
+            "WrongEntry",
+        ),
+        (
+            "a receipt that two replicas signed",
+            settled(&paid, &unsigned, None, None),
+            "TooFewSigners",
+        ),
+        ("a receipt without its refusals", settled(&astray, &altered, None, None), "WrongRoot"),
+        (
+            "another transfer's release",
+            settled(&cancelled, applied, Some(release), None),
+            "WrongEntry",
+        ),
+        (
+            "a release of what was never held",
+            settled(&astray, applied, Some(release), None),
+            "WrongEntry",
+        ),
+        (
+            "another transfer's refund",
+            settled(&astray, applied, None, Some(anothers)),
+            "WrongRefund",
+        ),
+        (
+            "a refund of what was delivered",
+            settled(&paid, applied, None, Some(refund)),
+            "WrongRefund",
+        ),
+    ];
+    let newer = [&[2], &sent(&paid).to_bytes()[1..]].concat();
+    let inputs = proofs.map(|(about, proof, verdict)| (about, proof.to_bytes(), verdict));
+    let mut cases = Vec::new();
+    for (about, bytes, expected) in
+        inputs.into_iter().chain([("version 2", newer.into(), "Malformed")])
+    {
+        let (case, verdict) = case(about, bytes);
+        assert_eq!(verdict, expected, "{about}");
+        cases.push(case);
+    }
+
+    let text = serde_json::to_string_pretty(&cases).expect("JSON") + "\n";
+    if std::env::var_os("TIDEWATER_BLESS").is_some() {
+        std::fs::write(FILE, &text).expect("the folder is writable");
+    }
+    assert!(
+        std::fs::read_to_string(FILE).is_ok_and(|it| it == text),
+        "the bytes of {FILE} have changed"
+    );
+}
