@@ -60,3 +60,8 @@ fn a_handover_at_a_far_height_is_convicted_by_a_relayer_that_never_saw_it() {
 fn a_recovery_in_a_storm_loses_no_message_and_repeats_none() {
     assert_eq!(pass(Story::RECOVERY_SEEDS.take(6)).of("recoveries"), 6);
 }
+
+#[test]
+fn a_captured_ledger_costs_the_other_no_more_than_its_cap_and_frames_no_validator() {
+    assert_eq!(pass(Story::CAPTURES.take(8)).of("captures"), 8);
+}

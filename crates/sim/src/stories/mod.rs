@@ -1,5 +1,6 @@
 //! What happens in a run.
 
+mod capture;
 mod fork;
 mod storm;
 mod usurpation;
@@ -27,6 +28,8 @@ pub enum Story {
     },
     /// A quorum hands over to puppets at a height that never comes.
     Usurpation,
+    /// An attacker holds every replica key of one ledger.
+    Capture,
 }
 
 impl Story {
@@ -36,12 +39,16 @@ impl Story {
     /// The seeds of [`Story::Usurpation`].
     pub const USURPATIONS: std::ops::Range<u64> = 1_000_000_000..1_000_100_000;
 
+    /// The seeds of [`Story::Capture`].
+    pub const CAPTURES: std::ops::Range<u64> = 2_000_000_000..2_000_100_000;
+
     /// Other seeds that end in 8 or 9 fork a source.
     /// Those of [`Self::RECOVERY_SEEDS`] recover one.
     pub fn of(seed: u64) -> Self {
         match seed % 10 {
             _ if Self::RECOVERY_SEEDS.contains(&seed) => Self::Recovery,
             _ if Self::USURPATIONS.contains(&seed) => Self::Usurpation,
+            _ if Self::CAPTURES.contains(&seed) => Self::Capture,
             8 => Self::Fork { twins: 13 },
             9 => Self::Fork { twins: 14 },
             _ => Self::Storm,
@@ -54,6 +61,7 @@ impl Story {
             Self::Storm => storm::play(context, dice, false).await?,
             Self::Recovery => storm::play(context, dice, true).await?,
             Self::Fork { twins } => fork::play(context, dice, twins).await?,
+            Self::Capture => capture::play(context, dice).await?,
             Self::Usurpation => usurpation::play(context, dice).await?,
         };
         let (mut tally, referee) = (stage.world.tally.lock().clone(), stage.world.referee.lock());
