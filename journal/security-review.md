@@ -77,3 +77,8 @@ These were followed through the code, and no exploit was found. That is weaker t
 - **Replay.** Orders, recoveries and adoptions used twice, a second adoption over reopened leaves, and an adoption with the era's earliest header.
 - **The committee.** A recovery's committee or its changes entering a validator's own chain, skipping the delay with a header that is not lost, and keeping retired keys past the deadline.
 - **A ledger's record of evidence.** What freezes a lane is kept however full the record is.
+
+## Found afterwards by the simulation
+
+A header of an invented era made a relayer's monitor ignore the true era from then on, so three of the first eight seeds that capture
+a ledger never froze its lane. The monitor now sets such a header aside until it has the recovery that began the era.

@@ -58,6 +58,8 @@ pub struct Monitor {
     /// The source's true committees in its newest era.
     chain: Chain,
     record: Record,
+    /// The last checkpoint of an era whose recovery is not known yet.
+    ahead: Option<Finalized>,
     /// The time of the source's newest header that it has seen, checkpoint or not.
     source_ms: u64,
     /// Unverified certificates that the record does not confirm, and when to take them up.
@@ -79,6 +81,7 @@ impl Monitor {
             genesis,
             chain: Chain::EMPTY,
             record: Record::default(),
+            ahead: None,
             source_ms: 0,
             unmatched: BTreeMap::new(),
             early: Vec::new(),
@@ -92,6 +95,12 @@ impl Monitor {
     /// The source finalized a checkpoint.
     pub fn on_finalized(&mut self, finalized: &Finalized) {
         let Finalized { finality, excerpts, .. } = finalized;
+        // Replicas alone can name any era, and the record would then ignore the true one.
+        let era = self.chain.recovery.as_ref().map(|it| it.recovery.era).unwrap_or_default();
+        if finality.header().era > era {
+            self.ahead = Some(finalized.clone());
+            return;
+        }
         if let Some(tip) = self.record.contradicted_by(finalized) {
             self.found.extend(self.accuse(tip, finality, excerpts));
         }
@@ -111,6 +120,7 @@ impl Monitor {
     /// The source began a new era. Assumes that this was verified.
     pub fn on_recovery(&mut self, proof: RecoveryProof) {
         self.chain = proof.into();
+        self.ahead.take().inspect(|finalized| self.on_finalized(finalized));
     }
 
     /// The committee certified a checkpoint.
