@@ -22,7 +22,8 @@ on real sockets and disks. The rest drive the cores, so they show the defect and
 | Show a relayer, through one faulty replica, a valid dispute of over 2 MiB. | No ledger takes it, but the dossier then held the real dispute to be redundant. | The dossier takes nothing that a ledger would not. |
 | After a recovery, convict 256 invented committees of the old era. | The dossier had no room left for the new era's evidence. | The first piece of each era and offence has a budget of its own. |
 | Keep every replica's pool full of forged handovers. | Evidence shared 32 places with them. | Each kind and source has 8 places. |
-| Submit evidence with thousands of invented members. | Each costs a pairing, on the one thread that checks all evidence. | A chain may go four committees' worth of keys beyond the one that the ledger knows. More is "not yet". |
+| Replay harmless evidence from many connections. | All evidence waited in one queue on each replica, and a valid replay is not penalised. | Evidence that would freeze an open lane has a queue of its own. Whoever sends to it freezes the lane or is caught. |
+| Submit evidence with thousands of invented members. | Each costs a pairing, and the sender pays nothing. | A chain may go four committees' worth of keys beyond the one that the ledger knows. More is "not yet". |
 
 ### A captured ledger hurts others
 
@@ -60,8 +61,8 @@ freezes the lane until it is adopted. That is a new offence in the protocol, the
 
 ## Seen in the code, and not tried
 
-- All evidence, and every stranger's first submission, wait for one thread on each replica, and a valid piece that is redundant costs its sender
-  nothing. A piece now holds a bounded number of unknown keys, but many connections can still delay a freeze.
+- Replayed evidence still shares one thread with every stranger's first submission, so it can delay a relayer that has just connected. And each new
+  connection may put one invalid piece in the queue for evidence that freezes.
 - Evidence carries the whole chain of its era, and no ledger takes more than 2 MiB. After about 250 handovers of 40 members in one era, true evidence no longer fits.
 - A source's replicas alone can sign forks of 256 future eras, and so fill a relayer's room for forks of that source.
 - A greedy user's calls, like a captured ledger's forwarded ones, can take about all of the fuel that a lane is guaranteed on its destination.

@@ -82,15 +82,17 @@ pub struct Turns {
     proven: Arc<Semaphore>,
     strangers: Arc<Semaphore>,
     caught: Arc<Semaphore>,
+    /// For evidence that freezes a lane if it is valid, and so cannot be replayed.
+    freezing: Arc<Semaphore>,
     lanes: Vec<Semaphore>,
 }
 
 impl Turns {
     pub fn new(ledgers: usize) -> Self {
-        let [transactions, proven, strangers, caught] =
-            [4, 8, 1, 1].map(Semaphore::new).map(Arc::new);
+        let [transactions, proven, strangers, caught, freezing] =
+            [4, 8, 1, 1, 1].map(Semaphore::new).map(Arc::new);
         let lanes = (0..ledgers).map(|_| Semaphore::new(1)).collect();
-        Self { transactions, proven, strangers, caught, lanes }
+        Self { transactions, proven, strangers, caught, freezing, lanes }
     }
 
     /// Those who were caught queue for one turn, so a flooder slows them but shuts none out.
@@ -98,11 +100,13 @@ impl Turns {
         &self,
         standing: Standing,
         submission: &Submission,
+        freezes: bool,
     ) -> Option<OwnedSemaphorePermit> {
         // Evidence that is on record costs as much each time, and anybody can replay it.
         let is_evidence = matches!(submission, Submission::Evidence(_));
         let queue = match standing {
             Standing::Proven if !is_evidence => &self.proven,
+            Standing::Proven | Standing::Stranger if freezes => &self.freezing,
             Standing::Proven | Standing::Stranger => &self.strangers,
             Standing::Caught => &self.caught,
         };
@@ -218,7 +222,9 @@ impl Replica {
         if let (Some(known), None) = (self.look_up(&submission), &suspects) {
             return known;
         }
-        let turn = self.turns.wait(*standing, &submission).await.map(Arc::new);
+        let freezes = matches!(&submission, Submission::Evidence(it)
+            if self.node.books.read().trust().would_freeze_if_valid(it));
+        let turn = self.turns.wait(*standing, &submission, freezes).await.map(Arc::new);
         // Their turn lasts through the penalty, so however many they are, they cost few checks.
         let _lasting = (*standing == Standing::Caught).then(|| turn.clone());
         let replica = self.clone();

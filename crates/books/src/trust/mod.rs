@@ -7,9 +7,9 @@ mod tenure;
 use std::sync::Arc;
 
 use tidewater_proof::{
-    Addresses, Admission, Adoption, Certificate, Certified, Committee, Delivery, Encode, Epoch,
-    Era, Evidence, Handover, Header, Lane, LedgerId, LightClient, Malformed, Offence, Proven,
-    Reader, Refusal, Sequence, Submission,
+    Addresses, Admission, Adoption, Attestation, Certificate, Certified, Committee, Delivery,
+    Encode, Epoch, Era, Evidence, Handover, Header, Lane, LedgerId, LightClient, Malformed,
+    Offence, Proven, Reader, Refusal, Sequence, Submission,
 };
 
 use crate::{Applied, Block, Charter, Entry, Verifier};
@@ -134,6 +134,17 @@ impl Trust {
         verifier: &mut impl Verifier,
     ) -> Result<bool, Refusal> {
         self.clone().apply(submission, verifier, &mut Vec::new())
+    }
+
+    /// Whether `evidence` claims to freeze a lane that is open, by committees that this ledger knows.
+    /// No cryptography.
+    pub fn would_freeze_if_valid(&self, evidence: &Evidence) -> bool {
+        let Some(client) = self.light_client(evidence.source()) else { return false };
+        let is_vote = |it: &Attestation| matches!(it, Attestation::Vote(_));
+        let mut known = client.chain().committees();
+        !(client.is_frozen() || is_vote(&evidence.first) || is_vote(&evidence.second))
+            && evidence.first.checkpoint().era == client.era()
+            && evidence.chain.committees().all(|claimed| known.next() == Some(claimed))
     }
 
     /// Acts on all but a delivery, which it only checks. Says whether there was anything to do.
