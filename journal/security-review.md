@@ -9,7 +9,8 @@ What broke was the machinery around them: queues that an attacker can fill, and 
 
 ## What broke, and is fixed
 
-Each has a test against the production code, which failed before the fix. The two in `committee/tests/committee/process.rs` run validators
+Each has a test against the production code, which failed before the fix. The exception is the quorum's long chain of invented members: only
+its twin, by governors, was run before the fix. The two in `committee/tests/committee/process.rs` run validators
 on real sockets and disks. The rest drive the cores, so they show the defect and not its cost on a running network.
 
 ### A guilty quorum forges, and the lane does not freeze
