@@ -364,3 +364,30 @@ fn take_delivery(node: &Node, delivery: Delivery) -> Result<Relayed, Refusal> {
         found.source,
     ))
 }
+
+/// Passes our submissions on to a leader whose block was empty.
+pub fn forward_left_out(node: &Node, block: &tidewater_books::Block) {
+    let leader = *node.leader.borrow();
+    if leader == node.peers.me() || !block.items.is_empty() {
+        return;
+    }
+    let encode = |item: tidewater_books::Item| match item {
+        tidewater_books::Item::Submission(it) => Some(tidewater_proof::Encode::to_bytes(&*it)),
+        tidewater_books::Item::Transaction(_) => None,
+    };
+    let items = node.pool.lock().select_submissions(&[]);
+    if !items.is_empty() {
+        let submissions = items.into_iter().filter_map(encode).collect();
+        node.peers.send([leader], &crate::frame::Frame::Submissions(submissions));
+    }
+}
+
+/// Checks and takes what a peer forwarded, as if a relayer had brought it.
+pub fn on_forwarded(node: &Node, submissions: Vec<bytes::Bytes>) {
+    let submissions = submissions.into_iter().take(crate::pool::limit::SUBMISSIONS);
+    for submission in submissions.map_while(|it| tidewater_proof::Decode::from_bytes(it).ok()) {
+        if take(node, submission).is_ok() {
+            node.stirred.notify_one();
+        }
+    }
+}

@@ -87,8 +87,8 @@ impl<R: Runtime> Executor<R> {
                     let durable = self.commit(&candidate, proof)?;
                     announce_freezes(&durable.executed);
                     self.hand_on(durable).await;
+                    crate::door::forward_left_out(&self.node, &candidate.block);
                     let stored_us = unix_us(&self.context);
-                    self.node.progress.lock().stride.on_stored(stored_us.saturating_sub(final_us));
                     (self.node.timings)(candidate.block.height, final_us, stored_us);
                 }
                 Job::Restore { done } => {

@@ -10,7 +10,7 @@ use commonware_runtime::Clock;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tidewater_books::Block;
-use tidewater_proof::{Final, Finality};
+use tidewater_proof::{Final, Finality, Height};
 use tidewater_store::Scrubber;
 use tidewater_store::transfer::{self, Request, Response};
 use tokio::sync::{mpsc, oneshot};
@@ -65,11 +65,11 @@ async fn ask_status(clock: &impl Clock, node: &Node, peer: u16) -> (u64, Option<
     else {
         return (asked_us, None);
     };
-    let then_ms = asked_us.midpoint(unix_us(clock)) / 1000;
-    (
-        asked_us,
-        Some(Heard { ahead_ms: status.clock_ms.wrapping_sub(then_ms).cast_signed(), status }),
-    )
+    let answered_us = unix_us(clock);
+    let then_ms = asked_us.midpoint(answered_us) / 1000;
+    let ahead_ms = status.clock_ms.wrapping_sub(then_ms).cast_signed();
+    let round_trip = Duration::from_micros(answered_us.saturating_sub(asked_us));
+    (asked_us, Some(Heard { status, ahead_ms, round_trip }))
 }
 
 /// The peers, as the store's transfers see them.
@@ -121,7 +121,7 @@ impl<R: Runtime> Follower<R> {
             let mut has_moved = false;
             for _ in 0..ahead.len() {
                 turn += 1;
-                has_moved = self.fetch_from(ahead[turn % ahead.len()].0).await;
+                has_moved = self.fetch_from(ahead[turn % ahead.len()]).await;
                 if has_moved {
                     break;
                 }
@@ -150,8 +150,8 @@ impl<R: Runtime> Follower<R> {
         transfer::Peers::ask(&asker, peer, request).await
     }
 
-    /// Fetches final blocks for as long as the peer has many, and says whether there were any.
-    async fn fetch_from(&self, peer: u16) -> bool {
+    /// Fetches final blocks up to `until` and for as long as the peer has many, and says whether there were any.
+    async fn fetch_from(&self, (peer, until): (u16, Height)) -> bool {
         let first = self.node.executed.borrow().height.next();
         let mut from = first;
         while let Some(Response::Blocks(blocks)) = self.ask(peer, Request::Blocks { from }).await {
@@ -168,7 +168,8 @@ impl<R: Runtime> Follower<R> {
                     let _ = self.orderer.send(Arrival::Final(Arc::new(candidate), proof)).await;
                 }
             }
-            if from.0 < asked.0 + 2 {
+            // A heavy block comes alone, so a short answer does not show that the peer has no more.
+            if from == asked || (from.0 < asked.0 + 2 && from >= until) {
                 break;
             }
         }

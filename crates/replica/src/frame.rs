@@ -8,7 +8,7 @@ use tidewater_proof::{Digest, Finality, Height, Signature, canonical};
 use tidewater_store::transfer;
 use tidewater_wire::Class;
 
-use crate::engine::Channel;
+use crate::engine::{Channel, Term};
 pub use crate::outline::Outline;
 
 /// One message on a link.
@@ -39,6 +39,10 @@ pub enum Frame {
     Ask(u64, Question),
     /// The answer to the question of that number.
     Answer(u64, Answer),
+    /// Encoded submissions that a follower holds, for the leader to propose.
+    Submissions(Vec<Bytes>),
+    /// The sender wants the leaders up to this term deposed.
+    Complaint(Term),
 }
 
 /// What one replica may ask another.
@@ -91,6 +95,8 @@ canonical!(enum Frame {
     6 => Ask(number, question),
     7 => Answer(number, answer),
     8 => Outline(digest, outline),
+    16 => Complaint(term),
+    24 => Submissions(submissions),
 });
 
 impl Frame {
@@ -100,6 +106,7 @@ impl Frame {
             Self::Gossip(_)
             | Self::Block(_)
             | Self::Outline(..)
+            | Self::Submissions(_)
             | Self::Answer(_, Answer::Transfer(_)) => Class::Bulk,
             // Whoever got the votes has made the certificate too, and a vote or signature follows it.
             Self::Engine(Channel::Certificates, _) => Class::Passenger,

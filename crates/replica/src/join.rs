@@ -2,8 +2,9 @@
 //!
 //! It cannot tell by itself whether its disk is the one that it had, so it assumes not. It greets its
 //! peers with a random number and follows the ledger in silence until a final block carries that
-//! number. The block was made after this start, so no earlier life of this replica can have voted in
-//! a later view, and from there on voting is safe whatever the disk holds.
+//! number. The block was made after this start, so no earlier life of this replica can have entered
+//! a view after the decision that covers it, or approved a block more than [`PIPELINE_VIEWS`] beyond.
+//! From there on voting is safe whatever the disk holds.
 //!
 //! If no such block comes, the ledger needs this replica's vote: it is restarting as a whole, or is
 //! one short. Then the replica goes by its journal, and the worse that looks, the longer it first
@@ -19,18 +20,20 @@ use std::time::Duration;
 
 use tidewater_proof::{Era, Height};
 
-use crate::engine::{self, Application, Cast, Channel, Decision, Seats, Start, View};
+use crate::engine::{
+    self, Application, Cast, Channel, Decision, PIPELINE_VIEWS, Seats, Start, View,
+};
 use crate::frame::Status;
 use crate::node::Node;
 use crate::restore_check::RestoreCheck;
 use crate::{Hold, Runtime, validators};
 
 const POLL: Duration = Duration::from_millis(10);
-/// Long enough for a ledger that can do without us to show it, past our own missed turn.
-const PATIENCE: Duration = engine::LEADER_TIMEOUT.saturating_mul(3);
+/// Long enough for a ledger that can do without us to show it, even if we were its leader.
+const PATIENCE: Duration = Duration::from_millis(900);
 /// Lets the peers whose journals are current go first.
 const PATIENCE_BEHIND: Duration = PATIENCE.saturating_mul(2);
-const PATIENCE_IN_DOUBT: Duration = engine::LEADER_TIMEOUT.saturating_mul(10);
+const PATIENCE_IN_DOUBT: Duration = Duration::from_secs(3);
 /// Long enough for relayers to have reached every replica that came back with us.
 const STILL: Duration = Duration::from_millis(200);
 
@@ -89,9 +92,9 @@ impl Findings {
             (true, false) if (self.is_new && past == 0) || self.stalled >= patience => {
                 Verdict::Vote
             }
-            (true, true) if self.stalled >= PATIENCE_IN_DOUBT => {
-                Verdict::VoteInDoubtThrough(self.seen_voting.unwrap_or(0).max(past) + 1)
-            }
+            (true, true) if self.stalled >= PATIENCE_IN_DOUBT => Verdict::VoteInDoubtThrough(
+                self.seen_voting.unwrap_or(0).max(past) + 1 + PIPELINE_VIEWS,
+            ),
             _ => Verdict::Wait,
         }
     }
@@ -141,6 +144,7 @@ pub async fn run(
         shown = statuses;
         match findings.verdict() {
             Verdict::Wait => {}
+            Verdict::Vote if findings.greeted.is_some() => break findings.decided + PIPELINE_VIEWS,
             Verdict::Vote => break 0,
             Verdict::VoteInDoubtThrough(view) => {
                 tracing::warn!(view, "votes were lost, and the ledger cannot go on without us");
@@ -153,13 +157,13 @@ pub async fn run(
         None => Start::Genesis(node.first_parent),
     };
     tracing::info!(view = findings.decided, height = %node.sealed_height(), "caught up; voting");
+    let unrecorded = node.journal.may_have_voted_through().unwrap_or(0);
     {
         let mut progress = node.progress.lock();
+        progress.abstains_through = in_doubt_through.max(unrecorded);
         (progress.hold, progress.least_era) = (None, findings.recovery.unwrap_or_default());
     }
     node.on_joined(findings.decided);
-    let unrecorded = node.journal.may_have_voted_through().unwrap_or(0);
-    let application = application.silent_through(in_doubt_through.max(unrecorded));
     let engine = context.child("engine");
     let _ = engine::start(engine, &seats, &node, application, start).await;
 }

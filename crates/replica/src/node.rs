@@ -15,11 +15,12 @@ use tokio::sync::{Notify, broadcast, mpsc, watch};
 use crate::candidate::Candidate;
 use crate::certificates::Certificates;
 use crate::clock::corrected_ms;
-use crate::engine::{Decision, Inlets, Journal, View};
-use crate::order::pace::Stride;
+use crate::engine::{Decision, EngineClock, Inlets, Journal, View};
 use crate::order::{Link, Outlook};
+use crate::pacemaker::Pacemaker;
 use crate::peers::Peers;
 use crate::pool::Pool;
+use crate::timing::Timing;
 use crate::workers::Workers;
 use crate::{Failure, Hold, Sealed, Timings, validators};
 
@@ -40,6 +41,11 @@ pub struct Node {
     pub inlets: Inlets,
     pub workers: Workers,
     pub timings: Timings,
+    pub timing: Timing,
+    pub pacemaker: Mutex<Pacemaker>,
+    pub engine_clock: EngineClock,
+    /// See [`Self::leader`].
+    pub leader: watch::Sender<u16>,
 
     /// The engine's newest decision.
     pub decisions: watch::Sender<Option<Decision>>,
@@ -76,7 +82,8 @@ pub struct Progress {
     pub hold: Option<Hold>,
     /// We vote only for blocks that are in this era or a later one: blocks were lost in the earlier.
     pub least_era: Era,
-    pub stride: Stride,
+    /// We propose and approve no block up to this view: an earlier life may have voted there.
+    pub abstains_through: View,
     /// How often the whole store has been scrubbed.
     pub scrub_passes: u64,
     /// The peers' greetings that no executed block carries yet.
@@ -96,6 +103,32 @@ impl Progress {
 impl Node {
     pub fn genesis(&self) -> &Genesis {
         &self.charter.genesis
+    }
+
+    /// The index of the replica that leads the current term, as far as this one knows.
+    pub fn leader(&self) -> watch::Receiver<u16> {
+        self.leader.subscribe()
+    }
+
+    /// Complains that `leader` has ignored work that it was given, unless it no longer leads.
+    ///
+    /// It is deposed once f + 1 replicas complain at the same time, so give the work to the other
+    /// replicas too. A complaint lasts for [`Timing::complaint_lifetime`]: call this again while the
+    /// work still waits.
+    pub fn depose(&self, leader: u16) {
+        self.pacemaker.lock().on_ignored(leader, self.workers.now());
+        self.stirred.notify_one();
+    }
+
+    /// The ledger has reached `view`.
+    pub fn on_view(&self, view: View) {
+        let mut pacemaker = self.pacemaker.lock();
+        pacemaker.on_view(view, self.workers.now());
+        let leader = pacemaker.leader();
+        if self.leader.send_if_modified(|known| std::mem::replace(known, leader) != leader) {
+            tracing::info!(leader, view, "the leader has changed");
+            self.stirred.notify_one();
+        }
     }
 
     /// The ledger's time, in Unix milliseconds.
@@ -228,6 +261,9 @@ impl Node {
     }
 
     pub fn on_sealed(&self, sealed: Sealed) {
+        let Block { height, view, items, .. } = &*sealed.block;
+        self.on_view(*view);
+        self.pacemaker.lock().on_sealed(*height, items.is_empty(), self.workers.now());
         let (sealed, mut progress) = (Arc::new(sealed), self.progress.lock());
         progress.sealed = sealed.block.height;
         progress.newest = Some(sealed.clone());

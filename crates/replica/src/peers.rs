@@ -31,6 +31,7 @@ pub trait Links: Send + Sync + 'static {
 pub struct Heard {
     pub status: Status,
     pub ahead_ms: i64,
+    pub round_trip: Duration,
 }
 
 #[derive(Default)]
@@ -130,6 +131,13 @@ impl Peers {
             self.memory.lock().heard.values().map(|h| value(&h.status)).collect();
         values.sort_unstable();
         values.into_iter().rev().nth(self.faults())
+    }
+
+    /// The time in which enough peers answer to make a quorum with us, as far as any do.
+    pub fn round_trip(&self) -> Duration {
+        let mut times = Vec::from_iter(self.memory.lock().heard.values().map(|h| h.round_trip));
+        times.sort_unstable();
+        times.into_iter().take(self.quorum() - 1).next_back().unwrap_or_default()
     }
 
     /// How far the median of the replicas' clocks is ahead of this machine's, when ours counts as

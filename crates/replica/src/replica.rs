@@ -14,17 +14,19 @@ use tokio::sync::{Notify, broadcast, mpsc, oneshot, watch};
 use crate::candidate::Candidate;
 use crate::certificates::Certificates;
 use crate::door::Turns;
-use crate::engine::{Application, Inlets, Journal, Seats};
+use crate::engine::{Application, EngineClock, Inlets, Journal, Seats};
 use crate::execute::{Executor, open_books};
 use crate::follow::{self, Follower};
 use crate::metrics::Reasons;
 use crate::node::{Node, Progress};
 use crate::order::{Link, MAX_LAG, Orderer};
+use crate::pacemaker::Pacemaker;
 use crate::peers::{Links, Peers};
 use crate::pool::Pool;
 use crate::restore_check::RestoreCheck;
 use crate::router::Router;
 use crate::seal::Sealer;
+use crate::timing::Timing;
 use crate::validators::{self, Validators};
 use crate::workers::Workers;
 use crate::{Failure, Runtime, join};
@@ -101,7 +103,9 @@ impl Replica {
         let (failures, mut failed) = mpsc::channel(1);
         let (greeting, mut secret) = (Some(context.next_u64()), [0; 32]);
         context.fill_bytes(&mut secret);
-        let stride = crate::order::pace::Stride::new(charter.checkpoint_ms);
+        let timing = Timing::new(charter.checkpoint_ms);
+        let pacemaker = Mutex::new(Pacemaker::new(timing, me, replicas.len()));
+        let workers = Workers::new(context.child("workers"));
         let node = Arc::new(Node {
             ledger,
             first_parent: Books::first_parent(&charter),
@@ -115,7 +119,11 @@ impl Replica {
             certificates: Certificates::new(Digest(secret)),
             peers,
             inlets: Inlets::default(),
-            workers: Workers::new(context.child("workers")),
+            engine_clock: EngineClock::new(workers.clone()),
+            workers,
+            timing,
+            pacemaker,
+            leader: watch::Sender::default(),
             timings,
             decisions: watch::Sender::new(None),
             executed: watch::Sender::new(Link::of_header(&header)),
@@ -125,7 +133,6 @@ impl Replica {
             stirred: Notify::new(),
             fed: Notify::new(),
             progress: Mutex::new(Progress {
-                stride,
                 sealed: header.height,
                 executed_in,
                 greeting,
@@ -202,6 +209,16 @@ impl Replica {
         let own = self.node.tip.borrow().as_ref().map(|tip| tip.block.height);
         peers.statuses().len() + 1 >= peers.quorum()
             && own.is_some_and(|own| vouched.0 <= own.0 + READY_LAG)
+    }
+
+    /// The index of the replica that leads the ledger, as far as this one knows.
+    pub fn leader(&self) -> watch::Receiver<u16> {
+        self.node.leader()
+    }
+
+    /// Complains that `leader` has ignored work. It is deposed once f + 1 replicas do.
+    pub fn depose(&self, leader: u16) {
+        self.node.depose(leader);
     }
 
     /// Each new tip. Heights jump when the replica takes a snapshot from its peers.

@@ -99,10 +99,18 @@ impl Router {
             Frame::Outline(digest, outline) => self.on_outline(share, digest, *outline, size),
             Frame::Wanted(digest) => self.send_block(share, digest),
             Frame::Signature { height, signature, again } => {
+                self.node.pacemaker.lock().on_signature(peer, height, self.node.workers.now());
                 if again && height <= self.node.sealed_height() {
                     self.send_proof(share, height);
                 }
                 let _ = self.sealer.try_send(seal::Input::Signature(peer, height, signature));
+            }
+            Frame::Submissions(submissions) => {
+                share.checks.start(&self.node, |node| crate::door::on_forwarded(node, submissions));
+            }
+            Frame::Complaint(term) => {
+                self.node.pacemaker.lock().on_complaint(peer, term, self.node.workers.now());
+                self.node.stirred.notify_one();
             }
             Frame::Proof(proof) => {
                 let _ = self.sealer.try_send(seal::Input::Proof(proof));

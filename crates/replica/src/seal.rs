@@ -127,6 +127,7 @@ impl<R: Runtime> Sealer<R> {
     /// Shows the world each block at the front of the queue whose proof is whole.
     fn seal(&mut self) -> Result<(), Failure> {
         while let Some(mut durable) = self.waiting.pop_front() {
+            let is_live = durable.proof.is_none();
             let Some(finality) = durable.proof.take().or_else(|| self.assemble(&durable)) else {
                 if self.is_bygone(&durable) {
                     continue;
@@ -137,6 +138,10 @@ impl<R: Runtime> Sealer<R> {
             let Durable { block, executed, inbound, scheduled_recovery, snapshot, .. } = durable;
             self.signatures = self.signatures.split_off(&Height(block.height.0 + 1));
             self.node.store.seal(finality.proof())?;
+            // A proof becomes durable with the next commit, which on a quiet ledger is far off.
+            if is_live && block.items.is_empty() {
+                self.node.store.sync_seals()?;
+            }
             self.node.on_sealed(Sealed { finality, block, executed, inbound, scheduled_recovery });
             if let Some(books) = snapshot {
                 self.save(books);

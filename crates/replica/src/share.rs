@@ -55,7 +55,7 @@ pub struct Share {
     pub gossip: Part,
     /// Bytes of blocks on their way to the orderer.
     pub blocks: Part,
-    /// Its newest vote, which it will ask for if it restarts.
+    /// The vote that shows most of its write-ahead log, which it will ask for if it restarts.
     vote: Mutex<Option<((View, View), Bytes)>>,
 }
 
@@ -75,7 +75,7 @@ impl Share {
 
     pub fn remember_vote(&self, vote: &Bytes) {
         if let Some(cast) = Cast::claimed_by(vote.clone())
-            && let (rank, mut held) = ((cast.view(), cast.journalled()), self.vote.lock())
+            && let (rank, mut held) = ((cast.journalled(), cast.view()), self.vote.lock())
             && held.as_ref().is_none_or(|(newest, _)| *newest < rank)
         {
             *held = Some((rank, vote.clone()));

@@ -166,6 +166,12 @@ impl Store {
         batch.into_iter().try_for_each(|executed| Self::post(&current, executed))
     }
 
+    /// Makes the finality proofs since the last commit durable.
+    pub fn sync_seals(&self) -> Result<()> {
+        self.root.healthy()?;
+        self.current().history.sync()
+    }
+
     /// Puts a committed block's messages in the outbox.
     fn post(current: &Generation, executed: &Executed) -> Result<()> {
         let height = executed.header.height;

@@ -155,7 +155,7 @@ serving! {{
                 *verdict = Verdict::Opened(AccountId(0));
             }
             let entries = entries.iter().map(Encode::to_bytes).collect();
-            Ok(pb::FinalBlock { finality: finality.to_bytes(), entries, block: Bytes::new() })
+            Ok(pb::FinalBlock { finality: finality.to_bytes(), entries, ..Default::default() })
         });
         self.reply(blocks.boxed()).await
     }

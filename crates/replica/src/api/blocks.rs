@@ -30,16 +30,16 @@ impl Default for Blocks {
 }
 
 impl Blocks {
-    pub fn publish(&self, sealed: &Sealed) {
+    pub fn publish(&self, sealed: &Sealed, leader: u16) {
         if self.0.receiver_count() > 0 {
-            let frame = encode(sealed.finality.proof(), &sealed.executed.entries);
+            let frame = encode(sealed.finality.proof(), &sealed.executed.entries, leader);
             _ = self.0.send((sealed.block.height, Some(Arc::new(frame))));
         }
     }
 }
 
 /// All of a block's entries share one buffer.
-fn encode(finality: &Finality, entries: &[Entry]) -> pb::FinalBlock {
+fn encode(finality: &Finality, entries: &[Entry], leader: u16) -> pb::FinalBlock {
     let mut all = Vec::with_capacity(entries.len() * 80);
     let spans = Vec::from_iter(entries.iter().map(|entry| {
         let start = all.len();
@@ -48,7 +48,12 @@ fn encode(finality: &Finality, entries: &[Entry]) -> pb::FinalBlock {
     }));
     let all = Bytes::from(all);
     let entries = spans.into_iter().map(|span| all.slice(span)).collect();
-    pb::FinalBlock { finality: finality.to_bytes(), entries, block: Bytes::new() }
+    pb::FinalBlock {
+        finality: finality.to_bytes(),
+        entries,
+        block: Bytes::new(),
+        leader: leader.into(),
+    }
 }
 
 impl Parts {
@@ -101,7 +106,7 @@ impl Parts {
     ) -> Answer<pb::FinalBlock> {
         let read = self.at(Desk::Senders, visitor, move |parts| {
             let (finality, entries) = here(parts.outcomes(height)?)?;
-            let mut frame = encode(&finality, &entries);
+            let mut frame = encode(&finality, &entries, *parts.replica.leader().borrow());
             if with_items {
                 frame.block = here(parts.stored(|store| store.block_at(height))?)?.to_bytes();
             }

@@ -25,6 +25,7 @@ pub struct Inbound {
 #[derive(Default)]
 struct Shown {
     height: u64,
+    leader: u32,
     lanes: Vec<InboundLane>,
     /// The newest that was accepted from each source.
     certificates: BTreeMap<LedgerId, Bytes>,
@@ -37,10 +38,11 @@ impl Default for Inbound {
 }
 
 impl Inbound {
-    pub fn publish(&self, sealed: &Sealed, certificates: &Certificates) {
+    pub fn publish(&self, sealed: &Sealed, leader: u16, certificates: &Certificates) {
         let mut shown = self.shown.lock();
         shown.height = sealed.block.height.0;
-        if shown.lanes == sealed.inbound {
+        let has_new_leader = std::mem::replace(&mut shown.leader, leader.into()) != shown.leader;
+        if shown.lanes == sealed.inbound && !has_new_leader {
             return;
         }
         shown.lanes.clone_from(&sealed.inbound);
@@ -52,6 +54,7 @@ impl Inbound {
         let certificates = fresh.collect();
         _ = self.updates.send(pb::InboundUpdate {
             height: shown.height,
+            leader: shown.leader,
             lanes: lanes(&shown.lanes),
             certificates,
         });
@@ -115,8 +118,12 @@ impl Parts {
         let later = self.inbound.updates.subscribe();
         let shown = self.inbound.shown.lock();
         let certificates = shown.certificates.values().cloned().collect();
-        let first =
-            pb::InboundUpdate { height: shown.height, lanes: lanes(&shown.lanes), certificates };
+        let first = pb::InboundUpdate {
+            height: shown.height,
+            leader: shown.leader,
+            lanes: lanes(&shown.lanes),
+            certificates,
+        };
         let updates = live((shown.height > 0).then_some(first), later, |update| update.height);
         Box::pin(updates.map(move |mut update| {
             update.certificates.retain(|_| with_certificates);

@@ -36,8 +36,9 @@ impl Parts {
     pub(super) async fn publish_outcomes(self: Arc<Self>) {
         let mut tips = self.tips().await;
         while let Some(sealed) = tips.next().await {
-            self.blocks.publish(&sealed);
-            self.inbound.publish(&sealed, &self.replica.node.certificates);
+            let leader = *self.replica.leader().borrow();
+            self.blocks.publish(&sealed, leader);
+            self.inbound.publish(&sealed, leader, &self.replica.node.certificates);
         }
     }
 }

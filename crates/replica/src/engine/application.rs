@@ -1,17 +1,20 @@
 //! What the engine asks of the ledger, turned into messages for [`crate::order`].
 
+use std::sync::Arc;
+
 use commonware_actor::Feedback;
 use commonware_consensus::simplex::Plan;
 use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types::{Activity, Context};
 use commonware_consensus::types::Round;
-use commonware_consensus::{Automaton, CertifiableAutomaton, Relay, Reporter};
+use commonware_consensus::{Automaton, CertifiableAutomaton, Relay, Reporter, Viewable};
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_cryptography::sha256;
 use tidewater_proof::Digest;
 use tokio::sync::{mpsc, oneshot, watch};
 
-use super::{Alarm, Decision, View};
+use super::{Decision, Term, View};
+use crate::node::Node;
 
 /// A question of the engine's. It drops the reply's other end when it no longer cares.
 pub enum Request {
@@ -20,7 +23,7 @@ pub enum Request {
     /// May we vote for this block?
     Verify { view: View, parent: Digest, block: Digest, reply: oneshot::Sender<bool> },
     /// A quorum voted for this block. Answer once it is on our disk, and we vote to finalize it.
-    Keep { block: Digest, reply: oneshot::Sender<bool> },
+    Keep { view: View, block: Digest, reply: oneshot::Sender<bool> },
 }
 
 /// Where the digest of a proposed block goes.
@@ -41,7 +44,6 @@ impl Proposal {
 pub struct Application {
     requests: mpsc::Sender<Request>,
     decisions: watch::Sender<Option<Decision>>,
-    silent_through: View,
 }
 
 impl Application {
@@ -49,12 +51,7 @@ impl Application {
         requests: mpsc::Sender<Request>,
         decisions: watch::Sender<Option<Decision>>,
     ) -> Self {
-        Self { requests, decisions, silent_through: 0 }
-    }
-
-    /// Proposes and approves nothing up to `view`, so that the engine can only vote to move on.
-    pub fn silent_through(self, view: View) -> Self {
-        Self { silent_through: view, ..self }
+        Self { requests, decisions }
     }
 
     /// Passes on a decision, unless a later one is known: that covers it.
@@ -70,13 +67,10 @@ impl Application {
 
     async fn ask<T>(
         &self,
-        view: View,
         request: impl FnOnce(oneshot::Sender<T>) -> Request,
     ) -> oneshot::Receiver<T> {
         let (reply, answer) = oneshot::channel();
-        if view > self.silent_through {
-            let _ = self.requests.send(request(reply)).await;
-        }
+        let _ = self.requests.send(request(reply)).await;
         answer
     }
 }
@@ -87,7 +81,7 @@ impl Automaton for Application {
 
     async fn propose(&mut self, context: Self::Context) -> oneshot::Receiver<sha256::Digest> {
         let (view, parent) = (context.round.view().get(), Digest(context.parent.1.0));
-        self.ask(view, |reply| Request::Propose { view, parent, reply: Proposal(reply) }).await
+        self.ask(|reply| Request::Propose { view, parent, reply: Proposal(reply) }).await
     }
 
     async fn verify(
@@ -96,16 +90,14 @@ impl Automaton for Application {
         block: sha256::Digest,
     ) -> oneshot::Receiver<bool> {
         let (view, parent) = (context.round.view().get(), Digest(context.parent.1.0));
-        self.ask(view, |reply| Request::Verify { view, parent, block: Digest(block.0), reply })
-            .await
+        self.ask(|reply| Request::Verify { view, parent, block: Digest(block.0), reply }).await
     }
 }
 
 impl CertifiableAutomaton for Application {
-    /// Always asked, silent or not: only one block of a view can get here, so a second vote to
-    /// finalize repeats the first, and the engine cannot build on a block that it has not kept.
-    async fn certify(&mut self, _round: Round, block: sha256::Digest) -> oneshot::Receiver<bool> {
-        self.ask(View::MAX, |reply| Request::Keep { block: Digest(block.0), reply }).await
+    async fn certify(&mut self, round: Round, block: sha256::Digest) -> oneshot::Receiver<bool> {
+        self.ask(|reply| Request::Keep { view: round.view().get(), block: Digest(block.0), reply })
+            .await
     }
 }
 
@@ -122,16 +114,21 @@ impl Relay for Application {
 
 /// Those who hear what the engine has seen.
 #[derive(Clone)]
-pub(super) struct Reports(pub Application, pub Alarm);
+pub(super) struct Reports(pub Application, pub Arc<Node>);
 
 impl Reporter for Reports {
     type Activity = Activity<Scheme, sha256::Digest>;
 
     fn report(&mut self, activity: Self::Activity) -> Feedback {
-        let Self(application, alarm) = self;
-        alarm.hear(&activity);
-        if let Activity::Finalization(finalization) = activity {
-            application.decide(Decision(finalization));
+        let (Self(application, node), view) = (self, activity.view().get());
+        match activity {
+            Activity::Certification(_) => node.on_view(view + 1),
+            Activity::Nullification(_) => node.on_view(Term::of(view).end()),
+            Activity::Finalization(finalization) => {
+                node.on_view(view + 1);
+                application.decide(Decision(finalization));
+            }
+            _ => {}
         }
         Feedback::Ok
     }

@@ -4,43 +4,40 @@
 //! Assumes that it is started only when the replica may vote (see [`crate::join`]).
 //! Never sees a block: making, fetching and keeping those is [`crate::order`]'s work.
 
-mod alarm;
 mod application;
 mod channels;
+mod clock;
 mod journal;
-mod patience;
 mod seats;
+mod terms;
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use commonware_consensus::simplex::elector::RoundRobin;
 use commonware_consensus::simplex::{self, Floor, ForwardPolicy, SkipBudget, SkipPolicy};
 use commonware_consensus::types::{Epoch, ViewDelta};
-use commonware_cryptography::sha256::{self, Sha256};
+use commonware_cryptography::sha256;
 use commonware_parallel::Sequential;
 use commonware_runtime::Handle;
 use commonware_runtime::buffer::paged::{CacheRef, page_size};
 use commonware_utils::{NZDuration, NZUsize};
 use tidewater_proof::Digest;
 
-use alarm::Alarm;
 use application::Reports;
 pub use application::{Application, Request};
 pub use channels::{Channel, Inlets};
+pub use clock::EngineClock;
 pub use journal::Journal;
 use journal::Journalled;
 pub use seats::{Cast, Decision, Seats};
+use terms::Leaders;
+pub use terms::{PIPELINE_VIEWS, Term};
 
 use crate::Runtime;
 use crate::node::Node;
 
-/// One leader's turn. Views that end in a timeout have no block, so views outrun heights.
+/// The slot for one block. A change of leader skips views, so views outrun heights.
 pub type View = u64;
-
-type Leaders = RoundRobin<Sha256>;
-
-/// The longest that a leader may keep the others waiting for its block. See also [`patience`].
-pub const LEADER_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// Where the engine begins, unless its journal has come further.
 pub enum Start {
@@ -54,18 +51,18 @@ pub enum Start {
 pub fn start(
     context: impl Runtime,
     seats: &Seats,
-    node: &Node,
+    node: &Arc<Node>,
     application: Application,
     start: Start,
 ) -> Handle<()> {
-    let alarm = Alarm::new(seats, node.workers.clone());
+    let timing = &node.timing;
     let config = simplex::Config {
         scheme: seats.scheme().clone(),
-        elector: Leaders::default(),
+        elector: Leaders::new(seats, timing),
         blocker: channels::NeverBlock,
         automaton: application.clone(),
         relay: application.clone(),
-        reporter: Reports(application, alarm.clone()),
+        reporter: Reports(application, node.clone()),
         track_historical_votes: false,
         strategy: Sequential,
         partition: "votes".into(),
@@ -78,19 +75,20 @@ pub fn start(
         replay_buffer: NZUsize!(4096),
         write_buffer: NZUsize!(4096),
         page_cache: CacheRef::new(page_size(256), NZUsize!(64)),
-        leader_timeout: LEADER_TIMEOUT,
-        certification_timeout: LEADER_TIMEOUT * 3,
-        timeout_retry: LEADER_TIMEOUT / 2,
+        leader_timeout: timing.view_timeout * 2 / 3,
+        certification_timeout: timing.view_timeout,
+        timeout_retry: timing.vote_retry,
         view_retention: ViewDelta::new(8),
+        // Lets a leader resign at once. Absent leaders are the pacemaker's to find.
         skip: SkipPolicy::Enabled {
-            timeout: LEADER_TIMEOUT * 7 / 2,
+            timeout: timing.view_timeout * 20,
             budget: SkipBudget::default(),
         },
-        fetch_timeout: NZDuration!(LEADER_TIMEOUT),
+        fetch_timeout: NZDuration!(timing.fetch_timeout),
         fetch_retry_delay: Duration::from_millis(20),
         forward: ForwardPolicy::Disabled,
     };
     let [votes, certificates, repairs] = Channel::ALL.map(|it| channels::open(it, seats, node));
-    let context = Journalled::new(context, node.journal.clone(), alarm);
+    let context = Journalled::new(context, node.journal.clone(), node.engine_clock.clone());
     simplex::Engine::new(context, config).start(votes, certificates, repairs)
 }

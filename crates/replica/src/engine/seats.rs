@@ -9,6 +9,7 @@ use commonware_codec::{Decode, DecodeExt, Encode};
 use commonware_consensus::Viewable;
 use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types::{Attributable, Certificate, Finalization, Vote};
+use commonware_consensus::types::Participant;
 use commonware_cryptography::certificate::{Scheme as _, Verifier};
 use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
 use commonware_cryptography::sha256;
@@ -17,7 +18,7 @@ use commonware_utils::ordered::Set;
 use rand_core::CryptoRng;
 use tidewater_proof::{Digest, Genesis, LedgerId, SigningKey};
 
-use super::View;
+use super::{PIPELINE_VIEWS, View};
 
 /// The engine's proof that a block, and so each of its ancestors, is final.
 #[derive(Clone, Debug)]
@@ -72,7 +73,7 @@ impl Cast {
     /// The view that the voter's journal had reached, at least, when this vote left.
     pub fn journalled(self) -> View {
         match self {
-            Self::ForBlock(view) => view.saturating_sub(1),
+            Self::ForBlock(view) => view.saturating_sub(PIPELINE_VIEWS),
             Self::ToEnd(view) => view,
         }
     }
@@ -102,6 +103,12 @@ impl Seats {
     /// What signs and checks the engine's votes.
     pub fn scheme(&self) -> &Scheme {
         &self.scheme
+    }
+
+    /// The engine's number for each replica.
+    pub(super) fn participants(&self) -> impl Iterator<Item = Participant> {
+        let sorted = self.scheme.participants();
+        self.keys.iter().filter_map(|key| sorted.position(key)).map(Participant::from_usize)
     }
 
     pub(super) fn key(&self, replica: u16) -> Option<&PublicKey> {

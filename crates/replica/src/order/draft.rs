@@ -1,24 +1,36 @@
-//! Makes a leader's block from the pool, when the [`pace`] allows.
+//! Decides when the leader proposes, and builds its block from the pool.
+//!
+//! A block on each tick of the checkpoint interval, if there is anything to send, cuts a checkpoint.
+//! On a quiet ledger a tick has nearly always passed, so nothing waits. Deliveries and a crowd of
+//! transactions get a block between ticks. This is the leader's choice alone: no replica refuses a
+//! block for its timing. See journal/stable-leaders.md.
 
 use std::sync::Arc;
 
 use tidewater_books::Block;
 
-use super::pace::{self, Work};
 use super::tree::Branch;
-use crate::engine::View;
+use crate::engine::{Term, View};
 use crate::node::Node;
 
-/// Transactions gain nothing from a block between two cuts, unless they might overfill the next.
-const CROWD: usize = 1024;
+/// So many waiting transactions get a block between ticks, which keeps the tick's block small.
+const CROWD: usize = 2048;
 
-/// A view in which we lead, and when it began.
+/// The view in which we are to propose, and since when.
 #[derive(Clone, Copy, Default)]
 pub struct Turn {
     pub view: View,
     pub since_ms: u64,
-    /// When there first was a submission to propose.
-    pub loaded_ms: Option<u64>,
+    /// Whether the parent is our own block with no items. `None` at the start of a term.
+    pub follows_empty: Option<bool>,
+}
+
+impl Turn {
+    /// The turn in `view`, after our last proposal: its view, and whether it had no items.
+    pub fn new(view: View, last: Option<(View, bool)>, now_ms: u64) -> Self {
+        let parent = last.filter(|(last, _)| Term::of(*last) == Term::of(view));
+        Self { view, since_ms: now_ms, follows_empty: parent.map(|(_, is_empty)| is_empty) }
+    }
 }
 
 pub enum Draft {
@@ -30,45 +42,31 @@ pub enum Draft {
     },
 }
 
-pub fn draft(node: &Node, branch: &Branch, turn: &mut Turn, now_ms: u64) -> Draft {
-    let (parent, greetings) = (branch.end, node.greetings());
-    let stride = node.progress.lock().stride;
+pub fn draft(node: &Node, branch: &Branch, turn: Turn, now_ms: u64) -> Draft {
+    let (parent, greetings, timing) = (branch.end, node.greetings(), &node.timing);
     let pool = node.pool.lock();
     let pending = branch.blocks.iter().filter(|candidate| candidate.block.height > pool.executed());
     let pending: Vec<Arc<Block>> = pending.map(|candidate| candidate.block.clone()).collect();
 
-    // A parent from the future must not make us miss our turn.
+    // A parent from the future must not make us wait.
     let parent_ms = parent.time_ms.min(turn.since_ms);
+    let tick_ms = (pool.cut_ms(&pending).min(parent_ms) + 1).next_multiple_of(timing.tick_ms);
+    let heartbeat_ms = turn.follows_empty.map_or(0, |it| parent_ms + timing.heartbeat_ms(it));
+    let (cut, is_heartbeat) = (now_ms >= tick_ms, now_ms >= heartbeat_ms);
+
     let mut items = pool.select_submissions(&pending);
-    let is_urgent = !items.is_empty() || !greetings.is_empty();
-    let work = if !is_urgent {
-        Work::Outbound
-    } else if pool.expects_more(&items, |moved_ms| stride.expects(moved_ms, now_ms)) {
-        Work::Partial { since_ms: *turn.loaded_ms.get_or_insert(now_ms) }
-    } else {
-        Work::Inbound
-    };
-    let due_ms = pace::due_ms(node.charter.checkpoint_ms, parent_ms, work);
-    if now_ms < due_ms {
-        return Draft::NotBefore { due_ms, is_idle: false };
+    let proposed: usize = pending.iter().map(|block| block.items.len()).sum();
+    let is_urgent =
+        !items.is_empty() || !greetings.is_empty() || pool.transactions.len() >= proposed + CROWD;
+    let due_ms = if is_urgent { tick_ms.min(parent_ms + timing.spacing_ms) } else { tick_ms };
+    if now_ms < due_ms && !is_heartbeat {
+        return Draft::NotBefore { due_ms: due_ms.min(heartbeat_ms), is_idle: false };
     }
-    // A liar who takes the first turn of each beat may not cut in it, or cut and leave everybody out.
-    let cut_ms = pool.cut_ms(&pending).min(parent_ms);
-    let cut = stride.cuts(cut_ms, now_ms);
-    let is_overdue = pool
-        .transactions
-        .oldest_ms()
-        .is_some_and(|it| pace::is_overdue(node.charter.checkpoint_ms, it, now_ms));
-    if cut || is_overdue || pool.transactions.len() >= CROWD {
-        pool.select_transactions(&pending, now_ms, &mut items);
-    }
-    let is_uncut = match pending.last() {
-        Some(newest) => !newest.cut,
-        None => pool.is_uncut(),
-    };
-    let due_ms = stride.idles_until_ms(cut_ms, parent_ms, now_ms);
-    if !is_urgent && items.is_empty() && !is_uncut && now_ms < due_ms {
-        return Draft::NotBefore { due_ms, is_idle: true };
+    pool.select_transactions(&pending, now_ms, &mut items);
+    let is_uncut = pending.last().map_or(pool.is_uncut(), |newest| !newest.cut);
+    if items.is_empty() && greetings.is_empty() && !(cut && is_uncut) && !is_heartbeat {
+        let due_ms = if cut { heartbeat_ms } else { heartbeat_ms.min(tick_ms) };
+        return Draft::NotBefore { due_ms, is_idle: cut };
     }
     let (view, time_ms) = (turn.view, now_ms.max(parent.time_ms));
     let height = parent.height.next();

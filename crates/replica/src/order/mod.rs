@@ -23,16 +23,18 @@ pub use tree::Link;
 use tree::{Branch, Missing, Tree};
 
 use crate::candidate::Candidate;
-use crate::engine::{Request, View};
+use crate::engine::{PIPELINE_VIEWS, Request, Term, View};
 use crate::execute::Job;
 use crate::frame::{Frame, Outline};
-use crate::node::Node;
+use crate::node::{Node, Progress};
 use crate::pool::limit;
 use crate::share::{Lease, Share};
 use crate::{Runtime, unix_us};
 
 /// How many final blocks may await execution and signatures before this replica stops voting.
 pub const MAX_LAG: u64 = 8;
+/// How many blocks may be proposed and not yet final, if the replicas are close together.
+const MIN_DEPTH: u64 = 3;
 /// How far a block's time may be ahead of the ledger's.
 const MAX_SKEW_MS: u64 = 1000;
 /// A missing block is most often on its way, so it is asked for only after this long.
@@ -66,6 +68,12 @@ pub struct Orderer<R> {
     missing: BTreeSet<Digest>,
     wake_ms: u64,
     turn: Turn,
+    /// The view of our newest proposal, and whether it had no items.
+    proposed: Option<(View, bool)>,
+    /// The term whose leader a quorum wants deposed.
+    leaving: Option<Term>,
+    /// How many blocks may be proposed and not yet final.
+    depth: u64,
     /// It is our turn, and any transaction would get a block at once.
     is_idle: bool,
 }
@@ -88,6 +96,9 @@ impl<R: Runtime> Orderer<R> {
             missing: BTreeSet::new(),
             wake_ms: 0,
             turn: Turn::default(),
+            proposed: None,
+            leaving: None,
+            depth: MIN_DEPTH,
             is_idle: false,
         }
     }
@@ -139,6 +150,7 @@ impl<R: Runtime> Orderer<R> {
         (self.wake_ms, self.is_idle) = (now_ms + TICK_MS, false);
         self.follow_executor();
         self.follow_engine();
+        self.poll_pacemaker(now_ms);
         for request in std::mem::take(&mut self.requests) {
             let unanswered = self.answer(request, now_ms);
             self.requests.extend(unanswered);
@@ -146,6 +158,31 @@ impl<R: Runtime> Orderer<R> {
         self.fetch(now_ms);
         self.show_outlook();
         self.wake_ms.saturating_sub(now_ms).max(1)
+    }
+
+    fn poll_pacemaker(&mut self, now_ms: u64) {
+        let node = &*self.node;
+        let (now, round_trip) = (node.workers.now(), node.peers.round_trip());
+        // A block is final after one and a half round trips, and a tick has about two blocks.
+        let in_flight = 3 * round_trip.as_millis() as u64 / node.timing.tick_ms;
+        self.depth = (MIN_DEPTH + in_flight).min(PIPELINE_VIEWS);
+        let is_delayed = !node.is_voting() || self.settled.height > node.executed.borrow().height;
+        let actions = {
+            let mut pacemaker = node.pacemaker.lock();
+            if is_delayed {
+                pacemaker.on_own_delay(now);
+            }
+            pacemaker.poll(round_trip, now)
+        };
+        if let Some(term) = actions.complain {
+            node.peers.broadcast(&Frame::Complaint(term));
+        }
+        if actions.time_out {
+            node.engine_clock.skip(node.timing.view_timeout);
+        }
+        self.leaving = actions.leave;
+        let wait_ms = actions.poll_at.saturating_sub(now).as_millis() as u64;
+        self.wake_ms = self.wake_ms.min(now_ms + wait_ms + 1);
     }
 
     fn show_outlook(&self) {
@@ -224,13 +261,24 @@ impl<R: Runtime> Orderer<R> {
 
     /// Answers the engine, or gives the request back to be tried again.
     fn answer(&mut self, request: Request, now_ms: u64) -> Option<Request> {
-        let is_behind = self.settled.height.0 > self.node.sealed_height().0 + MAX_LAG;
+        let max_lag = MAX_LAG + self.depth - MIN_DEPTH;
+        let is_behind = self.settled.height.0 > self.node.sealed_height().0 + max_lag;
+        let Progress { abstains_through, executed_in, .. } = *self.node.progress.lock();
         match request {
             Request::Propose { ref reply, .. } if reply.is_closed() => None,
             Request::Verify { ref reply, .. } | Request::Keep { ref reply, .. }
                 if reply.is_closed() =>
             {
                 None
+            }
+            // Dropping the reply resigns the term.
+            Request::Propose { view, .. } if view <= abstains_through => None,
+            // `Keep` is still answered: only one block of a view can get that far, so a second
+            // vote to finalize repeats the first.
+            Request::Propose { view, .. } | Request::Verify { view, .. }
+                if view <= abstains_through || self.leaving == Some(Term::of(view)) =>
+            {
+                Some(request)
             }
             _ if is_behind => Some(request),
             Request::Propose { view, parent, reply } => match self.propose(view, parent, now_ms) {
@@ -243,19 +291,30 @@ impl<R: Runtime> Orderer<R> {
                     None => Some(Request::Verify { view, parent, block, reply }),
                 }
             }
-            Request::Keep { block, reply } => match self.is_kept(block) {
-                true => reply.send(true).ok().and(None),
-                false => Some(Request::Keep { block, reply }),
-            },
+            // After a restart the engine may be behind what was executed. Such a block was either
+            // executed or can never be final, and the engine cannot go on until it has an answer.
+            Request::Keep { view, block, reply } => {
+                match view <= executed_in || self.is_kept(block) {
+                    true => reply.send(true).ok().and(None),
+                    false => Some(Request::Keep { view, block, reply }),
+                }
+            }
         }
     }
 
     fn propose(&mut self, view: View, parent: Digest, now_ms: u64) -> Option<Digest> {
         if self.turn.view != view {
-            self.turn = Turn { view, since_ms: now_ms, loaded_ms: None };
+            self.turn = Turn::new(view, self.proposed, now_ms);
         }
         let branch = self.branch(parent)?;
-        let block = match draft(&self.node, &branch, &mut self.turn, now_ms) {
+        // Blocks of an earlier term become final only with a block of ours.
+        let is_in_flight = |it: &&Arc<Candidate>| {
+            it.block.height > self.settled.height && Term::of(it.block.view) == Term::of(view)
+        };
+        if branch.blocks.iter().filter(is_in_flight).count() as u64 >= self.depth {
+            return None;
+        }
+        let block = match draft(&self.node, &branch, self.turn, now_ms) {
             Draft::Ready(block) => block,
             Draft::NotBefore { due_ms, is_idle } => {
                 (self.wake_ms, self.is_idle) = (self.wake_ms.min(due_ms), is_idle);
@@ -271,6 +330,7 @@ impl<R: Runtime> Orderer<R> {
             None => Frame::Block(candidate.block.clone()),
         });
         self.begin(&candidate);
+        self.proposed = Some((view, candidate.block.items.is_empty()));
         Some(candidate.digest)
     }
 

@@ -38,8 +38,6 @@ pub struct Pool {
     pub rates: Rates,
     pub waits: Waits,
     lanes: Vec<Lane>,
-    /// The time of the block in which each lane last moved.
-    moved_ms: Vec<u64>,
     /// Handovers, evidence and the like, in the order in which they came.
     rare: Vec<Item>,
     acknowledgements: BTreeMap<LedgerId, (Height, Item)>,
@@ -59,7 +57,6 @@ impl Pool {
             rates: Rates::new(books),
             waits: Waits::default(),
             lanes: header.applied.iter().map(|&cursor| Lane::new(Sequence(cursor))).collect(),
-            moved_ms: vec![0; header.applied.len()],
             rare: Vec::new(),
             acknowledgements: BTreeMap::new(),
             limit_orders: BTreeMap::new(),
@@ -150,15 +147,6 @@ impl Pool {
         items
     }
 
-    /// Whether a block of these submissions would be small, and lack a lane that `is_expected`
-    /// judges, by when it last moved, to be about to deliver.
-    pub fn expects_more(&self, items: &[Item], is_expected: impl Fn(u64) -> bool) -> bool {
-        let runs = || items.iter().filter_map(Item::delivery).map(|delivery| &delivery.excerpt.run);
-        let is_missing = |source| runs().all(|run| run.lane().source.index() != source);
-        runs().map(|run| run.packed().len()).sum::<usize>() < limit::DELIVERY_BYTES / 16
-            && (0..).zip(&self.moved_ms).any(|(source, &ms)| is_expected(ms) && is_missing(source))
-    }
-
     /// The messages of a lane, if one waiting delivery has them all.
     pub fn run(&self, source: LedgerId, range: &Range<Sequence>) -> Option<Run> {
         let run = self.lanes.get(source.index())?.next(range.start)?.run();
@@ -222,12 +210,7 @@ impl Pool {
             lane.set_paused(standing.paused.is_some());
         }
         self.acknowledgements.retain(|_, (_, item)| !submissions.contains(&item.id()));
-        for ((lane, moved_ms), &cursor) in
-            self.lanes.iter_mut().zip(&mut self.moved_ms).zip(&header.applied)
-        {
-            if lane.cursor().0 != cursor {
-                *moved_ms = header.time_ms;
-            }
+        for (lane, &cursor) in self.lanes.iter_mut().zip(&header.applied) {
             lane.advance(Sequence(cursor), |id| submissions.contains(id));
         }
     }

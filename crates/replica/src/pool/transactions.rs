@@ -84,11 +84,6 @@ impl Transactions {
         self.queue.get(self.places.get(id)?).map(|waiting| waiting.arrived_ms)
     }
 
-    /// When the one that is next in the queue came.
-    pub fn oldest_ms(&self) -> Option<u64> {
-        self.queue.values().next().map(|waiting| waiting.arrived_ms)
-    }
-
     /// Those of `offered` that would each take a place of `origin`'s. A copy takes none, and in a
     /// [`Bundle`] it would be work that no share bounds.
     pub fn news(&self, origin: Origin, offered: Vec<Transaction>) -> Vec<Transaction> {

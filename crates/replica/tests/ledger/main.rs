@@ -4,6 +4,7 @@
 
 mod deliveries;
 mod faults;
+mod leaders;
 mod liars;
 mod rig;
 mod validators;

@@ -29,7 +29,12 @@ type Inboxes = Arc<Mutex<[Option<mpsc::Sender<(u16, Bytes)>>; 4]>>;
 /// What becomes of a frame between two replicas.
 type Tamper = Box<dyn FnMut(u16, u16, Frame) -> Option<Frame> + Send>;
 
+/// How many milliseconds a frame takes from one replica to another.
+type Delay = Arc<Mutex<Option<fn(u16, u16) -> u64>>>;
+
 struct Wires {
+    context: Context,
+    delay: Delay,
     me: u16,
     inboxes: Inboxes,
     fast_ms: Arc<AtomicU64>,
@@ -56,7 +61,14 @@ impl Links for Wires {
             {
                 (0..FLOOD).for_each(|_| _ = inbox.try_send((FLOODER, junk.clone())));
             }
-            let _ = inbox.try_send((self.me, frame));
+            let (inbox, me) = (inbox.clone(), self.me);
+            match self.delay.lock().map_or(0, |delay| delay(me, peer)) {
+                0 => drop(inbox.try_send((me, frame))),
+                ms => drop(self.context.child("link").spawn(move |context| async move {
+                    context.sleep(Duration::from_millis(ms)).await;
+                    let _ = inbox.try_send((me, frame));
+                })),
+            }
         }
     }
 }
@@ -76,6 +88,7 @@ pub struct Rig {
     /// The validators whom replicas ask from their next start on.
     pub committee: Option<Arc<Committee>>,
     charter: Charter,
+    delay: Delay,
     inboxes: Inboxes,
     tamper: Arc<Mutex<Option<Tamper>>>,
     /// Each replica's store, and its journal.
@@ -104,6 +117,7 @@ pub fn play(test: impl AsyncFnOnce(&mut Rig)) {
             is_flooded,
             committee: None,
             charter,
+            delay: Delay::default(),
             inboxes,
             tamper,
             disks,
@@ -131,6 +145,8 @@ impl Rig {
             store: Store::open(disk, options).unwrap(),
             journal: Journal::with_laps_of(64 << 10, &self.disks[index][1]).unwrap(),
             links: Arc::new(Wires {
+                context: self.context.child("links"),
+                delay: self.delay.clone(),
                 me,
                 inboxes: self.inboxes.clone(),
                 fast_ms: self.fast_ms.clone(),
@@ -185,6 +201,19 @@ impl Rig {
     /// From now on `tamper` is given each frame's sender and receiver, and may change or drop it.
     pub fn tamper(&self, tamper: impl FnMut(u16, u16, Frame) -> Option<Frame> + Send + 'static) {
         *self.tamper.lock() = Some(Box::new(tamper));
+    }
+
+    /// From now on a frame takes as many milliseconds as `delay` says for its sender and receiver.
+    pub fn delay(&self, delay: fn(u16, u16) -> u64) {
+        *self.delay.lock() = Some(delay);
+    }
+
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.context.child("task").spawn(|_| task);
+    }
+
+    pub fn is_running(&self, index: usize) -> bool {
+        self.running[index].is_some()
     }
 
     /// Gives the others a frame in the name of `liar`.

@@ -1,4 +1,4 @@
-//! Any runtime, with a [`Journal`] for its storage and an [`Alarm`] for its voter. All else is passed through.
+//! Any runtime, with a [`Journal`] for its storage and an [`EngineClock`] for its time. All else is passed through.
 
 use std::ops::RangeInclusive;
 use std::time::{Duration, SystemTime};
@@ -12,18 +12,17 @@ use rand_core::{TryCryptoRng, TryRng};
 
 use super::{Blob, Journal};
 use crate::Runtime;
-use crate::engine::Alarm;
+use crate::engine::EngineClock;
 
 pub struct Journalled<R> {
     inner: R,
     journal: Journal,
-    alarm: Alarm,
-    is_voter: bool,
+    clock: EngineClock,
 }
 
 impl<R> Journalled<R> {
-    pub fn new(inner: R, journal: Journal, alarm: Alarm) -> Self {
-        Self { inner, journal, alarm, is_voter: false }
+    pub fn new(inner: R, journal: Journal, clock: EngineClock) -> Self {
+        Self { inner, journal, clock }
     }
 }
 
@@ -56,8 +55,11 @@ impl<R: Runtime> Supervisor for Journalled<R> {
     }
 
     fn child(&self, label: &'static str) -> Self {
-        let (journal, alarm) = (self.journal.clone(), self.alarm.clone());
-        Self { inner: self.inner.child(label), journal, alarm, is_voter: label == "voter" }
+        Self {
+            inner: self.inner.child(label),
+            journal: self.journal.clone(),
+            clock: self.clock.clone(),
+        }
     }
 
     fn with_attribute(self, key: &'static str, value: impl std::fmt::Display) -> Self {
@@ -80,8 +82,8 @@ impl<R: Runtime> Spawner for Journalled<R> {
         Fut: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        let Self { inner, journal, alarm, is_voter } = self;
-        inner.spawn(move |inner| task(Self { inner, journal, alarm, is_voter }))
+        let Self { inner, journal, clock } = self;
+        inner.spawn(move |inner| task(Self { inner, journal, clock }))
     }
 
     async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {
@@ -110,24 +112,15 @@ impl<R: Runtime> Metrics for Journalled<R> {
 
 impl<R: Runtime> Clock for Journalled<R> {
     fn current(&self) -> SystemTime {
-        self.inner.current()
+        self.clock.now()
     }
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<R> {
-        self.inner.sleep(duration)
+        self.sleep_until(self.current() + duration)
     }
 
     fn sleep_until(&self, at: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<R> {
-        let (timeout, alarm) =
-            (self.inner.sleep_until(at), self.is_voter.then(|| self.alarm.clone()));
-        async move {
-            let Some(alarm) = alarm else { return timeout.await };
-            tokio::select! {
-                biased;
-                () = timeout => {}
-                () = alarm.ring() => {}
-            }
-        }
+        self.clock.clone().sleep_until(at)
     }
 }
 
