@@ -194,6 +194,7 @@ class Reader:
             lambda: Adoption(self.u16(), self.recovery_proof(), self.resumption(), self.approvals()),
             self.finality,
             lambda: (self.u16(), self.u16(), self.u64(), self.limit_change(), self.approvals()),
+            self.recovery_proof,
         )
 
     def resumption(self):

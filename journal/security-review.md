@@ -53,12 +53,12 @@ All of these begin with a recovery that names an invented committee. No honest v
 Two changes rest on reading alone, and have no test of their own: offering only current evidence again, and shortening the relayer's queue of
 evidence from 64 pieces to 1, so that its senders take turns.
 
-## What broke, and is not fixed
+## What broke, and took a new rule
 
-**A forgery between a recovery and its adoption freezes nothing.** The source makes no more headers of the old era, and nothing conflicts across
-eras, but the destination still believes the old committee. The test `a_forgery_between_a_recovery_and_its_adoption_is_accepted_and_cannot_be_disputed`
-shows it. The cap still holds. A new clash that compares times would not do, since the forger picks the time. The sound fix is that a proof of a later era
-freezes the lane until it is adopted. That is a new offence in the protocol, the vectors and both verifiers. For now protocol.md states the limit.
+**A forgery between a recovery and its adoption froze nothing.** The source makes no more headers of the old era, and nothing conflicts across
+eras, but the destination still believed the old committee, for as long as its governors took. A new clash that compares times would not do, since the
+forger picks the time. Now a relayer brings each destination the proof of the recovery, and the light client takes no certificate until the
+adoption. It is no offence and names nobody. The test is `a_forgery_between_a_recovery_and_its_adoption_is_refused`.
 
 ## Seen in the code, and not tried
 

@@ -9,8 +9,8 @@ use core::ops::Range;
 
 use crate::{
     Adoption, Certificate, Certified, Chain, Checkpoint, Committee, ConsistencyProof, Conviction,
-    Digest, Epoch, Era, Genesis, Handover, Lane, MessageId, Proven, Refusal, Sequence, Term,
-    TreeHead, canonical,
+    Digest, Epoch, Era, Genesis, Handover, Lane, MessageId, Proven, RecoveryProof, Refusal,
+    Sequence, Term, TreeHead, canonical,
 };
 
 /// Where a run of messages stands against the cursor.
@@ -59,11 +59,13 @@ pub struct LightClient {
     acknowledged: u64,
     last_acknowledgement: Option<Arc<Certificate>>,
     frozen: bool,
+    /// Whether the source is known to have left the term's era.
+    era_ended: bool,
 }
 
 canonical!(struct LightClient {
     lane, term, outgoing, chain, applied, last_applied, reopened, reopened_end,
-    acknowledged, last_acknowledgement, frozen
+    acknowledged, last_acknowledgement, frozen, era_ended
 });
 
 impl LightClient {
@@ -81,6 +83,7 @@ impl LightClient {
             acknowledged: 0,
             last_acknowledgement: None,
             frozen: false,
+            era_ended: false,
         }
     }
 
@@ -302,11 +305,29 @@ impl LightClient {
         self.reopened_end = self.reopened_end.max(reopened.end);
         (self.last_applied, self.last_acknowledgement) = (None, None);
         self.chain = adoption.proof.clone().into();
-        (self.term, self.outgoing, self.frozen) = (term, None, false);
+        (self.term, self.outgoing, self.frozen, self.era_ended) = (term, None, false, false);
         Ok(())
     }
 
+    /// Stops believing the current era, if `proof` shows that the source has left it, and says whether that is news.
+    /// The source makes no more headers of that era, so nothing could dispute a forgery in it.
+    pub fn end_era(&mut self, proof: &RecoveryProof, genesis: &Genesis) -> Result<bool, Refusal> {
+        let (found, expected) = (proof.recovery.source, self.lane.source);
+        if found != expected {
+            return Err(Refusal::WrongLedger { found, expected });
+        }
+        if self.era_ended || proof.recovery.era <= self.era() {
+            return Ok(false);
+        }
+        proof.verify(genesis)?;
+        self.era_ended = true;
+        Ok(true)
+    }
+
     fn check_thawed(&self) -> Result<(), Refusal> {
+        if self.era_ended && !self.frozen {
+            return Err(Refusal::AwaitsAdoption { ledger: self.lane.source });
+        }
         (!self.frozen).then_some(()).ok_or(Refusal::Frozen { ledger: self.lane.source })
     }
 }

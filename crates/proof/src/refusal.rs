@@ -92,6 +92,8 @@ pub enum Refusal {
     NeverSent { found: u64, sent: u64 },
     #[error("the lanes from ledger {ledger} are frozen")]
     Frozen { ledger: LedgerId },
+    #[error("ledger {ledger} has begun a new era, which this ledger's governors have not adopted")]
+    AwaitsAdoption { ledger: LedgerId },
 
     #[error("the lane from ledger {ledger} is paused")]
     Paused { ledger: LedgerId },
@@ -116,6 +118,7 @@ impl Refusal {
                 | Self::EpochAhead { .. }
                 | Self::TimeAhead { .. }
                 | Self::Frozen { .. }
+                | Self::AwaitsAdoption { .. }
                 | Self::Diverges { .. }
                 | Self::Paused { .. }
                 | Self::OrderNumber { .. }

@@ -3,7 +3,7 @@
 
 use crate::{
     Adoption, Certificate, CommitteeChange, Delivery, Digest, Encode, Evidence, Finality, Genesis,
-    Handover, LimitOrder, Recovery, Refusal, canonical,
+    Handover, LimitOrder, Recovery, RecoveryProof, Refusal, canonical,
 };
 
 /// The most bytes that a ledger takes in one submission, unless it is a delivery.
@@ -37,6 +37,8 @@ pub enum Submission {
     Finality(Finality),
     /// This ledger's governors change its limits on one inbound lane.
     LimitOrder(LimitOrder),
+    /// Another ledger has begun a new era, so its old committee is no longer to be believed.
+    EraEnded(RecoveryProof),
 }
 
 canonical!(enum Submission {
@@ -49,6 +51,7 @@ canonical!(enum Submission {
     6 => Adoption(adoption),
     7 => Finality(finality),
     8 => LimitOrder(order),
+    9 => EraEnded(proof),
 });
 
 impl Submission {

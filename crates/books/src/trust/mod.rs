@@ -174,6 +174,9 @@ impl Trust {
                 expect_ledger(recovery.source, *ledger)?;
                 self.tenure.recover(recovery, lost.as_ref(), genesis)
             }
+            Submission::EraEnded(proof) => {
+                self.client(proof.recovery.source)?.end_era(proof, genesis)
+            }
             Submission::Adoption(adoption) => self.adopt(adoption, entries),
             // It changes no trust: `Limits::check_order` judges it.
             Submission::LimitOrder(_) => Ok(false),

@@ -146,21 +146,22 @@ fn a_long_chain_in_evidence_is_checked_only_by_a_ledger_that_has_followed_it() {
     assert_eq!(net.execute(B, submission).entries.last(), Some(&Entry::Frozen { source: A }));
 }
 
-/// This is a known limit (protocol.md, section 10).
+/// No header of the old era could dispute it.
 #[test]
-fn a_forgery_between_a_recovery_and_its_adoption_is_accepted_and_cannot_be_disputed() {
+fn a_forgery_between_a_recovery_and_its_adoption_is_refused() {
     let mut net = Network::new();
-    let last = net.execute_block(A, true, Vec::new()).header;
+    net.execute_block(A, true, Vec::new());
     let proof = recover(&mut net, A, &committee(4..8));
     let mut forger = net.keys.source(A);
     (forger.header.height, forger.header.time_ms) = (proof.finality.header.height, net.time_ms);
     forger.send(B, &transfer(B, ALICE, 500).body(ALICE).to_bytes());
     let checkpoint = forger.cut().checkpoint();
     let forged = forger.delivery(&checkpoint, B, 0..1);
-    net.execute(B, Submission::Delivery(forged.clone()));
-    assert_eq!(net.balance(B, ALICE), OPENING + 500);
-    for truth in [finalize(&last), proof.finality] {
-        let forged = forged.certificate.clone();
-        assert!(Evidence::find(&net.keys.genesis, forged, truth, &Chain::EMPTY, &[]).is_none());
-    }
+    let mut unapproved = proof.clone();
+    unapproved.recovery.approvals.clear();
+    let mut client = LightClient::new(&net.keys.genesis, Lane { source: A, destination: B });
+    assert!(client.end_era(&unapproved, &net.keys.genesis).is_err());
+    net.execute(B, Submission::EraEnded(proof));
+    net.execute(B, Submission::Delivery(forged));
+    assert_eq!(net.balance(B, ALICE), OPENING);
 }

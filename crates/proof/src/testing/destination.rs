@@ -38,6 +38,7 @@ pub fn submit(
         }
         Submission::Handover(handover) => client.follow(&handover)?,
         Submission::Evidence(evidence) => _ = client.freeze(&evidence.verify(genesis)?),
+        Submission::EraEnded(proof) => drop(client.end_era(&proof, genesis)?),
         Submission::Adoption(adoption) => client.adopt(&adoption, genesis)?,
         Submission::CommitteeChange(_)
         | Submission::Recovery { .. }

@@ -2,10 +2,13 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::future::join_all;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tidewater_committee::{Finding, Pace, Roster, Sentry, follow, read_roster};
-use tidewater_proof::{Epoch, LedgerId, Submission};
+use tidewater_proof::{Epoch, LedgerId, RecoveryProof, Submission};
+use tidewater_wire::{Destination, Relayed};
 use tidewater_wire::{Dialer, Inbound};
+use tokio::task::JoinSet;
 use tokio::{
     sync::{Notify, watch},
     time::{sleep, timeout},
@@ -79,6 +82,8 @@ async fn follow_handovers(
     roster: &watch::Sender<Roster>,
     mut epochs: watch::Receiver<Epoch>,
 ) {
+    // It holds the one task that tells the destinations of the newest recovery.
+    let mut announcing = JoinSet::new();
     loop {
         timeout(ROUTINE, epochs.wait_for(|shown| *shown > roster.borrow().settled())).await.ok();
         let known = roster.borrow().clone();
@@ -86,6 +91,13 @@ async fn follow_handovers(
         let era = known.era();
         if let Ok(newer) = read_roster(known, &**source).await {
             if let Some(proof) = newer.recovery().filter(|_| newer.era() > era) {
+                announcing.abort_all();
+                while announcing.try_join_next().is_some() {}
+                let others = context.genesis.ledger_ids().filter(|it| *it != source.ledger());
+                let destinations = others.map(|it| context.destination(it).clone());
+                announcing.spawn(join_all(Vec::from_iter(
+                    destinations.map(|it| announce_recovery(it, proof.clone())),
+                )));
                 let news = News::Recovery(Box::new(proof.clone()));
                 context.courier.send(news.clone()).await.ok();
                 context.monitors[news.source().index()].send(news).await.ok();
@@ -98,6 +110,13 @@ async fn follow_handovers(
             roster.send_replace(newer);
         }
         sleep(ASK_AGAIN).await;
+    }
+}
+
+/// Tells `destination` that a source has left its era, until it knows that or has adopted the new one.
+async fn announce_recovery(destination: Arc<dyn Destination>, proof: RecoveryProof) {
+    while destination.submit(Submission::EraEnded(proof.clone())).await != Relayed::Redundant {
+        sleep(ROUTINE).await;
     }
 }
 
