@@ -206,7 +206,8 @@ fn fourteen_twins_yield_two_certificates_that_share_exactly_them() {
 fn votes_of_the_other_kind_neither_count_nor_spoil_a_certificate() {
     let bls =
         |checkpoint: &Checkpoint, seat| Vote::sign(checkpoint.clone(), Seat(seat), &vote_key(seat));
-    let kinds: [&dyn Fn(&Checkpoint, u16) -> Vote; 2] = [&vote, &bls];
+    type Sign<'a> = &'a dyn Fn(&Checkpoint, u16) -> Vote;
+    let kinds: [Sign; 2] = [&vote, &bls];
     let (mut history, mut collector) = start();
     for (honest, hostile) in [(0, 1), (1, 0)] {
         let checkpoint = next(&mut history);

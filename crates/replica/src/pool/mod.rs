@@ -222,6 +222,7 @@ fn class(item: &Item) -> Option<(Discriminant<Submission>, Option<LedgerId>)> {
     let source = match &**submission {
         Submission::Handover(handover) => Some(handover.source()),
         Submission::Evidence(evidence) => Some(evidence.source()),
+        Submission::EraEnded(proof) => Some(proof.recovery.source),
         _ => None,
     };
     Some((discriminant(&**submission), source))

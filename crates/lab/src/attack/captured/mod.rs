@@ -1,7 +1,7 @@
 //! The attacker of a captured ledger: one process that holds every replica's key and address.
 //!
 //! It starts the honest replicas out of sight, only to learn where the ledger stands. From that header
-//! on, the world sees a [`Branch`] that the attacker writes as it likes, with valid finality proofs.
+//! on, the world sees a chain of headers that the attacker writes as it likes, with valid finality proofs.
 
 mod behaviours;
 mod branch;
