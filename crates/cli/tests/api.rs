@@ -128,8 +128,11 @@ fn a_replica_proves_what_happened_and_survives_questions_about_what_never_could(
         client.evidence(pb::EvidenceRequest { skip: far }).await.unwrap();
         client.claim(pb::ClaimRequest { source: 1, size: far }).await.unwrap();
 
-        let junk =
-            (0..9).map(|tag| pb::RelayRequest { tag, submission: vec![tag as u8; 40].into() });
+        let junk = (0..9).map(|tag| pb::RelayRequest {
+            tag,
+            submission: vec![tag as u8; 40].into(),
+            bundle: vec![],
+        });
         let mut verdicts = client.relay(futures::stream::iter(junk)).await.unwrap().into_inner();
         for _ in 0..9 {
             assert_eq!(verdicts.message().await.unwrap().unwrap().relayed(), pb::Relayed::Refused);
@@ -159,7 +162,7 @@ fn a_ledger_brings_a_recoverys_finality_back_into_its_books_unasked() {
     runtime.block_on(async {
         let follow = client.follow(pb::FollowRequest { from_height: 0, with_blocks: true });
         let mut blocks = follow.await.unwrap().into_inner();
-        let request = pb::RelayRequest { tag: 0, submission: Submission::Recovery { recovery, lost: None }.to_bytes() };
+        let request = pb::RelayRequest { tag: 0, submission: Submission::Recovery { recovery, lost: None }.to_bytes(), bundle: vec![] };
         let mut verdicts = client.relay(futures::stream::iter([request])).await.unwrap().into_inner();
         assert_eq!(verdicts.message().await.unwrap().unwrap().relayed(), pb::Relayed::Taken);
 

@@ -1,31 +1,21 @@
-//! Where transactions and submissions come in from the world.
+//! Where transactions come in from the world.
 //!
-//! Promises that nothing enters the pool from here unchecked, that what is already known costs no
-//! cryptography, and that strangers share one thread for theirs, apart from the relayers who have
-//! brought something true. Does not promise that what it takes will be in a block.
+//! Promises that nothing enters the pool from here unchecked. Does not promise that what it takes
+//! will be in a block.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_books::{Transaction, TurnedAway};
-use tidewater_proof::{Delivery, LedgerId, Refusal, Sequence, Submission};
 use tidewater_wire::CpuShare;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use tokio::sync::Semaphore;
 
 use crate::Replica;
-use crate::candidate::Cached;
-use crate::node::Node;
-use crate::order::{MAX_LAG, pace};
-use crate::outline::is_large;
-use crate::pool::{Origin, Room};
+use crate::order::pace;
+use crate::pool::Origin;
 
 /// So few signatures are checked sooner than another thread wakes.
 const INLINE: usize = 24;
-/// The longest that a delivery is left unchecked in the hope that a leader has it.
-const DEFERRAL: Duration = Duration::from_millis(100);
-/// What a connection waits after handing in something false.
-const PENALTY: Duration = Duration::from_millis(100);
 
 /// What a bad signature costs its connection: ten times what it costs to find.
 const BAD_SIGNATURE_PENALTY: Duration = Duration::from_micros(500);
@@ -46,71 +36,14 @@ pub enum Declined {
     TurnedAway(TurnedAway),
 }
 
-/// What became of a submission.
-#[derive(Debug, PartialEq, Eq)]
-pub enum Relayed {
-    /// It waits for a block.
-    Taken,
-    /// It has been applied or is waiting, or it would change nothing.
-    Redundant,
-    /// It begins too far beyond the lane's cursor.
-    NotYet {
-        /// The first message that is missing.
-        awaited: Sequence,
-    },
-    /// There is no room.
-    TryLater,
-    /// It is invalid, or untimely.
-    Refused(Refusal),
-}
-
-/// One connection's record at the door.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Standing {
-    /// It has brought nothing new yet.
-    #[default]
-    Stranger,
-    /// It has brought something new and true, and nothing false.
-    Proven,
-    /// It has brought something false.
-    Caught,
-}
-
 /// The threads that checking may take. A turn goes with its work, so hanging up frees none.
 pub struct Turns {
     transactions: Arc<Semaphore>,
-    proven: Arc<Semaphore>,
-    strangers: Arc<Semaphore>,
-    caught: Arc<Semaphore>,
-    /// For evidence that freezes a lane if it is valid, and so cannot be replayed.
-    freezing: Arc<Semaphore>,
-    lanes: Vec<Semaphore>,
 }
 
-impl Turns {
-    pub fn new(ledgers: usize) -> Self {
-        let [transactions, proven, strangers, caught, freezing] =
-            [4, 8, 1, 1, 1].map(Semaphore::new).map(Arc::new);
-        let lanes = (0..ledgers).map(|_| Semaphore::new(1)).collect();
-        Self { transactions, proven, strangers, caught, freezing, lanes }
-    }
-
-    /// Those who were caught queue for one turn, so a flooder slows them but shuts none out.
-    async fn wait(
-        &self,
-        standing: Standing,
-        submission: &Submission,
-        freezes: bool,
-    ) -> Option<OwnedSemaphorePermit> {
-        // Evidence that is on record costs as much each time, and anybody can replay it.
-        let is_evidence = matches!(submission, Submission::Evidence(_));
-        let queue = match standing {
-            Standing::Proven if !is_evidence => &self.proven,
-            Standing::Proven | Standing::Stranger if freezes => &self.freezing,
-            Standing::Proven | Standing::Stranger => &self.strangers,
-            Standing::Caught => &self.caught,
-        };
-        queue.clone().acquire_owned().await.ok()
+impl Default for Turns {
+    fn default() -> Self {
+        Self { transactions: Arc::new(Semaphore::new(4)) }
     }
 }
 
@@ -204,190 +137,5 @@ impl Replica {
             self.node.fed.notify_one();
         }
         declined
-    }
-
-    /// Takes a submission for a coming block. `standing` belongs to the connection that brought it.
-    pub async fn relay(&self, submission: Submission, standing: &mut Standing) -> Relayed {
-        let witness = &self.node.certificates.witness;
-        let suspects = submission.certificate().and_then(|it| witness.suspects(&it.checkpoint));
-        if let (Some(known), None) = (self.look_up(&submission), &suspects) {
-            return known;
-        }
-        let lane = match (*standing, &submission, &suspects) {
-            (Standing::Proven, Submission::Delivery(it), None) if !is_large(it) => {
-                self.queue(it).await
-            }
-            _ => None,
-        };
-        if let (Some(known), None) = (self.look_up(&submission), &suspects) {
-            return known;
-        }
-        let freezes = matches!(&submission, Submission::Evidence(it)
-            if self.node.books.read().trust().would_freeze_if_valid(it));
-        let turn = self.turns.wait(*standing, &submission, freezes).await.map(Arc::new);
-        // Their turn lasts through the penalty, so however many they are, they cost few checks.
-        let _lasting = (*standing == Standing::Caught).then(|| turn.clone());
-        let replica = self.clone();
-        let outcome = self.node.workers.run(move || {
-            let _turn = turn;
-            // However stale or untimely its cargo, a certificate that contradicts another is checked.
-            if let Some((certificate, committee)) = submission.certificate().zip(suspects) {
-                replica.node.certificates.verify(certificate, &committee)?;
-            }
-            let known = replica.look_up(&submission);
-            known.map_or_else(|| take(&replica.node, submission), Ok)
-        });
-        let outcome = outcome.await.unwrap_or_else(Relayed::Refused);
-        drop(lane);
-        match &outcome {
-            Relayed::Taken => {
-                self.node.stirred.notify_one();
-                if *standing == Standing::Stranger {
-                    *standing = Standing::Proven;
-                }
-            }
-            Relayed::Refused(refusal) if !refusal.is_untimely() => {
-                self.refused.count(refusal);
-                *standing = Standing::Caught;
-                self.node.workers.sleep(PENALTY).await;
-            }
-            _ => {}
-        }
-        outcome
-    }
-
-    /// Honest relayers bring the same few messages at the same moment, each under a certificate of
-    /// its own making. They wait until the messages are needed, and then go one at a time, so that
-    /// all but the first cost nothing.
-    async fn queue(&self, delivery: &Delivery) -> Option<SemaphorePermit<'_>> {
-        let mut outlook = self.node.outlook.subscribe();
-        let needed = async {
-            while self.look_for_room(delivery).is_none()
-                && !outlook.borrow_and_update().needs(delivery)
-                && outlook.changed().await.is_ok()
-            {}
-        };
-        tokio::select! {
-            biased;
-            () = needed => {}
-            () = self.node.workers.sleep(DEFERRAL) => {}
-        }
-        self.turns.lanes.get(delivery.lane().source.index())?.acquire().await.ok()
-    }
-
-    /// Whether this replica knows where its lanes stand: it has caught up, or waits with its peers
-    /// for a ledger that stands still.
-    pub fn knows_its_lanes(&self) -> bool {
-        self.node.tip.borrow().is_some() || self.node.progress.lock().is_ledger_still
-    }
-
-    /// Whether the ledger has gone on without this replica, whose grants would then be of messages
-    /// that are long applied.
-    pub fn is_lagging(&self) -> bool {
-        let executed = self.node.executed.borrow().height;
-        self.node
-            .peers
-            .vouched(|status| status.sealed)
-            .is_some_and(|it| it.0 > executed.0 + MAX_LAG)
-    }
-
-    /// Which messages a relayer that can prove `size` of them from `source` should bring next.
-    pub fn claim(&self, source: LedgerId, size: u64) -> Option<Range<Sequence>> {
-        self.node.pool.lock().lane(source)?.claim(self.node.workers.now(), Sequence(size))
-    }
-
-    /// The outcome, if it can be told without any cryptography.
-    fn look_up(&self, submission: &Submission) -> Option<Relayed> {
-        match submission {
-            Submission::Delivery(delivery) => self.look_for_room(delivery),
-            _ => self.node.pool.lock().holds_twin_of(submission).then_some(Relayed::Taken),
-        }
-    }
-
-    fn look_for_room(&self, delivery: &Delivery) -> Option<Relayed> {
-        let found = delivery.lane();
-        let is_ours = found.destination == self.node.ledger && found.source != self.node.ledger;
-        match self.node.pool.lock().lane(found.source).filter(|_| is_ours) {
-            Some(lane) => {
-                let room = Some(lane.room(&delivery.range())).filter(|room| *room != Room::Wanted);
-                room.map(|room| outcome(room, found.source))
-            }
-            None => Some(Relayed::Refused(Refusal::WrongLane { found })),
-        }
-    }
-}
-
-fn outcome(room: Room, source: LedgerId) -> Relayed {
-    match room {
-        Room::Wanted => Relayed::Taken,
-        Room::AlreadyApplied | Room::AlreadyHeld => Relayed::Redundant,
-        Room::Paused => Relayed::Refused(Refusal::Paused { ledger: source }),
-        Room::NotYet { awaited } => Relayed::NotYet { awaited },
-    }
-}
-
-fn take(node: &Node, submission: Submission) -> Result<Relayed, Refusal> {
-    // The next block's time is the later of the two.
-    submission.check_time(node.genesis(), node.time_ms().max(node.executed.borrow().time_ms))?;
-    if let Submission::Delivery(delivery) = submission {
-        return take_delivery(node, delivery);
-    }
-    let is_wanted = if let Submission::LimitOrder(order) = &submission {
-        let limits = node.books.read().limits().clone();
-        limits.check_order(order, node.genesis())?
-    } else {
-        let trust = node.books.read().trust().clone();
-        trust.wants(&submission, &mut Cached(&node.certificates))?
-    };
-    Ok(match is_wanted {
-        false => Relayed::Redundant,
-        true if node.pool.lock().hold(submission) => Relayed::Taken,
-        true => Relayed::TryLater,
-    })
-}
-
-fn take_delivery(node: &Node, delivery: Delivery) -> Result<Relayed, Refusal> {
-    let committee = node.committee_for(&delivery.certificate.checkpoint)?;
-    // First, since a false certificate could demand the hashing of millions of empty messages.
-    let certified = node.certificates.verify(&delivery.certificate, &committee)?;
-    let proven = delivery.prove()?;
-    let found = proven.delivery().lane();
-    // Whether it continues what was applied costs no hashing of messages if it begins at the cursor.
-    // For any other delivery, execution decides.
-    node.ask_light_client(found.source, |client| match client.cursor() == proven.run().first() {
-        true => client.check(&proven, &certified),
-        false => Ok(()),
-    })?;
-    let mut pool = node.pool.lock();
-    Ok(outcome(
-        pool.lane(found.source).ok_or(Refusal::WrongLane { found })?.hold(proven),
-        found.source,
-    ))
-}
-
-/// Passes our submissions on to a leader whose block was empty.
-pub fn forward_left_out(node: &Node, block: &tidewater_books::Block) {
-    let leader = *node.leader.borrow();
-    if leader == node.peers.me() || !block.items.is_empty() {
-        return;
-    }
-    let encode = |item: tidewater_books::Item| match item {
-        tidewater_books::Item::Submission(it) => Some(tidewater_proof::Encode::to_bytes(&*it)),
-        tidewater_books::Item::Transaction(_) => None,
-    };
-    let items = node.pool.lock().select_submissions(&[]);
-    if !items.is_empty() {
-        let submissions = items.into_iter().filter_map(encode).collect();
-        node.peers.send([leader], &crate::frame::Frame::Submissions(submissions));
-    }
-}
-
-/// Checks and takes what a peer forwarded, as if a relayer had brought it.
-pub fn on_forwarded(node: &Node, submissions: Vec<bytes::Bytes>) {
-    let submissions = submissions.into_iter().take(crate::pool::limit::SUBMISSIONS);
-    for submission in submissions.map_while(|it| tidewater_proof::Decode::from_bytes(it).ok()) {
-        if take(node, submission).is_ok() {
-            node.stirred.notify_one();
-        }
     }
 }

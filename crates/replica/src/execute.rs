@@ -87,7 +87,6 @@ impl<R: Runtime> Executor<R> {
                     let durable = self.commit(&candidate, proof)?;
                     announce_freezes(&durable.executed);
                     self.hand_on(durable).await;
-                    crate::door::forward_left_out(&self.node, &candidate.block);
                     let stored_us = unix_us(&self.context);
                     (self.node.timings)(candidate.block.height, final_us, stored_us);
                 }
@@ -133,6 +132,7 @@ impl<R: Runtime> Executor<R> {
 
     async fn hand_on(&self, durable: Durable) {
         self.node.on_executed(Link::of_header(&durable.executed.header), &durable.block);
+        crate::relay::forwarding::on_executed(&self.node, &durable.block, &durable.executed.header);
         let _ = self.sealer.send(Input::Durable(Box::new(durable))).await;
     }
 

@@ -1,6 +1,6 @@
 //! One replica of a stand-in ledger. It orders first and executes after.
 //!
-//! A transaction or a delivery comes in at the `door` and waits in the `pool`. A leader puts it in a
+//! A transaction (`door`) or a delivery (`relay`) is checked, and waits in the `pool`. A leader puts it in a
 //! block (`order`), and the `engine` makes the block final. Each replica then executes it and puts the
 //! effects on disk (`execute`), and only then signs the header. A quorum of those signatures is the
 //! finality proof (`seal`), with which the `api` shows the block to the world.
@@ -34,6 +34,7 @@ mod pacemaker;
 mod peers;
 mod pool;
 mod process;
+mod relay;
 mod replica;
 mod restore_check;
 mod router;
@@ -52,11 +53,12 @@ use rand_core::CryptoRng;
 
 pub use api::{Api, service};
 pub use diagnostics::Hold;
-pub use door::{Declined, Relayed, Standing};
+pub use door::Declined;
 pub use engine::{Channel, Journal, Seats, Term};
 pub use failure::Failure;
 pub use peers::Links;
 pub use process::{Config, Front, run, run_with};
+pub use relay::{Relayed, Standing};
 pub use replica::{Replica, Sealed, Setup, Timings};
 pub use validators::Validators;
 

@@ -16,10 +16,11 @@ use crate::candidate::Candidate;
 use crate::certificates::Certificates;
 use crate::clock::corrected_ms;
 use crate::engine::{Decision, EngineClock, Inlets, Journal, View};
-use crate::order::{Link, Outlook};
+use crate::order::Link;
 use crate::pacemaker::Pacemaker;
 use crate::peers::Peers;
 use crate::pool::Pool;
+use crate::relay::forwarding::Forwarding;
 use crate::timing::Timing;
 use crate::workers::Workers;
 use crate::{Failure, Hold, Sealed, Timings, validators};
@@ -37,6 +38,7 @@ pub struct Node {
     pub trust_meanwhile: Mutex<Option<Trust>>,
     pub pool: Mutex<Pool>,
     pub certificates: Certificates,
+    pub forwarding: Forwarding,
     pub peers: Peers,
     pub inlets: Inlets,
     pub workers: Workers,
@@ -51,7 +53,6 @@ pub struct Node {
     pub decisions: watch::Sender<Option<Decision>>,
     /// The newest block whose effects are on disk.
     pub executed: watch::Sender<Link>,
-    pub outlook: watch::Sender<Outlook>,
     /// The newest block with a finality proof, once this replica has caught up.
     pub tip: watch::Sender<Option<Arc<Sealed>>>,
     pub sealed: broadcast::Sender<Arc<Sealed>>,

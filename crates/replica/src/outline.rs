@@ -13,11 +13,9 @@ use tidewater_proof::{
 
 use crate::pool::{Pool, limit};
 
-/// Messages of fewer bytes are sent along: they may not have reached the others yet, and cost little.
-const LARGE: usize = 128 << 10;
-
+/// Smaller deliveries come in bundles, to the leader alone, so a proposal includes their messages.
 pub fn is_large(delivery: &Delivery) -> bool {
-    delivery.excerpt.run.packed().len() >= LARGE
+    delivery.excerpt.run.packed().len() >= tidewater_wire::LARGE_DELIVERY
 }
 
 /// A block with some deliveries left out.

@@ -23,6 +23,7 @@ use crate::order::{Link, MAX_LAG, Orderer};
 use crate::pacemaker::Pacemaker;
 use crate::peers::{Links, Peers};
 use crate::pool::Pool;
+use crate::relay::RelayPermits;
 use crate::restore_check::RestoreCheck;
 use crate::router::Router;
 use crate::seal::Sealer;
@@ -78,6 +79,7 @@ pub struct Sealed {
 pub struct Replica {
     pub(crate) node: Arc<Node>,
     pub(crate) turns: Arc<Turns>,
+    pub(crate) relay_permits: Arc<RelayPermits>,
     pub(crate) refused: Reasons,
     pub(crate) rate_limited: Reasons,
     pub(crate) gossip: mpsc::Sender<Vec<Transaction>>,
@@ -127,7 +129,7 @@ impl Replica {
             timings,
             decisions: watch::Sender::new(None),
             executed: watch::Sender::new(Link::of_header(&header)),
-            outlook: watch::Sender::default(),
+            forwarding: Default::default(),
             tip: watch::Sender::new(None),
             sealed: broadcast::Sender::new(32),
             stirred: Notify::new(),
@@ -149,10 +151,11 @@ impl Replica {
             failures,
         });
         let (gossip, taken) = mpsc::channel(4096);
-        let turns = Arc::new(Turns::new(node.genesis().ledgers.len()));
+        let turns = Arc::new(Turns::default());
         let replica = Self {
             node: node.clone(),
             turns,
+            relay_permits: Arc::default(),
             refused: Reasons::default(),
             rate_limited: Reasons::default(),
             gossip,

@@ -20,6 +20,7 @@ use crate::frame::{Answer, Frame, Outline, Question, Status};
 use crate::node::Node;
 use crate::order::Arrival;
 use crate::pool::limit;
+use crate::relay::forwarding;
 use crate::share::{Lease, Share};
 use crate::toll::SMALL;
 use crate::{gossip, seal};
@@ -97,6 +98,11 @@ impl Router {
             }
             Frame::Block(block) => self.on_block(share, Arc::unwrap_or_clone(block), size),
             Frame::Outline(digest, outline) => self.on_outline(share, digest, *outline, size),
+            Frame::Submissions(all) => {
+                share
+                    .submissions
+                    .start(&self.node, move |node| forwarding::on_forwarded(node, &all));
+            }
             Frame::Wanted(digest) => self.send_block(share, digest),
             Frame::Signature { height, signature, again } => {
                 self.node.pacemaker.lock().on_signature(peer, height, self.node.workers.now());
@@ -104,9 +110,6 @@ impl Router {
                     self.send_proof(share, height);
                 }
                 let _ = self.sealer.try_send(seal::Input::Signature(peer, height, signature));
-            }
-            Frame::Submissions(submissions) => {
-                share.checks.start(&self.node, |node| crate::door::on_forwarded(node, submissions));
             }
             Frame::Complaint(term) => {
                 self.node.pacemaker.lock().on_complaint(peer, term, self.node.workers.now());

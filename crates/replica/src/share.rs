@@ -22,7 +22,7 @@ pub type Lease = OwnedSemaphorePermit;
 pub struct Part(Arc<Semaphore>);
 
 impl Part {
-    fn of(size: usize) -> Self {
+    pub fn of(size: usize) -> Self {
         Self(Arc::new(Semaphore::new(size)))
     }
 
@@ -49,6 +49,8 @@ pub struct Share {
     pub chores: Part,
     /// Threads for its gossip. What finds none is checked when it is in a block.
     pub checks: Part,
+    /// Threads for the submissions that it forwards.
+    pub submissions: Part,
     /// Bytes of frames that are being decoded, each on a thread.
     pub reading: Part,
     /// Bytes of frames that the pool keeps alive, by however small a transaction.
@@ -66,6 +68,7 @@ impl Share {
             toll: Mutex::default(),
             chores: Part::of(6),
             checks: Part::of(2),
+            submissions: Part::of(2),
             reading: Part::of(MAX_FRAME),
             gossip: Part::of(MAX_FRAME),
             blocks: Part::of(MAX_FRAME),

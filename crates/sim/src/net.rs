@@ -50,10 +50,11 @@ pub enum Letter {
     Frame(Bytes),
     Transaction(Transaction),
     Submission(Submission),
+    Bundle(Vec<tidewater_proof::Delivery>),
     /// A replica's newest checkpoint, and the messages that it gained.
     Checkpoint(Finality, Vec<Excerpt>),
-    /// A destination's lanes at a height, and the certificates of its recent blocks.
-    Inbound(Height, Vec<InboundLane>, Vec<(Height, Certificate)>),
+    /// A destination's lanes at a height, the certificates of its recent blocks, and its leader.
+    Inbound(Height, Vec<InboundLane>, Vec<(Height, Certificate)>, u16),
     Votes(Vec<Vote>),
     /// Asks a validator for its vote at a height.
     Sign(LedgerId, Height),

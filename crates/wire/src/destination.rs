@@ -7,13 +7,26 @@ use std::ops::Range;
 use async_trait::async_trait;
 use futures::stream::BoxStream;
 use tidewater_proof::{
-    Certificate, Epoch, Era, Evidence, Height, LedgerId, Pause, Sequence, Submission, TreeHead,
+    Certificate, Delivery, Epoch, Era, Evidence, Height, LedgerId, Pause, Sequence, Submission,
+    TreeHead,
 };
 
 use crate::Unanswered;
 
 /// How many of one source's handovers are in a page of [`Destination::trusted_certificates`].
 pub const HANDOVERS_PER_PAGE: usize = 16;
+
+/// A delivery with so many bytes of messages goes to every replica by itself, and not in a bundle.
+pub const LARGE_DELIVERY: usize = 128 << 10;
+
+/// Which of a destination's replicas get a bundle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Recipients {
+    /// The leader alone, if it is known.
+    Leader,
+    /// All, because the leader has lately failed to apply a bundle in time.
+    All,
+}
 
 /// Where one inbound lane stands. At least one honest replica has come this far.
 /// The numbers fall only when replicas lag, or when governors recover the lane.
@@ -43,6 +56,8 @@ pub enum Inbound {
     /// A lane's standing: each lane's at first, again when the destination is back from an outage,
     /// and whenever it changes.
     Lane(InboundLane),
+    /// Bundles now go to another replica, which may lack those that are not yet applied.
+    NewLeader,
     /// A certificate that some replica says it accepted. **Not verified**, and it may repeat.
     Accepted {
         /// The certificate.
@@ -108,6 +123,10 @@ pub trait Destination: Send + Sync {
     /// Uploads to every replica, and returns once more agree than may lie, or within seconds.
     /// The uploads are queued when the future is first polled, and go on if it is dropped.
     async fn submit(&self, submission: Submission) -> Relayed;
+
+    /// Uploads one round's deliveries, at most one for each lane and none [large](LARGE_DELIVERY).
+    /// There is no verdict. The leader is learnt from [`inbound`](Self::inbound), while that is read.
+    fn send_bundle(&self, deliveries: Vec<Delivery>, recipients: Recipients);
 
     /// The inbound lanes, for ever.
     fn inbound(&self, with_certificates: bool) -> BoxStream<'static, Inbound>;

@@ -27,7 +27,10 @@ mod turns;
 pub use async_trait::async_trait;
 pub use channel::Channel;
 pub use codec::MAX_ITEMS;
-pub use destination::{Destination, HANDOVERS_PER_PAGE, Inbound, InboundLane, Relayed, Reliance};
+pub use destination::{
+    Destination, HANDOVERS_PER_PAGE, Inbound, InboundLane, LARGE_DELIVERY, Recipients, Relayed,
+    Reliance,
+};
 pub use dialer::{Dialer, Proxy};
 pub use mesh::{Class, MAX_FRAME, Mesh, MeshInlet};
 pub use metrics::{Counter, Gauge, Labelled, Metrics};

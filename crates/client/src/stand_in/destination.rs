@@ -7,11 +7,12 @@ use futures::{StreamExt, stream::BoxStream};
 use parking_lot::Mutex;
 use tidewater_books::{Applied, Block, Entry, Item};
 use tidewater_proof::{
-    Certificate, Decode, Digest, Encode, Evidence, Finality, Genesis, Height, LedgerId, Sequence,
-    Submission, quorum,
+    Certificate, Decode, Delivery, Digest, Encode, Evidence, Finality, Genesis, Height, LedgerId,
+    Sequence, Submission, quorum,
 };
 use tidewater_wire::{
-    Destination, HANDOVERS_PER_PAGE, Inbound, Relayed, Reliance, Unanswered, async_trait, pb,
+    Destination, HANDOVERS_PER_PAGE, Inbound, Recipients, Relayed, Reliance, Unanswered,
+    async_trait, pb,
 };
 use tokio::task::spawn_blocking;
 
@@ -19,7 +20,7 @@ use super::{StandIn, inbound::inbound, testimony::Testimony, uplinks::Uplinks};
 use crate::{
     blocks::{FinalBlock, blocks},
     miss::Miss,
-    replicas::{Route, Stub},
+    replicas::{Replicas, Route, Stub},
 };
 
 /// The most evidence that is taken from one replica, in pieces and in bytes.
@@ -36,13 +37,20 @@ impl Destination for StandIn {
 
     async fn submit(&self, submission: Submission) -> Relayed {
         self.uplinks
-            .get_or_init(|| Uplinks::start(&self.replicas))
+            .get_or_init(|| Uplinks::start(&self.replicas, Replicas::bulk_stub))
             .send(submission.to_bytes())
             .await
     }
 
+    fn send_bundle(&self, deliveries: Vec<Delivery>, recipients: Recipients) {
+        let links =
+            self.bundle_links.get_or_init(|| Uplinks::start(&self.replicas, Replicas::stub));
+        let leader = self.leader.lock().filter(|_| recipients == Recipients::Leader);
+        links.send_bundle(deliveries.iter().map(Encode::to_bytes).collect(), leader);
+    }
+
     fn inbound(&self, with_certificates: bool) -> BoxStream<'static, Inbound> {
-        inbound(&self.replicas, with_certificates)
+        inbound(&self.replicas, with_certificates, self.leader.clone())
     }
 
     async fn claim(

@@ -35,6 +35,10 @@ pub fn stand_ins(network: &Network, dialer: &Dialer, salt: u64) -> StandIns {
 pub(crate) struct StandIn {
     replicas: Arc<Replicas>,
     uplinks: OnceLock<Uplinks>,
+    /// On other connections than `uplinks`, so that no bundle waits behind a backlog.
+    bundle_links: OnceLock<Uplinks>,
+    /// The replica that leads, as the inbound stream last told.
+    leader: Arc<Mutex<Option<usize>>>,
     /// The digests of evidence that has been verified, so that asking again is cheap.
     sound: Arc<Mutex<HashSet<Digest>>>,
     /// Limits the time that this ledger's lists of handovers take to decode and verify.
@@ -44,6 +48,13 @@ pub(crate) struct StandIn {
 impl StandIn {
     pub fn new(replicas: Arc<Replicas>) -> Self {
         let handover_limit = Arc::new(Mutex::new(RateLimit::new(tokio::time::Instant::now())));
-        Self { replicas, uplinks: OnceLock::new(), sound: Arc::default(), handover_limit }
+        Self {
+            replicas,
+            uplinks: OnceLock::new(),
+            bundle_links: OnceLock::new(),
+            leader: Arc::default(),
+            sound: Arc::default(),
+            handover_limit,
+        }
     }
 }

@@ -75,20 +75,32 @@ pub struct Uplinks {
 }
 
 impl Uplinks {
-    pub fn start(replicas: &Replicas) -> Self {
+    pub fn start(replicas: &Replicas, stub: fn(&Replicas, usize) -> Stub) -> Self {
         let (count, witnesses) = (replicas.len(), replicas.witnesses());
         let polls = Arc::new(Polls { open: Mutex::default(), replicas: count, witnesses });
         let queues: Vec<_> = (0..count).map(|_| SendQueue::new(BACKLOG)).collect();
-        let link = |r: usize| upload(r, replicas.bulk_stub(r), queues[r].clone(), polls.clone());
+        let link = |r: usize| upload(r, stub(replicas, r), queues[r].clone(), polls.clone());
         Self { _links: (0..count).map(link).collect(), queues, polls, tags: AtomicU64::new(0) }
+    }
+
+    /// Queues a bundle for one replica, or for all.
+    pub fn send_bundle(&self, bundle: Vec<Bytes>, only: Option<usize>) {
+        let size = bundle.iter().map(Bytes::len).sum();
+        let request = pb::RelayRequest { bundle, ..Default::default() };
+        for (replica, queue) in self.queues.iter().enumerate() {
+            if only.is_none_or(|only| only == replica) {
+                queue.push(request.clone(), size);
+            }
+        }
     }
 
     pub async fn send(&self, submission: Bytes) -> Relayed {
         let (tag, (outcome, decided)) = (self.tags.fetch_add(1, Relaxed), oneshot::channel());
         self.polls.open.lock().insert(tag, Poll { verdicts: BTreeMap::new(), outcome });
         let _leaving = Leaving(&self.polls, tag);
+        let request = pb::RelayRequest { tag, submission, bundle: Vec::new() };
         for queue in &self.queues {
-            queue.push(pb::RelayRequest { tag, submission: submission.clone() }, submission.len());
+            queue.push(request.clone(), request.submission.len());
         }
         timeout(DEADLINE, decided).await.ok().and_then(Result::ok).unwrap_or(Relayed::TryLater)
     }

@@ -123,6 +123,8 @@ impl Destination for Ledger {
         Relayed::Taken
     }
 
+    fn send_bundle(&self, _: Vec<tidewater_proof::Delivery>, _: tidewater_wire::Recipients) {}
+
     fn inbound(&self, _: bool) -> BoxStream<'static, Inbound> {
         stream::pending().boxed()
     }

@@ -3,7 +3,8 @@
 
 use std::ops::Range;
 
-use tidewater_proof::{Certified, Lane, LedgerId, Sequence, Submission, TreeHead};
+use tidewater_proof::{Certified, Delivery, Lane, LedgerId, Sequence, Submission, TreeHead};
+use tidewater_wire::Recipients;
 
 /// About how many bytes of messages one read should fetch.
 pub const CHUNK_BYTES: usize = 1536 * 1024;
@@ -11,7 +12,16 @@ pub const CHUNK_BYTES: usize = 1536 * 1024;
 /// One call to a ledger.
 #[derive(Clone, Debug)]
 pub enum Errand {
-    /// Upload this to the ledger's replicas.
+    /// Upload a bundle, which gets no verdict.
+    Bundle {
+        /// The ledger that it is for.
+        destination: LedgerId,
+        /// The newest messages of its inbound lanes.
+        deliveries: Vec<Delivery>,
+        /// Which of its replicas get it.
+        recipients: Recipients,
+    },
+    /// Upload this to all of the ledger's replicas.
     Submit(LedgerId, Box<Submission>),
     /// Read from the lane's source, and answer with [`Courier::on_read`](super::Courier::on_read).
     Read(Reading),

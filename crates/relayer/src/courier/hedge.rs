@@ -9,7 +9,7 @@ use tidewater_proof::Sequence;
 use super::backlog::first_of;
 
 /// Above an upload, a block and the report of it, on links of 110 ms each way.
-const LIVE: Duration = Duration::from_millis(400);
+pub(super) const LIVE: Duration = Duration::from_millis(400);
 /// For a backlog, where the destination's own hedge on claims should act first, for a destination
 /// that says it holds the next message, and for one that the last rescue did not move.
 const PATIENT: Duration = Duration::from_secs(1);

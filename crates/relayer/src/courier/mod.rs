@@ -8,28 +8,29 @@ mod backlog;
 mod errand;
 mod hedge;
 mod herald;
-mod lobby;
+mod pending_certificates;
 mod recent;
+mod retransmit;
 mod route;
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 pub use errand::{CHUNK_BYTES, Errand, Grant, Reading};
 use herald::Herald;
-use lobby::Lobby;
+use pending_certificates::PendingCertificates;
 use route::Route;
 use tidewater_proof::{
     Certified, Epoch, Era, Excerpt, Genesis, Handover, Lane, LedgerId, Sequence, Submission,
 };
-use tidewater_wire::{Finalized, InboundLane, Relayed};
+use tidewater_wire::{Finalized, InboundLane, Recipients, Relayed};
 
-/// The longest that [`Courier::poll`] should go uncalled. Only hedges and retries depend on it.
+/// The longest that [`Courier::poll`] should go uncalled. Only retransmissions and retries depend on it.
 pub const TICK: Duration = Duration::from_millis(25);
 
 /// One source, and the lanes that leave it.
 #[derive(Debug)]
 struct Depot {
-    lobby: Lobby,
+    pending: PendingCertificates,
     /// By the era and epoch that each ends.
     handovers: BTreeMap<(Era, Epoch), Handover>,
     routes: BTreeMap<LedgerId, (Route, Herald)>,
@@ -49,7 +50,14 @@ impl Courier {
             let route = |destination| Route::new(Lane { source, destination });
             let destinations = genesis.ledger_ids().filter(|destination| *destination != source);
             let routes = destinations.map(|id| (id, (route(id), Herald::default()))).collect();
-            (source, Depot { lobby: Lobby::default(), handovers: BTreeMap::new(), routes })
+            (
+                source,
+                Depot {
+                    pending: PendingCertificates::default(),
+                    handovers: BTreeMap::new(),
+                    routes,
+                },
+            )
         };
         Self { depots: genesis.ledger_ids().map(depot).collect(), errands: Vec::new() }
     }
@@ -58,7 +66,7 @@ impl Courier {
     pub fn on_finalized(&mut self, now: Duration, finalized: Finalized) {
         let header = finalized.finality.header();
         let Some(depot) = self.depots.get_mut(&header.ledger) else { return };
-        depot.lobby.on_checkpoint(header.height);
+        depot.pending.on_checkpoint(header.height);
         for excerpt in finalized.excerpts {
             let destination = excerpt.run.lane().destination;
             let head = header.outbound.get(destination.index());
@@ -71,7 +79,7 @@ impl Courier {
     /// The committee certified a checkpoint.
     pub fn on_certified(&mut self, now: Duration, certified: Certified) {
         if let Some(depot) = self.depots.get_mut(&certified.checkpoint().source) {
-            depot.lobby.on_certified(now, certified);
+            depot.pending.on_certified(now, certified);
         }
     }
 
@@ -96,6 +104,12 @@ impl Courier {
         }
     }
 
+    /// Another replica of `destination` now gets its bundles.
+    pub fn on_new_leader(&mut self, destination: LedgerId) {
+        let routes = self.depots.values_mut().filter_map(|it| it.routes.get_mut(&destination));
+        routes.for_each(|(route, _)| route.on_new_leader());
+    }
+
     /// The answer to an [`Errand::Claim`].
     pub fn on_claim(&mut self, now: Duration, lane: Lane, grant: Grant) {
         if let Some(route) = self.route(lane) {
@@ -117,14 +131,22 @@ impl Courier {
         self.errands.extend(delivery);
     }
 
-    /// What is to be done now, in order.
+    /// What is to be done now, in order. Whatever is ready for one destination is in one bundle.
     pub fn poll(&mut self, now: Duration) -> Vec<Errand> {
         let mut errands = std::mem::take(&mut self.errands);
-        for Depot { lobby, handovers, routes } in self.depots.values_mut() {
-            let certified = lobby.release(now);
+        let mut bundles = BTreeMap::new();
+        for Depot { pending, handovers, routes } in self.depots.values_mut() {
+            let certified = pending.release(now);
             for (destination, (route, herald)) in routes {
                 certified.iter().for_each(|certified| route.on_certified(certified));
-                route.advance(now, &mut errands);
+                if let Some(delivery) = route.advance(now, &mut errands) {
+                    let (deliveries, recipients) =
+                        bundles.entry(*destination).or_insert((Vec::new(), Recipients::Leader));
+                    deliveries.push(delivery);
+                    if route.is_broadcasting(now) {
+                        *recipients = Recipients::All;
+                    }
+                }
                 let standing = route.standing();
                 if let Some(handover) = standing.and_then(|it| herald.next(now, it, handovers)) {
                     let handover = Box::new(Submission::Handover(handover.clone()));
@@ -132,7 +154,10 @@ impl Courier {
                 }
             }
         }
-        errands
+        let bundles = bundles.into_iter().map(|(destination, (deliveries, recipients))| {
+            Errand::Bundle { destination, deliveries, recipients }
+        });
+        bundles.chain(errands).collect()
     }
 
     /// How many messages are certified and not yet applied, on all lanes together.

@@ -2,14 +2,21 @@
 //!
 //! Promises to upload what a certificate covers as soon as it has both, going on from what it sent
 //! last without waiting for the cursor, and to start again from the cursor if that does not follow.
-//! Assumes that the destination holds a delivery that comes a little early. No live delivery waits for a verdict.
+//! Assumes that the destination holds a delivery that comes a little early. Small live deliveries travel in
+//! bundles. Large ones, those that were read and the hedge's go to every replica, and get a verdict.
 
 use std::{ops::Range, time::Duration};
 
 use tidewater_proof::{Certified, Delivery, Excerpt, Lane, Sequence, Submission, TreeHead};
-use tidewater_wire::{InboundLane, Relayed};
+use tidewater_wire::{InboundLane, LARGE_DELIVERY, Relayed};
 
-use super::{Errand, Grant, Reading, backlog::Backlog, hedge::Hedge, recent::Recent};
+use super::{
+    Errand, Grant, Reading,
+    backlog::Backlog,
+    hedge::{Hedge, LIVE},
+    recent::Recent,
+    retransmit::Retransmit,
+};
 
 /// So few missing messages are read at once: a claim's round trip would cost more than duplicates do.
 const SMALL_HOLE: u64 = 2048;
@@ -31,6 +38,7 @@ pub(super) struct Route {
     recent: Recent,
     backlog: Backlog,
     hedge: Hedge,
+    retransmit: Retransmit,
 }
 
 impl Route {
@@ -46,6 +54,7 @@ impl Route {
             recent: Recent::default(),
             backlog: Backlog::default(),
             hedge: Hedge::default(),
+            retransmit: Retransmit::default(),
         }
     }
 
@@ -92,6 +101,15 @@ impl Route {
         self.backlog.on_cursor(standing.cursor);
     }
 
+    pub fn on_new_leader(&mut self) {
+        self.retransmit.on_new_leader();
+    }
+
+    /// Whether its bundles should go to every replica.
+    pub fn is_broadcasting(&self, now: Duration) -> bool {
+        self.retransmit.is_broadcasting(now)
+    }
+
     pub fn on_claim(&mut self, now: Duration, grant: Grant) {
         self.backlog.on_claim(now, grant, self.sent..self.awaited().end);
     }
@@ -119,25 +137,39 @@ impl Route {
         Some(self.delivery(&reading.certified, needed))
     }
 
-    /// Does whatever is due.
-    pub fn advance(&mut self, now: Duration, errands: &mut Vec<Errand>) {
+    /// Does whatever is due, and returns the lane's part of the destination's bundle.
+    pub fn advance(&mut self, now: Duration, errands: &mut Vec<Errand>) -> Option<Delivery> {
         let cursor = self.standing.map_or(Sequence(0), |standing| standing.cursor);
         self.recent.forget(now, cursor);
         let admitted = self.certified.clone().filter(|(certified, _)| self.admits(certified));
-        let Some((certified, head)) = admitted else { return };
+        let (certified, head) = admitted?;
 
         if self.is_paused() {
-            return errands.extend(self.acknowledgement(now, &certified));
+            errands.extend(self.acknowledgement(now, &certified));
+            return None;
         }
 
-        let rescue = self.hedge.rescue(now, self.awaited(), self.draining || cursor < self.held);
+        if self.retransmit.is_due(now, cursor) && !self.draining {
+            self.sent = self.sent.min(self.recent.reach(&head));
+        }
+        let is_far = 2 * self.retransmit.round_trip() > LIVE;
+        let patient = self.draining || cursor < self.held || is_far;
+        let rescue = self.hedge.rescue(now, self.awaited(), patient);
         if rescue.is_some() {
             self.start_again(cursor);
         }
         self.sent = self.sent.max(cursor);
         // What follows a rescue that moved nothing would be lost as well.
-        if rescue.is_some() || !self.hedge.is_stuck_at(cursor) {
-            errands.extend(self.go_on(&head).map(|excerpt| self.delivery(&certified, excerpt)));
+        let mut bundled = None;
+        if (rescue.is_some() || !self.hedge.is_stuck_at(cursor))
+            && let Some(excerpt) = self.go_on(&head)
+        {
+            if rescue.is_some() || excerpt.run.packed().len() >= LARGE_DELIVERY {
+                errands.push(self.delivery(&certified, excerpt));
+            } else {
+                self.retransmit.on_sent(now, excerpt.run.end());
+                bundled = Some(Delivery { certificate: certified.certificate().clone(), excerpt });
+            }
         }
         if let Some(rescue) = rescue.filter(|_| self.draining) {
             self.sent = rescue.end;
@@ -152,6 +184,7 @@ impl Route {
             errands.push(Errand::Claim { lane: self.lane, size: head.size });
         }
         errands.extend(self.acknowledgement(now, &certified));
+        bundled
     }
 
     fn start_again(&mut self, cursor: Sequence) {

@@ -135,6 +135,7 @@ pub(super) async fn to_destination(
                     }
                     context.courier.send(News::Lane(destination, standing)).await.ok();
                 }
+                Inbound::NewLeader => _ = context.courier.send(News::NewLeader(destination)).await,
                 Inbound::Accepted { certificate, .. } => {
                     if !context.tell_monitor(News::Accepted(certificate)) {
                         coverage.send_modify(|coverage| coverage.broken = true);

@@ -1,11 +1,13 @@
-//! What a relayer counts. An upload is counted once, though it goes to every replica.
+//! What a relayer counts. An upload is counted once, however many replicas it goes to.
 
-use tidewater_proof::Submission;
-use tidewater_wire::{Counter, Gauge, Metrics};
+use tidewater_proof::Delivery;
+use tidewater_wire::{Counter, Gauge, Metrics, Recipients};
 
 #[derive(Clone)]
 pub(super) struct Meters {
     pub all: Metrics,
+    bundles: Counter,
+    broadcasts: Counter,
     deliveries: Counter,
     messages: Counter,
     bytes: Counter,
@@ -19,6 +21,8 @@ impl Meters {
     pub fn new() -> Self {
         let all = Metrics::new();
         Self {
+            bundles: all.counter("relayer_bundles", "Bundles of deliveries uploaded"),
+            broadcasts: all.counter("relayer_broadcast_bundles", "Bundles sent to every replica"),
             deliveries: all.counter("relayer_deliveries", "Deliveries uploaded"),
             messages: all.counter("relayer_uploaded_messages", "Messages in those deliveries"),
             bytes: all.counter("relayer_uploaded_bytes", "Bytes of those messages"),
@@ -30,11 +34,15 @@ impl Meters {
         }
     }
 
-    pub fn count(&self, submission: &Submission) {
-        if let Submission::Delivery(delivery) = submission {
-            self.deliveries.inc();
-            self.messages.inc_by(delivery.excerpt.run.len() as u64);
-            self.bytes.inc_by(delivery.excerpt.run.packed().len() as u64);
-        }
+    pub fn count(&self, delivery: &Delivery) {
+        self.deliveries.inc();
+        self.messages.inc_by(delivery.excerpt.run.len() as u64);
+        self.bytes.inc_by(delivery.excerpt.run.packed().len() as u64);
+    }
+
+    pub fn count_bundle(&self, deliveries: &[Delivery], recipients: Recipients) {
+        self.bundles.inc();
+        self.broadcasts.inc_by((recipients == Recipients::All).into());
+        deliveries.iter().for_each(|delivery| self.count(delivery));
     }
 }

@@ -35,11 +35,12 @@ enum News {
     Handover(Box<Handover>),
     Recovery(Box<RecoveryProof>),
     Lane(LedgerId, InboundLane),
+    NewLeader(LedgerId),
     Accepted(Box<Certificate>),
 }
 
 impl News {
-    /// The source that it is about.
+    /// The ledger that it is about: the source, unless it concerns all of a destination's lanes.
     fn source(&self) -> LedgerId {
         match self {
             Self::Finalized(it) => it.finality.header().ledger,
@@ -47,6 +48,7 @@ impl News {
             Self::Handover(it) => it.source(),
             Self::Recovery(it) => it.recovery.source,
             Self::Lane(_, it) => it.source,
+            Self::NewLeader(destination) => *destination,
             Self::Accepted(it) => it.checkpoint.source,
         }
     }

@@ -33,7 +33,7 @@ pub(super) async fn run(context: Arc<Context>, source: LedgerId, mut news: mpsc:
                 Ok(News::Handover(it)) => monitor.on_handover(*it),
                 Ok(News::Recovery(it)) => monitor.on_recovery(*it),
                 Ok(News::Accepted(it)) => monitor.on_accepted(now, *it),
-                Ok(News::Lane(..)) | Err(_) => {}
+                Ok(News::Lane(..) | News::NewLeader(_)) | Err(_) => {}
             }
         }
         while let Some(Ok((request, inputs))) = requests.try_join_next() {

@@ -3,10 +3,11 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use tidewater_proof::{
-    Delivery, Nodes, Submission,
-    testing::{Testnet, adoption, committee},
+    Delivery, LedgerId, Nodes, Submission,
+    testing::{Testnet, adoption, committee, finalize},
 };
-use tidewater_relayer::Grant;
+use tidewater_relayer::{Courier, Errand, Grant};
+use tidewater_wire::{Finalized, InboundLane, Recipients};
 
 use crate::stage::{LANE, Mood, STEP, Stage};
 
@@ -71,6 +72,72 @@ fn an_early_certificate_waits_for_its_messages_but_not_for_long() {
         stage.run(4 * STEP);
     }
     assert!(stage.client.cursor().0 >= 80, "a withheld stream must not hold the lane");
+}
+
+#[test]
+fn the_lanes_that_are_ready_share_a_bundle_and_wait_for_no_other() {
+    let (net, to) = (Testnet::new(4, 4), LedgerId(0));
+    let mut courier = Courier::new(&net.genesis);
+    for id in [1, 2, 3].map(LedgerId) {
+        let (cursor, era, epoch, acknowledged, frozen, paused, held) = Default::default();
+        let lane =
+            InboundLane { source: id, cursor, era, epoch, acknowledged, frozen, paused, held };
+        courier.on_inbound(to, lane);
+        let mut source = net.source(id);
+        source.send(to, b"body");
+        let header = source.cut();
+        let finality = finalize(&header).verify(&net.genesis).unwrap();
+        let excerpts = vec![source.excerpt(to, 0..1, 1)];
+        courier.on_finalized(STEP, Finalized { finality, growth: None, excerpts });
+        if id != LedgerId(2) {
+            let certificate = source.certify(&header.checkpoint());
+            courier.on_certified(STEP, certificate.verify(source.committee()).unwrap());
+        }
+    }
+    let errands = courier.poll(STEP);
+    let [Errand::Bundle { deliveries, recipients: Recipients::Leader, .. }] = &errands[..] else {
+        panic!("{errands:?}");
+    };
+    assert_eq!(Vec::from_iter(deliveries.iter().map(|it| it.lane().source.0)), [1, 3]);
+}
+
+/// A stage on which bundles have gone to the leader alone, and were confirmed.
+fn live_stage() -> Stage {
+    let mut stage = Stage::new(1);
+    for _ in 0..20 {
+        stage.publish(3);
+        stage.run(4 * STEP);
+    }
+    assert_eq!(stage.bundles, [Recipients::Leader; 20]);
+    stage
+}
+
+#[test]
+fn a_leader_that_ignores_bundles_costs_one_short_timeout() {
+    let mut stage = live_stage();
+    stage.mood = Mood::Censoring;
+    stage.publish(3);
+    assert!(stage.drain() <= 12 * STEP);
+    for _ in 0..100 {
+        stage.publish(3);
+        assert_eq!(stage.drain(), STEP);
+    }
+    stage.mood = Mood::Honest;
+    stage.run(10 * SECOND);
+    stage.publish(3);
+    assert_eq!(stage.bundles.last(), Some(&Recipients::Leader));
+}
+
+#[test]
+fn a_new_leader_gets_the_unconfirmed_messages_at_once() {
+    let mut stage = live_stage();
+    stage.mood = Mood::Down;
+    stage.publish(3);
+    stage.run(STEP);
+    stage.mood = Mood::Honest;
+    stage.couriers[0].on_new_leader(LANE.destination);
+    assert_eq!(stage.drain(), 2 * STEP);
+    assert_eq!(stage.bundles, [Recipients::Leader; 22]);
 }
 
 #[test]

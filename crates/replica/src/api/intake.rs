@@ -7,9 +7,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::FutureExt;
 use tidewater_books::{Transaction, TurnedAway};
-use tidewater_proof::{Decode, Digest, Encode, Malformed, Submission};
+use tidewater_proof::{Decode, Delivery, Digest, Encode, Malformed, Submission};
 use tidewater_wire::pb;
-use tidewater_wire::tonic::Streaming;
+use tidewater_wire::tonic::{Status, Streaming};
 use tokio::sync::mpsc;
 use tokio::task::unconstrained;
 use tokio_stream::wrappers::ReceiverStream;
@@ -18,6 +18,7 @@ use super::desk::Desk;
 use super::visitor::RELAYS;
 use super::{Answer, Frames, Parts, Visitor};
 use crate::door::credit;
+use crate::outline::is_large;
 use crate::pool::limit;
 use crate::{Declined, Relayed, Standing};
 
@@ -151,8 +152,16 @@ impl Parts {
         tokio::spawn(visitor.cpu.clone().run(async move {
             let _room = room;
             while let Ok(slot) = verdicts.clone().reserve_owned().await
-                && let Ok(Some(pb::RelayRequest { tag, submission })) = requests.message().await
+                && let Ok(Some(request)) = requests.message().await
             {
+                let pb::RelayRequest { tag, submission, bundle } = request;
+                if !bundle.is_empty() {
+                    let size = bundle.iter().map(Bytes::len).sum();
+                    match visitor.charged(size, self.take_bundle(&visitor, bundle)).await {
+                        Ok(()) => continue,
+                        Err(status) => return drop(slot.send(Err(status))),
+                    }
+                }
                 let is_proven = *visitor.standing.lock() == Standing::Proven;
                 let share = if is_proven { 1 } else { RELAYS };
                 let turn = async { Ok(visitor.relays.clone().acquire_many_owned(share).await) };
@@ -171,6 +180,30 @@ impl Parts {
             }
         }));
         Ok(Box::pin(ReceiverStream::new(sent)))
+    }
+
+    async fn take_bundle(&self, visitor: &Visitor, bundle: Vec<Bytes>) -> Answer<()> {
+        let invalid = Status::invalid_argument;
+        if bundle.len() >= self.replica.charter().genesis.ledgers.len() {
+            return Err(invalid("a bundle holds more deliveries than there are lanes".into()));
+        }
+        let (mut deliveries, mut size) = (Vec::new(), 0);
+        for bytes in &bundle {
+            // A copy, or one delivery in the pool would keep the whole request in memory.
+            let delivery = Delivery::from_bytes(Bytes::copy_from_slice(bytes));
+            let delivery = delivery.map_err(|malformed| invalid(malformed.to_string()))?;
+            if is_large(&delivery) {
+                return Err(invalid("a bundle holds a large delivery".into()));
+            }
+            size += bytes.len();
+            deliveries.push(delivery);
+        }
+        let _permit = visitor.bundles.acquire().await;
+        let mut standing = *visitor.standing.lock();
+        let taken = self.replica.relay_bundle(deliveries, &mut standing).await;
+        visitor.update_standing(standing);
+        visitor.cpu.reward(credit(taken, size * taken / bundle.len()));
+        Ok(())
     }
 
     async fn take_submission(self: &Arc<Self>, visitor: &Visitor, bytes: Bytes) -> Answer<Relayed> {
@@ -197,10 +230,7 @@ impl Parts {
                 Relayed::Refused(malformed.into())
             }
         };
-        let mut kept = visitor.standing.lock();
-        if *kept == Standing::Stranger || standing == Standing::Caught {
-            *kept = standing;
-        }
+        visitor.update_standing(standing);
         // Until then it keeps what it can use, but its verdict might rest on an old cursor.
         Ok(if self.replica.knows_its_lanes() { relayed } else { Relayed::TryLater })
     }

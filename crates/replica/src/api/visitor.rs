@@ -21,6 +21,8 @@ const STREAMS: usize = 16;
 pub struct Visitor {
     pub standing: Mutex<Standing>,
     pub relays: Arc<Semaphore>,
+    /// A connection's bundles are checked one at a time.
+    pub bundles: Semaphore,
     pub questions: Semaphore,
     pub origin: IpAddr,
     pub is_known: bool,
@@ -39,6 +41,14 @@ impl Visitor {
         let Some(tab) = &self.tab else { return work.await };
         let thrown_out = || Err(Status::resource_exhausted("this connection holds too much"));
         tab.charged(bytes, work).await.unwrap_or_else(thrown_out)
+    }
+
+    /// Records a standing that one submission led to. A connection that was caught stays caught.
+    pub fn update_standing(&self, standing: Standing) {
+        let mut kept = self.standing.lock();
+        if *kept == Standing::Stranger || standing == Standing::Caught {
+            *kept = standing;
+        }
     }
 
     /// Room for one more stream that has a task of its own.
@@ -65,6 +75,7 @@ impl Visitors {
         let visitor = Arc::new(Visitor {
             standing: Mutex::default(),
             relays: Arc::new(Semaphore::new(RELAYS as usize)),
+            bundles: Semaphore::new(1),
             questions: Semaphore::new(QUESTIONS),
             streams: Arc::new(Semaphore::new(STREAMS)),
             origin: Caller::of(request).map_or(Ipv4Addr::UNSPECIFIED.into(), Caller::origin),

@@ -7,11 +7,12 @@
 
 use std::sync::Arc;
 
-use tidewater_books::Block;
+use tidewater_books::{Block, Item};
 
 use super::tree::Branch;
 use crate::engine::{Term, View};
 use crate::node::Node;
+use crate::outline::is_large;
 
 /// So many waiting transactions get a block between ticks, which keeps the tick's block small.
 const CROWD: usize = 2048;
@@ -42,6 +43,15 @@ pub enum Draft {
     },
 }
 
+/// A small delivery that stops short of what its certificate covers waits for a tick or another item.
+/// A relayer could otherwise take the block of each round's bundle with a single message.
+fn is_urgent(item: &Item) -> bool {
+    item.delivery().is_none_or(|delivery| {
+        let head = delivery.certificate.checkpoint.lane(delivery.lane().destination);
+        is_large(delivery) || head.is_some_and(|head| head.size == delivery.range().end.0)
+    })
+}
+
 pub fn draft(node: &Node, branch: &Branch, turn: Turn, now_ms: u64) -> Draft {
     let (parent, greetings, timing) = (branch.end, node.greetings(), &node.timing);
     let pool = node.pool.lock();
@@ -56,8 +66,9 @@ pub fn draft(node: &Node, branch: &Branch, turn: Turn, now_ms: u64) -> Draft {
 
     let mut items = pool.select_submissions(&pending);
     let proposed: usize = pending.iter().map(|block| block.items.len()).sum();
-    let is_urgent =
-        !items.is_empty() || !greetings.is_empty() || pool.transactions.len() >= proposed + CROWD;
+    let is_urgent = items.iter().any(is_urgent)
+        || !greetings.is_empty()
+        || pool.transactions.len() >= proposed + CROWD;
     let due_ms = if is_urgent { tick_ms.min(parent_ms + timing.spacing_ms) } else { tick_ms };
     if now_ms < due_ms && !is_heartbeat {
         return Draft::NotBefore { due_ms: due_ms.min(heartbeat_ms), is_idle: false };

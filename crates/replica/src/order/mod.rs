@@ -6,7 +6,6 @@
 //! [`crate::follow`].
 
 mod draft;
-mod outlook;
 pub mod pace;
 mod tree;
 
@@ -18,7 +17,6 @@ use tidewater_proof::{Digest, Final, Height};
 use tokio::sync::mpsc;
 
 use draft::{Draft, Turn, draft};
-pub use outlook::Outlook;
 pub use tree::Link;
 use tree::{Branch, Missing, Tree};
 
@@ -156,7 +154,6 @@ impl<R: Runtime> Orderer<R> {
             self.requests.extend(unanswered);
         }
         self.fetch(now_ms);
-        self.show_outlook();
         self.wake_ms.saturating_sub(now_ms).max(1)
     }
 
@@ -183,13 +180,6 @@ impl<R: Runtime> Orderer<R> {
         self.leaving = actions.leave;
         let wait_ms = actions.poll_at.saturating_sub(now).as_millis() as u64;
         self.wake_ms = self.wake_ms.min(now_ms + wait_ms + 1);
-    }
-
-    fn show_outlook(&self) {
-        let is_leading = self.requests.iter().any(|it| matches!(it, Request::Propose { .. }));
-        let blocks = self.begun.iter().filter_map(|(_, digest)| self.tree.get(digest));
-        let outlook = Outlook::new(is_leading, blocks.map(|candidate| &*candidate.block));
-        self.node.outlook.send_if_modified(|old| std::mem::replace(old, outlook) != *old);
     }
 
     fn follow_executor(&mut self) {

@@ -101,6 +101,14 @@ impl Pool {
         is_held || has_room
     }
 
+    /// Drops the submission of this id, which has become useless.
+    pub fn remove_submission(&mut self, id: &Digest) {
+        self.rare.retain(|item| item.id() != *id);
+        self.limit_orders.retain(|_, item| item.id() != *id);
+        self.acknowledgements.retain(|_, (_, item)| item.id() != *id);
+        self.lanes.iter_mut().for_each(|lane| lane.remove(id));
+    }
+
     /// Whether this is a handover that waits already. Every collector makes its own certificate for
     /// one, and a block with dozens of them takes longer to decode than a view lasts.
     pub fn holds_twin_of(&self, submission: &Submission) -> bool {

@@ -1,9 +1,10 @@
 //! What a ledger does with the uploads of relayers, honest or not.
 
-use tidewater_proof::{Refusal, Submission};
+use tidewater_proof::{Delivery, Refusal, Submission};
+use tidewater_replica::frame::Frame;
 use tidewater_replica::{Relayed, Standing};
 
-use crate::rig::{HERE, THERE, play};
+use crate::rig::{HERE, Rig, THERE, play};
 
 #[test]
 fn deliveries_that_arrive_out_of_order_are_applied_in_order() {
@@ -125,5 +126,87 @@ fn evidence_that_freezes_a_lane_does_not_wait_behind_replays_of_other_evidence()
         futures::future::join_all([&replayed; 20].into_iter().chain([&freezing]).map(relay)).await;
         let place = finished.lock().iter().position(|is_freezing| *is_freezing);
         assert!(place < Some(5), "{place:?}");
+    });
+}
+
+/// Deliveries of one message each.
+fn singles(rig: &Rig, count: u64) -> Vec<Delivery> {
+    let mut source = rig.network.source(THERE);
+    let single = |sequence| {
+        source.send(HERE, b"not a body, so refused");
+        let checkpoint = source.cut().checkpoint();
+        source.delivery(&checkpoint, HERE, sequence..sequence + 1)
+    };
+    (0..count).map(single).collect()
+}
+
+/// The number of applied messages, and the leader, as replica 1 sees them.
+fn progress(rig: &Rig) -> (u64, u16) {
+    let replica = rig.replica(1);
+    (replica.books().header().applied[1], *replica.leader().borrow())
+}
+
+#[test]
+fn a_bundle_is_applied_in_one_block_at_once_whichever_replica_gets_it() {
+    play(async |rig| {
+        rig.pay_through(0).await;
+        for (index, bundle) in singles(rig, 8).chunks(2).enumerate() {
+            let (replica, mut sealed) = (rig.replica(index), rig.replica(1).sealed());
+            assert_eq!(replica.relay_bundle(bundle.to_vec(), &mut Standing::Proven).await, 2);
+            assert_eq!(replica.relay_bundle(bundle.to_vec(), &mut Standing::Proven).await, 0);
+            rig.sleep(40).await;
+            let blocks = std::iter::from_fn(|| sealed.try_recv().ok());
+            let counts = blocks.map(|it| it.block.deliveries().count()).filter(|count| *count > 0);
+            assert_eq!(Vec::from_iter(counts), [2]);
+        }
+    });
+}
+
+#[test]
+fn an_untimely_delivery_holds_up_no_other_in_its_bundle_and_a_false_one_ends_it() {
+    play(async |rig| {
+        rig.pay_through(0).await;
+        let (singles, standing) = (singles(rig, 2), &mut Standing::Proven);
+        let (mut early, mut forged) = (singles[1].clone(), singles[1].clone());
+        early.certificate.checkpoint.epoch.0 += 1;
+        forged.certificate.checkpoint.height.0 += 1;
+        assert_eq!(rig.replica(0).relay_bundle(vec![early, singles[0].clone()], standing).await, 1);
+        assert_eq!(*standing, Standing::Proven);
+        assert_eq!(
+            rig.replica(0).relay_bundle(vec![forged, singles[1].clone()], standing).await,
+            0
+        );
+        assert_eq!(*standing, Standing::Caught);
+    });
+}
+
+async fn upload_to_followers(rig: &Rig, delivery: Delivery) {
+    for index in 1..4 {
+        let submission = Submission::Delivery(delivery.clone());
+        rig.replica(index).relay(submission, &mut Standing::Proven).await;
+    }
+}
+
+#[test]
+fn a_relayer_cannot_depose_an_honest_leader_by_uploading_only_to_the_others() {
+    play(async |rig| {
+        rig.pay_through(0).await;
+        for delivery in singles(rig, 30) {
+            upload_to_followers(rig, delivery).await;
+            rig.sleep(70).await;
+        }
+        rig.sleep(2000).await;
+        assert_eq!(progress(rig), (30, 0));
+    });
+}
+
+#[test]
+fn a_leader_that_ignores_forwarded_deliveries_is_deposed() {
+    play(async |rig| {
+        rig.pay_through(0).await;
+        rig.tamper(|_, _, frame| Some(frame).filter(|it| !matches!(it, Frame::Submissions(_))));
+        upload_to_followers(rig, singles(rig, 1).remove(0)).await;
+        rig.sleep(1000).await;
+        assert_eq!(progress(rig), (1, 1));
     });
 }

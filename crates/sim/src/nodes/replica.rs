@@ -83,6 +83,7 @@ async fn knock(replica: Replica, letter: Arc<Letter>) {
         Letter::Submission(it) if has_tip || matches!(it, Submission::Delivery(_)) => {
             replica.relay(it.clone(), &mut Standing::default()).await;
         }
+        Letter::Bundle(it) => _ = replica.relay_bundle(it.clone(), &mut Standing::Proven).await,
         _ => {}
     }
 }

@@ -88,7 +88,8 @@ async fn relay(
             certificate.checkpoint.block = Digest(rand::random());
             let delivery = Delivery { certificate, excerpt: forgery::excerpt(&truth, ledger) };
             tally.sent(1);
-            pb::RelayRequest { tag: 0, submission: Submission::Delivery(delivery).to_bytes() }
+            let submission = Submission::Delivery(delivery).to_bytes();
+            pb::RelayRequest { submission, ..Default::default() }
         });
         std::future::ready(request)
     });

@@ -1,6 +1,6 @@
-//! Where a source's certificates wait for their checkpoint's messages, when the votes were quicker.
-//! The messages are on their way already, so a short wait beats a read. It never holds a certificate
-//! for longer than that, since the replica that is followed may be withholding them.
+//! Joins a source's certificates with its stream of messages, when the votes were the quicker.
+//! The messages are already on their way, so a short wait costs less than a read. The wait is bounded,
+//! since the stream may be withheld. It never waits for another source.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -10,13 +10,13 @@ const WAIT: Duration = Duration::from_millis(50);
 const MAX_WAITING: usize = 64;
 
 #[derive(Debug, Default)]
-pub(super) struct Lobby {
+pub(super) struct PendingCertificates {
     streamed: Height,
     newest: Option<(Era, Height)>,
     waiting: VecDeque<(Certified, Duration)>,
 }
 
-impl Lobby {
+impl PendingCertificates {
     pub fn on_checkpoint(&mut self, height: Height) {
         self.streamed = height;
     }
