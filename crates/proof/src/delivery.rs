@@ -83,6 +83,12 @@ impl Delivery {
         self.excerpt.run.range()
     }
 
+    /// Whether it ends with the last message that its certificate covers.
+    pub fn is_complete(&self) -> bool {
+        let head = self.excerpt.head_in(&self.certificate.checkpoint);
+        head.is_ok_and(|head| head.size == self.range().end.0)
+    }
+
     /// A digest of all but the bodies. Among deliveries that [prove](Self::prove) themselves it
     /// fixes the bodies too; a delivery that has not been proved can borrow another's id.
     pub fn id(&self) -> Digest {

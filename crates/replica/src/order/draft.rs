@@ -46,10 +46,7 @@ pub enum Draft {
 /// A small delivery that stops short of what its certificate covers waits for a tick or another item.
 /// A relayer could otherwise take the block of each round's bundle with a single message.
 fn is_urgent(item: &Item) -> bool {
-    item.delivery().is_none_or(|delivery| {
-        let head = delivery.certificate.checkpoint.lane(delivery.lane().destination);
-        is_large(delivery) || head.is_some_and(|head| head.size == delivery.range().end.0)
-    })
+    item.delivery().is_none_or(|delivery| is_large(delivery) || delivery.is_complete())
 }
 
 pub fn draft(node: &Node, branch: &Branch, turn: Turn, now_ms: u64) -> Draft {

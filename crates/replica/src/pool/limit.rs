@@ -14,6 +14,9 @@ pub const SUBMISSIONS: usize = 96;
 pub const TRANSACTION_BYTES: usize = 4 << 20;
 /// Bytes of delivered messages, which each lane's first delivery may exceed.
 pub const DELIVERY_BYTES: usize = 12 << 20;
+/// Bytes of backlog that a leader has proposed and not yet executed. All else waits behind them.
+/// Three blocks' worth keeps the vote, the disk and execution busy at once.
+pub const PENDING_DELIVERY_BYTES: usize = 3 * DELIVERY_BYTES;
 /// What those first deliveries can come to: the last is taken at twice the above.
 const MOST_DELIVERY_BYTES: usize = 2 * DELIVERY_BYTES + tidewater_wire::MAX_MESSAGE;
 /// Handovers, evidence and the like, which hold committees, whose keys are slow to check.

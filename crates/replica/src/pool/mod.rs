@@ -142,16 +142,17 @@ impl Pool {
         let mut items: Vec<Item> = others.take(limit::SUBMISSIONS / 2).cloned().collect();
 
         let mut cursors: Vec<Sequence> = self.lanes.iter().map(Lane::cursor).collect();
-        for item in pending_items() {
-            if let Some(delivery) = item.delivery()
-                && let run = &delivery.excerpt.run
-                && let Some(cursor) = cursors.get_mut(usize::from(run.lane().source.0))
+        let mut pending_bytes = 0;
+        for run in pending_items().filter_map(Item::delivery).map(|it| &it.excerpt.run) {
+            pending_bytes += run.packed().len();
+            if let Some(cursor) = cursors.get_mut(usize::from(run.lane().source.0))
                 && run.first() <= *cursor
             {
                 *cursor = run.end().max(*cursor);
             }
         }
-        self.select_deliveries(cursors, &mut items);
+        let room = limit::PENDING_DELIVERY_BYTES.saturating_sub(pending_bytes);
+        self.select_deliveries(cursors, room.min(limit::DELIVERY_BYTES), &mut items);
         items
     }
 
@@ -171,15 +172,17 @@ impl Pool {
     }
 
     /// Lanes take turns, so that one lane's backlog does not hold up another's live traffic.
-    fn select_deliveries(&self, mut cursors: Vec<Sequence>, items: &mut Vec<Item>) {
+    /// A lane's first delivery may exceed `room` if it is live, or if the lane has none pending.
+    fn select_deliveries(&self, mut cursors: Vec<Sequence>, room: usize, items: &mut Vec<Item>) {
         let mut bytes = 0;
         for turn in 0.. {
             let before = items.len();
             for (lane, cursor) in self.lanes.iter().zip(&mut cursors) {
                 let Some(proven) = lane.next_to_propose(*cursor) else { continue };
                 let run = &proven.delivery().excerpt.run;
-                let fits = bytes + run.packed().len() <= limit::DELIVERY_BYTES
-                    || (turn == 0 && bytes <= 2 * limit::DELIVERY_BYTES);
+                let is_exempt = proven.delivery().is_complete() || *cursor == lane.cursor();
+                let fits = bytes + run.packed().len() <= room
+                    || (turn == 0 && is_exempt && bytes <= 2 * limit::DELIVERY_BYTES);
                 if fits && items.len() < limit::SUBMISSIONS {
                     bytes += run.packed().len();
                     *cursor = run.end();
@@ -271,6 +274,31 @@ mod tests {
         let mut source = net.source(LedgerId(source));
         source.header.time_ms = time_ms;
         Submission::Handover(source.hand_over(&net.genesis.committee))
+    }
+
+    #[test]
+    fn a_backlog_leaves_a_live_lane_only_a_few_blocks_to_wait_behind() {
+        let net = Testnet::new(4, 3);
+        let mut pool = pool(&net);
+        let hold = |pool: &mut Pool, id, chunks, body: &[u8]| {
+            let mut source = net.source(LedgerId(id));
+            (0..16 * chunks).for_each(|_| _ = source.send(LedgerId(0), body));
+            let checkpoint = source.cut().checkpoint();
+            for first in (0..chunks).map(|chunk| 16 * chunk) {
+                let delivery = source.delivery(&checkpoint, LedgerId(0), first..first + 16);
+                pool.lane(LedgerId(id)).unwrap().hold(delivery.prove().unwrap());
+            }
+        };
+        hold(&mut pool, 1, 50, &[0; 65_000]);
+        let mut pending = Vec::new();
+        for _ in 0..8 {
+            let items = pool.select_submissions(&pending);
+            pending.push(Arc::new(Block { items, ..Block::default() }));
+        }
+        let sizes = Vec::from_iter(pending.iter().map(|block| block.items.len()));
+        assert_eq!(sizes, [12, 12, 12, 0, 0, 0, 0, 0]);
+        hold(&mut pool, 2, 1, &[0; 65_000]);
+        assert_eq!(pool.select_submissions(&pending).len(), 1);
     }
 
     #[test]
