@@ -67,7 +67,7 @@ impl Client {
         Ok(Session::among(slice::from_ref(self.ledger(ledger)?), SessionOptions::default()))
     }
 
-    /// Sends a transaction, to one replica after another, until it is final or turned away.
+    /// Sends a transaction until it is final or turned away.
     /// Sending the same one again is always safe, and gives the same answer within the retention.
     /// After that the answer is [`Error::TooOld`].
     pub async fn send(&self, transaction: Transaction) -> Result<Accepted, Error> {

@@ -1,7 +1,6 @@
 //! Which of a ledger's replicas are near, by the quickest answer that each has given.
 //!
-//! A replica has a block's finality proof about as soon as another could pass it on, and passes a
-//! transaction on about as soon as we could. So the nearest is the best to hear and to talk to.
+//! A replica has a block's finality proof about as soon as another could pass it on. So the nearest is the best to hear.
 //! Distance only chooses among replicas: a liar gains no trust by being near. See journal/distance.md.
 
 use std::{sync::Arc, time::Duration};

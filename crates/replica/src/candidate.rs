@@ -13,12 +13,11 @@ use tidewater_proof::{
     Certificate, Certified, Committee, Delivery, Digest, Proven, Refusal, Submission,
 };
 
-use crate::gossip::Bundle;
 use crate::node::Node;
 use crate::workers::spread;
 
-/// Fewer bundles than this are most often being checked already.
-const BUNDLES_A_THREAD: usize = 2;
+/// Fewer signatures than this are not worth a thread of their own.
+const SIGNATURES_A_THREAD: usize = 384;
 /// Fewer bytes than this are hashed sooner than another thread starts.
 const BYTES_A_THREAD: usize = 256 << 10;
 
@@ -100,26 +99,18 @@ impl Candidate {
         }
     }
 
+    /// Checks in one batch the transactions that are not in the pool.
     fn find_badly_signed(&self, node: &Node) -> HashSet<Digest> {
-        let (mut bundles, mut unknown, mut seen) = (Vec::new(), Vec::new(), HashSet::new());
-        {
-            let pool = &node.pool.lock().transactions;
-            for transaction in transactions(&self.block) {
-                match pool.bundle(&transaction.id()) {
-                    None => unknown.push(transaction.clone()),
-                    Some(bundle) => {
-                        bundles.extend(bundle.filter(|it| seen.insert(Arc::as_ptr(it))).cloned());
-                    }
-                }
-            }
-        }
-        bundles.extend(Bundle::all_of(&unknown, None));
+        let unknown = {
+            let pool = &mut node.pool.lock().transactions;
+            let unknown = transactions(&self.block).filter(|it| !pool.on_proposed(&it.id()));
+            Vec::from_iter(unknown.cloned())
+        };
         let network = node.genesis().network;
-        let unchecked = Vec::from_iter(bundles.iter().filter(|bundle| !bundle.is_checked()));
-        spread(&unchecked, BUNDLES_A_THREAD, |share| {
-            share.iter().map(|bundle| bundle.badly_signed(network).len()).collect()
-        });
-        bundles.iter().flat_map(|bundle| bundle.badly_signed(network)).copied().collect()
+        let verdicts =
+            spread(&unknown, SIGNATURES_A_THREAD, |all| Transaction::verify_batch(network, all));
+        let judged = unknown.iter().zip(verdicts);
+        judged.filter(|(_, is_signed)| !is_signed).map(|(it, _)| it.id()).collect()
     }
 }
 

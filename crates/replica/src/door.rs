@@ -6,23 +6,24 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_books::{Transaction, TurnedAway};
+use tidewater_books::{OverLimit, Transaction, TurnedAway};
 use tidewater_wire::CpuShare;
 use tokio::sync::Semaphore;
 
 use crate::Replica;
-use crate::order::pace;
-use crate::pool::Origin;
+use crate::pool::{Origin, Pool};
+use crate::timing::Timing;
 
 /// So few signatures are checked sooner than another thread wakes.
 const INLINE: usize = 24;
 
-/// What a bad signature costs its connection: ten times what it costs to find.
-const BAD_SIGNATURE_PENALTY: Duration = Duration::from_micros(500);
+/// What a bad signature costs its connection: four times what it costs to find.
+const BAD_SIGNATURE_PENALTY: Duration = Duration::from_micros(200);
 
-/// The processor time that a connection earns with items that enter the pool: about twice what they take.
+/// The processor time that a connection earns with items that enter the pool: enough that a
+/// gateway still has credit when one in five of its users' signatures is bad.
 pub(crate) fn credit(items: usize, bytes: usize) -> Duration {
-    Duration::from_nanos(100_000 * items as u64 + 10 * bytes as u64)
+    Duration::from_nanos(150_000 * items as u64 + 10 * bytes as u64)
 }
 
 /// Why a transaction was not taken.
@@ -43,19 +44,16 @@ pub struct Turns {
 
 impl Default for Turns {
     fn default() -> Self {
-        Self { transactions: Arc::new(Semaphore::new(4)) }
+        Self { transactions: Arc::new(Semaphore::new(6)) }
     }
 }
 
 impl Replica {
-    /// Waits for as long as costs a transaction nothing, so that more can be checked together.
-    pub(crate) async fn wait_for_company(&self) {
-        let tip_ms = self.node.executed.borrow().time_ms;
-        let pause_ms =
-            pace::door_pause_ms(self.node.charter.checkpoint_ms, tip_ms, self.node.time_ms());
-        if pause_ms > 0 {
-            self.node.workers.sleep(Duration::from_millis(pause_ms)).await;
-        }
+    /// How long a busy stream's transactions can wait to be checked together, and miss no tick.
+    pub(crate) fn batching_delay(&self) -> Duration {
+        let Timing { tick_ms, check_lead_ms, .. } = self.node.timing;
+        let until_tick_ms = tick_ms - self.node.time_ms() % tick_ms;
+        Duration::from_millis(until_tick_ms.saturating_sub(check_lead_ms))
     }
 
     /// Takes transactions for a coming block, and returns the positions of those that it declines.
@@ -69,72 +67,67 @@ impl Replica {
         cpu: &CpuShare,
         transactions: Vec<Transaction>,
     ) -> Vec<(usize, Declined)> {
-        let (mut declined, clock_ms) = (Vec::new(), self.node.workers.now().as_millis() as u64);
-        let (positions, admitted) = {
-            let books = self.node.books.read();
-            let (room, fit) = {
-                let pool = &self.node.pool.lock().transactions;
-                let fit = transactions.iter().map(|it| pool.has_room_for(Origin::Client, it));
-                (pool.room(Origin::Client), Vec::from_iter(fit))
-            };
-            let within_rates = {
-                let mut pool = self.node.pool.lock();
-                let limiter = pool.rates.admission(clock_ms);
-                Vec::from_iter(transactions.iter().map(|it| limiter.check(it)))
-            };
-            let (mut positions, mut admitted) = (Vec::new(), Vec::new());
-            for (position, transaction) in transactions.into_iter().enumerate() {
-                match books.admits(&transaction).and_then(|()| Ok(within_rates[position]?)) {
-                    Err(reason) => declined.push((position, Declined::TurnedAway(reason))),
-                    Ok(()) if admitted.len() >= room || !fit[position] => {
-                        declined.push((position, Declined::TryLater))
-                    }
-                    Ok(()) => {
-                        positions.push(position);
-                        admitted.push(transaction);
-                    }
-                }
-            }
-            (positions, admitted)
+        if transactions.len() <= INLINE {
+            return self.admit(cpu, transactions);
+        }
+        let turn = self.turns.transactions.clone().acquire_owned().await;
+        let (replica, cpu) = (self.clone(), cpu.clone());
+        let admit = move || (cpu.measure(|| replica.admit(&cpu, transactions)), turn).0;
+        self.node.workers.run(admit).await
+    }
+
+    /// The cheap checks come before the signatures. No lock is held with another, or while those are checked.
+    fn admit(&self, cpu: &CpuShare, transactions: Vec<Transaction>) -> Vec<(usize, Declined)> {
+        let (node, mut declined) = (&*self.node, Vec::new());
+        let (clock_ms, now_ms) = (node.workers.now().as_millis() as u64, node.time_ms());
+        let mut batch = Vec::from_iter(transactions.into_iter().enumerate());
+        let mut passes = |position, check: Result<(), Declined>| {
+            check.map_err(|why| declined.push((position, why))).is_ok()
         };
-        let (network, is_few) = (self.node.genesis().network, admitted.len() <= INLINE);
-        let verify = move || (Transaction::verify_batch(network, &admitted), admitted);
-        let (verdicts, admitted) = if is_few {
-            verify()
-        } else {
-            let turn = self.turns.transactions.clone().acquire_owned().await;
-            let cpu = cpu.clone();
-            self.node.workers.run(move || (cpu.measure(verify), turn).0).await
-        };
-        let (mut taken, now_ms) = (Vec::new(), self.node.time_ms());
-        let mut pool = self.node.pool.lock();
-        let (count, bytes) = (pool.transactions.len(), pool.transactions.bytes());
-        for ((position, transaction), is_signed) in
-            positions.into_iter().zip(admitted).zip(verdicts)
         {
-            if !is_signed {
-                declined.push((position, Declined::BadSignature));
-            } else if !pool.transactions.contains(&transaction.id())
-                && let Err(over) = pool.rates.admission(clock_ms).admit(&transaction)
+            let books = node.books.read();
+            batch.retain(|(at, it)| passes(*at, books.admits(it).map_err(Declined::TurnedAway)));
+        }
+        let over_limit = |over: OverLimit| Declined::TurnedAway(over.into());
+        {
+            let Pool { transactions: held, rates, .. } = &mut *node.pool.lock();
+            let (limiter, mut room) = (rates.admission(clock_ms), 0..held.room(Origin::Client));
+            batch.retain(|(at, it)| {
+                !held.contains(&it.id())
+                    && passes(*at, limiter.check(it).map_err(over_limit))
+                    && passes(*at, {
+                        let fits = held.has_room_for(Origin::Client, it) && room.next().is_some();
+                        fits.then_some(()).ok_or(Declined::TryLater)
+                    })
+            });
+        }
+        let (positions, batch): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+        let verdicts = Transaction::verify_batch(node.genesis().network, &batch);
+        let bad = verdicts.iter().filter(|is_signed| !**is_signed).count();
+
+        let mut pool = node.pool.lock();
+        let Pool { transactions: held, rates, .. } = &mut *pool;
+        let (limiter, before) = (rates.admission(clock_ms), (held.len(), held.bytes()));
+        for ((at, transaction), is_signed) in positions.into_iter().zip(batch).zip(verdicts) {
+            if passes(at, is_signed.then_some(()).ok_or(Declined::BadSignature))
+                && !held.contains(&transaction.id())
+                && passes(at, limiter.admit(&transaction).map_err(over_limit))
             {
-                declined.push((position, Declined::TurnedAway(over.into())));
-            } else if pool.transactions.insert(transaction.clone(), Origin::Client, None, now_ms) {
-                taken.push(transaction);
-            } else {
-                declined.push((position, Declined::TryLater));
+                let fits = held.insert(transaction, Origin::Client, None, now_ms);
+                passes(at, fits.then_some(()).ok_or(Declined::TryLater));
             }
         }
-        cpu.reward(credit(pool.transactions.len() - count, pool.transactions.bytes() - bytes));
-        let bad = declined.iter().filter(|(_, why)| matches!(why, Declined::BadSignature));
-        cpu.penalize(BAD_SIGNATURE_PENALTY * bad.count() as u32);
+        let (count, bytes) = (held.len() - before.0, held.bytes() - before.1);
+        drop(pool);
+        cpu.reward(credit(count, bytes));
+        cpu.penalize(BAD_SIGNATURE_PENALTY * bad as u32);
         for (_, why) in &declined {
             if let Declined::TurnedAway(TurnedAway::OverLimit(over)) = why {
                 self.rate_limited.count(&over.limit);
             }
         }
-        if !taken.is_empty() {
-            let _ = self.gossip.try_send(taken);
-            self.node.fed.notify_one();
+        if count > 0 {
+            node.on_transactions();
         }
         declined
     }

@@ -5,6 +5,7 @@
 //! A failed write or sync stops the replica.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_books::{Books, Charter, Entry, Executed, ScheduledRecovery};
 use tidewater_proof::{Era, Final, Height, LedgerId, LightClient};
@@ -117,6 +118,9 @@ impl<R: Runtime> Executor<R> {
         announce_recovery(before, (executed.header.era, scheduled_recovery));
         let snapshot = executed.snapshot_due.then(|| books.clone());
         node.pool.lock().rates.on_executed(&books);
+        let queue = Duration::from_millis(node.timing.queue_ms) + 10 * node.peers.round_trip();
+        let (count, now) = (candidate.block.items.len(), node.workers.now());
+        node.pool.lock().transactions.on_drained(count, queue, now);
         node.pool.lock().on_executed(&candidate.block, &executed.header, &inbound);
         drop(books);
         node.store.commit(&executed)?;

@@ -16,8 +16,8 @@ pub use crate::outline::Outline;
 pub enum Frame {
     /// The engine's own traffic.
     Engine(Channel, Bytes),
-    /// Transactions that clients handed to the sender, so that any leader can propose them.
-    Gossip(Vec<Transaction>),
+    /// Transactions that the sender holds, and that the leader has not included in time.
+    Forward(Vec<Transaction>),
     /// A proposal, or the answer to [`Frame::Wanted`].
     Block(Arc<Block>),
     /// A proposal that leaves out what the receiver should have, and the whole block's digest.
@@ -87,7 +87,7 @@ canonical!(enum Question { 0 => Status(greeting), 1 => Transfer(request) });
 canonical!(enum Answer { 0 => Status(status), 1 => Transfer(response) });
 canonical!(enum Frame {
     0 => Engine(channel, message),
-    1 => Gossip(transactions),
+    1 => Forward(transactions),
     2 => Block(block),
     3 => Wanted(digest),
     4 => Signature { height, signature, again },
@@ -103,7 +103,7 @@ impl Frame {
     /// How the links to a peer carry this frame.
     pub fn class(&self) -> Class {
         match self {
-            Self::Gossip(_)
+            Self::Forward(_)
             | Self::Block(_)
             | Self::Outline(..)
             | Self::Submissions(_)

@@ -60,6 +60,8 @@ pub struct Node {
     pub stirred: Notify,
     /// Tells it of a new transaction, which only an idle leader cares to know.
     pub fed: Notify,
+    /// Tells [`crate::forward`] of the same.
+    pub held: Notify,
     pub progress: Mutex<Progress>,
     pub validators: Mutex<validators::Findings>,
     pub failures: mpsc::Sender<Failure>,
@@ -119,6 +121,12 @@ impl Node {
     pub fn depose(&self, leader: u16) {
         self.pacemaker.lock().on_ignored(leader, self.workers.now());
         self.stirred.notify_one();
+    }
+
+    /// There are new transactions in the pool.
+    pub fn on_transactions(&self) {
+        self.fed.notify_one();
+        self.held.notify_one();
     }
 
     /// The ledger has reached `view`.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
-use tidewater_books::{Block, Books, Charter, Executed, ScheduledRecovery, Transaction};
+use tidewater_books::{Block, Books, Charter, Executed, ScheduledRecovery};
 use tidewater_proof::{Digest, Final, Height, SigningKey};
 use tidewater_store::Store;
 use tidewater_wire::InboundLane;
@@ -82,7 +82,6 @@ pub struct Replica {
     pub(crate) relay_permits: Arc<RelayPermits>,
     pub(crate) refused: Reasons,
     pub(crate) rate_limited: Reasons,
-    pub(crate) gossip: mpsc::Sender<Vec<Transaction>>,
 }
 
 impl Replica {
@@ -134,6 +133,7 @@ impl Replica {
             sealed: broadcast::Sender::new(32),
             stirred: Notify::new(),
             fed: Notify::new(),
+            held: Notify::new(),
             progress: Mutex::new(Progress {
                 sealed: header.height,
                 executed_in,
@@ -150,7 +150,6 @@ impl Replica {
             }),
             failures,
         });
-        let (gossip, taken) = mpsc::channel(4096);
         let turns = Arc::new(Turns::default());
         let replica = Self {
             node: node.clone(),
@@ -158,10 +157,9 @@ impl Replica {
             relay_permits: Arc::default(),
             refused: Reasons::default(),
             rate_limited: Reasons::default(),
-            gossip,
         };
-        let gossip = crate::gossip::tell(node.clone(), taken);
-        context.child("gossip").spawn(|_| gossip);
+        let forwarding = crate::forward::run(node.clone());
+        context.child("forward").spawn(|_| forwarding);
         let endings = crate::endings::keep_finality(node.clone());
         context.child("endings").spawn(|_| endings);
         let testimony = crate::witness::testify(node.clone());

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use tidewater_books::Block;
 use tidewater_proof::{Decode, Digest, Height, Malformed};
 use tidewater_store::{Salvageable, transfer};
-use tidewater_wire::{MAX_FRAME, MAX_ITEMS};
+use tidewater_wire::MAX_FRAME;
 use tokio::sync::mpsc;
 
 use crate::candidate::Candidate;
@@ -23,12 +23,12 @@ use crate::pool::limit;
 use crate::relay::forwarding;
 use crate::share::{Lease, Share};
 use crate::toll::SMALL;
-use crate::{gossip, seal};
+use crate::{forward, seal};
 
 /// A frame on another thread counts for at least this much, which bounds those threads.
 const LEAST_READ: usize = MAX_FRAME / 8;
-/// No honest gossip is longer: a few transactions, and one batch of a client's.
-const MOST_GOSSIP: usize = 2 * MAX_ITEMS;
+/// A frame of transactions counts for at least this much, which bounds how many wait for a thread.
+const LEAST_FORWARD: usize = 16 << 10;
 const FILL_PAUSE: Duration = Duration::from_millis(2);
 const FILL_TRIES: usize = 20;
 
@@ -91,10 +91,11 @@ impl Router {
                 }
                 self.node.inlets.deliver(channel, peer, message);
             }
-            Frame::Gossip(transactions) if transactions.len() > MOST_GOSSIP => {}
-            Frame::Gossip(transactions) => {
-                let Some(lease) = share.gossip.lease(size) else { return };
-                share.checks.start(&self.node, gossip::hear(&self.node, peer, transactions, lease));
+            Frame::Forward(transactions) if transactions.len() > forward::MAX_FORWARDED => {}
+            Frame::Forward(transactions) => {
+                let Some(lease) = share.forwarded.lease(size.max(LEAST_FORWARD)) else { return };
+                let receive = move |node: &Node| forward::receive(node, peer, transactions, lease);
+                share.checks.queue(&self.node, receive);
             }
             Frame::Block(block) => self.on_block(share, Arc::unwrap_or_clone(block), size),
             Frame::Outline(digest, outline) => self.on_outline(share, digest, *outline, size),

@@ -14,6 +14,14 @@ pub struct Timing {
     pub busy_heartbeat_ms: u64,
     /// The same after an empty block.
     pub idle_heartbeat_ms: u64,
+    /// How long before a tick a busy stream's transactions are checked, all in one batch.
+    pub check_lead_ms: u64,
+    /// How long a follower waits to see a transaction proposed, besides a tick and the round trips.
+    pub forward_ms: u64,
+    /// The same for seeing it executed after each time that it forwarded it.
+    pub forward_again_ms: u64,
+    /// The pool takes no more transactions than were executed in this time and the round trips.
+    pub queue_ms: u64,
     /// How overdue a block may be before a replica complains, besides the network's round trips.
     pub leader_grace: Duration,
     /// How long after a quorum's signatures a replica's own may arrive without counting as late.
@@ -44,6 +52,10 @@ impl Timing {
             spacing_ms: (checkpoint_ms / 4).clamp(1, 5),
             busy_heartbeat_ms: (checkpoint_ms + 30).min(idle_heartbeat_ms),
             idle_heartbeat_ms,
+            check_lead_ms: 3 + checkpoint_ms / 16,
+            forward_ms: 25,
+            forward_again_ms: 150,
+            queue_ms: 300 + 4 * checkpoint_ms,
             leader_grace: ms(100),
             lag_tolerance: ms(20),
             late_blocks: 8,

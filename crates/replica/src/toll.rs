@@ -37,7 +37,7 @@ impl Toll {
             Frame::Block(_) | Frame::Outline(..) | Frame::Wanted(_) | Frame::Submissions(_) => {
                 (4, 1500)
             }
-            Frame::Gossip(_) | Frame::Ask(..) | Frame::Answer(..) => return true,
+            Frame::Forward(_) | Frame::Ask(..) | Frame::Answer(..) => return true,
         };
         self.pay(now, queue, price_us)
     }

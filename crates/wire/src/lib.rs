@@ -7,6 +7,7 @@
 
 mod channel;
 mod codec;
+mod credit;
 mod destination;
 mod dialer;
 pub mod keyfile;
@@ -27,6 +28,7 @@ mod turns;
 pub use async_trait::async_trait;
 pub use channel::Channel;
 pub use codec::MAX_ITEMS;
+pub use credit::Credit;
 pub use destination::{
     Destination, HANDOVERS_PER_PAGE, Inbound, InboundLane, LARGE_DELIVERY, Recipients, Relayed,
     Reliance,

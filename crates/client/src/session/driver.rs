@@ -26,19 +26,18 @@ use tokio::{
 use super::{
     Command, Counts, Events,
     binding::{self, Finding},
-    dispatch::Dispatch,
+    dispatch::{Dispatch, PendingTransaction, Timing},
     receipts::Receipts,
     settle::Settle,
 };
 use crate::{FinalBlock, blocks::blocks, replicas::Replicas};
 
-/// After sending, what comes next is gathered for this long: a frame costs more than a transaction.
-const LINGER: Duration = Duration::from_millis(7);
 const TICK: Duration = Duration::from_millis(25);
 /// Sending waits this long at most for the first block, so that no outcome passes unseen.
 const WARM_UP: Duration = Duration::from_secs(1);
 const MAX_BATCH: usize = 256 << 10;
 const BACKLOG: usize = 64 << 20;
+const MAX_COMMANDS: usize = 16_384;
 const MAX_LOOKUPS: usize = 32;
 /// The pause after a lookup of messages that learned nothing.
 const LOOKUP_PAUSE: Duration = Duration::from_millis(100);
@@ -53,6 +52,7 @@ enum Sought {
 enum News {
     Block(FinalBlock),
     Declines(usize, Vec<pb::Decline>),
+    NoCredit(Vec<PendingTransaction>),
     NonceFound(Digest, Box<Result<Receipt, Unanswered>>),
     MessagesFound(MessageId, Vec<Finding>),
 }
@@ -79,7 +79,9 @@ impl Driver {
         counts: Arc<Counts>,
     ) -> Self {
         let queues = (0..replicas.len()).map(|_| SendQueue::new(BACKLOG)).collect();
-        let (dispatch, (sought, lookups)) = (Dispatch::new(replicas.len()), Default::default());
+        let timing = Timing::new(replicas.checkpoint_interval, Duration::ZERO);
+        let dispatch = Dispatch::new(replicas.len(), timing, Instant::now());
+        let (sought, lookups) = Default::default();
         let ledgers = ledgers.to_vec();
         Self { replicas, ledgers, dispatch, receipts, events, counts, queues, sought, lookups }
     }
@@ -112,11 +114,16 @@ impl Driver {
                 _ = ticks.tick() => self.on_tick(),
                 Some(found) = self.lookups.next() => self.report(found).await,
                 () = sleep_until(flush_at.into()), if is_lingering => {}
-                _ = inbox.recv_many(&mut commands, 4096), if !is_lingering => if commands.is_empty() {
+                                _ = inbox.recv_many(&mut commands, MAX_COMMANDS), if !is_lingering => if commands.is_empty() {
                     return;
                 },
                 Some((replica, event)) = links.next() => match event {
-                    Resumed::Item(reply) => self.report(News::Declines(replica, reply.declines)).await,
+                    Resumed::Item(pb::Declines { declines, leader }) => {
+                        if let Some(leader) = leader {
+                            self.dispatch.on_leader_hint(replica, leader as usize);
+                        }
+                        self.report(News::Declines(replica, declines)).await;
+                    }
                     Resumed::Opened => self.dispatch.on_link(replica, true),
                     Resumed::Lost(_) => {
                         self.queues[replica].clear();
@@ -124,54 +131,53 @@ impl Driver {
                     }
                 },
             }
-            commands.drain(..).for_each(|command| self.on_command(command));
+            let refused = Vec::from_iter(commands.drain(..).filter_map(|it| self.on_command(it)));
+            if !refused.is_empty() {
+                self.report(News::NoCredit(refused)).await;
+            }
             if warm_at <= Instant::now() && flush_at <= Instant::now() && self.flush() {
-                flush_at = Instant::now() + LINGER;
+                flush_at = Instant::now() + self.dispatch.timing.batching_delay;
             }
         }
     }
 
-    fn on_command(&mut self, command: Command) {
+    /// Returns a transaction that gives up for want of credit.
+    fn on_command(&mut self, command: Command) -> Option<PendingTransaction> {
         match command {
-            Command::Submit(parcel) => self.dispatch.submit(parcel),
-            Command::Copy(transaction) => {
-                if let Some(replica) = self.dispatch.second_choice(&transaction, Instant::now()) {
-                    self.enqueue(
-                        replica,
-                        (vec![transaction.bytes().clone()], transaction.bytes().len()),
-                    );
-                }
-            }
+            Command::Submit(pending) => return self.dispatch.submit(pending),
+            Command::Copy(transaction) => self.dispatch.send_copy(&transaction),
         }
+        None
     }
 
     /// Sends what can be sent, and says whether there was anything.
     fn flush(&mut self) -> bool {
-        let mut has_sent = false;
-        let (now, mut batches) = (Instant::now(), vec![(Vec::new(), 0); self.queues.len()]);
-        while let Some((replica, bytes)) = self.dispatch.next(now) {
-            has_sent = true;
-            let batch = &mut batches[replica];
-            batch.1 += bytes.len();
-            batch.0.push(bytes);
-            if batch.1 >= MAX_BATCH {
-                self.enqueue(replica, std::mem::take(batch));
+        let outbox = self.dispatch.flush(Instant::now());
+        let has_sent = outbox.iter().any(|all| !all.is_empty());
+        for (queue, all) in self.queues.iter().zip(outbox) {
+            let mut all = all.into_iter();
+            while all.len() > 0 {
+                let (mut transactions, mut size) = (Vec::new(), 0);
+                while size < MAX_BATCH
+                    && let Some(bytes) = all.next()
+                {
+                    size += bytes.len() + size_of::<Bytes>();
+                    transactions.push(bytes);
+                }
+                queue.push(pb::Transactions { transactions }, size);
             }
         }
-        batches.into_iter().enumerate().for_each(|(replica, batch)| self.enqueue(replica, batch));
         self.counts.resent.store(self.dispatch.resent, Relaxed);
         has_sent
     }
 
-    fn enqueue(&self, replica: usize, (transactions, size): (Vec<Bytes>, usize)) {
-        if !transactions.is_empty() {
-            self.queues[replica].push(pb::Transactions { transactions }, size);
-        }
-    }
-
     fn on_tick(&mut self) {
-        self.dispatch.on_round_trips(&self.replicas.distances.round_trips());
-        for transaction in self.dispatch.on_tick(Instant::now()) {
+        let round_trip = self.replicas.distances.round_trips().reach();
+        self.dispatch.timing = Timing::new(self.replicas.checkpoint_interval, round_trip);
+        self.dispatch.on_tick(Instant::now());
+        while self.has_room_for(Sought::Transaction(Digest::default()))
+            && let Some(transaction) = self.dispatch.next_doubtful()
+        {
             let (replicas, id) = (self.replicas.clone(), transaction.id());
             self.seek(Sought::Transaction(id), async move {
                 let found = replicas.find_nonce(transaction.account(), transaction.nonce()).await;
@@ -193,10 +199,14 @@ impl Driver {
         }
     }
 
-    fn seek(&mut self, sought: Sought, lookup: impl Future<Output = News> + Send + 'static) {
-        // Each kind has its own budget, so that an unreachable source holds up no transaction.
+    /// Each kind of lookup has its own budget, so that an unreachable source holds up no transaction.
+    fn has_room_for(&self, sought: Sought) -> bool {
         let is_alike = |other: &&Sought| discriminant(*other) == discriminant(&sought);
-        if self.sought.iter().filter(is_alike).count() < MAX_LOOKUPS && self.sought.insert(sought) {
+        self.sought.iter().filter(is_alike).count() < MAX_LOOKUPS
+    }
+
+    fn seek(&mut self, sought: Sought, lookup: impl Future<Output = News> + Send + 'static) {
+        if self.has_room_for(sought) && self.sought.insert(sought) {
             self.lookups.push(lookup.boxed());
         }
     }
@@ -208,6 +218,7 @@ impl Driver {
         match news {
             News::Block(block) => settle.block(block),
             News::Declines(replica, declines) => settle.declines(replica, declines),
+            News::NoCredit(refused) => settle.no_credit(refused),
             News::NonceFound(id, found) => {
                 self.sought.remove(&Sought::Transaction(id));
                 settle.nonce_found(id, *found);

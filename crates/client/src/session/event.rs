@@ -50,7 +50,8 @@ pub enum Event {
         /// Its ledger.
         ledger: LedgerId,
     },
-    /// A transaction is in no block, and will get into none.
+    /// A transaction is in no block, and will get into none, unless the reason is "try later": see
+    /// [`Session::try_submit`](super::Session::try_submit).
     TurnedAway {
         /// What it was submitted with.
         tag: u64,

@@ -6,7 +6,6 @@ mod binding;
 mod dispatch;
 mod driver;
 mod event;
-mod link;
 mod receipts;
 mod settle;
 
@@ -23,7 +22,7 @@ use tidewater_wire::{Dialer, Network};
 use tokio::{sync::mpsc, task::JoinSet};
 
 pub use self::event::{Event, Events};
-use self::{dispatch::Parcel, driver::Driver, receipts::Receipts};
+use self::{dispatch::PendingTransaction, driver::Driver, receipts::Receipts};
 use crate::replicas::Replicas;
 
 /// Batches of events that may wait for their reader. Beyond that the session waits.
@@ -48,7 +47,7 @@ impl Default for SessionOptions {
 pub struct Busy(pub LedgerId);
 
 enum Command {
-    Submit(Parcel),
+    Submit(PendingTransaction),
     Copy(Transaction),
 }
 
@@ -109,15 +108,21 @@ impl Session {
     /// Sends a transaction until it is final or turned away. Exactly one event with this `tag`
     /// follows, and then receipts for its messages. Never blocks.
     pub fn submit(&self, transaction: Transaction, tag: u64) -> Result<(), Busy> {
-        self.hand_in(transaction.ledger(), Parcel::of(transaction, tag))
+        self.hand_in(transaction.ledger(), PendingTransaction::of(transaction, tag))
+    }
+
+    /// Like [`submit`](Self::submit), but it never waits for an overloaded ledger or a rate limit:
+    /// it is then turned away at once with "try later". It may still take effect, at most once.
+    pub fn try_submit(&self, transaction: Transaction, tag: u64) -> Result<(), Busy> {
+        self.hand_in(transaction.ledger(), PendingTransaction::of(transaction, tag).giving_up())
     }
 
     /// Like [`submit`](Self::submit), for bytes that need not be a transaction of that ledger.
     pub fn submit_raw(&self, ledger: LedgerId, bytes: Bytes, tag: u64) -> Result<(), Busy> {
-        self.hand_in(ledger, Parcel::raw(bytes, tag))
+        self.hand_in(ledger, PendingTransaction::raw(bytes, tag))
     }
 
-    /// Sends a transaction once, to another replica than its account's. No event follows.
+    /// Sends a transaction once, to a replica that would not get it otherwise. No event follows.
     pub fn submit_copy(&self, transaction: Transaction) {
         if let Some(desk) = self.desk(transaction.ledger()) {
             let _ = desk.commands.try_send(Command::Copy(transaction));
@@ -129,7 +134,7 @@ impl Session {
         self.desks.iter().map(|desk| desk.counts.pending.load(Relaxed)).sum()
     }
 
-    /// How many times a transaction had to be sent again.
+    /// How many transactions had to be sent again.
     pub fn resent(&self) -> u64 {
         self.desks.iter().map(|desk| desk.counts.resent.load(Relaxed)).sum()
     }
@@ -138,10 +143,10 @@ impl Session {
         self.desks.iter().find(|desk| desk.ledger == ledger)
     }
 
-    fn hand_in(&self, ledger: LedgerId, parcel: Parcel) -> Result<(), Busy> {
+    fn hand_in(&self, ledger: LedgerId, pending: PendingTransaction) -> Result<(), Busy> {
         let desk = self.desk(ledger).ok_or(Busy(ledger))?;
         let has_room = desk.counts.pending.fetch_add(1, Relaxed) < self.options.max_pending;
-        if has_room && desk.commands.try_send(Command::Submit(parcel)).is_ok() {
+        if has_room && desk.commands.try_send(Command::Submit(pending)).is_ok() {
             return Ok(());
         }
         desk.counts.pending.fetch_sub(1, Relaxed);

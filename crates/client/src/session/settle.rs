@@ -1,7 +1,7 @@
 //! Turns what a ledger has proven, or enough of its replicas have said, into a session's events.
 //! Assumes that blocks and receipts have been verified.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tidewater_books::{Applied, Entry, Receipt, Verdict};
 use tidewater_proof::{Digest, Header, Lane, quorum};
@@ -13,7 +13,7 @@ use tidewater_wire::{
 use super::{
     Event, Events,
     binding::Finding,
-    dispatch::{Dispatch, Parcel},
+    dispatch::{Decline, Dispatch, PendingTransaction},
     receipts::{Anchored, Receipts},
 };
 use crate::{FinalBlock, replicas::Replicas};
@@ -61,20 +61,25 @@ impl<'a> Settle<'a> {
     pub fn declines(&mut self, replica: usize, declines: Vec<pb::Decline>) {
         for decline in declines {
             let Ok(id) = decline.id[..].try_into().map(Digest) else { continue };
-            if decline.reason() == Declined::TryLater && decline.retry_after_ms > 0 {
-                tracing::debug!(%id, detail = decline.detail, "a transaction is over a rate limit");
-                self.dispatch.on_rate_limit(replica, &id, decline.retry_after_ms, self.now);
-            } else if let Some(parcel) =
-                self.dispatch.on_decline(replica, &id, decline.reason(), self.now)
-            {
-                self.turn_away(parcel, decline.reason(), &decline.detail);
+            let (reason, retry_after) =
+                (decline.reason(), Duration::from_millis(decline.retry_after_ms));
+            let refusal = Decline { replica, reason, retry_after };
+            if let Some(pending) = self.dispatch.on_decline(&id, refusal, self.now) {
+                self.turn_away(pending, reason, &decline.detail);
             }
+        }
+    }
+
+    /// These give up, and there was no credit to send them.
+    pub fn no_credit(&mut self, refused: Vec<PendingTransaction>) {
+        for pending in refused {
+            self.turn_away(pending, Declined::TryLater, "the ledger is overloaded");
         }
     }
 
     /// Learns who used the nonce of transaction `id`.
     pub fn nonce_found(&mut self, id: Digest, found: Result<Receipt, Unanswered>) {
-        let said_used = self.dispatch.parcel(&id).map_or(0, |p| p.declined(Declined::NonceUsed));
+        let said_used = self.dispatch.get(&id).map_or(0, |p| p.declined(Declined::NonceUsed));
         let detail = match found {
             Ok(Receipt { finality, entry, .. }) => {
                 self.entry(&finality.header, entry);
@@ -82,14 +87,15 @@ impl<'a> Settle<'a> {
             }
             Err(Unanswered::Pruned) if said_used >= quorum(self.replicas.len()) => {
                 let ledger = self.replicas.ledger;
-                let tags = self.dispatch.give_up(&id, self.now).into_iter().flat_map(|it| it.tags);
+                let pending = self.dispatch.remove(&id);
+                let tags = pending.iter().flat_map(PendingTransaction::tags);
                 return self.events.extend(tags.map(|tag| Event::TooOld { tag, ledger }));
             }
             Err(Unanswered::NotYet) if said_used == self.replicas.len() => "the nonce is retired",
             Err(_) => return,
         };
-        if let Some(parcel) = self.dispatch.give_up(&id, self.now) {
-            self.turn_away(parcel, Declined::NonceUsed, detail);
+        if let Some(pending) = self.dispatch.remove(&id) {
+            self.turn_away(pending, Declined::NonceUsed, detail);
         }
     }
 
@@ -103,15 +109,15 @@ impl<'a> Settle<'a> {
                 self.notes.push(Note::Applied((header.clone(), applied).into()))
             }
             Entry::Transaction { id, verdict, .. } => {
-                if let Some(parcel) = self.dispatch.on_final(&id, self.now) {
-                    self.verdict(header, parcel, verdict);
+                if let Some(pending) = self.dispatch.on_final(&id, self.now) {
+                    self.verdict(header, pending, verdict);
                 }
             }
             _ => {}
         }
     }
 
-    fn verdict(&mut self, header: &Header, parcel: Parcel, verdict: Verdict) {
+    fn verdict(&mut self, header: &Header, pending: PendingTransaction, verdict: Verdict) {
         let (ledger, height) = (header.ledger, header.height);
         if let Verdict::Accepted(spans) = &verdict {
             for span in spans {
@@ -121,28 +127,21 @@ impl<'a> Settle<'a> {
                 self.notes.push(Note::Accepted(Anchored { lane, sequences, anchor }));
             }
         }
-        let verdicts = std::iter::repeat_n(verdict, parcel.tags.len());
-        self.events.extend(parcel.tags.into_iter().zip(verdicts).map(
-            |(tag, verdict)| match verdict {
-                Verdict::Rejected(reason) => Event::Rejected { tag, ledger, height, reason },
-                verdict => {
-                    let messages = parcel.transaction.as_ref().map(|sent| verdict.messages(sent));
-                    Event::Accepted {
-                        tag,
-                        ledger,
-                        height,
-                        messages: messages.unwrap_or_default(),
-                        verdict,
-                    }
-                }
-            },
-        ));
+        let verdicts = std::iter::repeat_n(verdict, pending.tags().count());
+        self.events.extend(pending.tags().zip(verdicts).map(|(tag, verdict)| match verdict {
+            Verdict::Rejected(reason) => Event::Rejected { tag, ledger, height, reason },
+            verdict => {
+                let messages = pending.transaction().map(|sent| verdict.messages(sent));
+                let messages = messages.unwrap_or_default();
+                Event::Accepted { tag, ledger, height, messages, verdict }
+            }
+        }));
     }
 
-    fn turn_away(&mut self, parcel: Parcel, reason: Declined, detail: &str) {
+    fn turn_away(&mut self, pending: PendingTransaction, reason: Declined, detail: &str) {
         let ledger = self.replicas.ledger;
         let event = |tag| Event::TurnedAway { tag, ledger, reason, detail: detail.to_owned() };
-        self.events.extend(parcel.tags.into_iter().map(event));
+        self.events.extend(pending.tags().map(event));
     }
 }
 

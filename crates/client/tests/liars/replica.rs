@@ -86,7 +86,7 @@ impl Replica {
             }
         }
         self.0.finalize(items);
-        pb::Declines { declines }
+        pb::Declines { declines, leader: None }
     }
 
     fn find(&self, subject: &Subject) -> pb::LookupReply {

@@ -3,16 +3,18 @@
 //! door. What a connection has in hand is on its tab, so a hoarder crowds out nobody but itself.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
+use futures::{FutureExt, StreamExt, stream};
 use tidewater_books::{Transaction, TurnedAway};
 use tidewater_proof::{Decode, Delivery, Digest, Encode, Malformed, Submission};
 use tidewater_wire::pb;
 use tidewater_wire::tonic::{Status, Streaming};
 use tokio::sync::mpsc;
 use tokio::task::unconstrained;
-use tokio_stream::wrappers::ReceiverStream;
+use tokio::time::{Instant, sleep};
+use tokio_stream::wrappers::{ReceiverStream, WatchStream};
 
 use super::desk::Desk;
 use super::visitor::RELAYS;
@@ -28,6 +30,8 @@ const OVERHEAD: usize = 256;
 const INLINE: usize = 128 << 10;
 /// Fewer transactions than this cost much more each to check.
 const FEW: usize = 128;
+/// How many of one stream's large batches are checked at once.
+const BATCHES_AT_ONCE: usize = 6;
 /// So many bytes hold a few committees, whose keys take milliseconds to decode.
 const FEW_KEYS: usize = 32 << 10;
 
@@ -95,24 +99,48 @@ impl Parts {
         mut batches: Streaming<pb::Transactions>,
     ) -> Answer<Frames<pb::Declines>> {
         let room = visitor.stream()?;
-        let (answers, sent) = mpsc::channel(1);
+        let (answers, sent) = mpsc::channel(BATCHES_AT_ONCE);
+        let tick = Duration::from_millis(self.replica.node.timing.tick_ms);
+        let leaders = WatchStream::new(self.replica.leader());
+        let hints =
+            leaders.map(|it| Ok(pb::Declines { declines: vec![], leader: Some(it.into()) }));
         tokio::spawn(visitor.cpu.clone().run(async move {
-            let _room = room;
-            while let Ok(slot) = answers.reserve().await
+            let (_room, mut busy_until) = (room, Instant::now());
+            while let Ok(slot) = answers.clone().reserve_owned().await
                 && let Some(batch) = batches.message().await.transpose()
             {
-                if batch.as_ref().is_ok_and(|first| first.transactions.len() < FEW) {
-                    self.replica.wait_for_company().await;
+                let is_few = batch.as_ref().is_ok_and(|first| first.transactions.len() < FEW);
+                let delay = self.replica.batching_delay();
+                if is_few && Instant::now() < busy_until && !delay.is_zero() {
+                    sleep(delay).await;
                 }
-                let batch = batch.and_then(|first| with_those_ready(first, &mut batches));
-                match async { self.take_batch(&visitor, batch?).await }.await {
-                    Ok(declines) if declines.is_empty() => {}
-                    Ok(declines) => slot.send(Ok(pb::Declines { declines })),
-                    Err(status) => return slot.send(Err(status)),
+                busy_until = Instant::now() + tick;
+                let batch = match batch.and_then(|first| with_those_ready(first, &mut batches)) {
+                    Ok(batch) => batch,
+                    Err(status) => return drop(slot.send(Err(status))),
+                };
+                let (parts, its_visitor, count) = (self.clone(), visitor.clone(), batch.len());
+                let answer = async move {
+                    match parts.take_batch(&its_visitor, batch).await {
+                        Ok(declines) if declines.is_empty() => {}
+                        taken => {
+                            slot.send(
+                                taken.map(|declines| pb::Declines { declines, leader: None }),
+                            );
+                        }
+                    }
+                };
+                if count < FEW {
+                    answer.await;
+                } else {
+                    tokio::spawn(visitor.cpu.clone().run(answer));
                 }
             }
         }));
-        Ok(Box::pin(ReceiverStream::new(sent)))
+        // The hints end with the answers.
+        let answers = ReceiverStream::new(sent).map(Some).chain(stream::iter([None]));
+        let both = stream::select(hints.map(Some), answers);
+        Ok(Box::pin(tokio_stream::StreamExt::map_while(both, |reply| reply)))
     }
 
     async fn take_batch(

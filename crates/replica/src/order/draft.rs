@@ -51,7 +51,7 @@ fn is_urgent(item: &Item) -> bool {
 
 pub fn draft(node: &Node, branch: &Branch, turn: Turn, now_ms: u64) -> Draft {
     let (parent, greetings, timing) = (branch.end, node.greetings(), &node.timing);
-    let pool = node.pool.lock();
+    let mut pool = node.pool.lock();
     let pending = branch.blocks.iter().filter(|candidate| candidate.block.height > pool.executed());
     let pending: Vec<Arc<Block>> = pending.map(|candidate| candidate.block.clone()).collect();
 

@@ -6,7 +6,6 @@
 //! [`crate::follow`].
 
 mod draft;
-pub mod pace;
 mod tree;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -22,7 +22,7 @@ use tidewater_wire::InboundLane;
 
 pub use lane::{Lane, Room};
 use rates::Rates;
-pub use transactions::{Origin, Transactions};
+pub use transactions::{Origin, Overdue, Transactions};
 use waits::{UNKNOWN, Waits};
 
 /// How many rare submissions of one [`class`] may wait. The classes share no room, so neither a
@@ -163,11 +163,16 @@ impl Pool {
     }
 
     /// Fills the rest of such a block with transactions. Those over a rate limit at `time_ms` wait.
-    pub fn select_transactions(&self, pending: &[Arc<Block>], time_ms: u64, items: &mut Vec<Item>) {
-        let taken = pending.iter().flat_map(|block| &block.items).map(Item::id).collect();
+    pub fn select_transactions(
+        &mut self,
+        pending: &[Arc<Block>],
+        time_ms: u64,
+        items: &mut Vec<Item>,
+    ) {
+        self.transactions.set_pending(pending);
         let mut limiter = self.rates.after(pending, time_ms);
         let admit = move |transaction: &_| limiter.admit(transaction).is_ok();
-        let chosen = self.transactions.select(&taken, admit, limit::ITEMS - items.len());
+        let chosen = self.transactions.select(admit, limit::ITEMS - items.len());
         items.extend(chosen.map(Item::Transaction));
     }
 
@@ -201,6 +206,7 @@ impl Pool {
         if block.cut {
             self.cut_ms = header.time_ms;
         }
+        self.transactions.on_executed(block);
         let mut submissions = HashSet::new();
         let waits = block.items.iter().map(|item| match item {
             Item::Transaction(transaction) => {

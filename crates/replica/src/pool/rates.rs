@@ -14,12 +14,15 @@ pub struct Rates {
     /// Counts what clients hand to this replica, whether or not it has been executed yet.
     admitted: RateLimiter,
     admitted_ms: u64,
+    /// As the newest block that a draft has followed will leave it, so that each is counted once.
+    ahead: Option<(Arc<Block>, RateLimiter)>,
 }
 
 impl Rates {
     pub fn new(books: &Books) -> Self {
         let (limiter, executed_ms) = (books.rate_limiter(), books.header().time_ms);
-        Self { executed: limiter.clone(), executed_ms, admitted: limiter.clone(), admitted_ms: 0 }
+        let (executed, admitted) = (limiter.clone(), limiter.clone());
+        Self { executed, executed_ms, admitted, admitted_ms: 0, ahead: None }
     }
 
     pub fn on_executed(&mut self, books: &Books) {
@@ -38,9 +41,15 @@ impl Rates {
     }
 
     /// The limiter that a block made at `time_ms` will meet, after the `pending` blocks.
-    pub fn after(&self, pending: &[Arc<Block>], time_ms: u64) -> RateLimiter {
-        let (mut limiter, mut parent_ms) = (self.executed.clone(), self.executed_ms);
-        for block in pending {
+    pub fn after(&mut self, pending: &[Arc<Block>], time_ms: u64) -> RateLimiter {
+        let counted = self.ahead.take().and_then(|(newest, limiter)| {
+            let place = pending.iter().position(|block| Arc::ptr_eq(block, &newest))?;
+            Some((limiter, newest.time_ms, place + 1))
+        });
+        let (mut limiter, mut parent_ms, first) =
+            counted.unwrap_or_else(|| (self.executed.clone(), self.executed_ms, 0));
+        limiter.learn_accounts(&self.executed);
+        for block in &pending[first..] {
             limiter.advance(RateLimiter::block_duration_ms(parent_ms, block.time_ms));
             parent_ms = parent_ms.max(block.time_ms);
             for item in &block.items {
@@ -49,6 +58,7 @@ impl Rates {
                 }
             }
         }
+        self.ahead = pending.last().map(|newest| (newest.clone(), limiter.clone()));
         limiter.advance(RateLimiter::block_duration_ms(parent_ms, time_ms));
         limiter
     }

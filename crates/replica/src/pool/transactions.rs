@@ -4,23 +4,26 @@
 //! an account may hold no more than is still free (dynamic thresholds: Choudhury and Hahne, 1998), so any
 //! number of accounts leave room for one more. Nothing that was taken is evicted.
 //! Blocks are filled by fair queuing among the accounts, by bytes, and in order within each account.
-//! What a peer passed on comes with the [`Bundle`] that checks its signature.
+//! A share holds no more than the ledger has recently executed, which bounds the wait in time.
+//! Every signature in the pool has been checked.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
-use tidewater_books::{AccountId, Transaction};
+use tidewater_books::{AccountId, Block, Item, Transaction};
 use tidewater_proof::Digest;
+use tidewater_wire::Credit;
 
 use super::limit;
-use crate::gossip::Bundle;
+use crate::share::Lease;
 
 /// Who handed a transaction in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Origin {
-    /// A client. We checked the signature.
+    /// A client.
     Client,
-    /// Another replica, which says that it did.
+    /// Another replica.
     Peer(u16),
 }
 
@@ -31,8 +34,10 @@ struct Share {
     bytes: usize,
 }
 
-/// Half of it is enough to ride out a leader's timeout at the highest rate, and one account may fill half.
-const SHARE: Share = Share { count: 32_768, bytes: 32 << 20 };
+/// The largest share. One account may fill half.
+const SHARE: Share = Share { count: 131_072, bytes: 48 << 20 };
+/// The transactions in the smallest share.
+const LEAST_SHARE: usize = 16_384;
 
 /// A place in the queue: the virtual finish time, in bytes, and the order of arrival.
 type Place = (u64, u64);
@@ -46,25 +51,61 @@ struct Sender {
 
 struct Waiting {
     transaction: Transaction,
+    place: Place,
     origin: Origin,
-    bundle: Option<Arc<Bundle>>,
+    /// For the peer's frame that it came in, which lives as long as it does.
+    _lease: Option<Arc<Lease>>,
     arrived_ms: u64,
+    is_proposed: bool,
 }
 
-#[derive(Default)]
+/// A transaction that the leader should have included by now.
+pub struct Overdue {
+    pub transaction: Transaction,
+    pub origin: Origin,
+    /// How often it has been overdue before under this leader.
+    pub repeats: u32,
+}
+
+/// A time, the id and arrival number of a transaction that was here then, and how often it had been overdue.
+type Watched = (u64, Digest, u64, u32);
+
 pub struct Transactions {
+    credit: Credit,
+    /// Those that were never overdue under this leader, and the others. Oldest first, some long gone.
+    watched: [VecDeque<Watched>; 2],
+    leader: u16,
     arrivals: u64,
     /// The greatest virtual finish time among the transactions that have left.
     virtual_now: u64,
-    queue: BTreeMap<Place, Waiting>,
-    places: HashMap<Digest, Place>,
+    waiting: HashMap<Digest, Waiting>,
+    /// Those that are in none of the `pending` blocks, which the next draft follows.
+    queue: BTreeMap<Place, Transaction>,
+    pending: Vec<Arc<Block>>,
     senders: HashMap<AccountId, Sender>,
     shares: BTreeMap<Origin, Share>,
 }
 
+impl Default for Transactions {
+    fn default() -> Self {
+        Self {
+            credit: Credit::new(LEAST_SHARE),
+            watched: Default::default(),
+            leader: 0,
+            arrivals: 0,
+            virtual_now: 0,
+            waiting: HashMap::new(),
+            queue: BTreeMap::new(),
+            pending: Vec::new(),
+            senders: HashMap::new(),
+            shares: BTreeMap::new(),
+        }
+    }
+}
+
 impl Transactions {
     pub fn len(&self) -> usize {
-        self.queue.len()
+        self.waiting.len()
     }
 
     pub fn bytes(&self) -> usize {
@@ -72,38 +113,83 @@ impl Transactions {
     }
 
     pub fn contains(&self, id: &Digest) -> bool {
-        self.places.contains_key(id)
+        self.waiting.contains_key(id)
     }
 
-    /// If it is here, the bundle that says whether it is well signed, unless a client brought it.
-    pub fn bundle(&self, id: &Digest) -> Option<Option<&Arc<Bundle>>> {
-        self.queue.get(self.places.get(id)?).map(|waiting| waiting.bundle.as_ref())
+    /// A leader has proposed this transaction. Says whether it is here, and so is well signed.
+    pub fn on_proposed(&mut self, id: &Digest) -> bool {
+        self.waiting.get_mut(id).map(|waiting| waiting.is_proposed = true).is_some()
+    }
+
+    /// So many items were executed. A transaction should wait for no longer than `window`.
+    pub fn on_drained(&mut self, count: usize, window: Duration, now: Duration) {
+        self.credit.expire(window, now);
+        self.credit.earn(count, now);
+    }
+
+    fn capacity(&self) -> usize {
+        self.credit.limit().min(SHARE.count)
+    }
+
+    /// Whether [`Self::overdue`] has nothing to look at.
+    pub fn is_unwatched(&self) -> bool {
+        self.watched.iter().all(VecDeque::is_empty)
+    }
+
+    /// Those that were not proposed within `first_ms`, and those that still wait after each further
+    /// `repeat_ms`. A new leader starts afresh, but is given at once what the last one left out.
+    pub fn overdue(
+        &mut self,
+        leader: u16,
+        first_ms: u64,
+        repeat_ms: u64,
+        now_ms: u64,
+    ) -> Vec<Overdue> {
+        let [new, old] = &mut self.watched;
+        if std::mem::replace(&mut self.leader, leader) != leader {
+            old.drain(..).rev().for_each(|(_, id, arrival, _)| new.push_front((0, id, arrival, 0)));
+            self.waiting.values_mut().for_each(|waiting| waiting.is_proposed = false);
+        }
+        // The ledger's time can leap back, and that must not hold anything up.
+        let pop = |from: &mut VecDeque<Watched>, wait_ms| {
+            from.pop_front_if(|(since_ms, ..)| since_ms.abs_diff(now_ms) >= wait_ms)
+        };
+        let mut overdue = Vec::new();
+        while let Some((_, id, arrival, repeats)) =
+            pop(old, repeat_ms).or_else(|| pop(new, first_ms))
+        {
+            let Some(waiting) = self.waiting.get(&id).filter(|it| it.place.1 == arrival) else {
+                continue;
+            };
+            old.push_back((now_ms, id, arrival, repeats + 1));
+            if repeats > 0 || !waiting.is_proposed {
+                let (transaction, origin) = (waiting.transaction.clone(), waiting.origin);
+                overdue.push(Overdue { transaction, origin, repeats });
+            }
+        }
+        overdue
     }
 
     pub fn arrived_ms(&self, id: &Digest) -> Option<u64> {
-        self.queue.get(self.places.get(id)?).map(|waiting| waiting.arrived_ms)
-    }
-
-    /// Those of `offered` that would each take a place of `origin`'s. A copy takes none, and in a
-    /// [`Bundle`] it would be work that no share bounds.
-    pub fn news(&self, origin: Origin, offered: Vec<Transaction>) -> Vec<Transaction> {
-        let mut met = HashSet::new();
-        let is_new = |it: &Transaction| !self.contains(&it.id()) && met.insert(it.id());
-        offered.into_iter().filter(is_new).take(self.room(origin)).collect()
+        self.waiting.get(id).map(|waiting| waiting.arrived_ms)
     }
 
     /// How many more transactions `origin` may hand in.
     pub fn room(&self, origin: Origin) -> usize {
         let share = self.shares.get(&origin).copied().unwrap_or_default();
-        if share.bytes < SHARE.bytes { SHARE.count.saturating_sub(share.count) } else { 0 }
+        if share.bytes < SHARE.bytes { self.capacity().saturating_sub(share.count) } else { 0 }
     }
 
     /// Whether the account of `transaction` would then hold no more than is free of `origin`'s share.
     pub fn has_room_for(&self, origin: Origin, transaction: &Transaction) -> bool {
         let used = self.shares.get(&origin).copied().unwrap_or_default();
-        let held = self.senders.get(&transaction.account()).map(|it| it.held).unwrap_or_default();
-        used.count + held.count < SHARE.count
-            && used.bytes + held.bytes + transaction.bytes().len() <= SHARE.bytes
+        let fits = |held: Share| {
+            used.count + held.count < self.capacity()
+                && used.bytes + held.bytes + transaction.bytes().len() <= SHARE.bytes
+        };
+        // While the pool is less than half full, the account need not be looked up.
+        fits(Share { count: self.len(), bytes: self.bytes() })
+            || fits(self.senders.get(&transaction.account()).map(|it| it.held).unwrap_or_default())
     }
 
     /// False if there is no room. A transaction that is already here keeps its place.
@@ -111,10 +197,10 @@ impl Transactions {
         &mut self,
         transaction: Transaction,
         origin: Origin,
-        bundle: Option<Arc<Bundle>>,
+        lease: Option<Arc<Lease>>,
         arrived_ms: u64,
     ) -> bool {
-        if self.places.contains_key(&transaction.id()) {
+        if self.waiting.contains_key(&transaction.id()) {
             return true;
         }
         if !self.has_room_for(origin, &transaction) {
@@ -128,16 +214,19 @@ impl Transactions {
         }
         sender.finish = sender.finish.max(self.virtual_now) + size as u64;
         self.arrivals += 1;
-        let place = (sender.finish, self.arrivals);
-        self.places.insert(transaction.id(), place);
-        self.queue.insert(place, Waiting { transaction, origin, bundle, arrived_ms });
+        let (id, place) = (transaction.id(), (sender.finish, self.arrivals));
+        self.queue.insert(place, transaction.clone());
+        let waiting =
+            Waiting { transaction, place, origin, _lease: lease, arrived_ms, is_proposed: false };
+        self.waiting.insert(id, waiting);
+        self.watched[0].push_back((arrived_ms, id, self.arrivals, 0));
         true
     }
 
     /// Says when it had arrived, if it was here.
     pub fn remove(&mut self, id: &Digest) -> Option<u64> {
-        let place = self.places.remove(id)?;
-        let held = self.queue.remove(&place)?;
+        let held = self.waiting.remove(id)?;
+        self.queue.remove(&held.place);
         let account = held.transaction.account();
         let sender = self.senders.entry(account).or_default();
         for share in [self.shares.entry(held.origin).or_default(), &mut sender.held] {
@@ -147,26 +236,43 @@ impl Transactions {
         if sender.held.count == 0 {
             self.senders.remove(&account);
         }
-        self.virtual_now = self.virtual_now.max(place.0);
+        self.virtual_now = self.virtual_now.max(held.place.0);
         Some(held.arrived_ms)
     }
 
-    /// The first in the queue that are not `taken` and that pass `admit`, as many as fit in a block.
+    /// The next draft follows these blocks, which are not yet executed. Each is walked once.
+    pub fn set_pending(&mut self, pending: &[Arc<Block>]) {
+        let before = std::mem::replace(&mut self.pending, pending.to_vec());
+        let lacks = |all: &[Arc<Block>], block| all.iter().all(|it| !Arc::ptr_eq(it, block));
+        let held = |item: &Item| self.waiting.get(&item.id());
+        let abandoned = before.iter().filter(|block| lacks(pending, block));
+        for waiting in abandoned.flat_map(|block| &block.items).filter_map(held) {
+            self.queue.insert(waiting.place, waiting.transaction.clone());
+        }
+        let added = pending.iter().filter(|block| lacks(&before, block));
+        for waiting in added.flat_map(|block| &block.items).filter_map(held) {
+            self.queue.remove(&waiting.place);
+        }
+    }
+
+    /// This block's transactions are about to be removed, so they need never return to the queue.
+    pub fn on_executed(&mut self, block: &Block) {
+        self.pending.retain(|it| !std::ptr::eq(&**it, block));
+    }
+
+    /// The first in the queue that pass `admit`, as many as fit in a block.
     pub fn select(
         &self,
-        taken: &HashSet<Digest>,
         mut admit: impl FnMut(&Transaction) -> bool,
         most: usize,
     ) -> impl Iterator<Item = Transaction> {
         let mut bytes = 0;
-        let waiting = self.queue.values().map(|waiting| &waiting.transaction);
         let fits = move |transaction: &&Transaction| {
             let is_first = bytes == 0;
             bytes += transaction.bytes().len();
             is_first || bytes <= limit::TRANSACTION_BYTES
         };
-        let is_due = move |it: &&Transaction| !taken.contains(&it.id()) && admit(it);
-        waiting.filter(is_due).take(most).take_while(fits).cloned()
+        self.queue.values().filter(move |it| admit(it)).take(most).take_while(fits).cloned()
     }
 }
 
@@ -202,20 +308,48 @@ mod tests {
         assert!(pool.bytes() > SHARE.bytes * 9 / 10);
         let honest = deploy(50, 0, 200);
         assert!(pool.insert(honest.clone(), Origin::Client, None, 0));
-        assert_eq!(pool.select(&HashSet::new(), |_| true, 1).next(), Some(honest));
+        assert_eq!(pool.select(|_| true, 1).next(), Some(honest));
     }
 
     #[test]
-    fn copies_of_one_transaction_cost_one_check() {
-        let key = SigningKey::from_seed([1; 32]);
-        let [known, new] = [1, 2].map(|nonce| {
-            let (network, action) =
-                (NetworkId::default(), Action::Open { key: key.verifying_key() });
-            Transaction::sign(network, LedgerId(0), AccountId(0), nonce, action, &key).unwrap()
-        });
+    fn a_draft_leaves_out_what_pending_blocks_hold_until_they_are_abandoned() {
+        let (mut pool, all) = (Transactions::default(), [0, 1, 2].map(|it| deploy(0, it, 1)));
+        all.iter().for_each(|it| _ = pool.insert(it.clone(), Origin::Client, None, 0));
+        let block =
+            |it: Transaction| Arc::new(Block { items: vec![it.into()], ..Block::default() });
+        let blocks = all.map(block);
+        let mut selected = |pending| {
+            pool.set_pending(pending);
+            Vec::from_iter(pool.select(|_| true, 10).map(|it| it.nonce()))
+        };
+        assert_eq!(selected(&blocks[..1]), [1, 2]);
+        assert_eq!(selected(&blocks[..2]), [2]);
+        assert_eq!(selected(&blocks[2..]), [0, 1]);
+    }
+
+    #[test]
+    fn the_pool_takes_no_more_than_the_ledger_has_recently_executed() {
+        let (mut pool, ms) = (Transactions::default(), Duration::from_millis);
+        (0..10).for_each(|block| pool.on_drained(5000, ms(200), ms(50 * block)));
+        assert_eq!(pool.room(Origin::Client), 25_000);
+        pool.on_drained(0, ms(200), ms(1000));
+        assert_eq!(pool.room(Origin::Client), LEAST_SHARE);
+    }
+
+    #[test]
+    fn a_proposal_puts_forwarding_off_once_and_a_new_leader_starts_afresh() {
         let mut pool = Transactions::default();
-        pool.insert(known.clone(), Origin::Client, None, 0);
-        let offered = [vec![known], vec![new.clone(); 200]].concat();
-        assert_eq!(pool.news(Origin::Peer(1), offered), [new]);
+        for nonce in 0..2 {
+            pool.insert(deploy(0, nonce, 1), Origin::Client, None, 1000);
+        }
+        assert!(pool.on_proposed(&deploy(0, 1, 1).id()));
+        let mut overdue = |leader, now_ms| {
+            let all = pool.overdue(leader, 40, 200, now_ms);
+            Vec::from_iter(all.iter().map(|it| (it.transaction.nonce(), it.repeats)))
+        };
+        assert_eq!(overdue(0, 1039), []);
+        assert_eq!(overdue(0, 1040), [(0, 0)]);
+        assert_eq!(overdue(0, 1240), [(0, 1), (1, 1)]);
+        assert_eq!(overdue(1, 1241), [(0, 0), (1, 0)]);
     }
 }

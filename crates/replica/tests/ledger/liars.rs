@@ -41,7 +41,7 @@ fn badly_signed_gossip_never_counts_and_holds_up_nothing() {
                 let nonces = (0..10).map(|step| 3 + round + 10 * frame + step);
                 let forgeries = nonces.map(|nonce| forged(&model, nonce)).collect::<Vec<_>>();
                 let gossip = forgeries.into_iter().chain([model.clone()]).collect();
-                rig.inject(LIAR, &Frame::Gossip(gossip));
+                rig.inject(LIAR, &Frame::Forward(gossip));
             }
             rig.pay_through(0).await;
         }
@@ -59,7 +59,7 @@ fn a_few_small_transactions_cannot_keep_many_large_frames_in_memory() {
         let padding = vec![rig.transfer_with(vec![0; 60 << 10].into()); 280];
         for _ in 0..8 {
             let gossip = [vec![rig.transfer()], padding.clone()].concat();
-            rig.inject(LIAR, &Frame::Gossip(gossip));
+            rig.inject(LIAR, &Frame::Forward(gossip));
             rig.sleep(100).await;
         }
         // The padding, and one transaction from each of the three frames that fit in 64 MiB.
@@ -74,7 +74,7 @@ async fn a_payment_is_checkpointed_though_a_liar_takes_every_beat(rig: &mut Rig,
     let seats = Seats::new(&rig.network.genesis, HERE, &replica_key(HERE, LIAR)).unwrap();
     let (mut shown, (made, swapped)) = (BTreeMap::new(), sync_channel(64));
     rig.tamper(move |from, to, frame| match frame {
-        Frame::Gossip(_) if to == LIAR => None,
+        Frame::Forward(_) if to == LIAR => None,
         Frame::Ask(_, Question::Status(None)) if from == LIAR => None,
         Frame::Block(block) if from == LIAR && !cuts => {
             let uncut = Arc::new(Block { cut: false, ..Block::clone(&block) });

@@ -4,6 +4,7 @@
 
 mod deliveries;
 mod faults;
+mod forwarding;
 mod leaders;
 mod liars;
 mod rig;

@@ -1,341 +1,389 @@
-//! Decides which replica gets each transaction of one ledger, and when another must. No I/O.
+//! Decides which replicas get each transaction of one ledger, and when. No I/O: time is an argument.
 //!
-//! A late transaction is sent again only if a later one has overtaken it by far. Otherwise the ledger
-//! itself may be slow or down, and only one probe for each replica goes out, as in TCP's RACK.
-//! A probe that the others turn away exposes a censor too, since a refusal needs no block.
-//! So a censor is left within one timeout, and an overloaded ledger gets no storm of retries.
+//! A transaction goes to f + 1 replicas: the leader and those who would lead after it. One of them is
+//! honest, and makes the leader include it. So the client never has to guess who censors.
+//! An invalid transaction needs f + 1 refusals, which a faulty replica can withhold. Once that has
+//! happened, transactions go to 2f + 1 replicas for a while, of which f + 1 are honest.
+//!
+//! No more is in flight than the [`Credit`] allows. The rest waits here, or is refused at once.
+//! See journal/submitting.md.
 
 use std::{
-    collections::{HashMap, VecDeque, hash_map::Entry},
+    cmp::Reverse,
+    collections::{BinaryHeap, HashMap, VecDeque},
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
 use tidewater_books::Transaction;
 use tidewater_proof::{Decode, Digest, faults};
-use tidewater_wire::pb::Declined;
+use tidewater_wire::{Credit, pb::Declined};
 
-use super::link::{Link, Trip};
-use crate::distance::RoundTrips;
+/// What a transaction counts for against the credit, besides its bytes.
+const OVERHEAD: usize = 256;
+/// The least credit, in bytes: about 4,000 small transactions.
+const LEAST_CREDIT: usize = 2 << 20;
+/// Transactions that do not give up may use so many times the credit. They would wait here otherwise,
+/// and a ledger that is slow for other reasons than their number would get too few.
+const CREDIT_MULTIPLE: usize = 2;
 
-const LEAST_PATIENCE: Duration = Duration::from_millis(200);
-const GREATEST_PATIENCE: Duration = Duration::from_secs(3);
-/// A rate-limited transaction is tried again at least this often, whatever a replica advises.
-const LONGEST_RETRY: Duration = Duration::from_secs(1);
-
-/// Bytes on their way into a ledger.
-pub struct Parcel {
-    pub bytes: Bytes,
-    /// What they say, if they parse.
-    pub transaction: Option<Transaction>,
-    /// One for each time that they were submitted.
-    pub tags: Vec<u64>,
-    /// The replica that has them now, and since when.
-    carrier: Option<(usize, Instant)>,
-    last_carrier: Option<usize>,
-    /// When they were first sent, or last as a probe. A block does not say which sending brought them.
-    timed_from: Option<Instant>,
-    /// The replica from which they were last taken as a probe.
-    ignored_by: Option<usize>,
-    /// The replicas that said no for good, and why.
-    declines: Vec<(usize, Declined)>,
-    /// How many times they were said to be over a rate limit.
-    rate_limited: usize,
+/// A session's timings on one ledger.
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    /// After a batch, the next is gathered for this long, since a frame costs more than a transaction.
+    pub batching_delay: Duration,
+    /// The credit keeps the time from sending to finality below this.
+    pub window: Duration,
+    /// The pause before a transaction is sent again to replicas that were busy, and the time in
+    /// which one replica's refusal should be confirmed by others or disproved by a block.
+    pub short_timeout: Duration,
+    /// How long a transaction may go unanswered before every replica gets it. It doubles each time.
+    pub timeout: Duration,
+    /// The longest wait before a transaction is sent again, whatever a replica advises.
+    pub longest_timeout: Duration,
+    /// For how long 2f + 1 replicas get each transaction after a refusal went unconfirmed.
+    pub wide_for: Duration,
 }
 
-impl Parcel {
+impl Timing {
+    /// For a ledger with this checkpoint interval, whose replicas are a `round_trip` away.
+    pub fn new(tick: Duration, round_trip: Duration) -> Self {
+        let ms = Duration::from_millis;
+        let window = ms(120) + 2 * tick + 5 * round_trip;
+        Self {
+            batching_delay: (tick / 5).clamp(ms(1), ms(7)),
+            window,
+            short_timeout: window * 2 / 3,
+            timeout: window * 4,
+            longest_timeout: ms(3000).max(window * 4),
+            wide_for: ms(10_000),
+        }
+    }
+}
+
+/// Bytes on their way into a ledger.
+pub struct PendingTransaction {
+    id: Digest,
+    /// The transaction, or else bytes that are not one.
+    content: Result<Transaction, Bytes>,
+    tag: u64,
+    /// The tags of further submissions of the same bytes.
+    more_tags: Vec<u64>,
+    /// Whether "try later" ends it.
+    gives_up: bool,
+    /// When it was last sent, or since then refused in a way that calls for the short timeout.
+    waits_since: Option<Instant>,
+    is_urgent: bool,
+    /// How often it has been sent again for want of an answer.
+    timeouts: u32,
+    is_resent: bool,
+    /// The final refusals, and "try later" since it was last sent: at most one from each replica.
+    declines: Vec<Decline>,
+}
+
+/// One replica's refusal.
+#[derive(Clone, Copy)]
+pub struct Decline {
+    pub replica: usize,
+    pub reason: Declined,
+    /// Zero unless the transaction is over a rate limit.
+    pub retry_after: Duration,
+}
+
+impl PendingTransaction {
     pub fn of(transaction: Transaction, tag: u64) -> Self {
-        Self::new(transaction.bytes().clone(), Some(transaction), tag)
+        Self::new(Ok(transaction), tag)
     }
 
     pub fn raw(bytes: Bytes, tag: u64) -> Self {
-        Self::new(bytes.clone(), Transaction::from_bytes(bytes).ok(), tag)
+        Self::new(Transaction::from_bytes(bytes.clone()).or(Err(bytes)), tag)
     }
 
-    fn new(bytes: Bytes, transaction: Option<Transaction>, tag: u64) -> Self {
-        let (tags, declines) = (vec![tag], Vec::new());
+    fn new(content: Result<Transaction, Bytes>, tag: u64) -> Self {
         Self {
-            bytes,
-            transaction,
-            tags,
-            carrier: None,
-            last_carrier: None,
-            timed_from: None,
-            ignored_by: None,
-            declines,
-            rate_limited: 0,
+            id: content.as_ref().map_or_else(|bytes| Digest::of(bytes), Transaction::id),
+            content,
+            tag,
+            more_tags: Vec::new(),
+            gives_up: false,
+            waits_since: None,
+            is_urgent: false,
+            timeouts: 0,
+            is_resent: false,
+            declines: Vec::new(),
         }
+    }
+
+    pub fn giving_up(self) -> Self {
+        Self { gives_up: true, ..self }
+    }
+
+    pub fn transaction(&self) -> Option<&Transaction> {
+        self.content.as_ref().ok()
+    }
+
+    /// One for each time that the bytes were submitted.
+    pub fn tags(&self) -> impl Iterator<Item = u64> {
+        [self.tag].into_iter().chain(self.more_tags.iter().copied())
     }
 
     /// How many replicas gave this reason.
     pub fn declined(&self, reason: Declined) -> usize {
-        self.declines.iter().filter(|(_, given)| *given == reason).count()
+        self.declines.iter().filter(|it| it.reason == reason).count()
     }
 
-    fn was_declined_by(&self, replica: usize) -> bool {
-        self.declines.iter().any(|(by, _)| *by == replica)
+    /// How many replicas said that it can never be valid.
+    fn declined_as_invalid(&self) -> usize {
+        self.declines.len() - self.declined(Declined::TryLater) - self.declined(Declined::NonceUsed)
+    }
+
+    fn bytes(&self) -> &Bytes {
+        self.content.as_ref().map_or_else(|bytes| bytes, Transaction::bytes)
+    }
+
+    fn weight(&self) -> usize {
+        self.bytes().len() + OVERHEAD
+    }
+
+    /// Queues it for those of `replicas` whose refusal does not stand.
+    fn send(&self, replicas: &[usize], outbox: &mut [Vec<Bytes>]) {
+        for &replica in replicas {
+            if self.declines.iter().all(|it| it.replica != replica) {
+                outbox[replica].push(self.bytes().clone());
+            }
+        }
     }
 }
 
+#[derive(Clone, Copy, Default)]
+struct Link {
+    is_up: bool,
+    /// Whom this replica takes for the leader.
+    leader: Option<usize>,
+}
+
 pub struct Dispatch {
-    parcels: HashMap<Digest, Parcel>,
-    unsent: VecDeque<Digest>,
-    /// Those over a rate limit, and when to send each again.
-    deferred: Vec<(Instant, Digest)>,
+    pub timing: Timing,
+    started: Instant,
     links: Vec<Link>,
-    /// How long a transaction usually takes to be final.
-    usual: Duration,
-    /// How far the ledger reaches. Its slow blocks take up to two such round trips more than its quick ones.
-    reach: Duration,
+    leader: usize,
+    wide_until: Option<Instant>,
+    /// The replicas that get every transaction.
+    targets: Vec<usize>,
+    /// Those that wait for credit, and their weight.
+    queued: (VecDeque<PendingTransaction>, usize),
+    in_flight: HashMap<Digest, PendingTransaction>,
+    in_flight_weight: usize,
+    /// Those over a rate limit. They use no credit, so that they hold up no other sender's.
+    deferred: HashMap<Digest, PendingTransaction>,
+    deferred_until: BinaryHeap<Reverse<(Instant, Digest)>>,
+    /// Those whose nonce is said to be used, though no block has shown by what.
+    doubtful: VecDeque<Digest>,
+    credit: Credit,
+    /// The longest that a transaction has lately taken to become final. Each tick shortens it.
+    slowest: Duration,
+    /// By replica.
+    outbox: Vec<Vec<Bytes>>,
+    /// How many transactions were sent more than once.
     pub resent: u64,
 }
 
 impl Dispatch {
-    pub fn new(replicas: usize) -> Self {
-        let links = (0..replicas).map(|_| Link::default()).collect();
-        let (parcels, unsent, deferred) = Default::default();
+    pub fn new(replicas: usize, timing: Timing, now: Instant) -> Self {
         Self {
-            parcels,
-            unsent,
-            deferred,
-            links,
-            usual: LEAST_PATIENCE / 2,
-            reach: Duration::ZERO,
+            timing,
+            started: now,
+            links: vec![Link::default(); replicas],
+            leader: 0,
+            wide_until: None,
+            targets: Vec::new(),
+            queued: (VecDeque::new(), 0),
+            in_flight: HashMap::new(),
+            in_flight_weight: 0,
+            deferred: HashMap::new(),
+            deferred_until: BinaryHeap::new(),
+            doubtful: VecDeque::new(),
+            credit: Credit::new(LEAST_CREDIT),
+            slowest: Duration::ZERO,
+            outbox: vec![Vec::new(); replicas],
             resent: 0,
         }
     }
 
-    pub fn submit(&mut self, parcel: Parcel) {
-        let id =
-            parcel.transaction.as_ref().map_or_else(|| Digest::of(&parcel.bytes), Transaction::id);
-        match self.parcels.entry(id) {
-            Entry::Occupied(mut known) => known.get_mut().tags.extend(parcel.tags),
-            Entry::Vacant(place) => {
-                place.insert(parcel);
-                self.unsent.push_back(id);
+    /// Gives the transaction back if it gives up and there is no credit.
+    pub fn submit(&mut self, pending: PendingTransaction) -> Option<PendingTransaction> {
+        if pending.gives_up && self.in_flight_weight + self.queued.1 >= self.credit.limit() {
+            return Some(pending);
+        }
+        self.queued.1 += pending.weight();
+        self.queued.0.push_back(pending);
+        None
+    }
+
+    /// Sends a transaction once, to the replica that would get it last.
+    pub fn send_copy(&mut self, transaction: &Transaction) {
+        if let Some(replica) = self.live_replicas().last() {
+            self.outbox[replica].push(transaction.bytes().clone());
+        }
+    }
+
+    pub fn get(&self, id: &Digest) -> Option<&PendingTransaction> {
+        self.in_flight.get(id).or_else(|| self.deferred.get(id))
+    }
+
+    /// By replica, all that is to be sent now.
+    pub fn flush(&mut self, now: Instant) -> Vec<Vec<Bytes>> {
+        while !self.targets.is_empty()
+            && self.in_flight_weight < CREDIT_MULTIPLE * self.credit.limit()
+            && let Some(mut pending) = self.next_to_send(now)
+        {
+            if let Some(known) =
+                self.in_flight.get_mut(&pending.id).or_else(|| self.deferred.get_mut(&pending.id))
+            {
+                known.more_tags.extend(pending.tags());
+                known.gives_up &= pending.gives_up;
+                continue;
+            }
+            (pending.waits_since, pending.is_urgent) = (Some(now), false);
+            pending.send(&self.targets, &mut self.outbox);
+            self.in_flight_weight += pending.weight();
+            self.in_flight.insert(pending.id, pending);
+        }
+        self.outbox.iter_mut().map(std::mem::take).collect()
+    }
+
+    fn next_to_send(&mut self, now: Instant) -> Option<PendingTransaction> {
+        while let Some(&Reverse((_, id))) = self.deferred_until.peek().filter(|it| it.0.0 <= now) {
+            self.deferred_until.pop();
+            if let Some(mut pending) = self.deferred.remove(&id) {
+                pending.declines.retain(|it| it.reason != Declined::TryLater);
+                self.resent += u64::from(!std::mem::replace(&mut pending.is_resent, true));
+                return Some(pending);
             }
         }
-    }
-
-    pub fn parcel(&self, id: &Digest) -> Option<&Parcel> {
-        self.parcels.get(id)
-    }
-
-    /// The next bytes to send, and to which replica.
-    pub fn next(&mut self, now: Instant) -> Option<(usize, Bytes)> {
-        loop {
-            let id = *self.unsent.front()?;
-            let Some(parcel) = self.parcels.get_mut(&id) else {
-                self.unsent.pop_front();
-                continue;
-            };
-            let replica =
-                candidates(&self.links, parcel.transaction.as_ref(), now).min_by_key(|r| {
-                    let is_shunned =
-                        self.links[*r].is_shunned(now) || parcel.ignored_by == Some(*r);
-                    (parcel.was_declined_by(*r), parcel.last_carrier == Some(*r), is_shunned)
-                })?;
-            self.unsent.pop_front();
-            self.resent += u64::from(parcel.last_carrier.is_some());
-            parcel.carrier = Some((replica, now));
-            parcel.timed_from.get_or_insert(now);
-            self.links[replica].sendings.push_back((now, id));
-            self.links[replica].in_flight += parcel.bytes.len();
-            return Some((replica, parcel.bytes.clone()));
-        }
-    }
-
-    /// The replica after the one that a transaction goes to first.
-    pub fn second_choice(&self, transaction: &Transaction, now: Instant) -> Option<usize> {
-        candidates(&self.links, Some(transaction), now).take(2).last()
+        self.queued.0.pop_front().inspect(|pending| self.queued.1 -= pending.weight())
     }
 
     pub fn on_link(&mut self, replica: usize, is_up: bool) {
-        self.links[replica].is_up = is_up;
-        if !is_up {
-            self.recall_all(replica);
+        self.links[replica] = Link { is_up, leader: None };
+        self.choose_targets();
+    }
+
+    /// The leader is believed to have changed when f + 1 replicas name another, and more than name it.
+    pub fn on_leader_hint(&mut self, replica: usize, leader: usize) {
+        self.links[replica].leader = Some(leader);
+        let votes = |leader| self.links.iter().filter(|link| link.leader == Some(leader)).count();
+        if votes(leader) > faults(self.links.len()).max(votes(self.leader)) {
+            self.leader = leader;
+            self.choose_targets();
         }
     }
 
-    pub fn on_round_trips(&mut self, round_trips: &RoundTrips) {
-        self.reach = round_trips.reach();
-        self.links.iter_mut().enumerate().for_each(|(r, link)| link.is_far = round_trips.is_far(r));
+    /// The replicas that can be reached, in the order in which they will lead.
+    fn live_replicas(&self) -> impl Iterator<Item = usize> {
+        (self.leader..self.links.len()).chain(0..self.leader).filter(|it| self.links[*it].is_up)
+    }
+
+    /// A replica that becomes a target gets all that is in flight.
+    fn choose_targets(&mut self) {
+        let count = faults(self.links.len()) * if self.wide_until.is_some() { 2 } else { 1 } + 1;
+        let targets = Vec::from_iter(self.live_replicas().take(count));
+        let added = Vec::from_iter(targets.iter().copied().filter(|it| !self.targets.contains(it)));
+        self.targets = targets;
+        for pending in self.in_flight.values_mut().filter(|_| !added.is_empty()) {
+            pending.send(&added, &mut self.outbox);
+            self.resent += u64::from(!std::mem::replace(&mut pending.is_resent, true));
+        }
     }
 
     /// A block holds this transaction. Returns it, if it is ours.
-    pub fn on_final(&mut self, id: &Digest, now: Instant) -> Option<Parcel> {
-        let parcel = self.remove(id)?;
-        if let Some((replica, sent)) = parcel.carrier {
-            let timed_from = parcel.timed_from.unwrap_or(sent);
-            let trip = Trip { sent: timed_from, took: now - timed_from };
-            self.links[replica].on_final(trip, parcel.bytes.len());
-            if parcel.last_carrier.is_none() {
-                self.usual = (self.usual * 15 + (now - sent).min(GREATEST_PATIENCE)) / 16;
-            }
-        }
-        Some(parcel)
+    pub fn on_final(&mut self, id: &Digest, now: Instant) -> Option<PendingTransaction> {
+        let pending = self.remove(id)?;
+        self.slowest = self.slowest.max(now - pending.waits_since.unwrap_or(now));
+        self.credit.earn(pending.weight(), now - self.started);
+        Some(pending)
     }
 
-    /// No block will hold this transaction. If it was a probe, the replica should have said so.
-    pub fn give_up(&mut self, id: &Digest, now: Instant) -> Option<Parcel> {
-        let parcel = self.remove(id)?;
-        match parcel.ignored_by {
-            Some(replica) if parcel.was_declined_by(replica) => {
-                self.links[replica].was_probed_in_vain = true;
-            }
-            Some(censor) => self.shun(censor, now),
-            None => {}
-        }
-        Some(parcel)
+    /// Stops sending a transaction.
+    pub fn remove(&mut self, id: &Digest) -> Option<PendingTransaction> {
+        let in_flight = self.in_flight.remove(id);
+        self.in_flight_weight -= in_flight.as_ref().map_or(0, PendingTransaction::weight);
+        in_flight.or_else(|| self.deferred.remove(id))
     }
 
-    fn remove(&mut self, id: &Digest) -> Option<Parcel> {
-        let parcel = self.parcels.remove(id)?;
-        if let Some((replica, _)) = parcel.carrier {
-            self.links[replica].in_flight -= parcel.bytes.len();
-        }
-        Some(parcel)
-    }
-
-    /// Returns the parcel once f + 1 replicas have turned it away. A used nonce is never the last
-    /// word, since the transaction itself may have used it: see [`on_tick`](Self::on_tick).
+    /// Returns the transaction once f + 1 replicas have found it invalid, or have said "try later"
+    /// and it gives up. A used nonce is never the last word, since the transaction itself may have
+    /// used it: see [`next_doubtful`](Self::next_doubtful).
     pub fn on_decline(
         &mut self,
-        replica: usize,
         id: &Digest,
-        reason: Declined,
+        decline: Decline,
         now: Instant,
-    ) -> Option<Parcel> {
-        let parcel = self.parcels.get_mut(id)?;
-        let is_carrier = parcel.carrier.is_some_and(|(carrier, _)| carrier == replica);
-        if reason == Declined::TryLater {
-            self.links[replica].on_overload(now);
-        } else if parcel.was_declined_by(replica) {
+    ) -> Option<PendingTransaction> {
+        let (faults, timing) = (faults(self.links.len()), self.timing);
+        let pending = self.in_flight.get_mut(id)?;
+        if pending.declines.iter().any(|it| it.replica == decline.replica) {
             return None;
-        } else {
-            parcel.declines.push((replica, reason));
-            if reason == Declined::NonceUsed {
-                return None;
-            }
-            if parcel.declines.len() - parcel.declined(Declined::NonceUsed)
-                > faults(self.links.len())
-            {
-                return self.give_up(id, now);
-            }
         }
-        if is_carrier {
-            self.recall(id);
+        pending.declines.push(decline);
+        let must_wait = pending.declined(Declined::TryLater) > faults;
+        if pending.declined_as_invalid() > faults || must_wait && pending.gives_up {
+            return self.remove(id);
+        }
+        // The least of f + 1 is no more than an honest replica advised.
+        let waits = pending.declines.iter().filter(|it| it.reason == Declined::TryLater);
+        let retry_after = waits.map(|it| it.retry_after).min().unwrap_or_default();
+        if must_wait && !retry_after.is_zero() {
+            let pending = self.remove(id)?;
+            self.deferred.insert(*id, pending);
+            self.deferred_until.push(Reverse((now + retry_after.min(timing.longest_timeout), *id)));
+        } else if !pending.is_urgent
+            && (must_wait || decline.reason != Declined::TryLater && pending.timeouts == 0)
+        {
+            (pending.waits_since, pending.is_urgent) = (Some(now), true);
         }
         None
     }
 
-    /// The transaction is over a rate limit, which holds up nobody else's. It waits only once that has been
-    /// said f + 1 times, since a faulty replica could say it of any transaction.
-    pub fn on_rate_limit(&mut self, replica: usize, id: &Digest, retry_ms: u64, now: Instant) {
-        let is_carrier = |parcel: &&mut Parcel| parcel.carrier.is_some_and(|it| it.0 == replica);
-        let Some(parcel) = self.parcels.get_mut(id).filter(is_carrier) else { return };
-        parcel.rate_limited += 1;
-        let must_wait = parcel.rate_limited > faults(self.links.len());
-        self.recall(id);
-        if must_wait {
-            let due = now + Duration::from_millis(retry_ms).min(LONGEST_RETRY);
-            self.deferred.extend(self.unsent.pop_front().map(|id| (due, id)));
-        }
-    }
-
-    /// Takes back what is late. Returns the late ones whose nonce is said to be used, to be looked up.
-    pub fn on_tick(&mut self, now: Instant) -> Vec<Transaction> {
-        let patience = (LEAST_PATIENCE / 2 + self.usual * 5 / 2 + self.reach * 2)
-            .clamp(LEAST_PATIENCE, GREATEST_PATIENCE);
-        self.unsent.extend(self.deferred.extract_if(.., |(due, _)| *due <= now).map(|(_, id)| id));
-        let mut doubtful = Vec::new();
-        for replica in 0..self.links.len() {
-            while let Some((sent, id)) =
-                self.oldest(replica).filter(|(sent, _)| now - *sent >= patience)
-            {
-                let Some(parcel) = self.parcels.get(&id) else { break };
-                let is_far_ahead = |trip: Trip| trip.sent > sent && trip.took * 2 <= now - sent;
-                if parcel.declined(Declined::NonceUsed) > 0 && parcel.was_declined_by(replica) {
-                    doubtful.extend(parcel.transaction.clone());
-                } else if !self.links.iter().filter_map(|link| link.newest_trip).any(is_far_ahead) {
-                    self.probe(replica, now, patience);
-                    break;
-                } else if self.links[replica].newest_trip.is_none_or(|trip| trip.sent < sent) {
-                    self.shun(replica, now);
-                }
-                self.recall(&id);
+    /// Sends again what is overdue.
+    pub fn on_tick(&mut self, now: Instant) {
+        let (faults, timing) = (faults(self.links.len()), self.timing);
+        self.credit.expire(timing.window, now - self.started);
+        self.wide_until.take_if(|until| *until <= now);
+        let (all, is_looking_up) =
+            (Vec::from_iter(self.live_replicas()), !self.doubtful.is_empty());
+        // A ledger that is slow, or our own delay in reading its blocks, is no reason to send more.
+        self.slowest = self.slowest * 15 / 16;
+        let usual = timing.timeout.max(2 * self.slowest);
+        let is_overdue = |it: &&mut PendingTransaction| {
+            let timeout = match it.is_urgent {
+                true => timing.short_timeout.max(self.slowest),
+                false => usual * (1 << it.timeouts.min(8)),
+            };
+            it.waits_since.is_some_and(|since| now - since >= timeout.min(timing.longest_timeout))
+        };
+        for pending in self.in_flight.values_mut().filter(is_overdue) {
+            let were_busy = pending.declined(Declined::TryLater) > faults;
+            if !were_busy && pending.declines.len() > pending.declined(Declined::NonceUsed) {
+                self.wide_until = Some(now + timing.wide_for);
             }
-        }
-        doubtful
-    }
-
-    /// Tries the newest sending through `replica` elsewhere. The oldest is about to be final anyway
-    /// if the ledger is only slow, and would then seem to have overtaken all the others.
-    /// It has its turn after a probe that showed nothing, or invalid traffic could hide it for ever.
-    fn probe(&mut self, replica: usize, now: Instant, patience: Duration) {
-        let link = &self.links[replica];
-        let mut standing = link.sendings.iter().filter(|it| self.stands(replica, it));
-        if link.probed.is_none_or(|probed| now - probed >= patience)
-            && let Some(&(_, id)) =
-                if link.was_probed_in_vain { standing.next() } else { standing.next_back() }
-            && let Some(parcel) = self.parcels.get_mut(&id)
-        {
-            (parcel.ignored_by, parcel.timed_from) = (Some(replica), None);
-            self.links[replica].probed = Some(now);
-            self.links[replica].was_probed_in_vain = false;
-            self.recall(&id);
-        }
-    }
-
-    /// Whether the transaction has neither ended nor moved since this sending.
-    fn stands(&self, replica: usize, (sent, id): &(Instant, Digest)) -> bool {
-        self.parcels.get(id).is_some_and(|parcel| parcel.carrier == Some((replica, *sent)))
-    }
-
-    /// The oldest sending through `replica` that still stands.
-    fn oldest(&mut self, replica: usize) -> Option<(Instant, Digest)> {
-        while !self.stands(replica, self.links[replica].sendings.front()?) {
-            self.links[replica].sendings.pop_front();
-        }
-        self.links[replica].sendings.front().copied()
-    }
-
-    fn shun(&mut self, replica: usize, now: Instant) {
-        self.links[replica].shun(now);
-        self.recall_all(replica);
-    }
-
-    fn recall_all(&mut self, replica: usize) {
-        for sending in std::mem::take(&mut self.links[replica].sendings).into_iter().rev() {
-            if self.stands(replica, &sending) {
-                self.recall(&sending.1);
+            if pending.declined(Declined::NonceUsed) > 0 && !is_looking_up {
+                self.doubtful.push_back(pending.id);
             }
+            pending.declines.retain(|it| it.reason != Declined::TryLater);
+            pending.send(if were_busy { &self.targets } else { &all }, &mut self.outbox);
+            (pending.waits_since, pending.is_urgent) = (Some(now), false);
+            pending.timeouts += u32::from(!were_busy);
+            self.resent += u64::from(!std::mem::replace(&mut pending.is_resent, true));
         }
+        self.choose_targets();
     }
 
-    fn recall(&mut self, id: &Digest) {
-        if let Some(parcel) = self.parcels.get_mut(id)
-            && let Some((replica, _)) = parcel.carrier.take()
-        {
-            self.links[replica].in_flight -= parcel.bytes.len();
-            parcel.last_carrier = Some(replica);
-            self.unsent.push_front(*id);
-        }
+    /// An overdue transaction whose nonce is said to be used, which should be looked up.
+    pub fn next_doubtful(&mut self) -> Option<Transaction> {
+        std::iter::from_fn(|| self.doubtful.pop_front())
+            .find_map(|id| self.in_flight.get(&id)?.transaction().cloned())
     }
-}
-
-/// The replicas that have room, the near ones first, starting from the account's own.
-fn candidates<'a>(
-    links: &'a [Link],
-    transaction: Option<&Transaction>,
-    now: Instant,
-) -> impl Iterator<Item = usize> + use<'a> {
-    let home = transaction.map_or(0, |transaction| transaction.account().index() % links.len());
-    let among = move |is_far| {
-        let fits = move |r: &usize| links[*r].is_far == is_far && links[*r].has_room(now);
-        (home..links.len()).chain(0..home).filter(fits)
-    };
-    among(false).chain(among(true))
 }
 
 #[cfg(test)]

@@ -1,262 +1,194 @@
-//! Four replicas, some of them censors or overloaded, on a clock that the test moves.
+//! Four replicas, some of them faulty or overloaded, on a clock that the test moves.
 
 use tidewater_books::{AccountId, Action};
 use tidewater_proof::{LedgerId, NetworkId, SigningKey};
 
 use super::*;
-use crate::distance::tests::round_trips;
 
-const SECOND: Duration = Duration::from_secs(1);
+const MS: Duration = Duration::from_millis(1);
 
-fn transaction(account: u64, nonce: u64) -> Transaction {
+fn transaction(nonce: u64) -> Transaction {
     let key = SigningKey::from_seed([1; 32]);
     let action = Action::Open { key: key.verifying_key() };
-    Transaction::sign(NetworkId::default(), LedgerId(0), AccountId(account), nonce, action, &key)
-        .unwrap()
+    Transaction::sign(NetworkId::default(), LedgerId(0), AccountId(0), nonce, action, &key).unwrap()
 }
 
 fn four_replicas() -> (Dispatch, Instant) {
-    let mut dispatch = Dispatch::new(4);
+    let now = Instant::now();
+    let mut dispatch = Dispatch::new(4, Timing::new(15 * MS, Duration::ZERO), now);
     (0..4).for_each(|replica| dispatch.on_link(replica, true));
-    (dispatch, Instant::now())
+    (dispatch, now)
 }
 
-fn submit(dispatch: &mut Dispatch, account: u64, nonce: u64) -> Digest {
-    dispatch.submit(Parcel::of(transaction(account, nonce), nonce));
-    transaction(account, nonce).id()
+fn submit(dispatch: &mut Dispatch, nonce: u64) -> Digest {
+    dispatch.submit(PendingTransaction::of(transaction(nonce), nonce));
+    transaction(nonce).id()
 }
 
-fn sent_to(dispatch: &mut Dispatch, now: Instant) -> Vec<usize> {
-    std::iter::from_fn(|| dispatch.next(now)).map(|(replica, _)| replica).collect()
+/// Bytes that count for 512 against the credit.
+fn filler(tag: u64) -> PendingTransaction {
+    PendingTransaction::raw(tag.to_be_bytes().repeat(32).into(), tag)
+}
+
+/// How many transactions each replica is sent at `now`.
+fn sent(dispatch: &mut Dispatch, now: Instant) -> Vec<usize> {
+    dispatch.on_tick(now);
+    dispatch.flush(now).iter().map(Vec::len).collect()
+}
+
+fn decline(replica: usize, reason: Declined) -> Decline {
+    Decline { replica, reason, retry_after: Duration::ZERO }
 }
 
 #[test]
-fn an_account_keeps_its_replica_until_the_link_breaks() {
+fn a_transaction_goes_to_the_leader_and_the_next_and_follows_a_change_of_either() {
     let (mut dispatch, now) = four_replicas();
-    (0..3).for_each(|nonce| _ = submit(&mut dispatch, 6, nonce));
-    assert_eq!(sent_to(&mut dispatch, now), [2, 2, 2]);
+    submit(&mut dispatch, 0);
+    assert_eq!(sent(&mut dispatch, now), [1, 1, 0, 0]);
+    [1, 2].into_iter().for_each(|replica| dispatch.on_leader_hint(replica, 1));
+    assert_eq!(sent(&mut dispatch, now), [0, 0, 1, 0], "the new leader has it already");
     dispatch.on_link(2, false);
-    assert_eq!(sent_to(&mut dispatch, now), [3, 3, 3]);
+    assert_eq!(sent(&mut dispatch, now), [0, 0, 0, 1]);
+    dispatch.on_link(2, true);
+    assert_eq!(sent(&mut dispatch, now), [0, 0, 1, 0], "it may have restarted");
 }
 
 #[test]
-fn a_censor_loses_all_that_it_holds_once_it_is_overtaken() {
-    let (mut dispatch, start) = four_replicas();
-    (0..3).for_each(|nonce| _ = submit(&mut dispatch, 0, nonce));
-    assert_eq!(sent_to(&mut dispatch, start), [0, 0, 0]);
-    let later = submit(&mut dispatch, 1, 0);
-    sent_to(&mut dispatch, start + SECOND / 100);
-    dispatch.on_final(&later, start + SECOND / 10).unwrap();
-
-    dispatch.on_tick(start + SECOND);
-    submit(&mut dispatch, 0, 3);
-    assert_eq!(sent_to(&mut dispatch, start + SECOND), [1, 1, 1, 1]);
-
-    (4..7).for_each(|nonce| _ = submit(&mut dispatch, 0, nonce));
-    assert_eq!(sent_to(&mut dispatch, start + 60 * SECOND), [0, 1, 1], "it is tried with one only");
-}
-
-#[test]
-fn a_stalled_ledger_gets_probes_and_no_storm() {
-    let (mut dispatch, start) = four_replicas();
-    (0..1000).for_each(|account| _ = submit(&mut dispatch, account, 0));
-    assert_eq!(sent_to(&mut dispatch, start).len(), 1000);
-    for second in 1..20 {
-        dispatch.on_tick(start + second * SECOND);
-        assert_eq!(sent_to(&mut dispatch, start + second * SECOND).len(), 4);
-    }
-}
-
-#[test]
-fn an_overloaded_ledger_is_offered_less_and_less() {
-    let (mut dispatch, start) = four_replicas();
-    (0..1000).for_each(|account| _ = submit(&mut dispatch, account, 0));
-    let offers = (0..12).map(|second| {
-        let now = start + second * SECOND;
-        let offered: Vec<_> = std::iter::from_fn(|| dispatch.next(now)).collect();
-        for (replica, bytes) in &offered {
-            dispatch.on_decline(*replica, &Digest::of(bytes), Declined::TryLater, now);
-        }
-        assert!(dispatch.next(now).is_none());
-        offered.len()
-    });
-    assert_eq!(offers.fold(0, |_, last| last), 4);
+fn one_replica_cannot_name_a_false_leader() {
+    let (mut dispatch, now) = four_replicas();
+    dispatch.on_leader_hint(3, 3);
+    dispatch.on_leader_hint(3, usize::MAX);
+    submit(&mut dispatch, 0);
+    assert_eq!(sent(&mut dispatch, now), [1, 1, 0, 0]);
 }
 
 #[test]
 fn one_replica_cannot_turn_a_transaction_away_but_two_can() {
     let (mut dispatch, now) = four_replicas();
-    let id = submit(&mut dispatch, 0, 0);
-    assert_eq!(sent_to(&mut dispatch, now), [0]);
+    let id = submit(&mut dispatch, 0);
+    sent(&mut dispatch, now);
     for _ in 0..3 {
-        assert!(dispatch.on_decline(0, &id, Declined::BadSignature, now).is_none());
+        assert!(dispatch.on_decline(&id, decline(0, Declined::BadSignature), now).is_none());
     }
-    assert_eq!(sent_to(&mut dispatch, now), [1]);
-    assert!(dispatch.on_decline(1, &id, Declined::BadSignature, now).is_some());
+    assert!(dispatch.on_decline(&id, decline(1, Declined::BadSignature), now).is_some());
+}
+
+#[test]
+fn beside_a_silent_replica_every_invalid_transaction_is_answered_and_only_the_first_wait() {
+    for silent in 0..4 {
+        let (mut dispatch, start) = four_replicas();
+        let (mut waits, mut sendings) = (Vec::new(), 0);
+        for step in 0..1100 {
+            let now = start + 5 * step * MS;
+            (step < 1000).then(|| dispatch.submit(filler(step.into())));
+            dispatch.on_tick(now);
+            for (replica, batch) in dispatch.flush(now).into_iter().enumerate() {
+                sendings += batch.len();
+                for bytes in batch.iter().filter(|_| replica != silent) {
+                    let refusal = decline(replica, Declined::Malformed);
+                    let ended = dispatch.on_decline(&Digest::of(bytes), refusal, now);
+                    waits.extend(ended.map(|it| 5 * (u64::from(step) - it.tag)));
+                }
+            }
+        }
+        assert_eq!(waits.len(), 1000);
+        assert!(waits.iter().all(|ms| *ms <= 100) && waits[30..].iter().all(|ms| *ms == 0));
+        assert!(sendings < 3030, "{sendings}");
+    }
 }
 
 #[test]
 fn a_used_nonce_is_looked_up_only_if_no_block_explains_it() {
     let (mut dispatch, now) = four_replicas();
-    let ids = [submit(&mut dispatch, 0, 0), submit(&mut dispatch, 0, 1)];
-    sent_to(&mut dispatch, now);
-    ids.iter()
-        .for_each(|id| assert!(dispatch.on_decline(0, id, Declined::NonceUsed, now).is_none()));
+    let ids = [submit(&mut dispatch, 0), submit(&mut dispatch, 1)];
+    sent(&mut dispatch, now);
+    for id in &ids {
+        assert!(dispatch.on_decline(id, decline(0, Declined::NonceUsed), now).is_none());
+    }
     dispatch.on_final(&ids[0], now).unwrap();
-    assert_eq!(dispatch.on_tick(now + SECOND), [transaction(0, 1)]);
+    dispatch.on_tick(now + 1000 * MS);
+    assert_eq!(Vec::from_iter(std::iter::from_fn(|| dispatch.next_doubtful())), [transaction(1)]);
 }
 
 #[test]
-fn a_censor_that_holds_only_invalid_transactions_loses_them_all_after_one_probe() {
+fn a_stalled_ledger_gets_the_least_credit_and_ever_fewer_repetitions() {
     let (mut dispatch, start) = four_replicas();
-    (0..100).for_each(|tag| dispatch.submit(Parcel::raw(vec![tag].into(), tag.into())));
-    assert_eq!(sent_to(&mut dispatch, start), [0; 100]);
+    (0..50_000).for_each(|tag| _ = dispatch.submit(filler(tag)));
+    let each_tick = (0..800).map(|tick| sent(&mut dispatch, start + 25 * tick * MS)[0]);
+    let batches = Vec::from_iter(each_tick.filter(|count| *count > 0));
+    assert_eq!(batches, [CREDIT_MULTIPLE * LEAST_CREDIT / 512; 9]);
+}
 
-    let (now, mut turned_away) = (start + SECOND, 0);
-    dispatch.on_tick(now);
-    while let Some((replica, bytes)) = dispatch.next(now) {
-        if replica != 0 {
-            let ended = dispatch.on_decline(replica, &Digest::of(&bytes), Declined::Malformed, now);
-            turned_away += ended.iter().count();
+#[test]
+fn a_ledger_that_gets_slower_and_slower_gets_nothing_twice() {
+    let (mut dispatch, start) = four_replicas();
+    let mut in_flight = VecDeque::new();
+    for tick in 0..400 {
+        let now = start + 25 * tick * MS;
+        while let Some((_, id)) = in_flight.pop_front_if(|(due, _)| *due <= now) {
+            dispatch.on_final(&id, now).unwrap();
         }
+        in_flight.push_back((now + 5 * tick * MS, submit(&mut dispatch, tick.into())));
+        assert_eq!(sent(&mut dispatch, now), [1, 1, 0, 0]);
     }
-    assert_eq!(turned_away, 100);
 }
 
-#[test]
-fn a_censor_cannot_hide_a_transaction_behind_invalid_ones_that_it_turns_away() {
+/// Offers so many transactions in each 10 ms to a ledger that makes 1,000 final in that time.
+/// Returns how many became final in the last second, and the longest that one of those took.
+fn overload(offered: u64) -> (usize, Duration) {
     let (mut dispatch, start) = four_replicas();
-    submit(&mut dispatch, 0, 0);
-    sent_to(&mut dispatch, start);
-    let mut probes = (1..=2).map(|second| {
-        let now = start + second * SECOND;
-        let invalid = submit(&mut dispatch, 0, second.into());
-        assert_eq!(sent_to(&mut dispatch, now), [0]);
-        dispatch.on_tick(now);
-        let (_, probe) = dispatch.next(now).unwrap();
-        (0..2).for_each(|r| _ = dispatch.on_decline(r, &invalid, Declined::BadSignature, now));
-        probe
-    });
-    assert!(probes.any(|probe| probe == transaction(0, 0).bytes()));
-}
-
-#[test]
-fn a_censor_loses_all_that_it_holds_once_a_probes_nonce_proves_used() {
-    let (mut dispatch, start) = four_replicas();
-    let ids = Vec::from_iter((0..100).map(|nonce| submit(&mut dispatch, 0, nonce)));
-    sent_to(&mut dispatch, start);
-
-    let now = start + SECOND;
-    dispatch.on_tick(now);
-    assert_eq!(sent_to(&mut dispatch, now), [1], "a probe");
-    dispatch.on_decline(1, &ids[99], Declined::NonceUsed, now);
-    dispatch.give_up(&ids[99], now).unwrap();
-    assert_eq!(sent_to(&mut dispatch, now), [1; 99]);
-}
-
-#[test]
-fn a_near_replica_gets_every_accounts_transactions_until_it_censors() {
-    let (mut dispatch, start) = four_replicas();
-    dispatch.on_round_trips(&round_trips([220, 220, 1, 80]));
-    let ids = Vec::from_iter((0..4).map(|account| submit(&mut dispatch, account, 0)));
-    assert_eq!(sent_to(&mut dispatch, start), [2; 4]);
-
-    dispatch.on_tick(start + SECOND);
-    assert_eq!(sent_to(&mut dispatch, start + SECOND), [3], "a probe");
-    dispatch.on_final(&ids[3], start + 2 * SECOND).unwrap();
-    dispatch.on_tick(start + 2 * SECOND);
-    assert_eq!(sent_to(&mut dispatch, start + 2 * SECOND), [0, 1, 3]);
-}
-
-#[test]
-fn a_ledger_that_spans_continents_is_given_time_for_its_slowest_leader() {
-    let (mut dispatch, start) = four_replicas();
-    dispatch.on_round_trips(&round_trips([220, 220, 1, 80]));
-    submit(&mut dispatch, 0, 0);
-    sent_to(&mut dispatch, start);
-    dispatch.on_tick(start + SECOND * 3 / 4);
-    assert!(sent_to(&mut dispatch, start + SECOND * 3 / 4).is_empty());
-}
-
-#[test]
-fn a_ledger_that_stays_full_gets_few_transactions_twice() {
-    const TAKEN_IN_A_ROUND: usize = 100;
-    let (mut dispatch, start) = four_replicas();
-    (1..4).for_each(|replica| dispatch.on_link(replica, false));
-    (0..20_000u64)
-        .for_each(|tag| dispatch.submit(Parcel::raw(tag.to_be_bytes().repeat(32).into(), tag)));
-    let (mut offered, mut taken) = (0, 0);
-    for round in 0..100 {
-        let now = start + round * SECOND / 5;
-        let ids =
-            Vec::from_iter(std::iter::from_fn(|| dispatch.next(now)).map(|it| Digest::of(&it.1)));
-        let (fitting, surplus) = ids.split_at(ids.len().min(TAKEN_IN_A_ROUND));
-        surplus.iter().for_each(|id| _ = dispatch.on_decline(0, id, Declined::TryLater, now));
-        fitting.iter().for_each(|id| _ = dispatch.on_final(id, now));
-        if round >= 20 {
-            (offered, taken) = (offered + ids.len(), taken + fitting.len());
-        }
-    }
-    assert!(
-        offered < taken * 11 / 10 && taken > 80 * TAKEN_IN_A_ROUND * 2 / 3,
-        "{taken} of {offered}"
-    );
-}
-
-/// Sends `offered(tick)` transactions in each tick of 50 ms, to replicas that work through what they
-/// are given in order, at these `speeds` a tick. Returns the resendings, and the longest wait.
-fn queue_at(speeds: [usize; 4], offered: impl Fn(u32) -> u64) -> (u64, Duration) {
-    let (mut dispatch, start) = four_replicas();
-    let mut queues: [VecDeque<Digest>; 4] = Default::default();
-    let (mut submitted, mut longest) = (Vec::new(), Duration::ZERO);
-    for tick in 0..1200 {
-        let now = start + SECOND / 20 * tick;
-        for (queue, speed) in queues.iter_mut().zip(speeds) {
-            let served = queue.drain(..speed.min(queue.len()));
-            for parcel in served.filter_map(|id| dispatch.on_final(&id, now)) {
-                longest = longest.max(now - submitted[parcel.tags[0] as usize]);
-            }
+    let (mut queue, mut finals, mut longest) = (VecDeque::new(), 0, Duration::ZERO);
+    for step in 0..150 {
+        let now = start + 10 * step * MS;
+        for (id, sent) in queue.drain(..queue.len().min(1000)) {
+            dispatch.on_final(&id, now).unwrap();
+            (finals, longest) = (finals + usize::from(step >= 50), longest.max(now - sent));
         }
         dispatch.on_tick(now);
-        for _ in 0..offered(tick) {
-            let tag = submitted.len() as u64;
-            submit(&mut dispatch, tag, tag);
-            submitted.push(now);
-        }
-        while let Some((replica, bytes)) = dispatch.next(now) {
-            queues[replica].push_back(Digest::of(&bytes));
-        }
+        let tags = (0..offered).map(|number| u64::from(step) * offered + number);
+        let refused = tags.filter_map(|tag| dispatch.submit(filler(tag).giving_up())).count();
+        let batch = dispatch.flush(now).swap_remove(0);
+        assert_eq!(refused + batch.len(), offered as usize, "each is sent or refused at once");
+        queue.extend(batch.iter().map(|bytes| (Digest::of(bytes), now)));
     }
-    assert!(dispatch.parcels.is_empty());
-    (dispatch.resent, longest)
+    assert_eq!(dispatch.resent, 0);
+    (finals, longest)
 }
 
 #[test]
-fn a_ledger_that_falls_many_seconds_behind_gets_few_transactions_twice() {
-    let (resent, longest) = queue_at([4, 4, 4, 3], |tick| if tick < 300 { 24 } else { 0 });
-    assert!(longest > 2 * GREATEST_PATIENCE);
-    assert!(resent < 300 * 24 / 10, "{resent}: more than the slowest replica had left at the end");
+fn an_overload_is_refused_at_once_and_costs_neither_throughput_nor_a_long_queue() {
+    for offered in [1000, 1500, 5000] {
+        let (finals, longest) = overload(offered);
+        assert_eq!(finals, 100_000);
+        assert!(longest <= 200 * MS, "{longest:?}");
+    }
 }
 
 #[test]
-fn a_replica_cannot_keep_its_clients_by_letting_a_few_through() {
-    let (_, longest) = queue_at([20, 20, 20, 1], |tick| if tick < 300 { 24 } else { 0 });
-    assert!(longest < SECOND, "{longest:?}");
-}
-
-#[test]
-fn a_rate_limited_transaction_waits_and_holds_up_no_other() {
+fn only_two_busy_replicas_make_a_transaction_wait_or_give_up() {
     let (mut dispatch, now) = four_replicas();
-    let limited = submit(&mut dispatch, 0, 0);
-    for replica in [0, 1] {
-        assert_eq!(sent_to(&mut dispatch, now), [replica]);
-        dispatch.on_rate_limit(replica, &limited, u64::MAX, now);
+    let patient = submit(&mut dispatch, 0);
+    dispatch.submit(PendingTransaction::of(transaction(1), 1).giving_up());
+    sent(&mut dispatch, now);
+    let ended = [0, 1].map(|replica| {
+        let busy = decline(replica, Declined::TryLater);
+        [patient, transaction(1).id()].map(|id| dispatch.on_decline(&id, busy, now).is_some())
+    });
+    assert_eq!(ended, [[false, false], [false, true]]);
+    assert_eq!(sent(&mut dispatch, now + 50 * MS), [0; 4]);
+    assert_eq!(sent(&mut dispatch, now + 100 * MS), [1, 1, 0, 0]);
+}
+
+#[test]
+fn a_rate_limited_transaction_waits_as_an_honest_replica_advises_and_holds_up_no_other() {
+    let (mut dispatch, now) = four_replicas();
+    let limited = submit(&mut dispatch, 0);
+    sent(&mut dispatch, now);
+    for (replica, retry_after) in [(0, Duration::MAX), (1, 1000 * MS)] {
+        let refusal = Decline { replica, reason: Declined::TryLater, retry_after };
+        dispatch.on_decline(&limited, refusal, now);
     }
-    let other = submit(&mut dispatch, 4, 0);
-    assert_eq!(sent_to(&mut dispatch, now), [0]);
-    dispatch.on_final(&other, now);
-    for (later, sendings) in [(SECOND / 2, 0), (SECOND, 1)] {
-        dispatch.on_tick(now + later);
-        assert_eq!(sent_to(&mut dispatch, now + later).len(), sendings);
-    }
+    assert_eq!(dispatch.in_flight_weight, 0);
+    assert_eq!(sent(&mut dispatch, now + 999 * MS), [0; 4]);
+    assert_eq!(sent(&mut dispatch, now + 1000 * MS), [1, 1, 0, 0]);
 }

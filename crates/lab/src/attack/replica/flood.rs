@@ -28,7 +28,7 @@ impl Flooder {
         let copies = (MAX_FRAME - 1024) / (junk.bytes().len() + 1);
         let items = vec![Item::from(junk.clone()); copies];
         let block = Block { height: Height(u64::MAX), items, ..Block::default() };
-        let frames = [Frame::Gossip(vec![junk; copies]), Frame::Block(block.into())];
+        let frames = [Frame::Forward(vec![junk; copies]), Frame::Block(block.into())];
         Ok(Self { replicas, frames: frames.map(|frame| frame.to_bytes()), tally })
     }
 }

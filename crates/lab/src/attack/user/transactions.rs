@@ -133,7 +133,7 @@ pub async fn attack(user: &HostileUser, accounts: &Accounts) -> Result<()> {
         while readers.try_join_next().is_some() {}
         let reader = readers.spawn(async move {
             let mut answers = client.submit(ReceiverStream::new(queued)).await.ok()?.into_inner();
-            while let Some(pb::Declines { declines }) = answers.message().await.ok()? {
+            while let Some(pb::Declines { declines, .. }) = answers.message().await.ok()? {
                 tally.refused(declines.len() as u64);
                 let declined = Vec::from_iter(
                     declines.iter().filter_map(|it| in_flight.lock().remove(&it.id)),
