@@ -89,6 +89,8 @@ pub enum Answer {
     Rejected,
     /// The replicas would not take it.
     TurnedAway,
+    /// It was told "try later", and was not sent again. It may be final all the same.
+    GivenUp,
 }
 
 /// One message.
@@ -115,7 +117,7 @@ canonical!(struct Record { network, start_us, measured, transactions, messages, 
 canonical!(struct Sending { id, due_us, first_message, messages, height, source, intent, answer });
 canonical!(struct Tracking { body, sequence, receipt_height, waited_us, destination, intended, told });
 canonical!(enum Intent { 0 => Valid, 1 => BadSignature, 2 => Overdraft, 3 => Malformed });
-canonical!(enum Answer { 0 => Nothing, 1 => Accepted, 2 => LaneFull, 3 => Rejected, 4 => TurnedAway });
+canonical!(enum Answer { 0 => Nothing, 1 => Accepted, 2 => LaneFull, 3 => Rejected, 4 => TurnedAway, 5 => GivenUp });
 
 impl Fingerprint {
     /// The fingerprint of `bytes`.

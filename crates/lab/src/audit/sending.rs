@@ -1,11 +1,13 @@
 //! A ledger as a source: it holds each valid transaction once and no invalid one, and its outboxes
 //! hold what was sent, the refunds and replies that it owed, and nothing else.
 
+use std::collections::BTreeMap;
+
 use tidewater_books::Reason;
 use tidewater_proof::{Height, Lane, LedgerId, MessageId};
 
 use super::{Case, Findings, Gist, Kind, Ledger, Promise, Ruling};
-use crate::record::{Answer, Intent, Sending, Tracking};
+use crate::record::{Answer, Fingerprint, Intent, Sending, Tracking};
 
 pub(super) fn check(case: Case, ledger: &Ledger, findings: &mut Findings) {
     let mut rulings = ledger.rulings.clone();
@@ -17,15 +19,24 @@ pub(super) fn check(case: Case, ledger: &Ledger, findings: &mut Findings) {
     }
     let unclaimed = ledger.outboxes.iter().map(|outbox| vec![true; outbox.len()]).collect();
     let mut outboxes = Outboxes { ledger, unclaimed, findings };
+    let mut given_up = BTreeMap::new();
     for record in case.records {
         let numbered = record.transactions.iter().enumerate();
         for (number, sending) in numbered.filter(|(_, sending)| sending.source == ledger.id) {
             let found = rulings.binary_search_by_key(&sending.id, |ruling| ruling.id);
-            if let Err((promise, how)) = compare(sending, found.ok().map(|place| rulings[place])) {
+            let ruling = found.ok().map(|place| rulings[place]);
+            if let Err((promise, how)) = compare(sending, ruling) {
                 outboxes.findings.add(promise, || format!("transaction {number} {how}"));
             }
             if sending.answer == Answer::Accepted {
                 outboxes.claim_sent(sending, &record.messages[sending.places()]);
+            }
+            if sending.answer == Answer::GivenUp
+                && ruling.is_some_and(|it| it.answer == Answer::Accepted)
+            {
+                for message in &record.messages[sending.places()] {
+                    *given_up.entry((message.destination.index(), message.body)).or_default() += 1;
+                }
             }
         }
     }
@@ -37,6 +48,7 @@ pub(super) fn check(case: Case, ledger: &Ledger, findings: &mut Findings) {
         }
     }
     outboxes.claim_owed();
+    outboxes.claim_given_up(given_up);
     outboxes.leave_nothing(case.circumstances.shared);
 }
 
@@ -48,6 +60,11 @@ fn compare(sending: &Sending, ruling: Option<Ruling>) -> Result<(), (Promise, St
     let told = is_final.then_some((answer, Height(sending.height.into())));
     let accepted = answer == Answer::Accepted || matches!(held, Some((Answer::Accepted, _)));
     let broken = match intent {
+        Intent::Valid
+            if answer == Answer::GivenUp && !matches!(held, Some((Answer::Rejected, _))) =>
+        {
+            return Ok(());
+        }
         Intent::Valid if !matches!(answer, Answer::Accepted | Answer::LaneFull) => {
             Promise::Included
         }
@@ -133,6 +150,25 @@ impl Outboxes<'_> {
                     self.findings.add(Promise::Refunded, how);
                 }
             }
+        }
+    }
+
+    /// Transactions that were given up and became final all the same. Their senders never learned the
+    /// messages' numbers, so these are counted by destination and body.
+    fn claim_given_up(&mut self, mut owed: BTreeMap<(usize, Fingerprint), u64>) {
+        for (destination, outbox) in self.ledger.outboxes.iter().enumerate() {
+            let unclaimed = self.unclaimed[destination].iter_mut().zip(outbox).filter(|it| *it.0);
+            for (is_unclaimed, gist) in unclaimed {
+                if let Some(count @ 1..) = owed.get_mut(&(destination, gist.body)) {
+                    (*count, *is_unclaimed) = (*count - 1, false);
+                }
+            }
+        }
+        for ((destination, _), _) in owed.into_iter().filter(|(_, count)| *count > 0) {
+            let how = || {
+                format!("{}/{destination} lacks a message of a final transaction", self.ledger.id)
+            };
+            self.findings.add(Promise::Intact, how);
         }
     }
 

@@ -82,7 +82,7 @@ pub async fn play(
     let disk_bytes = disk.peak_bytes();
     drop(disk);
     following.shutdown().await;
-    let (progress, lateness) = (load.progress(), load.lateness());
+    let (progress, lateness, answers) = (load.progress(), load.lateness(), load.answer_times());
     let record = load.finish().context("the load kept no record")?;
     let uploaded_bytes = watch::uploaded_bytes(&host, &honest).await;
 
@@ -121,6 +121,7 @@ pub async fn play(
         usage: watched.network.by_role(),
         load: progress,
         load_lateness: lateness,
+        answers,
         load_usage: watched.load.total(),
         start_us: record.start_us,
         drain_s: watched.drain.as_secs_f64(),

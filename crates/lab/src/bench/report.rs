@@ -39,6 +39,8 @@ pub struct Report {
     pub load: Progress,
     /// How long after their scheduled times transactions left.
     pub load_lateness: Option<Spread>,
+    /// How long after their scheduled times they had a definite answer from their source.
+    pub answers: Option<Spread>,
     /// What the load itself used, with the proxy that plays the network's faults.
     pub load_usage: Usage,
     /// The start of the first phase, in Unix microseconds.
@@ -127,6 +129,7 @@ impl Report {
             ("p99_ms", relay.map(|it| it.p99_ms)),
             ("max_ms", relay.map(|it| it.max_ms)),
             ("worst_lane_p99_ms", worst_lane.as_ref().map(|(_, it)| it.p99_ms)),
+            ("answer_p99_ms", self.answers.map(|it| it.p99_ms)),
             ("end_to_end_p99_ms", end_to_end.map(|it| it.p99_ms)),
             ("rate", rate),
             ("recovery_s", self.latency.recoveries_s.iter().copied().reduce(f64::max)),

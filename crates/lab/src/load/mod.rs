@@ -192,6 +192,11 @@ impl Load {
         self.state.lock().lateness.spread()
     }
 
+    /// How long after their scheduled times the measured transactions were answered, if a record is kept.
+    pub fn answer_times(&self) -> Option<Spread> {
+        self.state.lock().recorder.as_ref()?.answer_times()
+    }
+
     /// Sends nothing new from now on, but still listens.
     pub fn stop(&self) {
         self.state.lock().stopped = true;

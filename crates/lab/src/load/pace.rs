@@ -70,6 +70,9 @@ pub(super) fn send(
         }
         let tag = state.lock().sending(&composed, due.elapsed())?;
         let submit = || match &composed.content {
+            Ok(transaction) if composed.draft.gives_up => {
+                session.try_submit(transaction.clone(), tag)
+            }
             Ok(transaction) => session.submit(transaction.clone(), tag),
             Err(bytes) => session.submit_raw(LedgerId(composed.draft.source), bytes.clone(), tag),
         };

@@ -5,9 +5,13 @@ use std::{collections::HashMap, ops::Range};
 use tidewater_books::{Reason, Rejection};
 use tidewater_client::Event;
 use tidewater_proof::{Height, Lane, LedgerId, MessageId, Sequence};
+use tidewater_wire::pb::Declined;
 
 use super::Composed;
-use crate::record::{Answer, Record, Sending};
+use crate::{
+    figures::{Spread, Times},
+    record::{Answer, Record, Sending},
+};
 
 const PAGE: u64 = 1024;
 const MAX_SURPRISES: usize = 100;
@@ -17,6 +21,7 @@ pub struct Recorder {
     record: Record,
     /// Which transaction and message await each receipt, by pages of a lane's sequence numbers.
     awaiting: HashMap<(Lane, u64), Page>,
+    answers: Times,
 }
 
 struct Page {
@@ -27,7 +32,7 @@ struct Page {
 impl Recorder {
     /// Goes on from `record`.
     pub fn new(record: Record) -> Self {
-        Self { record, awaiting: HashMap::new() }
+        Self { record, awaiting: HashMap::new(), answers: Times::default() }
     }
 
     /// Notes a transaction that is about to be sent, and returns the tag to send it under.
@@ -49,6 +54,12 @@ impl Recorder {
 
     /// Notes what the client learned at `now_us`.
     pub fn told(&mut self, event: &Event, now_us: u64) {
+        if let Some(sending) =
+            event.tag().and_then(|tag| self.record.transactions.get(tag as usize))
+            && self.record.measured.iter().any(|phase| phase.contains(&sending.due_us))
+        {
+            self.answers.add(sending.due_us, now_us);
+        }
         match event {
             Event::Accepted { tag, height, messages, .. } => {
                 self.answered(*tag, Answer::Accepted, *height);
@@ -58,6 +69,9 @@ impl Recorder {
                 self.answered(*tag, Answer::LaneFull, *height);
             }
             Event::Rejected { tag, height, .. } => self.answered(*tag, Answer::Rejected, *height),
+            Event::TurnedAway { tag, reason: Declined::TryLater, .. } => {
+                self.answered(*tag, Answer::GivenUp, Height(0));
+            }
             Event::TurnedAway { tag, .. } => self.answered(*tag, Answer::TurnedAway, Height(0)),
             Event::TooOld { tag, .. } => self.answered(*tag, Answer::TurnedAway, Height(0)),
             // The audit finds that the message has no receipt, and judges whether it should.
@@ -69,6 +83,11 @@ impl Recorder {
                 self.receipts(*lane, sequences, *height, refusals, now_us);
             }
         }
+    }
+
+    /// From their scheduled times until their answers, for the measured phases' transactions.
+    pub fn answer_times(&self) -> Option<Spread> {
+        self.answers.spread()
     }
 
     /// The source of each transaction that has no answer yet.

@@ -35,6 +35,8 @@ pub struct Draft {
     pub intent: Intent,
     /// Whether it is sent a second time.
     pub resubmitted: bool,
+    /// Whether it is dropped if it is told "try later".
+    pub gives_up: bool,
     /// Decides all the rest.
     pub seed: u64,
 }
@@ -126,6 +128,7 @@ impl Iterator for Schedule {
             nonce: *used,
             intent: Intent::Valid,
             resubmitted: self.draws.random_bool(traffic.resubmitted),
+            gives_up: traffic.give_up,
             seed: self.draws.random(),
         };
         *used += 1;
@@ -140,7 +143,8 @@ impl Iterator for Schedule {
                 SPOILED_NONCES + self.spoiled
             };
             self.spoiled += 1;
-            self.extra = Some(Draft { nonce, intent, resubmitted: false, ..draft });
+            self.extra =
+                Some(Draft { nonce, intent, resubmitted: false, gives_up: false, ..draft });
         }
         Some(draft)
     }

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tidewater_client::{Event, Events};
 use tidewater_proof::Lane;
+use tidewater_wire::pb::Declined;
 use tokio::sync::mpsc;
 
 use super::{Composed, Recorder, polls::Polls};
@@ -26,6 +27,8 @@ pub struct Progress {
     pub answered: u64,
     /// Messages in the valid transactions.
     pub messages: u64,
+    /// Transactions that were told "try later" and dropped.
+    pub given_up: u64,
     /// Messages that are final on their source.
     pub accepted: u64,
     /// Messages with a receipt.
@@ -96,6 +99,10 @@ impl State {
                 for message in messages {
                     *progress.awaited.entry(message.lane).or_default() += 1;
                 }
+            }
+            Event::TurnedAway { reason: Declined::TryLater, .. } => {
+                progress.answered += 1;
+                progress.given_up += 1;
             }
             Event::Rejected { .. } | Event::TurnedAway { .. } | Event::TooOld { .. } => {
                 progress.answered += 1

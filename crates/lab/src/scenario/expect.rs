@@ -7,12 +7,13 @@ use toml::Spanned;
 
 use super::keys::{Flaw, bounded};
 
-const KEYS: [&str; 14] = [
+const KEYS: [&str; 15] = [
     "p50_ms",
     "p99_ms",
     "max_ms",
     "worst_lane_p99_ms",
     "end_to_end_p99_ms",
+    "answer_p99_ms",
     "rate",
     "recovery_s",
     "evidence",

@@ -49,6 +49,8 @@ pub struct Traffic {
     pub refused: f64,
     /// The share of transactions sent a second time, to another replica.
     pub resubmitted: f64,
+    /// Whether a transaction that is told "try later" is dropped, and not sent again.
+    pub give_up: bool,
     /// Extra transactions that the source must turn away, for each valid one.
     pub invalid: f64,
     /// Status queries for each message.
@@ -100,6 +102,7 @@ impl Traffic {
             batch: 1,
             refused: 0.002,
             resubmitted: 0.005,
+            give_up: false,
             invalid: 0.0,
             polls: 0.0,
             from: (0..ledgers).collect(),
@@ -138,6 +141,7 @@ macro_rules! with_traffic_keys {
             batch: Key<u32>,
             refused: Key<f64>,
             resubmitted: Key<f64>,
+            give_up: Option<bool>,
             invalid: Key<f64>,
             polls: Key<f64>,
             from: Key<Vec<u16>>,
@@ -154,6 +158,7 @@ macro_rules! with_traffic_keys {
                     batch: or(&self.batch, base.batch, 1..=1_000_000)?,
                     refused: or(&self.refused, base.refused, 0.0..=1.0)?,
                     resubmitted: or(&self.resubmitted, base.resubmitted, 0.0..=1.0)?,
+                    give_up: self.give_up.unwrap_or(base.give_up),
                     invalid: or(&self.invalid, base.invalid, 0.0..=1.0)?,
                     polls: or(&self.polls, base.polls, 0.0..=1000.0)?,
                     from: ledgers(&self.from, &base.from, size)?,

@@ -122,6 +122,22 @@ fn a_valid_transaction_that_never_became_final_is_caught() {
 }
 
 #[test]
+fn a_transaction_that_was_given_up_may_be_final_but_only_with_its_own_messages() {
+    let give_up = |record: &mut Record| {
+        let sending = first(record, Intent::Valid);
+        sending.answer = Answer::GivenUp;
+        sending.places().start
+    };
+    let run = Miniature::played();
+    assert_eq!(run.broken(|record, _| _ = give_up(record)), []);
+    let broken = run.broken(|record, _| {
+        let place = give_up(record);
+        record.messages[place].body.0 ^= 1;
+    });
+    assert!(broken.contains(&Intact) && broken.contains(&NothingElse));
+}
+
+#[test]
 fn an_invalid_transaction_that_a_ledger_accepted_is_caught_whatever_its_sender_was_told() {
     for intent in [Intent::BadSignature, Intent::Overdraft, Intent::Malformed] {
         let broken = Miniature::played().broken(|record, held| {
