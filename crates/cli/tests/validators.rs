@@ -29,6 +29,23 @@ fn oversized_and_endless_headers_stop_no_other_lane_and_no_restart() {
     );
 }
 
+/// A validator that has signed an ordinary header refuses a longer one as a conflict. So here all lose
+/// their logs first, and only the check of the lists' length protects them. Later they reopen their new logs.
+#[test]
+fn oversized_headers_stop_no_other_lane_though_the_validators_have_no_history_to_compare() {
+    play(
+        "network = { ledgers = 3, validators = 4, relayers = 1 }
+        traffic.accounts = 99
+        phase = [{ seconds = 20, rate = 100 }]
+        fault = [
+            { at = 1, do = 'capture', who = ['ledger/0'], behaviour = ['bloat'] },
+            { at = 3, seconds = 1, do = 'kill', who = ['validator/0..3'], disk = 'empty' },
+            { at = 14, seconds = 1, do = 'kill', who = ['validator/0..3'] },
+        ]
+        expect.evidence = 0",
+    );
+}
+
 fn pay(desk: &Desk) {
     desk.send("transfer --from 0/1 --to 1/1 --amount 1");
 }
