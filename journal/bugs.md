@@ -210,6 +210,63 @@ The test no longer fails if a relayer is slow to reconnect, which it had demande
 can come out shorter. On a small `fork` the old and the new check 4 gave the same figures. With the new doctoring the old one passed, at a p99 of 0.04 s, and the new one failed, at 64.9 s.
 The `bound` only gains a condition, though no doctored record tries it. Check 29 still lets an endless absence of relayers stop its clock, as it did before; check 4 no longer does.
 
+### From `aace26a` to `8eb2c2b`
+
+Somebody who had written none of the changes read every changed or deleted test, audit check, invariant and checker check. Those not listed here only follow new names and bytes, or are stricter.
+
+| change | verdict |
+| --- | --- |
+| The audit's balances allow for held transfers | **Too wide; made strict.** Any held transfer was excused, so a ledger that both held and credited a captured source's transfer passed. Now a block must have released it while the balances were read. |
+| The tests of newcomers, shrinking committees and bare handovers are deleted | Their rule, one branch across epochs, is gone by design. **One half still holds and is restored:** a member who stays never signs a certified handover against its own vote. |
+| The simulation demands one certified branch only within an epoch | Accepted, for the same reason. It is the old check in any run with one epoch after the fork. That a destination refuses the other branch is tested in the books, and not by the simulation. |
+| The simulation lets a log forget a vote if it is in a later era | Accepted: a later era forbids those votes. Nothing tested that across a power cut, and now a test does. |
+| The fuel burner's test | The bounds are now exact. **It had lost** the burner that fills memory, and the demand that the lane drains. Both are back. |
+| The books' tests of a minority, and of three missed changes | The minority was no longer tried against a ledger, and is again. The delivery after three handovers is left to the test on real processes. |
+| The tests of "pruned" are replaced | Stricter: nobody's word now replaces a proof. |
+| Two contracts that answer each other get ten times the fuel | Accepted. A reply now has only the fuel that is left, and the test still demands that the hop limit ends it. |
+| A bought committee's overflow is tried with the highest limits | Accepted. Under the default limits it would be held and never reach the balance. The demands are the same. |
+| The relayer is stopped while forged handovers lead a lane away | Accepted. A running one now freezes the lane before the forgery, and one that comes later must find it unaided. |
+| The twins of a forked ledger set `skip_validator_checks` | Accepted. Only the two Byzantine replicas do. |
+| So do the honest replicas of a ledger that missed a handover | Accepted as the documented step. It is a cost: that ledger starts with no check against an old backup. |
+| At most f simulated validators lie to a starting ledger | Accepted. The cap matters only with 14 twins, which is beyond tolerance. The liars only withhold, and no story restores a whole ledger. |
+| The checker's check 10 no longer expects a lone false vote to be named | Accepted: only a key's own two signatures convict it. |
+| Its check 22 expects checkpoints for evidence, eras and adoptions | Accepted. It still demands one exactly when the rule gives one. In one small `fork`, 60 forged messages were applied, and all 10 doctored records were caught, `a_forgery_is_not_the_checkers_own` among them. |
+| The `usurp` attacker starts sooner | Accepted. It had done nothing in time. The scenario and its demands are the same. |
+| `plant-bugs` plants the skipped gap check twice, and one bug in another file | Accepted: the same eight bugs. Every place was checked to exist, and the script was not run. |
+
+## The old failures, played again
+
+The tests in [faults.md](../docs/faults.md#attacks-that-have-worked-on-tidewater) use new types, so their steps were repeated on the old code.
+[`experiments/old-failures`](../experiments/old-failures) has a script for the binary, and a patch with tests for the cores. Each was run once.
+
+| attack | on | what happened |
+| --- | --- | --- |
+| A ledger names its own committee | `886e563`, which has the attacker and the old rotation | The lanes between the other two ledgers stopped, and had not moved after 120 s |
+| Oversized headers | `886e563` without `978ce66` | All lanes stopped, and had not moved when the run was ended after 50 s |
+| Minting; a fork | the old books | 2^60 was credited; the lane did not freeze |
+| A second header | the old evidence | It named five honest validators of seven |
+| A far handover | the old evidence | A later true certificate gave none. The relayer's restart was not played |
+| Governors | the old books | They seated one key at once, and had a true transfer credited twice |
+| A restored source | the old binary | `send --wait` exited 0. The payer had lost 101, and the payee had gained 11 |
+| A refunded transfer's proof | the old binary | `verify` called it valid, and exited 0 |
+| A repeated `send` | the old binary | "Another transaction has used this nonce", for a payment that was made |
+| A failed allocation | the old binary | The call was not applied after 30 s, and no log mentioned the allocation |
+| A zeroed or random log | the old binary | The validator voted again, and logged nothing |
+| Three flipped bits | the old binary | Two were unnoticed after 30 s. The ledger had pruned nothing, and did not stop |
+| A validator that stays behind | the old collector | No certificate in 1,600 checkpoints |
+| A pruned payment | the old binary | 404 for its id, and "turned the transaction away" |
+| A replica that is cut off | the old binary | 404 for five of twelve requests for a receipt that existed, and it was still ready after 15 s |
+| Fast clocks | the old binary | Fresh transfers were refused as expired, also after the clocks were set right |
+
+These only follow from the old rules, and were not played: the vote that leaves without a sync, the stop of a ledger that has pruned, the erased keys, and the early pruning.
+
+**The first test of oversized headers missed the attack.** Without the length check its lanes still went on, because a validator that has signed an
+ordinary header refuses a longer one as a conflict. The original attack got round that with a handover. A second test now empties the validators' disks first.
+
+**Two bugs, found by writing the missing tests of held transfers across an adoption.** An adoption without a freeze released a held forgery with no review.
+And a forgery that was still held shared its number with the true message, so an order to discard one would have destroyed both. An adoption now pauses the lane for
+review if anything is held, and a held transfer is discarded when a delivery gives its number to other bytes.
+
 ## Found by reading the trail
 
 Nothing can be sent, delivered, claimed or acknowledged on a ledger's lane to itself, and the trail is pruned and restored as any acknowledged lane is.
