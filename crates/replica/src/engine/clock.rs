@@ -4,37 +4,46 @@
 //! long, and this clock jumps past them when a leader is deposed. The engine then votes to skip the
 //! view by its own rules, as it would after a pause of the process.
 
+use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use tokio::sync::watch;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use crate::workers::Workers;
 
 #[derive(Clone)]
 pub struct EngineClock {
     real: Workers,
-    skipped: watch::Sender<Duration>,
+    skipped: Arc<Mutex<Duration>>,
+    /// Not a `watch`, which wakes its readers in an order that no simulation's seed fixes.
+    has_skipped: Arc<Notify>,
 }
 
 impl EngineClock {
     pub fn new(real: Workers) -> Self {
-        Self { real, skipped: watch::Sender::default() }
+        Self { real, skipped: Arc::default(), has_skipped: Arc::default() }
     }
 
     pub fn skip(&self, duration: Duration) {
-        self.skipped.send_modify(|skipped| *skipped += duration);
+        *self.skipped.lock() += duration;
+        self.has_skipped.notify_waiters();
     }
 
     pub(super) fn now(&self) -> SystemTime {
-        UNIX_EPOCH + self.real.now() + *self.skipped.borrow()
+        UNIX_EPOCH + self.real.now() + *self.skipped.lock()
     }
 
     pub(super) async fn sleep_until(self, at: SystemTime) {
-        let mut skips = self.skipped.subscribe();
-        while let Some(wait) = at.duration_since(self.now()).ok().filter(|wait| !wait.is_zero()) {
+        loop {
+            let skip = self.has_skipped.notified();
+            let wait = at.duration_since(self.now()).unwrap_or_default();
+            if wait.is_zero() {
+                return;
+            }
             tokio::select! {
                 biased;
-                _ = skips.changed() => {}
+                () = skip => {}
                 () = self.real.sleep(wait) => {}
             }
         }
