@@ -225,6 +225,7 @@ class Reader:
 
     def transaction(self):
         start = self.u16(), self.u64(), self.u64(), self.hash()
+        _deadline_ms = self.maybe(self.u64)
         orders = self.choice(lambda: self.many(self.order), self.blob, self.hash, self.u64)
         return Transaction(*start, orders if isinstance(orders, tuple) else (), self.take(64))
 
@@ -270,7 +271,7 @@ class Reader:
         return Outcome(*start, self.rejection() if start[3] == REJECTED else self.u64())
 
     def rejection(self):
-        sizes = 2 + 8, 2, 0, 0, 2 + 2 + 8, 8 + 8, 0
+        sizes = 2 + 8, 2, 0, 0, 2 + 2 + 8, 8 + 8, 0, 0
         return self.choice(*(lambda size=size: self.take(size) for size in sizes))
 
     def refused(self):

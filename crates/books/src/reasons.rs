@@ -56,11 +56,14 @@ pub enum Rejection {
          {asset} now: send less, or later, under a new nonce"
     )]
     RateLimited { destination: LedgerId, asset: Asset, allowance: u64 },
+    #[error("its deadline had passed")]
+    DeadlinePassed,
 }
 
 canonical!(enum Rejection {
     0 => Overdraft { asset, balance }, 1 => LaneFull { destination }, 2 => InvalidContract, 3 => NoRoom,
     4 => RateLimited { destination, asset, allowance }, 5 => OverQuota { needed, free }, 6 => NotOwner,
+    7 => DeadlinePassed,
 });
 
 /// Why a destination refused a message.

@@ -73,6 +73,7 @@ struct Fields {
     account: AccountId,
     nonce: u64,
     key: VerifyingKey,
+    deadline_ms: Option<u64>,
     action: Action,
     signature: Signature,
     bytes: Bytes,
@@ -91,8 +92,21 @@ impl Transaction {
         action: Action,
         key: &impl AccountKey,
     ) -> Result<Self, Malformed> {
+        Self::sign_with_deadline(network, ledger, account, nonce, None, action, key)
+    }
+
+    /// The same, with a [deadline](Self::deadline_ms).
+    pub fn sign_with_deadline(
+        network: NetworkId,
+        ledger: LedgerId,
+        account: AccountId,
+        nonce: u64,
+        deadline_ms: Option<u64>,
+        action: Action,
+        key: &impl AccountKey,
+    ) -> Result<Self, Malformed> {
         let mut bytes = Vec::with_capacity(256);
-        (ledger, account, nonce, key.public(), action).encode(&mut bytes);
+        (ledger, account, nonce, key.public(), deadline_ms, action).encode(&mut bytes);
         key.sign_transaction(signed_digest(network, &bytes)).encode(&mut bytes);
         Self::from_bytes(bytes.into())
     }
@@ -131,6 +145,12 @@ impl Transaction {
     /// The key that is said to have signed. It travels along so that checking needs no state.
     pub fn key(&self) -> &VerifyingKey {
         &self.0.key
+    }
+
+    /// The last block time, in Unix milliseconds, at which it can take effect. A later block rejects
+    /// it, so sending it again then gets a receipt that proves whether it ever took effect.
+    pub fn deadline_ms(&self) -> Option<u64> {
+        self.0.deadline_ms
     }
 
     /// What it does.
@@ -190,7 +210,8 @@ impl Encode for Transaction {
 impl Decode for Transaction {
     fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
         let start = reader.position();
-        let (ledger, account, nonce, key, action, signature) = reader.read()?;
+        let (ledger, account, nonce, key, deadline_ms, action) = reader.read()?;
+        let signature = reader.read()?;
         let bytes = reader.since(start);
         if bytes.len() > MAX_TRANSACTION {
             return Err(Malformed::TooLong { found: bytes.len(), limit: MAX_TRANSACTION });
@@ -201,6 +222,7 @@ impl Decode for Transaction {
             account,
             nonce,
             key,
+            deadline_ms,
             action,
             signature,
             bytes,

@@ -30,8 +30,25 @@ pub struct Wallet {
 impl Wallet {
     /// Signs `action`. To retry, send the same transaction again: signing again would pay again.
     pub fn sign(&mut self, action: Action) -> Result<Transaction, Error> {
+        self.sign_with_deadline(action, None)
+    }
+
+    /// The same, with a [deadline](Transaction::deadline_ms) after which it can only be rejected.
+    pub fn sign_with_deadline(
+        &mut self,
+        action: Action,
+        deadline_ms: Option<u64>,
+    ) -> Result<Transaction, Error> {
         let Self { network, ledger, account, nonce, .. } = *self;
-        let transaction = Transaction::sign(network, ledger, account, nonce, action, &self.key)?;
+        let transaction = Transaction::sign_with_deadline(
+            network,
+            ledger,
+            account,
+            nonce,
+            deadline_ms,
+            action,
+            &self.key,
+        )?;
         self.nonce = nonce.wrapping_add(1);
         Ok(transaction)
     }

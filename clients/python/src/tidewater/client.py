@@ -66,11 +66,12 @@ class Client:
     def __exit__(self, *_: object) -> None:
         self._gateway.close()
 
-    def sign(self, account: Account, action: Action) -> Transaction:
+    def sign(self, account: Account, action: Action, deadline_ms: int | None = None) -> Transaction:
         """Takes the account's next nonce, so that none is left out.
 
         The first is the gateway's word. The signature is randomised, so that an earlier or
         concurrent transaction with the same nonce and action cannot pass for this one.
+        A block whose time is after `deadline_ms` can only reject it.
         """
         key = account.ledger, account.number
         with self._nonce_lock:
@@ -79,7 +80,8 @@ class Client:
             else:
                 nonce = self._next_nonce.get(key) or self._reported_nonce(*key)
                 self._next_nonce[key] = nonce + 1
-        return account.sign(self.genesis.network, nonce, action, unique=True)
+        network = self.genesis.network
+        return account.sign(network, nonce, action, unique=True, deadline_ms=deadline_ms)
 
     def submit(self, transaction: Transaction) -> Verdict:
         """The final verdict. Safe to repeat.

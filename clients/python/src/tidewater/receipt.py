@@ -55,6 +55,11 @@ class NotOwner:
 
 
 @dataclass(frozen=True)
+class DeadlinePassed:
+    pass
+
+
+@dataclass(frozen=True)
 class LaneSpan:
     destination: U16
     sequences: Span
@@ -77,7 +82,16 @@ class Opened:
 
 @dataclass(frozen=True)
 class Rejected:
-    why: Overdraft | LaneFull | InvalidContract | NoRoom | RateLimited | OverQuota | NotOwner
+    why: (
+        Overdraft
+        | LaneFull
+        | InvalidContract
+        | NoRoom
+        | RateLimited
+        | OverQuota
+        | NotOwner
+        | DeadlinePassed
+    )
 
 
 @dataclass(frozen=True)

@@ -83,6 +83,7 @@ class Transaction:
     account: U64
     nonce: U64
     key: EdKey
+    deadline_ms: U64 | None
     action: Action
     signature: EdSignature
 
@@ -99,10 +100,16 @@ class Account:
     key: Key
 
     def sign(
-        self, network: Digest, nonce: int, action: Action, unique: bool = False
+        self,
+        network: Digest,
+        nonce: int,
+        action: Action,
+        unique: bool = False,
+        deadline_ms: int | None = None,
     ) -> Transaction:
         """With `unique`, no other call gives the same transaction, even for the same arguments."""
-        blank = Transaction(self.ledger, self.number, nonce, self.key.public, action, bytes(64))
+        key = self.key.public
+        blank = Transaction(self.ledger, self.number, nonce, key, deadline_ms, action, bytes(64))
         digest = tagged("tidewater/transaction/1", network, encode(blank)[:-64])
         sign = self.key.sign_hedged if unique else self.key.sign
         return replace(blank, signature=sign(b"\0" + digest))

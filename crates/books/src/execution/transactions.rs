@@ -106,7 +106,9 @@ impl Execution<'_> {
         // A rejected transaction has taken its place in a block all the same, so it pays too.
         self.rate_limiter.charge(account, transaction.cost());
         self.use_nonce(account, nonce);
+        let is_late = transaction.deadline_ms().is_some_and(|deadline| self.time_ms > deadline);
         let verdict = match transaction.action() {
+            _ if is_late => Err(Rejection::DeadlinePassed),
             Action::Send(orders) => self.send(account, orders).map(Verdict::Accepted),
             Action::Deploy { code } => self.deploy(account, code).map(Verdict::Deployed),
             Action::Open { key } => self.create(account, Some(*key), 0).map(Verdict::Opened),

@@ -17,6 +17,27 @@ fn a_transaction_sent_twice_pays_once() {
 }
 
 #[test]
+fn after_its_deadline_a_transaction_gets_a_receipt_that_it_never_took_effect() {
+    let net = Network::new();
+    let (network, mut books) = (net.keys.genesis.network, net.of(A).clone());
+    let [timely, late] = [0, 1].map(|nonce| {
+        let action = Action::Send(vec![transfer(B, BOB, 10)]);
+        Transaction::sign_with_deadline(network, A, ALICE, nonce, Some(5000), action, &key(ALICE))
+            .unwrap()
+    });
+    let mut execute = |time_ms, items: &[&Transaction]| {
+        let items = items.iter().map(|it| Item::from((*it).clone())).collect();
+        books.execute(&Block { time_ms, items, ..Block::default() }, &mut net.verifier())
+    };
+    assert!(matches!(verdict(&execute(5000, &[&timely])), Verdict::Accepted(_)));
+    execute(5001, &[]);
+    let executed = execute(4000, &[&timely, &late]);
+    assert_eq!(executed.entries.len(), 1);
+    assert_eq!(*verdict(&executed), Verdict::Rejected(Rejection::DeadlinePassed));
+    assert_eq!(executed.header.outbound[B.index()].size, 1, "a leader cannot set the time back");
+}
+
+#[test]
 fn nonces_may_come_in_any_order() {
     let mut net = Network::new();
     for nonce in [5, 0, 9, 4, 1] {

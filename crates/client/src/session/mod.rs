@@ -112,7 +112,8 @@ impl Session {
     }
 
     /// Like [`submit`](Self::submit), but it never waits for an overloaded ledger or a rate limit:
-    /// it is then turned away at once with "try later". It may still take effect, at most once.
+    /// it is then turned away at once with "try later". It may still take effect, at most once,
+    /// and not after its [deadline](Transaction::deadline_ms).
     pub fn try_submit(&self, transaction: Transaction, tag: u64) -> Result<(), Busy> {
         self.hand_in(transaction.ledger(), PendingTransaction::of(transaction, tag).giving_up())
     }
