@@ -20,10 +20,14 @@ use crate::workers::spread;
 const SIGNATURES_A_THREAD: usize = 384;
 /// Fewer bytes than this are hashed sooner than another thread starts.
 const BYTES_A_THREAD: usize = 256 << 10;
+/// About what a certificate and its proofs take.
+const SUBMISSION_BYTES: usize = 16 << 10;
 
 pub struct Candidate {
     pub digest: Digest,
     pub block: Arc<Block>,
+    /// The size of its transactions and delivered messages, and a rough one for the rest.
+    pub bytes: usize,
     proven: HashMap<Digest, Proven>,
     badly_signed: OnceLock<HashSet<Digest>>,
     is_kept: AtomicBool,
@@ -55,6 +59,7 @@ impl Candidate {
         }
         Ok(Self {
             digest: block.digest(),
+            bytes: block.items.iter().map(size).sum(),
             block: Arc::new(block),
             proven,
             badly_signed: OnceLock::new(),
@@ -111,6 +116,14 @@ impl Candidate {
             spread(&unknown, SIGNATURES_A_THREAD, |all| Transaction::verify_batch(network, all));
         let judged = unknown.iter().zip(verdicts);
         judged.filter(|(_, is_signed)| !is_signed).map(|(it, _)| it.id()).collect()
+    }
+}
+
+fn size(item: &Item) -> usize {
+    match (item, item.delivery()) {
+        (Item::Transaction(transaction), _) => transaction.bytes().len(),
+        (_, Some(delivery)) => delivery.excerpt.run.packed().len() + SUBMISSION_BYTES,
+        (_, None) => SUBMISSION_BYTES,
     }
 }
 

@@ -16,6 +16,7 @@ use tokio::sync::{mpsc, oneshot};
 use crate::candidate::Candidate;
 use crate::engine::View;
 use crate::follow::Asker;
+use crate::frame::Frame;
 use crate::node::Node;
 use crate::order::Link;
 use crate::pool::Pool;
@@ -25,6 +26,8 @@ use crate::{Failure, Runtime, unix_us};
 
 /// Blocks whose signatures are checked side by side during a replay.
 const REPLAYED_AT_ONCE: usize = 32;
+/// How many final blocks may wait for the executor, which commits those that do with one sync.
+pub const MAX_BATCH: usize = 64;
 
 pub enum Job {
     /// The next final block, with its finality proof if that came along.
@@ -70,7 +73,8 @@ impl<R: Runtime> Executor<R> {
             for candidate in spread(heights, 4, |share| share.iter().map(load).collect()) {
                 let candidate = candidate?;
                 let proof = node.stored_proof(candidate.block.height)?;
-                let durable = self.commit(&candidate, proof)?;
+                let durable = self.execute(&candidate, proof)?;
+                node.store.commit(&durable.executed)?;
                 self.hand_on(durable).await;
             }
         }
@@ -78,29 +82,47 @@ impl<R: Runtime> Executor<R> {
     }
 
     pub async fn run(self, mut jobs: mpsc::Receiver<Job>) -> Result<(), Failure> {
-        while let Some(job) = jobs.recv().await {
-            match job {
-                Job::Block { candidate, proof, final_us } => {
-                    if !self.node.executed.borrow().is_parent_of(&candidate.block) {
-                        continue;
+        let (mut waiting, mut batch) = (Vec::new(), Vec::new());
+        while jobs.recv_many(&mut waiting, MAX_BATCH).await > 0 {
+            let mut began = self.context.current();
+            for job in waiting.drain(..) {
+                match job {
+                    Job::Block { candidate, proof, final_us } => {
+                        let tip = Link::of_header(self.node.books.read().header());
+                        if tip.is_parent_of(&candidate.block) {
+                            batch.push((self.execute(&candidate, proof)?, candidate, final_us));
+                        }
                     }
-                    candidate.keep(&self.node)?;
-                    let durable = self.commit(&candidate, proof)?;
-                    announce_freezes(&durable.executed);
-                    self.hand_on(durable).await;
-                    let stored_us = unix_us(&self.context);
-                    (self.node.timings)(candidate.block.height, final_us, stored_us);
+                    Job::Restore { done } => {
+                        self.commit(std::mem::take(&mut batch)).await?;
+                        self.restore().await?;
+                        let _ = done.send(());
+                    }
                 }
-                Job::Restore { done } => {
-                    self.restore().await?;
-                    let _ = done.send(());
+                if self.context.current() >= began + self.node.timing.commit_window {
+                    self.commit(std::mem::take(&mut batch)).await?;
+                    began = self.context.current();
                 }
             }
+            self.commit(std::mem::take(&mut batch)).await?;
         }
         Ok(())
     }
 
-    fn commit(&self, candidate: &Candidate, proof: Option<Final>) -> Result<Durable, Failure> {
+    /// Makes executed blocks durable together, and hands them on. Each has the time it was final.
+    async fn commit(&self, batch: Vec<(Durable, Arc<Candidate>, u64)>) -> Result<(), Failure> {
+        let unwritten = batch.iter().filter(|(_, candidate, _)| !candidate.is_kept());
+        self.node.store.keep_blocks(unwritten.map(|(it, ..)| &*it.block))?;
+        self.node.store.commit_all(batch.iter().map(|(it, ..)| &it.executed))?;
+        for (durable, candidate, final_us) in batch {
+            announce_freezes(&durable.executed);
+            self.hand_on(durable).await;
+            (self.node.timings)(candidate.block.height, final_us, unix_us(&self.context));
+        }
+        Ok(())
+    }
+
+    fn execute(&self, candidate: &Candidate, proof: Option<Final>) -> Result<Durable, Failure> {
         let node = &*self.node;
         let mut verifier = candidate.check(node);
         let mut books = node.books.write();
@@ -123,7 +145,6 @@ impl<R: Runtime> Executor<R> {
         node.pool.lock().transactions.on_drained(count, queue, now);
         node.pool.lock().on_executed(&candidate.block, &executed.header, &inbound);
         drop(books);
-        node.store.commit(&executed)?;
         Ok(Durable {
             block: candidate.block.clone(),
             executed,
@@ -131,10 +152,21 @@ impl<R: Runtime> Executor<R> {
             scheduled_recovery,
             snapshot,
             proof,
+            signature: None,
         })
     }
 
-    async fn hand_on(&self, durable: Durable) {
+    /// Signs the header of a block that is on disk, and passes the block to the sealer.
+    async fn hand_on(&self, mut durable: Durable) {
+        if durable.proof.is_none() {
+            let (header, again) = (&durable.executed.header, false);
+            let signature = *durable.signature.insert(header.sign(&self.node.key));
+            self.node.peers.broadcast(&Frame::Signature {
+                height: header.height,
+                signature,
+                again,
+            });
+        }
         self.node.on_executed(Link::of_header(&durable.executed.header), &durable.block);
         crate::relay::forwarding::on_executed(&self.node, &durable.block, &durable.executed.header);
         let _ = self.sealer.send(Input::Durable(Box::new(durable))).await;

@@ -58,6 +58,8 @@ pub struct Node {
     pub sealed: broadcast::Sender<Arc<Sealed>>,
     /// Tells the orderer that something which it may be waiting for has happened.
     pub stirred: Notify,
+    /// Tells it that a block was executed or sealed, which matters only while it waits for that.
+    pub advanced: Notify,
     /// Tells it of a new transaction, which only an idle leader cares to know.
     pub fed: Notify,
     /// Tells [`crate::forward`] of the same.
@@ -266,13 +268,12 @@ impl Node {
             *is_final |= block.greetings.contains(greeting);
         }
         self.executed.send_replace(link);
-        self.stirred.notify_one();
+        self.advanced.notify_one();
     }
 
     pub fn on_sealed(&self, sealed: Sealed) {
-        let Block { height, view, items, .. } = &*sealed.block;
-        self.on_view(*view);
-        self.pacemaker.lock().on_sealed(*height, items.is_empty(), self.workers.now());
+        self.on_view(sealed.block.view);
+        self.pacemaker.lock().on_sealed(&sealed.block, self.workers.now());
         let (sealed, mut progress) = (Arc::new(sealed), self.progress.lock());
         progress.sealed = sealed.block.height;
         progress.newest = Some(sealed.clone());
@@ -281,7 +282,7 @@ impl Node {
             self.tip.send_replace(Some(sealed.clone()));
             let _ = self.sealed.send(sealed);
         }
-        self.stirred.notify_one();
+        self.advanced.notify_one();
     }
 
     /// The books have jumped, and until the next block there is no tip that goes with them.

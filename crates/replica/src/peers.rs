@@ -17,6 +17,9 @@ use tokio::sync::oneshot;
 use crate::clock::median_offset_ms;
 use crate::frame::{Answer, Frame, Question, Status};
 
+/// The most bytes that a vote may have to wait behind.
+const MAX_PASSENGER: usize = 64 << 10;
+
 /// Clocks that seem closer than this differ by how they were read.
 const NOISE_MS: u64 = 20;
 
@@ -83,6 +86,13 @@ impl Peers {
 
     pub fn broadcast(&self, frame: &Frame) {
         self.send(self.others(), frame);
+    }
+
+    /// Broadcasts a frame that our vote follows at once. A small one shares that vote's write.
+    pub fn broadcast_before_vote(&self, frame: &Frame) {
+        let bytes = frame.to_bytes();
+        let class = if bytes.len() <= MAX_PASSENGER { Class::Passenger } else { frame.class() };
+        self.others().for_each(|peer| self.links.send(peer, class, bytes.clone()));
     }
 
     pub async fn ask(

@@ -15,11 +15,11 @@ use crate::candidate::Candidate;
 use crate::certificates::Certificates;
 use crate::door::Turns;
 use crate::engine::{Application, EngineClock, Inlets, Journal, Seats};
-use crate::execute::{Executor, open_books};
+use crate::execute::{Executor, MAX_BATCH, open_books};
 use crate::follow::{self, Follower};
 use crate::metrics::Reasons;
 use crate::node::{Node, Progress};
-use crate::order::{Link, MAX_LAG, Orderer};
+use crate::order::{Link, Orderer};
 use crate::pacemaker::Pacemaker;
 use crate::peers::{Links, Peers};
 use crate::pool::Pool;
@@ -132,6 +132,7 @@ impl Replica {
             tip: watch::Sender::new(None),
             sealed: broadcast::Sender::new(32),
             stirred: Notify::new(),
+            advanced: Notify::new(),
             fed: Notify::new(),
             held: Notify::new(),
             progress: Mutex::new(Progress {
@@ -247,7 +248,7 @@ async fn live(
 ) -> Result<Infallible, Failure> {
     let (to_orderer, arrivals) = mpsc::channel(64);
     let (to_sealer, durable) = mpsc::channel(256);
-    let (to_executor, jobs) = mpsc::channel(2 * MAX_LAG as usize);
+    let (to_executor, jobs) = mpsc::channel(MAX_BATCH);
     let (from_engine, requests) = mpsc::channel(64);
     let task = |label| (context.child(label), node.clone());
 

@@ -15,7 +15,7 @@ use tidewater_wire::MAX_FRAME;
 use tokio::sync::mpsc;
 
 use crate::candidate::Candidate;
-use crate::engine::{Channel, Decision};
+use crate::engine::{Channel, Decision, claimed_view};
 use crate::frame::{Answer, Frame, Outline, Question, Status};
 use crate::node::Node;
 use crate::order::Arrival;
@@ -89,7 +89,12 @@ impl Router {
                 if channel == Channel::Votes {
                     share.remember_vote(&message);
                 }
-                self.node.inlets.deliver(channel, peer, message);
+                // What is about a decided view would wake the engine's thread for nothing.
+                let view = claimed_view(channel, &message, self.shares.len() + 1);
+                let decided = self.node.decisions.borrow().as_ref().map_or(0, Decision::view);
+                if view.is_none_or(|view| view > decided) {
+                    self.node.inlets.deliver(channel, peer, message);
+                }
             }
             Frame::Forward(transactions) if transactions.len() > forward::MAX_FORWARDED => {}
             Frame::Forward(transactions) => {
@@ -107,10 +112,11 @@ impl Router {
             Frame::Wanted(digest) => self.send_block(share, digest),
             Frame::Signature { height, signature, again } => {
                 self.node.pacemaker.lock().on_signature(peer, height, self.node.workers.now());
-                if again && height <= self.node.sealed_height() {
+                if height > self.node.sealed_height() {
+                    let _ = self.sealer.try_send(seal::Input::Signature(peer, height, signature));
+                } else if again {
                     self.send_proof(share, height);
                 }
-                let _ = self.sealer.try_send(seal::Input::Signature(peer, height, signature));
             }
             Frame::Complaint(term) => {
                 self.node.pacemaker.lock().on_complaint(peer, term, self.node.workers.now());

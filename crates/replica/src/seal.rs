@@ -1,4 +1,4 @@
-//! Signs each durable block's header, and gathers a quorum of such signatures: its finality proof.
+//! Gathers a quorum of signatures on each durable block's header: its finality proof.
 //!
 //! Promises that blocks are shown to the world in order, each only with its proof. A header follows
 //! from the chain alone, so signing again after a lost disk is signing the same. Signatures that
@@ -21,7 +21,7 @@ use crate::{Failure, Runtime, Sealed};
 const WINDOW: u64 = 256;
 const REPEAT: Duration = Duration::from_millis(100);
 
-/// A block whose effects are on this replica's disk. Only the executor makes one.
+/// An executed block. The executor hands it on once its effects are on this replica's disk.
 pub struct Durable {
     pub block: Arc<Block>,
     pub executed: Executed,
@@ -30,6 +30,8 @@ pub struct Durable {
     /// The books after this block, if a snapshot is due.
     pub snapshot: Option<Books>,
     pub proof: Option<Final>,
+    /// Our signature, which the peers have been sent, unless the block came with its proof.
+    pub signature: Option<Signature>,
 }
 
 pub enum Input {
@@ -61,7 +63,7 @@ impl<R: Runtime> Sealer<R> {
                 biased;
                 () = self.context.sleep_until(repeat_at), if !self.waiting.is_empty() => {
                     let asked = self.waiting.iter().take(16).chain(self.waiting.iter().skip(16).last());
-                    asked.for_each(|durable| self.sign(durable, true));
+                    asked.for_each(|durable| self.repeat(durable));
                     repeat_at = self.context.current() + REPEAT;
                 }
                 input = inputs.recv() => {
@@ -81,26 +83,19 @@ impl<R: Runtime> Sealer<R> {
         self.waiting.front().map(|durable| durable.block.height)
     }
 
-    fn sign(&self, durable: &Durable, again: bool) {
-        let header = &durable.executed.header;
-        let ours = self.signatures.get(&header.height).and_then(|by| by.get(&self.node.peers.me()));
-        if let Some(&signature) = ours {
-            self.node.peers.broadcast(&Frame::Signature {
-                height: header.height,
-                signature,
-                again,
-            });
+    fn repeat(&self, durable: &Durable) {
+        if let Some(signature) = durable.signature {
+            let height = durable.block.height;
+            self.node.peers.broadcast(&Frame::Signature { height, signature, again: true });
         }
     }
 
     fn on_input(&mut self, input: Input) {
         match input {
             Input::Durable(durable) => {
-                if durable.proof.is_none() {
-                    let header = &durable.executed.header;
-                    let signatures = self.signatures.entry(header.height).or_default();
-                    signatures.insert(self.node.peers.me(), header.sign(&self.node.key));
-                    self.sign(&durable, false);
+                if let Some(signature) = durable.signature {
+                    let signatures = self.signatures.entry(durable.block.height).or_default();
+                    signatures.insert(self.node.peers.me(), signature);
                 }
                 self.waiting.push_back(*durable);
             }

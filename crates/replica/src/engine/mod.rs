@@ -29,7 +29,7 @@ pub use channels::{Channel, Inlets};
 pub use clock::EngineClock;
 pub use journal::Journal;
 use journal::Journalled;
-pub use seats::{Cast, Decision, Seats};
+pub use seats::{Cast, Decision, Seats, claimed_view};
 use terms::Leaders;
 pub use terms::{PIPELINE_VIEWS, Term};
 

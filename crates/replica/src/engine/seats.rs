@@ -18,7 +18,7 @@ use commonware_utils::ordered::Set;
 use rand_core::CryptoRng;
 use tidewater_proof::{Digest, Genesis, LedgerId, SigningKey};
 
-use super::{PIPELINE_VIEWS, View};
+use super::{Channel, PIPELINE_VIEWS, View};
 
 /// The engine's proof that a block, and so each of its ancestors, is final.
 #[derive(Clone, Debug)]
@@ -40,6 +40,19 @@ impl Decision {
 
     pub(super) fn into_finalization(self) -> Finalization<Scheme, sha256::Digest> {
         self.0
+    }
+}
+
+/// The view that a vote or certificate claims to be about, among so many replicas.
+pub fn claimed_view(channel: Channel, message: &Bytes, replicas: usize) -> Option<View> {
+    match channel {
+        Channel::Votes => Cast::claimed_by(message.clone()).map(Cast::view),
+        Channel::Certificates => {
+            let read =
+                Certificate::<Scheme, sha256::Digest>::decode_cfg(message.clone(), &replicas);
+            read.ok().map(|certificate| certificate.view().get())
+        }
+        Channel::Repairs => None,
     }
 }
 

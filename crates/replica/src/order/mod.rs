@@ -32,6 +32,8 @@ use crate::{Runtime, unix_us};
 pub const MAX_LAG: u64 = 8;
 /// How many blocks may be proposed and not yet final, if the replicas are close together.
 const MIN_DEPTH: u64 = 3;
+/// Bytes of final blocks that may wait for the executor.
+const MAX_QUEUED_BYTES: usize = 128 << 20;
 /// How far a block's time may be ahead of the ledger's.
 const MAX_SKEW_MS: u64 = 1000;
 /// A missing block is most often on its way, so it is asked for only after this long.
@@ -73,6 +75,8 @@ pub struct Orderer<R> {
     depth: u64,
     /// It is our turn, and any transaction would get a block at once.
     is_idle: bool,
+    /// Something waits for execution or signatures to catch up.
+    is_held_up: bool,
 }
 
 impl<R: Runtime> Orderer<R> {
@@ -97,6 +101,7 @@ impl<R: Runtime> Orderer<R> {
             leaving: None,
             depth: MIN_DEPTH,
             is_idle: false,
+            is_held_up: false,
         }
     }
 
@@ -117,8 +122,9 @@ impl<R: Runtime> Orderer<R> {
                     }
                 }
                 Some(request) = requests.recv() => self.requests.push(request),
-                Some(arrival) = arrivals.recv(), if self.jobs.capacity() > 0 => self.on_arrival(arrival),
+                Some(arrival) = arrivals.recv(), if self.has_room() => self.on_arrival(arrival),
                 () = node.stirred.notified() => {}
+                () = node.advanced.notified(), if self.is_held_up => {}
                 () = node.fed.notified(), if self.is_idle => {}
                 () = self.context.sleep(pause) => {}
             }
@@ -145,6 +151,9 @@ impl<R: Runtime> Orderer<R> {
     fn step(&mut self) -> u64 {
         let now_ms = self.node.time_ms();
         (self.wake_ms, self.is_idle) = (now_ms + TICK_MS, false);
+        // A leader proposes more of a backlog as it executes what it has proposed.
+        let has_backlog = self.tree.bytes_through(Height(u64::MAX)) >= limit::DELIVERY_BYTES;
+        let was_held_up = has_backlog || self.is_behind() || !self.has_room();
         self.follow_executor();
         self.follow_engine();
         self.poll_pacemaker(now_ms);
@@ -153,7 +162,20 @@ impl<R: Runtime> Orderer<R> {
             self.requests.extend(unanswered);
         }
         self.fetch(now_ms);
+        // Blocks that came with their proofs are written by the executor.
+        let awaits_disk = self.requests.iter().any(|it| matches!(it, Request::Keep { .. }));
+        self.is_held_up = was_held_up || awaits_disk || self.is_behind() || !self.has_room();
         self.wake_ms.saturating_sub(now_ms).max(1)
+    }
+
+    /// Whether so many final blocks await execution and signatures that we stop voting.
+    fn is_behind(&self) -> bool {
+        self.settled.height.0 > self.node.sealed_height().0 + MAX_LAG + self.depth - MIN_DEPTH
+    }
+
+    /// Whether the executor may be given another block. Heavy ones are bounded by their bytes.
+    fn has_room(&self) -> bool {
+        self.jobs.capacity() > 0 && self.tree.bytes_through(self.settled.height) < MAX_QUEUED_BYTES
     }
 
     fn poll_pacemaker(&mut self, now_ms: u64) {
@@ -162,10 +184,13 @@ impl<R: Runtime> Orderer<R> {
         // A block is final after one and a half round trips, and a tick has about two blocks.
         let in_flight = 3 * round_trip.as_millis() as u64 / node.timing.tick_ms;
         self.depth = (MIN_DEPTH + in_flight).min(PIPELINE_VIEWS);
-        let is_delayed = !node.is_voting() || self.settled.height > node.executed.borrow().height;
+        let (is_voting, executed) = (node.is_voting(), node.executed.borrow().height);
         let actions = {
             let mut pacemaker = node.pacemaker.lock();
-            if is_delayed {
+            if !is_voting {
+                // The leader may be starting too.
+                pacemaker.on_own_delay(now + Duration::from_millis(node.timing.idle_heartbeat_ms));
+            } else if self.settled.height > executed {
                 pacemaker.on_own_delay(now);
             }
             pacemaker.poll(round_trip, now)
@@ -214,13 +239,14 @@ impl<R: Runtime> Orderer<R> {
 
     /// Hands a final block to the executor, if it is the next and there is room.
     fn settle(&mut self, candidate: &Arc<Candidate>, proof: Option<Final>) {
-        if !self.settled.is_parent_of(&candidate.block) || self.jobs.capacity() == 0 {
+        if !self.settled.is_parent_of(&candidate.block) || !self.has_room() {
             return;
         }
         self.learned_us = self.learned_us.split_off(&candidate.block.view);
         let learned_us = self.learned_us.values().next().copied();
         let final_us = learned_us.unwrap_or_else(|| unix_us(&self.context));
-        self.begin(candidate);
+        // In catching up, the executor writes many blocks with one sync.
+        self.begin(candidate, proof.is_none());
         if self.jobs.try_send(Job::Block { candidate: candidate.clone(), proof, final_us }).is_ok()
         {
             self.settled = Link::of(candidate);
@@ -228,16 +254,18 @@ impl<R: Runtime> Orderer<R> {
     }
 
     /// Starts writing a block and checking its signatures, both while the vote goes on.
-    fn begin(&mut self, candidate: &Arc<Candidate>) {
+    fn begin(&mut self, candidate: &Arc<Candidate>, writes: bool) {
         self.tree.plant(candidate.clone());
         if !self.begun.insert((candidate.block.height, candidate.digest)) {
             return;
         }
-        let (node, kept) = (self.node.clone(), candidate.clone());
-        self.node.workers.start(move || match kept.keep(&node) {
-            Ok(()) => node.stirred.notify_one(),
-            Err(error) => node.fail(error),
-        });
+        if writes {
+            let (node, kept) = (self.node.clone(), candidate.clone());
+            self.node.workers.start(move || match kept.keep(&node) {
+                Ok(()) => node.stirred.notify_one(),
+                Err(error) => node.fail(error),
+            });
+        }
         if !candidate.block.items.is_empty() {
             let (node, checked) = (self.node.clone(), candidate.clone());
             self.node.workers.start(move || drop(checked.check(&node)));
@@ -250,8 +278,6 @@ impl<R: Runtime> Orderer<R> {
 
     /// Answers the engine, or gives the request back to be tried again.
     fn answer(&mut self, request: Request, now_ms: u64) -> Option<Request> {
-        let max_lag = MAX_LAG + self.depth - MIN_DEPTH;
-        let is_behind = self.settled.height.0 > self.node.sealed_height().0 + max_lag;
         let Progress { abstains_through, executed_in, .. } = *self.node.progress.lock();
         match request {
             Request::Propose { ref reply, .. } if reply.is_closed() => None,
@@ -269,7 +295,7 @@ impl<R: Runtime> Orderer<R> {
             {
                 Some(request)
             }
-            _ if is_behind => Some(request),
+            _ if self.is_behind() => Some(request),
             Request::Propose { view, parent, reply } => match self.propose(view, parent, now_ms) {
                 Some(block) => reply.send(block).ok().and(None),
                 None => Some(Request::Propose { view, parent, reply }),
@@ -314,11 +340,11 @@ impl<R: Runtime> Orderer<R> {
         if !self.is_in_a_safe_era(&branch, &candidate) {
             return None;
         }
-        self.node.peers.broadcast(&match Outline::of(&candidate.block) {
+        self.node.peers.broadcast_before_vote(&match Outline::of(&candidate.block) {
             Some(outline) => Frame::Outline(candidate.digest, outline.into()),
             None => Frame::Block(candidate.block.clone()),
         });
-        self.begin(&candidate);
+        self.begin(&candidate, true);
         self.proposed = Some((view, candidate.block.items.is_empty()));
         Some(candidate.digest)
     }
@@ -343,7 +369,7 @@ impl<R: Runtime> Orderer<R> {
         if block.time_ms > parent.time_ms.max(now_ms + MAX_SKEW_MS) {
             return None;
         }
-        self.begin(&candidate);
+        self.begin(&candidate, true);
         Some(true)
     }
 
@@ -356,7 +382,7 @@ impl<R: Runtime> Orderer<R> {
 
     fn is_kept(&mut self, digest: Digest) -> bool {
         let Some(branch) = self.branch(digest) else { return false };
-        branch.blocks.iter().for_each(|candidate| self.begin(candidate));
+        branch.blocks.iter().for_each(|candidate| self.begin(candidate, true));
         branch.blocks.iter().all(|candidate| candidate.is_kept())
     }
 

@@ -1,7 +1,8 @@
 //! The blocks beyond the last executed one, of which one branch will become final.
 //!
-//! A peer's block is held on trial, a few for each peer, until the engine refers to it.
+//! A peer's block is held on trial, a bounded number for each peer, until the engine refers to it.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -9,8 +10,12 @@ use tidewater_books::Block;
 use tidewater_proof::{Digest, Header, Height};
 
 use crate::candidate::Candidate;
+use crate::engine::PIPELINE_VIEWS;
 
-const ON_TRIAL: usize = 6;
+/// How many blocks from one peer are on trial at most, and their bytes. A replica that misses one
+/// block keeps those that the leader pipelined behind it.
+const ON_TRIAL: usize = PIPELINE_VIEWS as usize;
+const ON_TRIAL_BYTES: usize = 96 << 20;
 
 /// What a block's child must know of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,13 +89,24 @@ impl Tree {
         let trial = Some((peer, self.arrivals));
         self.blocks.entry(candidate.digest).or_insert(Leaf { candidate, trial });
         let from_peer = self.blocks.iter().filter_map(|(digest, leaf)| {
-            leaf.trial.filter(|(sender, _)| *sender == peer).map(|(_, order)| (order, *digest))
+            let (_, order) = leaf.trial.filter(|(sender, _)| *sender == peer)?;
+            Some((Reverse(order), *digest, leaf.candidate.bytes))
         });
-        if from_peer.clone().count() > ON_TRIAL
-            && let Some((_, oldest)) = from_peer.min()
-        {
-            self.blocks.remove(&oldest);
+        let (mut newest_first, mut total) = (Vec::from_iter(from_peer), 0);
+        newest_first.sort_unstable();
+        for (count, (_, digest, bytes)) in newest_first.into_iter().enumerate() {
+            total += bytes;
+            if count >= ON_TRIAL || total > ON_TRIAL_BYTES {
+                self.blocks.remove(&digest);
+            }
         }
+    }
+
+    /// The bytes of the blocks up to `height` that are not on trial.
+    pub fn bytes_through(&self, height: Height) -> usize {
+        let leaves = self.blocks.values().filter(|leaf| leaf.trial.is_none());
+        let below = leaves.filter(|leaf| leaf.candidate.block.height <= height);
+        below.map(|leaf| leaf.candidate.bytes).sum()
     }
 
     /// The branch that ends in `end`, a block that a quorum voted for. Its blocks' trials are over.

@@ -1,6 +1,6 @@
 //! Decides when the ledger changes its leader. No I/O: time is an argument.
 //!
-//! A replica complains of a leader whose blocks are overdue, whose header signatures keep arriving
+//! A replica complains of a leader whose blocks or checkpoints are overdue, whose header signatures keep arriving
 //! well after a quorum's, or who ignores work that the replica passed on. Complaints are amplified
 //! as in Bracha's broadcast: a replica joins f + 1 of them, and leaves the term at a quorum. So f
 //! replicas depose nobody, one that complains alone goes on voting, and honest ones leave together.
@@ -10,6 +10,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use tidewater_books::Block;
 use tidewater_proof::{Height, faults, quorum};
 
 use crate::engine::{Term, View};
@@ -71,11 +72,13 @@ pub struct Pacemaker {
     timed_out: View,
     /// When the leader's next block should be sealed, on an instant network.
     block_due: Duration,
+    /// When the first and the last were sealed of the newest blocks, none of which cut a checkpoint.
+    uncut: Option<(Duration, Duration)>,
     /// Sealed heights whose late signers are not known yet, and when each was sealed.
     sealed: VecDeque<(Height, Duration)>,
     grace: Backoff,
     tolerance: Backoff,
-    /// Whether the leader's block was overdue at the last poll.
+    /// Whether the leader's block or checkpoint was overdue at the last poll.
     is_overdue: bool,
     /// Whether the leader was known to be slow when its term began.
     began_slow: bool,
@@ -93,6 +96,7 @@ impl Pacemaker {
             view: 1,
             timed_out: 0,
             block_due: Duration::ZERO,
+            uncut: None,
             sealed: VecDeque::new(),
             grace: Backoff::default(),
             tolerance: Backoff::default(),
@@ -119,20 +123,23 @@ impl Pacemaker {
         } else if was_slow && !self.began_slow {
             self.tolerance.double(&self.timing, now);
         }
-        self.began_slow = self.is_leader_slow();
+        (self.began_slow, self.uncut) = (self.is_leader_slow(), None);
         (self.block_due, self.demanded_until, self.complained_at) = (now, Duration::ZERO, None);
     }
 
     /// This replica has yet to vote, or to execute what is final, so it cannot blame the leader.
-    pub fn on_own_delay(&mut self, now: Duration) {
-        self.block_due = now + Duration::from_millis(self.timing.idle_heartbeat_ms);
+    pub fn on_own_delay(&mut self, until: Duration) {
+        let due = until + Duration::from_millis(self.timing.busy_heartbeat_ms);
+        self.block_due = self.block_due.max(due);
     }
 
-    /// A quorum has signed the header at `height`.
-    pub fn on_sealed(&mut self, height: Height, is_empty: bool, now: Duration) {
+    /// A quorum has signed this block's header.
+    pub fn on_sealed(&mut self, block: &Block, now: Duration) {
         self.count_late_signers(now);
-        self.sealed.push_back((height, now));
-        self.block_due = now + Duration::from_millis(self.timing.heartbeat_ms(is_empty));
+        self.sealed.push_back((block.height, now));
+        self.uncut = (!block.cut).then(|| (self.uncut.map_or(now, |(first, _)| first), now));
+        let heartbeat_ms = self.timing.heartbeat_ms(block.items.is_empty());
+        self.block_due = now + Duration::from_millis(heartbeat_ms);
     }
 
     /// A peer has signed the header at `height`.
@@ -162,7 +169,9 @@ impl Pacemaker {
         let grace =
             self.timing.leader_grace * self.grace.factor(&self.timing, now) + 3 * round_trip;
         let deadline = self.block_due + grace;
-        self.is_overdue = now >= deadline;
+        let tick = Duration::from_millis(self.timing.tick_ms);
+        self.is_overdue =
+            now >= deadline || self.uncut.is_some_and(|(first, last)| last > first + tick + grace);
         let has_cause = self.is_overdue || self.is_leader_slow() || now < self.demanded_until;
 
         let peers = self.replicas.iter().filter_map(|replica| replica.complaint);
@@ -204,3 +213,6 @@ impl Pacemaker {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -6,8 +6,6 @@
 use tidewater_books::{Block, Item};
 use tidewater_proof::{Encode, Submission};
 
-/// Transactions and submissions together.
-pub const ITEMS: usize = 8192;
 /// Submissions: each may cost a signature check of a millisecond or more.
 pub const SUBMISSIONS: usize = 96;
 /// Bytes of transactions. No single one is larger.
@@ -41,8 +39,7 @@ pub fn fits(block: &Block) -> bool {
             },
         }
     }
-    block.items.len() <= ITEMS
-        && submissions <= SUBMISSIONS
+    submissions <= SUBMISSIONS
         && transaction_bytes <= TRANSACTION_BYTES
         && delivery_bytes <= MOST_DELIVERY_BYTES
         && rare_prefix(rare.iter().copied()).count() == rare.len()

@@ -1,9 +1,20 @@
 //! A leader keeps its term while it does its work, and loses it quickly when it does not.
 
-use tidewater_replica::Term;
-use tidewater_replica::frame::Frame;
+use std::collections::BTreeMap;
+use std::sync::mpsc::channel;
 
-use crate::rig::{Rig, play};
+use commonware_codec::{DecodeExt, Encode as _};
+use commonware_consensus::Viewable;
+use commonware_consensus::simplex::scheme::ed25519::Scheme;
+use commonware_consensus::simplex::types::{Notarize, Proposal, Vote};
+use commonware_consensus::types::{Epoch, Round, View};
+use commonware_cryptography::sha256;
+use tidewater_books::Block;
+use tidewater_proof::testing::replica_key;
+use tidewater_replica::frame::Frame;
+use tidewater_replica::{Channel, Seats, Term};
+
+use crate::rig::{HERE, Rig, play};
 
 /// Keeps the ledger busy for `ms`. Returns the term and time of each checkpoint that `index` shows.
 async fn load(rig: &mut Rig, index: usize, ms: u64) -> Vec<(Term, u64)> {
@@ -95,5 +106,56 @@ fn replicas_300_ms_apart_keep_their_leader_and_checkpoint_on_every_tick() {
         let ticks = 3000 / rig.replica(1).charter().checkpoint_ms as usize;
         assert!(is_one_term(&checkpoints));
         assert!(checkpoints.len() * 10 >= ticks * 9, "{} of {ticks}", checkpoints.len());
+    });
+}
+
+#[test]
+fn a_replica_that_lost_its_disk_approves_no_second_block_where_a_leader_ran_ahead_with_it() {
+    play(async |rig| {
+        rig.pay_through(0).await;
+        rig.sleep(500).await;
+        rig.replica(3).sealed().recv().await.unwrap();
+        let (cast, approvals) = channel();
+        let watch = move |from, to, frame: &Frame| {
+            if let (3, 1, Frame::Engine(Channel::Votes, vote)) = (from, to, frame)
+                && let Ok(Vote::<Scheme, sha256::Digest>::Notarize(it)) = Vote::decode(vote.clone())
+            {
+                cast.send((it.view().get(), it.proposal.payload)).unwrap();
+            }
+        };
+        // The leader shows replica 3 a chain of its own, of which the others hear only the votes.
+        let its_watch = watch.clone();
+        rig.tamper(move |from, to, frame| {
+            its_watch(from, to, &frame);
+            (to != 3).then_some(frame)
+        });
+        let seats = Seats::new(&rig.network.genesis, HERE, &replica_key(HERE, 0)).unwrap();
+        let mut block = Block::clone(&rig.replica(3).tip().borrow().as_ref().unwrap().block);
+        for _ in 0..40 {
+            let (parent, height, view) = (block.digest(), block.height.next(), block.view + 1);
+            block = Block { parent, height, view, time_ms: block.time_ms, ..Block::default() };
+            let round = Round::new(Epoch::zero(), View::new(view));
+            let proposal =
+                Proposal::new(round, View::new(view - 1), sha256::Digest(block.digest().0));
+            let vote = Vote::Notarize(Notarize::sign(seats.scheme(), proposal).unwrap());
+            rig.send(0, 3, &Frame::Block(block.clone().into()));
+            rig.send(0, 3, &Frame::Engine(Channel::Votes, vote.encode()));
+            rig.sleep(2).await;
+        }
+        rig.sleep(200).await;
+        rig.crash(3).await;
+        let first_life = BTreeMap::from_iter(approvals.try_iter());
+        assert!(first_life.contains_key(&block.view));
+
+        rig.wipe(3);
+        rig.tamper(move |from, to, frame| {
+            watch(from, to, &frame);
+            Some(frame)
+        });
+        rig.start(3).await;
+        rig.sleep(15_000).await;
+        let second_life = Vec::from_iter(approvals.try_iter());
+        assert!(!second_life.is_empty());
+        assert!(second_life.iter().all(|(view, _)| !first_life.contains_key(view)));
     });
 }

@@ -216,6 +216,11 @@ impl Rig {
         self.running[index].is_some()
     }
 
+    /// Gives one replica a frame in the name of `liar`.
+    pub fn send(&self, liar: u16, to: usize, frame: &Frame) {
+        let _ = self.inboxes.lock()[to].as_ref().unwrap().try_send((liar, frame.to_bytes()));
+    }
+
     /// Gives the others a frame in the name of `liar`.
     pub fn inject(&self, liar: u16, frame: &Frame) {
         let inboxes = self.inboxes.lock();
