@@ -10,6 +10,8 @@ pub struct Timing {
     pub tick_ms: u64,
     /// The least time from one block to a next that does not wait for a tick.
     pub spacing_ms: u64,
+    /// How long deliveries may wait for the tick's block, which saves a block of their own.
+    pub tick_wait_ms: u64,
     /// The longest that a leader waits after a block with items before it proposes an empty one.
     pub busy_heartbeat_ms: u64,
     /// The same after an empty block.
@@ -52,6 +54,7 @@ impl Timing {
         Self {
             tick_ms: checkpoint_ms,
             spacing_ms: (checkpoint_ms / 4).clamp(1, 5),
+            tick_wait_ms: (checkpoint_ms / 2).min(8),
             busy_heartbeat_ms: (checkpoint_ms + 30).min(idle_heartbeat_ms),
             idle_heartbeat_ms,
             check_lead_ms: 3 + checkpoint_ms / 16,

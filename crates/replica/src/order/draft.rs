@@ -2,7 +2,7 @@
 //!
 //! A block on each tick of the checkpoint interval, if there is anything to send, cuts a checkpoint.
 //! On a quiet ledger a tick has nearly always passed, so nothing waits. Deliveries and a crowd of
-//! transactions get a block between ticks. This is the leader's choice alone: no replica refuses a
+//! transactions get a block between ticks, unless the next is near. This is the leader's choice alone: no replica refuses a
 //! block for its timing. See journal/stable-leaders.md.
 
 use std::sync::Arc;
@@ -63,10 +63,13 @@ pub fn draft(node: &Node, branch: &Branch, turn: Turn, now_ms: u64) -> Draft {
 
     let mut items = pool.select_submissions(&pending);
     let proposed: usize = pending.iter().map(|block| block.items.len()).sum();
-    let is_urgent = items.iter().any(is_urgent)
-        || !greetings.is_empty()
+    let is_heavy = items.iter().filter_map(Item::delivery).any(is_large)
         || pool.transactions.len() >= proposed + CROWD;
-    let due_ms = if is_urgent { tick_ms.min(parent_ms + timing.spacing_ms) } else { tick_ms };
+    let is_urgent = items.iter().any(is_urgent) || !greetings.is_empty();
+    let early_ms = parent_ms + timing.spacing_ms;
+    let is_tick_near = early_ms.max(now_ms) + timing.tick_wait_ms >= tick_ms;
+    let is_early = is_heavy || (is_urgent && !is_tick_near);
+    let due_ms = if is_early { early_ms.min(tick_ms) } else { tick_ms };
     if now_ms < due_ms && !is_heartbeat {
         return Draft::NotBefore { due_ms: due_ms.min(heartbeat_ms), is_idle: false };
     }
