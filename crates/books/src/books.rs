@@ -114,7 +114,7 @@ impl Books {
             limits: Limits::new(charter.limits, charter.ledger, ledgers, charter.assets),
             accounts,
             contracts,
-            rate_limiter: RateLimiter::new(charter.shared_rates, ledgers, sponsors),
+            rate_limiter: RateLimiter::new(charter.shared_rates, sponsors),
             quotas: Quotas::new(charter.state_quota),
             fuel_budget: FuelBudget::new(ledgers),
             charter,

@@ -1,7 +1,5 @@
 //! What a transaction counts for against the rate limits. It follows from the transaction alone.
 
-use tidewater_proof::LedgerId;
-
 use crate::contracts::{SENT_BYTE, deploy_fuel};
 use crate::{Action, Payload};
 
@@ -17,45 +15,35 @@ const ACTION_BYTES: u64 = 256;
 pub struct Cost {
     /// The bytes that it sends, and the most that contracts can send in answer.
     pub bytes: u64,
-    /// The fuel, by the ledger that will burn it, in ascending order.
-    pub fuel: Vec<(LedgerId, u64)>,
+    /// The fuel that it burns or grants.
+    pub fuel: u64,
 }
 
 impl Cost {
-    /// The cost of `action` for an account of `ledger`.
-    pub fn of(ledger: LedgerId, action: &Action) -> Self {
+    /// The cost of `action`.
+    pub fn of(action: &Action) -> Self {
         match action {
             Action::Send(orders) => {
-                let (mut bytes, mut fuel) = (0, std::collections::BTreeMap::new());
+                let (mut bytes, mut fuel) = (0, 0);
                 for order in orders {
                     let granted = match order.payload {
                         Payload::Call { fuel, .. } => u64::from(fuel),
                         Payload::Transfer { .. } | Payload::Notice { .. } => 0,
                     };
                     bytes += Self::message_bytes(order.payload.data().len() as u64, granted);
-                    if granted > 0 {
-                        *fuel.entry(order.destination).or_default() += granted;
-                    }
+                    fuel += granted;
                 }
-                Self { bytes, fuel: fuel.into_iter().collect() }
+                Self { bytes, fuel }
             }
-            Action::Deploy { code } => Self {
-                bytes: ACTION_BYTES + code.len() as u64,
-                fuel: vec![(ledger, deploy_fuel(code.len()))],
-            },
-            Action::Open { .. } | Action::Remove { .. } => {
-                Self { bytes: ACTION_BYTES, fuel: Vec::new() }
+            Action::Deploy { code } => {
+                Self { bytes: ACTION_BYTES + code.len() as u64, fuel: deploy_fuel(code.len()) }
             }
+            Action::Open { .. } | Action::Remove { .. } => Self { bytes: ACTION_BYTES, fuel: 0 },
         }
     }
 
     /// What a message with so many bytes of data and so much fuel counts for.
     pub fn message_bytes(data: u64, fuel: u64) -> u64 {
         MESSAGE_BYTES + data + fuel / SENT_BYTE
-    }
-
-    /// The fuel on all ledgers together.
-    pub fn total_fuel(&self) -> u64 {
-        self.fuel.iter().map(|(_, fuel)| fuel).sum()
     }
 }

@@ -53,6 +53,7 @@ pub use reasons::{Reason, Rejection, TurnedAway};
 pub use receipt::{Confirmed, Receipt, entries_head, entry_leaves};
 pub use signatures::{AccountKey, QuickKey};
 pub use snapshot::SNAPSHOT_VERSION;
+pub use sponsors::Sponsors;
 pub use transaction::{Action, MAX_ORDERS, MAX_TRANSACTION, Transaction};
 pub use trust::{Ending, EraStart, ScheduledRecovery, Trust};
 pub use verifier::{Afresh, Verifier};

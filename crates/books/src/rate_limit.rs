@@ -1,8 +1,10 @@
 //! The source's limits on the rate of bytes and fuel, as leaky buckets (GCRA).
 //!
 //! Every sponsor has an *allowance* of its own. A transaction that fits in it is never refused,
-//! whatever others do. Any other draws on *shared* capacity: the ledger's for bytes, and each lane's for
-//! fuel. Part of that is reserved for moderate transactions of sponsors who have not drawn on it lately.
+//! whatever others do. Any other draws on the ledger's *shared* capacity.
+//! Part of that is reserved for moderate transactions of sponsors who have not drawn on it lately.
+//! Fuel is counted for all lanes together, because contracts can pass it on to any one of them. Allowances
+//! of fuel refill more slowly while their use together exceeds the shared rate.
 //! A shared bucket admits a transaction of any size while it is not full, so small ones cannot starve
 //! large ones, and its long-run rate still holds.
 //!
@@ -24,13 +26,15 @@ const SHARED_BURST: u64 = SECOND / 2;
 const RESERVE_SHARES: u64 = 128;
 /// It is forgotten after this long in any case, which bounds the limiter's state.
 const LONGEST_MEMORY: u64 = 60 * SECOND;
+/// How many times more slowly allowances of fuel refill while their use exceeds the shared rate.
+const CONGESTION_FACTOR: u64 = 16;
 
 /// The rates at which a ledger lets work out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SharedRates {
     /// Bytes a second beyond the accounts' own allowances, on all lanes together.
     pub bytes_per_s: u64,
-    /// Fuel a second beyond those allowances, on each lane, and for deploying.
+    /// Fuel a second beyond those allowances, on all lanes and for deploying together.
     pub fuel_per_s: u64,
 }
 
@@ -69,8 +73,8 @@ const FUEL: Resource = Resource {
 pub enum Limit {
     #[error("the ledger's shared rate of {per_s} bytes a second")]
     Bytes { per_s: u64 },
-    #[error("the shared rate of {per_s} fuel a second on ledger {ledger}")]
-    Fuel { ledger: LedgerId, per_s: u64 },
+    #[error("the ledger's shared rate of {per_s} fuel a second")]
+    Fuel { per_s: u64 },
     #[error("the shared part of the backlog for ledger {destination}")]
     Backlog { destination: LedgerId },
 }
@@ -158,16 +162,17 @@ pub struct RateLimiter {
     /// The limiter's own clock, in nanoseconds.
     now: u64,
     bytes: Bucket,
-    /// By the ledger that burns it.
-    fuel: Vec<Bucket>,
+    fuel: Bucket,
+    /// The fuel that allowances have covered, against the shared rate.
+    allowed_fuel: Bucket,
     /// Bytes and fuel, for the sponsors that have anything in a bucket.
     usage: BTreeMap<AccountId, (Usage, Usage)>,
 }
 
 impl RateLimiter {
-    pub(crate) fn new(rates: SharedRates, ledgers: usize, sponsors: Sponsors) -> Self {
-        let (bytes, fuel) = (Bucket::default(), vec![Bucket::default(); ledgers]);
-        Self { rates, sponsors, now: 0, bytes, fuel, usage: BTreeMap::new() }
+    pub(crate) fn new(rates: SharedRates, sponsors: Sponsors) -> Self {
+        let (bytes, fuel, allowed_fuel) = Default::default();
+        Self { rates, sponsors, now: 0, bytes, fuel, allowed_fuel, usage: BTreeMap::new() }
     }
 
     /// The time that a block counts for. While the ledger's time stands still, as it does after fast
@@ -189,6 +194,11 @@ impl RateLimiter {
         self.sponsors = from.sponsors.clone();
     }
 
+    /// Whose allowance each account uses.
+    pub fn sponsors(&self) -> &Sponsors {
+        &self.sponsors
+    }
+
     fn usage(&self, transaction: &Transaction) -> (Usage, Usage) {
         self.usage.get(&self.sponsors.of(transaction.account())).copied().unwrap_or_default()
     }
@@ -202,20 +212,19 @@ impl RateLimiter {
     /// so it is safe to call before the signature is checked.
     pub fn check(&self, transaction: &Transaction) -> Result<(), OverLimit> {
         let ((bytes, fuel), cost) = (self.usage(transaction), transaction.cost());
-        let per_s = self.rates.bytes_per_s;
-        let mut longest =
-            (BYTES.wait(bytes, self.now, cost.bytes, self.bytes, per_s), Limit::Bytes { per_s });
-        let (total, per_s) = (cost.total_fuel(), self.rates.fuel_per_s);
-        for &(ledger, _) in &cost.fuel {
-            let shared = self.fuel.get(ledger.index()).copied().unwrap_or_default();
-            let wait = FUEL.wait(fuel, self.now, total, shared, per_s);
-            if wait > longest.0 {
-                longest = (wait, Limit::Fuel { ledger, per_s });
-            }
-        }
-        match longest {
-            (0, _) => Ok(()),
-            (wait, limit) => Err(OverLimit { limit, retry_after_ms: wait.div_ceil(MILLISECOND) }),
+        let SharedRates { bytes_per_s, fuel_per_s } = self.rates;
+        let for_bytes = BYTES.wait(bytes, self.now, cost.bytes, self.bytes, bytes_per_s);
+        let for_fuel = match cost.fuel {
+            0 => 0,
+            amount => FUEL.wait(fuel, self.now, amount, self.fuel, fuel_per_s),
+        };
+        let limit = match for_fuel > for_bytes {
+            true => Limit::Fuel { per_s: fuel_per_s },
+            false => Limit::Bytes { per_s: bytes_per_s },
+        };
+        match for_bytes.max(for_fuel) {
+            0 => Ok(()),
+            wait => Err(OverLimit { limit, retry_after_ms: wait.div_ceil(MILLISECOND) }),
         }
     }
 
@@ -232,27 +241,31 @@ impl RateLimiter {
         if BYTES.charge(bytes, now, cost.bytes, bytes_per_s) {
             self.bytes.add(now, duration(cost.bytes, bytes_per_s));
         }
-        if FUEL.charge(fuel, now, cost.total_fuel(), fuel_per_s) {
-            for &(ledger, amount) in &cost.fuel {
-                if let Some(shared) = self.fuel.get_mut(ledger.index()) {
-                    shared.add(now, duration(amount, fuel_per_s));
-                }
-            }
+        let time = duration(cost.fuel, fuel_per_s);
+        if FUEL.charge(fuel, now, cost.fuel, fuel_per_s) {
+            return self.fuel.add(now, time);
         }
+        if self.allowed_fuel.level(now) > SHARED_BURST {
+            let own = duration(cost.fuel, FUEL.allowance_per_s);
+            fuel.allowance.add(now, (CONGESTION_FACTOR - 1) * own);
+        }
+        self.allowed_fuel.add(now, time);
+        self.allowed_fuel.0 = self.allowed_fuel.0.min(now + CONGESTION_FACTOR * SHARED_BURST);
     }
 
     pub(crate) fn save(&self, out: &mut Vec<u8>) {
-        (self.now, self.bytes, &self.fuel, Vec::from_iter(&self.usage)).encode(out);
+        (self.now, self.bytes, self.fuel, self.allowed_fuel, Vec::from_iter(&self.usage))
+            .encode(out);
         Vec::from_iter(self.sponsors.iter()).encode(out);
     }
 
     /// Reads what [`save`](Self::save) wrote into a new limiter.
     pub(crate) fn load(mut self, reader: &mut Reader) -> Result<Self, Malformed> {
-        let (now, bytes, fuel, usage): (u64, _, Vec<_>, Vec<_>) = reader.read()?;
-        if fuel.len() != self.fuel.len() || now > u64::MAX / 2 {
+        let (now, bytes, fuel, allowed_fuel, usage): (u64, _, _, _, Vec<_>) = reader.read()?;
+        if now > u64::MAX / 2 {
             return Err(Malformed::Invalid("rate limiter"));
         }
         reader.read::<Vec<_>>()?.into_iter().for_each(|sponsor| self.sponsors.push(sponsor));
-        Ok(Self { now, bytes, fuel, usage: usage.into_iter().collect(), ..self })
+        Ok(Self { now, bytes, fuel, allowed_fuel, usage: usage.into_iter().collect(), ..self })
     }
 }

@@ -100,8 +100,7 @@ impl Books {
         let accounts = Accounts::load(&charter, &mut reader)?;
         let contracts = Contracts::load(&mut reader)?;
         let sponsors = Sponsors::new(charter.accounts() as usize);
-        let rate_limiter =
-            RateLimiter::new(charter.shared_rates, frontiers.len(), sponsors).load(&mut reader)?;
+        let rate_limiter = RateLimiter::new(charter.shared_rates, sponsors).load(&mut reader)?;
         let quotas = Quotas::load(charter.state_quota, &mut reader)?;
         let fuel_budget: FuelBudget = reader.read()?;
         if !fuel_budget.is_for(frontiers.len()) {

@@ -4,14 +4,22 @@
 
 use crate::{AccountId, paged::Paged};
 
+/// Every account's sponsor. Cloning is cheap.
 #[derive(Clone)]
-pub(crate) struct Sponsors {
+pub struct Sponsors {
     genesis_accounts: usize,
     /// The sponsors of the accounts after those, in order.
     created: Paged<AccountId>,
 }
 
+impl Default for Sponsors {
+    fn default() -> Self {
+        Self::new(0)
+    }
+}
+
 impl Sponsors {
+    /// The sponsors of a ledger that has only its genesis accounts.
     pub fn new(genesis_accounts: usize) -> Self {
         Self { genesis_accounts, created: Paged::filled(AccountId(0), 0) }
     }
@@ -27,7 +35,7 @@ impl Sponsors {
         self.created.push(self.of(creator));
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &AccountId> {
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &AccountId> {
         self.created.iter()
     }
 }

@@ -216,7 +216,7 @@ impl Decode for Transaction {
         if bytes.len() > MAX_TRANSACTION {
             return Err(Malformed::TooLong { found: bytes.len(), limit: MAX_TRANSACTION });
         }
-        let (id, cost) = (Digest::of(&bytes), Cost::of(ledger, &action));
+        let (id, cost) = (Digest::of(&bytes), Cost::of(&action));
         Ok(Self(Arc::new(Fields {
             ledger,
             account,

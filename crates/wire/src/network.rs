@@ -40,7 +40,7 @@ pub struct Parameters {
     pub snapshot_ms: u64,
     /// The bytes a second that a ledger's accounts share beyond their own allowances.
     pub shared_bytes_per_s: u64,
-    /// The fuel a second that they share likewise on each lane.
+    /// The fuel a second that they share likewise, on all lanes together.
     pub shared_fuel_per_s: u64,
     /// The bytes of lasting state that a genesis account and all that it creates may hold.
     pub state_quota: u64,

@@ -35,7 +35,7 @@ pub(crate) fn admit(
     if nonces.is_used(nonce) {
         return Err(TurnedAway::NonceUsed { nonce });
     }
-    let fuel = transaction.cost().total_fuel();
+    let fuel = transaction.cost().fuel;
     match transaction.action() {
         Action::Send(orders) if orders.is_empty() => Err(TurnedAway::Empty),
         Action::Send(_) if fuel > MAX_TRANSACTION_FUEL => {

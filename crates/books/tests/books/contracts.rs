@@ -14,7 +14,7 @@ const IMPORTS: &str = r#"
     (import "tidewater" "call" (func $call (param i32 i64 i32 i32)))"#;
 
 /// Deploys a contract whose handler is `body`.
-fn deploy(net: &mut Network, ledger: LedgerId, body: &str) -> AccountId {
+pub fn deploy(net: &mut Network, ledger: LedgerId, body: &str) -> AccountId {
     let source = format!(
         r#"(module {IMPORTS} (memory (export "memory") 1) (func $handle (export "handle") {body}))"#
     );

@@ -3,6 +3,7 @@
 use tidewater_books::*;
 use tidewater_proof::*;
 
+use crate::contracts::deploy;
 use crate::network::*;
 
 const HOSTILE: std::ops::Range<u64> = 10..60;
@@ -80,9 +81,9 @@ fn a_transaction_over_a_rate_keeps_its_nonce_and_is_told_the_limit_and_the_time(
     let burn = |destination| Action::Send(vec![call(destination, NETTING, MAX_FUEL, ""); 16]);
     act(&mut net, ALICE, burn(B));
     let second = next(&net, ALICE, burn(B));
-    let limit = Limit::Fuel { ledger: B, per_s: RATES.fuel_per_s };
+    let limit = Limit::Fuel { per_s: RATES.fuel_per_s };
     assert_eq!(net.of(A).admits(&second), Err(OverLimit { limit, retry_after_ms: 500 }.into()));
-    assert_eq!(net.of(A).admits(&next(&net, ALICE, burn(C))), Ok(()));
+    assert_eq!(net.of(A).admits(&next(&net, ALICE, burn(C))), net.of(A).admits(&second));
     net.time_ms += 499;
     assert_eq!(net.execute(A, second.clone()).entries, []);
     net.time_ms += 1;
@@ -197,4 +198,60 @@ fn accounts_and_nonce_gaps_count_against_the_quota_and_a_filled_gap_is_given_bac
     assert_eq!((net.of(A).has_used(ALICE, 2), net.of(A).state_bytes(ALICE)), (true, 640));
     pay(&mut net, 4);
     assert_eq!(net.of(A).state_bytes(ALICE), 576);
+}
+
+/// One account on each ledger sends all the fuel that it may on every lane, to contracts that pass it on to the lane from B to C.
+#[test]
+fn calls_that_contracts_pass_on_do_not_pile_up_on_one_lane() {
+    let mut net = Network::with(|charter| charter.shared_rates.fuel_per_s = 50_000_000);
+    let pass_to = |ledger: LedgerId, contract: AccountId| {
+        format!(
+            "(call $call (i32.const {}) (i64.const {contract}) (i32.const 0) (i32.const 0))",
+            ledger.0
+        )
+    };
+    let endless = deploy(&mut net, C, "(loop br 0)");
+    let on_b = deploy(&mut net, B, &pass_to(C, endless));
+    let [on_a, on_c] = [A, C].map(|ledger| deploy(&mut net, ledger, &pass_to(B, on_b)));
+    let lanes =
+        [(A, B, on_b), (A, C, on_c), (B, A, on_a), (B, C, endless), (C, A, on_a), (C, B, on_b)];
+    for _ in 0..120 {
+        net.time_ms += 25;
+        for ledger in [A, B, C] {
+            let nonce = net.of(ledger).account(ALICE).unwrap().next_nonce;
+            let mut items = Vec::new();
+            for (number, &(source, destination, contract)) in (0..).zip(&lanes) {
+                let waiting = net.cursor(source, destination)..net.sent(source, destination);
+                if source == ledger {
+                    let calls = Action::Send(vec![call(destination, contract, MAX_FUEL, ""); 2]);
+                    items.push(net.sign(ledger, ALICE, nonce + number, calls).into());
+                } else if destination == ledger && !waiting.is_empty() {
+                    items.push(net.delivery(source, destination, waiting).into());
+                }
+            }
+            net.execute_block(ledger, true, items);
+        }
+    }
+    let (sent, applied) = (net.sent(B, C), net.cursor(B, C));
+    assert!(sent > 300 && sent - applied < 40, "{applied} of {sent} are applied");
+}
+
+#[test]
+fn the_allowances_of_many_accounts_do_not_add_up_to_unbounded_fuel() {
+    let net = crowded();
+    let mut limiter = net.of(A).rate_limiter().clone();
+    let sign =
+        |account, fuel| net.sign(A, account, 0, Action::Send(vec![call(B, NETTING, fuel, "")]));
+    let attacks = Vec::from_iter((100..300).map(|account| sign(AccountId(account), 250_000)));
+    let mut fuel_in_20_s = || {
+        let blocks = (0..400).map(|_| {
+            limiter.advance(50);
+            attacks.iter().filter(|it| limiter.admit(it).is_ok()).count() as u64 * 250_000
+        });
+        let fuel: u64 = blocks.sum();
+        assert_eq!(limiter.admit(&sign(ALICE, netting::FUEL)), Ok(()));
+        fuel
+    };
+    let [_, fuel] = [fuel_in_20_s(), fuel_in_20_s()];
+    assert!(fuel < 20 * 2 * RATES.fuel_per_s, "{fuel}");
 }
