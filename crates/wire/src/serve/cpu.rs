@@ -3,7 +3,9 @@
 //!
 //! The connections of one [`Scheduler`] together get a fixed share of one core. While they want more,
 //! the one that has used least goes first, and a caller with many connections gets no more than one with few.
-//! A connection may earn credit by bringing useful work. While it has credit, it waits for nobody.
+//! A new connection starts where its caller's others left off, so reconnecting gains nothing.
+//! A connection may earn credit by bringing useful work, for itself and for its caller's other
+//! connections. While it has credit, it waits for nobody.
 //! A step cannot be interrupted, so the longest step bounds how long a light connection waits.
 
 use std::{
@@ -25,6 +27,8 @@ use tokio::time::{Instant, Sleep, sleep_until};
 const BURST: Duration = Duration::from_millis(10);
 /// The most credit that a connection can save up.
 const MAX_CREDIT: Duration = Duration::from_millis(200);
+/// How many callers are remembered, unless more than that are connected.
+const REMEMBERED: usize = 16_384;
 
 /// Whose connections count as one caller's.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -48,12 +52,22 @@ struct Queue {
     virtual_now: Duration,
     waiting: BTreeMap<Ticket, Waker>,
     tickets: u64,
-    connections: HashMap<Owner, u32>,
+    owners: HashMap<Owner, Shared>,
+}
+
+/// What one owner's connections have in common.
+#[derive(Default)]
+struct Shared {
+    connections: u32,
+    /// Any of them may use it after its own. So a payer's receipts do not queue either.
+    credit: Duration,
+    /// The latest virtual time at which a step of theirs ended.
+    finish: Duration,
 }
 
 impl Scheduler {
     pub fn new(share: f64) -> Self {
-        let (virtual_now, waiting, connections) = Default::default();
+        let (virtual_now, waiting, owners) = Default::default();
         let paid_until = Instant::now();
         Self(Arc::new(Mutex::new(Queue {
             share,
@@ -61,18 +75,28 @@ impl Scheduler {
             virtual_now,
             waiting,
             tickets: 0,
-            connections,
+            owners,
         })))
     }
 
     /// The share of a new connection.
     pub fn join(&self, owner: Owner) -> CpuShare {
-        *self.0.lock().connections.entry(owner).or_default() += 1;
-        CpuShare(Some(Arc::new(Flow { queue: self.0.clone(), owner, account: Mutex::default() })))
+        let mut queue = self.0.lock();
+        if queue.owners.len() >= REMEMBERED {
+            queue.owners.retain(|_, shared| shared.connections > 0);
+        }
+        let shared = queue.shared(owner);
+        shared.connections += 1;
+        let account = Mutex::new(Account { finish: shared.finish, ..Account::default() });
+        CpuShare(Some(Arc::new(Flow { queue: self.0.clone(), owner, account })))
     }
 }
 
 impl Queue {
+    fn shared(&mut self, owner: Owner) -> &mut Shared {
+        self.owners.entry(owner).or_default()
+    }
+
     fn wake_first(&self) {
         self.waiting.values().take(1).for_each(Waker::wake_by_ref);
     }
@@ -92,21 +116,16 @@ struct Account {
     suspended_until: Option<Instant>,
 }
 
-impl Account {
-    /// Takes `cost` from the credit, and returns what remains to be paid.
-    fn spend(&mut self, cost: Duration) -> Duration {
-        let owed = cost.saturating_sub(self.credit);
-        self.credit = self.credit.saturating_sub(cost);
-        owed
-    }
+/// Takes `cost` from `credit`, and returns what remains to be paid.
+fn spend(credit: &mut Duration, cost: Duration) -> Duration {
+    let owed = cost.saturating_sub(*credit);
+    *credit = credit.saturating_sub(cost);
+    owed
 }
 
 impl Drop for Flow {
     fn drop(&mut self) {
-        let connections = &mut self.queue.lock().connections;
-        if *connections.entry(self.owner).and_modify(|count| *count -= 1).or_default() == 0 {
-            connections.remove(&self.owner);
-        }
+        self.queue.lock().shared(self.owner).connections -= 1;
     }
 }
 
@@ -139,22 +158,33 @@ impl CpuShare {
         let began = thread_time();
         let result = work();
         let (cost, mut account) = (thread_time().saturating_sub(began), flow.account.lock());
-        let owed = account.spend(cost);
+        let mut queue = flow.queue.lock();
+        let (virtual_now, shared) = (queue.virtual_now, queue.shared(flow.owner));
+        let owed = spend(&mut shared.credit, spend(&mut account.credit, cost));
         if !owed.is_zero() {
-            let mut queue = flow.queue.lock();
+            account.finish = account.finish.max(virtual_now) + owed * shared.connections;
+            shared.finish = shared.finish.max(account.finish);
             queue.paid_until = queue.paid_until.max(Instant::now()) + owed.div_f64(queue.share);
-            account.finish =
-                account.finish.max(queue.virtual_now) + owed * queue.connections[&flow.owner];
         }
         result
     }
 
-    /// Gives credit for useful work.
+    /// Gives credit for useful work, and half as much again to all of the caller's connections.
     pub fn reward(&self, credit: Duration) {
         if let Some(flow) = &self.0 {
             let mut account = flow.account.lock();
             account.credit = MAX_CREDIT.min(account.credit + credit);
+            let mut queue = flow.queue.lock();
+            let shared = queue.shared(flow.owner);
+            shared.credit = MAX_CREDIT.min(shared.credit + credit / 2);
         }
+    }
+
+    /// The credit that this connection could use.
+    pub(super) fn credit(&self) -> Duration {
+        let Some(flow) = &self.0 else { return Duration::ZERO };
+        let own = flow.account.lock().credit;
+        own + flow.queue.lock().shared(flow.owner).credit
     }
 
     /// Takes `penalty` from the credit, and suspends the connection for what the credit does not cover,
@@ -162,7 +192,8 @@ impl CpuShare {
     pub fn penalize(&self, penalty: Duration) {
         if let Some(flow) = &self.0 {
             let (mut account, now) = (flow.account.lock(), Instant::now());
-            let pause = account.spend(penalty) * flow.queue.lock().connections[&flow.owner];
+            let connections = flow.queue.lock().shared(flow.owner).connections;
+            let pause = spend(&mut account.credit, penalty) * connections;
             account.suspended_until =
                 Some(account.suspended_until.map_or(now, |it| it.max(now)) + pause);
         }
@@ -203,6 +234,9 @@ impl Waiter<'_> {
             return Poll::Ready(Some(until));
         }
         let mut queue = self.flow.queue.lock();
+        if !queue.shared(self.flow.owner).credit.is_zero() {
+            return Poll::Ready(None);
+        }
         queue.tickets += 1;
         let mut ticket = self.ticket.unwrap_or((queue.virtual_now, queue.tickets));
         // The connection's other tasks may have run since this one took its ticket.
@@ -256,11 +290,15 @@ mod tests {
         Owner::Address([10, 0, 0, last].into())
     }
 
+    fn spin() {
+        let end = thread_time() + STEP;
+        while thread_time() < end {}
+    }
+
     /// Takes steps of one millisecond, and counts them, until the count reaches `limit`.
     async fn work(steps: Arc<AtomicU32>, limit: u32) {
         while steps.fetch_add(1, Relaxed) < limit {
-            let end = thread_time() + STEP;
-            while thread_time() < end {}
+            spin();
             yield_now().await;
         }
     }
@@ -297,6 +335,31 @@ mod tests {
         payer.reward(MAX_CREDIT);
         payer.run(work(Arc::default(), 50)).await;
         assert!(steps.load(Relaxed) < 20, "{steps:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_payers_other_connections_share_its_credit() {
+        let scheduler = Scheduler::new(0.5);
+        let (_flood, steps) = flood(&scheduler, (1..200).map(address));
+        scheduler.join(address(0)).reward(MAX_CREDIT);
+        scheduler.join(address(0)).run(work(Arc::default(), 50)).await;
+        assert!(steps.load(Relaxed) < 20, "{steps:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_address_gains_nothing_by_reconnecting_for_each_step() {
+        let (scheduler, steps) = (Scheduler::new(0.5), Arc::new(AtomicU32::new(0)));
+        let reconnect = |last| {
+            let (scheduler, steps) = (scheduler.clone(), steps.clone());
+            async move {
+                while steps.fetch_add(1, Relaxed) < 1000 {
+                    scheduler.join(address(last)).run(async { spin() }).await;
+                }
+            }
+        };
+        let _flood: JoinSet<()> = (1..=3).map(reconnect).collect();
+        scheduler.join(address(0)).run(work(Arc::default(), 50)).await;
+        assert!(steps.load(Relaxed) < 500, "{steps:?}");
     }
 
     #[tokio::test(start_paused = true)]

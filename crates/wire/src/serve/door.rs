@@ -1,8 +1,9 @@
 //! Who may stay connected. Newcomers are always let in: a room that is over its ration loses one of
-//! its own, from the address that takes most of it, so no room can crowd another out.
-//! Among strangers at one address it can only go by age.
+//! its own, so no room can crowd another out. That one is from the address that takes most of the room,
+//! if any takes much. Otherwise addresses count for nothing, since an attacker may have one for each connection.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, HashMap},
     net::{IpAddr, Ipv6Addr},
     sync::Arc,
@@ -12,7 +13,10 @@ use parking_lot::Mutex;
 use tidewater_proof::VerifyingKey;
 use tokio_util::sync::CancellationToken;
 
-use super::{Limits, Ration};
+use super::{CpuShare, Limits, Ration};
+
+/// An address takes much of a ration if it holds more than one part in so many.
+const FAIR_PARTS: usize = 64;
 
 /// A group of connections that share a [`Ration`].
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -39,6 +43,7 @@ struct Guest {
     held: [usize; 3],
     /// The turn since which it has held more than its share without a break.
     heavy_since: Option<u64>,
+    cpu: CpuShare,
     revoked: CancellationToken,
 }
 
@@ -77,11 +82,14 @@ impl Register {
         let usage = self.rooms.entry(room).or_default();
         usage.connections += 1;
         if usage.connections > ration.connections {
-            let crowd = self.greediest(room, |_| 1);
-            // Strangers lose one of middle age: the older half keep their places, and the
-            // younger half get time to do their business.
-            let place = if room == Room::Strangers { crowd.len() / 2 } else { 0 };
-            self.revoke(crowd.get(place).map(|(number, _)| *number));
+            let crowd = self.candidates(room, ration.connections, |_| 1);
+            let mut ranks =
+                Vec::from_iter(crowd.iter().map(|(n, it)| (Reverse(it.cpu.credit()), *n)));
+            // Half of the strangers keep their places: those with most credit, and then the oldest.
+            // Of the others the oldest goes, so that each has time to do its business.
+            let kept = if room == Room::Strangers { ranks.len() / 2 } else { 0 };
+            ranks.select_nth_unstable(kept);
+            self.revoke(ranks[kept..].iter().map(|(_, number)| *number).min());
         }
     }
 
@@ -115,21 +123,30 @@ impl Register {
 
         // An honest caller's bytes move on, so whoever has been heavy for longest is a hoarder.
         while self.rooms.get(&room).is_some_and(|usage| usage.bytes > ration.bytes) {
-            let crowd = self.greediest(room, Guest::bytes);
+            let crowd = self.candidates(room, ration.bytes, Guest::bytes);
             let hoarder = crowd.iter().min_by_key(|(_, g)| g.heavy_since.unwrap_or(u64::MAX));
             self.revoke(hoarder.map(|(number, _)| *number));
         }
     }
 
-    /// The guests of the origin that weighs most in `room`, oldest first.
-    fn greediest(&self, room: Room, weight: impl Fn(&Guest) -> usize) -> Vec<(u64, &Guest)> {
+    /// The guests of the origin that weighs most in `room`, if that is much of the `ration`, or else all.
+    fn candidates(
+        &self,
+        room: Room,
+        ration: usize,
+        weight: impl Fn(&Guest) -> usize,
+    ) -> Vec<(u64, &Guest)> {
         let guests = || self.guests.iter().filter(|(_, guest)| guest.room == room);
         let mut origins = BTreeMap::<IpAddr, usize>::new();
         for (_, guest) in guests() {
             *origins.entry(guest.origin).or_default() += weight(guest);
         }
-        let origin = origins.into_iter().max_by_key(|(_, weight)| *weight).map(|(ip, _)| ip);
-        guests().filter(|(_, g)| Some(g.origin) == origin).map(|(n, g)| (*n, g)).collect()
+        let heavy = origins.into_iter().filter(|(_, weight)| *weight > ration / FAIR_PARTS);
+        let origin = heavy.max_by_key(|(_, weight)| *weight).map(|(ip, _)| ip);
+        guests()
+            .filter(|(_, g)| origin.is_none_or(|ip| g.origin == ip))
+            .map(|(n, g)| (*n, g))
+            .collect()
     }
 }
 
@@ -155,8 +172,8 @@ impl Door {
         let mut register = self.0.lock();
         register.turn += 1;
         let (number, room) = (register.turn, Room::Handshakes);
-        let guest =
-            Guest { room, origin, held: [0; 3], heavy_since: None, revoked: revoked.clone() };
+        let (held, heavy_since, cpu) = Default::default();
+        let guest = Guest { room, origin, held, heavy_since, cpu, revoked: revoked.clone() };
         register.insert(number, guest);
         Arc::new(Pass { door: self.clone(), number, revoked })
     }
@@ -179,10 +196,10 @@ impl Pass {
     }
 
     /// Moves on from the handshake, before which no bytes are charged.
-    pub fn enter(&self, room: Room) {
+    pub fn enter(&self, room: Room, cpu: CpuShare) {
         let mut register = self.door.0.lock();
         if let Some(guest) = register.remove(self.number) {
-            register.insert(self.number, Guest { room, ..guest });
+            register.insert(self.number, Guest { room, cpu, ..guest });
         }
     }
 
@@ -202,5 +219,44 @@ impl Pass {
 impl Drop for Pass {
     fn drop(&mut self) {
         self.door.0.lock().remove(self.number);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{net::Ipv4Addr, time::Duration};
+
+    use super::super::cpu::{Owner, Scheduler};
+    use super::*;
+
+    const HONEST: IpAddr = IpAddr::V4(Ipv4Addr::new(200, 0, 0, 1));
+
+    fn addresses(count: usize) -> impl Iterator<Item = IpAddr> {
+        (0..count as u32).map(|number| Ipv4Addr::from_bits(number).into())
+    }
+
+    #[test]
+    fn idle_handshakes_from_many_addresses_keep_nobody_out() {
+        let door = Door::new(Limits::default());
+        let _idle =
+            Vec::from_iter(addresses(Limits::default().handshakes).map(|it| door.admit(it)));
+        let validator = [(); 2].map(|()| door.admit(HONEST));
+        assert!(validator.iter().all(|pass| !pass.is_revoked()));
+    }
+
+    #[test]
+    fn a_payer_keeps_its_connections_while_strangers_from_many_addresses_come_and_go() {
+        let (door, scheduler) = (Door::new(Limits::default()), Scheduler::new(1.0));
+        let enter = |address, credit| {
+            let (pass, cpu) = (door.admit(address), scheduler.join(Owner::Address(address)));
+            cpu.reward(credit);
+            pass.enter(Room::Strangers, cpu);
+            pass
+        };
+        let mut crowd = addresses(3000).map(|it| enter(it, Duration::ZERO));
+        let _before = Vec::from_iter(crowd.by_ref().take(1500));
+        let payer = [Duration::from_millis(1), Duration::ZERO].map(|credit| enter(HONEST, credit));
+        let _after = Vec::from_iter(crowd);
+        assert!(payer.iter().all(|pass| !pass.is_revoked()));
     }
 }

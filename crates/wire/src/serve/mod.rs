@@ -232,7 +232,13 @@ impl Server {
         let certificates = stream.get_ref().1.peer_certificates();
         let identity = certificates.and_then(<[_]>::first).and_then(tls::identity);
         let known = identity.filter(&self.known);
-        pass.enter(known.map_or(Room::Strangers, Room::Known));
+        let (room, cpu, runtime) = match known {
+            Some(key) => {
+                (Room::Known(key), self.known_cpu.join(Owner::Identity(key)), &self.runtimes.known)
+            }
+            None => (Room::Strangers, self.public_cpu.join(address_owner), &self.runtimes.public),
+        };
+        pass.enter(room, cpu.clone());
 
         let caller =
             Caller { identity, is_known: known.is_some(), address, connection: pass.number() };
@@ -243,10 +249,6 @@ impl Server {
                 server.answer(stream, caller, pass, throttle.clone(), CpuShare::default());
             task.spawn_on(throttle.clone().take(answering), &self.runtimes.peers);
         } else {
-            let (cpu, runtime) = match known {
-                Some(key) => (self.known_cpu.join(Owner::Identity(key)), &self.runtimes.known),
-                None => (self.public_cpu.join(address_owner), &self.runtimes.public),
-            };
             let answering = server.answer(stream, caller, pass, cpu.clone(), cpu.clone());
             task.spawn_on(cpu.run(answering), runtime);
         }

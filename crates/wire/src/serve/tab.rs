@@ -49,8 +49,8 @@ mod tests {
     async fn strangers_who_fill_the_ration_lose_their_work_and_a_newcomer_gets_its_own_done() {
         let (door, all) = (Door::new(Limits::default()), Limits::default().strangers.bytes);
         let [hoarder, newcomer] = [(); 2].map(|()| Tab(door.admit([127, 0, 0, 1].into())));
-        hoarder.0.enter(Room::Strangers);
-        newcomer.0.enter(Room::Strangers);
+        hoarder.0.enter(Room::Strangers, Default::default());
+        newcomer.0.enter(Room::Strangers, Default::default());
         let mut hoard = Box::pin(hoarder.charged(all, pending::<()>()));
         assert_eq!((&mut hoard).now_or_never(), None);
         assert_eq!(newcomer.charged(1 << 20, async {}).await, Some(()));

@@ -65,6 +65,21 @@ async fn handshakes_that_never_end_keep_nobody_out() {
 }
 
 #[tokio::test]
+async fn idle_connections_from_many_addresses_do_not_keep_a_newcomer_out() {
+    let strangers = Ration { connections: 64, ..TIGHT.strangers };
+    let mut receiver = Receiver::start(Limits { strangers, ..TIGHT }, false);
+    let mut idlers = Vec::new();
+    for host in 1..=64 {
+        let dialer = Dialer::anonymous().from_address([127, 0, 1, host].into());
+        let mut channel = dialer.channel(&receiver.peers[0]);
+        channel.call(http::Request::post("/").body(Body::empty()).unwrap()).await.unwrap();
+        idlers.push(channel);
+    }
+    let mesh = receiver.sender(&Dialer::new(&key(1)).from_address([127, 0, 2, 1].into()));
+    receiver.hears(&mesh, "let in").await;
+}
+
+#[tokio::test]
 async fn a_full_house_of_strangers_makes_room_for_a_newcomer() {
     let mut receiver = Receiver::start(TIGHT, false);
     let mut squatters = JoinSet::new();
