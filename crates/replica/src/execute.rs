@@ -139,7 +139,7 @@ impl<R: Runtime> Executor<R> {
         let (inbound, scheduled_recovery) = (inbound(&books), books.trust().scheduled_recovery());
         announce_recovery(before, (executed.header.era, scheduled_recovery));
         let snapshot = executed.snapshot_due.then(|| books.clone());
-        node.pool.lock().rates.on_executed(&books);
+        node.pool.lock().follow_books(&books);
         let queue = Duration::from_millis(node.timing.queue_ms) + 10 * node.peers.round_trip();
         let (count, now) = (candidate.block.items.len(), node.workers.now());
         node.pool.lock().transactions.on_drained(count, queue, now);

@@ -63,6 +63,12 @@ impl Pool {
         }
     }
 
+    /// Learns of the accounts and rates as an executed block has left them.
+    pub fn follow_books(&mut self, books: &Books) {
+        self.rates.on_executed(books);
+        self.transactions.sponsors = books.rate_limiter().sponsors().clone();
+    }
+
     /// The height that the pool has been brought up to.
     pub fn executed(&self) -> Height {
         self.executed

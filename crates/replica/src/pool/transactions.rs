@@ -1,9 +1,9 @@
 //! The mempool: transactions that wait for a block.
 //!
 //! Clients and each peer have a share of their own, so that none can crowd out another. Within a share,
-//! an account may hold no more than is still free (dynamic thresholds: Choudhury and Hahne, 1998), so any
-//! number of accounts leave room for one more. Nothing that was taken is evicted.
-//! Blocks are filled by fair queuing among the accounts, by bytes, and in order within each account.
+//! the second half is kept for sponsors who hold little, so that transactions which wait for a rate limit
+//! cannot keep out a payment. Nothing that was taken is evicted.
+//! Blocks are filled by fair queuing among the sponsors, by bytes, and in order within each sponsor.
 //! A share holds no more than the ledger has recently executed, which bounds the wait in time.
 //! Every signature in the pool has been checked.
 
@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_books::{AccountId, Block, Item, Transaction};
+use tidewater_books::{AccountId, Block, Item, Sponsors, Transaction};
 use tidewater_proof::Digest;
 use tidewater_wire::Credit;
 
@@ -27,17 +27,19 @@ pub enum Origin {
     Peer(u16),
 }
 
-/// How much of the pool one origin or account fills.
+/// How much of the pool one origin or sponsor fills.
 #[derive(Clone, Copy, Default)]
 struct Share {
     count: usize,
     bytes: usize,
 }
 
-/// The largest share. One account may fill half.
+/// The largest share. One sponsor may fill half.
 const SHARE: Share = Share { count: 131_072, bytes: 48 << 20 };
 /// The transactions in the smallest share.
 const LEAST_SHARE: usize = 16_384;
+/// A sponsor who holds no more than this may use the second half, which takes 128 such sponsors or more to fill.
+const LITTLE: Share = Share { count: 64, bytes: 128 << 10 };
 
 /// A place in the queue: the virtual finish time, in bytes, and the order of arrival.
 type Place = (u64, u64);
@@ -52,6 +54,7 @@ struct Sender {
 struct Waiting {
     transaction: Transaction,
     place: Place,
+    sponsor: AccountId,
     origin: Origin,
     /// For the peer's frame that it came in, which lives as long as it does.
     _lease: Option<Arc<Lease>>,
@@ -82,6 +85,9 @@ pub struct Transactions {
     /// Those that are in none of the `pending` blocks, which the next draft follows.
     queue: BTreeMap<Place, Transaction>,
     pending: Vec<Arc<Block>>,
+    /// As the last executed block left them.
+    pub sponsors: Sponsors,
+    /// By sponsor.
     senders: HashMap<AccountId, Sender>,
     shares: BTreeMap<Origin, Share>,
 }
@@ -98,6 +104,7 @@ impl Default for Transactions {
             queue: BTreeMap::new(),
             pending: Vec::new(),
             senders: HashMap::new(),
+            sponsors: Sponsors::default(),
             shares: BTreeMap::new(),
         }
     }
@@ -180,16 +187,18 @@ impl Transactions {
         if share.bytes < SHARE.bytes { self.capacity().saturating_sub(share.count) } else { 0 }
     }
 
-    /// Whether the account of `transaction` would then hold no more than is free of `origin`'s share.
+    /// Whether `transaction` fits in the part of `origin`'s share that its sponsor may use.
     pub fn has_room_for(&self, origin: Origin, transaction: &Transaction) -> bool {
         let used = self.shares.get(&origin).copied().unwrap_or_default();
+        let size = transaction.bytes().len();
         let fits = |held: Share| {
-            used.count + held.count < self.capacity()
-                && used.bytes + held.bytes + transaction.bytes().len() <= SHARE.bytes
+            let is_little = held.count < LITTLE.count && held.bytes + size <= LITTLE.bytes;
+            let parts = if is_little { 1 } else { 2 };
+            used.count < self.capacity() / parts && used.bytes + size <= SHARE.bytes / parts
         };
-        // While the pool is less than half full, the account need not be looked up.
-        fits(Share { count: self.len(), bytes: self.bytes() })
-            || fits(self.senders.get(&transaction.account()).map(|it| it.held).unwrap_or_default())
+        let sender = || self.senders.get(&self.sponsors.of(transaction.account()));
+        // While the share is less than half full, the sponsor need not be looked up.
+        fits(SHARE) || fits(sender().map(|it| it.held).unwrap_or_default())
     }
 
     /// False if there is no room. A transaction that is already here keeps its place.
@@ -206,8 +215,8 @@ impl Transactions {
         if !self.has_room_for(origin, &transaction) {
             return false;
         }
-        let (size, sender) =
-            (transaction.bytes().len(), self.senders.entry(transaction.account()).or_default());
+        let (sponsor, size) = (self.sponsors.of(transaction.account()), transaction.bytes().len());
+        let sender = self.senders.entry(sponsor).or_default();
         for share in [self.shares.entry(origin).or_default(), &mut sender.held] {
             share.count += 1;
             share.bytes += size;
@@ -216,8 +225,15 @@ impl Transactions {
         self.arrivals += 1;
         let (id, place) = (transaction.id(), (sender.finish, self.arrivals));
         self.queue.insert(place, transaction.clone());
-        let waiting =
-            Waiting { transaction, place, origin, _lease: lease, arrived_ms, is_proposed: false };
+        let waiting = Waiting {
+            transaction,
+            place,
+            sponsor,
+            origin,
+            _lease: lease,
+            arrived_ms,
+            is_proposed: false,
+        };
         self.waiting.insert(id, waiting);
         self.watched[0].push_back((arrived_ms, id, self.arrivals, 0));
         true
@@ -227,14 +243,13 @@ impl Transactions {
     pub fn remove(&mut self, id: &Digest) -> Option<u64> {
         let held = self.waiting.remove(id)?;
         self.queue.remove(&held.place);
-        let account = held.transaction.account();
-        let sender = self.senders.entry(account).or_default();
+        let sender = self.senders.entry(held.sponsor).or_default();
         for share in [self.shares.entry(held.origin).or_default(), &mut sender.held] {
             share.count -= 1;
             share.bytes -= held.transaction.bytes().len();
         }
         if sender.held.count == 0 {
-            self.senders.remove(&account);
+            self.senders.remove(&held.sponsor);
         }
         self.virtual_now = self.virtual_now.max(held.place.0);
         Some(held.arrived_ms)
@@ -305,10 +320,35 @@ mod tests {
                 _ = pool.insert(deploy(account, nonce, size), Origin::Client, None, 0)
             });
         }
-        assert!(pool.bytes() > SHARE.bytes * 9 / 10);
+        assert!(pool.bytes() > SHARE.bytes * 9 / 20);
         let honest = deploy(50, 0, 200);
         assert!(pool.insert(honest.clone(), Origin::Client, None, 0));
         assert_eq!(pool.select(|_| true, 1).next(), Some(honest));
+    }
+
+    #[test]
+    fn accounts_that_each_take_what_is_left_leave_room_for_a_payment() {
+        let (mut pool, overhead) = (Transactions::default(), deploy(0, 0, 0).bytes().len());
+        let sizes = [4 << 20; (SHARE.bytes >> 22) - 1]
+            .into_iter()
+            .chain((8..22).rev().map(|power| 1 << power));
+        for (account, size) in (0..).zip(sizes) {
+            pool.insert(deploy(account, 0, size - overhead), Origin::Client, None, 0);
+        }
+        assert!(pool.insert(deploy(50, 0, 200), Origin::Client, None, 0));
+    }
+
+    #[test]
+    fn the_accounts_that_one_sponsor_opens_share_its_place() {
+        let mut pool = Transactions { sponsors: Sponsors::new(2), ..Transactions::default() };
+        for account in 2..400 {
+            pool.sponsors.push(AccountId(0));
+            pool.insert(deploy(account, 0, 0), Origin::Client, None, 0);
+            pool.insert(deploy(account, 1, 100_000), Origin::Client, None, 0);
+        }
+        let honest = deploy(1, 0, 100_000);
+        assert!(pool.insert(honest.clone(), Origin::Client, None, 0));
+        assert!(pool.select(|_| true, 3).any(|it| it == honest));
     }
 
     #[test]
