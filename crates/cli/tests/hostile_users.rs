@@ -6,11 +6,13 @@ mod rig;
 use std::fs;
 use std::time::{Duration, Instant};
 
+use futures::{StreamExt, future::join_all, stream};
 use rig::{Desk, PATIENTLY, SMALL, play};
 use tidewater_books::{AccountId, Action, MAX_FUEL, Order, Payload, costly_modules};
 use tidewater_client::{Client, Wallet};
 use tidewater_proof::LedgerId;
 use tidewater_wire::Dialer;
+use tidewater_wire::pb::{self, ledger_client::LedgerClient};
 
 #[test]
 fn a_message_of_a_mebibyte_is_applied_and_proved() {
@@ -81,8 +83,53 @@ fn a_sender_over_its_rate_is_slowed_and_loses_nothing_while_others_pay() {
     }));
     desk.send("transfer --from 0/1 --to 1/2 --amount 1");
     sendings.into_iter().for_each(|sending| runtime.block_on(sending).unwrap().unwrap());
-    // The lane's rate lets one such transaction out in each half of a second, after the first two.
+    // The ledger's rate lets one such transaction out in each half of a second, after the first two.
     assert!(start.elapsed() > Duration::from_millis(3500), "{:?}", start.elapsed());
     // This is behind all the calls, each transaction of which takes the destination several blocks.
     desk.send("transfer --from 0/1 --to 1/2 --amount 1");
+}
+
+/// A connection is suspended for its first bad batch while its other batches wait for a thread.
+#[test]
+fn connections_that_are_suspended_for_bad_signatures_hold_up_no_other_batch() {
+    let desk = Desk::new();
+    let _up = desk.up(SMALL);
+    let (site, ledger) = (desk.site(), LedgerId(0));
+    let key = site.faucet().unwrap().key(ledger, 7);
+    let mut wallet =
+        Wallet { network: site.network().id(), ledger, account: AccountId(7), key, nonce: 0 };
+    let payload = Payload::Notice { text: Default::default() };
+    let notice = Order { destination: LedgerId(1), to: AccountId(1), expires_ms: None, payload };
+    // Only the first `good` are well signed.
+    let mut batch = |count: usize, good: usize| {
+        let transactions = (0..count).map(|number| {
+            let mut bytes =
+                wallet.sign(Action::Send(vec![notice.clone()])).unwrap().bytes().to_vec();
+            let scalar = bytes.len() - 32;
+            bytes[scalar] ^= u8::from(number >= good);
+            bytes.into()
+        });
+        pb::Transactions { transactions: transactions.collect() }
+    };
+    let (honest, junk) = (batch(100, 99), batch(256, 0));
+    let replica = &site.network().replica_contacts(ledger)[0];
+    let connect = |dialer: Dialer| LedgerClient::new(dialer.channel(replica));
+    let declines = async |mut client: LedgerClient<_>, batch: pb::Transactions| {
+        let answers = client.submit(stream::iter([batch])).await.ok()?;
+        let counts = answers.into_inner().map(|answer| answer.map_or(0, |it| it.declines.len()));
+        counts.filter(|&count| std::future::ready(count > 0)).next().await
+    };
+
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let hostile =
+            (0..300).map(|_| connect(Dialer::anonymous().from_address([127, 0, 1, 1].into())));
+        let mut hostile = Vec::from_iter(hostile);
+        join_all(hostile.iter_mut().map(|it| it.status(pb::StatusRequest {}))).await;
+        let streams = hostile.iter().take(8).flat_map(|client| vec![client.clone(); 16]);
+        let mut attack =
+            stream::FuturesUnordered::from_iter(streams.map(|it| declines(it, junk.clone())));
+        _ = tokio::time::timeout(Duration::from_secs(3), attack.by_ref().count()).await;
+        let answer = declines(connect(Dialer::anonymous()), honest);
+        assert_eq!(tokio::time::timeout(Duration::from_secs(30), answer).await, Ok(Some(1)));
+    });
 }

@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use tidewater_books::{OverLimit, Transaction, TurnedAway};
 use tidewater_wire::CpuShare;
-use tokio::sync::Semaphore;
 
 use crate::Replica;
 use crate::pool::{Origin, Pool};
+use crate::slots::Slots;
 use crate::timing::Timing;
 
 /// So few signatures are checked sooner than another thread wakes.
@@ -39,12 +39,12 @@ pub enum Declined {
 
 /// The threads that checking may take. A turn goes with its work, so hanging up frees none.
 pub struct Turns {
-    transactions: Arc<Semaphore>,
+    transactions: Arc<Slots>,
 }
 
 impl Default for Turns {
     fn default() -> Self {
-        Self { transactions: Arc::new(Semaphore::new(6)) }
+        Self { transactions: Slots::new(6) }
     }
 }
 
@@ -70,7 +70,7 @@ impl Replica {
         if transactions.len() <= INLINE {
             return self.admit(cpu, transactions);
         }
-        let turn = self.turns.transactions.clone().acquire_owned().await;
+        let turn = self.turns.transactions.acquire().await;
         let (replica, cpu) = (self.clone(), cpu.clone());
         let admit = move || (cpu.measure(|| replica.admit(&cpu, transactions)), turn).0;
         self.node.workers.run(admit).await

@@ -40,6 +40,7 @@ mod restore_check;
 mod router;
 mod seal;
 mod share;
+mod slots;
 mod timing;
 mod toll;
 mod validators;

@@ -71,7 +71,7 @@ impl Parts {
         }
         let mut sealed = live(Some((tip, None)), later, |(height, _)| height.0);
         let (frames, sent) = mpsc::channel(1);
-        tokio::spawn(async move {
+        tokio::spawn(visitor.cpu.clone().run(async move {
             let _room = room;
             while let Some((height, mut shared)) = tokio::select! {
                 newer = sealed.next() => newer,
@@ -94,7 +94,7 @@ impl Parts {
                     next = next.next();
                 }
             }
-        });
+        }));
         Ok(Box::pin(ReceiverStream::new(sent)))
     }
 

@@ -14,6 +14,7 @@ use tidewater_wire::{CpuShare, tonic::Status};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{Answer, Parts, Visitor, behind};
+use crate::slots::{Slot, Slots};
 
 /// How long an answer from the books waits for their block to be sealed.
 const SEALING: Duration = Duration::from_secs(2);
@@ -39,24 +40,21 @@ pub enum Desk {
 const THREADS: [usize; 6] = [2, 4, 1, 1, 2, 1];
 
 pub struct Desks {
-    threads: [Arc<Semaphore>; THREADS.len()],
+    threads: [Arc<Slots>; THREADS.len()],
     /// An address may queue for as many turns as the desk has threads, however many its connections.
     places: Mutex<HashMap<(Desk, IpAddr), Weak<Semaphore>>>,
 }
 
 impl Default for Desks {
     fn default() -> Self {
-        Self {
-            threads: THREADS.map(|count| Arc::new(Semaphore::new(count))),
-            places: Mutex::default(),
-        }
+        Self { threads: THREADS.map(Slots::new), places: Mutex::default() }
     }
 }
 
 impl Desks {
-    async fn turn(&self, desk: Desk, origin: IpAddr) -> Option<[OwnedSemaphorePermit; 2]> {
+    async fn turn(&self, desk: Desk, origin: IpAddr) -> Option<(Slot, OwnedSemaphorePermit)> {
         let place = self.places(desk, origin).acquire_owned().await.ok()?;
-        Some([self.threads[desk as usize].clone().acquire_owned().await.ok()?, place])
+        Some((self.threads[desk as usize].acquire().await, place))
     }
 
     fn places(&self, desk: Desk, origin: IpAddr) -> Arc<Semaphore> {

@@ -12,7 +12,7 @@ use tidewater_proof::{Decode, Delivery, Digest, Encode, Malformed, Submission};
 use tidewater_wire::pb;
 use tidewater_wire::tonic::{Status, Streaming};
 use tokio::sync::mpsc;
-use tokio::task::unconstrained;
+use tokio::task::{JoinSet, unconstrained, yield_now};
 use tokio::time::{Instant, sleep};
 use tokio_stream::wrappers::{ReceiverStream, WatchStream};
 
@@ -32,6 +32,8 @@ const INLINE: usize = 128 << 10;
 const FEW: usize = 128;
 /// How many of one stream's large batches are checked at once.
 const BATCHES_AT_ONCE: usize = 6;
+/// So many are checked at a time. The penalty for bad ones falls due before the next are looked at.
+const CHUNK: usize = 512;
 /// So many bytes hold a few committees, whose keys take milliseconds to decode.
 const FEW_KEYS: usize = 32 << 10;
 
@@ -149,8 +151,19 @@ impl Parts {
         batch: Vec<Bytes>,
     ) -> Answer<Vec<pb::Decline>> {
         self.tip()?;
-        let size = batch.iter().map(|bytes| bytes.len() + OVERHEAD).sum();
-        visitor.charged(size, self.take_transactions(visitor, batch, size)).await
+        let size = |batch: &[Bytes]| batch.iter().map(|bytes| bytes.len() + OVERHEAD).sum();
+        let take_chunks = async {
+            let mut declines = Vec::new();
+            for (number, chunk) in batch.chunks(CHUNK).enumerate() {
+                if number > 0 {
+                    yield_now().await;
+                }
+                declines
+                    .extend(self.take_transactions(visitor, chunk.to_vec(), size(chunk)).await?);
+            }
+            Ok(declines)
+        };
+        visitor.charged(size(&batch), take_chunks).await
     }
 
     async fn take_transactions(
@@ -227,8 +240,10 @@ impl Parts {
             deliveries.push(delivery);
         }
         let _permit = visitor.bundles.acquire().await;
-        let mut standing = *visitor.standing.lock();
-        let taken = self.replica.relay_bundle(deliveries, &mut standing).await;
+        let (replica, mut standing) = (self.replica.clone(), *visitor.standing.lock());
+        let relay =
+            async move { (replica.relay_bundle(deliveries, &mut standing).await, standing) };
+        let (taken, standing) = unscheduled(relay).await?;
         visitor.update_standing(standing);
         visitor.cpu.reward(credit(taken, size * taken / bundle.len()));
         Ok(())
@@ -252,7 +267,14 @@ impl Parts {
         };
         let mut standing = *visitor.standing.lock();
         let relayed = match submission {
-            Ok(submission) => self.replica.relay(submission, &mut standing).await,
+            Ok(submission) => {
+                let replica = self.replica.clone();
+                let relay =
+                    async move { (replica.relay(submission, &mut standing).await, standing) };
+                let relayed;
+                (relayed, standing) = unscheduled(relay).await?;
+                relayed
+            }
             Err(malformed) => {
                 standing = Standing::Caught;
                 Relayed::Refused(malformed.into())
@@ -262,6 +284,15 @@ impl Parts {
         // Until then it keeps what it can use, but its verdict might rest on an old cursor.
         Ok(if self.replica.knows_its_lanes() { relayed } else { Relayed::TryLater })
     }
+}
+
+/// Runs `work` outside its connection's share of the processor, so that it holds no permit while
+/// the connection is suspended. Dropping this abandons it.
+async fn unscheduled<T: Send + 'static>(
+    work: impl Future<Output = T> + Send + 'static,
+) -> Answer<T> {
+    let done = JoinSet::from_iter([work]).join_next().await.and_then(Result::ok);
+    done.ok_or_else(|| Status::unavailable("this replica is stopping"))
 }
 
 fn verdict(tag: u64, relayed: Relayed) -> pb::RelayVerdict {
