@@ -40,7 +40,13 @@ impl Execution<'_> {
                     (*ledger, *contract, Content::Call { fuel, hops, input })
                 }
             };
-            if !self.has_room(destination, 1) {
+            // An honest source limits its accounts' calls, but not those that contracts pass through it.
+            // If those waited for the rate too, one account could hold up the lane without end.
+            let is_passed_on_again = destination != source && hops + 1 < MAX_HOPS;
+            if !self.has_room(destination, 1)
+                || is_passed_on_again
+                    && !self.fuel_budget.may_forward(source, burned + u64::from(fuel))
+            {
                 return Err(Reason::Trapped);
             }
             let acknowledged = self.trust.light_clients()[destination.index()].acknowledged();

@@ -86,6 +86,11 @@ impl FuelBudget {
         has_fuel && forwarded <= FORWARDING_BURST
     }
 
+    /// Whether so much more of the source's fuel can be passed on without making its lane wait.
+    pub fn may_forward(&self, source: LedgerId, fuel: u64) -> bool {
+        self.forwarded[source.index()] + fuel <= FORWARDING_BURST
+    }
+
     /// Records that a call from `source`, which was granted `fuel`, sent a message to a third ledger.
     pub fn forward(&mut self, source: LedgerId, fuel: u64) {
         self.forwarded[source.index()] += fuel;

@@ -202,7 +202,7 @@ fn accounts_and_nonce_gaps_count_against_the_quota_and_a_filled_gap_is_given_bac
 
 /// One account on each ledger sends all the fuel that it may on every lane, to contracts that pass it on to the lane from B to C.
 #[test]
-fn calls_that_contracts_pass_on_do_not_pile_up_on_one_lane() {
+fn calls_that_contracts_pass_on_pile_up_on_no_lane() {
     let mut net = Network::with(|charter| charter.shared_rates.fuel_per_s = 50_000_000);
     let pass_to = |ledger: LedgerId, contract: AccountId| {
         format!(
@@ -232,8 +232,8 @@ fn calls_that_contracts_pass_on_do_not_pile_up_on_one_lane() {
             net.execute_block(ledger, true, items);
         }
     }
-    let (sent, applied) = (net.sent(B, C), net.cursor(B, C));
-    assert!(sent > 300 && sent - applied < 40, "{applied} of {sent} are applied");
+    let waiting = lanes.map(|(from, to, _)| net.sent(from, to) - net.cursor(from, to));
+    assert!(net.sent(B, C) > 150 && waiting.iter().all(|&calls| calls < 40), "{waiting:?}");
 }
 
 #[test]
