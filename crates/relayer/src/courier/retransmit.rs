@@ -10,7 +10,7 @@ use tidewater_proof::Sequence;
 
 /// The timeout before any bundle has been confirmed: above a block and links of 110 ms each way.
 const FIRST_TIMEOUT: Duration = Duration::from_millis(300);
-/// Added to every timeout, for the delays of a busy machine.
+/// Added to every timeout, for a busy machine and a cursor that waits for its replica's next batch.
 const SLACK: Duration = Duration::from_millis(30);
 /// A bundle that is unconfirmed for longer is forgotten, and left to the hedge.
 const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(1);

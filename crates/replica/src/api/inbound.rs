@@ -1,25 +1,34 @@
 //! `Inbound`: where each inbound lane stands, and under which certificates it got there, so that
 //! relayers know what to bring and can compare what this ledger believed with the source's truth.
 //! Every update has every lane, so one who misses an update loses nothing but certificates.
+//!
+//! No live delivery waits for a cursor, so routine updates are sent in batches, each one write to
+//! each subscriber. What relayers act on is sent at once: see [`is_routine`].
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_books::{Entry, Item};
 use tidewater_proof::{Certificate, Encode, LedgerId, Submission};
 use tidewater_wire::{InboundLane, pb};
-use tokio::sync::broadcast;
+use tokio::sync::{Notify, broadcast};
 use tokio_stream::StreamExt;
 
 use super::live::{SLACK, live};
 use super::{Frames, Parts};
 use crate::Sealed;
 use crate::certificates::Certificates;
+use crate::outline::is_large;
+
+/// The least time from one batch of routine updates to the next. Relayers' timeouts allow for it.
+const BATCH_INTERVAL: Duration = Duration::from_millis(30);
 
 pub struct Inbound {
     shown: Mutex<Shown>,
     updates: broadcast::Sender<pb::InboundUpdate>,
+    has_unsent: Notify,
 }
 
 #[derive(Default)]
@@ -29,11 +38,16 @@ struct Shown {
     lanes: Vec<InboundLane>,
     /// The newest that was accepted from each source.
     certificates: BTreeMap<LedgerId, Bytes>,
+    unsent: Vec<pb::InboundUpdate>,
 }
 
 impl Default for Inbound {
     fn default() -> Self {
-        Self { shown: Mutex::default(), updates: broadcast::Sender::new(SLACK) }
+        Self {
+            shown: Mutex::default(),
+            updates: broadcast::Sender::new(SLACK),
+            has_unsent: Notify::new(),
+        }
     }
 }
 
@@ -45,6 +59,9 @@ impl Inbound {
         if shown.lanes == sealed.inbound && !has_new_leader {
             return;
         }
+        let is_urgent = has_new_leader
+            || sealed.block.deliveries().any(is_large)
+            || !shown.lanes.iter().zip(&sealed.inbound).all(|(old, new)| is_routine(old, new));
         shown.lanes.clone_from(&sealed.inbound);
         let fresh = accepted(sealed, certificates).filter_map(|certificate| {
             let bytes = certificate.to_bytes();
@@ -52,13 +69,38 @@ impl Inbound {
             (before.as_ref() != Some(&bytes)).then_some(bytes)
         });
         let certificates = fresh.collect();
-        _ = self.updates.send(pb::InboundUpdate {
+        let update = pb::InboundUpdate {
             height: shown.height,
             leader: shown.leader,
             lanes: lanes(&shown.lanes),
             certificates,
-        });
+        };
+        shown.unsent.push(update);
+        if is_urgent || shown.unsent.len() >= SLACK / 4 {
+            self.flush(&mut shown);
+        } else {
+            self.has_unsent.notify_one();
+        }
     }
+
+    /// Sends the routine updates, for ever. After a quiet interval the first goes at once.
+    pub async fn send_batches(&self) {
+        loop {
+            self.has_unsent.notified().await;
+            self.flush(&mut self.shown.lock());
+            tokio::time::sleep(BATCH_INTERVAL).await;
+        }
+    }
+
+    fn flush(&self, shown: &mut Shown) {
+        shown.unsent.drain(..).for_each(|update| _ = self.updates.send(update));
+    }
+}
+
+/// Whether only a lane's counts have changed, and not which deliveries it admits.
+fn is_routine(old: &InboundLane, new: &InboundLane) -> bool {
+    let InboundLane { cursor, acknowledged, held, .. } = *new;
+    InboundLane { cursor, acknowledged, held, ..*old } == *new
 }
 
 /// The block's certificates that agree with what it did. A leader can pad a block with false ones

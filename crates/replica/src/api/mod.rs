@@ -80,6 +80,8 @@ impl Api {
         });
         tokio::spawn(parts.clone().publish_checkpoints());
         tokio::spawn(parts.clone().publish_outcomes());
+        let batching = parts.clone();
+        tokio::spawn(async move { batching.inbound.send_batches().await });
         Self(parts)
     }
 
