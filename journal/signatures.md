@@ -1,5 +1,7 @@
 # One aggregate signature, or a list
 
+[A later decision](votes.md) took lists for deliveries, and kept aggregates behind them.
+
 ## The problem
 
 A certificate is one BLS signature and a bitmap. A [profile](pace.md) put BLS at 6.4 of 21.6 cores, the largest single

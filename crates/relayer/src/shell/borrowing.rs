@@ -1,5 +1,5 @@
 //! Takes certificates from validators' own collectors while this relayer's makes none, as when it
-//! cannot reach a quorum. They come a few times a second, so this is slower than collecting.
+//! cannot reach a quorum. They come about twice a second, so this is slower than collecting.
 //! Listens to every member, since only a few collect at a time. If those are out of reach, it asks the
 //! others to pass theirs on. Believes none: each certificate is verified.
 
