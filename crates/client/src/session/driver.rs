@@ -26,7 +26,7 @@ use tokio::{
 use super::{
     Command, Counts, Events,
     binding::{self, Finding},
-    dispatch::{Dispatch, PendingTransaction, Timing},
+    dispatch::{Dispatch, Timing},
     receipts::Receipts,
     settle::Settle,
 };
@@ -52,7 +52,6 @@ enum Sought {
 enum News {
     Block(FinalBlock),
     Declines(usize, Vec<pb::Decline>),
-    NoCredit(Vec<PendingTransaction>),
     NonceFound(Digest, Box<Result<Receipt, Unanswered>>),
     MessagesFound(MessageId, Vec<Finding>),
 }
@@ -131,23 +130,19 @@ impl Driver {
                     }
                 },
             }
-            let refused = Vec::from_iter(commands.drain(..).filter_map(|it| self.on_command(it)));
-            if !refused.is_empty() {
-                self.report(News::NoCredit(refused)).await;
-            }
+            commands.drain(..).for_each(|command| self.on_command(command));
+            self.counts.covered_weight.store(self.dispatch.covered_weight(), Relaxed);
             if warm_at <= Instant::now() && flush_at <= Instant::now() && self.flush() {
                 flush_at = Instant::now() + self.dispatch.timing.batching_delay;
             }
         }
     }
 
-    /// Returns a transaction that gives up for want of credit.
-    fn on_command(&mut self, command: Command) -> Option<PendingTransaction> {
+    fn on_command(&mut self, command: Command) {
         match command {
-            Command::Submit(pending) => return self.dispatch.submit(pending),
+            Command::Submit(pending) => self.dispatch.submit(pending),
             Command::Copy(transaction) => self.dispatch.send_copy(&transaction),
         }
-        None
     }
 
     /// Sends what can be sent, and says whether there was anything.
@@ -218,7 +213,6 @@ impl Driver {
         match news {
             News::Block(block) => settle.block(block),
             News::Declines(replica, declines) => settle.declines(replica, declines),
-            News::NoCredit(refused) => settle.no_credit(refused),
             News::NonceFound(id, found) => {
                 self.sought.remove(&Sought::Transaction(id));
                 settle.nonce_found(id, *found);

@@ -22,7 +22,11 @@ use tidewater_wire::{Dialer, Network};
 use tokio::{sync::mpsc, task::JoinSet};
 
 pub use self::event::{Event, Events};
-use self::{dispatch::PendingTransaction, driver::Driver, receipts::Receipts};
+use self::{
+    dispatch::{LEAST_CREDIT, PendingTransaction},
+    driver::Driver,
+    receipts::Receipts,
+};
 use crate::replicas::Replicas;
 
 /// Batches of events that may wait for their reader. Beyond that the session waits.
@@ -55,6 +59,9 @@ enum Command {
 struct Counts {
     pending: AtomicUsize,
     resent: AtomicU64,
+    /// The total weight of all submissions, and how much of it the credit covers.
+    submitted_weight: AtomicU64,
+    covered_weight: AtomicU64,
 }
 
 struct Desk {
@@ -90,7 +97,8 @@ impl Session {
         let mut drivers = JoinSet::new();
         let open = |replicas: &Arc<Replicas>| {
             let (commands, inbox) = mpsc::channel(options.max_pending.max(1));
-            let counts = Arc::<Counts>::default();
+            let covered_weight = AtomicU64::new(LEAST_CREDIT as u64);
+            let counts = Arc::new(Counts { covered_weight, ..Counts::default() });
             let driver = Driver::new(
                 replicas.clone(),
                 ledgers,
@@ -111,9 +119,9 @@ impl Session {
         self.hand_in(transaction.ledger(), PendingTransaction::of(transaction, tag))
     }
 
-    /// Like [`submit`](Self::submit), but it never waits for an overloaded ledger or a rate limit:
-    /// it is then turned away at once with "try later". It may still take effect, at most once,
-    /// and not after its [deadline](Transaction::deadline_ms).
+    /// Like [`submit`](Self::submit), but it never waits for an overloaded ledger or a rate limit.
+    /// Without credit it is [`Busy`]. If the replicas say "try later", it is turned away. It may then
+    /// still take effect, at most once and not after its [deadline](Transaction::deadline_ms).
     pub fn try_submit(&self, transaction: Transaction, tag: u64) -> Result<(), Busy> {
         self.hand_in(transaction.ledger(), PendingTransaction::of(transaction, tag).giving_up())
     }
@@ -146,11 +154,18 @@ impl Session {
 
     fn hand_in(&self, ledger: LedgerId, pending: PendingTransaction) -> Result<(), Busy> {
         let desk = self.desk(ledger).ok_or(Busy(ledger))?;
-        let has_room = desk.counts.pending.fetch_add(1, Relaxed) < self.options.max_pending;
+        let (counts, weight) = (&desk.counts, pending.weight() as u64);
+        if pending.gives_up
+            && counts.submitted_weight.load(Relaxed) >= counts.covered_weight.load(Relaxed)
+        {
+            return Err(Busy(ledger));
+        }
+        let has_room = counts.pending.fetch_add(1, Relaxed) < self.options.max_pending;
         if has_room && desk.commands.try_send(Command::Submit(pending)).is_ok() {
+            counts.submitted_weight.fetch_add(weight, Relaxed);
             return Ok(());
         }
-        desk.counts.pending.fetch_sub(1, Relaxed);
+        counts.pending.fetch_sub(1, Relaxed);
         Err(Busy(ledger))
     }
 }

@@ -70,13 +70,6 @@ impl<'a> Settle<'a> {
         }
     }
 
-    /// These give up, and there was no credit to send them.
-    pub fn no_credit(&mut self, refused: Vec<PendingTransaction>) {
-        for pending in refused {
-            self.turn_away(pending, Declined::TryLater, "the ledger is overloaded");
-        }
-    }
-
     /// Learns who used the nonce of transaction `id`.
     pub fn nonce_found(&mut self, id: Digest, found: Result<Receipt, Unanswered>) {
         let said_used = self.dispatch.get(&id).map_or(0, |p| p.declined(Declined::NonceUsed));

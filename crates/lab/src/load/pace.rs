@@ -63,7 +63,7 @@ pub(super) fn send(
         sleep(time.clamp(SHORTEST_SLEEP, LONGEST_SLEEP));
         (!state.lock().stopped).then_some(())
     };
-    for composed in slices.into_iter().flatten().flatten() {
+    'sending: for composed in slices.into_iter().flatten().flatten() {
         let due = start + composed.draft.due;
         while let Some(early) = due.checked_duration_since(Instant::now()) {
             pause(early)?;
@@ -77,6 +77,10 @@ pub(super) fn send(
             Err(bytes) => session.submit_raw(LedgerId(composed.draft.source), bytes.clone(), tag),
         };
         while submit().is_err() {
+            if composed.draft.gives_up {
+                state.lock().give_up(tag, due.elapsed());
+                continue 'sending;
+            }
             pause(SLICE)?;
         }
         if let (true, Ok(transaction)) = (composed.draft.resubmitted, composed.content) {

@@ -1,6 +1,6 @@
 //! Keeps a load's [`Record`] as transactions leave and answers come. It reads no clock.
 
-use std::{collections::HashMap, ops::Range};
+use std::{collections::HashMap, ops::Range, time::Duration};
 
 use tidewater_books::{Reason, Rejection};
 use tidewater_client::Event;
@@ -54,11 +54,8 @@ impl Recorder {
 
     /// Notes what the client learned at `now_us`.
     pub fn told(&mut self, event: &Event, now_us: u64) {
-        if let Some(sending) =
-            event.tag().and_then(|tag| self.record.transactions.get(tag as usize))
-            && self.record.measured.iter().any(|phase| phase.contains(&sending.due_us))
-        {
-            self.answers.add(sending.due_us, now_us);
+        if let Some(tag) = event.tag() {
+            self.time_answer(tag, |_| now_us);
         }
         match event {
             Event::Accepted { tag, height, messages, .. } => {
@@ -82,6 +79,20 @@ impl Recorder {
             Event::Receipts { lane, sequences, height, refusals, .. } => {
                 self.receipts(*lane, sequences, *height, refusals, now_us);
             }
+        }
+    }
+
+    /// Notes that the client would not take a transaction, so much after it was due.
+    pub fn give_up(&mut self, tag: u64, late: Duration) {
+        self.time_answer(tag, |due_us| due_us + late.as_micros() as u64);
+        self.answered(tag, Answer::GivenUp, Height(0));
+    }
+
+    fn time_answer(&mut self, tag: u64, answered_us: impl Fn(u64) -> u64) {
+        if let Some(&Sending { due_us, .. }) = self.record.transactions.get(tag as usize)
+            && self.record.measured.iter().any(|phase| phase.contains(&due_us))
+        {
+            self.answers.add(due_us, answered_us(due_us));
         }
     }
 

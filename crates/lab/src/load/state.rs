@@ -87,6 +87,15 @@ impl State {
         Some(self.recorder.as_mut().map_or(tag, |recorder| recorder.sending(composed)))
     }
 
+    /// The session had no credit for a transaction, so much after it was due.
+    pub(super) fn give_up(&mut self, tag: u64, late: Duration) {
+        self.progress.answered += 1;
+        self.progress.given_up += 1;
+        if let Some(recorder) = &mut self.recorder {
+            recorder.give_up(tag, late);
+        }
+    }
+
     fn told(&mut self, event: &Event, now_us: u64) {
         if let Some(recorder) = &mut self.recorder {
             recorder.told(event, now_us);

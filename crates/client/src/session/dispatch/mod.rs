@@ -22,7 +22,7 @@ use tidewater_wire::{Credit, pb::Declined};
 /// What a transaction counts for against the credit, besides its bytes.
 const OVERHEAD: usize = 256;
 /// The least credit, in bytes: about 4,000 small transactions.
-const LEAST_CREDIT: usize = 2 << 20;
+pub const LEAST_CREDIT: usize = 2 << 20;
 /// Transactions that do not give up may use so many times the credit. They would wait here otherwise,
 /// and a ledger that is slow for other reasons than their number would get too few.
 const CREDIT_MULTIPLE: usize = 2;
@@ -70,7 +70,7 @@ pub struct PendingTransaction {
     /// The tags of further submissions of the same bytes.
     more_tags: Vec<u64>,
     /// Whether "try later" ends it.
-    gives_up: bool,
+    pub gives_up: bool,
     /// When it was last sent, or since then refused in a way that calls for the short timeout.
     waits_since: Option<Instant>,
     is_urgent: bool,
@@ -141,7 +141,7 @@ impl PendingTransaction {
         self.content.as_ref().map_or_else(|bytes| bytes, Transaction::bytes)
     }
 
-    fn weight(&self) -> usize {
+    pub fn weight(&self) -> usize {
         self.bytes().len() + OVERHEAD
     }
 
@@ -170,8 +170,10 @@ pub struct Dispatch {
     wide_until: Option<Instant>,
     /// The replicas that get every transaction.
     targets: Vec<usize>,
-    /// Those that wait for credit, and their weight.
-    queued: (VecDeque<PendingTransaction>, usize),
+    /// Those that wait for credit.
+    queued: VecDeque<PendingTransaction>,
+    /// The total weight that has left that queue.
+    dequeued_weight: u64,
     in_flight: HashMap<Digest, PendingTransaction>,
     in_flight_weight: usize,
     /// Those over a rate limit. They use no credit, so that they hold up no other sender's.
@@ -197,7 +199,8 @@ impl Dispatch {
             leader: 0,
             wide_until: None,
             targets: Vec::new(),
-            queued: (VecDeque::new(), 0),
+            queued: VecDeque::new(),
+            dequeued_weight: 0,
             in_flight: HashMap::new(),
             in_flight_weight: 0,
             deferred: HashMap::new(),
@@ -210,14 +213,14 @@ impl Dispatch {
         }
     }
 
-    /// Gives the transaction back if it gives up and there is no credit.
-    pub fn submit(&mut self, pending: PendingTransaction) -> Option<PendingTransaction> {
-        if pending.gives_up && self.in_flight_weight + self.queued.1 >= self.credit.limit() {
-            return Some(pending);
-        }
-        self.queued.1 += pending.weight();
-        self.queued.0.push_back(pending);
-        None
+    pub fn submit(&mut self, pending: PendingTransaction) {
+        self.queued.push_back(pending);
+    }
+
+    /// The total weight of all submissions so far that the credit covers. It is cumulative, like a
+    /// window in TCP, so a submitter on another thread can hold its own total against it.
+    pub fn covered_weight(&self) -> u64 {
+        self.dequeued_weight - self.in_flight_weight as u64 + self.credit.limit() as u64
     }
 
     /// Sends a transaction once, to the replica that would get it last.
@@ -261,7 +264,7 @@ impl Dispatch {
                 return Some(pending);
             }
         }
-        self.queued.0.pop_front().inspect(|pending| self.queued.1 -= pending.weight())
+        self.queued.pop_front().inspect(|pending| self.dequeued_weight += pending.weight() as u64)
     }
 
     pub fn on_link(&mut self, replica: usize, is_up: bool) {

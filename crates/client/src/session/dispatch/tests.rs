@@ -113,7 +113,7 @@ fn a_used_nonce_is_looked_up_only_if_no_block_explains_it() {
 #[test]
 fn a_stalled_ledger_gets_the_least_credit_and_ever_fewer_repetitions() {
     let (mut dispatch, start) = four_replicas();
-    (0..50_000).for_each(|tag| _ = dispatch.submit(filler(tag)));
+    (0..50_000).for_each(|tag| dispatch.submit(filler(tag)));
     let each_tick = (0..800).map(|tick| sent(&mut dispatch, start + 25 * tick * MS)[0]);
     let batches = Vec::from_iter(each_tick.filter(|count| *count > 0));
     assert_eq!(batches, [CREDIT_MULTIPLE * LEAST_CREDIT / 512; 9]);
@@ -138,6 +138,7 @@ fn a_ledger_that_gets_slower_and_slower_gets_nothing_twice() {
 fn overload(offered: u64) -> (usize, Duration) {
     let (mut dispatch, start) = four_replicas();
     let (mut queue, mut finals, mut longest) = (VecDeque::new(), 0, Duration::ZERO);
+    let mut submitted_weight = 0;
     for step in 0..150 {
         let now = start + 10 * step * MS;
         for (id, sent) in queue.drain(..queue.len().min(1000)) {
@@ -146,9 +147,11 @@ fn overload(offered: u64) -> (usize, Duration) {
         }
         dispatch.on_tick(now);
         let tags = (0..offered).map(|number| u64::from(step) * offered + number);
-        let refused = tags.filter_map(|tag| dispatch.submit(filler(tag).giving_up())).count();
+        let room = dispatch.covered_weight().saturating_sub(submitted_weight).div_ceil(512);
+        tags.take(room as usize).for_each(|tag| dispatch.submit(filler(tag).giving_up()));
+        submitted_weight += 512 * room.min(offered);
         let batch = dispatch.flush(now).swap_remove(0);
-        assert_eq!(refused + batch.len(), offered as usize, "each is sent or refused at once");
+        assert_eq!(batch.len() as u64, room.min(offered), "what has credit is sent at once");
         queue.extend(batch.iter().map(|bytes| (Digest::of(bytes), now)));
     }
     assert_eq!(dispatch.resent, 0);
