@@ -3,15 +3,19 @@
 mod rig;
 
 /// Replica 0 of both ledgers misbehaves throughout. Meanwhile another of ledger 0 loses its disk.
+/// It loses the lead when it is restarted as an attacker, so the others are paused in turn to give it back.
 /// The run passes only if the audit is clean and each attacker did something.
 fn play_beside_a_wiped_replica(behaviour: &str) {
     let scenario = format!(
         "network = {{ ledgers = 2, validators = 4, relayers = 1 }}
         traffic = {{ accounts = 100, refused = 0.05, invalid = 0.05, polls = 0.2 }}
-        phase = [{{ seconds = 10, rate = 100 }}]
+        phase = [{{ seconds = 18, rate = 100 }}]
         fault = [
             {{ at = 0, do = 'byzantine', who = ['ledger/0..1/0'], behaviour = ['{behaviour}'] }},
-            {{ at = 4, seconds = 1, do = 'kill', who = ['ledger/0/1'], disk = 'empty' }},
+            {{ at = 1, seconds = 1, do = 'pause', who = ['ledger/0..1/1'] }},
+            {{ at = 3, seconds = 1.5, do = 'pause', who = ['ledger/0..1/2'] }},
+            {{ at = 5.5, seconds = 2.5, do = 'pause', who = ['ledger/0..1/3'] }},
+            {{ at = 12, seconds = 1, do = 'kill', who = ['ledger/0/1'], disk = 'empty' }},
         ]
         expect.evidence = 0"
     );
