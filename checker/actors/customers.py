@@ -15,7 +15,7 @@ from nacl.signing import SigningKey
 from .. import genesis
 from ..api import HERE, ROOT, Link
 from ..formats import ACCEPTED, CALL, NOTICE, TRANSFER, Order, digest, flip, listed, order_bytes, read, tagged
-from ..formats import signature_bytes
+from ..formats import optional, signature_bytes
 
 NOBODY = 1 << 50
 
@@ -38,7 +38,7 @@ class Customers:
         return read("finality", (await self.insist(ledger, "Status")).finality).header
 
     def sign(self, ledger, account, key, action, nonce):
-        unsigned = pack(">HQQ", ledger, account, nonce) + bytes(key.verify_key) + action
+        unsigned = pack(">HQQ", ledger, account, nonce) + bytes(key.verify_key) + optional(None) + action
         return unsigned + key.sign(b"\0" + tagged("transaction", self.network.genesis.network + unsigned)).signature
 
     async def receipt(self, ledger, subject, meanwhile):
