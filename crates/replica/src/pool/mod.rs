@@ -178,7 +178,7 @@ impl Pool {
         self.transactions.set_pending(pending);
         let mut limiter = self.rates.after(pending, time_ms);
         let admit = move |transaction: &_| limiter.admit(transaction).is_ok();
-        let chosen = self.transactions.select(admit, usize::MAX);
+        let chosen = self.transactions.select(admit);
         items.extend(chosen.map(Item::Transaction));
     }
 

@@ -279,7 +279,6 @@ impl Transactions {
     pub fn select(
         &self,
         mut admit: impl FnMut(&Transaction) -> bool,
-        most: usize,
     ) -> impl Iterator<Item = Transaction> {
         let mut bytes = 0;
         let fits = move |transaction: &&Transaction| {
@@ -287,7 +286,7 @@ impl Transactions {
             bytes += transaction.bytes().len();
             is_first || bytes <= limit::TRANSACTION_BYTES
         };
-        self.queue.values().filter(move |it| admit(it)).take(most).take_while(fits).cloned()
+        self.queue.values().filter(move |it| admit(it)).take_while(fits).cloned()
     }
 }
 
@@ -323,7 +322,7 @@ mod tests {
         assert!(pool.bytes() > SHARE.bytes * 9 / 20);
         let honest = deploy(50, 0, 200);
         assert!(pool.insert(honest.clone(), Origin::Client, None, 0));
-        assert_eq!(pool.select(|_| true, 1).next(), Some(honest));
+        assert_eq!(pool.select(|_| true).next(), Some(honest));
     }
 
     #[test]
@@ -360,7 +359,7 @@ mod tests {
         let blocks = all.map(block);
         let mut selected = |pending| {
             pool.set_pending(pending);
-            Vec::from_iter(pool.select(|_| true, 10).map(|it| it.nonce()))
+            Vec::from_iter(pool.select(|_| true).map(|it| it.nonce()))
         };
         assert_eq!(selected(&blocks[..1]), [1, 2]);
         assert_eq!(selected(&blocks[..2]), [2]);
