@@ -1,5 +1,7 @@
 # How long to wait for a leader
 
+Replaced by the pacemaker of [stable-leaders.md](stable-leaders.md).
+
 ## The problem
 
 `failures-at-peak.toml` met its limits, but its p99 from send to receipt was 637 ms, where a healthy network has 125. Its timeline, and runs of 15 s

@@ -1,5 +1,7 @@
 # One sync a view
 
+Written for rotating leaders. [stable-leaders.md](stable-leaders.md) makes the argument again, with a silence of 48 views instead of one.
+
 ## The problem
 
 We timed every stage of a beat (`experiments/pace/stages.patch`). Of the 58 ms from a beat to the destination's finality proof,

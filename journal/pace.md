@@ -1,5 +1,7 @@
 # When to make a block, and when to cut a checkpoint
 
+The stride and the rules of the beat were replaced: see [stable-leaders.md](stable-leaders.md).
+
 ## The problem
 
 The baseline made a block every 50 ms, and each was a checkpoint. A message waited for the source's next block, and

@@ -67,17 +67,22 @@ fn a_few_small_transactions_cannot_keep_many_large_frames_in_memory() {
     });
 }
 
-/// The liar greets without end, so that the others hurry through their turns, and each beat falls
-/// in its own. Its blocks hold no transaction, and cut only if it `cuts`.
-async fn a_payment_is_checkpointed_though_a_liar_takes_every_beat(rig: &mut Rig, cuts: bool) {
+/// The liar leads, and greets without end. Its blocks hold no transaction, and cut only if it `cuts`.
+async fn a_payment_is_checkpointed_though_a_liar_leads(rig: &mut Rig, cuts: bool) {
     rig.pay_through(0).await;
+    for deposed in 0..LIAR {
+        (0..4).for_each(|index| rig.replica(index).depose(deposed));
+        rig.sleep(100).await;
+    }
+    assert_eq!(*rig.replica(0).leader().borrow(), LIAR);
     let seats = Seats::new(&rig.network.genesis, HERE, &replica_key(HERE, LIAR)).unwrap();
     let (mut shown, (made, swapped)) = (BTreeMap::new(), sync_channel(64));
     rig.tamper(move |from, to, frame| match frame {
         Frame::Forward(_) if to == LIAR => None,
         Frame::Ask(_, Question::Status(None)) if from == LIAR => None,
         Frame::Block(block) if from == LIAR && !cuts => {
-            let uncut = Arc::new(Block { cut: false, ..Block::clone(&block) });
+            let parent = shown.get(&block.parent).copied().unwrap_or(block.parent);
+            let uncut = Arc::new(Block { cut: false, parent, ..Block::clone(&block) });
             made.try_send(uncut.clone()).unwrap();
             shown.insert(block.digest(), uncut.digest());
             Some(Frame::Block(uncut))
@@ -114,10 +119,10 @@ async fn a_payment_is_checkpointed_though_a_liar_takes_every_beat(rig: &mut Rig,
 
 #[test]
 fn a_liar_that_makes_every_cut_cannot_keep_transactions_out() {
-    play(async |rig| a_payment_is_checkpointed_though_a_liar_takes_every_beat(rig, true).await);
+    play(async |rig| a_payment_is_checkpointed_though_a_liar_leads(rig, true).await);
 }
 
 #[test]
-fn a_liar_that_lets_every_beat_pass_uncut_cannot_stop_checkpoints() {
-    play(async |rig| a_payment_is_checkpointed_though_a_liar_takes_every_beat(rig, false).await);
+fn a_leader_that_never_cuts_cannot_stop_checkpoints() {
+    play(async |rig| a_payment_is_checkpointed_though_a_liar_leads(rig, false).await);
 }

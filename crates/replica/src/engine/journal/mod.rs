@@ -1,7 +1,7 @@
 //! The engine's storage: a few small blobs in memory, whose changes go to a [`Log`].
 //!
 //! The engine asks for a sync at each of its four steps in a view, and gets one: before the vote
-//! that ends the view leaves. What that keeps across a crash is enough (journal/one-sync-a-view.md):
+//! that ends the view leaves. What that keeps across a crash is enough (journal/stable-leaders.md):
 //!
 //! - Every vote to finalize or to skip a view, and all that the engine wrote before it.
 //! - Of any vote for a block, a view at most [`PIPELINE_VIEWS`] before it. So a replica that starts
