@@ -160,7 +160,7 @@ impl Books {
         header.is_checkpoint =
             (block.cut && dirty) || header.next.is_some() || header.era != self.header.era;
         // A checkpoint follows each handover, so that the new committee certifies the lanes too.
-        self.dirty = (dirty && !block.cut) || header.next.is_some();
+        self.dirty = (dirty && !header.is_checkpoint) || header.next.is_some();
         if header.is_checkpoint {
             sent.push(trail::extend(&mut self.frontiers, &mut header));
         }
