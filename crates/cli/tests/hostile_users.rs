@@ -109,7 +109,7 @@ fn connections_that_are_suspended_for_bad_signatures_hold_up_no_other_batch() {
             bytes[scalar] ^= u8::from(number >= good);
             bytes.into()
         });
-        pb::Transactions { transactions: transactions.collect() }
+        pb::Transactions { transactions: transactions.collect(), wants_leader: false }
     };
     let (honest, junk) = (batch(100, 99), batch(256, 0));
     let replica = &site.network().replica_contacts(ledger)[0];

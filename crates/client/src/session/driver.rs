@@ -92,7 +92,9 @@ impl Driver {
             stream::select_all(self.queues.iter().enumerate().map(|(replica, queue)| {
                 let (stub, queue) = (self.replicas.bulk_stub(replica), queue.clone());
                 let open = move || {
-                    let (mut stub, batches) = (stub.clone(), queue.drain());
+                    let first = pb::Transactions { transactions: Vec::new(), wants_leader: true };
+                    let (mut stub, batches) =
+                        (stub.clone(), stream::iter([first]).chain(queue.drain()));
                     async move { stub.submit(batches).await }
                 };
                 resume(open).map(move |event| (replica, event))
@@ -159,7 +161,7 @@ impl Driver {
                     size += bytes.len() + size_of::<Bytes>();
                     transactions.push(bytes);
                 }
-                queue.push(pb::Transactions { transactions }, size);
+                queue.push(pb::Transactions { transactions, wants_leader: false }, size);
             }
         }
         self.counts.resent.store(self.dispatch.resent, Relaxed);

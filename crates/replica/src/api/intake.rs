@@ -11,7 +11,7 @@ use tidewater_books::{Transaction, TurnedAway};
 use tidewater_proof::{Decode, Delivery, Digest, Encode, Malformed, Submission};
 use tidewater_wire::pb;
 use tidewater_wire::tonic::{Status, Streaming};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::{JoinSet, unconstrained, yield_now};
 use tokio::time::{Instant, sleep};
 use tokio_stream::wrappers::{ReceiverStream, WatchStream};
@@ -101,16 +101,27 @@ impl Parts {
         mut batches: Streaming<pb::Transactions>,
     ) -> Answer<Frames<pb::Declines>> {
         let room = visitor.stream()?;
+        // A replica that is catching up must not look to the client as if it could be used.
+        self.tip()?;
         let (answers, sent) = mpsc::channel(BATCHES_AT_ONCE);
         let tick = Duration::from_millis(self.replica.node.timing.tick_ms);
-        let leaders = WatchStream::new(self.replica.leader());
+        let (subscribe, subscribed) = oneshot::channel();
+        let leaders = subscribed.into_stream().flat_map(stream::iter).flat_map(WatchStream::new);
         let hints =
-            leaders.map(|it| Ok(pb::Declines { declines: vec![], leader: Some(it.into()) }));
+            leaders.map(|it: u16| Ok(pb::Declines { declines: vec![], leader: Some(it.into()) }));
         tokio::spawn(visitor.cpu.clone().run(async move {
-            let (_room, mut busy_until) = (room, Instant::now());
+            let (_room, mut busy_until, mut subscribe) = (room, Instant::now(), Some(subscribe));
             while let Ok(slot) = answers.clone().reserve_owned().await
                 && let Some(batch) = batches.message().await.transpose()
             {
+                if let (Ok(first), Some(subscribe)) = (&batch, subscribe.take())
+                    && first.wants_leader
+                {
+                    _ = subscribe.send(self.replica.leader());
+                    if first.transactions.is_empty() {
+                        continue;
+                    }
+                }
                 let is_few = batch.as_ref().is_ok_and(|first| first.transactions.len() < FEW);
                 let delay = self.replica.batching_delay();
                 if is_few && Instant::now() < busy_until && !delay.is_zero() {

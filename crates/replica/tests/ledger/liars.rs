@@ -31,7 +31,7 @@ fn forged(transaction: &Transaction, nonce: u64) -> Transaction {
 }
 
 #[test]
-fn badly_signed_gossip_never_counts_and_holds_up_nothing() {
+fn badly_signed_forwarded_transactions_never_count_and_hold_up_nothing() {
     play(async |rig| {
         rig.pay_through(0).await;
         let model = rig.transfer();
@@ -40,8 +40,8 @@ fn badly_signed_gossip_never_counts_and_holds_up_nothing() {
             for frame in 0..6 {
                 let nonces = (0..10).map(|step| 3 + round + 10 * frame + step);
                 let forgeries = nonces.map(|nonce| forged(&model, nonce)).collect::<Vec<_>>();
-                let gossip = forgeries.into_iter().chain([model.clone()]).collect();
-                rig.inject(LIAR, &Frame::Forward(gossip));
+                let forwarded = forgeries.into_iter().chain([model.clone()]).collect();
+                rig.inject(LIAR, &Frame::Forward(forwarded));
             }
             rig.pay_through(0).await;
         }
@@ -58,8 +58,8 @@ fn a_few_small_transactions_cannot_keep_many_large_frames_in_memory() {
         rig.tamper(|_, _, _| None);
         let padding = vec![rig.transfer_with(vec![0; 60 << 10].into()); 280];
         for _ in 0..8 {
-            let gossip = [vec![rig.transfer()], padding.clone()].concat();
-            rig.inject(LIAR, &Frame::Forward(gossip));
+            let forwarded = [vec![rig.transfer()], padding.clone()].concat();
+            rig.inject(LIAR, &Frame::Forward(forwarded));
             rig.sleep(100).await;
         }
         // The padding, and one transaction from each of the three frames that fit in 64 MiB.

@@ -154,7 +154,7 @@ pub async fn attack(user: &HostileUser, accounts: &Accounts) -> Result<()> {
         }
         user.tally.sent(transactions.len() as u64);
         user.tally.sent_bytes(transactions.iter().map(|it| it.len() as u64).sum());
-        _ = connection.0.try_send(pb::Transactions { transactions });
+        _ = connection.0.try_send(pb::Transactions { transactions, wants_leader: false });
     })
     .await;
     Ok(())
