@@ -184,3 +184,21 @@ def test_a_light_client_goes_through_the_references_states(case: Any) -> None:
     client = LightClient(GENESIS, *map(int, case["lane"].split("/")))
     for step in case["steps"]:
         agree(step, partial(submit, client, case["sent"], case["now_ms"]))
+
+
+def test_a_light_client_takes_no_certificate_from_the_end_of_an_era_until_its_adoption() -> None:
+    story = next(case for case in vectors("light_client") if case["about"] == "recovery")
+    valid = [bytes.fromhex(step["bytes"]) for step in story["steps"] if "valid" in step]
+    place = next(place for place, step in enumerate(valid) if step[0] == 6)
+    forged_handover, adoption, delivery = valid[0], valid[place], valid[place + 1]
+    client = LightClient(GENESIS, *map(int, story["lane"].split("/")))
+    feed = partial(submit, client, story["sent"], story["now_ms"])
+
+    for step in valid[: place - 1]:
+        feed(step)
+    client.end_era(decode(Adoption, adoption[1:]).proof)
+    with pytest.raises(Refusal, match="AwaitsAdoption"):
+        feed(forged_handover)
+
+    feed(adoption)
+    assert client.deliver(decode(Delivery, delivery[1:]))

@@ -59,6 +59,7 @@ class LightClient:
         self.applied = TreeHead(0, sha256(b""))
         self.acknowledged = 0
         self.frozen = False
+        self.awaits_adoption = False
         self._reopened = set[bytes]()
         self._outgoing: tuple[Term, Handover] | None = None
 
@@ -98,13 +99,18 @@ class LightClient:
         self.acknowledged = max(self.acknowledged, applied[self.destination])
 
     def follow(self, handover: Handover) -> None:
-        require(not self.frozen, "Frozen", self.term.source)
+        self._verify_open()
         self._outgoing, self.term = (self.term, handover), self.term.follow(handover)
 
     def hear(self, evidence: Evidence) -> None:
         found = evidence.verify(self.term.genesis)
         current = found.source == self.term.source and found.era == self.term.era
         self.frozen |= current and found.freezes
+
+    def end_era(self, proof: RecoveryProof) -> None:
+        """The source has begun a later era, so no certificate counts until an adoption."""
+        self.term.recover(proof)
+        self.awaits_adoption = True
 
     def adopt(self, adoption: Adoption) -> None:
         require(adoption.destination == self.destination, "WrongLedger", adoption.destination)
@@ -116,9 +122,14 @@ class LightClient:
         resumption.verify(self.applied, lanes[self.destination])
         self._reopened.update(resumption.reopened)
         self.applied, self.term, self.frozen, self._outgoing = resumption.start, term, False, None
+        self.awaits_adoption = False
+
+    def _verify_open(self) -> None:
+        require(not self.frozen, "Frozen", self.term.source)
+        require(not self.awaits_adoption, "AwaitsAdoption", self.term.source)
 
     def _verify_good(self, certificate: Certificate) -> None:
-        require(not self.frozen, "Frozen", self.term.source)
+        self._verify_open()
         if self._outgoing and certificate.checkpoint == self._outgoing[1].certificate.checkpoint:
             self._outgoing[0].verify(certificate)
         else:
