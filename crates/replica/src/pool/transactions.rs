@@ -347,7 +347,7 @@ mod tests {
         }
         let honest = deploy(1, 0, 100_000);
         assert!(pool.insert(honest.clone(), Origin::Client, None, 0));
-        assert!(pool.select(|_| true).any(|it| it == honest));
+        assert!(pool.select(|_| true).take(3).any(|it| it == honest));
     }
 
     #[test]
