@@ -41,6 +41,9 @@ Two wrong guesses:
 On simulated time (`replica/tests/ledger/leaders.rs`, ticks of 76 ms), a checkpoint follows a leader's death within a third of a second, a leader behind 60 ms links is gone
 within 1.5 s, and replicas 300 ms apart keep one leader and checkpoint on at least nine ticks in ten. These are the tests' bounds, not measurements of a real network.
 
+One run of real processes (two ledgers, ticks of 20 ms, 500 messages a second, a load average near 100) struck three leaders in a row: 60 ms links with 40 of jitter, a kill, and syncs of 80 ms.
+Each ledger changed its leader exactly three times. The worst p99 from send to receipt was 348 ms for the slow links, 172 for the kill and 113 for the disk, against 53 to 114 between the faults.
+
 ## What must be on disk
 
 The engine's safety needs three things of an honest replica. The first two are as in [one-sync-a-view.md](one-sync-a-view.md); the third is new, because a vote to skip a view now skips the rest of its term.
@@ -81,6 +84,9 @@ such a block was executed, or can never be final.
 | Abstention of one view after a greeting, not 48 | rejoining | a scripted leader that runs ahead with one replica, since no storm draws that attack |
 
 An abstention after a restart that is merely too short is not planted. Only a unit test pins it to the sync rule.
+
+On real processes, a replica that a scenario makes `equivocate` or `censor` never led, and so did nothing. The bench now hands it one term, by complaining with the honest replicas' keys.
+It attacks until it is deposed, where it used to attack in every fourth view of the run.
 
 ## When a block is proposed
 

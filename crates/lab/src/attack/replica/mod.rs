@@ -5,6 +5,7 @@ mod booth;
 mod censor;
 mod equivocate;
 mod flood;
+mod leading;
 mod lie;
 
 use std::path::Path;
@@ -13,6 +14,7 @@ use anyhow::{Result, bail};
 use censor::Censor;
 use equivocate::Equivocator;
 use flood::Flooder;
+use leading::Leading;
 use lie::Liar;
 use tidewater_replica::{Config, run_with};
 use tidewater_wire::{Network, keyfile};
@@ -21,16 +23,17 @@ use super::Tally;
 use crate::scenario::Behaviour;
 
 /// Takes the place of the replica that `config` describes, until it fails.
-pub fn run(config: &Path, behaviour: Behaviour, tally: &Path) -> Result<()> {
-    let (config, tally) = (Config::load(config)?, Tally::start(tally));
+pub fn run(file: &Path, behaviour: Behaviour, tally: &Path) -> Result<()> {
+    let (config, tally) = (Config::load(file)?, Tally::start(tally));
     let (network, key) = (Network::load(&config.network)?, keyfile::read_signing_key(&config.key)?);
     let genesis = network.genesis();
     let failure = match behaviour {
         Behaviour::Equivocate => {
-            run_with(&config, &Equivocator::new(genesis, config.ledger, &key, tally)?)
+            let front = Equivocator::new(genesis, config.ledger, &key, tally)?;
+            run_with(&config, &Leading::new(front, file, &network, &key)?)
         }
         Behaviour::Lie => run_with(&config, &Liar::new(key, tally)),
-        Behaviour::Censor => run_with(&config, &Censor(tally)),
+        Behaviour::Censor => run_with(&config, &Leading::new(Censor(tally), file, &network, &key)?),
         Behaviour::Flood => {
             let replicas = genesis.ledger(config.ledger)?.replicas.len().try_into()?;
             run_with(&config, &Flooder::new(replicas, &key, tally)?)
