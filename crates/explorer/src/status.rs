@@ -196,7 +196,9 @@ impl Observer {
             && let Ok(Settlement::Applied(bound)) = self.settlement(refund).await
             && matches!(bound.outcome(), Ok((_, Outcome::Delivered)))
         {
-            status.reach(Step::at(Stage::Refunded, &bound.receipt.finality.header));
+            // A refund that a limit held was credited only by its release.
+            let credit = bound.resolution.as_ref().unwrap_or(&bound.receipt);
+            status.reach(Step::at(Stage::Refunded, &credit.finality.header));
         }
     }
 

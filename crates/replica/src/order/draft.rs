@@ -79,7 +79,8 @@ pub fn draft(node: &Node, branch: &Branch, turn: Turn, now_ms: u64) -> Draft {
         let due_ms = if cut { heartbeat_ms } else { heartbeat_ms.min(tick_ms) };
         return Draft::NotBefore { due_ms, is_idle: cut };
     }
-    let (view, time_ms) = (turn.view, now_ms.max(parent.time_ms));
+    // The clock is read again, so that no block is older than a transaction in it.
+    let (view, time_ms) = (turn.view, node.time_ms().max(parent.time_ms));
     let height = parent.height.next();
     Draft::Ready(Block { parent: parent.digest, height, view, time_ms, cut, greetings, items })
 }
