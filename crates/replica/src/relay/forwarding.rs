@@ -85,6 +85,7 @@ fn escalate(node: &Node, leader: u16, overdue: &[(Item, bool)]) {
             continue;
         }
         if *was_forwarded {
+            tracing::debug!(leader, id = %item.id(), "the leader leaves a submission out");
             node.depose(leader);
         }
         wanted.push(&**submission);

@@ -9,8 +9,12 @@ use std::collections::BTreeMap;
 use tidewater_books::{Block, Item};
 use tidewater_proof::{Digest, Height, LedgerId, Sequence};
 
+use crate::outline::is_large;
+
 /// A leader may hold its blocks' time still. After so many blocks, the follower's clock counts instead.
 const MAX_BLOCKS: u64 = 32;
+/// Large deliveries take longer to arrive and to check, and forwarding them in vain is costly.
+const LARGE_FACTOR: u64 = 4;
 
 /// How long a submission may be left out before each step.
 #[derive(Clone, Copy)]
@@ -29,6 +33,8 @@ enum Subject {
 struct Wait {
     /// For a lane, the cursor that ends the wait.
     goal: Sequence,
+    /// What the patience is multiplied by.
+    factor: u64,
     since_ms: u64,
     since_height: Height,
     was_forwarded: bool,
@@ -76,15 +82,26 @@ impl InclusionMonitor {
                 Some(delivery) => (Subject::Lane(delivery.lane().source), delivery.range().end),
                 None => (Subject::Other(item.id()), Sequence(0)),
             };
-            let fresh =
-                Wait { goal, since_ms: now_ms, since_height: self.height, was_forwarded: false };
+            let factor = if item.delivery().is_some_and(is_large) { LARGE_FACTOR } else { 1 };
+            let fresh = Wait {
+                goal,
+                factor,
+                since_ms: now_ms,
+                since_height: self.height,
+                was_forwarded: false,
+            };
             let mut wait = before.get(&subject).copied().unwrap_or(fresh);
-            let allowed_ms =
-                if wait.was_forwarded { patience.complain_ms } else { patience.forward_ms };
+            let allowed_ms = wait.factor
+                * if wait.was_forwarded { patience.complain_ms } else { patience.forward_ms };
             let many_blocks = self.height.0 >= wait.since_height.0 + MAX_BLOCKS;
             if (if many_blocks { now_ms } else { self.time_ms }) >= wait.since_ms + allowed_ms {
                 overdue.push((item, wait.was_forwarded));
-                wait = Wait { goal: wait.goal, was_forwarded: true, ..fresh };
+                wait = Wait {
+                    since_ms: now_ms,
+                    since_height: self.height,
+                    was_forwarded: true,
+                    ..wait
+                };
             }
             self.waits.entry(subject).or_insert(wait);
         }
