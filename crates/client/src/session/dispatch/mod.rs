@@ -287,11 +287,13 @@ impl Dispatch {
         (self.leader..self.links.len()).chain(0..self.leader).filter(|it| self.links[*it].is_up)
     }
 
-    /// A replica that becomes a target gets all that is in flight.
+    /// A replica that becomes a target gets all that is in flight, if it leads or too few others have it.
     fn choose_targets(&mut self) {
         let count = faults(self.links.len()) * if self.wide_until.is_some() { 2 } else { 1 } + 1;
         let targets = Vec::from_iter(self.live_replicas().take(count));
-        let added = Vec::from_iter(targets.iter().copied().filter(|it| !self.targets.contains(it)));
+        let are_too_few = self.targets.iter().filter(|it| self.links[**it].is_up).count() < count;
+        let lacks = |it: &usize| !self.targets.contains(it) && (are_too_few || *it == self.leader);
+        let added = Vec::from_iter(targets.iter().copied().filter(lacks));
         self.targets = targets;
         for pending in self.in_flight.values_mut().filter(|_| !added.is_empty()) {
             pending.send(&added, &mut self.outbox);

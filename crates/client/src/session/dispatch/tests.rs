@@ -46,11 +46,13 @@ fn a_transaction_goes_to_the_leader_and_the_next_and_follows_a_change_of_either(
     submit(&mut dispatch, 0);
     assert_eq!(sent(&mut dispatch, now), [1, 1, 0, 0]);
     [1, 2].into_iter().for_each(|replica| dispatch.on_leader_hint(replica, 1));
-    assert_eq!(sent(&mut dispatch, now), [0, 0, 1, 0], "the new leader has it already");
+    assert_eq!(sent(&mut dispatch, now), [0; 4], "the new leader has it already");
+    submit(&mut dispatch, 1);
+    assert_eq!(sent(&mut dispatch, now), [0, 1, 1, 0]);
     dispatch.on_link(2, false);
-    assert_eq!(sent(&mut dispatch, now), [0, 0, 0, 1]);
-    dispatch.on_link(2, true);
-    assert_eq!(sent(&mut dispatch, now), [0, 0, 1, 0], "it may have restarted");
+    assert_eq!(sent(&mut dispatch, now), [0, 0, 0, 2]);
+    [0, 1, 3].into_iter().for_each(|replica| dispatch.on_leader_hint(replica, 0));
+    assert_eq!(sent(&mut dispatch, now), [2, 0, 0, 0]);
 }
 
 #[test]
