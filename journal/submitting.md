@@ -63,6 +63,7 @@ Two ledgers, four validators and `checkpoint_ms = 15`, unless stated.
 | --- | --- |
 | 6,000 a second, half as many invalid, a censor on each ledger | all 57,867 answered, 518 sent again; answers p99 96 ms, receipts 164 ms |
 | `junk-and-censor.toml` at full size and 76 ms, shortened to 8 s and 60,000 accounts | all 428,774 answered, 25,201 sent again, audit clean; but 22,000 a second and a p99 of 3.9 s, at a load average of 200 |
+| `rush.toml` at full size and 76 ms, shortened to 6 s a phase and 60,000 accounts | audit clean, 82,000 a second, 0.6% sent again; but answers p99 3.5 s, and the load itself sent up to 3.1 s late, at a load average of 120 |
 | 40,000 a second on one lane | none sent again; receipts p99 79 ms; 8.5 cores |
 | 300,000 a second offered on one lane, giving up, twice | 92,000 and 104,000 carried; answers p99 242 and 216 ms, receipts 300 ms |
 
@@ -77,7 +78,7 @@ looking up the account 0.4, and a long tail. 300,000 a second needs 3.3 µs. Wri
 - A fixed timeout sent half of all transactions again on a slow machine. It now follows the slowest recent transaction.
 - Each draft hashed and rate-checked all blocks in flight again, under the pool's lock. Each block is now walked once.
 - The leader hint was first the opening reply of every stream, which a client that reads one reply takes for its answer. It must now be asked for.
-- A change of leader first sent all that was in flight to the new follower, though f + 1 replicas had it. The runs above include that.
+- A change of leader first sent all that was in flight to the new follower, though f + 1 replicas had it. The runs above include that, but for `rush.toml`.
 
 ## Deleted
 
