@@ -14,8 +14,21 @@ from nacl.signing import SigningKey
 
 from .. import genesis
 from ..api import HERE, ROOT, Link
-from ..formats import ACCEPTED, CALL, NOTICE, TRANSFER, Order, digest, flip, listed, order_bytes, read, tagged
-from ..formats import optional, signature_bytes
+from ..formats import (
+    ACCEPTED,
+    CALL,
+    NOTICE,
+    TRANSFER,
+    Order,
+    digest,
+    flip,
+    listed,
+    optional,
+    order_bytes,
+    read,
+    signature_bytes,
+    tagged,
+)
 
 NOBODY = 1 << 50
 
