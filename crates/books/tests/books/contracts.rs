@@ -298,3 +298,18 @@ fn ibc_a_delivery_that_its_own_handler_has_submitted_again_is_applied_once() {
     assert_eq!(net.execute(B, delivery).entries, []);
     assert_eq!((net.sent(B, A), net.balance(B, BOB)), (1, OPENING + 1));
 }
+
+/// In an optimised build, the interpreter once took stack for each turn of such a loop.
+#[test]
+fn no_loop_overflows_the_stack_of_the_thread_that_runs_it() {
+    let run_all = || {
+        for module in costly_modules::costly_to_run() {
+            let mut net = Network::new();
+            let deployed = net.act(B, Action::Deploy { code: module.code });
+            let Verdict::Deployed(contract) = *verdict(&deployed) else { panic!("{deployed:?}") };
+            net.send(A, [call(B, contract, MAX_FUEL, "")]);
+            assert_eq!(applied(&net.carry(A, B)).sequences.end, Sequence(1));
+        }
+    };
+    std::thread::Builder::new().stack_size(512 << 10).spawn(run_all).unwrap().join().unwrap();
+}
