@@ -36,3 +36,5 @@ These were reasoned about, and only the last was built.
 
 A caller that only reads has no credit. It goes before heavier callers, but shares the 0.4 of a core with as many addresses as an
 attacker has. Valid transactions buy credit that can be spent on queries, up to 200 ms at a time.
+
+[A later review](hostile-user-review.md) broke the mempool's rule and parts of this scheduler, and changed both.
