@@ -101,6 +101,17 @@ impl Player {
         self.stage.set_load_done();
     }
 
+    /// Pauses the replicas of captured ledgers, which never stop sending. The audit can read
+    /// an honest ledger's balances only while none of its lanes moves.
+    pub fn pause_captured_ledgers(&self) {
+        let supervisor = &self.stage.supervisor;
+        for name in supervisor.pids().into_keys() {
+            if self.stage.episodes.iter().any(|episode| episode.captures(name)) {
+                supervisor.pause(name);
+            }
+        }
+    }
+
     /// How many episodes have yet to end: those with an end, and the rotations.
     pub fn open_faults(&self) -> usize {
         let ends = |episode: &Episode| episode.end.is_some() || episode.action == Action::Rotate;
