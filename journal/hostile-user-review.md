@@ -18,8 +18,10 @@ Unless the row says otherwise, the exploit was run against the code before its f
 | Accounts that each take what is left of the mempool (found by reading) | An account that held nothing could take the last byte, and each fresh account had its own share | Shares belong to sponsors, and half is kept for those who hold little | `accounts_that_each_take_what_is_left_leave_room_for_a_payment` |
 
 **The stack overflow.** By default `wasmi` dispatches by tail calls in builds without debug assertions, and relies on the compiler
-to make them. No test could see this, because the dev profile chose the other dispatch. It came to light when `hostile-users.toml`
-was first played with a release binary. The portable dispatch is slower. We have not measured by how much, nor measured the prices again.
+to make them. In our release binary the handlers of `table.grow` and `memory.grow` ended in a call and not a jump, so each turn of a
+loop took stack. It came to light when `hostile-users.toml` was first played with such a binary. The portable dispatch is a plain loop.
+The test passes with either dispatch in the dev profile, so it guards only when run with `--release`. The exploit has not yet been played
+against a release binary with the fix. We have not measured how much slower that dispatch is, nor measured the prices again.
 
 **A wrong first fix.** We first counted allowances in the shared bucket of fuel. That refused honest calls at 300,000 messages a
 second, which grant 150 million fuel a second. They now have a bucket of their own.
