@@ -22,6 +22,8 @@ pub struct Recorder {
     /// Which transaction and message await each receipt, by pages of a lane's sequence numbers.
     awaiting: HashMap<(Lane, u64), Page>,
     answers: Times,
+    /// By tag, whether the load chose to give up on "try later". Only then does the audit excuse it.
+    may_give_up: Vec<bool>,
 }
 
 struct Page {
@@ -32,7 +34,8 @@ struct Page {
 impl Recorder {
     /// Goes on from `record`.
     pub fn new(record: Record) -> Self {
-        Self { record, awaiting: HashMap::new(), answers: Times::default() }
+        let may_give_up = vec![false; record.transactions.len()];
+        Self { record, awaiting: HashMap::new(), answers: Times::default(), may_give_up }
     }
 
     /// Notes a transaction that is about to be sent, and returns the tag to send it under.
@@ -49,6 +52,7 @@ impl Recorder {
             answer: Answer::Nothing,
         });
         record.messages.extend_from_slice(&composed.messages);
+        self.may_give_up.push(composed.draft.gives_up);
         record.transactions.len() as u64 - 1
     }
 
@@ -66,7 +70,9 @@ impl Recorder {
                 self.answered(*tag, Answer::LaneFull, *height);
             }
             Event::Rejected { tag, height, .. } => self.answered(*tag, Answer::Rejected, *height),
-            Event::TurnedAway { tag, reason: Declined::TryLater, .. } => {
+            Event::TurnedAway { tag, reason: Declined::TryLater, .. }
+                if self.may_give_up.get(*tag as usize) == Some(&true) =>
+            {
                 self.answered(*tag, Answer::GivenUp, Height(0));
             }
             Event::TurnedAway { tag, .. } => self.answered(*tag, Answer::TurnedAway, Height(0)),
