@@ -6,7 +6,6 @@
 //! transaction to the leader itself, so nobody can have an honest leader deposed by withholding one.
 //! See journal/submitting.md.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,13 +21,8 @@ pub const MAX_FORWARDED: usize = 2048;
 
 /// Checks the transactions that a peer forwarded, and holds the valid ones.
 pub fn receive(node: &Node, peer: u16, transactions: Vec<Transaction>, lease: Lease) {
-    let (origin, mut met) = (Origin::Peer(peer), HashSet::new());
-    let mut new = transactions;
-    {
-        let pool = &node.pool.lock().transactions;
-        new.retain(|it| !pool.contains(&it.id()) && met.insert(it.id()));
-        new.truncate(pool.room(origin));
-    }
+    let origin = Origin::Peer(peer);
+    let mut new = node.pool.lock().transactions.worth_checking(origin, transactions);
     {
         let books = node.books.read();
         new.retain(|it| books.admits(it).is_ok());

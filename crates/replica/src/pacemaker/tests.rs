@@ -48,3 +48,35 @@ fn complaints_count_only_together_and_time_each_view_out_once() {
     pacemaker.on_view(2, ms(1003));
     assert_eq!(poll(&mut pacemaker, 2, 1003), (true, true));
 }
+
+/// The first view of a term.
+fn first_view(term: u64) -> View {
+    term * 1_000_000 + 1
+}
+
+#[test]
+fn a_ledger_whose_leaders_all_fail_waits_twice_as_long_for_each() {
+    let (mut pacemaker, mut now) = (follower(), Duration::ZERO);
+    let waits = [1, 2, 3, 4, 5, 6].map(|next| {
+        let began = now;
+        while pacemaker.poll(Duration::ZERO, now).complain.is_none() {
+            now += ms(1);
+        }
+        pacemaker.on_view(first_view(next), now);
+        now - began
+    });
+    assert_eq!(waits, [100, 200, 400, 800, 1600, 1600].map(ms));
+}
+
+#[test]
+fn a_silent_replica_loses_its_next_term_at_once_unless_it_has_signed_again() {
+    for has_signed in [false, true] {
+        let mut pacemaker = follower();
+        assert_eq!(first_complaint(&mut pacemaker, true, &[0, 3]), None);
+        if has_signed {
+            pacemaker.on_signature(2, Height(99), ms(995));
+        }
+        pacemaker.on_view(first_view(2), ms(1020));
+        assert_eq!(pacemaker.poll(Duration::ZERO, ms(1020)).complain.is_none(), has_signed);
+    }
+}

@@ -7,7 +7,7 @@
 //! A share holds no more than the ledger has recently executed, which bounds the wait in time.
 //! Every signature in the pool has been checked.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -187,6 +187,18 @@ impl Transactions {
         if share.bytes < SHARE.bytes { self.capacity().saturating_sub(share.count) } else { 0 }
     }
 
+    /// One copy of each of the `offered` that is not here, as many as `origin` has room for.
+    pub fn worth_checking(
+        &self,
+        origin: Origin,
+        mut offered: Vec<Transaction>,
+    ) -> Vec<Transaction> {
+        let mut met = HashSet::new();
+        offered.retain(|it| !self.contains(&it.id()) && met.insert(it.id()));
+        offered.truncate(self.room(origin));
+        offered
+    }
+
     /// Whether `transaction` fits in the part of `origin`'s share that its sponsor may use.
     pub fn has_room_for(&self, origin: Origin, transaction: &Transaction) -> bool {
         let used = self.shares.get(&origin).copied().unwrap_or_default();
@@ -309,6 +321,14 @@ mod tests {
             &key,
         )
         .unwrap()
+    }
+
+    #[test]
+    fn copies_of_one_transaction_cost_one_check() {
+        let (mut pool, [known, new]) = (Transactions::default(), [1, 2].map(|it| deploy(0, it, 1)));
+        pool.insert(known.clone(), Origin::Client, None, 0);
+        let offered = [vec![known], vec![new.clone(); 200]].concat();
+        assert_eq!(pool.worth_checking(Origin::Peer(1), offered), [new]);
     }
 
     #[test]

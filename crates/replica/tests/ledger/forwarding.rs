@@ -77,3 +77,23 @@ fn a_replica_cannot_depose_the_leader_by_giving_a_transaction_to_all_but_it() {
         assert_eq!((sent(rig), leader(rig)), (2, 0));
     });
 }
+
+#[test]
+fn a_leader_cannot_keep_its_term_by_letting_a_few_through() {
+    play(async |rig| {
+        rig.pay_through(0).await;
+        rig.tamper(|_, to, frame| {
+            (to != 0 || !matches!(frame, Frame::Forward(_))).then_some(frame)
+        });
+        for _ in 0..20 {
+            for index in [2, leader(rig).into()] {
+                let transfer = rig.transfer();
+                rig.replica(index).submit(vec![transfer]).await;
+            }
+            rig.sleep(50).await;
+        }
+        assert_eq!(leader(rig), 1);
+        rig.sleep(1000).await;
+        assert_eq!((sent(rig), leader(rig)), (41, 1));
+    });
+}

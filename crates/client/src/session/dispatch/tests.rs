@@ -197,3 +197,15 @@ fn a_rate_limited_transaction_waits_as_an_honest_replica_advises_and_holds_up_no
     assert_eq!(sent(&mut dispatch, now + 999 * MS), [0; 4]);
     assert_eq!(sent(&mut dispatch, now + 1000 * MS), [1, 1, 0, 0]);
 }
+
+#[test]
+fn a_transaction_that_goes_unanswered_is_sent_to_every_replica_and_later_if_they_are_distant() {
+    for (round_trip, after_750_ms) in [(Duration::ZERO, [1; 4]), (220 * MS, [0; 4])] {
+        let (mut dispatch, start) = four_replicas();
+        dispatch.timing = Timing::new(15 * MS, round_trip);
+        submit(&mut dispatch, 0);
+        sent(&mut dispatch, start);
+        assert_eq!(sent(&mut dispatch, start + 750 * MS), after_750_ms);
+        assert_eq!(sent(&mut dispatch, start + 5000 * MS), [1; 4]);
+    }
+}
