@@ -20,6 +20,21 @@ fn play_beside_a_wiped_replica(behaviour: &str) {
         expect.evidence = 0"
     );
     rig::play(&scenario);
+    play_with_short_terms(behaviour);
+}
+
+/// The leader changes twice a second, so the attacker leads again and again, before and after the wipe.
+fn play_with_short_terms(behaviour: &str) {
+    rig::play(&format!(
+        "network = {{ ledgers = 2, validators = 4, relayers = 1 }}
+        traffic = {{ accounts = 100, refused = 0.05, invalid = 0.05, polls = 0.2 }}
+        phase = [{{ seconds = 10, rate = 100 }}]
+        fault = [
+            {{ at = 0, do = 'byzantine', who = ['ledger/0..1/0'], behaviour = ['{behaviour}'], term_s = 0.4 }},
+            {{ at = 4, seconds = 1, do = 'kill', who = ['ledger/0/1'], disk = 'empty' }},
+        ]
+        expect.evidence = 0"
+    ));
 }
 
 #[test]

@@ -86,9 +86,14 @@ impl Attackers {
     }
 
     /// How to start `name` as an attacker, with its honest self's configuration and keys.
-    pub fn launch(&self, name: NodeName, behaviour: Behaviour) -> Launch {
+    pub fn launch(
+        &self,
+        name: NodeName,
+        behaviour: Behaviour,
+        term_length: Option<Duration>,
+    ) -> Launch {
         let mut launched = self.launched.lock();
-        let args = vec![
+        let mut args = vec![
             "attack".into(),
             role(name).into(),
             "--config".into(),
@@ -100,6 +105,7 @@ impl Attackers {
             "--tally".into(),
             self.tally_file(launched.len()).into(),
         ];
+        args.extend(term_length.map(|it| format!("--term-ms={}", it.as_millis()).into()));
         launched.push((name, behaviour));
         Launch { program: self.binary.clone(), args, log: self.host.log(name) }
     }

@@ -128,7 +128,7 @@ fn describe(action: &Action) -> String {
         Action::Delay { by, jitter, .. } if jitter.is_zero() => format!("delay {by:?}"),
         Action::Delay { by, jitter, .. } => format!("delay {by:?}, jitter {jitter:?}"),
         Action::Throttle(_) => "throttle".into(),
-        Action::Byzantine(_) => "byzantine".into(),
+        Action::Byzantine(..) => "byzantine".into(),
         Action::Abuse(_) => "abuse".into(),
         Action::Capture(_) => "capture".into(),
         Action::Rotate => "rotate".into(),

@@ -32,7 +32,7 @@ impl Episode {
     pub fn disables(&self, node: NodeName) -> bool {
         matches!(
             self.action,
-            Action::Kill(_) | Action::Pause | Action::Byzantine(_) | Action::Capture(_)
+            Action::Kill(_) | Action::Pause | Action::Byzantine(..) | Action::Capture(_)
         ) && self.who.contains(&node)
     }
 
@@ -59,10 +59,18 @@ impl Episode {
         })
     }
 
+    /// How long a term lasts on `node`'s ledger while it attacks, if the scenario says.
+    pub fn term_length(&self, node: NodeName) -> Option<Duration> {
+        match self.action {
+            Action::Byzantine(_, length) if self.who.contains(&node) => length,
+            _ => None,
+        }
+    }
+
     /// Each attacker with the behaviour dealt to it. Empty unless the action is Byzantine.
     pub fn attackers(&self) -> impl Iterator<Item = (NodeName, Behaviour)> {
         let behaviours = match &self.action {
-            Action::Byzantine(behaviours) => behaviours.as_slice(),
+            Action::Byzantine(behaviours, _) => behaviours.as_slice(),
             _ => &[],
         };
         self.who.iter().copied().zip(behaviours.iter().copied().cycle())

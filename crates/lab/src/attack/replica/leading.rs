@@ -1,4 +1,5 @@
-//! Makes an attacking replica its ledger's leader, once, as soon as it has caught up.
+//! Makes an attacking replica its ledger's leader as soon as it has caught up.
+//! If a scenario gives a term length, every term then ends that soon, so the attacker leads in turn.
 //!
 //! A real attacker would have to wait for its term, which can take hours. The bench has every key,
 //! so it stands in for that wait by complaining in the names of the honest replicas.
@@ -18,21 +19,27 @@ const REPEAT: Duration = Duration::from_millis(20);
 
 /// A front whose replica is handed the next term.
 pub struct Leading<F> {
-    front: F,
-    handover: Handover,
+    pub front: F,
+    pub handover: Option<Handover>,
 }
 
 #[derive(Clone)]
-struct Handover {
+pub struct Handover {
     me: u16,
     replicas: Vec<Contact>,
     /// The f + 1 replicas in whose names it complains.
     complainers: Vec<(u16, SigningKey)>,
+    term_length: Option<Duration>,
 }
 
-impl<F> Leading<F> {
+impl Handover {
     /// `file` is the attacker's configuration. Those of its peers must lie beside it.
-    pub fn new(front: F, file: &Path, network: &Network, key: &SigningKey) -> Result<Self> {
+    pub fn new(
+        file: &Path,
+        network: &Network,
+        key: &SigningKey,
+        term_length: Option<Duration>,
+    ) -> Result<Self> {
         let ledger = Config::load(file)?.ledger;
         let replicas = network.replica_contacts(ledger);
         let me = replicas.iter().position(|it| it.identity == key.verifying_key());
@@ -44,7 +51,7 @@ impl<F> Leading<F> {
         };
         let others = (0..).filter(|index| *index != me).take(faults(replicas.len()) + 1);
         let complainers = others.map(complainer).collect::<Result<_>>()?;
-        Ok(Self { front, handover: Handover { me, replicas, complainers } })
+        Ok(Self { me, replicas, complainers, term_length })
     }
 }
 
@@ -54,14 +61,16 @@ impl<F: Front> Front for Leading<F> {
     }
 
     fn routes(&self, replica: Replica) -> Routes {
-        tokio::spawn(self.handover.clone().run(replica.clone()));
+        if let Some(handover) = self.handover.clone() {
+            tokio::spawn(handover.run(replica.clone()));
+        }
         self.front.routes(replica)
     }
 }
 
 impl Handover {
     async fn run(self, replica: Replica) {
-        let Self { me, replicas, complainers } = self;
+        let Self { me, replicas, complainers, term_length } = self;
         let link =
             |(index, key): &(u16, _)| Mesh::start(&Dialer::new(key), replicas.clone(), *index).0;
         let meshes = Vec::from_iter(complainers.iter().map(link));
@@ -76,13 +85,18 @@ impl Handover {
         while (Term { number: last.number + 1 }).leader(replicas.len()) != me {
             last.number += 1;
         }
-        while term() <= Some(last) {
-            for (mesh, peer) in
-                meshes.iter().flat_map(|mesh| (0..replicas.len()).map(move |it| (mesh, it)))
-            {
-                mesh.send(peer as u16, Class::Urgent, Frame::Complaint(last).to_bytes());
+        loop {
+            while term() <= Some(last) {
+                for (mesh, peer) in
+                    meshes.iter().flat_map(|mesh| (0..replicas.len()).map(move |it| (mesh, it)))
+                {
+                    mesh.send(peer as u16, Class::Urgent, Frame::Complaint(last).to_bytes());
+                }
+                tokio::time::sleep(REPEAT).await;
             }
-            tokio::time::sleep(REPEAT).await;
+            let Some(length) = term_length else { return };
+            tokio::time::sleep(length).await;
+            last = term().unwrap_or(last);
         }
     }
 }

@@ -9,12 +9,13 @@ mod leading;
 mod lie;
 
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Result, bail};
 use censor::Censor;
 use equivocate::Equivocator;
 use flood::Flooder;
-use leading::Leading;
+use leading::{Handover, Leading};
 use lie::Liar;
 use tidewater_replica::{Config, run_with};
 use tidewater_wire::{Network, keyfile};
@@ -23,20 +24,29 @@ use super::Tally;
 use crate::scenario::Behaviour;
 
 /// Takes the place of the replica that `config` describes, until it fails.
-pub fn run(file: &Path, behaviour: Behaviour, tally: &Path) -> Result<()> {
+/// With a `term_length`, its ledger changes its leader that often.
+pub fn run(
+    file: &Path,
+    behaviour: Behaviour,
+    term_length: Option<Duration>,
+    tally: &Path,
+) -> Result<()> {
     let (config, tally) = (Config::load(file)?, Tally::start(tally));
     let (network, key) = (Network::load(&config.network)?, keyfile::read_signing_key(&config.key)?);
     let genesis = network.genesis();
+    let leads =
+        matches!(behaviour, Behaviour::Equivocate | Behaviour::Censor) || term_length.is_some();
+    let handover = leads.then(|| Handover::new(file, &network, &key, term_length)).transpose()?;
     let failure = match behaviour {
         Behaviour::Equivocate => {
             let front = Equivocator::new(genesis, config.ledger, &key, tally)?;
-            run_with(&config, &Leading::new(front, file, &network, &key)?)
+            run_with(&config, &Leading { front, handover })
         }
-        Behaviour::Lie => run_with(&config, &Liar::new(key, tally)),
-        Behaviour::Censor => run_with(&config, &Leading::new(Censor(tally), file, &network, &key)?),
+        Behaviour::Lie => run_with(&config, &Leading { front: Liar::new(key, tally), handover }),
+        Behaviour::Censor => run_with(&config, &Leading { front: Censor(tally), handover }),
         Behaviour::Flood => {
             let replicas = genesis.ledger(config.ledger)?.replicas.len().try_into()?;
-            run_with(&config, &Flooder::new(replicas, &key, tally)?)
+            run_with(&config, &Leading { front: Flooder::new(replicas, &key, tally)?, handover })
         }
         other => bail!("a replica cannot behave as `{other}`"),
     };
