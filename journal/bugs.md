@@ -234,6 +234,29 @@ Somebody who had written none of the changes read every changed or deleted test,
 | The `usurp` attacker starts sooner | Accepted. It had done nothing in time. The scenario and its demands are the same. |
 | `plant-bugs` plants the skipped gap check twice, and one bug in another file | Accepted: the same eight bugs. Every place was checked to exist, and the script was not run. |
 
+### From `8eb2c2b` to stable leaders
+
+Somebody who had written none of the changes read them in the same way, including the tests that `8eb2c2b` itself changed. The tests that this reading added were each run once, and have had no second reader.
+
+| change | verdict |
+| --- | --- |
+| A Byzantine replica is handed one term, and its tests pause the others and run longer | **Weaker; made strict.** It used to lead every fourth view, and `lie` and `flood` led only if the pauses happened to pass them the lead. Each test now also plays its old scenario with `term_s = 0.4`, so the attacker leads every fourth term. In a trial with `equivocate` it led seven times in ten seconds. Scenarios without that key still give it one term at most. |
+| The audit excuses a transaction that was given up | **Too wide; made strict.** Any "try later" that a client passed on was excused. Now the load must have chosen to give up. No test tries this condition. |
+| Five tests of the adaptive view timeout are deleted | Three have successors in `leaders.rs` and `pacemaker/tests.rs`. **Two properties were untested and are tested again:** the wait grows when all leaders fail, and a replica that signs again is no longer skipped. |
+| Two tests of the stride are deleted | Accepted. A slow ledger no longer skips ticks, so the rule is gone. |
+| `copies_of_one_transaction_cost_one_check` is deleted | **The rule remained, untested. The test is restored.** |
+| The client's tests of censors, probes and distant replicas are deleted | A client now sends to f + 1 replicas, which depose a censor, and `forwarding.rs` tests that. **Two cases were lost and are restored:** a leader that lets a few through, and the longer timeout for distant replicas. The first used to demand delivery within a second. It now demands a new leader within one, and delivery within another. |
+| The client's tests of a stalled ledger and of a full one are replaced | **Weaker, and left so.** A stalled ledger used to get four probes a second. It now gets all that is in flight, 4 MiB, nine times in 20 s. A ledger that kept saying "try later" used to be offered less each time, with under 10% sent twice. The client now repeats what was refused after a short pause, within its credit, and no test bounds that share. |
+| The checker allows more than 8,192 items in a block | **Weaker, as the promise is.** The replicas dropped that limit. The limits of 4 MiB and 96 submissions are still checked. |
+| The log's test lets a vote for a block leave 48 views ahead of the disk, not one | Accepted. The abstention grew by as much, and both sides of the bound are still tested. The simulation's referee and planted bugs only gained. |
+| The two tests of a lying leader first make it the leader | Accepted. The deadline and the demand are the same, and the liar holds every view until it is deposed. |
+| The mempool's tests lose `select`'s limit, and fifty accounts fill 45% of a share, not 90% | Accepted. Half is now reserved, and a new test attacks that half. The honest transaction must still come first, or among the first three. |
+| A fuel limit now covers calls to all destinations | Stricter: the call to a second destination is refused too. |
+| Tests sign Ed25519 batch votes | Accepted. The BLS attacks remain, and the new kind has its own. Releasing votes that were not journalled now panics, and the test demands that. A batch can no longer grow while it is signed, so that test is gone. |
+| Captured ledgers are paused before the audit | Accepted. The pause comes after the drain and its deadline, so honest lanes must still finish under attack. No demand of the audit changed. |
+| Random scenarios also draw throttles, hostile users and damage | Accepted. The older passing faults are drawn five sevenths as often, and a seed no longer gives the scenario that it gave. |
+| The previous reading's repairs (`a173659`, `d3cafb3`, `32796ea`), and the simulation's capture story | Accepted. Each only adds a demand or takes away an excuse. |
+
 ## The old failures, played again
 
 The tests in [faults.md](../docs/faults.md#attacks-that-have-worked-on-tidewater) use new types, so their steps were repeated on the old code.

@@ -86,7 +86,7 @@ such a block was executed, or can never be final.
 An abstention after a restart that is merely too short is not planted. Only a unit test pins it to the sync rule.
 
 On real processes, a replica that a scenario makes `equivocate` or `censor` never led, and so did nothing. The bench now hands it one term, by complaining with the honest replicas' keys.
-It attacks until it is deposed, where it used to attack in every fourth view of the run.
+It attacks until it is deposed, where it used to attack in every fourth view of the run. With the scenario key `term_s` it leads every fourth term, and the tests play both.
 
 ## When a block is proposed
 
