@@ -27,7 +27,7 @@ Chain = namedtuple("Chain", "recovery handovers")
 Adoption = namedtuple("Adoption", "destination proof resumption approvals")
 Evidence = namedtuple("Evidence", "first second clash details chain")
 Order = namedtuple("Order", "destination to expires_ms kind asset amount data")
-Transaction = namedtuple("Transaction", "ledger account nonce key orders signature")
+Transaction = namedtuple("Transaction", "ledger account nonce key deadline_ms orders signature")
 Body = namedtuple("Body", "sender to expires_ms kind of asset amount data")
 Outline = namedtuple("Outline", "parent height time_ms cut greetings ids transaction_bytes fields")
 Outcome = namedtuple("Outcome", "account nonce id verdict detail")
@@ -35,9 +35,12 @@ Applied = namedtuple("Applied", "source start end certified head refusals replie
 Convicted = namedtuple("Convicted", "source evidence")
 Frozen = namedtuple("Frozen", "source")
 Acknowledged = namedtuple("Acknowledged", "source certified count")
+Resolved = namedtuple("Resolved", "source sequence leaf refused")
+LimitsChanged = namedtuple("LimitsChanged", "source number kind detail")
 
 TRANSFER, NOTICE, CALL, REFUND = range(4)
 ACCEPTED, DEPLOYED, OPENED, REJECTED = range(4)
+SET, PAUSE, RESUME, CANCEL, DISCARD = range(5)
 
 
 def digest(data):
@@ -203,7 +206,10 @@ class Reader:
         return head.size, len(leaves)
 
     def limit_change(self):
-        return self.choice(lambda: self.take(2 + 16 + 16 + 4), bytes, bytes, self.span, self.span)
+        """Its kind, and its details: for `Set` the asset, the cap, the rate and the period."""
+        limits = lambda: (self.u16(), self.number(16), self.number(16), self.number(4))
+        start, detail = self.at, self.choice(limits, tuple, tuple, self.span, self.span)
+        return self.data[start], detail
 
     def span(self):
         return self.u64(), self.u64()
@@ -224,8 +230,7 @@ class Reader:
         return Body(*start, kind, of, *value, self.take(len(self.data) - self.at))
 
     def transaction(self):
-        start = self.u16(), self.u64(), self.u64(), self.hash()
-        _deadline_ms = self.maybe(self.u64)
+        start = self.u16(), self.u64(), self.u64(), self.hash(), self.maybe(self.u64)
         orders = self.choice(lambda: self.many(self.order), self.blob, self.hash, self.u64)
         return Transaction(*start, orders if isinstance(orders, tuple) else (), self.take(64))
 
@@ -254,8 +259,8 @@ class Reader:
             lambda: Convicted(self.u16(), self.hash()),
             lambda: Frozen(self.u16()),
             lambda: Acknowledged(self.u16(), self.u64(), self.u64()),
-            lambda: (self.u16(), self.u64(), self.hash(), self.maybe(self.refused)),
-            lambda: (self.u16(), self.u64(), self.limit_change()),
+            lambda: Resolved(self.u16(), self.u64(), self.hash(), self.maybe(self.refused)),
+            lambda: LimitsChanged(self.u16(), self.u64(), *self.limit_change()),
         )
 
     def receipt(self):

@@ -9,9 +9,11 @@ import signal
 import socket
 import subprocess
 import sys
+from pathlib import Path
 
 from . import genesis
 from .api import ROOT
+from .formats import flip
 from .record import Recorder
 
 PR_SET_PDEATHSIG = 1
@@ -64,6 +66,11 @@ class Network:
             self.processes[name] = subprocess.Popen(
                 [*map(str, command)], cwd=ROOT, stdout=log, stderr=log, preexec_fn=die_with_parent
             )
+
+    def start_gateway(self, name):
+        port = next(self.ports)
+        self.spawn(name, self.binary, "explorer", "--http", f"127.0.0.1:{port}", "--dir", self.folder / "net")
+        return port
 
     def actor(self, name, module, *arguments):
         self.spawn(name, sys.executable, "-m", f"checker.actors.{module}", *arguments)
@@ -125,18 +132,32 @@ class Network:
     def resume(self, *names):
         self.signal(signal.SIGCONT, names)
 
-    def wipe(self, name):
-        self.kill(name)
-        self.record("fault", "wipe", (name,))
-        shutil.rmtree(self.host / "data" / stem(name))
+    def wipe(self, *names):
+        self.kill(*(name for name in names if name in self.processes))
+        self.record("fault", "wipe", names)
+        for name in names:
+            shutil.rmtree(self.host / "data" / stem(name))
 
-    def back_up(self, name):
-        self.kill(name)
-        shutil.copytree(self.host / "data" / stem(name), self.host / "data/backup")
+    def back_up(self, *names):
+        self.kill(*names)
+        for name in names:
+            shutil.copytree(self.host / "data" / stem(name), self.host / f"data/{stem(name)}.backup")
 
-    def restore(self, name):
-        self.wipe(name)
-        (self.host / "data/backup").rename(self.host / "data" / stem(name))
+    def restore(self, *names):
+        self.wipe(*names)
+        for name in names:
+            (self.host / f"data/{stem(name)}.backup").rename(self.host / "data" / stem(name))
+
+    def damage(self, *names):
+        """Flips a bit in each data file, in the middle of what its first megabyte holds."""
+        self.kill(*names)
+        for name in names:
+            for path in filter(Path.is_file, (self.host / "data" / stem(name)).rglob("*")):
+                with open(path, "r+b") as file:
+                    if written := file.read(1 << 20).rstrip(b"\0"):
+                        file.seek(0)
+                        file.write(flip(written, len(written) // 2))
+                        self.record("damaged", name, path.name)
 
     def note_deaths(self):
         for name, process in self.processes.items():

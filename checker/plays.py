@@ -1,7 +1,8 @@
-"""What is done to a network under load: three plays. Times are in beats, which last a second at full size."""
+"""What is done to a network under load: four plays. Times are in beats, which last a second at full size."""
 
 import asyncio
 from collections import namedtuple
+from functools import partial
 
 from . import forgery
 from .actors.courier import cursor_at, offer
@@ -118,6 +119,7 @@ class Fork(Play):
         await self.forge(keys, 0, 1, ahead=0)
         # The honest relayers would else expose this forgery before it was applied.
         net.pause(*net.relayers)
+        await asyncio.sleep(1)  # A delivery that was on its way would move the cursor, and the forgery would miss it.
         await self.forge(keys, 1, 2, ahead=20)
         net.resume(*net.relayers)
         for ledger in self.customers.ledgers:
@@ -185,4 +187,62 @@ class Fork(Play):
             await asyncio.gather(*(govern(step, ledger) for ledger in self.customers.ledgers))
 
 
-PLAYS = {"liars": Liars, "outage": Outage, "fork": Fork}
+class Repairs(Play):
+    """Governors cap and pause a lane whose destination then crashes; disks are damaged; a ledger is restored."""
+
+    async def run(self):
+        await self.beats(3)
+        await asyncio.gather(self.govern(source=1, destination=0), self.damage(), self.restore(ledger=2))
+        await self.beats(12)
+
+    async def govern(self, source, destination):
+        """The source paid for the customers' accounts there, so its position is far above a cap of 0."""
+        net, pay = self.network, partial(self.customers.pay, source, destination)
+        keys = [part for n in range(2) for part in ("--key", net.folder / f"net/faucet/governor-{destination}-{n}.key")]
+        order = lambda kind, *details: net.command("limits", kind, f"{source}/{destination}", *details, *keys)
+        await order("set", "--cap", 0)
+        await pay()
+        await order("cancel", f"0..{(await self.customers.header(source)).outbound[destination].size}")
+        await pay(expires_in_ms=2000)
+        await self.customers.pay(destination, source, expires_in_ms=-1000)
+        await pay()
+        await order("pause")
+        await self.lasting(1, net.kill, net.start, *replicas(destination))
+        await self.customers.header(destination)
+        await order("set", "--cap", 10**12)
+        await self.beats(2)
+        await order("resume")
+
+    async def damage(self):
+        await self.lasting(1, self.network.damage, self.network.start, "ledger/1/1", *self.faulty)
+        await self.beats(8)
+        await self.lasting(1, self.network.damage, self.network.start, "ledger/1/2")
+
+    async def restore(self, ledger):
+        """A quorum of replicas returns with old disks, and for a while without the one whose data is current."""
+        net, (current, *restored) = self.network, replicas(ledger)
+        await self.lasting(0, net.back_up, net.start, *restored)
+        await self.blocks(ledger, 100)
+        # With one replica dead, no block is final unless the one that keeps its disk has signed it.
+        net.kill(restored[0])
+        await self.blocks(ledger, 20)
+        net.kill(current, *restored[1:])
+        net.restore(*restored)
+        net.start(*restored)
+        # Three old disks are beyond what a ledger tolerates, so they count as out until the fourth is back.
+        net.record("fault", "restored", restored)
+        await self.beats(5 / self.size.beat)
+        net.record("fault", "start", restored)
+        net.start(current)
+
+    async def blocks(self, ledger, count):
+        height = (await self.customers.header(ledger)).height
+        while (await self.customers.header(ledger)).height < height + count:
+            await self.beats(1)
+
+
+def replicas(ledger):
+    return [f"ledger/{ledger}/{index}" for index in range(4)]
+
+
+PLAYS = {"liars": Liars, "outage": Outage, "fork": Fork, "repairs": Repairs}

@@ -68,6 +68,7 @@ async def scenes(play, network, seed):
     trade.cancel()
     network.kill("load")
     await asyncio.gather(*customers.errands)
+    await asyncio.gather(*customers.probes)
     before = None
     while (now := await lanes()) != before or any(sent != applied for sent, applied in now):
         before = await asyncio.sleep(2, now)

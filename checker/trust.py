@@ -123,7 +123,9 @@ def check_committee(committee):
     require(len({member.batch_key for member in committee}) == len(committee), "a batch key has two seats")
     for member in committee:
         keys, proof = G2Element.from_message(member.key + member.batch_key, POSSESSION), member.possession
-        require(point(member.key).pair(keys) == G1Element.generator().pair(G2Element.from_bytes(proof)), "no possession")
+        require(
+            point(member.key).pair(keys) == G1Element.generator().pair(G2Element.from_bytes(proof)), "no possession"
+        )
 
 
 def check_batch_votes(groups, message, seats, committee):

@@ -40,7 +40,8 @@ class Customers:
         self.links = [[Link(p, self.record) for p in genesis.replicas(network.genesis, n)] for n in self.ledgers]
         self.accounts, self.contracts = [{} for _ in self.ledgers], {}
         self.nonces, self.errands, self.receipts = itertools.count(), [], []
-        self.signed, self.settled, self.refunded = {}, [], []
+        self.signed, self.settled, self.refunded, self.held = {}, [], [], []
+        self.gateway, self.probes = network.start_gateway("live gateway"), []
 
     async def insist(self, ledger, method, **fields):
         while (reply := await random.choice(self.links[ledger]).ask(method, **fields)) is None:
@@ -50,8 +51,9 @@ class Customers:
     async def header(self, ledger):
         return read("finality", (await self.insist(ledger, "Status")).finality).header
 
-    def sign(self, ledger, account, key, action, nonce):
-        unsigned = pack(">HQQ", ledger, account, nonce) + bytes(key.verify_key) + optional(None) + action
+    def sign(self, ledger, account, key, action, nonce, deadline_ms=None):
+        deadline = optional(deadline_ms and pack(">Q", deadline_ms))
+        unsigned = pack(">HQQ", ledger, account, nonce) + bytes(key.verify_key) + deadline + action
         return unsigned + key.sign(b"\0" + tagged("transaction", self.network.genesis.network + unsigned)).signature
 
     async def receipt(self, ledger, subject, meanwhile):
@@ -60,7 +62,25 @@ class Customers:
             reply = await random.choice(self.links[ledger]).ask("Lookup", **subject)
             if reply and reply.held == HERE:
                 self.receipts.append((ledger, subject))
+                self.probes.append(asyncio.create_task(self.probe(ledger, subject, reply.entry)))
                 return read("entry", reply.entry)
+
+    async def probe(self, ledger, subject, entry):
+        """Asks the gateway, once and at once, for the receipt that a replica has just given."""
+        if "nonce" in subject:
+            path = "ledgers/{}/accounts/{account}/transactions/{nonce}".format(ledger, **subject["nonce"])
+            kind, name = "transaction probe", read("entry", entry).id
+        else:
+            kind, name = "message probe", (subject["inbound"]["ledger"], ledger, subject["inbound"]["sequence"])
+            path = "messages/{}/{}/{}/receipt?wait_ms=0".format(*name)
+        try:
+            reader, writer = await asyncio.open_connection("127.0.0.1", self.gateway)
+            writer.write(f"GET /v1/{path} HTTP/1.0\r\nHost: 127.0.0.1\r\n\r\n".encode())
+            head, _, body = (await reader.read()).partition(b"\r\n\r\n")
+            writer.close()
+        except OSError as error:
+            head, body = b"", repr(error).encode()
+        self.record(kind, name, entry, int(head.split()[1]) if head else 0, body)
 
     async def settle(self, *rivals):
         """Sends transactions with one nonce, each to any replica, until one has an outcome. Awaits its messages."""
@@ -120,9 +140,9 @@ class Customers:
         ledger, nonce, luck = self.random.choice(self.ledgers), next(self.nonces), self.random.random()
         account, key = self.random.choice(sorted(self.accounts[ledger].items(), key=lambda pair: pair[0]))
 
-        def send(key=key, *extra):
+        def send(key=key, *extra, deadline_ms=None):
             orders = [self.order(ledger) for _ in range(self.random.choice([1, 1, 4]))] + list(extra)
-            return self.sign(ledger, account, key, b"\0" + listed(map(order_bytes, orders)), nonce)
+            return self.sign(ledger, account, key, b"\0" + listed(map(order_bytes, orders)), nonce, deadline_ms)
 
         plain = send()
         if luck < 0.05:
@@ -131,10 +151,20 @@ class Customers:
             await self.settle(plain, send()[:-64] + plain[-64:], send(SigningKey.generate()))
         elif luck < 0.20:
             await self.settle(plain, send())
+        elif luck < 0.28:
+            await self.settle(send(deadline_ms=int(time.time() * 1000) + self.random.choice([-1000, 50, 1000])))
         else:
             await self.settle(plain)
         if luck > 0.8:
             await random.choice(self.links[ledger]).ask("Submit", 0.3, transactions=[plain])
+
+    async def pay(self, source, destination, expires_in_ms=None):
+        """A payment that a limit is meant to hold, or whose refund it is."""
+        (account, key), to = min(self.accounts[source].items()), min(self.accounts[destination])
+        expiry = expires_in_ms and int(time.time() * 1000) + expires_in_ms
+        order = order_bytes(Order(destination, to, expiry, TRANSFER, 0, 777, b""))
+        outcome = await self.settle(self.sign(source, account, key, b"\0" + listed([order]), next(self.nonces)))
+        self.held.append((source, outcome))
 
     async def trade(self, rate):
         while await asyncio.sleep(1 / rate, True):

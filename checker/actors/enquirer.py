@@ -27,15 +27,15 @@ def exchange(port, path, body=None, until=None):
 
 
 def sample(customers):
-    """Transactions from all through the play, and some that were rejected or refunded, lest chance leave those out."""
+    """Transactions from all through the play, and the rarer kinds: rejected, refunded and held."""
     settled = customers.settled
     rejected = [(ledger, outcome) for ledger, outcome in settled if outcome.verdict == REJECTED]
-    return {*settled[:: max(1, len(settled) // SAMPLE)], *rejected[:RARE_SAMPLE], *customers.refunded[:RARE_SAMPLE]}
+    rare = *rejected[:RARE_SAMPLE], *customers.refunded[:RARE_SAMPLE], *customers.held
+    return {*settled[:: max(1, len(settled) // SAMPLE)], *rare}
 
 
 async def enquire(network, customers):
-    port, turns = next(network.ports), asyncio.Semaphore(8)
-    network.spawn("gateway", network.binary, "explorer", "--http", f"127.0.0.1:{port}", "--dir", network.folder / "net")
+    port, turns = network.start_gateway("gateway"), asyncio.Semaphore(8)
 
     async def ask(kind, subject, path, **how):
         while True:
@@ -77,6 +77,7 @@ async def enquire(network, customers):
             "faucet/accounts",
             body=dict(ledger=0, key=network.genesis.ledgers[0].replicas[0].hex()),
         ),
+        ask("limits", None, "limits"),
         *(about_lane(*lane) for lane in STREAMED),
         *(about_transaction(*settled) for settled in sample(customers)),
     )

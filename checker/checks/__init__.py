@@ -1,6 +1,6 @@
 """Each check is a function of a history and a tally, named for the claim that it tests."""
 
-from . import accountability, books, durability, gateway, lanes, liveness, statuses, trail
+from . import accountability, books, durability, gateway, lanes, limits, liveness, probes, statuses, trail
 
 CHECKS = [
     lanes.only_certified_final_messages_are_applied,
@@ -32,6 +32,9 @@ CHECKS = [
     gateway.the_gateway_invents_nothing_and_gives_nothing_away,
     lanes.the_verifier_takes_true_proofs_and_no_others,
     liveness.a_freeze_reaches_every_ledger_within_two_seconds,
+    probes.not_yet_never_follows_a_receipt,
+    probes.a_receipt_is_of_the_senders_own_bytes,
+    limits.a_lane_keeps_to_its_cap_and_its_pause,
 ]
 
 

@@ -15,7 +15,8 @@ def transactions_count_once_and_only_if_signed(history, tally):
     keys = {(ledger, outcome.detail): history.sent[outcome.id][-96:-64] for ledger, outcome in opened}
     for ledger, chain in history.chains.items():
         used = set()
-        for outcome in (entry for block in chain for entry in block.entries if isinstance(entry, Outcome)):
+        entries = ((entry, block.finality.header.time_ms) for block in chain for entry in block.entries)
+        for outcome, time_ms in (pair for pair in entries if isinstance(pair[0], Outcome)):
             name = ledger, outcome.account, outcome.nonce
             tally.expect(name not in used, "the nonce of", name, "worked twice")
             used.add(name)
@@ -25,7 +26,9 @@ def transactions_count_once_and_only_if_signed(history, tally):
                 signed = ours[:3] == name and trust.signed_by(keys[name[:2]], message, ours.signature)
                 tally.expect(signed, name, "counted, though its account did not sign it")
                 overdrawn = any(order.amount >= 1 << 60 for order in ours.orders)
-                tally.expect((outcome.verdict == REJECTED) == overdrawn, name, "has the verdict", outcome.verdict)
+                late = ours.deadline_ms is not None and time_ms > ours.deadline_ms
+                is_rejected = outcome.verdict == REJECTED
+                tally.expect(is_rejected == (overdrawn or late), name, "has the verdict", outcome.verdict)
 
 
 def refusal_due(history, order, time_ms):
@@ -45,7 +48,11 @@ def fates(history):
     """Each of our messages, the run that applied it, its body there, and the refusal that it must have met."""
     for message in history.messages if "done" in history.scenes else ():
         run, body = history.arrival(message.source, message.order.destination, message.sequence)
-        yield message, run, body, run and refusal_due(history, message.order, run.block.finality.header.time_ms)
+        due = run and refusal_due(history, message.order, run.block.finality.header.time_ms)
+        if run and not due and message.sequence in run.entry.held:
+            refusal, _ = history.ending(run, message.sequence)  # The check of limits judges its reason.
+            due = refusal and refusal[1]
+        yield message, run, body, due
 
 
 def messages_arrive_as_sent_and_refusals_are_refunded(history, tally):
@@ -54,7 +61,7 @@ def messages_arrive_as_sent_and_refusals_are_refunded(history, tally):
         name = f"{source}/{order.destination}/{sequence}"
         if not tally.expect(body == body_bytes(sender, order), name, "did not arrive as it was sent"):
             continue
-        reason, refund = next((refusal[1:] for refusal in run.entry.refusals if refusal[0] == sequence), (None, None))
+        _, reason, refund = history.ending(run, sequence)[0] or (None, None, None)
         tally.expect(reason == due, name, "met the refusal", reason, "and not", due)
         tally.expect((refund is not None) == bool(due and order.kind == TRANSFER), name, "has the refund", refund)
         if refund is not None:

@@ -2,7 +2,7 @@
 
 import json
 
-from ..checks import gateway, statuses
+from ..checks import gateway, probes, statuses
 from ..formats import flip
 from .scalpel import caught_by, swap
 
@@ -97,3 +97,25 @@ def a_stream_skips_a_receipt(history):
 @caught_by(gateway.the_gateway_invents_nothing_and_gives_nothing_away)
 def a_stranger_gets_at_the_faucet(history):
     history.notes["faucet"].append((0, "transfers", 200, b"{}", 0))
+
+
+def a_probe(history):
+    return next(note for note in history.notes["message probe"] if note[3] == probes.FOUND)
+
+
+@caught_by(probes.not_yet_never_follows_a_receipt)
+def a_payment_that_was_made_is_not_yet(history):
+    history.notes["message probe"].append((*a_probe(history)[:3], 404, b"{}"))
+
+
+@caught_by(probes.a_receipt_is_of_the_senders_own_bytes)
+def a_true_message_is_said_to_be_displaced(history):
+    history.notes["message probe"].append((*a_probe(history)[:3], probes.DISPLACED, b"{}"))
+
+
+@caught_by(probes.a_receipt_is_of_the_senders_own_bytes)
+def a_receipt_is_of_other_bytes(history):
+    *start, body = a_probe(history)
+    told = json.loads(body)
+    told["excerpt"] = flip(bytes.fromhex(told["excerpt"]), 20).hex()
+    history.notes["message probe"].append((*start, json.dumps(told)))

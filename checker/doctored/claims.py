@@ -1,8 +1,8 @@
 """False evidence, votes, committees and accounts."""
 
 from ..checks import accountability, books
-from ..formats import Applied, Frozen, flip
-from .scalpel import a_run, an_order, caught_by
+from ..formats import ACCEPTED, REJECTED, Applied, Frozen, Outcome, flip, read
+from .scalpel import a_run, an_order, caught_by, swap
 
 
 @caught_by(accountability.conflicting_certificates_name_the_guilty, "fork")
@@ -62,6 +62,15 @@ def a_nonce_works_twice(history):
 def a_bad_signature_counts(history):
     _, outcome = an_order(history)
     history.sent[outcome.id] = flip(history.sent[outcome.id])
+
+
+@caught_by(books.transactions_count_once_and_only_if_signed)
+def transactions_count_after_their_deadline(history):
+    for block in (block for chain in history.chains.values() for block in chain):
+        for entry in block.entries:
+            if isinstance(entry, Outcome) and entry.id in history.sent:
+                if read("transaction", history.sent[entry.id]).deadline_ms and entry.verdict == REJECTED:
+                    swap(block.entries, entry, entry._replace(verdict=ACCEPTED, detail=()))
 
 
 @caught_by(books.messages_arrive_as_sent_and_refusals_are_refunded)

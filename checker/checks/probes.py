@@ -1,0 +1,47 @@
+"""What the gateway said, in the midst of the faults, when it was asked for a receipt that a replica had just given."""
+
+import json
+from collections import Counter
+
+from .. import trust
+from ..formats import bodies, body_bytes, read
+from .gateway import check_message_receipt, check_transaction_receipt, origins
+
+FOUND, DISPLACED, UNAVAILABLE = 200, 409, 503
+
+
+def forgeries(history, source, destination):
+    return [run.entry for run in history.arrivals[source, destination] if history.is_forged(run)]
+
+
+def not_yet_never_follows_a_receipt(history, tally):
+    """Nor does "too old to know", since a play is shorter than the retention. An adoption takes a forgery's back."""
+    probes = history.notes["transaction probe"] + history.notes["message probe"]
+    for _, name, entry, code, body in probes:
+        if isinstance(name, bytes) or read("entry", entry) not in forgeries(history, *name[:2]):
+            told = name.hex()[:8] if isinstance(name, bytes) else name
+            tally.expect(code in (FOUND, UNAVAILABLE), "after the receipt of", told, "the gateway gave", code, body)
+    codes = Counter(code for *_, code, _ in probes)
+    tally.expect(codes[FOUND], "the gateway gave no receipt while the play lasted")
+    tally.figures = f"{codes[FOUND]:,} found, {codes[UNAVAILABLE]} unavailable"
+
+
+def a_receipt_is_of_the_senders_own_bytes(history, tally):
+    if "done" not in history.scenes:
+        return
+    origin, displaced = origins(history), 0
+    for _, id, _, code, body in history.notes["transaction probe"]:
+        if code == FOUND:
+            check_transaction_receipt(history, tally, json.loads(body), *origin[id])
+    sent = {(m.source, m.order.destination, m.sequence): body_bytes(m.sender, m.order) for m in history.messages}
+    for _, name, _, code, body in history.notes["message probe"]:
+        if code == DISPLACED:
+            forged = any(entry.start <= name[2] < entry.end for entry in forgeries(history, *name[:2]))
+            displaced += tally.expect(forged, name, "is said to be displaced, and nothing displaced it")
+        elif code == FOUND and tally.expect(run := history.arrival(*name)[0], name, "was never applied"):
+            check_message_receipt(history, tally, told := json.loads(body), run)
+            excerpt = read("excerpt", bytes.fromhex(told["excerpt"]))
+            tally.expect((excerpt[:3], [*bodies(excerpt)]) == (name, [sent[name]]), name, "has another's excerpt")
+            leaves = trust.leaves_of(excerpt)
+            tally.verify(f"the excerpt of {name}", trust.check_range, leaves, name[2], run.entry.head, *excerpt[-2:])
+    tally.figures = f"{displaced} told that they were displaced" if history.forged else ""
