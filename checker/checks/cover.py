@@ -1,14 +1,15 @@
 """When the promise of ten seconds covers a lane. That is worked out from the faults in the record: no play has a say.
 
 It does not cover a lane while more than f of its committee are out or have forged for its source, no honest relayer
-runs, or more than f replicas of either end are out. A node is out from the signal that kills it, pauses it or cuts it
-off, until it is started or resumed. So the time that it takes to restart, reconnect and catch up is covered.
+runs, its governors have paused it, or more than f replicas of either end are out. A node is out from the signal that
+kills it, pauses it or cuts it off, until it is started or resumed. So the time that it takes to restart, reconnect and
+catch up is covered.
 """
 
 from collections import defaultdict
 from math import inf
 
-from ..formats import Adoption, read
+from ..formats import PAUSE, RESUME, Adoption, LimitsChanged, read
 from ..trust import tolerated
 
 
@@ -54,11 +55,21 @@ def adopted(history, source, destination):
     return inf
 
 
+def pauses(history, source, destination):
+    """From when the destination was first heard to have executed each pause, until it had executed the resumption."""
+    orders = {PAUSE: [], RESUME: []}
+    for height, block in enumerate(history.chains[destination], 1):
+        for entry in block.entries:
+            if isinstance(entry, LimitsChanged) and entry.source == source and entry.kind in orders:
+                orders[entry.kind].append(times(history, destination, 1)[height])
+    return list(zip(orders[PAUSE], orders[RESUME]))
+
+
 def stops(history, source, destination):
     """The spans of time in which the promise does not cover a lane. One that never ends excuses nothing."""
     genesis, recovered = history.genesis, adopted(history, source, destination)
     replaced = {name for _, names in history.notes["rotated"] for name in names} if recovered < inf else set()
-    spans = without_relayers(history)
+    spans = without_relayers(history) + pauses(history, source, destination)
     spans += [(time, recovered) for time, data in history.notes["forged"] if read("checkpoint", data).source == source]
     for time, until, out in absences(history):
         ends = ((count(out, f"ledger/{end}/"), len(genesis.ledgers[end].replicas)) for end in (source, destination))
