@@ -70,6 +70,15 @@ So a ledger that restarts as a whole pays one change of leader.
 The engine may also restart several blocks behind what was executed, and asks whether those blocks are on disk. The answer is yes for any view at or below the executed one:
 such a block was executed, or can never be final.
 
+## The decision is committed with its blocks
+
+The outside checker restored three replicas from a backup and started the fourth, as the operations guide says. The ledger forked. The fourth had executed and signed a block, and was killed
+before it had a finality proof or had logged the engine's decision. It could prove nothing, so the three took the block before it as the newest and finalized another.
+
+Waiting for a peer's unproved claim would let one liar stall every restart, and syncing the engine's log before signing would add a fourth sync to each block.
+Instead each commit carries the decision that covers it, in the same write. A replica that starts offers that decision to its peers, who fetch and execute its blocks.
+It ignores a stored decision whose block it does not hold, since after a restore nobody might.
+
 ## Planted bugs
 
 `crates/sim/plant-bugs` breaks each rule, and the simulation's referee now also checks the first half of rule 3. Of seeds 0 to 29, which all pass without a bug:
@@ -115,7 +124,7 @@ the engine's thread 28%, execution and sealing 21%, the API 12%, workers 8%. A t
 
 ## What is left
 
-- A finality proof is durable only with the next commit, or at once if its block is empty. If three replicas lose their disks and the fourth loses power within a tick of a certified block,
-  it holds that block without a proof, and the ledger waits for a governance recovery. This was so before; the new timing made a test meet it.
+- If three replicas lose their data, a block that the fourth had not executed is lost with it. The validators notice only if it was a checkpoint.
+- A faulty leader can evade the rule on slowness by claiming signatures for far heights.
 - A faulty leader may stay just inside every limit: about 100 ms late with each block, as long as it includes what it is forwarded.
 - Deleted: `patience` and its alarm, the stride, the beat's rules, and the guess at which lane is due.

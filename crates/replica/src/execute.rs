@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tidewater_books::{Books, Charter, Entry, Executed, ScheduledRecovery};
 use tidewater_proof::{Era, Final, Height, LedgerId, LightClient};
 use tidewater_store::{Held, Store, transfer};
@@ -14,7 +15,7 @@ use tidewater_wire::InboundLane;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::candidate::Candidate;
-use crate::engine::View;
+use crate::engine::{Decision, Seats, View};
 use crate::follow::Asker;
 use crate::frame::Frame;
 use crate::node::Node;
@@ -30,10 +31,34 @@ const REPLAYED_AT_ONCE: usize = 32;
 pub const MAX_BATCH: usize = 64;
 
 pub enum Job {
-    /// The next final block, with its finality proof if that came along.
-    Block { candidate: Arc<Candidate>, proof: Option<Final>, final_us: u64 },
+    /// The next final block.
+    Block { candidate: Arc<Candidate>, basis: Basis, final_us: u64 },
     /// Jump to the peers' snapshot: the blocks between are gone, or too many.
     Restore { done: oneshot::Sender<()> },
+}
+
+/// How a block is known to be final.
+pub enum Basis {
+    /// The engine decided it or a descendant.
+    Decision(Box<Decision>),
+    /// A peer sent it with its finality proof.
+    Proof(Final),
+}
+
+/// The decision that was committed with the newest block, unless the block that it names is not here.
+///
+/// A replica may have signed headers for which it holds no finality proof. Only this shows peers
+/// that have lost their data that those blocks are final, so that they make no others in their place.
+pub fn stored_decision(
+    store: &Store,
+    seats: &Seats,
+    rng: &mut impl Runtime,
+) -> Result<Option<Decision>, Failure> {
+    let bytes = store.decision(store.committed())?.here();
+    let Some(decision) = bytes.and_then(|bytes| seats.read_decision(rng, bytes)) else {
+        return Ok(None);
+    };
+    Ok(store.block(&decision.block())?.map(|_| decision))
 }
 
 /// The books as of the newest snapshot on disk.
@@ -82,38 +107,49 @@ impl<R: Runtime> Executor<R> {
     }
 
     pub async fn run(self, mut jobs: mpsc::Receiver<Job>) -> Result<(), Failure> {
-        let (mut waiting, mut batch) = (Vec::new(), Vec::new());
+        let (mut waiting, mut batch, mut decision) = (Vec::new(), Vec::new(), Bytes::new());
         while jobs.recv_many(&mut waiting, MAX_BATCH).await > 0 {
             let mut began = self.context.current();
             for job in waiting.drain(..) {
                 match job {
-                    Job::Block { candidate, proof, final_us } => {
+                    Job::Block { candidate, basis, final_us } => {
+                        let proof = match basis {
+                            Basis::Decision(newest) => {
+                                decision = newest.to_bytes();
+                                None
+                            }
+                            Basis::Proof(proof) => Some(proof),
+                        };
                         let tip = Link::of_header(self.node.books.read().header());
                         if tip.is_parent_of(&candidate.block) {
                             batch.push((self.execute(&candidate, proof)?, candidate, final_us));
                         }
                     }
                     Job::Restore { done } => {
-                        self.commit(std::mem::take(&mut batch)).await?;
+                        self.commit(std::mem::take(&mut batch), &decision).await?;
                         self.restore().await?;
                         let _ = done.send(());
                     }
                 }
                 if self.context.current() >= began + self.node.timing.commit_window {
-                    self.commit(std::mem::take(&mut batch)).await?;
+                    self.commit(std::mem::take(&mut batch), &decision).await?;
                     began = self.context.current();
                 }
             }
-            self.commit(std::mem::take(&mut batch)).await?;
+            self.commit(std::mem::take(&mut batch), &decision).await?;
         }
         Ok(())
     }
 
     /// Makes executed blocks durable together, and hands them on. Each has the time it was final.
-    async fn commit(&self, batch: Vec<(Durable, Arc<Candidate>, u64)>) -> Result<(), Failure> {
+    async fn commit(
+        &self,
+        batch: Vec<(Durable, Arc<Candidate>, u64)>,
+        decision: &Bytes,
+    ) -> Result<(), Failure> {
         let unwritten = batch.iter().filter(|(_, candidate, _)| !candidate.is_kept());
         self.node.store.keep_blocks(unwritten.map(|(it, ..)| &*it.block))?;
-        self.node.store.commit_all(batch.iter().map(|(it, ..)| &it.executed))?;
+        self.node.store.commit_all(batch.iter().map(|(it, ..)| &it.executed), decision)?;
         for (durable, candidate, final_us) in batch {
             announce_freezes(&durable.executed);
             self.hand_on(durable).await;

@@ -44,7 +44,7 @@ pub struct Findings {
     pub greeted: Option<View>,
     /// The newest decision.
     pub decided: View,
-    /// The view of the newest block that we executed. Peers that have just started know no decision.
+    /// The view of the newest block that we executed. A block that was fetched comes with no decision.
     pub executed: View,
     /// The newest view in our journal.
     pub journalled: Option<View>,

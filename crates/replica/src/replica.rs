@@ -101,6 +101,7 @@ impl Replica {
         let books = open_books(&charter, &store)?;
         let header = books.header().clone();
         let executed_in = crate::execute::view_at(&store, header.height)?;
+        let decision = crate::execute::stored_decision(&store, &seats, &mut context)?;
         let (failures, mut failed) = mpsc::channel(1);
         let (greeting, mut secret) = (Some(context.next_u64()), [0; 32]);
         context.fill_bytes(&mut secret);
@@ -126,7 +127,7 @@ impl Replica {
             pacemaker,
             leader: watch::Sender::default(),
             timings,
-            decisions: watch::Sender::new(None),
+            decisions: watch::Sender::new(decision),
             executed: watch::Sender::new(Link::of_header(&header)),
             forwarding: Default::default(),
             tip: watch::Sender::new(None),

@@ -68,6 +68,11 @@ impl Store {
         self.ask(|view| Ok(view.stored(height)?.map(|stored| stored.commit.header)))
     }
 
+    /// The decision that was committed with the block at a height. It may be empty.
+    pub fn decision(&self, height: Height) -> Result<Held<Bytes>> {
+        self.ask(|view| Ok(view.stored(height)?.map(|stored| stored.commit.decision)))
+    }
+
     /// The finality proof at a height, which is `NotYet` until it is sealed.
     pub fn finality(&self, height: Height) -> Result<Held<Finality>> {
         self.ask(|view| {

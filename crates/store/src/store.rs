@@ -131,11 +131,16 @@ impl Store {
     /// Records what the next block, which was kept, did. Durable on return.
     /// For a height that is already committed, it only refills the outbox.
     pub fn commit(&self, executed: &Executed) -> Result<()> {
-        self.commit_all([executed])
+        self.commit_all([executed], &Bytes::new())
     }
 
-    /// Commits consecutive heights with one sync.
-    pub fn commit_all<'a>(&self, batch: impl IntoIterator<Item = &'a Executed>) -> Result<()> {
+    /// Commits consecutive heights with one sync, along with the consensus engine's `decision`
+    /// that covers them, if there is one.
+    pub fn commit_all<'a>(
+        &self,
+        batch: impl IntoIterator<Item = &'a Executed>,
+        decision: &Bytes,
+    ) -> Result<()> {
         let batch: Vec<_> = batch.into_iter().collect();
         let _committing = self.committing.lock();
         self.root.healthy()?;
@@ -161,7 +166,7 @@ impl Store {
                 .push((executed, place.ok_or(Error::OutOfOrder { height, missing: "its block" })?));
             (newest, tip) = (height, Some(header.digest()));
         }
-        current.history.append(&fresh)?;
+        current.history.append(&fresh, decision)?;
         self.blocks.settle(newest);
         batch.into_iter().try_for_each(|executed| Self::post(&current, executed))
     }

@@ -21,7 +21,7 @@ use tree::{Branch, Missing, Tree};
 
 use crate::candidate::Candidate;
 use crate::engine::{PIPELINE_VIEWS, Request, Term, View};
-use crate::execute::Job;
+use crate::execute::{Basis, Job};
 use crate::frame::{Frame, Outline};
 use crate::node::{Node, Progress};
 use crate::pool::limit;
@@ -112,6 +112,8 @@ impl<R: Runtime> Orderer<R> {
     ) {
         let node = self.node.clone();
         let mut decisions = node.decisions.subscribe();
+        // The store may have held one.
+        decisions.mark_changed();
         loop {
             let pause = Duration::from_millis(self.step());
             tokio::select! {
@@ -135,7 +137,7 @@ impl<R: Runtime> Orderer<R> {
         match arrival {
             Arrival::Offered(peer, candidate, _lease) => self.tree.offer(peer, candidate),
             Arrival::Final(candidate, proof) => {
-                self.settle(&candidate, Some(proof));
+                self.settle(&candidate, Basis::Proof(proof));
             }
             Arrival::Wanted(share, digest) => {
                 if let Some(candidate) = self.tree.get(&digest) {
@@ -216,18 +218,16 @@ impl<R: Runtime> Orderer<R> {
     }
 
     fn follow_engine(&mut self) {
-        let Some(decided) = self.node.decisions.borrow().as_ref().map(|d| (d.view(), d.block()))
-        else {
-            return;
-        };
         if self.learned_us.is_empty() {
             return;
         }
-        self.learned_us.entry(decided.0).or_insert(unix_us(&self.context));
-        for candidate in self.branch(decided.1).map_or_else(Vec::new, |branch| branch.blocks) {
-            self.settle(&candidate, None);
+        let Some(decision) = self.node.decisions.borrow().clone() else { return };
+        self.learned_us.entry(decision.view()).or_insert(unix_us(&self.context));
+        for candidate in self.branch(decision.block()).map_or_else(Vec::new, |branch| branch.blocks)
+        {
+            self.settle(&candidate, Basis::Decision(decision.clone().into()));
         }
-        if self.settled.digest == decided.1 {
+        if self.settled.digest == decision.block() {
             self.learned_us.clear();
         }
         // Forgetting a time makes a block look as if it had been final later, so forget the ones
@@ -238,7 +238,7 @@ impl<R: Runtime> Orderer<R> {
     }
 
     /// Hands a final block to the executor, if it is the next and there is room.
-    fn settle(&mut self, candidate: &Arc<Candidate>, proof: Option<Final>) {
+    fn settle(&mut self, candidate: &Arc<Candidate>, basis: Basis) {
         if !self.settled.is_parent_of(&candidate.block) || !self.has_room() {
             return;
         }
@@ -246,8 +246,8 @@ impl<R: Runtime> Orderer<R> {
         let learned_us = self.learned_us.values().next().copied();
         let final_us = learned_us.unwrap_or_else(|| unix_us(&self.context));
         // In catching up, the executor writes many blocks with one sync.
-        self.begin(candidate, proof.is_none());
-        if self.jobs.try_send(Job::Block { candidate: candidate.clone(), proof, final_us }).is_ok()
+        self.begin(candidate, matches!(basis, Basis::Decision(_)));
+        if self.jobs.try_send(Job::Block { candidate: candidate.clone(), basis, final_us }).is_ok()
         {
             self.settled = Link::of(candidate);
         }

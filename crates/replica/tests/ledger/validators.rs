@@ -9,6 +9,7 @@ use commonware_runtime::{Clock, Supervisor};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tidewater_proof::{Checkpoint, Encode, Final, Height, LedgerId, VerifyingKey};
+use tidewater_replica::frame::Frame;
 use tidewater_replica::{Hold, Validators};
 use tidewater_wire::{Contact, pb};
 
@@ -100,6 +101,37 @@ fn a_ledger_that_was_restored_or_wiped_signs_nothing_until_one_replica_brings_th
             rig.pay_through(3).await;
         });
     }
+}
+
+#[test]
+fn restored_replicas_keep_the_blocks_that_the_intact_one_signed_and_has_no_proof_of() {
+    play(async |rig| {
+        pay_and_stop(rig).await;
+        let backups = [0, 1, 2].map(|index| rig.backup(index));
+        start_all(rig).await;
+        pay_and_stop(rig).await;
+        start_all(rig).await;
+        rig.pay_through(3).await;
+        rig.tamper(|_, to, frame| {
+            let seals = matches!(frame, Frame::Signature { .. } | Frame::Proof(_));
+            (to != 3 || !seals).then_some(frame)
+        });
+        rig.sleep(500).await;
+        let store = rig.replica(3).store();
+        let height = store.committed();
+        assert!(store.finality(height).unwrap().here().is_none());
+        let signed = store.header(height).unwrap().here();
+        for index in 0..4 {
+            rig.crash(index).await;
+        }
+
+        rig.tamper(|_, _, frame| Some(frame));
+        (0..).zip(backups).for_each(|(index, backup)| rig.restore(index, backup));
+        start_all(rig).await;
+        rig.pay_through(0).await;
+        assert_eq!(rig.replica(0).store().header(height).unwrap().here(), signed);
+        rig.pay_through(3).await;
+    });
 }
 
 #[test]

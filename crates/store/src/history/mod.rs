@@ -12,6 +12,7 @@ mod segment;
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tidewater_books::{Block, Executed};
 use tidewater_proof::{Finality, Height};
@@ -57,7 +58,7 @@ impl History {
     }
 
     /// Commits the next heights with one sync. The caller has checked their order.
-    pub fn append(&self, batch: &[(&Executed, Place)]) -> Result<()> {
+    pub fn append(&self, batch: &[(&Executed, Place)], decision: &Bytes) -> Result<()> {
         let (Some((first, _)), Some((last, _))) = (batch.first(), batch.last()) else {
             return Ok(());
         };
@@ -78,7 +79,9 @@ impl History {
         for &(executed, place) in batch {
             let Executed { header, entries, notices, acknowledged, .. } = executed;
             let (header, acknowledged, kept) = (header.clone(), acknowledged.clone(), Some(place));
-            let mut commit = Commit { header, acknowledged, first_unsealed, kept, outcomes: 0 };
+            let decision = decision.clone();
+            let mut commit =
+                Commit { header, acknowledged, first_unsealed, kept, outcomes: 0, decision };
             pen.commit(
                 &mut commit,
                 &Outcomes { entries: entries.clone(), notices: notices.clone() },
@@ -158,9 +161,9 @@ impl History {
         let mut pen = Pen { log: &mut Log::draft(volume, &segment.name)?, rows: Vec::new() };
         for Fetched { finality, block, outcomes, acknowledged } in heights {
             let (header, acknowledged) = (finality.header.clone(), acknowledged.clone());
-            let first_unsealed = header.height;
+            let (first_unsealed, decision) = (header.height, Bytes::new());
             let mut commit =
-                Commit { header, acknowledged, first_unsealed, kept: None, outcomes: 0 };
+                Commit { header, acknowledged, first_unsealed, kept: None, outcomes: 0, decision };
             pen.commit(&mut commit, outcomes);
             pen.block(block);
             pen.seal(finality.header.height, finality.signatures.clone());

@@ -37,9 +37,11 @@ pub struct Commit {
     pub kept: Option<Place>,
     /// The offset of the outcomes. A block that was not kept follows the commit.
     pub outcomes: u64,
+    /// The consensus engine's proof that this block or a descendant is final. It may be empty.
+    pub decision: Bytes,
 }
 
-canonical!(struct Commit { header, acknowledged, first_unsealed, kept, outcomes });
+canonical!(struct Commit { header, acknowledged, first_unsealed, kept, outcomes, decision });
 
 pub struct Outcomes {
     pub entries: Vec<Entry>,

@@ -104,8 +104,8 @@ fn seals_may_come_late_and_in_any_order() {
     let disk = MemoryDisk::new();
     let store = start(&disk).unwrap();
     store.keep_blocks((1..=9).map(|height| &step(height).block)).unwrap();
-    store.commit_all((1..=4).map(|height| &step(height).executed)).unwrap();
-    store.commit_all((3..=8).map(|height| &step(height).executed)).unwrap();
+    store.commit_all((1..=4).map(|height| &step(height).executed), &Default::default()).unwrap();
+    store.commit_all((3..=8).map(|height| &step(height).executed), &Default::default()).unwrap();
     [8, 2, 1, 4, 2].iter().for_each(|&height| store.seal(&step(height).finality).unwrap());
     store.commit(&step(9).executed).unwrap();
     disk.crash(0);
