@@ -69,7 +69,7 @@ impl Charter {
             limits: LimitsConfig::default(),
             shared_rates: SharedRates::default(),
             state_quota: 4 << 20,
-            checkpoint_ms: 76,
+            checkpoint_ms: 40,
             snapshots: SnapshotPace::default(),
         }
     }

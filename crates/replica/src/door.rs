@@ -49,11 +49,12 @@ impl Default for Turns {
 }
 
 impl Replica {
-    /// How long a busy stream's transactions can wait to be checked together, and miss no tick.
+    /// How long a busy stream's transactions wait to be checked together. The batches are small,
+    /// and timed so that the last one before a tick is done in time for the tick's block.
     pub(crate) fn batching_delay(&self) -> Duration {
-        let Timing { tick_ms, check_lead_ms, .. } = self.node.timing;
+        let Timing { tick_ms, check_lead_ms, check_period_ms, .. } = self.node.timing;
         let until_tick_ms = tick_ms - self.node.time_ms() % tick_ms;
-        Duration::from_millis(until_tick_ms.saturating_sub(check_lead_ms))
+        Duration::from_millis(until_tick_ms.saturating_sub(check_lead_ms) % check_period_ms)
     }
 
     /// Takes transactions for a coming block, and returns the positions of those that it declines.

@@ -90,7 +90,7 @@ impl Default for Parameters {
             assets: 4,
             opening_balance: 1_000_000_000_000,
             lane_limit: 16_000_000,
-            checkpoint_ms: NonZeroU64::new(76).expect("it is not zero"),
+            checkpoint_ms: NonZeroU64::new(40).expect("it is not zero"),
             snapshot_ms: 20_000,
             shared_bytes_per_s: 16 << 20,
             shared_fuel_per_s: 32_000_000,
