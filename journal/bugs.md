@@ -255,6 +255,9 @@ Somebody who had written none of the changes read them in the same way, includin
 | Tests sign Ed25519 batch votes | Accepted. The BLS attacks remain, and the new kind has its own. Releasing votes that were not journalled now panics, and the test demands that. A batch can no longer grow while it is signed, so that test is gone. |
 | Captured ledgers are paused before the audit | Accepted. The pause comes after the drain and its deadline, so honest lanes must still finish under attack. No demand of the audit changed. |
 | Random scenarios also draw throttles, hostile users and damage | Accepted. The older passing faults are drawn five sevenths as often, and a seed no longer gives the scenario that it gave. |
+| The checker allows for held transfers, deadlines and governors' pauses | Accepted, by reading alone. Its new check 32 fails any hold that no order explains, and any order in a play that ends no hold. A late transaction must be rejected, and a pause that never ends excuses nothing. |
+| Its `fork` waits a second between pausing the relayers and forging | Accepted. The play was wrong: a delivery in flight made the forgery miss, so nothing was tested. The demands are the same, though the clock stands still for that second too. |
+| `failures-at-peak.toml` has new expectations | Stricter in each one that changed. |
 | The previous reading's repairs (`a173659`, `d3cafb3`, `32796ea`), and the simulation's capture story | Accepted. Each only adds a demand or takes away an excuse. |
 
 ## The old failures, played again
