@@ -172,8 +172,8 @@ fn a_lane_that_was_led_away_by_forged_handovers_is_recovered_and_rotates_again()
         |epoch| Checkpoint { epoch: Epoch(epoch), height: Height(FAR.0 + epoch), ..truth.clone() };
     // A running monitor would freeze the lane at the first handover, before the forged message.
     desk.run("nodes stop relayer/0");
-    (0..3).for_each(|epoch| _ = traitors.show(&traitors.usurpation(&invented(epoch))));
-    traitors.show(&traitors.forged_delivery(&invented(3)));
+    (0..3).for_each(|epoch| traitors.show_until_accepted(&traitors.usurpation(&invented(epoch))));
+    traitors.show_until_accepted(&traitors.forged_delivery(&invented(3)));
     desk.awaits("lanes", "/lanes/0/applied", 2);
     desk.run("nodes start relayer/0");
     pay(desk, 0, 1, 10, "");

@@ -117,4 +117,10 @@ impl Traitors {
         });
         verdict
     }
+
+    /// Hands `submission` to ledger 1 until that holds it. It is refused for as long as the
+    /// handover that it depends on only waits for a block.
+    pub fn show_until_accepted(&self, submission: &Submission) {
+        eventually(|| self.show(submission) == Relayed::Redundant);
+    }
 }
