@@ -260,6 +260,12 @@ impl Parts {
         Ok(())
     }
 
+    /// Waits briefly for the finality proof of every block that has been executed so far.
+    async fn are_books_sealed(&self) -> bool {
+        let height = self.replica.books().header().height;
+        self.sealed_through(height).await.is_ok()
+    }
+
     async fn take_submission(self: &Arc<Self>, visitor: &Visitor, bytes: Bytes) -> Answer<Relayed> {
         let submission = match bytes.first() {
             // Deliveries and acknowledgements.
@@ -279,12 +285,23 @@ impl Parts {
         let mut standing = *visitor.standing.lock();
         let relayed = match submission {
             Ok(submission) => {
+                let is_order = matches!(
+                    submission,
+                    Submission::LimitOrder(_)
+                        | Submission::Recovery { .. }
+                        | Submission::Adoption(_)
+                );
                 let replica = self.replica.clone();
                 let relay =
                     async move { (replica.relay(submission, &mut standing).await, standing) };
                 let relayed;
                 (relayed, standing) = unscheduled(relay).await?;
-                relayed
+                // Governors take this verdict as confirmation, and the books are ahead of the disk.
+                if is_order && relayed == Relayed::Redundant && !self.are_books_sealed().await {
+                    Relayed::TryLater
+                } else {
+                    relayed
+                }
             }
             Err(malformed) => {
                 standing = Standing::Caught;
