@@ -41,6 +41,11 @@ impl Flight {
         self.unanswered_since.is_some_and(|since| now < since + VERDICT_WITHIN)
     }
 
+    /// Whether its upload may have reached nobody, because the verdict says so or none came.
+    fn may_be_lost(&self, now: Duration) -> bool {
+        self.is_in_doubt || self.unanswered_since.is_some_and(|since| since + VERDICT_WITHIN <= now)
+    }
+
     fn is_late(&self, now: Duration) -> bool {
         self.is_unanswered(now) && self.unanswered_since.is_some_and(|since| since + LATE <= now)
     }
@@ -122,7 +127,9 @@ impl Backlog {
     /// left says nothing: grants come out of order, and nobody carries one that is passed over.
     fn is_likely_on_its_way(&self, now: Duration, chunk: &Range<Sequence>) -> bool {
         let mut later = self.in_flight.range(chunk.end..);
-        later.any(|(end, flight)| (*end == chunk.end && !flight.is_in_doubt) || flight.is_late(now))
+        later.any(|(end, flight)| {
+            (*end == chunk.end && !flight.may_be_lost(now)) || flight.is_late(now)
+        })
     }
 
     /// The lowest chunk that is wanted and not yet applied, if it can be read now.
@@ -137,7 +144,8 @@ impl Backlog {
         self.wanted.pop_first();
         let chunk = first_of(start.max(cursor)..end, CHUNK);
         self.want(chunk.end..end);
-        self.in_flight.entry(chunk.end).or_default().is_in_doubt = false;
+        let flight = self.in_flight.entry(chunk.end).or_default();
+        (flight.unanswered_since, flight.is_in_doubt) = (None, false);
         self.open_reads += 1;
         Some(chunk)
     }
@@ -199,7 +207,9 @@ mod tests {
         backlog.on_verdict(Sequence(1), true);
         assert!(carries(backlog, Duration::ZERO, 0));
         assert!(!carries(backlog, Duration::ZERO, 0));
+        assert!(carries(backlog, VERDICT_WITHIN, 0));
         backlog.on_verdict(Sequence(1), false);
         assert!(!carries(backlog, Duration::ZERO, 0));
+        assert!(!carries(backlog, 2 * VERDICT_WITHIN, 0));
     }
 }
