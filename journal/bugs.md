@@ -300,3 +300,13 @@ But on a forked source **an honest validator could be led to contradict itself**
 certified handover unchecked, as a newcomer does, and would then sign it on request, against its own vote on the other branch. It now checks it like any
 checkpoint. And after a decree it would fill in an old epoch's height on the governors' branch, judging it only against its newest vote. It now signs
 nothing new in an epoch that it has left.
+
+## Found after leaders became stable
+
+- **A pause was confirmed before it was durable.** The outside checker killed a ledger the moment that `limits pause` returned, and the ledger came back without the order, which it then executed again.
+  Replicas had called the order redundant as soon as their books had executed it, and the books are ahead of the disk. That verdict on a governors' order now waits for the block's finality proof.
+- **A backlog moved by 32 messages a second** (seed 97). A relayer took its own lost upload to be on its way for as long as no verdict said otherwise, and the simulation gives no verdicts.
+  An upload now counts as lost after two seconds without one.
+- **One call stopped a ledger for good in release builds**: see [hostile-user-review.md](hostile-user-review.md). **A restored ledger forked**: see [stable-leaders.md](stable-leaders.md#the-decision-is-committed-with-its-blocks).
+- **A test of forged handovers timed out once.** It sent each handover once, and a handover is refused while the one before it has not been executed everywhere. We did not reproduce the failure in eight runs, so
+  that cause is inferred. The test now waits until each is accepted. Nobody else has read that change.

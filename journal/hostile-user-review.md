@@ -20,8 +20,8 @@ Unless the row says otherwise, the exploit was run against the code before its f
 **The stack overflow.** By default `wasmi` dispatches by tail calls in builds without debug assertions, and relies on the compiler
 to make them. In our release binary the handlers of `table.grow` and `memory.grow` ended in a call and not a jump, so each turn of a
 loop took stack. It came to light when `hostile-users.toml` was first played with such a binary. The portable dispatch is a plain loop.
-The test passes with either dispatch in the dev profile, so it guards only when run with `--release`. The exploit has not yet been played
-against a release binary with the fix. We have not measured how much slower that dispatch is, nor measured the prices again.
+The test passes with either dispatch in the dev profile, so it guards only when run with `--release`. With the fix, a release binary
+played `hostile-users.toml` to its end. We have not measured how much slower that dispatch is, nor measured the prices again.
 
 **A wrong first fix.** We first counted allowances in the shared bucket of fuel. That refused honest calls at 300,000 messages a
 second, which grant 150 million fuel a second. They now have a bucket of their own.
@@ -35,6 +35,8 @@ With all nine behaviours on one ledger of two, in the dev profile, every honest 
 It has not passed. It was played twice at full size on a quiet machine, both times before the stack overflow was fixed, and did not
 finish. With `junk`, `queries` and `connections` alone, for 27 s, the audit was clean and the rate held, in 6.1 GB, but the end-to-end p99
 was 378 ms against a limit of 300. It was 203 ms before the attack began, and the machine was short of processors.
+
+After the fix, with checkpoints every 30 ms and on a machine with a load average above 100, it finished at the full rate with a clean audit. Its p99 was 1,146 ms.
 
 ## What is left
 
