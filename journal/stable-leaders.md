@@ -32,8 +32,10 @@ The engine has no call for it, and fixes its timeouts when it starts. Only the l
 A replica joins f + 1 complaints, and stops voting in the term at a quorum. Complaints expire after 300 ms. Each of the two waits doubles when it ends a term,
 up to sixteenfold, and halves every five seconds. That is what prevents flapping.
 
-Two wrong guesses:
+Three wrong guesses:
 
+- We first gave the third cause no such backoff. On an overloaded machine the outside checker saw one ledger change its leader 28 times in a minute, often after only 0.4 s, which is when forwarded work
+  is overdue. A freeze took 2.1 s there, against the checker's limit of 2. After each such change, the next leader is now not blamed for left-out work for 0.3, 0.9, 2.1 and at most 4.5 s.
 - We first counted late signatures for every sealed block. Blocks replayed after a restart have none, so every leader looked slow and no block was ever final again.
   A block now counts only if at most f peers were late.
 - We first doubled both waits at every change of leader. After three changes for other reasons, a replica behind 60 ms links no longer counted as slow.

@@ -76,7 +76,7 @@ fn escalate(node: &Node, overdue: Vec<Overdue>, leader: u16, is_leading: bool) {
     frames(to_leader).for_each(|frame| node.peers.send([leader], &frame));
     frames(to_all).for_each(|frame| node.peers.broadcast(&frame));
     if is_ignored {
-        node.depose(leader);
+        node.on_ignored(leader);
     }
 }
 

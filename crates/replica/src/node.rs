@@ -120,7 +120,7 @@ impl Node {
     /// It is deposed once f + 1 replicas complain at the same time, so give the work to the other
     /// replicas too. A complaint lasts for [`Timing::complaint_lifetime`]: call this again while the
     /// work still waits.
-    pub fn depose(&self, leader: u16) {
+    pub fn on_ignored(&self, leader: u16) {
         self.pacemaker.lock().on_ignored(leader, self.workers.now());
         self.stirred.notify_one();
     }

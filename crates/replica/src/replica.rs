@@ -219,9 +219,10 @@ impl Replica {
         self.node.leader()
     }
 
-    /// Complains that `leader` has ignored work. It is deposed once f + 1 replicas do.
+    /// Complains of `leader`, whatever it has done. It is deposed once f + 1 replicas do.
     pub fn depose(&self, leader: u16) {
-        self.node.depose(leader);
+        self.node.pacemaker.lock().on_demand(leader, self.node.workers.now());
+        self.node.stirred.notify_one();
     }
 
     /// Each new tip. Heights jump when the replica takes a snapshot from its peers.

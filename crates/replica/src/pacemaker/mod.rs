@@ -78,11 +78,16 @@ pub struct Pacemaker {
     sealed: VecDeque<(Height, Duration)>,
     grace: Backoff,
     tolerance: Backoff,
+    excuse: Backoff,
+    /// Before this, the leader is not blamed for work that it leaves out.
+    excused_until: Duration,
     /// Whether the leader's block or checkpoint was overdue at the last poll.
     is_overdue: bool,
     /// Whether the leader was known to be slow when its term began.
     began_slow: bool,
     /// Until when we complain because the leader ignored work.
+    ignored_until: Duration,
+    /// Until when we complain because we were told to.
     demanded_until: Duration,
     complained_at: Option<Duration>,
 }
@@ -100,8 +105,11 @@ impl Pacemaker {
             sealed: VecDeque::new(),
             grace: Backoff::default(),
             tolerance: Backoff::default(),
+            excuse: Backoff::default(),
+            excused_until: Duration::ZERO,
             is_overdue: false,
             began_slow: false,
+            ignored_until: Duration::ZERO,
             demanded_until: Duration::ZERO,
             complained_at: None,
         }
@@ -123,6 +131,12 @@ impl Pacemaker {
         } else if was_slow && !self.began_slow {
             self.tolerance.double(&self.timing, now);
         }
+        // An overloaded ledger leaves work out under every leader, and each change adds to the load.
+        if now < std::mem::take(&mut self.ignored_until) {
+            self.excuse.double(&self.timing, now);
+        }
+        let factor = self.excuse.factor(&self.timing, now);
+        self.excused_until = now + self.timing.complaint_lifetime * (factor - 1);
         (self.began_slow, self.uncut) = (self.is_leader_slow(), None);
         (self.block_due, self.demanded_until, self.complained_at) = (now, Duration::ZERO, None);
     }
@@ -156,6 +170,13 @@ impl Pacemaker {
 
     /// `leader` has ignored work that it was given.
     pub fn on_ignored(&mut self, leader: u16, now: Duration) {
+        if leader == self.leader() && now >= self.excused_until {
+            self.ignored_until = now + self.timing.complaint_lifetime;
+        }
+    }
+
+    /// The replica's owner wants `leader` deposed.
+    pub fn on_demand(&mut self, leader: u16, now: Duration) {
         if leader == self.leader() {
             self.demanded_until = now + self.timing.complaint_lifetime;
         }
@@ -172,7 +193,9 @@ impl Pacemaker {
         let tick = Duration::from_millis(self.timing.tick_ms);
         self.is_overdue =
             now >= deadline || self.uncut.is_some_and(|(first, last)| last > first + tick + grace);
-        let has_cause = self.is_overdue || self.is_leader_slow() || now < self.demanded_until;
+        let has_cause = self.is_overdue
+            || self.is_leader_slow()
+            || now < self.ignored_until.max(self.demanded_until);
 
         let peers = self.replicas.iter().filter_map(|replica| replica.complaint);
         let counts = |(of, expires): (Term, _)| (of >= term && now < expires).then_some(of);

@@ -69,6 +69,25 @@ fn a_ledger_whose_leaders_all_fail_waits_twice_as_long_for_each() {
 }
 
 #[test]
+fn a_ledger_whose_leaders_all_leave_work_out_gives_each_longer() {
+    let (mut pacemaker, mut now) = (follower(), Duration::ZERO);
+    let terms = [1, 2, 3, 4, 5].map(|next| {
+        let began = now;
+        loop {
+            pacemaker.on_own_delay(now);
+            pacemaker.on_ignored(pacemaker.leader(), now);
+            if pacemaker.poll(Duration::ZERO, now).complain.is_some() {
+                break;
+            }
+            now += ms(1);
+        }
+        pacemaker.on_view(first_view(next), now);
+        now - began
+    });
+    assert_eq!(terms, [0, 300, 900, 2100, 4500].map(ms));
+}
+
+#[test]
 fn a_silent_replica_loses_its_next_term_at_once_unless_it_has_signed_again() {
     for has_signed in [false, true] {
         let mut pacemaker = follower();

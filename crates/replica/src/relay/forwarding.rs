@@ -86,7 +86,7 @@ fn escalate(node: &Node, leader: u16, overdue: &[(Item, bool)]) {
         }
         if *was_forwarded {
             tracing::debug!(leader, id = %item.id(), "the leader leaves a submission out");
-            node.depose(leader);
+            node.on_ignored(leader);
         }
         wanted.push(&**submission);
     }
