@@ -5,7 +5,8 @@
 //! the one that has used least goes first, and a caller with many connections gets no more than one with few.
 //! A new connection starts where its caller's others left off, so reconnecting gains nothing.
 //! A connection may earn credit by bringing useful work, for itself and for its caller's other
-//! connections. While it has credit, it waits for nobody.
+//! connections. While it has credit, it waits for nobody. After that it still has a larger share than
+//! strangers, since a payer that has stopped sending must yet read the blocks with its receipts.
 //! A step cannot be interrupted, so the longest step bounds how long a light connection waits.
 
 use std::{
@@ -27,6 +28,8 @@ use tokio::time::{Instant, Sleep, sleep_until};
 const BURST: Duration = Duration::from_millis(10);
 /// The most credit that a connection can save up.
 const MAX_CREDIT: Duration = Duration::from_millis(200);
+/// How many times a stranger's share a caller gets that has ever earned credit.
+const CUSTOMER_WEIGHT: u32 = 64;
 /// How many callers are remembered, unless more than that are connected.
 const REMEMBERED: usize = 16_384;
 
@@ -61,6 +64,7 @@ struct Shared {
     connections: u32,
     /// Any of them may use it after its own. So a payer's receipts do not queue either.
     credit: Duration,
+    has_earned_credit: bool,
     /// The latest virtual time at which a step of theirs ended.
     finish: Duration,
 }
@@ -162,7 +166,8 @@ impl CpuShare {
         let (virtual_now, shared) = (queue.virtual_now, queue.shared(flow.owner));
         let owed = spend(&mut shared.credit, spend(&mut account.credit, cost));
         if !owed.is_zero() {
-            account.finish = account.finish.max(virtual_now) + owed * shared.connections;
+            let weight = if shared.has_earned_credit { CUSTOMER_WEIGHT } else { 1 };
+            account.finish = account.finish.max(virtual_now) + owed * shared.connections / weight;
             shared.finish = shared.finish.max(account.finish);
             queue.paid_until = queue.paid_until.max(Instant::now()) + owed.div_f64(queue.share);
         }
@@ -177,6 +182,7 @@ impl CpuShare {
             let mut queue = flow.queue.lock();
             let shared = queue.shared(flow.owner);
             shared.credit = MAX_CREDIT.min(shared.credit + credit / 2);
+            shared.has_earned_credit |= !credit.is_zero();
         }
     }
 
@@ -344,6 +350,16 @@ mod tests {
         scheduler.join(address(0)).reward(MAX_CREDIT);
         scheduler.join(address(0)).run(work(Arc::default(), 50)).await;
         assert!(steps.load(Relaxed) < 20, "{steps:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_payer_whose_credit_is_spent_is_not_starved_by_strangers() {
+        let scheduler = Scheduler::new(0.5);
+        let (_flood, steps) = flood(&scheduler, (1..200).map(address));
+        let payer = scheduler.join(address(0));
+        payer.reward(STEP);
+        payer.run(work(Arc::default(), 50)).await;
+        assert!(steps.load(Relaxed) < 600, "{steps:?}");
     }
 
     #[tokio::test(start_paused = true)]
