@@ -308,5 +308,6 @@ nothing new in an epoch that it has left.
 - **A backlog moved by 32 messages a second** (seed 97). A relayer took its own lost upload to be on its way for as long as no verdict said otherwise, and the simulation gives no verdicts.
   An upload now counts as lost after two seconds without one.
 - **One call stopped a ledger for good in release builds**: see [hostile-user-review.md](hostile-user-review.md). **A restored ledger forked**: see [stable-leaders.md](stable-leaders.md#the-decision-is-committed-with-its-blocks).
+- **The audit began while hostile users' last transactions were still arriving**, and once reported messages as not applied. It now waits until the lanes have been still for two seconds. No check changed.
 - **A test of forged handovers timed out once.** It sent each handover once, and a handover is refused while the one before it has not been executed everywhere. We did not reproduce the failure in eight runs, so
   that cause is inferred. The test now waits until each is accepted. Nobody else has read that change.

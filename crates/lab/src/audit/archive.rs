@@ -29,6 +29,7 @@ pub struct Archive {
     /// By id. A captured ledger's stays empty.
     pub(super) ledgers: Vec<tokio::sync::Mutex<Ledger>>,
     pub(super) captured: BTreeSet<LedgerId>,
+    pub(super) has_hostile_users: bool,
     /// The proofs that failed.
     pub(super) flaws: Mutex<Findings>,
 }
@@ -44,6 +45,7 @@ impl Archive {
     ) -> Arc<Self> {
         let empty = |id| Ledger::new(id, network.ledgers().len()).into();
         Arc::new(Self {
+            has_hostile_users: !hostile.is_empty(),
             examiner: Arc::new(
                 Examiner::new(network.genesis().clone(), Vec::new()).with_hostile_accounts(hostile),
             ),

@@ -22,6 +22,8 @@ use crate::figures::Reading;
 pub(super) const IN_PARALLEL: usize = 12;
 /// How often, and how long apart, the replicas are asked whether they have come to rest.
 const SETTLING: (u32, Duration) = (300, Duration::from_millis(100));
+/// How many looks in a row must find them at rest after hostile users, whose last requests arrive late.
+const LOOKS_AFTER_ABUSE: u32 = 20;
 
 /// By replica, its newest header and its frozen inbound lanes.
 type Standings = BTreeMap<NodeName, (Header, Vec<LedgerId>)>;
@@ -55,6 +57,7 @@ pub async fn survey(
 ) -> Result<Holdings> {
     let replicas = Replica::among(&archive.network, &archive.dialer, names);
     let mut standings = ask_standings(&replicas).await;
+    let (needed, mut looks) = (if archive.has_hostile_users { LOOKS_AFTER_ABUSE } else { 1 }, 0);
     for _ in 0..SETTLING.0 {
         sleep(SETTLING.1).await;
         let before = std::mem::replace(&mut standings, ask_standings(&replicas).await);
@@ -64,7 +67,8 @@ pub async fn survey(
             now.is_some()
                 && (level || partitioned && newest(&before, replica.ledger).map(lanes) == now)
         };
-        if replicas.iter().all(is_level) {
+        looks = if replicas.iter().all(is_level) { looks + 1 } else { 0 };
+        if looks == needed {
             break;
         }
     }

@@ -87,6 +87,7 @@ pub async fn play(
     let uploaded_bytes = watch::uploaded_bytes(&host, &honest).await;
 
     say("auditing");
+    player.stop_hostile_users();
     player.pause_captured_ledgers();
     let audit_began = Instant::now();
     let alive = Vec::from_iter(honest.iter().copied().filter(|&name| player.is_up(name)));
