@@ -310,4 +310,4 @@ nothing new in an epoch that it has left.
 - **One call stopped a ledger for good in release builds**: see [hostile-user-review.md](hostile-user-review.md). **A restored ledger forked**: see [stable-leaders.md](stable-leaders.md#the-decision-is-committed-with-its-blocks).
 - **The audit began while hostile users' last transactions were still arriving**, and once reported messages as not applied. It now waits until the lanes have been still for two seconds. No check changed.
 - **A test of forged handovers timed out once.** It sent each handover once, and a handover is refused while the one before it has not been executed everywhere. We did not reproduce the failure in eight runs, so
-  that cause is inferred. The test now waits until each is accepted. Nobody else has read that change.
+  that cause is inferred. The test now waits until each is accepted. A second reader found it as strict on its claim, and the change to the audit too.

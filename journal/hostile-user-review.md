@@ -25,7 +25,7 @@ played `hostile-users.toml` to its end. We have not measured how much slower tha
 
 **A payer that had stopped sending got no receipts.** Two of about eight runs of the small test with all nine behaviours waited 90 s or more for them, on a busy machine. A payer's credit ends with its payments,
 and it then had one share among some 200 addresses, which we calculate is less than following the ledger costs. A caller that has ever earned credit now has 64 shares. None of the next twelve runs waited.
-An attacker that pays once from each address has as many.
+An attacker that pays once from each address has as many, and so cuts the share of readers and first-time payers by up to 64 times.
 
 **A wrong first fix.** We first counted allowances in the shared bucket of fuel. That refused honest calls at 300,000 messages a
 second, which grant 150 million fuel a second. They now have a bucket of their own.

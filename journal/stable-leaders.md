@@ -79,7 +79,7 @@ before it had a finality proof or had logged the engine's decision. It could pro
 
 Waiting for a peer's unproved claim would let one liar stall every restart, and syncing the engine's log before signing would add a fourth sync to each block.
 Instead each commit carries the decision that covers it, in the same write. A replica that starts offers that decision to its peers, who fetch and execute its blocks.
-It ignores a stored decision whose block it does not hold, since after a restore nobody might.
+A decision may name a descendant, so the blocks up to that one are made durable first. A reviewer found that the first version left this out; no test forces that case.
 
 ## Planted bugs
 

@@ -40,9 +40,16 @@ pub enum Job {
 /// How a block is known to be final.
 pub enum Basis {
     /// The engine decided it or a descendant.
-    Decision(Box<Decision>),
+    Decision(Arc<Decided>),
     /// A peer sent it with its finality proof.
     Proof(Final),
+}
+
+/// A decision, and the unexecuted blocks that lead to the one that it names.
+#[derive(Default)]
+pub struct Decided {
+    pub decision: Bytes,
+    pub blocks: Vec<Arc<Candidate>>,
 }
 
 /// The decision that was committed with the newest block, unless the block that it names is not here.
@@ -107,7 +114,8 @@ impl<R: Runtime> Executor<R> {
     }
 
     pub async fn run(self, mut jobs: mpsc::Receiver<Job>) -> Result<(), Failure> {
-        let (mut waiting, mut batch, mut decision) = (Vec::new(), Vec::new(), Bytes::new());
+        let (mut waiting, mut batch, mut decided) =
+            (Vec::new(), Vec::new(), Arc::<Decided>::default());
         while jobs.recv_many(&mut waiting, MAX_BATCH).await > 0 {
             let mut began = self.context.current();
             for job in waiting.drain(..) {
@@ -115,7 +123,7 @@ impl<R: Runtime> Executor<R> {
                     Job::Block { candidate, basis, final_us } => {
                         let proof = match basis {
                             Basis::Decision(newest) => {
-                                decision = newest.to_bytes();
+                                decided = newest;
                                 None
                             }
                             Basis::Proof(proof) => Some(proof),
@@ -126,17 +134,17 @@ impl<R: Runtime> Executor<R> {
                         }
                     }
                     Job::Restore { done } => {
-                        self.commit(std::mem::take(&mut batch), &decision).await?;
+                        self.commit(std::mem::take(&mut batch), &decided).await?;
                         self.restore().await?;
                         let _ = done.send(());
                     }
                 }
                 if self.context.current() >= began + self.node.timing.commit_window {
-                    self.commit(std::mem::take(&mut batch), &decision).await?;
+                    self.commit(std::mem::take(&mut batch), &decided).await?;
                     began = self.context.current();
                 }
             }
-            self.commit(std::mem::take(&mut batch), &decision).await?;
+            self.commit(std::mem::take(&mut batch), &decided).await?;
         }
         Ok(())
     }
@@ -145,11 +153,14 @@ impl<R: Runtime> Executor<R> {
     async fn commit(
         &self,
         batch: Vec<(Durable, Arc<Candidate>, u64)>,
-        decision: &Bytes,
+        decided: &Decided,
     ) -> Result<(), Failure> {
-        let unwritten = batch.iter().filter(|(_, candidate, _)| !candidate.is_kept());
-        self.node.store.keep_blocks(unwritten.map(|(it, ..)| &*it.block))?;
-        self.node.store.commit_all(batch.iter().map(|(it, ..)| &it.executed), decision)?;
+        // A decision proves nothing about the batch without the blocks between them.
+        let Some((_, last, _)) = batch.last() else { return Ok(()) };
+        let later = decided.blocks.iter().filter(|it| it.block.height > last.block.height);
+        let candidates = batch.iter().map(|(_, candidate, _)| candidate).chain(later);
+        self.node.store.keep_blocks(candidates.filter(|it| !it.is_kept()).map(|it| &*it.block))?;
+        self.node.store.commit_all(batch.iter().map(|(it, ..)| &it.executed), &decided.decision)?;
         for (durable, candidate, final_us) in batch {
             announce_freezes(&durable.executed);
             self.hand_on(durable).await;

@@ -21,7 +21,7 @@ use tree::{Branch, Missing, Tree};
 
 use crate::candidate::Candidate;
 use crate::engine::{PIPELINE_VIEWS, Request, Term, View};
-use crate::execute::{Basis, Job};
+use crate::execute::{Basis, Decided, Job};
 use crate::frame::{Frame, Outline};
 use crate::node::{Node, Progress};
 use crate::pool::limit;
@@ -223,9 +223,10 @@ impl<R: Runtime> Orderer<R> {
         }
         let Some(decision) = self.node.decisions.borrow().clone() else { return };
         self.learned_us.entry(decision.view()).or_insert(unix_us(&self.context));
-        for candidate in self.branch(decision.block()).map_or_else(Vec::new, |branch| branch.blocks)
-        {
-            self.settle(&candidate, Basis::Decision(decision.clone().into()));
+        let blocks = self.branch(decision.block()).map_or_else(Vec::new, |branch| branch.blocks);
+        let decided = Arc::new(Decided { decision: decision.to_bytes(), blocks });
+        for candidate in &decided.blocks {
+            self.settle(candidate, Basis::Decision(decided.clone()));
         }
         if self.settled.digest == decision.block() {
             self.learned_us.clear();
