@@ -23,8 +23,8 @@ loop took stack. It came to light when `hostile-users.toml` was first played wit
 The test passes with either dispatch in the dev profile, so it guards only when run with `--release`. With the fix, a release binary
 played `hostile-users.toml` to its end. We have not measured how much slower that dispatch is, nor measured the prices again.
 
-**A payer that had stopped sending got no receipts.** Two of about eight runs of the small test with all nine behaviours waited 90 s or more for them, on a busy machine. A payer's credit ends with its payments,
-and it then had one share among some 200 addresses, which we calculate is less than following the ledger costs. A caller that has ever earned credit now has 64 shares. None of the next twelve runs waited.
+**A payer that had stopped sending got no receipts.** On a busy machine, one of seven runs of the small test with all nine behaviours still lacked 349 receipts after 120 s. Another took 103 s in place of 16, presumably for the same reason. A payer's credit ends with its payments,
+and it then had one share among some 200 addresses, which we calculate is less than following the ledger costs. A caller that has ever earned credit now has 64 shares. None of the next 24 runs waited.
 An attacker that pays once from each address has as many, and so cuts the share of readers and first-time payers by up to 64 times.
 
 **A wrong first fix.** We first counted allowances in the shared bucket of fuel. That refused honest calls at 300,000 messages a
