@@ -1,7 +1,8 @@
 //! Keeps a host's nodes running: all of them but those that the operator has stopped.
 //!
-//! A node that dies is started again, soon at first and less often if it keeps dying. The keeper and
-//! the operator's other commands meet in the host's `run` folder, and nowhere else.
+//! A node that dies is started again after a second, however often it has died: a backoff would
+//! prolong the outage after its cause, such as a full disk, is gone. The keeper and the operator's
+//! other commands meet in the host's `run` folder, and nowhere else.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -14,23 +15,17 @@ use crate::error::{At, Result};
 use crate::host::{Host, Occupancy, stem};
 use crate::supervisor::{Death, Supervisor};
 
-const FIRST_REST: Duration = Duration::from_secs(1);
-const LONGEST_REST: Duration = Duration::from_secs(16);
+const RESTART_DELAY: Duration = Duration::from_secs(1);
 
 /// A host that is running. Dropping it kills its processes.
 pub struct Keeper {
     host: Host,
     binary: PathBuf,
     supervisor: Supervisor,
-    turns: BTreeMap<NodeName, Turn>,
+    /// When each node that has died may be started again.
+    restart_at: BTreeMap<NodeName, Instant>,
     published: BTreeMap<NodeName, u32>,
     _occupancy: Occupancy,
-}
-
-/// When a node was last started or is to be, and how long it rests if it dies soon after.
-struct Turn {
-    at: Instant,
-    rest: Duration,
 }
 
 impl Keeper {
@@ -43,30 +38,24 @@ impl Keeper {
         }
         fs::create_dir(&run).at(&run)?;
         let (supervisor, binary) = (Supervisor::new()?, binary.to_owned());
-        let (turns, published) = Default::default();
-        let mut keeper = Self { host, binary, supervisor, turns, published, _occupancy };
+        let (restart_at, published) = Default::default();
+        let mut keeper = Self { host, binary, supervisor, restart_at, published, _occupancy };
         keeper.tend()?;
         Ok(keeper)
     }
 
     /// Starts and stops whatever is due, new nodes included, and says who died since the last call.
     pub fn tend(&mut self) -> Result<Vec<Death>> {
-        // In this order, a node that dies in between is not started again before its rest.
+        // In this order, a node that dies in between is not started again before its delay.
         let running = self.supervisor.pids();
         let deaths = self.supervisor.take_unbidden();
         let now = Instant::now();
-        for death in &deaths {
-            if let Some(turn) = self.turns.get_mut(&death.name) {
-                let rest = if now > turn.at + LONGEST_REST { FIRST_REST } else { turn.rest };
-                *turn = Turn { at: now + rest, rest: LONGEST_REST.min(rest * 2) };
-            }
-        }
+        self.restart_at.retain(|_, at| *at > now);
+        self.restart_at.extend(deaths.iter().map(|death| (death.name, now + RESTART_DELAY)));
         for name in self.host.nodes() {
-            let turn = self.turns.entry(name).or_insert(Turn { at: now, rest: FIRST_REST });
             if self.host.is_stopped(name) {
                 self.supervisor.kill(name);
-            } else if !running.contains_key(&name) && turn.at <= now {
-                turn.at = now;
+            } else if !running.contains_key(&name) && !self.restart_at.contains_key(&name) {
                 self.supervisor.start(name, self.host.launch(name, &self.binary))?;
             }
         }
