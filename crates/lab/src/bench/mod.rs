@@ -29,7 +29,7 @@ pub use report::{Judged, Pulse, Report};
 use crate::{
     audit::{self, Archive, Circumstances},
     faults::Player,
-    figures::{Calendar, DiskMeter, Latency, Skew, Timings},
+    figures::{Calendar, Latency, Skew, Timings},
     load::{Load, Options, shared_rates},
     scenario::{Action, Episode, Scenario, Size},
     seed::Seed,
@@ -77,10 +77,9 @@ pub async fn play(
     if scenario.retention_s.is_some() {
         following.spawn(archive.clone().follow(honest.clone()));
     }
-    let disk = DiskMeter::start(host.nodes().into_iter().map(|name| host.data(name)).collect());
-    let watched = watch::run(scenario, network, &player, &honest, &load, start, say).await;
-    let disk_bytes = disk.peak_bytes();
-    drop(disk);
+    let watched = watch::run(scenario, (network, &host), &player, &honest, &load, start, say).await;
+    let disk_bytes = watched.disk.peak_bytes();
+    drop(watched.disk);
     following.shutdown().await;
     let (progress, lateness, answers) = (load.progress(), load.lateness(), load.answer_times());
     let record = load.finish().context("the load kept no record")?;
@@ -121,6 +120,7 @@ pub async fn play(
         latency: block_in_place(|| Latency::of(journeys, &calendar)),
         pulse: Pulse::of(&holdings, &calendar, uploaded_bytes),
         usage: watched.network.by_role(),
+        resources: watched.resources,
         load: progress,
         load_lateness: lateness,
         answers,

@@ -4,7 +4,10 @@
 use std::fmt::{Display, Formatter, Result};
 
 use super::Report;
-use crate::{faults::Played, figures::Second};
+use crate::{
+    faults::Played,
+    figures::{ResourceSample, Second},
+};
 
 const LEFT: f64 = 80.0;
 const WIDTH: f64 = 880.0;
@@ -19,7 +22,8 @@ const STYLE: &str = "\
     path + path { stroke: #5b6c81; stroke-width: 1 }
     rect { fill: #c92f3f } g.shade { opacity: 0.07 } line.onset { stroke: #c92f3f; stroke-dasharray: 3 }";
 
-type Series = fn(&Second) -> Option<f64>;
+/// Values by their time in seconds. A missing value breaks the line.
+type Series = Vec<(f64, Option<f64>)>;
 
 /// Displays a report as HTML.
 pub struct Page<'a>(pub &'a Report);
@@ -38,12 +42,25 @@ impl Display for Page<'_> {
             report.seed
         )?;
         writeln!(f, "<h2>Throughput <small>messages applied a second</small></h2>")?;
-        self.plot(f, &[|it| Some(it.applied as f64)], Scale::linear)?;
+        self.plot(f, &[self.timeline(|it| Some(it.applied as f64))], Scale::linear)?;
         writeln!(
             f,
             "<h2>Latency <small>p99 in ms, by the second of sending: final to applied, and (thin) end to end</small></h2>"
         )?;
-        self.plot(f, &[|it| it.p99_ms, |it| it.end_to_end_p99_ms], Scale::logarithmic)?;
+        let p99 = [self.timeline(|it| it.p99_ms), self.timeline(|it| it.end_to_end_p99_ms)];
+        self.plot(f, &p99, Scale::logarithmic)?;
+        writeln!(
+            f,
+            "<h2>Memory <small>MB resident in the nodes, and (thin) in the bench</small></h2>"
+        )?;
+        let nodes = self.resources(|it| 1e3 * it.memory_gb.values().sum::<f64>());
+        self.plot(f, &[nodes, self.resources(|it| 1e3 * it.bench_memory_gb)], Scale::linear)?;
+        writeln!(
+            f,
+            "<h2>Disk <small>MB in the nodes' folders, and (thin) their number of files</small></h2>"
+        )?;
+        let disk = [self.resources(|it| 1e3 * it.disk_gb), self.resources(|it| it.files as f64)];
+        self.plot(f, &disk, Scale::linear)?;
         self.faults(f)?;
         writeln!(f, "<pre>{}</pre></html>", escaped(&report.to_string()))
     }
@@ -52,6 +69,15 @@ impl Display for Page<'_> {
 impl Page<'_> {
     fn seconds(&self) -> usize {
         self.0.latency.timeline.len().max(1)
+    }
+
+    fn timeline(&self, value: fn(&Second) -> Option<f64>) -> Series {
+        let seconds = self.0.latency.timeline.iter().enumerate();
+        seconds.map(|(second, it)| (second as f64 + 0.5, value(it))).collect()
+    }
+
+    fn resources(&self, value: fn(&ResourceSample) -> f64) -> Series {
+        self.0.resources.iter().map(|it| (it.at_s, Some(value(it)))).collect()
     }
 
     fn x(&self, second: f64) -> f64 {
@@ -66,8 +92,8 @@ impl Page<'_> {
     }
 
     fn plot(&self, f: &mut Formatter<'_>, series: &[Series], scale: fn(f64) -> Scale) -> Result {
-        let (timeline, episodes) = (&self.0.latency.timeline, &self.0.faults.episodes);
-        let values = series.iter().flat_map(|series| timeline.iter().filter_map(series));
+        let episodes = &self.0.faults.episodes;
+        let values = series.iter().flatten().filter_map(|(_, value)| *value);
         let scale = scale(values.fold(2.0, f64::max));
         writeln!(f, "<svg viewBox='0 -14 1000 {}'><g class='shade'>", HEIGHT + 38.0)?;
         for (x, width) in episodes.iter().map(|it| self.extent(it)) {
@@ -96,9 +122,9 @@ impl Page<'_> {
         for series in series {
             write!(f, "<path d='")?;
             let mut is_joined = false;
-            for (second, value) in timeline.iter().map(series).enumerate() {
+            for &(second, value) in series {
                 if let Some(value) = value {
-                    let (x, y) = (self.x(second as f64 + 0.5), scale.y(value));
+                    let (x, y) = (self.x(second), scale.y(value));
                     write!(f, "{}{x:.1} {y:.1}h0", if is_joined { 'L' } else { 'M' })?;
                 }
                 is_joined = value.is_some();

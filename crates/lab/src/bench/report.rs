@@ -7,7 +7,7 @@ use serde::Serialize;
 use crate::{
     audit::{Audit, Holdings},
     faults,
-    figures::{Calendar, Latency, Spread, Usage},
+    figures::{Calendar, Latency, ResourceSample, Spread, Usage},
     load::Progress,
     scenario::Expectation,
     seed::Seed,
@@ -33,6 +33,8 @@ pub struct Report {
     pub latency: Latency,
     /// Cores and memory by role.
     pub usage: BTreeMap<&'static str, Usage>,
+    /// CPU, memory and disk, second by second.
+    pub resources: Vec<ResourceSample>,
     /// What the ledgers and relayers did for it.
     pub pulse: Pulse,
     /// What the load sent and heard.

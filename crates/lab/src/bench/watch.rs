@@ -19,7 +19,7 @@ use super::catch_up::CatchUp;
 use crate::{
     audit::standings,
     faults::Player,
-    figures::Meter,
+    figures::{DiskMeter, Meter, ResourceSample},
     load::{Load, drained},
     scenario::Scenario,
 };
@@ -28,11 +28,12 @@ const TICK: Duration = Duration::from_millis(250);
 const TO_START: Duration = Duration::from_secs(120);
 
 /// What was seen while the scenario played.
-#[derive(Default)]
 pub(super) struct Watched {
     pub(super) network: Meter,
     /// This process: the load, and the proxy through which faults are played.
     pub(super) load: Meter,
+    pub(super) disk: DiskMeter,
+    pub(super) resources: Vec<ResourceSample>,
     pub(super) drain: Duration,
     pub(super) catch_up_s: Option<f64>,
     pub(super) violations: Vec<String>,
@@ -71,14 +72,22 @@ pub(super) async fn readiness(network: &Network, player: &Player) -> Result<()> 
 /// Follows the phases and the drain, sampling the processes all along.
 pub(super) async fn run(
     scenario: &Scenario,
-    network: &Network,
+    (network, host): (&Network, &Host),
     player: &Player,
     honest: &[NodeName],
     load: &Load,
     start: Instant,
     say: &dyn Fn(&str),
 ) -> Watched {
-    let mut watched = Watched::default();
+    let mut watched = Watched {
+        network: Meter::default(),
+        load: Meter::default(),
+        disk: DiskMeter::start(host.nodes().into_iter().map(|name| host.data(name)).collect()),
+        resources: Vec::new(),
+        drain: Duration::ZERO,
+        catch_up_s: None,
+        violations: Vec::new(),
+    };
     let end = start + scenario.length();
     let draining = async {
         sleep_until(end.into()).await;
@@ -137,6 +146,8 @@ async fn sample(
         watched.load.sample(&[("load", std::process::id())], measured_s);
         before = now;
         if now.as_secs() > seconds {
+            let Watched { network, load: bench, disk, resources, .. } = watched;
+            resources.push(ResourceSample::new(now.as_secs_f64(), network, bench, disk.latest()));
             let (progress, elapsed) = (load.progress(), now.as_secs() - seconds);
             let phase = scenario.phase_at(now - TICK).map_or("draining", |phase| &phase.name);
             let rate = (progress.applied - applied_before) / elapsed;

@@ -1,48 +1,77 @@
-//! The peak of the disk space that some folders take together, sampled by a thread of its own.
+//! The disk space that some folders take together, sampled by a thread of its own.
 
 use std::{
     fs,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    sync::Arc,
     thread,
     time::Duration,
 };
 
+use parking_lot::Mutex;
+
 const INTERVAL: Duration = Duration::from_secs(1);
 
 /// Samples until it is dropped.
-pub struct DiskMeter(Arc<AtomicU64>);
+pub struct DiskMeter(Arc<Mutex<Samples>>);
+
+#[derive(Default)]
+struct Samples {
+    latest: DiskUsage,
+    peak_bytes: u64,
+}
+
+/// What some folders hold.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DiskUsage {
+    /// The space that is allocated to their files.
+    pub bytes: u64,
+    /// The number of those files.
+    pub files: u64,
+}
 
 impl DiskMeter {
     /// Starts sampling `folders`. One that does not exist counts as empty.
     pub fn start(folders: Vec<PathBuf>) -> Self {
-        let peak = Arc::new(AtomicU64::new(0));
-        let wanted = Arc::downgrade(&peak);
+        let samples = Arc::new(Mutex::new(Samples::default()));
+        let wanted = Arc::downgrade(&samples);
         thread::spawn(move || {
-            while let Some(peak) = wanted.upgrade() {
-                peak.fetch_max(folders.iter().map(|folder| allocated(folder)).sum(), Relaxed);
-                drop(peak);
+            while let Some(samples) = wanted.upgrade() {
+                let mut latest = DiskUsage::default();
+                folders.iter().for_each(|folder| latest.add(folder));
+                let peak_bytes = latest.bytes.max(samples.lock().peak_bytes);
+                *samples.lock() = Samples { latest, peak_bytes };
+                drop(samples);
                 thread::sleep(INTERVAL);
             }
         });
-        Self(peak)
+        Self(samples)
+    }
+
+    /// The newest sample.
+    pub fn latest(&self) -> DiskUsage {
+        self.0.lock().latest
     }
 
     /// The greatest sample so far.
     pub fn peak_bytes(&self) -> u64 {
-        self.0.load(Relaxed)
+        self.0.lock().peak_bytes
     }
 }
 
-fn allocated(path: &Path) -> u64 {
-    match fs::symlink_metadata(path) {
-        Ok(file) if !file.is_dir() => file.blocks() * 512,
-        _ => {
-            fs::read_dir(path).into_iter().flatten().flatten().map(|it| allocated(&it.path())).sum()
+impl DiskUsage {
+    fn add(&mut self, path: &Path) {
+        match fs::symlink_metadata(path) {
+            Ok(file) if !file.is_dir() => {
+                self.bytes += file.blocks() * 512;
+                self.files += 1;
+            }
+            _ => fs::read_dir(path)
+                .into_iter()
+                .flatten()
+                .flatten()
+                .for_each(|it| self.add(&it.path())),
         }
     }
 }

@@ -8,8 +8,8 @@ mod timings;
 mod usage;
 
 pub use clocks::{Reading, Skew};
-pub use disk::DiskMeter;
+pub use disk::{DiskMeter, DiskUsage};
 pub use latency::{Calendar, Journey, Latency, Second};
 pub use spread::{Spread, Times};
 pub use timings::Timings;
-pub use usage::{Meter, Usage};
+pub use usage::{Meter, ResourceSample, Usage};

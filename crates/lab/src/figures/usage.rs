@@ -6,6 +6,8 @@ use std::{collections::BTreeMap, fs};
 
 use serde::Serialize;
 
+use super::DiskUsage;
+
 /// The unit of `/proc/PID/stat`, which Linux fixes for all programs.
 const TICKS_A_SECOND: f64 = 100.0;
 
@@ -16,6 +18,10 @@ pub struct Meter {
     roles: BTreeMap<&'static str, Sums>,
     peak_bytes: u64,
     measured_s: f64,
+    /// All CPU time so far, measured or not.
+    ticks: u64,
+    /// By role, the resident bytes at the last sample.
+    resident: BTreeMap<&'static str, u64>,
 }
 
 #[derive(Default)]
@@ -33,6 +39,38 @@ pub struct Usage {
     pub memory_gb: Option<f64>,
 }
 
+/// What a network used at one moment. Sizes are in units of 10⁹ bytes.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct ResourceSample {
+    /// Seconds from the start of the first phase.
+    pub at_s: f64,
+    /// The CPU time of its processes until then.
+    pub cpu_s: f64,
+    /// Their resident memory, by role.
+    pub memory_gb: BTreeMap<&'static str, f64>,
+    /// The resident memory of the bench itself, which grows with its record of the messages.
+    pub bench_memory_gb: f64,
+    /// The space that the nodes' folders take.
+    pub disk_gb: f64,
+    /// The number of files in them.
+    pub files: u64,
+}
+
+impl ResourceSample {
+    /// Collects the newest readings of the network's meter, the bench's and the disk's.
+    pub fn new(at_s: f64, network: &Meter, bench: &Meter, disk: DiskUsage) -> Self {
+        let gb = |bytes: u64| bytes as f64 / 1e9;
+        Self {
+            at_s,
+            cpu_s: network.ticks as f64 / TICKS_A_SECOND,
+            memory_gb: network.resident.iter().map(|(&role, &bytes)| (role, gb(bytes))).collect(),
+            bench_memory_gb: gb(bench.resident.values().sum()),
+            disk_gb: gb(disk.bytes),
+            files: disk.files,
+        }
+    }
+}
+
 impl Meter {
     /// Reads each process, given with its role. `measured_s` is the time since the last sample if
     /// that lay in a measured phase, and otherwise `None`.
@@ -41,6 +79,7 @@ impl Meter {
         for &(role, pid) in processes {
             let Some((ticks, bytes)) = read(pid) else { continue };
             let before = self.ticks_by_pid.insert(pid, ticks).unwrap_or(0);
+            self.ticks += ticks.saturating_sub(before);
             if measured_s.is_some() {
                 self.roles.entry(role).or_default().ticks += ticks.saturating_sub(before);
             }
@@ -48,10 +87,11 @@ impl Meter {
         }
         self.measured_s += measured_s.unwrap_or(0.0);
         self.peak_bytes = self.peak_bytes.max(resident.values().sum());
-        for (role, bytes) in resident {
+        for (&role, &bytes) in &resident {
             let sums = self.roles.entry(role).or_default();
             sums.peak_bytes = sums.peak_bytes.max(bytes);
         }
+        self.resident = resident;
     }
 
     /// All roles together.
