@@ -3,26 +3,27 @@
 //! Believes no peer: a block counts only with its finality proof, and a snapshot only if f + 1 vouch
 //! for it. A peer that claims more than it can show costs one question now and then.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use commonware_runtime::Clock;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tidewater_books::Block;
-use tidewater_proof::{Final, Finality, Height};
+use tidewater_proof::{Finality, Height};
 use tidewater_store::Scrubber;
 use tidewater_store::transfer::{self, Request, Response};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::candidate::Candidate;
 use crate::clock::RetentionTimer;
+use crate::download::Download;
 use crate::execute::Job;
 use crate::frame::{Answer, Question};
 use crate::node::Node;
-use crate::order::{Arrival, MAX_LAG};
+use crate::order::{Fetched, MAX_LAG};
 use crate::peers::{Heard, Peers};
-use crate::workers::spread;
 use crate::{Failure, Runtime, unix_us};
 
 const POLL_WHILE_JOINING: Duration = Duration::from_millis(25);
@@ -34,8 +35,9 @@ const TEND: Duration = Duration::from_secs(1);
 const SCRUB_BYTES: u64 = 1 << 20;
 /// How much longer everything is kept while governors may need it to repair a forged lane.
 const DISPUTE_MS: u64 = 24 * 60 * 60 * 1000;
-/// Further behind a snapshot than this, fetching it is quicker than executing the blocks.
-const FAR_BEHIND: u64 = 1000;
+/// Further behind a snapshot than either of these, fetching it is quicker than executing the blocks.
+const FAR_BEHIND_BLOCKS: u64 = 1000;
+const FAR_BEHIND_BYTES: u64 = 256 << 20;
 
 /// Asks one peer for its status, for ever. An unanswered question does not hold up the next.
 pub async fn poll(context: impl Runtime, node: Arc<Node>, peer: u16) {
@@ -91,45 +93,47 @@ impl<C: Clock> transfer::Peers for Asker<'_, C> {
 pub struct Follower<R> {
     pub context: R,
     pub node: Arc<Node>,
-    pub orderer: mpsc::Sender<Arrival>,
+    pub orderer: mpsc::Sender<Fetched>,
     pub executor: mpsc::Sender<Job>,
 }
 
 impl<R: Runtime> Follower<R> {
     pub async fn run(self) {
-        let node = &*self.node;
-        let executed = || node.executed.borrow().height;
-        let mut turn = 0;
         loop {
-            let before = executed();
-            self.context.sleep(if node.is_voting() { POLL / 2 } else { POLL_WHILE_JOINING }).await;
+            let before = self.settled();
+            self.context.sleep(self.poll_interval()).await;
             // While blocks keep coming by themselves, a small lead is only the age of our news.
-            let lead = if executed() == before { 0 } else { MAX_LAG };
-            let salvageable = node.store.salvageable().unwrap_or_default();
-            let peers = node.peers.statuses().into_iter().map(|(peer, it)| (peer, it.sealed));
-            let mut ahead = Vec::from_iter(peers.chain([(node.peers.me(), salvageable.sealed)]));
-            ahead.retain(|(_, sealed)| sealed.0 > executed().0 + lead);
-            if ahead.is_empty() {
-                continue;
-            }
-            let snapshot = node.peers.vouched(|status| status.snapshot).unwrap_or_default();
-            let snapshot = snapshot.max(salvageable.snapshot);
-            let is_far = snapshot.0 > executed().0 + FAR_BEHIND;
-            if is_far {
+            let lead = if self.settled() == before { 0 } else { MAX_LAG };
+            let is_behind = self.suppliers().any(|(_, sealed)| sealed.0 > self.settled().0 + lead);
+            // The blocks up to the snapshot may be too many, or pruned.
+            if is_behind && self.download(true).await < self.snapshot() {
                 self.restore().await;
-            }
-            let mut has_moved = false;
-            for _ in 0..ahead.len() {
-                turn += 1;
-                has_moved = self.fetch_from(ahead[turn % ahead.len()]).await;
-                if has_moved {
-                    break;
-                }
-            }
-            if !has_moved && !is_far && snapshot > executed() {
-                self.restore().await;
+                self.download(false).await;
             }
         }
+    }
+
+    fn poll_interval(&self) -> Duration {
+        if self.node.is_voting() { POLL / 2 } else { POLL_WHILE_JOINING }
+    }
+
+    /// The newest block that needs no fetching.
+    fn settled(&self) -> Height {
+        let executed = self.node.executed.borrow().height;
+        executed.max(self.node.progress.lock().settled)
+    }
+
+    /// Each peer with the newest block that it claims, and under our own index the quarantined stores.
+    fn suppliers(&self) -> impl Iterator<Item = (u16, Height)> {
+        let (peers, salvageable) = (&self.node.peers, self.node.store.salvageable());
+        let own = salvageable.map(|it| (peers.me(), it.sealed));
+        own.into_iter().chain(peers.statuses().into_iter().map(|(peer, it)| (peer, it.sealed)))
+    }
+
+    /// The newest snapshot that could be restored.
+    fn snapshot(&self) -> Height {
+        let vouched = self.node.peers.vouched(|status| status.snapshot).unwrap_or_default();
+        vouched.max(self.node.store.salvageable().unwrap_or_default().snapshot)
     }
 
     async fn restore(&self) {
@@ -139,41 +143,55 @@ impl<R: Runtime> Follower<R> {
         }
     }
 
-    /// Asks a peer, or under our own index the quarantined stores.
-    async fn ask(&self, peer: u16, request: Request) -> Option<Response> {
-        if peer == self.node.peers.me() {
-            let node = self.node.clone();
-            let read = move || transfer::serve_quarantined(&node.store, &request);
-            return Some(self.node.workers.run(read).await);
-        }
-        let asker = Asker { clock: &self.context, peers: &self.node.peers };
-        transfer::Peers::ask(&asker, peer, request).await
-    }
-
-    /// Fetches final blocks up to `until` and for as long as the peer has many, and says whether there were any.
-    async fn fetch_from(&self, (peer, until): (u16, Height)) -> bool {
-        let first = self.node.executed.borrow().height.next();
-        let mut from = first;
-        while let Some(Response::Blocks(blocks)) = self.ask(peer, Request::Blocks { from }).await {
-            let node = self.node.clone();
-            let checked = self.node.workers.run(move || {
-                spread(&blocks, 16, |share| {
-                    share.iter().map(|sealed| check(&node, sealed)).collect()
-                })
-            });
-            let asked = from;
-            for (candidate, proof) in checked.await.into_iter().map_while(|checked| checked) {
-                if candidate.block.height == from {
-                    from = from.next();
-                    let _ = self.orderer.send(Arrival::Final(Arc::new(candidate), proof)).await;
-                }
-            }
-            // A heavy block comes alone, so a short answer does not show that the peer has no more.
-            if from == asked || (from.0 < asked.0 + 2 && from >= until) {
+    /// Fetches final blocks from all suppliers at once and hands them on in order, until none has the
+    /// next, or until a snapshot would be quicker if it `may_skip`. Returns the height that it reached.
+    async fn download(&self, may_skip: bool) -> Height {
+        let mut download = Download::new(self.settled().next().0);
+        let mut answers = FuturesUnordered::new();
+        loop {
+            download.skip_to(self.settled().next().0);
+            let snapshot = self.snapshot().0;
+            let is_far = snapshot > download.next() + FAR_BEHIND_BLOCKS
+                || download.bytes_below(snapshot) > FAR_BEHIND_BYTES;
+            if may_skip && is_far {
                 break;
             }
+            for (peer, sealed) in self.suppliers() {
+                if let Some(heights) = download.request(peer, sealed.0) {
+                    answers.push(self.fetch(peer, heights).map(move |blocks| (peer, blocks)));
+                }
+            }
+            if download.is_over() {
+                break;
+            }
+            tokio::select! {
+                biased;
+                Some((peer, blocks)) = answers.next() => download.on_answer(peer, blocks),
+                Ok(room) = self.orderer.reserve(), if download.is_ready() => {
+                    room.send(download.pop().expect("the next block has arrived"));
+                }
+                () = self.context.sleep(self.poll_interval()) => {}
+            }
         }
-        from > first
+        Height(download.next() - 1)
+    }
+
+    /// As many of the first of these blocks as a supplier gives and proves, each with its size.
+    async fn fetch(&self, peer: u16, heights: Range<u64>) -> Vec<(Fetched, usize)> {
+        let request = Request::Blocks { heights: Height(heights.start)..Height(heights.end) };
+        let (node, workers) = (self.node.clone(), &self.node.workers);
+        let response = if peer == node.peers.me() {
+            let node = node.clone();
+            Some(workers.run(move || transfer::serve_quarantined(&node.store, &request)).await)
+        } else {
+            let asker = Asker { clock: &self.context, peers: &node.peers };
+            transfer::Peers::ask(&asker, peer, request).await
+        };
+        let Some(Response::Blocks(blocks)) = response else { return Vec::new() };
+        let verify = move || {
+            heights.zip(blocks).map_while(|(height, it)| check(&node, Height(height), it)).collect()
+        };
+        workers.run(verify).await
     }
 }
 
@@ -204,9 +222,16 @@ pub async fn tend(context: impl Runtime, node: Arc<Node>) -> Result<(), Failure>
     }
 }
 
-fn check(node: &Node, (proof, block): &(Finality, Block)) -> Option<(Candidate, Final)> {
+/// The block and its size, if its proof shows that it is this ledger's final one at `height`.
+fn check(
+    node: &Node,
+    height: Height,
+    (proof, block): (Finality, Block),
+) -> Option<(Fetched, usize)> {
     let proof = proof.verify(node.genesis()).ok()?;
-    let candidate = Candidate::new(node, block.clone()).ok()?;
-    let header = proof.header();
-    (header.ledger == node.ledger && header.block == candidate.digest).then_some((candidate, proof))
+    let candidate = Candidate::new(node, block).ok()?;
+    let (header, bytes) = (proof.header(), candidate.bytes);
+    let is_named =
+        (header.ledger, header.height, header.block) == (node.ledger, height, candidate.digest);
+    is_named.then(|| ((Arc::new(candidate), proof), bytes))
 }

@@ -17,6 +17,7 @@ mod certificates;
 mod clock;
 mod diagnostics;
 mod door;
+mod download;
 mod endings;
 mod engine;
 mod execute;

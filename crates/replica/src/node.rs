@@ -72,6 +72,8 @@ pub struct Node {
 /// How far this replica has come.
 #[derive(Default)]
 pub struct Progress {
+    /// The newest block that was handed to the executor.
+    pub settled: Height,
     pub sealed: Height,
     pub newest: Option<Arc<Sealed>>,
     /// Our greeting, until we vote. See [`crate::join`].

@@ -249,6 +249,7 @@ async fn live(
     inbox: mpsc::Receiver<(u16, Bytes)>,
 ) -> Result<Infallible, Failure> {
     let (to_orderer, arrivals) = mpsc::channel(64);
+    let (from_follower, fetched) = mpsc::channel(1);
     let (to_sealer, durable) = mpsc::channel(256);
     let (to_executor, jobs) = mpsc::channel(MAX_BATCH);
     let (from_engine, requests) = mpsc::channel(64);
@@ -256,7 +257,7 @@ async fn live(
 
     let (seal, its_node) = task("seal");
     let sealer = seal.dedicated().spawn(|context| Sealer::new(context, its_node).run(durable));
-    let router = Router::new(node.clone(), to_orderer.clone(), to_sealer.clone());
+    let router = Router::new(node.clone(), to_orderer, to_sealer.clone());
     context.child("route").spawn(|_| router.run(inbox));
 
     let (replayed, has_replayed) = oneshot::channel();
@@ -281,7 +282,7 @@ async fn live(
         let engine = join::run(context.child("join"), its_node.clone(), seats, application);
         tokio::select! {
             biased;
-            () = Orderer::new(context, its_node, jobs, kept).run(requests, arrivals) => {}
+            () = Orderer::new(context, its_node, jobs, kept).run(requests, arrivals, fetched) => {}
             () = engine => {}
         }
     });
@@ -291,7 +292,7 @@ async fn live(
     }
     let (follow, its_node) = task("follow");
     follow.spawn(|context| {
-        Follower { context, node: its_node, orderer: to_orderer, executor: to_executor }.run()
+        Follower { context, node: its_node, orderer: from_follower, executor: to_executor }.run()
     });
     let (tend, its_node) = task("tend");
     let tender = tend.dedicated().spawn(|context| follow::tend(context, its_node));

@@ -44,11 +44,12 @@ const TICK_MS: u64 = 200;
 pub enum Arrival {
     /// A peer proposed it, or sent it when asked.
     Offered(u16, Arc<Candidate>, Lease),
-    /// It came with its finality proof.
-    Final(Arc<Candidate>, Final),
     /// A peer asks for it.
     Wanted(Arc<Share>, Digest),
 }
+
+/// A block that came with its finality proof.
+pub type Fetched = (Arc<Candidate>, Final);
 
 pub struct Orderer<R> {
     context: R,
@@ -109,6 +110,7 @@ impl<R: Runtime> Orderer<R> {
         mut self,
         mut requests: mpsc::Receiver<Request>,
         mut arrivals: mpsc::Receiver<Arrival>,
+        mut fetched: mpsc::Receiver<Fetched>,
     ) {
         let node = self.node.clone();
         let mut decisions = node.decisions.subscribe();
@@ -125,6 +127,11 @@ impl<R: Runtime> Orderer<R> {
                 }
                 Some(request) = requests.recv() => self.requests.push(request),
                 Some(arrival) = arrivals.recv(), if self.has_room() => self.on_arrival(arrival),
+                Some((candidate, proof)) = fetched.recv(), if self.has_room() => {
+                    // It may follow a snapshot that was restored just now.
+                    self.follow_executor();
+                    self.settle(&candidate, Basis::Proof(proof));
+                }
                 () = node.stirred.notified() => {}
                 () = node.advanced.notified(), if self.is_held_up => {}
                 () = node.fed.notified(), if self.is_idle => {}
@@ -136,9 +143,6 @@ impl<R: Runtime> Orderer<R> {
     fn on_arrival(&mut self, arrival: Arrival) {
         match arrival {
             Arrival::Offered(peer, candidate, _lease) => self.tree.offer(peer, candidate),
-            Arrival::Final(candidate, proof) => {
-                self.settle(&candidate, Basis::Proof(proof));
-            }
             Arrival::Wanted(share, digest) => {
                 if let Some(candidate) = self.tree.get(&digest) {
                     // A large block is slow to encode, and a peer can ask for it again and again.
@@ -251,6 +255,7 @@ impl<R: Runtime> Orderer<R> {
         if self.jobs.try_send(Job::Block { candidate: candidate.clone(), basis, final_us }).is_ok()
         {
             self.settled = Link::of(candidate);
+            self.node.progress.lock().settled = self.settled.height;
         }
     }
 

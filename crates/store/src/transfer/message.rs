@@ -1,4 +1,4 @@
-//! What replicas ask each other about their stores. No request chooses the size of its response.
+//! What replicas ask each other about their stores. No request can raise the bound on its response.
 
 use std::ops::Range;
 
@@ -9,10 +9,10 @@ use tidewater_proof::{Excerpt, Finality, Height, LedgerId, Sequence, canonical};
 use super::{ArchiveChunk, Manifest, Past};
 
 /// A response ends once it is this long. One large block may take it beyond.
-pub(super) const RESPONSE_BYTES: usize = 4 << 20;
+pub const RESPONSE_BYTES: usize = 4 << 20;
 
 /// A response has no more heights than this.
-pub(super) const RESPONSE_HEIGHTS: usize = 256;
+pub const RESPONSE_HEIGHTS: usize = 256;
 
 /// A question to a peer.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,8 +35,8 @@ pub enum Request {
     },
     /// Sealed blocks, going up, for a replica that will execute them.
     Blocks {
-        /// The first height.
-        from: Height,
+        /// Their heights. The response may end sooner.
+        heights: Range<Height>,
     },
     /// Sealed blocks and what they did, going down, for a replica that is already past them.
     History {
@@ -56,7 +56,7 @@ canonical!(enum Request {
     0 => Manifests,
     1 => Chunk { height, index },
     2 => Excerpt { destination, range },
-    3 => Blocks { from },
+    3 => Blocks { heights },
     4 => History { from },
     5 => Archive { destination, end },
 });

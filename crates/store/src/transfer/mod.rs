@@ -17,7 +17,7 @@ mod suppliers;
 
 pub use archive::backfill_archive;
 pub use backfill::backfill;
-pub use message::{Request, Response};
+pub use message::{RESPONSE_BYTES, RESPONSE_HEIGHTS, Request, Response};
 pub use past::Past;
 pub use restore::restore;
 pub use serve::{serve, serve_quarantined};

@@ -56,13 +56,13 @@ fn answer(store: &Store, request: &Request) -> Result<Response> {
         Request::Excerpt { destination, ref range } => store
             .excerpt(destination, range.clone(), range.end.0, RESPONSE_BYTES)?
             .map(Response::Excerpt),
-        Request::Blocks { from } => {
+        Request::Blocks { ref heights } => {
             let sealed = |height| {
                 store
                     .finality(height)?
                     .and_then(|proof| Ok(store.block_at(height)?.map(|b| (proof, b))))
             };
-            gather(from.0..=u64::MAX, sealed)?.map(Response::Blocks)
+            gather(heights.start.0..heights.end.0, sealed)?.map(Response::Blocks)
         }
         Request::History { from } => {
             gather((0..=from.0).rev(), |height| past(store, height))?.map(Response::History)

@@ -134,10 +134,12 @@ fn sealed_blocks_are_served_upwards_and_absurd_requests_are_answered() {
     let veteran = veteran();
     veteran.keep_block(&step(56).block).and(veteran.commit(&step(56).executed)).unwrap();
     let ask = |request| serve(&veteran, &request).unwrap();
-    let Response::Blocks(blocks) = ask(Request::Blocks { from: Height(53) }) else { panic!() };
+    let ask_blocks = |start, end| ask(Request::Blocks { heights: Height(start)..Height(end) });
+    assert!(matches!(ask_blocks(53, 55), Response::Blocks(blocks) if blocks.len() == 2));
+    let Response::Blocks(blocks) = ask_blocks(53, u64::MAX) else { panic!() };
     assert_eq!(blocks, [53, 54, 55].map(|h| (step(h).finality.clone(), step(h).block.clone())));
-    assert!(matches!(ask(Request::Blocks { from: Height(0) }), Response::Pruned));
-    assert!(matches!(ask(Request::Blocks { from: Height(u64::MAX) }), Response::NotYet));
+    assert!(matches!(ask_blocks(0, u64::MAX), Response::Pruned));
+    assert!(matches!(ask_blocks(u64::MAX - 1, u64::MAX), Response::NotYet));
     assert!(matches!(ask(Request::History { from: Height(u64::MAX) }), Response::NotYet));
     assert!(matches!(
         ask(Request::Chunk { height: Height(50), index: u32::MAX }),
