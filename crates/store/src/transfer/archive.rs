@@ -27,14 +27,14 @@ pub async fn backfill_archive(
         if store.current().lanes[destination.index()].is_archived_back_to(old_ms) {
             continue;
         }
-        let mut suppliers = Suppliers::new(store, peers, genesis, me);
+        let suppliers = Suppliers::new(store, peers, genesis, me);
         while let Held::Here(mut chunk) =
             store.ask_lane(destination, |lane| lane.archive_start().map(Held::Here))?
         {
             // Small answers are joined, so that no peer can fill the folder with small files.
             let mut pruned_ms = None;
             while chunk.pages().count() < CHUNK_PAGES as usize
-                && let Some(older) = fetch(&mut suppliers, destination, &chunk).await
+                && let Some(older) = fetch(&suppliers, destination, &chunk).await
             {
                 pruned_ms = pruned_ms.max(Some(older.pruned_ms));
                 chunk.subtrees.splice(..0, older.subtrees);
@@ -53,7 +53,7 @@ pub async fn backfill_archive(
 
 /// A verified chunk that ends where `newer` begins.
 async fn fetch(
-    suppliers: &mut Suppliers<'_, impl Peers>,
+    suppliers: &Suppliers<'_, impl Peers>,
     destination: LedgerId,
     newer: &ArchiveChunk,
 ) -> Option<ArchiveChunk> {

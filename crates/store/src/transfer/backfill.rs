@@ -24,11 +24,11 @@ pub async fn backfill(
 ) -> Result<Height> {
     let horizon_ms = store.horizon_ms(now_ms);
     let is_enough = |oldest: &Header| oldest.height.0 <= 1 || oldest.time_ms <= horizon_ms;
-    let mut suppliers = Suppliers::new(store, peers, genesis, me);
+    let suppliers = Suppliers::new(store, peers, genesis, me);
     while let Held::Here(mut oldest) = store.header(store.oldest())? {
         let (mut segment, mut bytes) = (Vec::new(), 0);
         while !is_enough(&oldest) && bytes < store.options.segment_bytes {
-            let Some(heights) = below(&mut suppliers, &oldest, genesis).await else { break };
+            let Some(heights) = below(&suppliers, &oldest, genesis).await else { break };
             for fetched in heights {
                 bytes +=
                     (&fetched.finality, &fetched.block, &fetched.outcomes).to_bytes().len() as u64;
@@ -50,7 +50,7 @@ pub async fn backfill(
 
 /// One or more of the heights just below a header, going down.
 async fn below(
-    suppliers: &mut Suppliers<'_, impl Peers>,
+    suppliers: &Suppliers<'_, impl Peers>,
     above: &Header,
     genesis: &Genesis,
 ) -> Option<Vec<Fetched>> {

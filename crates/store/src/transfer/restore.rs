@@ -4,6 +4,7 @@
 //! a crash or a failure on the way changes nothing. Kept blocks stay. The old history does not
 //! join the snapshot, so it goes, and [`super::backfill`] fetches it again.
 
+use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_proof::{Digest, Excerpt, Frontier, Genesis, Height, Lane, LedgerId, MAX_BODY};
 use tidewater_proof::{Sequence, TreeHead};
 
@@ -15,6 +16,9 @@ use crate::outbox::{self, Boundaries, LaneLog, Mark};
 use crate::snapshots::{Pace, Snapshots, check_version};
 use crate::volume::Volume;
 use crate::{Result, Store};
+
+/// How many chunks, or lanes, are fetched at once. It is fewer than one peer serves at once.
+const IN_PARALLEL: usize = 5;
 
 /// Installs the newest snapshot that f + 1 of the peers of replica `me` offer, with its block, its
 /// finality proof and every message that was unacknowledged at it, and tells its height.
@@ -34,26 +38,27 @@ pub async fn restore(
     let Some(manifest) = manifest.filter(|manifest| manifest.height > store.committed()) else {
         return Ok(None);
     };
-    let Some(tip) = tip(&mut suppliers, &manifest, genesis).await else { return Ok(None) };
-    let Some(books) = books(&mut suppliers, &manifest).await else { return Ok(None) };
+    let Some(tip) = tip(&suppliers, &manifest, genesis).await else { return Ok(None) };
+    let Some(books) = books(&suppliers, &manifest).await else { return Ok(None) };
     check_version(&books)?;
 
-    let (volume, mut marks) = (store.next_generation()?, Vec::new());
+    let volume = store.next_generation()?;
     let lanes = tip.finality.header.outbound.iter().zip(&manifest.acknowledged);
-    for ((head, &acknowledged), destination) in lanes.zip(0..) {
+    let refills = Vec::from_iter(lanes.zip(0..).map(|((head, &acknowledged), destination)| {
         let lane = Lane { source, destination: LedgerId(destination) };
-        match refill(&mut suppliers, store, &volume, lane, acknowledged, head).await? {
-            Some(mark) => marks.push(mark),
-            None => return store.next_generation().map(|_| None),
-        }
-    }
+        refill(&suppliers, store, &volume, lane, acknowledged, head)
+    }));
+    let marks: Vec<_> = stream::iter(refills).buffered(IN_PARALLEL).try_collect().await?;
+    let Some(marks) = marks.into_iter().collect::<Option<Vec<_>>>() else {
+        return store.next_generation().map(|_| None);
+    };
     History::write_segment(&volume, &[tip])?;
     Snapshots::open(volume.clone())?.save(&manifest, &books, &marks, Pace::Hurried)?;
     store.install(volume)
 }
 
 async fn tip(
-    suppliers: &mut Suppliers<'_, impl Peers>,
+    suppliers: &Suppliers<'_, impl Peers>,
     manifest: &Manifest,
     genesis: &Genesis,
 ) -> Option<Fetched> {
@@ -65,22 +70,24 @@ async fn tip(
     Some(Fetched { acknowledged: manifest.acknowledged.clone(), ..tip })
 }
 
-async fn books(suppliers: &mut Suppliers<'_, impl Peers>, manifest: &Manifest) -> Option<Vec<u8>> {
-    let mut books = Vec::new();
-    for (digest, index) in manifest.chunks.iter().zip(0..) {
-        let verify = |response| match response {
+async fn books(suppliers: &Suppliers<'_, impl Peers>, manifest: &Manifest) -> Option<Vec<u8>> {
+    let fetches = Vec::from_iter(manifest.chunks.iter().zip(0..).map(|(digest, index)| {
+        let verify = move |response| match response {
             Response::Chunk(chunk) if Digest::of(&chunk) == *digest => Some(chunk),
             _ => None,
         };
-        let request = Request::Chunk { height: manifest.height, index };
-        books.extend_from_slice(&suppliers.fetch(request, verify).await?);
+        suppliers.fetch(Request::Chunk { height: manifest.height, index }, verify)
+    }));
+    let (mut chunks, mut books) = (stream::iter(fetches).buffered(IN_PARALLEL), Vec::new());
+    while let Some(chunk) = chunks.next().await {
+        books.extend_from_slice(&chunk?);
     }
     Some(books)
 }
 
 /// Fetches and syncs all that a lane must hold.
 async fn refill(
-    suppliers: &mut Suppliers<'_, impl Peers>,
+    suppliers: &Suppliers<'_, impl Peers>,
     store: &Store,
     volume: &Volume,
     lane: Lane,
@@ -108,7 +115,7 @@ async fn refill(
 
 /// The messages from `first` on, and the tree before them.
 async fn excerpt(
-    suppliers: &mut Suppliers<'_, impl Peers>,
+    suppliers: &Suppliers<'_, impl Peers>,
     lane: Lane,
     first: u64,
     head: &TreeHead,

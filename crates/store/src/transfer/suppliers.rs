@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use tidewater_proof::{Genesis, faults};
 
 use super::{Manifest, Request, Response, serve_quarantined};
@@ -21,28 +22,28 @@ pub trait Peers {
 pub(super) struct Suppliers<'a, P> {
     store: &'a Store,
     peers: &'a P,
-    turns: VecDeque<u16>,
+    turns: Mutex<VecDeque<u16>>,
     liars: usize,
 }
 
 impl<'a, P: Peers> Suppliers<'a, P> {
     pub fn new(store: &'a Store, peers: &'a P, genesis: &Genesis, me: u16) -> Self {
         let replicas = genesis.ledger(store.options.ledger).map_or(1, |keys| keys.replicas.len());
-        let turns = (0..replicas as u16).filter(|&peer| peer != me).collect();
+        let turns = Mutex::new((0..replicas as u16).filter(|&peer| peer != me).collect());
         Self { store, peers, turns, liars: faults(replicas) }
     }
 
     /// The newest manifest that more peers offer than can be lying, or that a quarantined store
     /// holds. From then on only peers that answered are asked.
     pub async fn vouched_manifest(&mut self) -> Option<Manifest> {
-        let asked = std::mem::take(&mut self.turns);
+        let asked = std::mem::take(self.turns.get_mut());
         let answers = join_all(asked.iter().map(|&peer| self.peers.ask(peer, Request::Manifests)));
         let mut offers = Vec::new();
         for (answer, peer) in answers.await.into_iter().zip(asked) {
             if let Some(Response::Manifests(manifests)) = answer
                 && manifests.len() <= KEPT + 1
             {
-                self.turns.push_back(peer);
+                self.turns.get_mut().push_back(peer);
                 offers.push(manifests);
             }
         }
@@ -63,24 +64,33 @@ impl<'a, P: Peers> Suppliers<'a, P> {
     }
 
     /// The first answer that `verify` accepts, or `None` once every peer has been asked.
+    /// Calls that overlap begin with different peers.
     pub async fn fetch<T>(
-        &mut self,
+        &self,
         request: Request,
         verify: impl Fn(Response) -> Option<T>,
     ) -> Option<T> {
         if let Some(verified) = verify(serve_quarantined(self.store, &request)) {
             return Some(verified);
         }
-        for _ in 0..self.turns.len() {
-            let peer = self.turns.pop_front()?;
+        let mut asked = Vec::new();
+        loop {
+            let peer = self.next_turn(&asked)?;
+            asked.push(peer);
             let response = self.peers.ask(peer, request.clone()).await;
             if matches!(response, Some(Response::Damaged)) {
-                self.turns.push_back(peer);
+                continue;
             } else if let Some(verified) = response.and_then(&verify) {
-                self.turns.push_back(peer);
                 return Some(verified);
             }
+            self.turns.lock().retain(|&other| other != peer);
         }
-        None
+    }
+
+    /// The first in line of the peers that were not `asked`. It goes to the back.
+    fn next_turn(&self, asked: &[u16]) -> Option<u16> {
+        let mut turns = self.turns.lock();
+        let place = turns.iter().position(|peer| !asked.contains(peer))?;
+        turns.remove(place).inspect(|&peer| turns.push_back(peer))
     }
 }
