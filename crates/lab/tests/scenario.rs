@@ -98,7 +98,8 @@ fn a_repeated_fault_draws_afresh_and_a_seed_repeats_the_draws() {
 
 #[test]
 fn every_random_scenario_is_valid() {
-    for text in (0..500).map(Seed).map(tidewater_lab::scenario::random) {
+    use tidewater_lab::scenario::{Scale, random};
+    for text in (0..500).flat_map(|it| [Scale::FULL, Scale::SMALL].map(|s| random(Seed(it), s))) {
         let parsed = text.parse::<Scenario>();
         assert!(parsed.is_ok(), "{text}\n{parsed:?}");
     }

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, bail};
 use tidewater_lab::bench;
-use tidewater_lab::scenario::{self, Scenario};
+use tidewater_lab::scenario::{self, Scale, Scenario};
 use tidewater_lab::seed::Seed;
 use tokio::signal::unix::SignalKind;
 
@@ -24,6 +24,10 @@ pub struct Args {
     /// Play a full-size scenario composed from the seed, and print it first
     #[arg(long, conflicts_with = "file")]
     random: bool,
+
+    /// With --random, compose a network and a load that fit 8 cores
+    #[arg(long, requires = "random", conflicts_with = "file")]
+    small: bool,
 
     /// Repeat the load and the faults of an earlier run [default: a new seed]
     #[arg(long)]
@@ -48,7 +52,7 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<ExitCode> {
     let scenario = match &args.file {
         Some(file) => read(file)?,
         None => {
-            let text = scenario::random(seed);
+            let text = scenario::random(seed, if args.small { Scale::SMALL } else { Scale::FULL });
             say(&text);
             text.parse()?
         }

@@ -214,7 +214,12 @@ mod tests {
     fn a_fault_is_marked_at_its_seconds_and_a_node_s_log_is_never_markup() {
         let mut report = Report { start_us: 5_000_000, ..Report::default() };
         assert!(!Page(&report).to_string().contains("NaN"));
-        let second = Second { applied: 500, p99_ms: Some(40.0), end_to_end_p99_ms: None };
+        let second = Second {
+            applied: 500,
+            p99_ms: Some(40.0),
+            end_to_end_p99_ms: None,
+            measured_p99_ms: None,
+        };
         report.latency.timeline = vec![second; 10];
         let (began_us, ended_us) = (10_000_000, Some(11_000_000));
         report.faults.episodes.push(Played {

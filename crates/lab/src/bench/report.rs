@@ -13,6 +13,10 @@ use crate::{
     seed::Seed,
 };
 
+/// The figures that are the worst of a set. The worst of none breaks no bound.
+const WORST_OF_A_SET: [&str; 4] =
+    ["recovery_s", "worst_lane_p99_ms", "catch_up_s", "unexplained_p99_ms"];
+
 /// All that is known about a run.
 #[derive(Debug, Default, Serialize)]
 pub struct Report {
@@ -114,6 +118,13 @@ impl Pulse {
 }
 
 impl Report {
+    /// The most by which any second's send-to-receipt p99 exceeds what the faults explain.
+    fn unexplained_p99_ms(&self) -> Option<f64> {
+        let seconds = self.latency.timeline.iter().zip(&self.faults.allowances_ms);
+        let excesses = seconds.filter_map(|(it, &ms)| Some(it.measured_p99_ms? - ms as f64));
+        excesses.reduce(f64::max).map(|excess| excess.max(0.0))
+    }
+
     /// Fills in the figures and the verdict.
     pub(super) fn judged(mut self, expect: &[Expectation], usage: Usage, disk_bytes: u64) -> Self {
         self.violations.extend(self.audit.violations.iter().map(ToString::to_string));
@@ -137,6 +148,7 @@ impl Report {
             ("recovery_s", self.latency.recoveries_s.iter().copied().reduce(f64::max)),
             ("evidence", Some(self.audit.conflicts as f64)),
             ("worst_second_p99_ms", self.latency.worst_second_p99_ms),
+            ("unexplained_p99_ms", self.unexplained_p99_ms()),
             ("resent", Some(self.load.resent as f64 / self.load.valid.max(1) as f64)),
             ("catch_up_s", self.catch_up_s),
             ("cores", usage.cores),
@@ -146,8 +158,7 @@ impl Report {
         for &Expectation { key, bound } in expect {
             let failure = match figures.get(key).copied().flatten() {
                 Some(figure) => (!bound.admits(figure)).then(|| format!("is {figure:.2}")),
-                // These are the worst of a set, and the worst of none breaks no bound.
-                None if matches!(key, "recovery_s" | "worst_lane_p99_ms" | "catch_up_s") => None,
+                None if WORST_OF_A_SET.contains(&key) => None,
                 None => Some("had nothing to measure".into()),
             };
             self.expectations.push(Judged {

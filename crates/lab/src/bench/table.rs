@@ -51,6 +51,12 @@ impl Report {
         })?;
         row("  relay p99", &|_, seconds| worst(seconds, |it| it.p99_ms))?;
         row("  end to end p99", &|_, seconds| worst(seconds, |it| it.end_to_end_p99_ms))?;
+        let allowances = &self.faults.allowances_ms;
+        if allowances.iter().any(|&ms| ms > 0) {
+            row("  faults explain", &|first, _| {
+                allowances.iter().skip(first).take(step).max().map(|&ms| ms as f64)
+            })?;
+        }
         writeln!(f)
     }
 

@@ -5,6 +5,7 @@
 //! fault. The player judges only what it alone can see: the audit judges the rest.
 
 mod abuse;
+mod allowance;
 mod attackers;
 mod disk;
 mod line;

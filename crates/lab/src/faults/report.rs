@@ -1,11 +1,13 @@
 //! What the player did and saw: the faults as they really fell, and what only it can hold against a run.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::Serialize;
 use tidewater_proof::LedgerId;
 use tidewater_wire::NodeName;
 
+use super::allowance;
 use super::attackers::Tally;
 use super::rotation::{self, Rotation};
 use super::stage::{Stage, Times};
@@ -33,6 +35,8 @@ pub struct Report {
     /// For each fault that has ended, the first moment from then on at which the network was within
     /// what it tolerates: there its `recovery_s` clock starts.
     pub recoveries_us: Vec<u64>,
+    /// For each second of the phases, how many milliseconds of its messages' latency the faults explain.
+    pub allowances_ms: Vec<u128>,
     /// Every node that was ever Byzantine, and how.
     pub byzantine: BTreeMap<NodeName, String>,
     /// When each captured ledger was captured.
@@ -52,9 +56,12 @@ impl Report {
             let (what, who) = (describe(&episode.action), episode.who.clone());
             Some(Played { what, who, began_us: times.began_us?, ended_us: times.ended_us })
         };
+        let needed = |time| needed(stage, rotations, time);
+        let allowances = allowance::by_second(&stage.episodes, stage.length, needed);
         let mut report = Self {
             episodes: stage.episodes.iter().zip(&times).filter_map(played).collect(),
             recoveries_us: recoveries(stage, rotations, &times),
+            allowances_ms: allowances.iter().map(Duration::as_millis).collect(),
             violations: stage.failures(),
             ..Self::default()
         };
@@ -108,12 +115,17 @@ fn recoveries(stage: &Stage, rotations: &[Rotation], times: &[Times]) -> Vec<u64
     }
     let tolerable = |&time: &_| {
         let in_force: Vec<_> = stage.episodes.iter().filter(|it| it.covers(time)).collect();
-        let mut needed = rotation::sitting(&stage.founders, rotations, time);
-        needed.retain(|&node| !in_force.iter().any(|episode| episode.captures(node)));
-        tolerates(&needed, &in_force)
+        tolerates(&needed(stage, rotations, time), &in_force)
     };
     // A fault that ends beyond tolerance shares the clock of the next one that ends within it.
     ends.into_iter().filter(|(end, _)| tolerable(end)).map(|(_, ended_us)| ended_us).collect()
+}
+
+/// The nodes that the network counts on at `time`. A captured ledger's lanes need not move.
+fn needed(stage: &Stage, rotations: &[Rotation], time: Duration) -> Vec<NodeName> {
+    let mut needed = rotation::sitting(&stage.founders, rotations, time);
+    needed.retain(|&node| !stage.episodes.iter().any(|it| it.covers(time) && it.captures(node)));
+    needed
 }
 
 fn describe(action: &Action) -> String {

@@ -68,6 +68,9 @@ pub struct Second {
     pub p99_ms: Option<f64>,
     /// From scheduled to known, for the same.
     pub end_to_end_p99_ms: Option<f64>,
+    /// The same for those of them that are measured.
+    #[serde(skip)]
+    pub measured_p99_ms: Option<f64>,
 }
 
 #[derive(Clone, Default)]
@@ -148,6 +151,7 @@ impl Latency {
             applied: sums.applied,
             p99_ms: p99(&sums.relay),
             end_to_end_p99_ms: p99(&sums.whole),
+            measured_p99_ms: p99(&sums.measured),
         };
         Self {
             end_to_end: whole.spread(),

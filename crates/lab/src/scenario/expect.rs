@@ -7,7 +7,7 @@ use toml::Spanned;
 
 use super::keys::{Flaw, bounded};
 
-const KEYS: [&str; 15] = [
+const KEYS: [&str; 16] = [
     "p50_ms",
     "p99_ms",
     "max_ms",
@@ -21,6 +21,7 @@ const KEYS: [&str; 15] = [
     "memory_gb",
     "disk_gb",
     "worst_second_p99_ms",
+    "unexplained_p99_ms",
     "resent",
     "catch_up_s",
 ];

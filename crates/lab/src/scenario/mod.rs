@@ -20,7 +20,7 @@ pub use expect::{Bound, Expectation};
 pub use fault::{Abuse, Action, Behaviour, Disk, Fault, Throttle};
 pub use keys::Mistake;
 pub use names::Size;
-pub use random::random;
+pub use random::{Scale, random};
 pub use traffic::{MAX_PAYLOAD, Mix, Payload, Phase, Traffic};
 
 use keys::{Flaw, Key, seconds};
