@@ -1,5 +1,6 @@
 //! Holds many connections to every replica, and fills them with status queries and with deliveries
-//! that only a signature check can tell from true ones. It dials anew often, to shed its record.
+//! that only a signature check can tell from true ones. Half of the connections send those in bundles.
+//! It dials anew often, to shed its record.
 
 use std::time::Duration;
 
@@ -80,7 +81,7 @@ async fn relay(
     ledger: LedgerId,
     ammunition: watch::Receiver<Option<(Checkpoint, Certificate)>>,
 ) -> Option<()> {
-    let tally = smuggler.tally.clone();
+    let (tally, in_bundles) = (smuggler.tally.clone(), rand::random());
     let requests = stream::repeat(()).then(|()| yield_now()).filter_map(move |()| {
         let request = ammunition.borrow().clone().map(|(truth, mut certificate)| {
             certificate.checkpoint = forgery::checkpoint(&truth);
@@ -88,6 +89,12 @@ async fn relay(
             certificate.checkpoint.block = Digest(rand::random());
             let delivery = Delivery { certificate, excerpt: forgery::excerpt(&truth, ledger) };
             tally.sent(1);
+            if in_bundles {
+                return pb::RelayRequest {
+                    bundle: vec![delivery.to_bytes()],
+                    ..Default::default()
+                };
+            }
             let submission = Submission::Delivery(delivery).to_bytes();
             pb::RelayRequest { submission, ..Default::default() }
         });
