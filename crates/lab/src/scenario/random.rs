@@ -81,8 +81,10 @@ pub fn random(seed: Seed, scale: Scale) -> String {
         author.phase(index);
     }
     author.liars();
-    let captured = author.draws.random_bool(0.2).then(|| author.capture());
-    for ledger in (0..ledgers).filter(|&it| Some(it) != captured) {
+    if author.draws.random_bool(0.2) {
+        author.capture();
+    }
+    for ledger in 0..author.scale.ledgers {
         author.weak_replica(ledger);
     }
     for _ in 0..author.draws.random_range(3..=6) {
@@ -145,9 +147,10 @@ impl Author {
         chosen.into_iter().for_each(|twist| self.line(twist));
     }
 
-    /// Opens a fault's table. One that `ends` may outlast the phases.
+    /// Opens a fault's table. One that `ends` may outlast the phases. Any other begins in their
+    /// first half, since an attacker that finds no time to act fails the run.
     fn fault(&mut self, verb: &str, who: &str, ends: bool) {
-        let at = self.draws.random_range(0..self.length - 4);
+        let at = self.draws.random_range(0..if ends { self.length - 4 } else { self.length / 2 });
         self.line(format_args!("\n[[fault]]\nat = {at}\ndo = \"{verb}\"\nwho = [\"{who}\"]"));
         if ends {
             let seconds = self.one_of(&[0.3, 1.0, 3.0, 6.0, 12.0]);
@@ -171,12 +174,11 @@ impl Author {
         self.behaviours(&choices, usize::MAX);
     }
 
-    /// Returns the captured ledger.
-    fn capture(&mut self) -> u16 {
-        let ledger = self.draws.random_range(0..self.scale.ledgers);
-        self.fault("capture", &format!("ledger/{ledger}"), false);
+    /// Captures the last ledger. Later draws leave it out, since they would only hinder the attacker.
+    fn capture(&mut self) {
+        self.scale.ledgers -= 1;
+        self.fault("capture", &format!("ledger/{}", self.scale.ledgers), false);
         self.behaviours(&Behaviour::OF_CAPTURE, 3);
-        ledger
     }
 
     fn liars(&mut self) {
@@ -225,9 +227,10 @@ impl Author {
                 self.line(slowness);
             }
             6 => {
-                self.fault("abuse", &whole, true);
+                self.fault("abuse", &whole, false);
                 self.behaviours(&Behaviour::OF_USERS, 3);
-                self.line("rate = 20\naccounts = 10");
+                let to = Vec::from_iter(0..scale.ledgers);
+                self.line(format_args!("rate = 20\naccounts = 10\nto = {to:?}"));
             }
             0 | 1 if who.starts_with("ledger") => self.kill(who, &["kept"]),
             0 | 1 => self.kill(who, &["kept", "empty", "stale", "damaged"]),
