@@ -30,7 +30,7 @@ from tidewater import (
     encode,
 )
 from tidewater.outcome import Settled
-from tidewater.receipt import Accepted, Deployed, Opened, Overdraft, Rejected
+from tidewater.receipt import Accepted, DeadlinePassed, Deployed, Opened, Overdraft, Rejected
 from tidewater.transaction import Deploy, Open, Send
 
 HERE = Path(__file__).parents[1]
@@ -88,6 +88,22 @@ def test_an_overdraft_is_provably_not_sent(client: Client, alice: Account) -> No
     with pytest.raises(NotSent) as raised:
         client.send(alice, 1, 2, Transfer(3, 2**63))
     assert raised.value.verdict == Rejected(Overdraft(3, client.reported_balances(0, 1)[3]))
+
+
+def test_a_late_transaction_is_provably_not_sent(
+    network: Network, client: Client, alice: Account
+) -> None:
+    with (
+        Client(network.url, client.genesis, deadline_s=-5) as late,
+        pytest.raises(NotSent) as raised,
+    ):
+        late.send(alice, 1, 2, Transfer(0, 1))
+    assert raised.value.verdict == Rejected(DeadlinePassed())
+    client.send(alice, 1, 2, Notice(b"so that the next nonce is known"))
+    transaction = client.sign(alice, Send((Order(1, 2, None, Transfer(0, 1)),)), deadline_ms=1)
+    (network.folder / "late.proof").write_bytes(encode(client.receipt(transaction)))
+    verified = network.command("verify late.proof --accept rejected")
+    assert verified["transaction"] == transaction.id().hex()
 
 
 def test_a_strangers_key_is_invalid_and_not_undecided(client: Client) -> None:

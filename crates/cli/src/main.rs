@@ -7,6 +7,7 @@ mod address;
 mod change;
 mod commands;
 mod contents;
+mod deadline;
 mod fate;
 mod gateway;
 mod lanes;
@@ -16,6 +17,7 @@ mod output;
 mod place;
 mod process;
 mod sender;
+mod subject;
 mod table;
 
 use std::process::ExitCode;

@@ -3,6 +3,9 @@
 //! The nonce is the account's next, so that it leaves no gap. It changes only on proof that another
 //! transaction has used it. A nonce works once, so a command that is repeated with the same
 //! `--nonce` never pays twice, and reports what the first run did.
+//!
+//! A transaction expires when the command stops waiting for it, so none takes effect long after
+//! its sender gave up. Sending the same bytes after the deadline gets a receipt either way.
 
 use std::fs::{File, TryLockError};
 use std::path::PathBuf;
@@ -17,6 +20,7 @@ use tidewater_wire::{Unanswered, keyfile, pb::Declined};
 use tokio::time::timeout;
 
 use crate::address::Address;
+use crate::deadline::Deadline;
 use crate::online::{persist, seconds};
 use crate::place::check_ledger;
 
@@ -33,6 +37,10 @@ pub struct Sender {
     /// The nonce to use. Repeating a command with the same one never pays twice [default: the account's next]
     #[arg(long, display_order = 91)]
     nonce: Option<u64>,
+
+    /// The ledger rejects the transaction after so many seconds, or after this Unix time in milliseconds [default: the timeout, or none with --nonce]
+    #[arg(long, value_name = "SECONDS|@UNIX_MS", value_parser = Deadline::parse, display_order = 93)]
+    deadline: Option<Deadline>,
 
     /// How long to wait for each answer
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = seconds, display_order = 92)]
@@ -61,18 +69,25 @@ impl Sender {
         wallet.nonce = self.nonce.unwrap_or(wallet.nonce);
         let mut losses = 0;
         loop {
-            let transaction = wallet.sign(action.clone())?;
+            let deadline_ms = self.deadline_ms(client).await?;
+            let transaction = wallet.sign_with_deadline(action.clone(), deadline_ms)?;
             let (id, nonce) = (transaction.id(), transaction.nonce());
             let undecided = |_| {
+                let deadline =
+                    deadline_ms.map(|it| format!(" --deadline @{it}")).unwrap_or_default();
                 anyhow!(
                     "ledger {ledger} has not finalized the transaction in {:?}, and still may. To see why, \
-                     run `tidewater status {id}`. To see it through, repeat the command with --nonce {nonce}: that never pays twice",
+                     run `tidewater status {id}`. To learn how it ends, repeat the command with \
+                     --nonce {nonce}{deadline}: that never pays twice",
                     self.timeout
                 )
             };
             let sending = timeout(self.timeout, client.send(transaction.clone()));
             let used = match sending.await.map_err(undecided)? {
                 Err(used @ Error::TurnedAway(Declined::NonceUsed, _)) => used,
+                Err(rejected @ Error::Rejected(_)) => {
+                    bail!("{rejected}. It had no effect. For a proof: tidewater proof {id}")
+                }
                 accepted => return Ok(Sent { id, nonce, accepted: accepted? }),
             };
             let rival = persist(self.timeout, may_pass, async || client.rival(&transaction).await);
@@ -84,6 +99,14 @@ impl Sender {
             losses += 1;
             client.skip_taken_nonces(&mut wallet, losses).await.context("nothing was sent")?;
         }
+    }
+
+    /// With `--nonce` there is none unless it is named, so that a repeated command signs the same bytes.
+    async fn deadline_ms(&self, client: &Client) -> Result<Option<u64>> {
+        let default = self.nonce.is_none().then_some(Deadline::After(self.timeout));
+        let Some(deadline) = self.deadline.or(default) else { return Ok(None) };
+        let tip = persist(self.timeout, may_pass, async || client.tip(self.from.ledger).await);
+        Ok(Some(deadline.unix_ms(tip.await.context("nothing was sent")?.header().time_ms)))
     }
 
     /// Makes commands for one account on this machine take turns. Two that read the same nonce and
@@ -100,7 +123,7 @@ impl Sender {
         Ok(file)
     }
 
-    /// What an earlier run of this command did, whose transaction differs only in its expiry.
+    /// What an earlier run of this command did, whose transaction differs only in its expiry or deadline.
     async fn earlier_run(
         &self,
         client: &Client,

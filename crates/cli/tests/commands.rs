@@ -144,6 +144,24 @@ fn a_proof_says_what_became_of_the_message_and_only_delivery_exits_with_zero() {
 }
 
 #[test]
+fn a_sender_can_prove_offline_that_a_late_transaction_had_no_effect() {
+    let desk = Desk::new();
+    let up = desk.up(SMALL);
+    let pay = format!("send transfer --from 0/1 --to 1/2 --amount 250 {PATIENTLY}");
+    let timely = desk.run(&pay)["transaction"].as_str().unwrap().to_owned();
+    let (succeeded, late) = desk.attempt(&format!("{pay} --deadline @1"));
+    let error = late["error"].as_str().unwrap();
+    assert!(!succeeded && error.contains("its deadline had passed"), "{late}");
+    desk.run(&format!("proof {} --out late", error.rsplit(' ').next().unwrap()));
+    desk.run(&format!("proof {timely} --out timely"));
+    desk.awaits("balance 0/1", "/balances/0", OPENING - 250);
+    drop(up);
+    assert_eq!(desk.run("verify late --accept rejected")["reason"], "its deadline had passed");
+    assert_eq!(desk.run("verify timely --accept accepted")["transaction"], timely);
+    assert!(!desk.attempt("verify late").0 && !desk.attempt("verify timely --accept rejected").0);
+}
+
+#[test]
 fn a_repeated_command_with_an_expiry_reports_the_payment_that_was_made() {
     let desk = Desk::new();
     let _up = desk.up(SMALL);

@@ -60,7 +60,7 @@ impl Observer {
     /// A transaction's receipt, from whichever ledger has it. An id does not say how old it is, so
     /// once any ledger has pruned anything, one that is not found is "too old to know", unless it
     /// is seen to wait for a block. Only a ledger that has pruned nothing can say "not yet".
-    pub(crate) async fn transaction(&self, id: Digest) -> Result<Receipt, Error> {
+    pub async fn transaction(&self, id: Digest) -> Result<Receipt, Error> {
         let absent = match self.search(id).await {
             Err(pruned @ Error::Unanswered(Unanswered::Pruned)) => pruned,
             found => return found,

@@ -7,6 +7,7 @@ no retry can make it pay twice.
 """
 
 import threading
+import time
 from collections.abc import Iterator
 from contextlib import closing
 from dataclasses import dataclass
@@ -51,9 +52,15 @@ def reported_genesis(url: str) -> Genesis:
 
 
 class Client:
-    def __init__(self, url: str, genesis: Genesis, patience_s: float = 120) -> None:
-        """A request is repeated for `patience_s` before it ends in `TimeoutError`."""
+    def __init__(
+        self, url: str, genesis: Genesis, patience_s: float = 120, deadline_s: float | None = 120
+    ) -> None:
+        """A request is repeated for `patience_s` before it ends in `TimeoutError`.
+
+        What `send` and `execute` sign can take effect for `deadline_s`, by this machine's clock.
+        """
         self.genesis = genesis
+        self._deadline_s = deadline_s
         self._gateway = Gateway(url, patience_s)
         self._nonce_lock = threading.Lock()
         self._next_nonce: dict[tuple[int, int], int] = {}
@@ -88,8 +95,18 @@ class Client:
 
         Raises `Undecided`, `Invalid`, `NonceTaken` or `TooOld`.
         """
+        return self._settle(transaction)[1].verdict
+
+    def receipt(self, transaction: Transaction) -> Receipt:
+        """As `submit`, but gives the proof. Its `encode` is a file for `tidewater verify`.
+
+        After the deadline it shows that `transaction` took effect in time, or that it never will.
+        """
+        return self._settle(transaction)[0]
+
+    def _settle(self, transaction: Transaction) -> tuple[Receipt, Executed]:
         try:
-            entry = self._user_of_nonce(transaction)
+            receipt, entry = self._user_of_nonce(transaction)
         except TooOld:
             raise
         except (Problem, Refusal, TimeoutError) as error:
@@ -102,14 +119,14 @@ class Client:
             raise Invalid(transaction, error) from error
         if entry.id != transaction.id():
             raise NonceTaken(transaction.nonce, entry.id)
-        return entry.verdict
+        return receipt, entry
 
     def execute(self, account: Account, action: Action) -> Verdict:
         """Signs and submits, and again under a later nonce if another signer took that one."""
         key = account.ledger, account.number
         while True:
             try:
-                return self.submit(self.sign(account, action))
+                return self.submit(self.sign(account, action, self._deadline_ms()))
             except NonceTaken as taken:
                 # What was called invalid took effect after all, and this may be its correction.
                 if taken.by in self._called_invalid:
@@ -199,10 +216,13 @@ class Client:
             return Status.of(self._gateway.ask(f"/v1/transactions/{subject.id().hex()}/status"))
         return Status.of(self._gateway.ask(f"/v1/messages/{_name(subject)}"))
 
+    def _deadline_ms(self) -> int | None:
+        return None if self._deadline_s is None else int((time.time() + self._deadline_s) * 1000)
+
     def _reported_nonce(self, ledger: int, account: int) -> int:
         return int(self._gateway.ask(f"/v1/ledgers/{ledger}/accounts/{account}")["next_nonce"])
 
-    def _user_of_nonce(self, transaction: Transaction) -> Executed:
+    def _user_of_nonce(self, transaction: Transaction) -> tuple[Receipt, Executed]:
         """Submits `transaction`, and gives the proved entry of whichever one used its nonce."""
         ledger, account, nonce = transaction.ledger, transaction.account, transaction.nonce
         try:
@@ -213,10 +233,11 @@ class Client:
                 raise
             path = f"/v1/ledgers/{ledger}/accounts/{account}/transactions/{nonce}"
             answer = self._gateway.ask(path)
-        entry = decode(Receipt, hexadecimal(answer, "receipt")).verify(self.genesis, ledger)
+        receipt = decode(Receipt, hexadecimal(answer, "receipt"))
+        entry = receipt.verify(self.genesis, ledger)
         if not isinstance(entry, Executed) or (entry.account, entry.nonce) != (account, nonce):
             raise Refusal("WrongEntry", "a receipt for something else")
-        return entry
+        return receipt, entry
 
     def _resolved(self, answer: dict[str, Any], message: Message) -> Outcome:
         name, receipt = message.id, decode(Receipt, hexadecimal(answer, "receipt"))

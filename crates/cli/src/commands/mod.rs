@@ -63,9 +63,9 @@ pub enum Command {
     Deploy(deploy::Args),
     /// Remove a contract that you deployed, and free its quota
     Undeploy(undeploy::Args),
-    /// Write a message's proof to a file
+    /// Write the proof of a message or a transaction to a file
     Proof(proof::Args),
-    /// Check a message's proof, offline
+    /// Check such a proof, offline
     Verify(verify::Args),
     /// Make keys, and open accounts for them
     Keys(keys::Args),

@@ -1,26 +1,30 @@
 //! `tidewater proof`: writes one file with a message and its outcome so far, for `tidewater verify`.
+//! For a transaction it writes the receipt, which also proves that one was rejected and had no effect.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, anyhow};
-use serde_json::json;
+use anyhow::{Context, Result, anyhow, ensure};
+use serde_json::{Value, json};
 use tidewater_books::OutcomeProof;
 use tidewater_client::Error;
-use tidewater_proof::{Encode, MessageId};
+use tidewater_proof::{Digest, Encode, MessageId};
 use tidewater_wire::{Dialer, Unanswered};
 
+use super::verify::transaction_outcome;
 use crate::ledgers::Ledgers;
-use crate::online::with_client;
+use crate::online::{with_client, with_observer};
 use crate::output::Output;
 use crate::place::{Place, check_message};
+use crate::subject::Subject;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The message, as SOURCE/DESTINATION/SEQUENCE
-    message: MessageId,
+    /// A message, as SOURCE/DESTINATION/SEQUENCE, or a transaction's id
+    #[arg(value_name = "MESSAGE|TRANSACTION", value_parser = Subject::parse)]
+    subject: Subject,
 
-    /// The file to write [default: SOURCE-DESTINATION-SEQUENCE.proof]
+    /// The file to write [default: SOURCE-DESTINATION-SEQUENCE.proof, or the start of the id]
     #[arg(long, short, value_name = "FILE")]
     out: Option<PathBuf>,
 
@@ -33,7 +37,29 @@ pub struct Args {
 }
 
 pub fn run(args: Args, out: Output) -> Result<ExitCode> {
-    let message = args.message;
+    match args.subject {
+        Subject::Message(message) => of_message(message, args, out),
+        Subject::Transaction(id) => of_transaction(id, args, out),
+    }
+}
+
+fn of_transaction(id: Digest, args: Args, out: Output) -> Result<ExitCode> {
+    ensure!(!args.aggregate, "the committee signs for messages, not for transactions");
+    let path = args.out.unwrap_or_else(|| format!("{id:.16}.proof").into());
+    with_observer(&args.place, async |_, observer| {
+        let receipt = observer.transaction(id).await.map_err(|error| match error {
+            Error::Unanswered(Unanswered::NotYet) => anyhow!(
+                "no ledger has finalized transaction {id:.16} yet. Send it again: after its deadline, that has it rejected"
+            ),
+            error => error.into(),
+        })?;
+        let (_, outcome, _) = transaction_outcome(&receipt.entry).context("a stray receipt")?;
+        let (proof, result) = (receipt.to_bytes(), json!({ "transaction": id }));
+        write(&path, &proof, outcome, result, &args.place, out)
+    })
+}
+
+fn of_message(message: MessageId, args: Args, out: Output) -> Result<ExitCode> {
     let path = args.out.unwrap_or_else(|| format!("{message}.proof").replace('/', "-").into());
     with_client(&args.place, async |site, client| {
         check_message(site.network(), message)?;
@@ -51,16 +77,27 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
             error => error.into(),
         })?;
         let (outcome, proof) = (proof.verify(site.network().genesis())?.outcome, proof.to_bytes());
-        let (file, bytes) = (path.display(), proof.len());
-        std::fs::write(&path, &proof).with_context(|| format!("cannot write {file}"))?;
-        let verify = args.place.suggest(&format!("verify {file}"));
-        let text = format!(
-            "Wrote {file}, {bytes} bytes: {outcome}. Anyone who has network.toml can check it offline:\n  {verify}"
-        );
-        let outcome = outcome.to_string();
-        let result =
-            json!({ "message": message, "outcome": outcome, "file": path, "bytes": bytes });
-        out.result(&result, text)?;
-        Ok(ExitCode::SUCCESS)
+        write(&path, &proof, &outcome.to_string(), json!({ "message": message }), &args.place, out)
     })
+}
+
+/// Writes the file, and reports it along with the fields of `result`.
+fn write(
+    path: &Path,
+    proof: &[u8],
+    outcome: &str,
+    mut result: Value,
+    place: &Place,
+    out: Output,
+) -> Result<ExitCode> {
+    let (file, bytes) = (path.display(), proof.len());
+    std::fs::write(path, proof).with_context(|| format!("cannot write {file}"))?;
+    let verify = place.suggest(&format!("verify {file}"));
+    let text = format!(
+        "Wrote {file}, {bytes} bytes: {outcome}. Anyone who has network.toml can check it offline:\n  {verify}"
+    );
+    (result["outcome"], result["file"], result["bytes"]) =
+        (json!(outcome), json!(path), json!(bytes));
+    out.result(&result, text)?;
+    Ok(ExitCode::SUCCESS)
 }

@@ -5,7 +5,6 @@ use std::process::ExitCode;
 use anyhow::{Result, anyhow};
 use tidewater_client::Error;
 use tidewater_explorer::{Clock, Span, Stage, Status, Step, TransactionStatus, Waiting};
-use tidewater_proof::{Digest, MessageId};
 use tidewater_wire::Unanswered;
 
 use crate::contents::described;
@@ -13,28 +12,17 @@ use crate::fate::Fate;
 use crate::online::with_observer;
 use crate::output::Output;
 use crate::place::{Place, check_message};
+use crate::subject::Subject;
 use crate::table::{Table, listed};
 
 #[derive(clap::Args)]
 pub struct Args {
     /// A message, as SOURCE/DESTINATION/SEQUENCE, or a transaction's id
-    #[arg(value_name = "MESSAGE|TRANSACTION", value_parser = subject)]
+    #[arg(value_name = "MESSAGE|TRANSACTION", value_parser = Subject::parse)]
     subject: Subject,
 
     #[command(flatten)]
     place: Place,
-}
-
-#[derive(Clone)]
-enum Subject {
-    Message(MessageId),
-    Transaction(Digest),
-}
-
-fn subject(text: &str) -> Result<Subject, &'static str> {
-    let subject = text.parse().map(Subject::Message).ok();
-    let subject = subject.or_else(|| text.parse().map(Subject::Transaction).ok());
-    subject.ok_or("a message is written like 0/1/17, and a transaction's id has 64 hex digits")
 }
 
 pub fn run(Args { subject, place }: Args, out: Output) -> Result<ExitCode> {

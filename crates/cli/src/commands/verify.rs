@@ -1,15 +1,19 @@
 //! `tidewater verify`: checks a proof of a message and its outcome, with nothing but the network file.
 //!
 //! It succeeds only if the message was delivered, unless other outcomes are asked for.
+//! A transaction's receipt shows no delivery, so it never succeeds by default.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use serde_json::json;
-use tidewater_books::{Attester, OutcomeProof, ProvenOutcome, VerifiedOutcome};
+use tidewater_books::{
+    Attester, Confirmed, Entry, OutcomeProof, ProvenOutcome, Receipt, Rejection, Verdict,
+    VerifiedOutcome,
+};
 use tidewater_explorer::Contents;
-use tidewater_proof::{Decode, Era};
+use tidewater_proof::{Bytes, Decode, Digest, Era};
 
 use crate::contents::described;
 use crate::output::Output;
@@ -32,7 +36,7 @@ pub struct Args {
     place: Place,
 }
 
-#[derive(Clone, Copy, clap::ValueEnum)]
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum Accept {
     /// It took effect on its destination
     Delivered,
@@ -42,6 +46,10 @@ enum Accept {
     Failed,
     /// It was sent, whatever became of it
     Sent,
+    /// A transaction took effect on its own ledger
+    Accepted,
+    /// A transaction had no effect, and never will
+    Rejected,
 }
 
 impl Accept {
@@ -51,6 +59,7 @@ impl Accept {
             Self::Refunded => matches!(outcome, ProvenOutcome::Refunded(_)),
             Self::Failed => outcome.reason().is_some(),
             Self::Sent => true,
+            Self::Accepted | Self::Rejected => false,
         }
     }
 }
@@ -62,8 +71,14 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let network = args.place.network(args.network.as_deref())?;
     let file = args.file.display();
     let bytes = std::fs::read(&args.file).with_context(|| format!("cannot read {file}"))?;
+    let bytes = Bytes::from(bytes);
+    if let Ok(receipt) = Receipt::from_bytes(bytes.clone()) {
+        let confirmed = receipt.verify(network.genesis());
+        let confirmed = confirmed.with_context(|| format!("{file} proves nothing"))?;
+        return report_transaction(&confirmed, &args.accept, out);
+    }
     let proof =
-        OutcomeProof::from_bytes(bytes.into()).with_context(|| format!("{file} is not a proof"))?;
+        OutcomeProof::from_bytes(bytes).with_context(|| format!("{file} is not a proof"))?;
     let VerifiedOutcome { message, outcome, attester } =
         proof.verify(network.genesis()).with_context(|| format!("{file} proves nothing"))?;
 
@@ -109,4 +124,37 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     out.result(&result, text)?;
     let is_accepted = args.accept.iter().any(|accept| accept.covers(outcome));
     Ok(if is_accepted { ExitCode::SUCCESS } else { ExitCode::from(OTHER_OUTCOME) })
+}
+
+/// If `entry` is a transaction's: its id, "accepted" or "rejected", and the reason for a rejection.
+pub fn transaction_outcome(entry: &Entry) -> Option<(Digest, &'static str, Option<&Rejection>)> {
+    let Entry::Transaction { id, verdict, .. } = entry else { return None };
+    Some(match verdict {
+        Verdict::Rejected(reason) => (*id, "rejected", Some(reason)),
+        _ => (*id, "accepted", None),
+    })
+}
+
+fn report_transaction(confirmed: &Confirmed, accept: &[Accept], out: Output) -> Result<ExitCode> {
+    let (id, outcome, reason) =
+        transaction_outcome(confirmed.entry()).context("this receipt is not a transaction's")?;
+    let header = confirmed.finality().header();
+    let text = format!(
+        "Transaction {id}: {outcome}{}.\nFinal on ledger {} at height {}. Signed by a quorum of its replicas, on network {:.16}.",
+        reason.map(|reason| format!(" ({reason})")).unwrap_or_default(),
+        header.ledger,
+        header.height,
+        header.network,
+    );
+    let result = json!({
+        "transaction": id,
+        "outcome": outcome,
+        "reason": reason.map(ToString::to_string),
+        "network": header.network,
+        "ledger": header.ledger,
+        "height": header.height,
+    });
+    out.result(&result, text)?;
+    let shown = if reason.is_some() { Accept::Rejected } else { Accept::Accepted };
+    Ok(if accept.contains(&shown) { ExitCode::SUCCESS } else { ExitCode::from(OTHER_OUTCOME) })
 }

@@ -58,7 +58,12 @@ impl Gateway {
         self.observer.ledger(ledger)?;
         let places = 1 + transaction.bytes().len() / BYTES_A_PLACE;
         let _places = self.budgets.take(Budget::Submissions(ledger), places)?;
-        let undecided = |_| Kind::Unavailable.because(format!("transaction {id} is not final yet"));
+        let advice = match transaction.deadline_ms() {
+            Some(_) => "send it again, which after its deadline gets a receipt either way",
+            None => "send it again. It has no deadline, so it may take effect at any time",
+        };
+        let undecided =
+            |_| Kind::Unavailable.because(format!("transaction {id} is not final yet: {advice}"));
         timeout(PATIENCE, self.counter.hand_in(client, transaction)).await.map_err(undecided)??;
         loop {
             let lookup = async { Box::pin(client.transaction_by_id(ledger, id)).await };

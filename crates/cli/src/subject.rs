@@ -1,0 +1,17 @@
+//! What a command is asked about: a message or a transaction.
+
+use tidewater_proof::{Digest, MessageId};
+
+#[derive(Clone, Copy)]
+pub enum Subject {
+    Message(MessageId),
+    Transaction(Digest),
+}
+
+impl Subject {
+    pub fn parse(text: &str) -> Result<Self, &'static str> {
+        let subject = text.parse().map(Self::Message).ok();
+        let subject = subject.or_else(|| text.parse().map(Self::Transaction).ok());
+        subject.ok_or("a message is written like 0/1/17, and a transaction's id has 64 hex digits")
+    }
+}
