@@ -1,33 +1,31 @@
-//! Executes final blocks, one after another, and puts what they did on disk.
+//! Executes final blocks, one after another, and passes what they did to [`crate::commit`].
 //!
-//! Promises that nothing which a block did leaves this module before it is durable, and that after a
-//! restart the books are what they were: the newest snapshot, and the blocks since executed again.
-//! A failed write or sync stops the replica.
+//! Promises that after a restart the books are what they were: the newest snapshot, and the blocks
+//! since executed again.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_books::{Books, Charter, Entry, Executed, ScheduledRecovery};
+use tidewater_books::{Books, Charter, Executed, RateLimiter, ScheduledRecovery};
 use tidewater_proof::{Era, Final, Height, LedgerId, LightClient};
 use tidewater_store::{Held, Store, transfer};
 use tidewater_wire::InboundLane;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::candidate::Candidate;
+use crate::commit::{Commit, Committer, Uncommitted};
 use crate::engine::{Decision, Seats, View};
 use crate::follow::Asker;
-use crate::frame::Frame;
 use crate::node::Node;
 use crate::order::Link;
 use crate::pool::Pool;
 use crate::seal::{Durable, Input};
 use crate::workers::spread;
-use crate::{Failure, Runtime, unix_us};
+use crate::{Failure, Runtime};
 
 /// Blocks whose signatures are checked side by side during a replay.
 const REPLAYED_AT_ONCE: usize = 32;
-/// How many final blocks may wait for the executor, which commits those that do with one sync.
+/// How many final blocks may wait for the executor, and how many for the disk.
 pub const MAX_BATCH: usize = 64;
 
 pub enum Job {
@@ -85,7 +83,9 @@ pub fn view_at(store: &Store, height: Height) -> Result<View, Failure> {
 pub struct Executor<R> {
     pub context: R,
     pub node: Arc<Node>,
-    pub sealer: mpsc::Sender<Input>,
+    /// A replay commits on the executor's own thread.
+    pub committer: Committer,
+    pub commits: mpsc::Sender<Commit>,
 }
 
 impl<R: Runtime> Executor<R> {
@@ -105,71 +105,58 @@ impl<R: Runtime> Executor<R> {
             for candidate in spread(heights, 4, |share| share.iter().map(load).collect()) {
                 let candidate = candidate?;
                 let proof = node.stored_proof(candidate.block.height)?;
-                let durable = self.execute(&candidate, proof)?;
+                let (durable, rate_limiter) = self.execute(&candidate, proof)?;
                 node.store.commit(&durable.executed)?;
-                self.hand_on(durable).await;
+                self.committer.hand_on(durable, rate_limiter).await;
             }
         }
         Ok(())
     }
 
     pub async fn run(self, mut jobs: mpsc::Receiver<Job>) -> Result<(), Failure> {
-        let (mut waiting, mut batch, mut decided) =
-            (Vec::new(), Vec::new(), Arc::<Decided>::default());
-        while jobs.recv_many(&mut waiting, MAX_BATCH).await > 0 {
-            let mut began = self.context.current();
-            for job in waiting.drain(..) {
-                match job {
-                    Job::Block { candidate, basis, final_us } => {
-                        let proof = match basis {
-                            Basis::Decision(newest) => {
-                                decided = newest;
-                                None
-                            }
-                            Basis::Proof(proof) => Some(proof),
-                        };
-                        let tip = Link::of_header(self.node.books.read().header());
-                        if tip.is_parent_of(&candidate.block) {
-                            batch.push((self.execute(&candidate, proof)?, candidate, final_us));
+        let mut decided = Arc::<Decided>::default();
+        while let Some(job) = jobs.recv().await {
+            match job {
+                Job::Block { candidate, basis, final_us } => {
+                    let proof = match basis {
+                        Basis::Decision(newest) => {
+                            decided = newest;
+                            None
                         }
-                    }
-                    Job::Restore { done } => {
-                        self.commit(std::mem::take(&mut batch), &decided).await?;
-                        self.restore().await?;
-                        let _ = done.send(());
+                        Basis::Proof(proof) => Some(proof),
+                    };
+                    let tip = Link::of_header(self.node.books.read().header());
+                    if tip.is_parent_of(&candidate.block) {
+                        let (block, rate_limiter) = self.execute(&candidate, proof)?;
+                        let decided = decided.clone();
+                        let it = Uncommitted { block, candidate, decided, rate_limiter, final_us };
+                        self.send(Commit::Block(Box::new(it))).await;
                     }
                 }
-                if self.context.current() >= began + self.node.timing.commit_window {
-                    self.commit(std::mem::take(&mut batch), &decided).await?;
-                    began = self.context.current();
+                Job::Restore { done } => {
+                    let (barrier, passed) = oneshot::channel();
+                    self.send(Commit::Barrier(barrier)).await;
+                    if passed.await.is_ok() {
+                        self.restore().await?;
+                    }
+                    let _ = done.send(());
                 }
             }
-            self.commit(std::mem::take(&mut batch), &decided).await?;
         }
         Ok(())
     }
 
-    /// Makes executed blocks durable together, and hands them on. Each has the time it was final.
-    async fn commit(
+    /// If the committer has failed, the replica stops with that failure.
+    async fn send(&self, commit: Commit) {
+        let _ = self.commits.send(commit).await;
+    }
+
+    /// Returns what the block did, and the rate limits after it.
+    fn execute(
         &self,
-        batch: Vec<(Durable, Arc<Candidate>, u64)>,
-        decided: &Decided,
-    ) -> Result<(), Failure> {
-        // A decision proves nothing about the batch without the blocks between them.
-        let Some((_, last, _)) = batch.last() else { return Ok(()) };
-        let later = decided.blocks.iter().filter(|it| it.block.height > last.block.height);
-        let candidates = batch.iter().map(|(_, candidate, _)| candidate).chain(later);
-        self.node.store.keep_blocks(candidates.filter(|it| !it.is_kept()).map(|it| &*it.block))?;
-        self.node.store.commit_all(batch.iter().map(|(it, ..)| &it.executed), &decided.decision)?;
-        for (durable, candidate, final_us) in batch {
-            announce_freezes(&durable.executed);
-            self.hand_on(durable).await;
-            (self.node.timings)(candidate.block.height, final_us, unix_us(&self.context));
-        }
-        Ok(())
-    }
-
-    fn execute(&self, candidate: &Candidate, proof: Option<Final>) -> Result<Durable, Failure> {
+        candidate: &Candidate,
+        proof: Option<Final>,
+    ) -> Result<(Durable, RateLimiter), Failure> {
         let node = &*self.node;
         let mut verifier = candidate.check(node);
         let mut books = node.books.write();
@@ -186,37 +173,17 @@ impl<R: Runtime> Executor<R> {
         let (inbound, scheduled_recovery) = (inbound(&books), books.trust().scheduled_recovery());
         announce_recovery(before, (executed.header.era, scheduled_recovery));
         let snapshot = executed.snapshot_due.then(|| books.clone());
-        node.pool.lock().follow_books(&books);
-        let queue = Duration::from_millis(node.timing.queue_ms) + 10 * node.peers.round_trip();
-        let (count, now) = (candidate.block.items.len(), node.workers.now());
-        node.pool.lock().transactions.on_drained(count, queue, now);
-        node.pool.lock().on_executed(&candidate.block, &executed.header, &inbound);
-        drop(books);
-        Ok(Durable {
-            block: candidate.block.clone(),
+        let block = candidate.block.clone();
+        let durable = Durable {
+            block,
             executed,
             inbound,
             scheduled_recovery,
             snapshot,
             proof,
             signature: None,
-        })
-    }
-
-    /// Signs the header of a block that is on disk, and passes the block to the sealer.
-    async fn hand_on(&self, mut durable: Durable) {
-        if durable.proof.is_none() {
-            let (header, again) = (&durable.executed.header, false);
-            let signature = *durable.signature.insert(header.sign(&self.node.key));
-            self.node.peers.broadcast(&Frame::Signature {
-                height: header.height,
-                signature,
-                again,
-            });
-        }
-        self.node.on_executed(Link::of_header(&durable.executed.header), &durable.block);
-        crate::relay::forwarding::on_executed(&self.node, &durable.block, &durable.executed.header);
-        let _ = self.sealer.send(Input::Durable(Box::new(durable))).await;
+        };
+        Ok((durable, books.rate_limiter().clone()))
     }
 
     async fn restore(&self) -> Result<(), Failure> {
@@ -232,20 +199,9 @@ impl<R: Runtime> Executor<R> {
             *node.pool.lock() = pool;
             node.progress.lock().executed_in = view_at(&node.store, header.height)?;
             node.executed.send_replace(Link::of_header(&header));
-            let _ = self.sealer.send(Input::Restored(header.height)).await;
+            let _ = self.committer.sealer.send(Input::Restored(header.height)).await;
         }
         Ok(())
-    }
-}
-
-fn announce_freezes(executed: &Executed) {
-    for entry in &executed.entries {
-        if let Entry::LimitsChanged { source, number, change } = entry {
-            tracing::info!(%source, number, ?change, "the governors have changed a lane's limits");
-        }
-        if let Entry::Frozen { source } = entry {
-            tracing::warn!(%source, height = %executed.header.height, "evidence has frozen a lane");
-        }
     }
 }
 

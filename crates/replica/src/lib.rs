@@ -15,6 +15,7 @@ mod api;
 mod candidate;
 mod certificates;
 mod clock;
+mod commit;
 mod diagnostics;
 mod door;
 mod download;

@@ -13,6 +13,7 @@ use tokio::sync::{Notify, broadcast, mpsc, oneshot, watch};
 
 use crate::candidate::Candidate;
 use crate::certificates::Certificates;
+use crate::commit::Committer;
 use crate::door::Turns;
 use crate::engine::{Application, EngineClock, Inlets, Journal, Seats};
 use crate::execute::{Executor, MAX_BATCH, open_books};
@@ -260,10 +261,16 @@ async fn live(
     let router = Router::new(node.clone(), to_orderer, to_sealer.clone());
     context.child("route").spawn(|_| router.run(inbox));
 
+    let (to_committer, commits) = mpsc::channel(MAX_BATCH);
+    let (commit, its_node) = task("commit");
+    let committer = Committer { node: its_node, sealer: to_sealer };
+    let its_committer = committer.clone();
+    let committing = commit.dedicated().spawn(|_| its_committer.run(commits));
+
     let (replayed, has_replayed) = oneshot::channel();
     let (execute, its_node) = task("execute");
     let executor = execute.dedicated().spawn(|context| async move {
-        let executor = Executor { context, node: its_node, sealer: to_sealer };
+        let executor = Executor { context, node: its_node, committer, commits: to_committer };
         executor.replay().await?;
         let _ = replayed.send(());
         executor.run(jobs).await
@@ -299,6 +306,7 @@ async fn live(
 
     Err(tokio::select! {
         biased;
+        ended = committing => why(ended),
         ended = executor => why(ended),
         ended = sealer => why(ended),
         ended = tender => why(ended),

@@ -21,7 +21,7 @@ use crate::{Failure, Runtime, Sealed};
 const WINDOW: u64 = 256;
 const REPEAT: Duration = Duration::from_millis(100);
 
-/// An executed block. The executor hands it on once its effects are on this replica's disk.
+/// An executed block. The committer hands it on once its effects are on this replica's disk.
 pub struct Durable {
     pub block: Arc<Block>,
     pub executed: Executed,

@@ -26,8 +26,6 @@ pub struct Timing {
     pub forward_again_ms: u64,
     /// The pool takes no more transactions than were executed in this time and the round trips.
     pub queue_ms: u64,
-    /// How long an executed block may wait to share its sync with later ones that are final already.
-    pub commit_window: Duration,
     /// How overdue a block may be before a replica complains, besides the network's round trips.
     pub leader_grace: Duration,
     /// How long after a quorum's signatures a replica's own may arrive without counting as late.
@@ -64,7 +62,6 @@ impl Timing {
             forward_ms: 25,
             forward_again_ms: 150,
             queue_ms: 300 + 4 * checkpoint_ms,
-            commit_window: ms(2),
             leader_grace: ms(100),
             lag_tolerance: ms(20),
             late_blocks: 8,

@@ -14,7 +14,7 @@ use std::mem::{Discriminant, discriminant};
 use std::ops::Range;
 use std::sync::Arc;
 
-use tidewater_books::{Block, Books, Item};
+use tidewater_books::{Block, Books, Item, RateLimiter};
 use tidewater_proof::{
     Checkpoint, Digest, Header, Height, LedgerId, Proven, Run, Sequence, Submission,
 };
@@ -64,9 +64,9 @@ impl Pool {
     }
 
     /// Learns of the accounts and rates as an executed block has left them.
-    pub fn follow_books(&mut self, books: &Books) {
-        self.rates.on_executed(books);
-        self.transactions.sponsors = books.rate_limiter().sponsors().clone();
+    pub fn follow_rates(&mut self, limiter: RateLimiter, time_ms: u64) {
+        self.transactions.sponsors = limiter.sponsors().clone();
+        self.rates.on_executed(limiter, time_ms);
     }
 
     /// The height that the pool has been brought up to.

@@ -25,8 +25,8 @@ impl Rates {
         Self { executed, executed_ms, admitted, admitted_ms: 0, ahead: None }
     }
 
-    pub fn on_executed(&mut self, books: &Books) {
-        (self.executed, self.executed_ms) = (books.rate_limiter().clone(), books.header().time_ms);
+    pub fn on_executed(&mut self, limiter: RateLimiter, time_ms: u64) {
+        (self.executed, self.executed_ms) = (limiter, time_ms);
         self.admitted.learn_accounts(&self.executed);
     }
 
