@@ -12,7 +12,6 @@ use tidewater_wire::CpuShare;
 use crate::Replica;
 use crate::pool::{Origin, Pool};
 use crate::slots::Slots;
-use crate::timing::Timing;
 
 /// So few signatures are checked sooner than another thread wakes.
 const INLINE: usize = 24;
@@ -49,14 +48,6 @@ impl Default for Turns {
 }
 
 impl Replica {
-    /// How long a busy stream's transactions wait to be checked together. The batches are small,
-    /// and timed so that the last one before a tick is done in time for the tick's block.
-    pub(crate) fn batching_delay(&self) -> Duration {
-        let Timing { tick_ms, check_lead_ms, check_period_ms, .. } = self.node.timing;
-        let until_tick_ms = tick_ms - self.node.time_ms() % tick_ms;
-        Duration::from_millis(until_tick_ms.saturating_sub(check_lead_ms) % check_period_ms)
-    }
-
     /// Takes transactions for a coming block, and returns the positions of those that it declines.
     pub async fn submit(&self, transactions: Vec<Transaction>) -> Vec<(usize, Declined)> {
         self.submit_from(&CpuShare::default(), transactions).await

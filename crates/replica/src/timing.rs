@@ -16,10 +16,6 @@ pub struct Timing {
     pub busy_heartbeat_ms: u64,
     /// The same after an empty block.
     pub idle_heartbeat_ms: u64,
-    /// How often a busy stream's transactions are checked, in one batch.
-    pub check_period_ms: u64,
-    /// How long before a tick the last such batch is checked.
-    pub check_lead_ms: u64,
     /// How long a follower waits to see a transaction proposed, besides a tick and the round trips.
     pub forward_ms: u64,
     /// The same for seeing it executed after each time that it forwarded it.
@@ -57,8 +53,6 @@ impl Timing {
             tick_wait_ms: (checkpoint_ms / 2).min(8),
             busy_heartbeat_ms: (checkpoint_ms + 30).min(idle_heartbeat_ms),
             idle_heartbeat_ms,
-            check_period_ms: 6,
-            check_lead_ms: 3,
             forward_ms: 25,
             forward_again_ms: 150,
             queue_ms: 300 + 4 * checkpoint_ms,

@@ -3,7 +3,6 @@
 //! door. What a connection has in hand is on its tab, so a hoarder crowds out nobody but itself.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
@@ -13,7 +12,6 @@ use tidewater_wire::pb;
 use tidewater_wire::tonic::{Status, Streaming};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{JoinSet, unconstrained, yield_now};
-use tokio::time::{Instant, sleep};
 use tokio_stream::wrappers::{ReceiverStream, WatchStream};
 
 use super::desk::Desk;
@@ -104,13 +102,12 @@ impl Parts {
         // A replica that is catching up must not look to the client as if it could be used.
         self.tip()?;
         let (answers, sent) = mpsc::channel(BATCHES_AT_ONCE);
-        let tick = Duration::from_millis(self.replica.node.timing.tick_ms);
         let (subscribe, subscribed) = oneshot::channel();
         let leaders = subscribed.into_stream().flat_map(stream::iter).flat_map(WatchStream::new);
         let hints =
             leaders.map(|it: u16| Ok(pb::Declines { declines: vec![], leader: Some(it.into()) }));
         tokio::spawn(visitor.cpu.clone().run(async move {
-            let (_room, mut busy_until, mut subscribe) = (room, Instant::now(), Some(subscribe));
+            let (_room, mut subscribe) = (room, Some(subscribe));
             while let Ok(slot) = answers.clone().reserve_owned().await
                 && let Some(batch) = batches.message().await.transpose()
             {
@@ -122,12 +119,6 @@ impl Parts {
                         continue;
                     }
                 }
-                let is_few = batch.as_ref().is_ok_and(|first| first.transactions.len() < FEW);
-                let delay = self.replica.batching_delay();
-                if is_few && Instant::now() < busy_until && !delay.is_zero() {
-                    sleep(delay).await;
-                }
-                busy_until = Instant::now() + tick;
                 let batch = match batch.and_then(|first| with_those_ready(first, &mut batches)) {
                     Ok(batch) => batch,
                     Err(status) => return drop(slot.send(Err(status))),
