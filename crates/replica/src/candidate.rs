@@ -107,7 +107,8 @@ impl Candidate {
     /// Checks in one batch the transactions that are not in the pool.
     fn find_badly_signed(&self, node: &Node) -> HashSet<Digest> {
         let unknown = {
-            let pool = &mut node.pool.lock().transactions;
+            let (now_ms, pool) = (node.time_ms(), &mut node.pool.lock().transactions);
+            pool.on_proposal(self.block.height, now_ms);
             let unknown = transactions(&self.block).filter(|it| !pool.on_proposed(&it.id()));
             Vec::from_iter(unknown.cloned())
         };

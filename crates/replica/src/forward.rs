@@ -13,7 +13,7 @@ use tidewater_books::Transaction;
 
 use crate::frame::Frame;
 use crate::node::Node;
-use crate::pool::{Origin, Overdue, limit};
+use crate::pool::{Origin, Overdue, Timeouts, limit};
 use crate::share::Lease;
 
 /// The most transactions in one frame.
@@ -46,11 +46,12 @@ pub async fn run(node: Arc<Node>) {
         node.workers.sleep(Duration::from_millis(timing.tick_ms.min(timing.forward_ms))).await;
         let (leader, now_ms) = (*node.leader.borrow(), node.time_ms());
         let round_trip_ms = node.peers.round_trip().as_millis() as u64;
-        let (first_ms, repeat_ms) = (
-            timing.tick_ms + timing.forward_ms + 2 * round_trip_ms,
-            timing.tick_ms + timing.forward_again_ms + 3 * round_trip_ms,
-        );
-        let overdue = node.pool.lock().transactions.overdue(leader, first_ms, repeat_ms, now_ms);
+        let timeouts = Timeouts {
+            first_ms: timing.tick_ms + timing.forward_ms + 2 * round_trip_ms,
+            repeat_ms: timing.tick_ms + timing.forward_again_ms + 3 * round_trip_ms,
+            most_lag_ms: timing.queue_ms,
+        };
+        let overdue = node.pool.lock().transactions.overdue(leader, timeouts, now_ms);
         if !overdue.is_empty() {
             let its_node = node.clone();
             node.workers.run(move || escalate(&its_node, overdue, leader, leader == me)).await;

@@ -22,7 +22,7 @@ use tidewater_wire::InboundLane;
 
 pub use lane::{Lane, Room};
 use rates::Rates;
-pub use transactions::{Origin, Overdue, Transactions};
+pub use transactions::{Origin, Overdue, Timeouts, Transactions};
 use waits::{UNKNOWN, Waits};
 
 /// How many rare submissions of one [`class`] may wait. The classes share no room, so neither a

@@ -7,12 +7,13 @@
 //! A share holds no more than the ledger has recently executed, which bounds the wait in time.
 //! Every signature in the pool has been checked.
 
-use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use hashbrown::{HashMap, HashSet};
 use tidewater_books::{AccountId, Block, Item, Sponsors, Transaction};
-use tidewater_proof::Digest;
+use tidewater_proof::{Digest, Height};
 use tidewater_wire::Credit;
 
 use super::limit;
@@ -70,6 +71,15 @@ pub struct Overdue {
     pub repeats: u32,
 }
 
+/// How long a transaction may wait before it is overdue.
+#[derive(Clone, Copy)]
+pub struct Timeouts {
+    pub first_ms: u64,
+    pub repeat_ms: u64,
+    /// The most that slow execution adds to both, so that a leader gains little by causing it.
+    pub most_lag_ms: u64,
+}
+
 /// A time, the id and arrival number of a transaction that was here then, and how often it had been overdue.
 type Watched = (u64, Digest, u64, u32);
 
@@ -78,6 +88,8 @@ pub struct Transactions {
     /// Those that were never overdue under this leader, and the others. Oldest first, some long gone.
     watched: [VecDeque<Watched>; 2],
     leader: u16,
+    /// When each proposed block that is not yet executed was first seen, by height.
+    proposals: BTreeMap<Height, u64>,
     arrivals: u64,
     /// The greatest virtual finish time among the transactions that have left.
     virtual_now: u64,
@@ -98,6 +110,7 @@ impl Default for Transactions {
             credit: Credit::new(LEAST_SHARE),
             watched: Default::default(),
             leader: 0,
+            proposals: BTreeMap::new(),
             arrivals: 0,
             virtual_now: 0,
             waiting: HashMap::new(),
@@ -128,6 +141,11 @@ impl Transactions {
         self.waiting.get_mut(id).map(|waiting| waiting.is_proposed = true).is_some()
     }
 
+    /// A leader has proposed a block at this height.
+    pub fn on_proposal(&mut self, height: Height, now_ms: u64) {
+        self.proposals.entry(height).or_insert(now_ms);
+    }
+
     /// So many items were executed. A transaction should wait for no longer than `window`.
     pub fn on_drained(&mut self, count: usize, window: Duration, now: Duration) {
         self.credit.expire(window, now);
@@ -145,13 +163,13 @@ impl Transactions {
 
     /// Those that were not proposed within `first_ms`, and those that still wait after each further
     /// `repeat_ms`. A new leader starts afresh, but is given at once what the last one left out.
-    pub fn overdue(
-        &mut self,
-        leader: u16,
-        first_ms: u64,
-        repeat_ms: u64,
-        now_ms: u64,
-    ) -> Vec<Overdue> {
+    ///
+    /// The time for which the oldest proposal has awaited its execution does not count, since an
+    /// overloaded ledger is slow under any leader.
+    pub fn overdue(&mut self, leader: u16, timeouts: Timeouts, now_ms: u64) -> Vec<Overdue> {
+        let Timeouts { first_ms, repeat_ms, most_lag_ms } = timeouts;
+        let oldest_ms = self.proposals.values().next().copied().unwrap_or(now_ms);
+        let lag_ms = now_ms.saturating_sub(oldest_ms).min(most_lag_ms);
         let [new, old] = &mut self.watched;
         if std::mem::replace(&mut self.leader, leader) != leader {
             old.drain(..).rev().for_each(|(_, id, arrival, _)| new.push_front((0, id, arrival, 0)));
@@ -159,7 +177,7 @@ impl Transactions {
         }
         // The ledger's time can leap back, and that must not hold anything up.
         let pop = |from: &mut VecDeque<Watched>, wait_ms| {
-            from.pop_front_if(|(since_ms, ..)| since_ms.abs_diff(now_ms) >= wait_ms)
+            from.pop_front_if(|(since_ms, ..)| since_ms.abs_diff(now_ms) >= wait_ms + lag_ms)
         };
         let mut overdue = Vec::new();
         while let Some((_, id, arrival, repeats)) =
@@ -285,6 +303,7 @@ impl Transactions {
     /// This block's transactions are about to be removed, so they need never return to the queue.
     pub fn on_executed(&mut self, block: &Block) {
         self.pending.retain(|it| !std::ptr::eq(&**it, block));
+        self.proposals = self.proposals.split_off(&block.height.next());
     }
 
     /// The first in the queue that pass `admit`, as many as fit in a block.
@@ -308,6 +327,8 @@ mod tests {
     use tidewater_proof::{LedgerId, NetworkId, SigningKey};
 
     use super::*;
+
+    const TIMEOUTS: Timeouts = Timeouts { first_ms: 40, repeat_ms: 200, most_lag_ms: 500 };
 
     fn deploy(account: u64, nonce: u64, size: usize) -> Transaction {
         let (key, action) =
@@ -396,6 +417,19 @@ mod tests {
     }
 
     #[test]
+    fn a_leader_is_not_blamed_for_the_time_that_its_blocks_await_execution_up_to_a_limit() {
+        let overdue = |executed, now_ms| {
+            let mut pool = Transactions::default();
+            pool.insert(deploy(0, 0, 1), Origin::Client, None, 1000);
+            pool.on_proposal(Height(1), 1010);
+            pool.on_proposal(Height(2), 1040);
+            pool.on_executed(&Block { height: Height(executed), ..Block::default() });
+            pool.overdue(0, TIMEOUTS, now_ms).len()
+        };
+        assert_eq!([overdue(0, 1539), overdue(0, 1540), overdue(1, 1100)], [0, 1, 1]);
+    }
+
+    #[test]
     fn a_proposal_puts_forwarding_off_once_and_a_new_leader_starts_afresh() {
         let mut pool = Transactions::default();
         for nonce in 0..2 {
@@ -403,7 +437,7 @@ mod tests {
         }
         assert!(pool.on_proposed(&deploy(0, 1, 1).id()));
         let mut overdue = |leader, now_ms| {
-            let all = pool.overdue(leader, 40, 200, now_ms);
+            let all = pool.overdue(leader, TIMEOUTS, now_ms);
             Vec::from_iter(all.iter().map(|it| (it.transaction.nonce(), it.repeats)))
         };
         assert_eq!(overdue(0, 1039), []);

@@ -10,11 +10,12 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BinaryHeap, HashMap, VecDeque},
+    collections::{BinaryHeap, VecDeque},
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
+use hashbrown::HashMap;
 use tidewater_books::Transaction;
 use tidewater_proof::{Decode, Digest, faults};
 use tidewater_wire::{Credit, pb::Declined};
@@ -295,7 +296,10 @@ impl Dispatch {
         let lacks = |it: &usize| !self.targets.contains(it) && (are_too_few || *it == self.leader);
         let added = Vec::from_iter(targets.iter().copied().filter(lacks));
         self.targets = targets;
-        for pending in self.in_flight.values_mut().filter(|_| !added.is_empty()) {
+        if added.is_empty() {
+            return;
+        }
+        for pending in self.in_flight.values_mut() {
             pending.send(&added, &mut self.outbox);
             self.resent += u64::from(!std::mem::replace(&mut pending.is_resent, true));
         }
