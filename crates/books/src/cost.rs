@@ -20,11 +20,14 @@ pub struct Cost {
 }
 
 impl Cost {
+    /// What a transaction that sends messages counts for beside them: its key, signature and receipt.
+    pub const ENVELOPE_BYTES: u64 = 128;
+
     /// The cost of `action`.
     pub fn of(action: &Action) -> Self {
         match action {
             Action::Send(orders) => {
-                let (mut bytes, mut fuel) = (0, 0);
+                let (mut bytes, mut fuel) = (Self::ENVELOPE_BYTES, 0);
                 for order in orders {
                     let granted = match order.payload {
                         Payload::Call { fuel, .. } => u64::from(fuel),

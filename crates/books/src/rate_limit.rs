@@ -3,8 +3,9 @@
 //! Every sponsor has an *allowance* of its own. A transaction that fits in it is never refused,
 //! whatever others do. Any other draws on the ledger's *shared* capacity.
 //! Part of that is reserved for moderate transactions of sponsors who have not drawn on it lately.
-//! Fuel is counted for all lanes together, because contracts can pass it on to any one of them. Allowances
-//! of fuel refill more slowly while their use together exceeds the shared rate.
+//! Fuel is counted for all lanes together, because contracts can pass it on to any one of them.
+//! Allowances together get the same rate once more. Beyond it they all refill more slowly, so the
+//! heaviest sponsors get equal parts and the light ones notice nothing (max-min fairness).
 //! A shared bucket admits a transaction of any size while it is not full, so small ones cannot starve
 //! large ones, and its long-run rate still holds.
 //!
@@ -26,8 +27,11 @@ const SHARED_BURST: u64 = SECOND / 2;
 const RESERVE_SHARES: u64 = 128;
 /// It is forgotten after this long in any case, which bounds the limiter's state.
 const LONGEST_MEMORY: u64 = 60 * SECOND;
-/// How many times more slowly allowances of fuel refill while their use exceeds the shared rate.
-const CONGESTION_FACTOR: u64 = 16;
+/// How many times more slowly allowances refill while their use together exceeds the shared rate.
+/// The default rates then hold against 512 sponsors.
+const CONGESTION_FACTOR: u64 = 32;
+/// By this time an allowance is full even at that speed.
+const LONGEST_CONGESTION: u64 = 8 * SECOND;
 
 /// The rates at which a ledger lets work out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,7 +44,15 @@ pub struct SharedRates {
 
 impl Default for SharedRates {
     fn default() -> Self {
-        Self { bytes_per_s: 16 << 20, fuel_per_s: 32_000_000 }
+        Self { bytes_per_s: 16 << 20, fuel_per_s: 16_000_000 }
+    }
+}
+
+impl SharedRates {
+    /// The fuel a second that one source's calls may pass on to third ledgers. An honest source lets
+    /// out twice its rate with the allowances, and the third part drains its bursts.
+    pub(crate) fn forwarded_fuel_per_s(self) -> u64 {
+        self.fuel_per_s.saturating_mul(3)
     }
 }
 
@@ -55,7 +67,7 @@ struct Resource {
 }
 
 const BYTES: Resource = Resource {
-    allowance_per_s: 256 << 10,
+    allowance_per_s: 512 << 10,
     allowance_burst: 128 << 10,
     moderate: MAX_DATA as u64 * 9 / 8,
     largest: MAX_TRANSACTION as u64 * 3 / 2,
@@ -115,42 +127,81 @@ impl Bucket {
 /// One sponsor's recent use of one resource.
 #[derive(Clone, Copy, Default)]
 struct Usage {
+    /// On the clock of allowances.
     allowance: Bucket,
     shared: Bucket,
 }
 
 canonical!(struct Usage { allowance, shared });
 
+/// A whole ledger's recent use of one resource.
+#[derive(Clone, Copy, Default)]
+struct Totals {
+    /// The limiter's own clock, in nanoseconds.
+    now: u64,
+    /// The clock by which allowances refill. It runs slowly during congestion.
+    allowance_now: u64,
+    shared: Bucket,
+    /// What all allowances together have covered.
+    allowances: Bucket,
+}
+
+canonical!(struct Totals { now, allowance_now, shared, allowances });
+
+impl Totals {
+    /// For how much longer allowances together are more than a burst ahead of the rate.
+    fn congestion(&self) -> u64 {
+        self.allowances.level(self.now).saturating_sub(SHARED_BURST)
+    }
+
+    fn advance(&mut self, elapsed: u64) {
+        let congested = self.congestion().min(elapsed);
+        self.allowance_now += elapsed - congested + congested / CONGESTION_FACTOR;
+        self.now += elapsed;
+    }
+
+    fn remembers(&self, usage: &Usage) -> bool {
+        usage.allowance.0 > self.allowance_now || usage.shared.0 > self.now
+    }
+}
+
 impl Resource {
     /// How long until the sponsor's own allowance covers `amount`, if it ever can.
-    fn allowance_wait(&self, usage: Usage, now: u64, amount: u64) -> Option<u64> {
+    fn allowance_wait(&self, totals: &Totals, usage: Usage, amount: u64) -> Option<u64> {
         let room = duration(self.allowance_burst.checked_sub(amount)?, self.allowance_per_s);
-        Some(usage.allowance.level(now).saturating_sub(room))
+        let wait = usage.allowance.level(totals.allowance_now).saturating_sub(room);
+        Some(wait.saturating_mul(CONGESTION_FACTOR).min(wait.saturating_add(totals.congestion())))
     }
 
-    fn is_covered(&self, usage: Usage, now: u64, amount: u64) -> bool {
-        amount == 0 || self.allowance_wait(usage, now, amount) == Some(0)
+    fn is_covered(&self, totals: &Totals, usage: Usage, amount: u64) -> bool {
+        amount == 0 || self.allowance_wait(totals, usage, amount) == Some(0)
     }
 
-    /// How long until `amount` is admitted, by the allowance or by the `shared` bucket.
-    fn wait(&self, usage: Usage, now: u64, amount: u64, shared: Bucket, per_s: u64) -> u64 {
-        let may_use_reserve = amount <= self.moderate && usage.shared.level(now) == 0;
+    /// How long until `amount` is admitted, by the allowance or by the shared bucket.
+    fn wait(&self, totals: &Totals, usage: Usage, amount: u64, per_s: u64) -> u64 {
+        if self.is_covered(totals, usage, amount) {
+            return 0;
+        }
+        let may_use_reserve = amount <= self.moderate && usage.shared.level(totals.now) == 0;
         // The reserve begins above the level that the largest transaction can leave.
         let reserve =
             if may_use_reserve { duration(self.largest, per_s) + SHARED_BURST } else { 0 };
-        let wait = shared.level(now).saturating_sub(SHARED_BURST + reserve);
-        self.allowance_wait(usage, now, amount).map_or(wait, |own| own.min(wait))
+        let wait = totals.shared.level(totals.now).saturating_sub(SHARED_BURST + reserve);
+        self.allowance_wait(totals, usage, amount).map_or(wait, |own| own.min(wait))
     }
 
-    /// Charges the allowance if it covers `amount`. Returns whether shared capacity must pay instead.
-    fn charge(&self, usage: &mut Usage, now: u64, amount: u64, per_s: u64) -> bool {
-        if self.is_covered(*usage, now, amount) {
-            usage.allowance.add(now, duration(amount, self.allowance_per_s));
-            return false;
+    /// Charges the allowance if it covers `amount`, and otherwise the shared bucket.
+    fn charge(&self, totals: &mut Totals, usage: &mut Usage, amount: u64, per_s: u64) {
+        let (now, time) = (totals.now, duration(amount, per_s));
+        if self.is_covered(totals, *usage, amount) {
+            usage.allowance.add(totals.allowance_now, duration(amount, self.allowance_per_s));
+            totals.allowances.add(now, time);
+            totals.allowances.0 = totals.allowances.0.min(now + LONGEST_CONGESTION);
+        } else {
+            usage.shared.add(now, time.saturating_mul(RESERVE_SHARES));
+            usage.shared.0 = usage.shared.0.min(now + LONGEST_MEMORY);
+            totals.shared.add(now, time);
         }
-        usage.shared.add(now, duration(amount, per_s).saturating_mul(RESERVE_SHARES));
-        usage.shared.0 = usage.shared.0.min(now + LONGEST_MEMORY);
-        true
     }
 }
 
@@ -159,20 +210,16 @@ impl Resource {
 pub struct RateLimiter {
     rates: SharedRates,
     pub(crate) sponsors: Sponsors,
-    /// The limiter's own clock, in nanoseconds.
-    now: u64,
-    bytes: Bucket,
-    fuel: Bucket,
-    /// The fuel that allowances have covered, against the shared rate.
-    allowed_fuel: Bucket,
+    bytes: Totals,
+    fuel: Totals,
     /// Bytes and fuel, for the sponsors that have anything in a bucket.
     usage: BTreeMap<AccountId, (Usage, Usage)>,
 }
 
 impl RateLimiter {
     pub(crate) fn new(rates: SharedRates, sponsors: Sponsors) -> Self {
-        let (bytes, fuel, allowed_fuel) = Default::default();
-        Self { rates, sponsors, now: 0, bytes, fuel, allowed_fuel, usage: BTreeMap::new() }
+        let (bytes, fuel, usage) = Default::default();
+        Self { rates, sponsors, bytes, fuel, usage }
     }
 
     /// The time that a block counts for. While the ledger's time stands still, as it does after fast
@@ -183,10 +230,10 @@ impl RateLimiter {
 
     /// Lets time pass.
     pub fn advance(&mut self, ms: u64) {
-        let now = self.now + ms.saturating_mul(MILLISECOND).min(LONGEST_MEMORY);
-        let is_in_use = |it: &Usage| it.allowance.0.max(it.shared.0) > now;
-        self.usage.retain(|_, (bytes, fuel)| is_in_use(bytes) || is_in_use(fuel));
-        self.now = now;
+        let elapsed = ms.saturating_mul(MILLISECOND).min(LONGEST_MEMORY);
+        self.bytes.advance(elapsed);
+        self.fuel.advance(elapsed);
+        self.usage.retain(|_, it| self.bytes.remembers(&it.0) || self.fuel.remembers(&it.1));
     }
 
     /// Learns of the accounts that have been opened since this copy was made.
@@ -205,7 +252,7 @@ impl RateLimiter {
 
     /// Whether the transaction fits in its sponsor's own allowance of bytes.
     pub(crate) fn is_within_allowance(&self, transaction: &Transaction) -> bool {
-        BYTES.is_covered(self.usage(transaction).0, self.now, transaction.cost().bytes)
+        BYTES.is_covered(&self.bytes, self.usage(transaction).0, transaction.cost().bytes)
     }
 
     /// Whether the transaction is within the limits now. This reads a few numbers and changes nothing,
@@ -213,11 +260,8 @@ impl RateLimiter {
     pub fn check(&self, transaction: &Transaction) -> Result<(), OverLimit> {
         let ((bytes, fuel), cost) = (self.usage(transaction), transaction.cost());
         let SharedRates { bytes_per_s, fuel_per_s } = self.rates;
-        let for_bytes = BYTES.wait(bytes, self.now, cost.bytes, self.bytes, bytes_per_s);
-        let for_fuel = match cost.fuel {
-            0 => 0,
-            amount => FUEL.wait(fuel, self.now, amount, self.fuel, fuel_per_s),
-        };
+        let for_bytes = BYTES.wait(&self.bytes, bytes, cost.bytes, bytes_per_s);
+        let for_fuel = FUEL.wait(&self.fuel, fuel, cost.fuel, fuel_per_s);
         let limit = match for_fuel > for_bytes {
             true => Limit::Fuel { per_s: fuel_per_s },
             false => Limit::Bytes { per_s: bytes_per_s },
@@ -236,36 +280,23 @@ impl RateLimiter {
     }
 
     pub(crate) fn charge(&mut self, account: AccountId, cost: &Cost) {
-        let (SharedRates { bytes_per_s, fuel_per_s }, now) = (self.rates, self.now);
         let (bytes, fuel) = self.usage.entry(self.sponsors.of(account)).or_default();
-        if BYTES.charge(bytes, now, cost.bytes, bytes_per_s) {
-            self.bytes.add(now, duration(cost.bytes, bytes_per_s));
-        }
-        let time = duration(cost.fuel, fuel_per_s);
-        if FUEL.charge(fuel, now, cost.fuel, fuel_per_s) {
-            return self.fuel.add(now, time);
-        }
-        if self.allowed_fuel.level(now) > SHARED_BURST {
-            let own = duration(cost.fuel, FUEL.allowance_per_s);
-            fuel.allowance.add(now, (CONGESTION_FACTOR - 1) * own);
-        }
-        self.allowed_fuel.add(now, time);
-        self.allowed_fuel.0 = self.allowed_fuel.0.min(now + CONGESTION_FACTOR * SHARED_BURST);
+        BYTES.charge(&mut self.bytes, bytes, cost.bytes, self.rates.bytes_per_s);
+        FUEL.charge(&mut self.fuel, fuel, cost.fuel, self.rates.fuel_per_s);
     }
 
     pub(crate) fn save(&self, out: &mut Vec<u8>) {
-        (self.now, self.bytes, self.fuel, self.allowed_fuel, Vec::from_iter(&self.usage))
-            .encode(out);
+        (self.bytes, self.fuel, Vec::from_iter(&self.usage)).encode(out);
         Vec::from_iter(self.sponsors.iter()).encode(out);
     }
 
     /// Reads what [`save`](Self::save) wrote into a new limiter.
     pub(crate) fn load(mut self, reader: &mut Reader) -> Result<Self, Malformed> {
-        let (now, bytes, fuel, allowed_fuel, usage): (u64, _, _, _, Vec<_>) = reader.read()?;
-        if now > u64::MAX / 2 {
+        let (bytes, fuel, usage): (Totals, Totals, Vec<_>) = reader.read()?;
+        if [bytes, fuel].iter().any(|it| it.now.max(it.allowance_now) > u64::MAX / 2) {
             return Err(Malformed::Invalid("rate limiter"));
         }
         reader.read::<Vec<_>>()?.into_iter().for_each(|sponsor| self.sponsors.push(sponsor));
-        Ok(Self { now, bytes, fuel, allowed_fuel, usage: usage.into_iter().collect(), ..self })
+        Ok(Self { bytes, fuel, usage: usage.into_iter().collect(), ..self })
     }
 }

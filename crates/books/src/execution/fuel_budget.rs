@@ -8,7 +8,7 @@
 //! traffic drains as fast as it can be delivered, and only a lane that is mostly calls waits for fuel.
 //!
 //! A contract can pass a call's fuel on to a third ledger while it burns almost none. Another bucket
-//! keeps each source to the rate at which an honest one lets fuel out, or a captured source could
+//! keeps each source to little more than an honest one can let out, or a captured source could
 //! fill the lane between two others with calls that take hours to run.
 
 use tidewater_proof::{LedgerId, canonical};

@@ -59,7 +59,7 @@ pub(crate) fn execute(
     let Books { rate_limiter, quotas, fuel_budget, .. } = books;
     let elapsed_ms = RateLimiter::block_duration_ms(books.header.time_ms, time_ms);
     rate_limiter.advance(elapsed_ms);
-    fuel_budget.refill(elapsed_ms, charter.shared_rates.fuel_per_s);
+    fuel_budget.refill(elapsed_ms, charter.shared_rates.forwarded_fuel_per_s());
     let usage = vec![SourceUsage::default(); frontiers.len()];
     let outbox = Outbox::open(charter.ledger, frontiers);
     let effects = Effects { entries: Vec::with_capacity(items.len()), ..Effects::default() };

@@ -168,9 +168,10 @@ fn a_captured_ledger_cannot_flood_the_lane_between_two_others_through_a_contract
         net.time_ms += 10;
         net.execute(B, flood.clone());
     }
-    let shared_calls_per_s = SharedRates::default().fuel_per_s / u64::from(MAX_FUEL);
+    // One second at three times the shared rate, and twice the burst.
+    let calls_per_s = 3 * SharedRates::default().fuel_per_s / u64::from(MAX_FUEL);
     let forwarded = net.sent(B, C);
-    assert!((shared_calls_per_s..=2 * shared_calls_per_s + 1).contains(&forwarded), "{forwarded}");
+    assert!((calls_per_s..=calls_per_s + 33).contains(&forwarded), "{forwarded}");
     assert_eq!(net.cursor(A, B), forwarded, "the rest wait, and none is refused");
 }
 

@@ -255,3 +255,53 @@ fn the_allowances_of_many_accounts_do_not_add_up_to_unbounded_fuel() {
     let [_, fuel] = [fuel_in_20_s(), fuel_in_20_s()];
     assert!(fuel < 20 * 2 * RATES.fuel_per_s, "{fuel}");
 }
+
+#[test]
+fn the_allowances_of_many_accounts_do_not_add_up_to_unbounded_bytes() {
+    let net = crowded();
+    let mut limiter = net.of(A).rate_limiter().clone();
+    let sign = |account, bytes| net.sign(A, account, 0, Action::Send(vec![notice(bytes)]));
+    let attacks = Vec::from_iter((100..300).map(|account| sign(AccountId(account), 20_000)));
+    let payment = sign(ALICE, 500);
+    let mut bytes_in_20_s = || {
+        let blocks = (0..400).map(|_| {
+            limiter.advance(50);
+            let taken = attacks.iter().filter(|it| limiter.admit(it).is_ok()).count() as u64;
+            assert_eq!(limiter.admit(&payment), Ok(()));
+            taken * 20_000
+        });
+        blocks.sum::<u64>()
+    };
+    let [_, bytes] = [bytes_in_20_s(), bytes_in_20_s()];
+    assert!(bytes < 21 * 2 * RATES.bytes_per_s, "{bytes}");
+}
+
+#[test]
+fn the_smallest_transaction_counts_for_no_less_than_its_size() {
+    let smallest = next(&crowded(), ALICE, Action::Send(vec![notice(0)]));
+    assert!(smallest.cost().bytes >= smallest.bytes().len() as u64);
+}
+
+/// Fifty accounts use their allowances and the shared rate on calls that a contract passes on.
+#[test]
+fn all_that_a_source_lets_out_can_be_passed_on_without_holding_up_its_lane() {
+    let mut net = crowded();
+    let code = assemble(
+        br#"(module (import "tidewater" "call" (func $call (param i32 i64 i32 i32)))
+            (memory (export "memory") 0) (func (export "handle")
+            (call $call (i32.const 2) (i64.const 0) (i32.const 0) (i32.const 0))))"#,
+    );
+    let deployment = net.sign(B, ALICE, 0, Action::Deploy { code: code.unwrap() });
+    let Verdict::Deployed(contract) = *verdict(&net.execute(B, deployment)) else { panic!() };
+    for _ in 0..160 {
+        net.time_ms += 50;
+        let calls = Action::Send(vec![call(B, contract, 250_000, "")]);
+        let items = HOSTILE.map(|account| next(&net, AccountId(account), calls.clone()).into());
+        net.execute_block(A, true, Vec::from_iter(items));
+        if net.cursor(A, B) < net.sent(A, B) {
+            net.carry(A, B);
+        }
+    }
+    assert!(net.sent(B, C) > 900, "{}", net.sent(B, C));
+    assert_eq!(net.cursor(A, B), net.sent(A, B));
+}

@@ -69,7 +69,8 @@ pub fn shared_rates(scenario: &Scenario) -> SharedRates {
         least.max((needed.fold(0.0, f64::max) * 1.25) as u64)
     };
     let bytes = |it: &Traffic| {
-        Cost::message_bytes(mean_size(it.payload) as u64, mean_fuel(it) as u64) as f64
+        let message = Cost::message_bytes(mean_size(it.payload) as u64, mean_fuel(it) as u64);
+        (message + Cost::ENVELOPE_BYTES / u64::from(batch(it).max(1))) as f64
     };
     SharedRates { bytes_per_s: peak(4 << 20, bytes), fuel_per_s: peak(8_000_000, mean_fuel) }
 }
