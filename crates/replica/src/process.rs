@@ -214,14 +214,14 @@ impl<'a> Process<'a> {
         }
         let routes = front.routes(replica.clone()).add_service(peer_service);
         let routes = routes.add_service(DiagnosticsServer::new(replica.clone()));
-        let (network, key) = (network.clone(), key.clone());
+        let (nodes, network, key) = (network.contacts(), network.clone(), key.clone());
         let known = move |identity: &_| {
             let is_theirs = |member: &Member| member.identity == *identity;
             network.knows(identity)
                 || replica.books().trust().committee().members().iter().any(is_theirs)
         };
         threads.handshakes.spawn(async move {
-            serve_on(listener, &key, routes, Limits::default(), known, runtimes).await;
+            serve_on(listener, &key, routes, Limits::default(), known, nodes, runtimes).await;
         });
         drop(there);
         Err(failure.await)

@@ -93,7 +93,7 @@ impl Default for Parameters {
             checkpoint_ms: NonZeroU64::new(40).expect("it is not zero"),
             snapshot_ms: 20_000,
             shared_bytes_per_s: 16 << 20,
-            shared_fuel_per_s: 32_000_000,
+            shared_fuel_per_s: 16_000_000,
             state_quota: 4 << 20,
             max_clock_skew_ms: 2000,
             recovery_delay_ms: 24 * 3_600_000,
@@ -388,6 +388,12 @@ impl Network {
             identity: replica.identity,
         };
         (0..).zip(self.replicas(ledger)).map(contact).collect()
+    }
+
+    /// Every replica, and every member of the first committee.
+    pub fn contacts(&self) -> Vec<Contact> {
+        let replicas = self.ledgers().flat_map(|ledger| self.replica_contacts(ledger));
+        replicas.chain(self.description().validators.iter().map(ValidatorInfo::contact)).collect()
     }
 
     /// Whether `identity` is a replica's, a listed relayer's, or that of a member of the first committee.

@@ -26,14 +26,16 @@ const PUBLIC_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00"
 
 const SUPPORTED: &str = "ring supports TLS 1.3, and takes any 32 bytes as an Ed25519 seed";
 
-/// AES-128 comes first because backlogs are bound by the cipher's speed.
+/// AES-128 comes first because backlogs are bound by the cipher's speed. The key exchange is X25519
+/// alone: a caller who may choose P-384 makes a handshake cost several times as much.
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but needs no CMake to build")]
 fn provider() -> Arc<CryptoProvider> {
     let cipher_suites = vec![
         ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
         ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
     ];
-    Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
+    let kx_groups = vec![ring::kx_group::X25519];
+    Arc::new(CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() })
 }
 
 /// A key in its self-signed envelope.

@@ -35,11 +35,11 @@ use rotation_task::{RotationHandle, RotationService, RotationTask};
 use service::Service;
 use tidewater_proof::{Epoch, Evidence, Genesis, Height, LedgerId, VerifyingKey};
 use tidewater_wire::{
-    Destination, Limits, Metrics, Network, NetworkError, Ration, Source,
+    Destination, Limits, Metrics, Network, NetworkError, Ration, Runtimes, Source,
     keyfile::{self, KeyError},
     listen,
     pb::{rotation_server::RotationServer, validator_server::ValidatorServer},
-    serve,
+    serve_on,
     tonic::service::Routes,
 };
 use tokio::{
@@ -157,8 +157,10 @@ pub async fn run(
         Routes::new(service.max_decoding_message_size(LARGEST_REQUEST)).add_service(rotation);
     let member = node.clone();
     let batch_window = voter::batch_window(network.description().parameters.checkpoint_ms.get());
+    let nodes = network.contacts();
     let known = move |it: &_| network.description().relayers.contains(it) || member.is_member(it);
-    let serving = serve(listener, &identity, routes, limits(), known);
+    let serving =
+        serve_on(listener, &identity, routes, limits(), known, nodes, Runtimes::current());
     let missed = watch::Sender::new(0);
     let publisher = node.clone();
     let mut publishing =

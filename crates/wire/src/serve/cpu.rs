@@ -3,9 +3,10 @@
 //!
 //! The connections of one [`Scheduler`] together get a fixed share of one core. While they want more,
 //! the one that has used least goes first, and a caller with many connections gets no more than one with few.
-//! A new connection starts where its caller's others left off, so reconnecting gains nothing.
+//! Likewise all the addresses of one [`Prefix`] get no more than its weight.
+//! A new connection starts where its prefixes' others left off, so reconnecting gains nothing.
 //! A connection may earn credit by bringing useful work, for itself and for its caller's other
-//! connections. While it has credit, it waits for nobody. After that it still has a larger share than
+//! connections. While it has credit, it waits for nobody. For a while after that it has a larger share than
 //! strangers, since a payer that has stopped sending must yet read the blocks with its receipts.
 //! A step cannot be interrupted, so the longest step bounds how long a light connection waits.
 
@@ -24,20 +25,48 @@ use rustix::time::{ClockId, clock_gettime};
 use tidewater_proof::VerifyingKey;
 use tokio::time::{Instant, Sleep, sleep_until};
 
+use super::prefix::Prefix;
+
 /// How far the connections may run ahead of their share.
 const BURST: Duration = Duration::from_millis(10);
 /// The most credit that a connection can save up.
 const MAX_CREDIT: Duration = Duration::from_millis(200);
-/// How many times a stranger's share a caller gets that has ever earned credit.
+/// How many times a stranger's share a caller gets that has lately earned credit.
 const CUSTOMER_WEIGHT: u32 = 64;
+/// For how long after the last time.
+const CUSTOMER_FOR: Duration = Duration::from_secs(60);
 /// How many callers are remembered, unless more than that are connected.
 const REMEMBERED: usize = 16_384;
 
-/// Whose connections count as one caller's.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+/// Whose connection it is.
+#[derive(Clone, Copy)]
 pub(super) enum Owner {
     Address(IpAddr),
     Identity(VerifyingKey),
+}
+
+/// Connections that have a bounded share together.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Group {
+    Prefix(Prefix),
+    Identity(VerifyingKey),
+}
+
+impl Group {
+    /// The owner's own comes first.
+    fn all_of(owner: Owner) -> Vec<Self> {
+        match owner {
+            Owner::Address(address) => Prefix::all_of(address).map(Self::Prefix).into(),
+            Owner::Identity(key) => vec![Self::Identity(key)],
+        }
+    }
+
+    fn weight(self) -> u32 {
+        match self {
+            Self::Prefix(prefix) => prefix.weight,
+            Self::Identity(_) => 1,
+        }
+    }
 }
 
 /// A place in the queue: the virtual start time, and a number that breaks ties.
@@ -55,23 +84,23 @@ struct Queue {
     virtual_now: Duration,
     waiting: BTreeMap<Ticket, Waker>,
     tickets: u64,
-    owners: HashMap<Owner, Shared>,
+    groups: HashMap<Group, Shared>,
 }
 
-/// What one owner's connections have in common.
+/// What one group's connections have in common.
 #[derive(Default)]
 struct Shared {
     connections: u32,
     /// Any of them may use it after its own. So a payer's receipts do not queue either.
     credit: Duration,
-    has_earned_credit: bool,
-    /// The latest virtual time at which a step of theirs ended.
+    customer_until: Option<Instant>,
+    /// The virtual time until which their steps have used up the group's share.
     finish: Duration,
 }
 
 impl Scheduler {
     pub fn new(share: f64) -> Self {
-        let (virtual_now, waiting, owners) = Default::default();
+        let (virtual_now, waiting, groups) = Default::default();
         let paid_until = Instant::now();
         Self(Arc::new(Mutex::new(Queue {
             share,
@@ -79,26 +108,30 @@ impl Scheduler {
             virtual_now,
             waiting,
             tickets: 0,
-            owners,
+            groups,
         })))
     }
 
     /// The share of a new connection.
     pub fn join(&self, owner: Owner) -> CpuShare {
         let mut queue = self.0.lock();
-        if queue.owners.len() >= REMEMBERED {
-            queue.owners.retain(|_, shared| shared.connections > 0);
+        if queue.groups.len() >= REMEMBERED {
+            queue.groups.retain(|_, shared| shared.connections > 0);
         }
-        let shared = queue.shared(owner);
-        shared.connections += 1;
-        let account = Mutex::new(Account { finish: shared.finish, ..Account::default() });
-        CpuShare(Some(Arc::new(Flow { queue: self.0.clone(), owner, account })))
+        let (groups, mut finish) = (Group::all_of(owner), Duration::ZERO);
+        for group in &groups {
+            let shared = queue.shared(*group);
+            shared.connections += 1;
+            finish = finish.max(shared.finish);
+        }
+        let account = Mutex::new(Account { finish, ..Account::default() });
+        CpuShare(Some(Arc::new(Flow { queue: self.0.clone(), groups, account })))
     }
 }
 
 impl Queue {
-    fn shared(&mut self, owner: Owner) -> &mut Shared {
-        self.owners.entry(owner).or_default()
+    fn shared(&mut self, group: Group) -> &mut Shared {
+        self.groups.entry(group).or_default()
     }
 
     fn wake_first(&self) {
@@ -108,8 +141,14 @@ impl Queue {
 
 struct Flow {
     queue: Arc<Mutex<Queue>>,
-    owner: Owner,
+    groups: Vec<Group>,
     account: Mutex<Account>,
+}
+
+impl Flow {
+    fn owner(&self) -> Group {
+        self.groups[0]
+    }
 }
 
 #[derive(Default)]
@@ -129,7 +168,8 @@ fn spend(credit: &mut Duration, cost: Duration) -> Duration {
 
 impl Drop for Flow {
     fn drop(&mut self) {
-        self.queue.lock().shared(self.owner).connections -= 1;
+        let mut queue = self.queue.lock();
+        self.groups.iter().for_each(|group| queue.shared(*group).connections -= 1);
     }
 }
 
@@ -163,26 +203,31 @@ impl CpuShare {
         let result = work();
         let (cost, mut account) = (thread_time().saturating_sub(began), flow.account.lock());
         let mut queue = flow.queue.lock();
-        let (virtual_now, shared) = (queue.virtual_now, queue.shared(flow.owner));
+        let (virtual_now, shared) = (queue.virtual_now, queue.shared(flow.owner()));
         let owed = spend(&mut shared.credit, spend(&mut account.credit, cost));
         if !owed.is_zero() {
-            let weight = if shared.has_earned_credit { CUSTOMER_WEIGHT } else { 1 };
-            account.finish = account.finish.max(virtual_now) + owed * shared.connections / weight;
-            shared.finish = shared.finish.max(account.finish);
-            queue.paid_until = queue.paid_until.max(Instant::now()) + owed.div_f64(queue.share);
+            let (now, start) = (Instant::now(), account.finish.max(virtual_now));
+            let weight = if shared.customer_until > Some(now) { CUSTOMER_WEIGHT } else { 1 };
+            for group in &flow.groups {
+                let (shared, part) = (queue.shared(*group), owed / (weight * group.weight()));
+                shared.finish = shared.finish.max(virtual_now) + part;
+                // The group that is most crowded for its weight decides.
+                account.finish = account.finish.max(start + part * shared.connections);
+            }
+            queue.paid_until = queue.paid_until.max(now) + owed.div_f64(queue.share);
         }
         result
     }
 
     /// Gives credit for useful work, and half as much again to all of the caller's connections.
     pub fn reward(&self, credit: Duration) {
-        if let Some(flow) = &self.0 {
+        if let Some(flow) = self.0.as_ref().filter(|_| !credit.is_zero()) {
             let mut account = flow.account.lock();
             account.credit = MAX_CREDIT.min(account.credit + credit);
             let mut queue = flow.queue.lock();
-            let shared = queue.shared(flow.owner);
+            let shared = queue.shared(flow.owner());
             shared.credit = MAX_CREDIT.min(shared.credit + credit / 2);
-            shared.has_earned_credit |= !credit.is_zero();
+            shared.customer_until = Some(Instant::now() + CUSTOMER_FOR);
         }
     }
 
@@ -190,7 +235,7 @@ impl CpuShare {
     pub(super) fn credit(&self) -> Duration {
         let Some(flow) = &self.0 else { return Duration::ZERO };
         let own = flow.account.lock().credit;
-        own + flow.queue.lock().shared(flow.owner).credit
+        own + flow.queue.lock().shared(flow.owner()).credit
     }
 
     /// Takes `penalty` from the credit, and suspends the connection for what the credit does not cover,
@@ -198,7 +243,7 @@ impl CpuShare {
     pub fn penalize(&self, penalty: Duration) {
         if let Some(flow) = &self.0 {
             let (mut account, now) = (flow.account.lock(), Instant::now());
-            let connections = flow.queue.lock().shared(flow.owner).connections;
+            let connections = flow.queue.lock().shared(flow.owner()).connections;
             let pause = spend(&mut account.credit, penalty) * connections;
             account.suspended_until =
                 Some(account.suspended_until.map_or(now, |it| it.max(now)) + pause);
@@ -240,7 +285,7 @@ impl Waiter<'_> {
             return Poll::Ready(Some(until));
         }
         let mut queue = self.flow.queue.lock();
-        if !queue.shared(self.flow.owner).credit.is_zero() {
+        if !queue.shared(self.flow.owner()).credit.is_zero() {
             return Poll::Ready(None);
         }
         queue.tickets += 1;
@@ -292,8 +337,9 @@ mod tests {
 
     const STEP: Duration = Duration::from_millis(1);
 
-    fn address(last: u8) -> Owner {
-        Owner::Address([10, 0, 0, last].into())
+    /// No two have a prefix in common.
+    fn address(number: u8) -> Owner {
+        Owner::Address([10, number, 0, 1].into())
     }
 
     fn spin() {
@@ -360,6 +406,42 @@ mod tests {
         payer.reward(STEP);
         payer.run(work(Arc::default(), 50)).await;
         assert!(steps.load(Relaxed) < 600, "{steps:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_payment_does_not_buy_a_larger_share_for_ever() {
+        let scheduler = Scheduler::new(0.5);
+        scheduler.join(address(1)).reward(STEP);
+        tokio::time::sleep(CUSTOMER_FOR).await;
+        let (_flood, steps) = flood(&scheduler, [address(1)].into_iter());
+        scheduler.join(address(0)).run(work(Arc::default(), 20)).await;
+        assert!(steps.load(Relaxed) < 100, "{steps:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stranger_is_not_starved_by_the_many_addresses_of_one_subnet() {
+        let scheduler = Scheduler::new(0.5);
+        let subnet = (1..200).map(|last| Owner::Address([11, 0, 0, last].into()));
+        let (_flood, steps) = flood(&scheduler, subnet);
+        scheduler.join(address(0)).run(work(Arc::default(), 50)).await;
+        assert!(steps.load(Relaxed) < 800, "{steps:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_subnet_gains_nothing_by_using_a_new_address_for_each_step() {
+        let (scheduler, steps) = (Scheduler::new(0.5), Arc::new(AtomicU32::new(0)));
+        let reconnect = |_| {
+            let (scheduler, steps) = (scheduler.clone(), steps.clone());
+            async move {
+                while let number @ ..2000 = steps.fetch_add(1, Relaxed) {
+                    let address = [0x2001, 0xdb8, 0, number as u16, 0, 0, 0, 1].into();
+                    scheduler.join(Owner::Address(address)).run(async { spin() }).await;
+                }
+            }
+        };
+        let _flood: JoinSet<()> = (0..100).map(reconnect).collect();
+        scheduler.join(address(0)).run(work(Arc::default(), 50)).await;
+        assert!(steps.load(Relaxed) < 800, "{steps:?}");
     }
 
     #[tokio::test(start_paused = true)]

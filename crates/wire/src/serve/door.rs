@@ -1,19 +1,23 @@
 //! Who may stay connected. Newcomers are always let in: a room that is over its ration loses one of
-//! its own, so no room can crowd another out. That one is from the address that takes most of the room,
+//! its own, so no room can crowd another out. That one is from the prefix that takes most of the room,
 //! if any takes much. Otherwise addresses count for nothing, since an attacker may have one for each connection.
+//! Each room has its own lock, so no node waits while strangers are counted.
 
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, HashMap},
-    net::{IpAddr, Ipv6Addr},
-    sync::Arc,
+    net::IpAddr,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tidewater_proof::VerifyingKey;
 use tokio_util::sync::CancellationToken;
 
-use super::{CpuShare, Limits, Ration};
+use super::{CpuShare, Limits, Ration, prefix::Prefix};
 
 /// An address takes much of a ration if it holds more than one part in so many.
 const FAIR_PARTS: usize = 64;
@@ -22,6 +26,8 @@ const FAIR_PARTS: usize = 64;
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Room {
     Handshakes,
+    /// Handshakes from the addresses of nodes.
+    NodeHandshakes,
     Strangers,
     Known(VerifyingKey),
 }
@@ -37,8 +43,7 @@ pub enum Flow {
 }
 
 struct Guest {
-    room: Room,
-    origin: IpAddr,
+    prefixes: [Prefix; 3],
     /// By [`Flow`].
     held: [usize; 3],
     /// The turn since which it has held more than its share without a break.
@@ -53,51 +58,59 @@ impl Guest {
     }
 }
 
-#[derive(Default)]
-struct Usage {
-    connections: usize,
-    bytes: usize,
-}
-
+/// One room's connections.
 struct Register {
-    limits: Limits,
-    /// By the turn at which they came.
+    room: Room,
+    ration: Ration,
+    /// In the order in which they came.
     guests: BTreeMap<u64, Guest>,
-    rooms: HashMap<Room, Usage>,
+    connections: HashMap<Prefix, usize>,
+    bytes: usize,
     turn: u64,
 }
 
 impl Register {
-    fn ration(&self, room: Room) -> Ration {
-        match room {
-            Room::Handshakes => Ration { connections: self.limits.handshakes, bytes: 0 },
-            Room::Strangers => self.limits.strangers,
-            Room::Known(_) => self.limits.known,
-        }
+    fn new(room: Room, limits: &Limits) -> Self {
+        let ration = match room {
+            Room::Handshakes | Room::NodeHandshakes => {
+                Ration { connections: limits.handshakes, bytes: 0 }
+            }
+            Room::Strangers => limits.strangers,
+            Room::Known(_) => limits.known,
+        };
+        let (guests, connections) = Default::default();
+        Self { room, ration, guests, connections, bytes: 0, turn: 0 }
     }
 
     fn insert(&mut self, number: u64, guest: Guest) {
-        let (room, ration) = (guest.room, self.ration(guest.room));
+        guest.prefixes.iter().for_each(|it| *self.connections.entry(*it).or_default() += 1);
         self.guests.insert(number, guest);
-        let usage = self.rooms.entry(room).or_default();
-        usage.connections += 1;
-        if usage.connections > ration.connections {
-            let crowd = self.candidates(room, ration.connections, |_| 1);
-            let mut ranks =
-                Vec::from_iter(crowd.iter().map(|(n, it)| (Reverse(it.cpu.credit()), *n)));
-            // Half of the strangers keep their places: those with most credit, and then the oldest.
-            // Of the others the oldest goes, so that each has time to do its business.
-            let kept = if room == Room::Strangers { ranks.len() / 2 } else { 0 };
-            ranks.select_nth_unstable(kept);
-            self.revoke(ranks[kept..].iter().map(|(_, number)| *number).min());
+        if self.guests.len() > self.ration.connections {
+            self.revoke(self.choose_connection_to_close());
         }
+    }
+
+    /// Half of the strangers keep their places: those with most credit, and then the oldest.
+    /// Of the others the oldest goes, so that each has time to do its business.
+    fn choose_connection_to_close(&self) -> Option<u64> {
+        let mut crowd = self.candidates(&self.connections, self.ration.connections);
+        if self.room != Room::Strangers {
+            return crowd.next().map(|(number, _)| *number);
+        }
+        let mut ranks = Vec::from_iter(crowd.map(|(n, it)| (Reverse(it.cpu.credit()), *n)));
+        let kept = ranks.len() / 2;
+        ranks.select_nth_unstable(kept);
+        ranks[kept..].iter().map(|(_, number)| *number).min()
     }
 
     fn remove(&mut self, number: u64) -> Option<Guest> {
         let guest = self.guests.remove(&number)?;
-        let usage = self.rooms.entry(guest.room).or_default();
-        usage.connections -= 1;
-        usage.bytes -= guest.bytes();
+        for prefix in guest.prefixes {
+            if let Some(count @ 2..) = self.connections.remove(&prefix) {
+                self.connections.insert(prefix, count - 1);
+            }
+        }
+        self.bytes -= guest.bytes();
         Some(guest)
     }
 
@@ -108,85 +121,84 @@ impl Register {
     }
 
     fn hold(&mut self, number: u64, flow: Flow, change: impl FnOnce(usize) -> usize) {
-        let Some(room) = self.guests.get(&number).map(|guest| guest.room) else { return };
-        let ration = self.ration(room);
-        let (Some(guest), Some(usage)) = (self.guests.get_mut(&number), self.rooms.get_mut(&room))
-        else {
-            return;
-        };
-        usage.bytes -= guest.bytes();
+        let Some(guest) = self.guests.get_mut(&number) else { return };
+        self.bytes -= guest.bytes();
         guest.held[flow as usize] = change(guest.held[flow as usize]);
-        usage.bytes += guest.bytes();
+        self.bytes += guest.bytes();
         self.turn += 1;
-        let heavy = guest.bytes() > ration.bytes / 2 / ration.connections.max(1);
+        let heavy = guest.bytes() > self.ration.bytes / 2 / self.ration.connections.max(1);
         guest.heavy_since = heavy.then(|| guest.heavy_since.unwrap_or(self.turn));
 
         // An honest caller's bytes move on, so whoever has been heavy for longest is a hoarder.
-        while self.rooms.get(&room).is_some_and(|usage| usage.bytes > ration.bytes) {
-            let crowd = self.candidates(room, ration.bytes, Guest::bytes);
-            let hoarder = crowd.iter().min_by_key(|(_, g)| g.heavy_since.unwrap_or(u64::MAX));
+        while self.bytes > self.ration.bytes {
+            let mut held = HashMap::<Prefix, usize>::new();
+            for guest in self.guests.values() {
+                guest.prefixes.iter().for_each(|it| *held.entry(*it).or_default() += guest.bytes());
+            }
+            let crowd = self.candidates(&held, self.ration.bytes);
+            let hoarder = crowd.min_by_key(|(_, it)| it.heavy_since.unwrap_or(u64::MAX));
             self.revoke(hoarder.map(|(number, _)| *number));
         }
     }
 
-    /// The guests of the origin that weighs most in `room`, if that is much of the `ration`, or else all.
+    /// The guests of the prefix that holds most for its weight, if that is much of the `ration`, or else all.
     fn candidates(
         &self,
-        room: Room,
+        held: &HashMap<Prefix, usize>,
         ration: usize,
-        weight: impl Fn(&Guest) -> usize,
-    ) -> Vec<(u64, &Guest)> {
-        let guests = || self.guests.iter().filter(|(_, guest)| guest.room == room);
-        let mut origins = BTreeMap::<IpAddr, usize>::new();
-        for (_, guest) in guests() {
-            *origins.entry(guest.origin).or_default() += weight(guest);
-        }
-        let heavy = origins.into_iter().filter(|(_, weight)| *weight > ration / FAIR_PARTS);
-        let origin = heavy.max_by_key(|(_, weight)| *weight).map(|(ip, _)| ip);
-        guests()
-            .filter(|(_, g)| origin.is_none_or(|ip| g.origin == ip))
-            .map(|(n, g)| (*n, g))
-            .collect()
-    }
-}
-
-/// One IPv6 subscriber has a whole /64 to call from.
-pub fn origin(address: IpAddr) -> IpAddr {
-    match address.to_canonical() {
-        IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
-        ip => ip,
+    ) -> impl Iterator<Item = (&u64, &Guest)> {
+        let parts = held.iter().map(|(prefix, held)| (held / prefix.weight as usize, *prefix));
+        let heaviest = parts.filter(|(part, _)| *part > ration / FAIR_PARTS).max();
+        let is_in = move |guest: &Guest| heaviest.is_none_or(|it| guest.prefixes.contains(&it.1));
+        self.guests.iter().filter(move |(_, guest)| is_in(guest))
     }
 }
 
 #[derive(Clone)]
-pub struct Door(Arc<Mutex<Register>>);
+pub struct Door(Arc<Rooms>);
+
+struct Rooms {
+    limits: Limits,
+    registers: Mutex<HashMap<Room, Arc<Mutex<Register>>>>,
+    admitted: AtomicU64,
+}
 
 impl Door {
     pub fn new(limits: Limits) -> Self {
-        let register = Register { limits, guests: BTreeMap::new(), rooms: HashMap::new(), turn: 0 };
-        Self(Arc::new(Mutex::new(register)))
+        Self(Arc::new(Rooms { limits, registers: Mutex::default(), admitted: 0.into() }))
     }
 
-    pub fn admit(&self, address: IpAddr) -> Arc<Pass> {
-        let (origin, revoked) = (origin(address), CancellationToken::new());
-        let mut register = self.0.lock();
-        register.turn += 1;
-        let (number, room) = (register.turn, Room::Handshakes);
+    fn register(&self, room: Room) -> Arc<Mutex<Register>> {
+        let new = || Arc::new(Mutex::new(Register::new(room, &self.0.limits)));
+        self.0.registers.lock().entry(room).or_insert_with(new).clone()
+    }
+
+    /// Lets a connection in, to make its handshake in `room`.
+    pub fn admit(&self, address: IpAddr, room: Room) -> Arc<Pass> {
+        let (prefixes, revoked) = (Prefix::all_of(address), CancellationToken::new());
+        let (number, first) = (self.0.admitted.fetch_add(1, Relaxed), self.register(room));
         let (held, heavy_since, cpu) = Default::default();
-        let guest = Guest { room, origin, held, heavy_since, cpu, revoked: revoked.clone() };
-        register.insert(number, guest);
-        Arc::new(Pass { door: self.clone(), number, revoked })
+        let guest = Guest { prefixes, held, heavy_since, cpu, revoked: revoked.clone() };
+        first.lock().insert(number, guest);
+        Arc::new(Pass { door: self.clone(), first, second: OnceLock::new(), number, revoked })
     }
 }
 
 /// One connection's place, given up when this is dropped.
 pub struct Pass {
     door: Door,
+    /// Its room during the handshake, and after it.
+    first: Arc<Mutex<Register>>,
+    second: OnceLock<Arc<Mutex<Register>>>,
     number: u64,
     revoked: CancellationToken,
 }
 
 impl Pass {
+    fn register(&self) -> MutexGuard<'_, Register> {
+        self.second.get().unwrap_or(&self.first).lock()
+    }
+
     pub fn number(&self) -> u64 {
         self.number
     }
@@ -197,18 +209,17 @@ impl Pass {
 
     /// Moves on from the handshake, before which no bytes are charged.
     pub fn enter(&self, room: Room, cpu: CpuShare) {
-        let mut register = self.door.0.lock();
-        if let Some(guest) = register.remove(self.number) {
-            register.insert(self.number, Guest { room, cpu, ..guest });
-        }
+        let Some(guest) = self.first.lock().remove(self.number) else { return };
+        let register = self.second.get_or_init(|| self.door.register(room));
+        register.lock().insert(self.number, Guest { cpu, ..guest });
     }
 
     pub fn charge(&self, flow: Flow, bytes: usize) {
-        self.door.0.lock().hold(self.number, flow, |held| held + bytes);
+        self.register().hold(self.number, flow, |held| held + bytes);
     }
 
     pub fn release(&self, flow: Flow, bytes: usize) {
-        self.door.0.lock().hold(self.number, flow, |held| held.saturating_sub(bytes));
+        self.register().hold(self.number, flow, |held| held.saturating_sub(bytes));
     }
 
     pub fn is_revoked(&self) -> bool {
@@ -218,7 +229,7 @@ impl Pass {
 
 impl Drop for Pass {
     fn drop(&mut self) {
-        self.door.0.lock().remove(self.number);
+        self.register().remove(self.number);
     }
 }
 
@@ -231,24 +242,36 @@ mod tests {
 
     const HONEST: IpAddr = IpAddr::V4(Ipv4Addr::new(200, 0, 0, 1));
 
+    /// No two have a prefix in common.
     fn addresses(count: usize) -> impl Iterator<Item = IpAddr> {
-        (0..count as u32).map(|number| Ipv4Addr::from_bits(number).into())
+        (0..count as u32).map(|number| Ipv4Addr::from_bits(number << 16).into())
     }
 
     #[test]
     fn idle_handshakes_from_many_addresses_keep_nobody_out() {
         let door = Door::new(Limits::default());
-        let _idle =
-            Vec::from_iter(addresses(Limits::default().handshakes).map(|it| door.admit(it)));
-        let validator = [(); 2].map(|()| door.admit(HONEST));
+        let _idle = Vec::from_iter(
+            addresses(Limits::default().handshakes).map(|it| door.admit(it, Room::Handshakes)),
+        );
+        let validator = [(); 2].map(|()| door.admit(HONEST, Room::Handshakes));
         assert!(validator.iter().all(|pass| !pass.is_revoked()));
+    }
+
+    #[test]
+    fn handshakes_from_ever_new_addresses_of_one_network_close_only_each_other() {
+        let door = Door::new(Limits::default());
+        let honest = door.admit(HONEST, Room::Handshakes);
+        let flood = (0..5000).map(|it| [0x2001, 0xdb8, it, 0, 0, 0, 0, 1u16].into());
+        let _flood = Vec::from_iter(flood.map(|it| door.admit(it, Room::Handshakes)));
+        assert!(!honest.is_revoked());
     }
 
     #[test]
     fn a_payer_keeps_its_connections_while_strangers_from_many_addresses_come_and_go() {
         let (door, scheduler) = (Door::new(Limits::default()), Scheduler::new(1.0));
         let enter = |address, credit| {
-            let (pass, cpu) = (door.admit(address), scheduler.join(Owner::Address(address)));
+            let (pass, cpu) =
+                (door.admit(address, Room::Handshakes), scheduler.join(Owner::Address(address)));
             cpu.reward(credit);
             pass.enter(Room::Strangers, cpu);
             pass

@@ -6,6 +6,8 @@
 mod cpu;
 mod door;
 mod meter;
+mod node_addresses;
+mod prefix;
 mod tab;
 
 use std::{
@@ -36,9 +38,10 @@ use self::{
     cpu::{Owner, Scheduler},
     door::{Door, Pass, Room},
     meter::{MeteredBody, MeteredSocket},
+    node_addresses::NodeAddresses,
 };
 use crate::{
-    Turns,
+    Contact, Turns,
     channel::{FRAME, WINDOW},
     tls,
 };
@@ -61,7 +64,7 @@ pub struct Ration {
 /// A server's bounds.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// Connections that have not yet finished their handshake.
+    /// Connections that have not yet finished their handshake: from nodes' addresses, and again from all others.
     pub handshakes: usize,
     /// For all strangers together.
     pub strangers: Ration,
@@ -69,7 +72,9 @@ pub struct Limits {
     pub known: Ration,
     /// Calls at once on one connection.
     pub streams: u32,
-    /// The share of one core for handshakes, and again for the public's work that has earned no credit.
+    /// The share of one core for handshakes from addresses that are no node's.
+    pub handshake_cpu: f64,
+    /// The same for the public's work that has earned no credit, and again for handshakes from nodes' addresses.
     pub public_cpu: f64,
     /// The same for all known identities together.
     pub known_cpu: f64,
@@ -82,6 +87,7 @@ impl Default for Limits {
             strangers: Ration { connections: 1024, bytes: 512 << 20 },
             known: Ration { connections: 32, bytes: 192 << 20 },
             streams: 128,
+            handshake_cpu: 0.1,
             public_cpu: 0.4,
             known_cpu: 0.8,
         }
@@ -109,7 +115,7 @@ impl Caller {
 
     /// The part of its address that it cannot change for free.
     pub fn origin(&self) -> IpAddr {
-        door::origin(self.address.ip())
+        prefix::origin(self.address.ip())
     }
 }
 
@@ -141,6 +147,14 @@ pub struct Runtimes {
     pub peer_throttles: Vec<(VerifyingKey, Turns)>,
 }
 
+impl Runtimes {
+    /// The current runtime for everybody.
+    pub fn current() -> Self {
+        let [public, known, peers] = [(); 3].map(|()| Handle::current());
+        Self { public, known, peers, peer_throttles: Vec::new() }
+    }
+}
+
 /// Serves `routes` as the holder of `key`. Never returns; dropping it closes every connection.
 /// `known` tells which identities get a ration of their own.
 pub async fn serve(
@@ -150,18 +164,18 @@ pub async fn serve(
     limits: Limits,
     known: impl Fn(&VerifyingKey) -> bool + Send + Sync + 'static,
 ) {
-    let [public, known_runtime, peers] = [(); 3].map(|()| Handle::current());
-    let runtimes = Runtimes { public, known: known_runtime, peers, peer_throttles: Vec::new() };
-    serve_on(listener, key, routes, limits, known, runtimes).await;
+    serve_on(listener, key, routes, limits, known, Vec::new(), Runtimes::current()).await;
 }
 
 /// The same, but only the handshakes are made on the current runtime.
+/// Handshakes from the addresses of `nodes` wait for no stranger's, nor do those of a known identity that calls again.
 pub async fn serve_on(
     listener: TcpListener,
     key: &SigningKey,
     routes: Routes,
     limits: Limits,
     known: impl Fn(&VerifyingKey) -> bool + Send + Sync + 'static,
+    nodes: Vec<Contact>,
     runtimes: Runtimes,
 ) {
     if let Err(error) = rlimit::increase_nofile_limit(1 << 16) {
@@ -174,12 +188,18 @@ pub async fn serve_on(
         limits,
         known: Box::new(known),
         runtimes,
-        handshake_cpu: Scheduler::new(limits.public_cpu),
+        node_addresses: NodeAddresses::default(),
+        node_handshake_cpu: Scheduler::new(limits.public_cpu),
+        handshake_cpu: Scheduler::new(limits.handshake_cpu),
         public_cpu: Scheduler::new(limits.public_cpu),
         known_cpu: Scheduler::new(limits.known_cpu),
     });
     let door = Door::new(limits);
     let mut connections = JoinSet::new();
+    for contact in nodes {
+        let server = server.clone();
+        connections.spawn(async move { server.node_addresses.look_up(contact).await });
+    }
     loop {
         let (socket, address) = match listener.accept().await {
             Ok(accepted) => accepted,
@@ -190,12 +210,16 @@ pub async fn serve_on(
             }
         };
         while connections.try_join_next().is_some() {}
-        let (server, pass) = (server.clone(), door.admit(address.ip()));
+        let (room, scheduler) = match server.node_addresses.contains(address.ip()) {
+            true => (Room::NodeHandshakes, server.node_handshake_cpu.clone()),
+            false => (Room::Handshakes, server.handshake_cpu.clone()),
+        };
+        let (server, pass) = (server.clone(), door.admit(address.ip(), room));
         connections.spawn(async move {
             tokio::select! {
                 biased;
                 () = pass.revoked() => tracing::debug!(%address, "closed a connection to make room"),
-                result = server.converse(socket, address, &pass) => if let Err(error) = result {
+                result = server.converse(socket, address, &pass, scheduler) => if let Err(error) = result {
                     tracing::trace!(%address, %error, "a connection failed");
                 },
             }
@@ -209,6 +233,8 @@ struct Server {
     limits: Limits,
     known: Box<dyn Fn(&VerifyingKey) -> bool + Send + Sync>,
     runtimes: Runtimes,
+    node_addresses: NodeAddresses,
+    node_handshake_cpu: Scheduler,
     handshake_cpu: Scheduler,
     public_cpu: Scheduler,
     known_cpu: Scheduler,
@@ -220,20 +246,22 @@ impl Server {
         socket: TcpStream,
         address: SocketAddr,
         pass: &Arc<Pass>,
+        handshake_cpu: Scheduler,
     ) -> io::Result<()> {
         socket.set_nodelay(true)?;
         // After a pause the backlog is full of callers who gave up. They are owed no handshake.
         if timeout(HANDSHAKE, socket.ready(Interest::READABLE)).await??.is_read_closed() {
             return Ok(());
         }
-        let address_owner = Owner::Address(door::origin(address.ip()));
-        let handshake = self.handshake_cpu.join(address_owner).run(self.tls.accept(socket));
+        let address_owner = Owner::Address(address.ip());
+        let handshake = handshake_cpu.join(address_owner).run(self.tls.accept(socket));
         let stream = timeout(HANDSHAKE, handshake).await??;
         let certificates = stream.get_ref().1.peer_certificates();
         let identity = certificates.and_then(<[_]>::first).and_then(tls::identity);
         let known = identity.filter(&self.known);
         let (room, cpu, runtime) = match known {
             Some(key) => {
+                self.node_addresses.record(key, address.ip());
                 (Room::Known(key), self.known_cpu.join(Owner::Identity(key)), &self.runtimes.known)
             }
             None => (Room::Strangers, self.public_cpu.join(address_owner), &self.runtimes.public),

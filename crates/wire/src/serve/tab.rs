@@ -48,7 +48,8 @@ mod tests {
     #[tokio::test]
     async fn strangers_who_fill_the_ration_lose_their_work_and_a_newcomer_gets_its_own_done() {
         let (door, all) = (Door::new(Limits::default()), Limits::default().strangers.bytes);
-        let [hoarder, newcomer] = [(); 2].map(|()| Tab(door.admit([127, 0, 0, 1].into())));
+        let [hoarder, newcomer] =
+            [(); 2].map(|()| Tab(door.admit([127, 0, 0, 1].into(), Room::Handshakes)));
         hoarder.0.enter(Room::Strangers, Default::default());
         newcomer.0.enter(Room::Strangers, Default::default());
         let mut hoard = Box::pin(hoarder.charged(all, pending::<()>()));

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_proof::SigningKey;
-use tidewater_wire::{Class, Contact, Dialer, Limits, Mesh, listen, serve, tonic::service::Routes};
+use tidewater_wire::{
+    Class, Contact, Dialer, Limits, Mesh, Runtimes, listen, serve_on, tonic::service::Routes,
+};
 use tokio::{sync::mpsc, task::JoinHandle, time::timeout};
 
 /// Long enough for any machine: no test here is about speed.
@@ -38,8 +40,10 @@ impl Receiver {
         let peers =
             vec![contact(0, &address), contact(1, "127.0.0.1:1"), contact(2, "127.0.0.1:1")];
         let (_, inbox, service) = Mesh::start(&Dialer::new(&key(0)), peers.clone(), 0);
+        let (routes, nodes) = (Routes::new(service), if known { peers.clone() } else { vec![] });
         let server = tokio::spawn(async move {
-            serve(listener, &key(0), Routes::new(service), limits, move |_| known).await;
+            serve_on(listener, &key(0), routes, limits, move |_| known, nodes, Runtimes::current())
+                .await;
         });
         Self { peers, inbox, server }
     }

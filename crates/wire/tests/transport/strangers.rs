@@ -14,6 +14,7 @@ use tower_service::Service;
 use crate::{EVENTUALLY, Receiver, key};
 
 const TIGHT: Limits = Limits {
+    handshake_cpu: 0.4,
     public_cpu: 0.4,
     known_cpu: 0.8,
     handshakes: 8,
@@ -64,13 +65,28 @@ async fn handshakes_that_never_end_keep_nobody_out() {
     thrown_out(&mut idlers, 100).await;
 }
 
+/// The strangers' share is so small that their first handshake uses it up for hours.
+#[tokio::test]
+async fn a_node_connects_while_strangers_have_used_up_the_time_for_handshakes() {
+    let mut receiver = Receiver::start(Limits { handshake_cpu: 1e-9, ..TIGHT }, true);
+    let mut strangers = JoinSet::new();
+    for network in 1..=20 {
+        let dialer = Dialer::anonymous().from_address([127, network, 0, 1].into());
+        let mut channel = dialer.channel(&receiver.peers[0]);
+        strangers.spawn(channel.call(http::Request::post("/").body(Body::empty()).unwrap()));
+    }
+    strangers.join_all().await;
+    let mesh = receiver.sender(&Dialer::new(&key(1)));
+    receiver.hears(&mesh, "let in").await;
+}
+
 #[tokio::test]
 async fn idle_connections_from_many_addresses_do_not_keep_a_newcomer_out() {
     let strangers = Ration { connections: 64, ..TIGHT.strangers };
     let mut receiver = Receiver::start(Limits { strangers, ..TIGHT }, false);
     let mut idlers = Vec::new();
     for host in 1..=64 {
-        let dialer = Dialer::anonymous().from_address([127, 0, 1, host].into());
+        let dialer = Dialer::anonymous().from_address([127, host, 0, 1].into());
         let mut channel = dialer.channel(&receiver.peers[0]);
         channel.call(http::Request::post("/").body(Body::empty()).unwrap()).await.unwrap();
         idlers.push(channel);
