@@ -25,7 +25,8 @@ pub use self::transactions::Accounts;
 use super::Tally;
 use crate::scenario::Behaviour;
 
-/// How many source addresses each behaviour uses in turn.
+/// How many source addresses each behaviour uses in turn. No two of them share a /16 prefix, by
+/// which a replica would count them together.
 const ADDRESSES: u32 = 64;
 /// How many connections a behaviour keeps open, unless opening them is its attack.
 const CONNECTIONS: usize = 16;
@@ -80,7 +81,8 @@ impl HostileUser {
         let replicas = self.network.replica_contacts(self.ledger);
         let (replica, host) =
             (number as usize % replicas.len(), number / replicas.len() as u32 % ADDRESSES);
-        (Ipv4Addr::new(127, 66, self.behaviour as u8, 1 + host as u8), replicas[replica].clone())
+        let prefix = 1 + (self.behaviour as u32 * ADDRESSES + host) % 254;
+        (Ipv4Addr::new(127, prefix as u8, self.behaviour as u8, 1), replicas[replica].clone())
     }
 
     fn connect(&self) -> LedgerClient<Channel> {

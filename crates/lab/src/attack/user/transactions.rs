@@ -6,7 +6,7 @@ use std::{collections::HashMap, ops::Range, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all};
 use parking_lot::Mutex;
 use rand::seq::{IndexedRandom, SliceRandom};
 use tidewater_books::{
@@ -132,7 +132,13 @@ pub async fn attack(user: &HostileUser, accounts: &Accounts) -> Result<()> {
             (user.connect(), in_flight.clone(), user.tally.clone());
         while readers.try_join_next().is_some() {}
         let reader = readers.spawn(async move {
-            let mut answers = client.submit(ReceiverStream::new(queued)).await.ok()?.into_inner();
+            // A request counts when its connection takes it, since many are dropped with the connection.
+            let its_tally = tally.clone();
+            let requests = ReceiverStream::new(queued).inspect(move |it: &pb::Transactions| {
+                its_tally.sent(it.transactions.len() as u64);
+                its_tally.sent_bytes(it.transactions.iter().map(|it| it.len() as u64).sum());
+            });
+            let mut answers = client.submit(requests).await.ok()?.into_inner();
             while let Some(pb::Declines { declines, .. }) = answers.message().await.ok()? {
                 tally.refused(declines.len() as u64);
                 let declined = Vec::from_iter(
@@ -152,8 +158,6 @@ pub async fn attack(user: &HostileUser, accounts: &Accounts) -> Result<()> {
         if connection.0.capacity() == 0 || connection.0.is_closed() {
             std::mem::replace(connection, open()).1.abort();
         }
-        user.tally.sent(transactions.len() as u64);
-        user.tally.sent_bytes(transactions.iter().map(|it| it.len() as u64).sum());
         _ = connection.0.try_send(pb::Transactions { transactions, wants_leader: false });
     })
     .await;
