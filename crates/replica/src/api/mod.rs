@@ -25,7 +25,7 @@ use tidewater_proof::LedgerId;
 use tidewater_store::Held;
 use tidewater_wire::pb::ledger_server::{Ledger, LedgerServer};
 use tidewater_wire::tonic::{Request, Response, Status, Streaming};
-use tidewater_wire::{MAX_MESSAGE, async_trait, pb};
+use tidewater_wire::{Caller, MAX_MESSAGE, async_trait, pb};
 use tokio::sync::watch;
 
 use crate::{Replica, Sealed};
@@ -222,8 +222,9 @@ impl Ledger for Api {
         if !self.0.replica.knows_its_lanes() || self.0.replica.is_lagging() {
             return Err(behind());
         }
-        let request = request.into_inner();
-        let granted = self.0.replica.claim(self.0.other_ledger(request.source)?, request.size);
+        let is_listed = Caller::of(&request).is_some_and(|caller| caller.is_known);
+        let pb::ClaimRequest { source, size } = request.into_inner();
+        let granted = self.0.replica.claim(self.0.other_ledger(source)?, size, is_listed);
         Ok(Response::new(pb::ClaimReply { granted: granted.map(Into::into) }))
     }
 

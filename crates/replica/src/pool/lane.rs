@@ -58,8 +58,8 @@ pub struct Lane {
     cursor: Sequence,
     /// By first message. None contains another, so their ends are in order too.
     held: BTreeMap<Sequence, Held>,
-    /// By chunk.
-    claims: BTreeMap<u64, Claim>,
+    /// By chunk: those of strangers, and those of listed relayers, whom no stranger can delay.
+    claims: [BTreeMap<u64, Claim>; 2],
     is_paused: bool,
     /// Whether the lane last stopped in the middle of a delivery, for want of fuel.
     is_throttled: bool,
@@ -70,7 +70,7 @@ impl Lane {
         Self {
             cursor,
             held: BTreeMap::new(),
-            claims: BTreeMap::new(),
+            claims: Default::default(),
             is_paused: false,
             is_throttled: false,
         }
@@ -81,7 +81,7 @@ impl Lane {
         self.is_paused = is_paused;
         if is_paused {
             self.held.clear();
-            self.claims.clear();
+            self.claims = Default::default();
         }
     }
 
@@ -167,7 +167,7 @@ impl Lane {
         self.held.retain(|&first, held| {
             held.end > cursor && !(is_stuck && first <= cursor && was_tried(&held.id))
         });
-        self.claims = self.claims.split_off(&(cursor.0 / CHUNK));
+        self.claims.iter_mut().for_each(|it| *it = it.split_off(&(cursor.0 / CHUNK)));
         if !is_stuck {
             self.is_throttled = self.held.range(..cursor).any(|(_, held)| was_tried(&held.id));
         }
@@ -175,12 +175,17 @@ impl Lane {
 
     /// What a relayer that can prove the lane up to `size` should deliver next: what is missing of
     /// the first messages that nobody has claimed, or else of the overdue chunk granted least often.
-    pub fn claim(&mut self, now: Duration, size: Sequence) -> Option<Range<Sequence>> {
+    pub fn claim(
+        &mut self,
+        now: Duration,
+        size: Sequence,
+        is_listed: bool,
+    ) -> Option<Range<Sequence>> {
         if self.is_paused {
             return None;
         }
         let horizon = size.0.min(self.cursor.0.saturating_add(WINDOW) / CHUNK * CHUNK);
-        let is_crowded = self.bytes() > CROWDED;
+        let (is_crowded, class) = (self.bytes() > CROWDED, usize::from(is_listed));
         let missing = (self.cursor.0 / CHUNK..horizon.div_ceil(CHUNK)).filter_map(|chunk| {
             let first = self.first_missing(Sequence(chunk * CHUNK).max(self.cursor));
             let end = Sequence(horizon.min((chunk + 1) * CHUNK));
@@ -189,7 +194,9 @@ impl Lane {
         let (_, chunk, range) = missing
             .take(if is_crowded { 1 } else { usize::MAX })
             .filter_map(|(chunk, range)| {
-                let Some(claim) = self.claims.get(&chunk) else { return Some((0, chunk, range)) };
+                let Some(claim) = self.claims[class].get(&chunk) else {
+                    return Some((0, chunk, range));
+                };
                 if claim.end < range.end {
                     return Some((0, chunk, range.start.max(claim.end)..range.end));
                 }
@@ -199,13 +206,13 @@ impl Lane {
             .min_by_key(|(grants, chunk, _)| (*grants, *chunk))?;
         let first_missing = self.first_missing(Sequence(chunk * CHUNK).max(self.cursor));
         let fresh = Claim { end: range.end, until: now + FIRST_CHANCE, grants: 1 };
-        match self.claims.get_mut(&chunk).filter(|claim| claim.end > first_missing) {
+        match self.claims[class].get_mut(&chunk).filter(|claim| claim.end > first_missing) {
             Some(claim) if claim.end < range.end => claim.end = range.end,
             Some(claim) => {
                 claim.until = if claim.grants == 1 { now + SECOND_CHANCE } else { claim.until };
                 claim.grants = claim.grants.saturating_add(1);
             }
-            None => _ = self.claims.insert(chunk, fresh),
+            None => _ = self.claims[class].insert(chunk, fresh),
         }
         Some(range)
     }
@@ -216,7 +223,7 @@ mod tests {
     use super::*;
 
     fn granted(lane: &mut Lane, now_ms: u64, size: u64) -> Option<Range<u64>> {
-        let range = lane.claim(Duration::from_millis(now_ms), Sequence(size))?;
+        let range = lane.claim(Duration::from_millis(now_ms), Sequence(size), true)?;
         Some(range.start.0..range.end.0)
     }
 
@@ -248,6 +255,13 @@ mod tests {
     }
 
     #[test]
+    fn a_strangers_claims_do_not_delay_a_listed_relayer() {
+        let lane = &mut Lane::new(Sequence(0));
+        while lane.claim(Duration::ZERO, Sequence(u64::MAX), false).is_some() {}
+        assert_eq!(granted(lane, 0, 3000), Some(0..3000));
+    }
+
+    #[test]
     fn a_paused_lane_wants_nothing_until_it_resumes() {
         let (lane, range) = (&mut Lane::new(Sequence(0)), Sequence(0)..Sequence(9));
         lane.set_paused(true);
@@ -273,7 +287,7 @@ mod tests {
     #[test]
     fn a_replica_three_full_blocks_behind_takes_all_that_its_peer_grants() {
         let (mut ahead, behind) = (Lane::new(Sequence(27 * CHUNK)), Lane::new(Sequence(0)));
-        let grants = std::iter::from_fn(|| ahead.claim(Duration::ZERO, Sequence(u64::MAX)));
+        let grants = std::iter::from_fn(|| ahead.claim(Duration::ZERO, Sequence(u64::MAX), true));
         let rooms = Vec::from_iter(grants.map(|chunk| behind.room(&chunk)));
         assert!(!rooms.is_empty() && rooms.iter().all(|room| *room == Room::Wanted));
     }

@@ -183,7 +183,11 @@ impl Replica {
     }
 
     /// Which messages a relayer that can prove `size` of them from `source` should bring next.
-    pub fn claim(&self, source: LedgerId, size: u64) -> Option<Range<Sequence>> {
-        self.node.pool.lock().lane(source)?.claim(self.node.workers.now(), Sequence(size))
+    pub fn claim(&self, source: LedgerId, size: u64, is_listed: bool) -> Option<Range<Sequence>> {
+        self.node.pool.lock().lane(source)?.claim(
+            self.node.workers.now(),
+            Sequence(size),
+            is_listed,
+        )
     }
 }
