@@ -15,9 +15,10 @@ use tidewater_wire::{Network, keyfile};
 use super::Target;
 use super::show::grouped;
 use crate::ledgers::{Ledgers, Patience};
-use crate::online::{seconds, with_client};
+use crate::online::{persist, seconds, with_client};
 use crate::output::Output;
 use crate::place::{Place, check_ledger};
+use crate::sender::may_pass;
 
 #[derive(clap::Args)]
 pub struct Signing {
@@ -71,7 +72,8 @@ pub(super) fn give(
     }
     with_client(place, async |site, client| {
         check_ledger(site.network(), lane.source)?;
-        let lanes = client.limits(lane.destination).await?;
+        let ask = async || client.limits(lane.destination).await;
+        let lanes = persist(signing.patience.timeout, may_pass, ask).await?;
         let now = lanes.iter().find(|it| it.source == lane.source).context("no such lane")?;
         let order = LimitOrder::new(lane, now.next_order, change(now)?);
         sign(order, file.as_deref(), &signing, site.network(), place, out).await
