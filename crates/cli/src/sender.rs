@@ -82,7 +82,11 @@ impl Sender {
                     self.timeout
                 )
             };
-            let sending = timeout(self.timeout, client.send(transaction.clone()));
+            let note = |limit: String| {
+                eprintln!("The transaction waits, because {}.", limit.replace(char::is_control, ""))
+            };
+            let sending =
+                timeout(self.timeout, client.send_noting_limits(transaction.clone(), note));
             let used = match sending.await.map_err(undecided)? {
                 Err(used @ Error::TurnedAway(Declined::NonceUsed, _)) => used,
                 Err(rejected @ Error::Rejected(_)) => {
@@ -158,7 +162,7 @@ impl Sender {
     }
 }
 
-fn may_pass(error: &Error) -> bool {
+pub fn may_pass(error: &Error) -> bool {
     matches!(error, Error::Unanswered(Unanswered::NotYet | Unanswered::Unavailable(_)))
 }
 

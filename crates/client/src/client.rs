@@ -71,10 +71,30 @@ impl Client {
     /// Sending the same one again is always safe, and gives the same answer within the retention.
     /// After that the answer is [`Error::TooOld`].
     pub async fn send(&self, transaction: Transaction) -> Result<Accepted, Error> {
+        self.send_noting_limits(transaction, |_| {}).await
+    }
+
+    /// The same. Whenever the transaction must wait for a limit, `note` is told which, and for how long.
+    pub async fn send_noting_limits(
+        &self,
+        transaction: Transaction,
+        mut note: impl FnMut(String),
+    ) -> Result<Accepted, Error> {
         let (session, mut events) = self.session(transaction.ledger())?;
         let failed = |why: String| Error::from(Unanswered::Unavailable(why));
         session.submit(transaction.clone(), 0).map_err(|busy| failed(busy.to_string()))?;
-        match events.recv().await.and_then(|batch| batch.events.into_iter().next()) {
+        let mut outcome = None;
+        while outcome.is_none()
+            && let Some(batch) = events.recv().await
+        {
+            for event in batch.events {
+                match event {
+                    Event::Deferred { detail, .. } => note(detail),
+                    event => outcome = outcome.or(Some(event)),
+                }
+            }
+        }
+        match outcome {
             Some(Event::Accepted { height, messages, verdict, .. }) => {
                 let bodies = transaction.orders().iter().map(|it| it.body(transaction.account()));
                 let named = messages.into_iter().zip(bodies);

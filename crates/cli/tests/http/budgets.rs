@@ -3,6 +3,9 @@
 
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use serde_json::json;
+use tidewater_books::{AccountId, Action, MAX_FUEL, Order, Payload};
+use tidewater_client::Wallet;
+use tidewater_proof::LedgerId;
 
 use crate::client::{Gateway, Response};
 use crate::rig::{Desk, SMALL, eventually, signal};
@@ -46,4 +49,26 @@ fn requests_that_wait_on_a_frozen_ledger_fill_only_that_ledgers_budget() {
     let others = ["/v1/ledgers/0/accounts/2", "/metrics", "/"].map(|it| gateway.get(it).status);
     replicas.iter().for_each(|pid| signal(*pid, Signal::CONT));
     assert_eq!(others, [200; 3]);
+}
+
+#[test]
+fn a_transaction_over_a_rate_is_told_the_limit_and_when_to_try_again() {
+    let desk = Desk::new();
+    let up = desk.up(SMALL);
+    let (gateway, site, ledger) = (Gateway::of(&up), desk.site(), LedgerId(0));
+    let key = site.faucet().unwrap().key(ledger, 7);
+    let mut wallet =
+        Wallet { network: site.network().id(), ledger, account: AccountId(7), key, nonce: 0 };
+    let payload = Payload::Call { fuel: MAX_FUEL, input: Default::default() };
+    let call = Order { destination: LedgerId(1), to: AccountId(1), expires_ms: None, payload };
+    // Each takes a second of the shared rate.
+    let requests = Vec::from_iter((0..20).map(|_| {
+        let signed = wallet.sign(Action::Send(vec![call.clone(); 16])).unwrap();
+        let body = json!({ "transaction": hex::encode(signed.bytes()) }).to_string();
+        gateway.begin("POST /v1/transactions", "Content-Type: application/json\r\n", &body)
+    }));
+    let refused = requests.into_iter().map(Response::read).find(|it| it.status == 503).unwrap();
+    assert!(refused.head.contains("retry-after: "));
+    let text = refused.text();
+    assert!(text.contains("fuel a second is used up: try again in"), "{text}");
 }

@@ -1,6 +1,9 @@
 //! What a session reports.
 
-use std::{ops::Range, time::Instant};
+use std::{
+    ops::Range,
+    time::{Duration, Instant},
+};
 
 use tidewater_books::{Reason, Rejection, Verdict};
 use tidewater_proof::{Height, Lane, LedgerId, MessageId, Sequence};
@@ -61,6 +64,15 @@ pub enum Event {
         reason: Declined,
         /// The same, in one replica's words.
         detail: String,
+    },
+    /// A transaction has met a limit, and the session will send it again. Its outcome is yet to come.
+    Deferred {
+        /// What it was submitted with.
+        tag: u64,
+        /// Which limit, in one replica's words.
+        detail: String,
+        /// How long that replica advises to wait.
+        retry_after: Duration,
     },
     /// The destination applied other bytes under the number of one of this session's messages.
     /// The session awaits it no longer, though a recovery of the lane may still deliver it.

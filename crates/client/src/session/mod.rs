@@ -113,7 +113,7 @@ impl Session {
         (Self { desks, options, _drivers: Arc::new(drivers) }, reader)
     }
 
-    /// Sends a transaction until it is final or turned away. Exactly one event with this `tag`
+    /// Sends a transaction until it is final or turned away. Exactly one event with this [tag](Event::tag)
     /// follows, and then receipts for its messages. Never blocks.
     pub fn submit(&self, transaction: Transaction, tag: u64) -> Result<(), Busy> {
         self.hand_in(transaction.ledger(), PendingTransaction::of(transaction, tag))

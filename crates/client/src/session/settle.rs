@@ -64,8 +64,13 @@ impl<'a> Settle<'a> {
             let (reason, retry_after) =
                 (decline.reason(), Duration::from_millis(decline.retry_after_ms));
             let refusal = Decline { replica, reason, retry_after };
+            let was_deferred = self.dispatch.deferred(&id).is_some();
             if let Some(pending) = self.dispatch.on_decline(&id, refusal, self.now) {
                 self.turn_away(pending, reason, &decline.detail);
+            } else if let Some(pending) = self.dispatch.deferred(&id).filter(|_| !was_deferred) {
+                let event =
+                    |tag| Event::Deferred { tag, detail: decline.detail.clone(), retry_after };
+                self.events.extend(pending.tags().map(event));
             }
         }
     }

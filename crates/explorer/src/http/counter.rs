@@ -15,7 +15,6 @@ use parking_lot::Mutex;
 use tidewater_books::Transaction;
 use tidewater_client::{Client, Error, Event, Events, Session};
 use tidewater_proof::LedgerId;
-use tidewater_wire::Unanswered;
 use tokio::sync::{mpsc, oneshot};
 
 use super::problem::{Answer, Problem};
@@ -27,32 +26,31 @@ const BYTES_A_SHIFT: usize = 64 << 20;
 #[derive(Default)]
 pub struct Counter(Mutex<BTreeMap<LedgerId, Weak<Shift>>>);
 
-type Verdict = Result<(), Error>;
-
 struct Shift {
     session: Session,
     bytes: AtomicUsize,
     /// By tag.
-    waiting: Mutex<Vec<Option<oneshot::Sender<Verdict>>>>,
+    waiting: Mutex<Vec<Option<Waiter>>>,
+}
+
+struct Waiter {
+    nonce: u64,
+    tell: oneshot::Sender<Answer<()>>,
 }
 
 impl Counter {
-    /// Waits until `transaction` is final, whatever its outcome, or is turned away.
+    /// Waits until `transaction` is final, whatever its outcome, or is turned away, or meets a limit.
     pub async fn hand_in(&self, client: &Client, transaction: Transaction) -> Answer<()> {
         let shift = self.shift(client, transaction.ledger())?;
         shift.bytes.fetch_add(transaction.bytes().len(), Relaxed);
         let (tell, verdict) = oneshot::channel();
         let tag = {
             let mut waiting = shift.waiting.lock();
-            waiting.push(Some(tell));
+            waiting.push(Some(Waiter { nonce: transaction.nonce(), tell }));
             waiting.len() - 1
         };
-        let nonce = transaction.nonce();
         shift.session.submit(transaction, tag as u64).map_err(|_| Problem::full())?;
-        match verdict.await.map_err(|_| Problem::full())? {
-            Err(Error::Unanswered(Unanswered::Pruned)) => Err(Error::TooOld(nonce).into()),
-            verdict => Ok(verdict?),
-        }
+        verdict.await.map_err(|_| Problem::full())?
     }
 
     fn shift(&self, client: &Client, ledger: LedgerId) -> Result<Arc<Shift>, Error> {
@@ -76,15 +74,20 @@ impl Counter {
 async fn announce(mut events: mpsc::Receiver<Events>, shift: Weak<Shift>) {
     while let Some((batch, shift)) = events.recv().await.zip(shift.upgrade()) {
         for event in batch.events {
-            let Some(tag) = event.tag() else { continue };
+            let tag = if let Event::Deferred { tag, .. } = event { Some(tag) } else { event.tag() };
+            let waiter = tag.and_then(|tag| shift.waiting.lock().get_mut(tag as usize)?.take());
+            let Some(Waiter { nonce, tell }) = waiter else { continue };
             let verdict = match event {
-                Event::TurnedAway { reason, detail, .. } => Err(Error::TurnedAway(reason, detail)),
-                Event::TooOld { .. } => Err(Unanswered::Pruned.into()),
+                Event::TurnedAway { reason, detail, .. } => {
+                    Err(Error::TurnedAway(reason, detail).into())
+                }
+                Event::TooOld { .. } => Err(Error::TooOld(nonce).into()),
+                Event::Deferred { detail, retry_after, .. } => {
+                    Err(Problem::limited(detail, retry_after))
+                }
                 _ => Ok(()),
             };
-            if let Some(tell) = shift.waiting.lock().get_mut(tag as usize).and_then(Option::take) {
-                tell.send(verdict).ok();
-            }
+            tell.send(verdict).ok();
         }
     }
 }

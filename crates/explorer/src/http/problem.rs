@@ -1,5 +1,7 @@
 //! The one shape of every error, as RFC 9457 has it.
 
+use std::time::Duration;
+
 use axum::{
     Json,
     http::{
@@ -48,7 +50,7 @@ impl Kind {
             Self::TurnedAway => (422, "/problems/turned-away", "Turned away"),
             Self::Unavailable => (503, "/problems/unavailable", "Unavailable"),
         };
-        Problem { kind, title, status, detail: detail.to_string() }
+        Problem { kind, title, status, detail: detail.to_string(), retry_after_s: 1 }
     }
 }
 
@@ -62,6 +64,9 @@ pub struct Problem {
     status: u16,
     /// The values that caused it, for a person.
     detail: String,
+    /// For the `Retry-After` header of a 503.
+    #[serde(skip)]
+    retry_after_s: u64,
 }
 
 impl Problem {
@@ -71,6 +76,13 @@ impl Problem {
 
     pub fn full() -> Self {
         Kind::Unavailable.because("the gateway is full: try again shortly")
+    }
+
+    /// The ledger will take a transaction only later. The time is one replica's word, so it is capped.
+    pub fn limited(detail: String, retry_after: Duration) -> Self {
+        let retry_after_s = retry_after.as_millis().div_ceil(1000).clamp(1, 60) as u64;
+        let detail = format!("the transaction must wait, because {detail}");
+        Self { retry_after_s, ..Kind::Unavailable.because(detail) }
     }
 
     /// Turns an error into its problem, with `detail` for what has not happened so far.
@@ -112,7 +124,8 @@ impl From<Unanswered> for Problem {
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
         let status = StatusCode::from_u16(self.status).unwrap_or(StatusCode::SERVICE_UNAVAILABLE);
-        let retry = (status == StatusCode::SERVICE_UNAVAILABLE).then_some([(RETRY_AFTER, "1")]);
+        let retry = (status == StatusCode::SERVICE_UNAVAILABLE)
+            .then_some([(RETRY_AFTER, self.retry_after_s)]);
         (status, retry, [(CONTENT_TYPE, MEDIA_TYPE)], Json(self)).into_response()
     }
 }

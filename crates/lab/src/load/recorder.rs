@@ -76,6 +76,7 @@ impl Recorder {
                 self.answered(*tag, Answer::GivenUp, Height(0));
             }
             Event::TurnedAway { tag, .. } => self.answered(*tag, Answer::TurnedAway, Height(0)),
+            Event::Deferred { .. } => {}
             Event::TooOld { tag, .. } => self.answered(*tag, Answer::TurnedAway, Height(0)),
             // The audit finds that the message has no receipt, and judges whether it should.
             Event::Displaced(id) | Event::ReceiptTooOld(id) => {

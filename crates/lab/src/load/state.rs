@@ -116,6 +116,7 @@ impl State {
             Event::Rejected { .. } | Event::TurnedAway { .. } | Event::TooOld { .. } => {
                 progress.answered += 1
             }
+            Event::Deferred { .. } => {}
             Event::Displaced(id) | Event::ReceiptTooOld(id) => {
                 let awaited = progress.awaited.entry(id.lane).or_default();
                 *awaited = awaited.saturating_sub(1);

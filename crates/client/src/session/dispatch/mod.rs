@@ -313,6 +313,11 @@ impl Dispatch {
         Some(pending)
     }
 
+    /// The transaction, if it waits for a limit to pass.
+    pub fn deferred(&self, id: &Digest) -> Option<&PendingTransaction> {
+        self.deferred.get(id)
+    }
+
     /// Stops sending a transaction.
     pub fn remove(&mut self, id: &Digest) -> Option<PendingTransaction> {
         let in_flight = self.in_flight.remove(id);
