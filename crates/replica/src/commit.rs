@@ -90,6 +90,7 @@ impl Committer {
             pool.follow_rates(rate_limiter, header.time_ms);
             pool.transactions.on_drained(durable.block.items.len(), queue, node.workers.now());
             pool.on_executed(&durable.block, header, &durable.inbound);
+            pool.transactions.remove_rivals(&durable.executed.entries);
         }
         node.on_executed(Link::of_header(header), &durable.block);
         crate::relay::forwarding::on_executed(node, &durable.block, header);

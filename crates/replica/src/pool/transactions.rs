@@ -4,6 +4,7 @@
 //! the second half is kept for sponsors who hold little, so that transactions which wait for a rate limit
 //! cannot keep out a payment. Nothing that was taken is evicted.
 //! Blocks are filled by fair queuing among the sponsors, by bytes, and in order within each sponsor.
+//! Of the transactions that share a nonce only one is proposed, since only one would count against the rates.
 //! A share holds no more than the ledger has recently executed, which bounds the wait in time.
 //! Every signature in the pool has been checked.
 
@@ -12,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hashbrown::{HashMap, HashSet};
-use tidewater_books::{AccountId, Block, Item, Sponsors, Transaction};
+use tidewater_books::{AccountId, Block, Entry, Item, MAX_DATA, Sponsors, Transaction};
 use tidewater_proof::{Digest, Height};
 use tidewater_wire::Credit;
 
@@ -35,12 +36,21 @@ struct Share {
     bytes: usize,
 }
 
-/// The largest share. One sponsor may fill half.
-const SHARE: Share = Share { count: 131_072, bytes: 48 << 20 };
+/// The largest share. One sponsor may fill half of its count and a quarter of its bytes.
+const SHARE: Share = Share { count: 131_072, bytes: 96 << 20 };
 /// The transactions in the smallest share.
 const LEAST_SHARE: usize = 16_384;
 /// A sponsor who holds no more than this may use the second half, which takes 128 such sponsors or more to fill.
 const LITTLE: Share = Share { count: 64, bytes: 128 << 10 };
+/// One who holds as few, but up to a message of the largest size, may fill three quarters.
+const MODERATE_BYTES: usize = MAX_DATA + LITTLE.bytes;
+
+/// An account, and one of its nonces.
+type Nonce = (AccountId, u64);
+
+fn nonce(transaction: &Transaction) -> Nonce {
+    (transaction.account(), transaction.nonce())
+}
 
 /// A place in the queue: the virtual finish time, in bytes, and the order of arrival.
 type Place = (u64, u64);
@@ -94,6 +104,8 @@ pub struct Transactions {
     /// The greatest virtual finish time among the transactions that have left.
     virtual_now: u64,
     waiting: HashMap<Digest, Waiting>,
+    /// How many of them have each nonce.
+    nonces: HashMap<Nonce, u32>,
     /// Those that are in none of the `pending` blocks, which the next draft follows.
     queue: BTreeMap<Place, Transaction>,
     pending: Vec<Arc<Block>>,
@@ -114,6 +126,7 @@ impl Default for Transactions {
             arrivals: 0,
             virtual_now: 0,
             waiting: HashMap::new(),
+            nonces: HashMap::new(),
             queue: BTreeMap::new(),
             pending: Vec::new(),
             senders: HashMap::new(),
@@ -222,12 +235,16 @@ impl Transactions {
         let used = self.shares.get(&origin).copied().unwrap_or_default();
         let size = transaction.bytes().len();
         let fits = |held: Share| {
-            let is_little = held.count < LITTLE.count && held.bytes + size <= LITTLE.bytes;
-            let parts = if is_little { 1 } else { 2 };
-            used.count < self.capacity() / parts && used.bytes + size <= SHARE.bytes / parts
+            // In quarters of the share.
+            let (count, bytes) = match (held.count < LITTLE.count, held.bytes + size) {
+                (true, bytes) if bytes <= LITTLE.bytes => (4, 4),
+                (true, ..=MODERATE_BYTES) => (3, 3),
+                _ => (2, 1),
+            };
+            used.count < self.capacity() * count / 4 && used.bytes + size <= SHARE.bytes * bytes / 4
         };
         let sender = || self.senders.get(&self.sponsors.of(transaction.account()));
-        // While the share is less than half full, the sponsor need not be looked up.
+        // While anybody would fit, the sponsor need not be looked up.
         fits(SHARE) || fits(sender().map(|it| it.held).unwrap_or_default())
     }
 
@@ -253,6 +270,7 @@ impl Transactions {
         }
         sender.finish = sender.finish.max(self.virtual_now) + size as u64;
         self.arrivals += 1;
+        *self.nonces.entry(nonce(&transaction)).or_default() += 1;
         let (id, place) = (transaction.id(), (sender.finish, self.arrivals));
         self.queue.insert(place, transaction.clone());
         let waiting = Waiting {
@@ -273,6 +291,9 @@ impl Transactions {
     pub fn remove(&mut self, id: &Digest) -> Option<u64> {
         let held = self.waiting.remove(id)?;
         self.queue.remove(&held.place);
+        if let Some(count @ 2..) = self.nonces.remove(&nonce(&held.transaction)) {
+            self.nonces.insert(nonce(&held.transaction), count - 1);
+        }
         let sender = self.senders.entry(held.sponsor).or_default();
         for share in [self.shares.entry(held.origin).or_default(), &mut sender.held] {
             share.count -= 1;
@@ -283,6 +304,20 @@ impl Transactions {
         }
         self.virtual_now = self.virtual_now.max(held.place.0);
         Some(held.arrived_ms)
+    }
+
+    /// Drops what is still here with a nonce that an executed block's `entries` have used.
+    pub fn remove_rivals(&mut self, entries: &[Entry]) {
+        let used = entries.iter().filter_map(|entry| match entry {
+            Entry::Transaction { account, nonce, .. } => Some((*account, *nonce)),
+            _ => None,
+        });
+        let used: HashSet<Nonce> = used.filter(|it| self.nonces.contains_key(it)).collect();
+        if !used.is_empty() {
+            let rivals =
+                self.waiting.iter().filter(|(_, it)| used.contains(&nonce(&it.transaction)));
+            Vec::from_iter(rivals.map(|(id, _)| *id)).iter().for_each(|id| _ = self.remove(id));
+        }
     }
 
     /// The next draft follows these blocks, which are not yet executed. Each is walked once.
@@ -317,13 +352,29 @@ impl Transactions {
             bytes += transaction.bytes().len();
             is_first || bytes <= limit::TRANSACTION_BYTES
         };
-        self.queue.values().filter(move |it| admit(it)).take_while(fits).cloned()
+        // Gathered only if some transaction has a rival, which is rare.
+        let mut taken = None;
+        let is_chosen = move |transaction: &&Transaction| {
+            let nonce = nonce(transaction);
+            if self.nonces.len() == self.waiting.len() || self.nonces.get(&nonce) == Some(&1) {
+                return admit(transaction);
+            }
+            let taken = taken.get_or_insert_with(|| self.pending_nonces());
+            !taken.contains(&nonce) && admit(transaction) && taken.insert(nonce)
+        };
+        self.queue.values().filter(is_chosen).take_while(fits).cloned()
+    }
+
+    fn pending_nonces(&self) -> HashSet<Nonce> {
+        let items = self.pending.iter().flat_map(|block| &block.items);
+        let held = items.filter_map(|item| self.waiting.get(&item.id()));
+        held.map(|waiting| nonce(&waiting.transaction)).collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tidewater_books::Action;
+    use tidewater_books::{Action, Verdict};
     use tidewater_proof::{LedgerId, NetworkId, SigningKey};
 
     use super::*;
@@ -360,7 +411,7 @@ mod tests {
                 _ = pool.insert(deploy(account, nonce, size), Origin::Client, None, 0)
             });
         }
-        assert!(pool.bytes() > SHARE.bytes * 9 / 20);
+        assert!(pool.bytes() > SHARE.bytes * 9 / 40);
         let honest = deploy(50, 0, 200);
         assert!(pool.insert(honest.clone(), Origin::Client, None, 0));
         assert_eq!(pool.select(|_| true).next(), Some(honest));
@@ -376,6 +427,31 @@ mod tests {
             pool.insert(deploy(account, 0, size - overhead), Origin::Client, None, 0);
         }
         assert!(pool.insert(deploy(50, 0, 200), Origin::Client, None, 0));
+    }
+
+    #[test]
+    fn a_few_sponsors_who_fill_all_they_can_leave_room_for_a_message_of_the_largest_size() {
+        let mut pool = Transactions::default();
+        for (nonce, size) in (0..).zip([MAX_DATA, 3 << 20, 100_000, 100_000, 10_000]) {
+            for account in 0..20 {
+                pool.insert(deploy(account, nonce, size), Origin::Client, None, 0);
+            }
+        }
+        assert!(pool.insert(deploy(50, 0, MAX_DATA), Origin::Client, None, 0));
+    }
+
+    #[test]
+    fn of_the_transactions_that_share_a_nonce_only_one_gets_into_a_block() {
+        let mut pool = Transactions::default();
+        (1..=3).for_each(|size| _ = pool.insert(deploy(0, 0, size), Origin::Client, None, 0));
+        let [chosen] = &Vec::from_iter(pool.select(|_| true))[..] else { panic!() };
+        let block = Block { items: vec![chosen.clone().into()], ..Block::default() };
+        pool.set_pending(&[Arc::new(block)]);
+        assert_eq!(pool.select(|_| true).count(), 0);
+        let (id, verdict) = (chosen.id(), Verdict::Deployed(AccountId(1)));
+        pool.remove(&id);
+        pool.remove_rivals(&[Entry::Transaction { account: AccountId(0), nonce: 0, id, verdict }]);
+        assert_eq!(pool.len(), 0);
     }
 
     #[test]
