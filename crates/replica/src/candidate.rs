@@ -8,7 +8,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use tidewater_books::{Block, Item, Transaction, Verifier};
+use tidewater_books::{Block, Entry, Item, Transaction, Verifier};
 use tidewater_proof::{
     Certificate, Certified, Committee, Delivery, Digest, Proven, Refusal, Submission,
 };
@@ -29,6 +29,8 @@ pub struct Candidate {
     /// The size of its transactions and delivered messages, and a rough one for the rest.
     pub bytes: usize,
     proven: HashMap<Digest, Proven>,
+    /// The transactions that execution skipped, if it is known how the block ended.
+    skipped: Option<HashSet<Digest>>,
     badly_signed: OnceLock<HashSet<Digest>>,
     is_kept: AtomicBool,
 }
@@ -62,9 +64,24 @@ impl Candidate {
             bytes: block.items.iter().map(size).sum(),
             block: Arc::new(block),
             proven,
+            skipped: None,
             badly_signed: OnceLock::new(),
             is_kept: AtomicBool::new(false),
         })
+    }
+
+    /// Takes the entries of an earlier execution, which the caller has authenticated, in place of
+    /// checking the transactions' signatures. One that has an entry was well signed. Any other had no
+    /// effect, which is also what a bad signature has.
+    pub fn with_entries(self, entries: &[Entry]) -> Self {
+        let mut skipped = HashSet::from_iter(transactions(&self.block).map(Transaction::id));
+        for entry in entries {
+            if let Entry::Transaction { id, .. } = entry {
+                skipped.remove(id);
+            }
+        }
+        skipped.shrink_to_fit();
+        Self { skipped: Some(skipped), ..self }
     }
 
     /// Whether [`Self::new`] might take long enough to be worth another thread.
@@ -89,7 +106,7 @@ impl Candidate {
     pub fn check<'a>(&'a self, node: &'a Node) -> impl Verifier + 'a {
         let badly_signed = self.badly_signed.get_or_init(|| {
             self.verify_certificates(node);
-            self.find_badly_signed(node)
+            self.skipped.clone().unwrap_or_else(|| self.find_badly_signed(node))
         });
         Checked { node, proven: &self.proven, badly_signed }
     }

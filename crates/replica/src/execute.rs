@@ -23,7 +23,7 @@ use crate::seal::{Durable, Input};
 use crate::workers::spread;
 use crate::{Failure, Runtime};
 
-/// Blocks whose signatures are checked side by side during a replay.
+/// Blocks that are read and checked side by side during a replay.
 const REPLAYED_AT_ONCE: usize = 32;
 /// How many final blocks may wait for the executor, and how many for the disk.
 pub const MAX_BATCH: usize = 64;
@@ -95,16 +95,18 @@ impl<R: Runtime> Executor<R> {
         let first = node.executed.borrow().height.next();
         for heights in (first.0..=committed.0).collect::<Vec<_>>().chunks(REPLAYED_AT_ONCE) {
             let load = |&height: &u64| {
-                let Held::Here(block) = node.store.block_at(Height(height))? else {
-                    return Err(Failure::MissingBlock(Height(height)));
+                let height = Height(height);
+                let (Held::Here(block), Held::Here(record)) =
+                    (node.store.block_at(height)?, node.store.record(height)?)
+                else {
+                    return Err(Failure::MissingBlock(height));
                 };
-                let candidate = Candidate::new(node, block)?;
+                let candidate = Candidate::new(node, block)?.with_entries(&record.entries);
                 drop(candidate.check(node));
-                Ok(candidate)
+                Ok((candidate, record.finality.and_then(|it| it.verify(node.genesis()).ok())))
             };
-            for candidate in spread(heights, 4, |share| share.iter().map(load).collect()) {
-                let candidate = candidate?;
-                let proof = node.stored_proof(candidate.block.height)?;
+            for loaded in spread(heights, 4, |share| share.iter().map(load).collect()) {
+                let (candidate, proof) = loaded?;
                 let (durable, rate_limiter) = self.execute(&candidate, proof)?;
                 node.store.commit(&durable.executed)?;
                 self.committer.hand_on(durable, rate_limiter).await;

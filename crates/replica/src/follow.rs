@@ -10,10 +10,10 @@ use std::time::Duration;
 use commonware_runtime::Clock;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use tidewater_books::Block;
-use tidewater_proof::{Finality, Height};
+use tidewater_books::entries_head;
+use tidewater_proof::Height;
 use tidewater_store::Scrubber;
-use tidewater_store::transfer::{self, Request, Response};
+use tidewater_store::transfer::{self, Past, Request, Response};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::candidate::Candidate;
@@ -223,14 +223,13 @@ pub async fn tend(context: impl Runtime, node: Arc<Node>) -> Result<(), Failure>
 }
 
 /// The block and its size, if its proof shows that it is this ledger's final one at `height`.
-fn check(
-    node: &Node,
-    height: Height,
-    (proof, block): (Finality, Block),
-) -> Option<(Fetched, usize)> {
-    let proof = proof.verify(node.genesis()).ok()?;
-    let candidate = Candidate::new(node, block).ok()?;
+fn check(node: &Node, height: Height, past: Past) -> Option<(Fetched, usize)> {
+    let proof = past.finality.verify(node.genesis()).ok()?;
+    let mut candidate = Candidate::new(node, past.block).ok()?;
     let (header, bytes) = (proof.header(), candidate.bytes);
+    if header.entries == entries_head(&past.entries) {
+        candidate = candidate.with_entries(&past.entries);
+    }
     let is_named =
         (header.ledger, header.height, header.block) == (node.ledger, height, candidate.digest);
     is_named.then(|| ((Arc::new(candidate), proof), bytes))

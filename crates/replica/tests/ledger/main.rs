@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "a test may panic anywhere")]
 
+mod catch_up;
 mod deliveries;
 mod faults;
 mod forwarding;

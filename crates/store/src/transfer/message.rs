@@ -3,8 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use tidewater_books::Block;
-use tidewater_proof::{Excerpt, Finality, Height, LedgerId, Sequence, canonical};
+use tidewater_proof::{Excerpt, Height, LedgerId, Sequence, canonical};
 
 use super::{ArchiveChunk, Manifest, Past};
 
@@ -70,8 +69,8 @@ pub enum Response {
     Chunk(Bytes),
     /// Answers [`Request::Excerpt`].
     Excerpt(Excerpt),
-    /// Answers [`Request::Blocks`].
-    Blocks(Vec<(Finality, Block)>),
+    /// Answers [`Request::Blocks`]. A block's entries are left out if they cannot be read.
+    Blocks(Vec<Past>),
     /// Answers [`Request::History`].
     History(Vec<Past>),
     /// The peer does not hold anything so old.

@@ -58,9 +58,12 @@ fn answer(store: &Store, request: &Request) -> Result<Response> {
             .map(Response::Excerpt),
         Request::Blocks { ref heights } => {
             let sealed = |height| {
-                store
-                    .finality(height)?
-                    .and_then(|proof| Ok(store.block_at(height)?.map(|b| (proof, b))))
+                // They only save the asker work, so damage to them must not withhold the block.
+                let record = store.record(height).ok().and_then(Held::here);
+                let entries = record.map(|record| record.entries).unwrap_or_default();
+                store.finality(height)?.and_then(|finality| {
+                    Ok(store.block_at(height)?.map(|block| Past { finality, entries, block }))
+                })
             };
             gather(heights.start.0..heights.end.0, sealed)?.map(Response::Blocks)
         }

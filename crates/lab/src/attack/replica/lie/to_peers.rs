@@ -1,8 +1,7 @@
 //! What a liar tells the replicas that are catching up: false heights, blocks and snapshots.
 
 use bytes::Bytes;
-use tidewater_books::Block;
-use tidewater_proof::{Decode, Encode, Finality, Height};
+use tidewater_proof::{Decode, Encode, Height};
 use tidewater_replica::Links;
 use tidewater_replica::frame::{Answer, Frame, Status};
 use tidewater_store::transfer::{Manifest, Past, Response};
@@ -45,8 +44,7 @@ impl Falsify for Response {
             Self::Manifests(manifests) => manifests.falsify(liar),
             Self::Chunk(chunk) => chunk.falsify(liar),
             Self::Excerpt(excerpt) => excerpt.falsify(liar),
-            Self::Blocks(blocks) => blocks.falsify(liar),
-            Self::History(heights) => heights.falsify(liar),
+            Self::Blocks(heights) | Self::History(heights) => heights.falsify(liar),
             Self::Pruned => *self = Self::NotYet,
             Self::NotYet | Self::Damaged | Self::Archive(_) => *self = Self::Pruned,
         }
@@ -61,24 +59,18 @@ impl Falsify for Manifest {
     }
 }
 
-/// Another block, under the true proof or under a header that names it.
-impl Falsify for (Finality, Block) {
-    fn falsify(&mut self, liar: &Liar) {
-        let (finality, block) = self;
-        block.falsify(liar);
-        if rand::random() {
-            finality.header.block = block.digest();
-            finality.falsify(liar);
-        }
-    }
-}
-
+/// Other entries, another proof, or another block under the true proof or under a header that names it.
 impl Falsify for Past {
     fn falsify(&mut self, liar: &Liar) {
-        match rand::random_range(0..3) {
+        match rand::random_range(0..4) {
             0 if !self.entries.is_empty() => self.entries.falsify(liar),
             1 => self.finality.falsify(liar),
-            _ => self.block.falsify(liar),
+            2 => self.block.falsify(liar),
+            _ => {
+                self.block.falsify(liar);
+                self.finality.header.block = self.block.digest();
+                self.finality.falsify(liar);
+            }
         }
     }
 }
