@@ -17,7 +17,7 @@ use crate::node::Node;
 use crate::workers::spread;
 
 /// Fewer signatures than this are not worth a thread of their own.
-const SIGNATURES_A_THREAD: usize = 384;
+const SIGNATURES_A_THREAD: usize = 1024;
 /// Fewer bytes than this are hashed sooner than another thread starts.
 const BYTES_A_THREAD: usize = 256 << 10;
 /// About what a certificate and its proofs take.

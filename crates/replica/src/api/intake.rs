@@ -26,12 +26,11 @@ use crate::{Declined, Relayed, Standing};
 const OVERHEAD: usize = 256;
 /// So few bytes are parsed sooner than another thread wakes.
 const INLINE: usize = 128 << 10;
-/// Fewer transactions than this cost much more each to check.
-const FEW: usize = 128;
-/// How many of one stream's large batches are checked at once.
+/// How many of one stream's full batches are checked at once.
 const BATCHES_AT_ONCE: usize = 6;
-/// So many are checked at a time. The penalty for bad ones falls due before the next are looked at.
-const CHUNK: usize = 512;
+/// A full batch, in which a signature costs half as much as among 200. Two are checked one after the other.
+/// The penalty for bad signatures falls due between them.
+const CHUNK: usize = 1024;
 /// So many bytes hold a few committees, whose keys take milliseconds to decode.
 const FEW_KEYS: usize = 32 << 10;
 
@@ -82,7 +81,8 @@ fn with_those_ready(
     let size = |batch: &[Bytes]| batch.iter().map(|bytes| bytes.len() + size_of::<Bytes>()).sum();
     let mut all = first.transactions;
     let mut bytes: usize = size(&all);
-    while bytes < 2 * INLINE
+    while all.len() < CHUNK
+        && bytes < 8 * INLINE
         && let Some(ready) = unconstrained(batches.message()).now_or_never()
         && let Some(next) = ready?
     {
@@ -134,7 +134,8 @@ impl Parts {
                         }
                     }
                 };
-                if count < FEW {
+                // While a part of a batch is checked, the next one grows.
+                if count < CHUNK {
                     answer.await;
                 } else {
                     tokio::spawn(visitor.cpu.clone().run(answer));
@@ -156,7 +157,8 @@ impl Parts {
         let size = |batch: &[Bytes]| batch.iter().map(|bytes| bytes.len() + OVERHEAD).sum();
         let take_chunks = async {
             let mut declines = Vec::new();
-            for (number, chunk) in batch.chunks(CHUNK).enumerate() {
+            let parts = (batch.len() / CHUNK).max(1);
+            for (number, chunk) in batch.chunks(batch.len().div_ceil(parts).max(1)).enumerate() {
                 if number > 0 {
                     yield_now().await;
                 }

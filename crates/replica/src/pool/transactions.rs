@@ -5,7 +5,7 @@
 //! cannot keep out a payment. Nothing that was taken is evicted.
 //! Blocks are filled by fair queuing among the sponsors, by bytes, and in order within each sponsor.
 //! Of the transactions that share a nonce only one is proposed, since only one would count against the rates.
-//! A share holds no more than the ledger has recently executed, which bounds the wait in time.
+//! Each half holds no more than the ledger has recently executed, which bounds the wait in time.
 //! Every signature in the pool has been checked.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -37,8 +37,8 @@ struct Share {
 }
 
 /// The largest share. One sponsor may fill half of its count and a quarter of its bytes.
-const SHARE: Share = Share { count: 131_072, bytes: 96 << 20 };
-/// The transactions in the smallest share.
+const SHARE: Share = Share { count: 262_144, bytes: 96 << 20 };
+/// The transactions in the first half of the smallest share.
 const LEAST_SHARE: usize = 16_384;
 /// A sponsor who holds no more than this may use the second half, which takes 128 such sponsors or more to fill.
 const LITTLE: Share = Share { count: 64, bytes: 128 << 10 };
@@ -166,7 +166,7 @@ impl Transactions {
     }
 
     fn capacity(&self) -> usize {
-        self.credit.limit().min(SHARE.count)
+        (2 * self.credit.limit()).min(SHARE.count)
     }
 
     /// Whether [`Self::overdue`] has nothing to look at.
@@ -484,12 +484,12 @@ mod tests {
     }
 
     #[test]
-    fn the_pool_takes_no_more_than_the_ledger_has_recently_executed() {
+    fn each_half_of_a_share_takes_no_more_than_the_ledger_has_recently_executed() {
         let (mut pool, ms) = (Transactions::default(), Duration::from_millis);
         (0..10).for_each(|block| pool.on_drained(5000, ms(200), ms(50 * block)));
-        assert_eq!(pool.room(Origin::Client), 25_000);
+        assert_eq!(pool.room(Origin::Client), 50_000);
         pool.on_drained(0, ms(200), ms(1000));
-        assert_eq!(pool.room(Origin::Client), LEAST_SHARE);
+        assert_eq!(pool.room(Origin::Client), 2 * LEAST_SHARE);
     }
 
     #[test]
