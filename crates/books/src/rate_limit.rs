@@ -11,8 +11,7 @@
 //!
 //! Execution holds the limiter that decides. A replica runs copies ahead of it, to refuse early.
 
-use std::collections::BTreeMap;
-
+use hashbrown::HashMap;
 use tidewater_proof::{Encode, LedgerId, Malformed, Reader, canonical};
 
 use crate::sponsors::Sponsors;
@@ -212,8 +211,8 @@ pub struct RateLimiter {
     pub(crate) sponsors: Sponsors,
     bytes: Totals,
     fuel: Totals,
-    /// Bytes and fuel, for the sponsors that have anything in a bucket.
-    usage: BTreeMap<AccountId, (Usage, Usage)>,
+    /// Bytes and fuel, for the sponsors that have anything in a bucket. Nothing depends on its order.
+    usage: HashMap<AccountId, (Usage, Usage)>,
 }
 
 impl RateLimiter {
@@ -234,6 +233,7 @@ impl RateLimiter {
         self.bytes.advance(elapsed);
         self.fuel.advance(elapsed);
         self.usage.retain(|_, it| self.bytes.remembers(&it.0) || self.fuel.remembers(&it.1));
+        self.usage.shrink_to(4 * self.usage.len() + 1024);
     }
 
     /// Learns of the accounts that have been opened since this copy was made.
@@ -286,7 +286,9 @@ impl RateLimiter {
     }
 
     pub(crate) fn save(&self, out: &mut Vec<u8>) {
-        (self.bytes, self.fuel, Vec::from_iter(&self.usage)).encode(out);
+        let mut usage = Vec::from_iter(&self.usage);
+        usage.sort_unstable_by_key(|(sponsor, _)| **sponsor);
+        (self.bytes, self.fuel, usage).encode(out);
         Vec::from_iter(self.sponsors.iter()).encode(out);
     }
 

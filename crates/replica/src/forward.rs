@@ -65,7 +65,9 @@ fn escalate(node: &Node, overdue: Vec<Overdue>, leader: u16, is_leading: bool) {
     for Overdue { transaction, origin, repeats } in overdue {
         // The leader is not to blame for what has met a rate limit or lost its nonce meanwhile.
         // The client sends it again, and is told why.
-        if repeats > 0 && books.admits(&transaction).is_err() {
+        if books.has_used(transaction.account(), transaction.nonce())
+            || repeats > 0 && books.admits(&transaction).is_err()
+        {
             node.pool.lock().transactions.remove(&transaction.id());
         } else if !is_leading {
             is_ignored |= repeats > 1;

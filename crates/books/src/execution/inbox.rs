@@ -4,11 +4,10 @@
 
 use tidewater_proof::{Bodies, Delivery, MessageId, Run, Sequence};
 
-use super::Execution;
+use super::{Execution, LOOK_AHEAD};
 use crate::{AccountId, Applied, Asset, Body, Content, Entry, Reason, Refused, Verifier};
 
-const LOOK_AHEAD: usize = 64;
-/// About what so many transfers take.
+/// About what [`LOOK_AHEAD`] transfers take.
 const LOOK_AHEAD_BYTES: usize = 12 << 10;
 
 /// What became of a message that was not refused.

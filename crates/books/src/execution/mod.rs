@@ -24,6 +24,9 @@ pub(crate) use transactions::{admit, check_limits};
 /// How many of a block's submissions are looked at. Each may cost a signature check.
 pub const MAX_SUBMISSIONS: usize = 256;
 
+/// How many transactions or messages have their accounts read together, before they are executed.
+const LOOK_AHEAD: usize = 64;
+
 /// What a block's items have produced.
 #[derive(Default)]
 pub(crate) struct Effects {
@@ -78,7 +81,10 @@ pub(crate) fn execute(
         effects,
     };
     let mut submissions = 0;
-    for item in items {
+    for (index, item) in items.iter().enumerate() {
+        if index % LOOK_AHEAD == 0 {
+            execution.fetch_senders(&items[index..items.len().min(index + LOOK_AHEAD)]);
+        }
         match item {
             Item::Transaction(transaction) => execution.transact(transaction, verifier),
             Item::Submission(submission) if submissions < MAX_SUBMISSIONS => {

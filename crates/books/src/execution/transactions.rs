@@ -1,15 +1,13 @@
 //! A transaction's effects: all of them, or none but the use of its nonce.
 //! Whatever is accepted here can be delivered, since sizes are enforced here and not there.
 
-use std::collections::BTreeMap;
-
-use tidewater_proof::{LedgerId, Sequence};
+use tidewater_proof::LedgerId;
 
 use super::Execution;
 use crate::{
-    AccountId, Action, Charter, Entry, Limit, MAX_CODE, MAX_FUEL, MAX_TRANSACTION_FUEL, Order,
-    OverLimit, Payload, RateLimiter, Rejection, Span, Transaction, Trust, TurnedAway, Verdict,
-    Verifier, accounts::Accounts,
+    AccountId, Action, Charter, Entry, Item, Limit, MAX_CODE, MAX_FUEL, MAX_TRANSACTION_FUEL,
+    Order, OverLimit, Payload, RateLimiter, Rejection, Span, Transaction, Trust, TurnedAway,
+    Verdict, Verifier, accounts::Accounts,
 };
 
 /// How long to wait for a lane's backlog to shrink. Nothing here can tell when it will.
@@ -94,6 +92,25 @@ fn admit_size(bytes: &[u8], limit: usize) -> Result<(), TurnedAway> {
 }
 
 impl Execution<'_> {
+    /// Reads the accounts of these items' senders, and changes nothing. In so short a loop the cache
+    /// misses overlap, where executing would wait for each in turn.
+    pub(super) fn fetch_senders(&self, items: &[Item]) {
+        let mut sum = 0;
+        for item in items {
+            let Item::Transaction(transaction) = item else { continue };
+            let account = transaction.account();
+            sum ^= self.charter.key(account).map_or(0, |key| u64::from(key.0[0]));
+            sum ^= self.accounts.gaps(account) as u64;
+            if let Some(Order { payload, .. }) = transaction.orders().first() {
+                sum ^= payload.data().last().map_or(0, |byte| u64::from(*byte));
+                if let Payload::Transfer { asset, .. } = payload {
+                    sum ^= self.accounts.balance(account, *asset).unwrap_or(0);
+                }
+            }
+        }
+        std::hint::black_box(sum);
+    }
+
     pub(super) fn transact(&mut self, transaction: &Transaction, verifier: &mut impl Verifier) {
         let sent = |destination| self.outbox.next(destination).0;
         if admit(self.charter, self.accounts, transaction).is_err()
@@ -134,27 +151,34 @@ impl Execution<'_> {
 
     /// The numbers that `orders` would get, if every lane has room.
     fn spans(&self, orders: &[Order]) -> Result<Vec<Span>, Rejection> {
-        let mut counts = BTreeMap::<LedgerId, u64>::new();
-        orders.iter().for_each(|order| *counts.entry(order.destination).or_default() += 1);
-        let spans = counts.into_iter().map(|(destination, count)| {
-            let first = self.outbox.next(destination);
-            let span = Span { destination, sequences: first..Sequence(first.0 + count) };
-            self.has_room(destination, count)
-                .then_some(span)
-                .ok_or(Rejection::LaneFull { destination })
-        });
-        spans.collect()
+        let mut spans = Vec::<Span>::with_capacity(1);
+        for &Order { destination, .. } in orders {
+            match spans.binary_search_by_key(&destination, |span| span.destination) {
+                Ok(at) => spans[at].sequences.end.0 += 1,
+                Err(at) => {
+                    let first = self.outbox.next(destination);
+                    spans.insert(at, Span { destination, sequences: first..first.next() });
+                }
+            }
+        }
+        for Span { destination, sequences } in &spans {
+            if !self.has_room(*destination, sequences.end.0 - sequences.start.0) {
+                return Err(Rejection::LaneFull { destination: *destination });
+            }
+        }
+        Ok(spans)
     }
 
     /// Burns what `orders` transfer, if the account holds all of it and the rate limits allow it.
     fn debit(&mut self, from: AccountId, orders: &[Order]) -> Result<(), Rejection> {
-        let mut sums = BTreeMap::<_, u128>::new();
-        for order in orders {
-            if let Payload::Transfer { asset, amount, .. } = order.payload {
-                *sums.entry((asset, order.destination)).or_default() += u128::from(amount);
-            }
-        }
-        let sums = Vec::from_iter(sums.into_iter().map(|((asset, to), sum)| (asset, to, sum)));
+        let mut sums = Vec::from_iter(orders.iter().filter_map(|order| {
+            let Payload::Transfer { asset, amount, .. } = order.payload else { return None };
+            Some((asset, order.destination, u128::from(amount)))
+        }));
+        sums.sort_unstable_by_key(|&(asset, destination, _)| (asset, destination));
+        sums.dedup_by(|later, kept| {
+            ((later.0, later.1) == (kept.0, kept.1)).then(|| kept.2 += later.2).is_some()
+        });
         for of_asset in sums.chunk_by(|a, b| a.0 == b.0) {
             let asset = of_asset[0].0;
             let balance = self.accounts.balance(from, asset).unwrap_or(0);

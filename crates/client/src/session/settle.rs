@@ -54,6 +54,7 @@ impl<'a> Settle<'a> {
 
     pub fn block(&mut self, block: FinalBlock) {
         let header = block.finality.header();
+        self.dispatch.on_block(self.now);
         block.entries.into_iter().for_each(|entry| self.entry(header, entry));
         self.notes.push(Note::EndOfBlock(header.clone().into()));
     }

@@ -28,8 +28,8 @@ const OVERHEAD: usize = 256;
 const INLINE: usize = 128 << 10;
 /// How many of one stream's full batches are checked at once.
 const BATCHES_AT_ONCE: usize = 6;
-/// A full batch, in which a signature costs half as much as among 200. Two are checked one after the other.
-/// The penalty for bad signatures falls due between them.
+/// So many are checked at a time: a signature then costs half as much as among 200.
+/// The penalty for bad ones falls due before the next are looked at.
 const CHUNK: usize = 1024;
 /// So many bytes hold a few committees, whose keys take milliseconds to decode.
 const FEW_KEYS: usize = 32 << 10;
@@ -134,7 +134,7 @@ impl Parts {
                         }
                     }
                 };
-                // While a part of a batch is checked, the next one grows.
+                // While a smaller batch is checked, the next one grows.
                 if count < CHUNK {
                     answer.await;
                 } else {
@@ -157,8 +157,7 @@ impl Parts {
         let size = |batch: &[Bytes]| batch.iter().map(|bytes| bytes.len() + OVERHEAD).sum();
         let take_chunks = async {
             let mut declines = Vec::new();
-            let parts = (batch.len() / CHUNK).max(1);
-            for (number, chunk) in batch.chunks(batch.len().div_ceil(parts).max(1)).enumerate() {
+            for (number, chunk) in batch.chunks(CHUNK).enumerate() {
                 if number > 0 {
                     yield_now().await;
                 }

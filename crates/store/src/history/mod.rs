@@ -82,10 +82,7 @@ impl History {
             let decision = decision.clone();
             let mut commit =
                 Commit { header, acknowledged, first_unsealed, kept, outcomes: 0, decision };
-            pen.commit(
-                &mut commit,
-                &Outcomes { entries: entries.clone(), notices: notices.clone() },
-            );
+            pen.commit(&mut commit, entries, notices);
         }
         pen.log.sync()?;
         active.segment.extend(pen.rows);
@@ -164,7 +161,7 @@ impl History {
             let (first_unsealed, decision) = (header.height, Bytes::new());
             let mut commit =
                 Commit { header, acknowledged, first_unsealed, kept: None, outcomes: 0, decision };
-            pen.commit(&mut commit, outcomes);
+            pen.commit(&mut commit, &outcomes.entries, &outcomes.notices);
             pen.block(block);
             pen.seal(finality.header.height, finality.signatures.clone());
             pen.log.sync_if_burdened()?;

@@ -50,19 +50,22 @@ pub struct Outcomes {
 
 canonical!(struct Outcomes { entries, notices });
 
-impl Outcomes {
-    fn rows(&self, height: Height) -> impl Iterator<Item = Row> {
-        let entries = self.entries.iter().flat_map(move |entry| match *entry {
-            Entry::Transaction { account, nonce, id, .. } => {
-                [Some(Key::nonce(account, nonce)), Some(Key::transaction(&id))]
-            }
-            Entry::Followed { source, .. } => [Some(Key::followed(source, height)), None],
-            Entry::Resolved(it) => [Some(Key::resolution(it.source, it.sequence)), None],
-            _ => [None, None],
-        });
-        let notices = self.notices.iter().map(move |&(account, _)| Key::notice(account, height));
-        entries.flatten().chain(notices).map(move |key| (key, height.0))
-    }
+/// The rows that find a height's outcomes.
+fn rows(
+    entries: &[Entry],
+    notices: &[(AccountId, MessageId)],
+    height: Height,
+) -> impl Iterator<Item = Row> {
+    let entries = entries.iter().flat_map(move |entry| match *entry {
+        Entry::Transaction { account, nonce, id, .. } => {
+            [Some(Key::nonce(account, nonce)), Some(Key::transaction(&id))]
+        }
+        Entry::Followed { source, .. } => [Some(Key::followed(source, height)), None],
+        Entry::Resolved(it) => [Some(Key::resolution(it.source, it.sequence)), None],
+        _ => [None, None],
+    });
+    let notices = notices.iter().map(move |&(account, _)| Key::notice(account, height));
+    entries.flatten().chain(notices).map(move |key| (key, height.0))
 }
 
 /// Adds frames to a segment's log, and gathers the rows that will find them.
@@ -79,11 +82,16 @@ impl Pen<'_> {
         })
     }
 
-    pub fn commit(&mut self, commit: &mut Commit, outcomes: &Outcomes) {
-        commit.outcomes = self.frame(OUTCOMES, outcomes);
+    pub fn commit(
+        &mut self,
+        commit: &mut Commit,
+        entries: &[Entry],
+        notices: &[(AccountId, MessageId)],
+    ) {
+        commit.outcomes = self.frame(OUTCOMES, &(entries, notices));
         let offset = self.frame(COMMIT, commit);
         self.rows.push((Key::commit(commit.header.height), offset));
-        self.rows.extend(outcomes.rows(commit.header.height));
+        self.rows.extend(rows(entries, notices, commit.header.height));
     }
 
     pub fn block(&mut self, block: &Block) {
@@ -114,7 +122,8 @@ impl Scan {
                 let commit: Commit = file.decode(Bytes::copy_from_slice(&value))?;
                 let height = commit.header.height;
                 self.rows.extend([(Key::commit(height), offset)]);
-                self.rows.extend(self.outcomes.take().ok_or(file.damaged(offset))?.rows(height));
+                let outcomes = self.outcomes.take().ok_or(file.damaged(offset))?;
+                self.rows.extend(rows(&outcomes.entries, &outcomes.notices, height));
                 self.newest = Some(commit);
             }
             SEAL => {

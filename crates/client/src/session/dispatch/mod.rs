@@ -183,8 +183,11 @@ pub struct Dispatch {
     /// Those whose nonce is said to be used, though no block has shown by what.
     doubtful: VecDeque<Digest>,
     credit: Credit,
-    /// The longest that a transaction has lately taken to become final. Each tick shortens it.
+    /// The longest that a transaction has lately taken to become final, or that the ledger has been
+    /// silent. Each tick shortens it.
     slowest: Duration,
+    /// When the newest block was read.
+    block_at: Option<Instant>,
     /// By replica.
     outbox: Vec<Vec<Bytes>>,
     /// How many transactions were sent more than once.
@@ -209,6 +212,7 @@ impl Dispatch {
             doubtful: VecDeque::new(),
             credit: Credit::new(LEAST_CREDIT),
             slowest: Duration::ZERO,
+            block_at: None,
             outbox: vec![Vec::new(); replicas],
             resent: 0,
         }
@@ -305,6 +309,10 @@ impl Dispatch {
         }
     }
 
+    pub fn on_block(&mut self, now: Instant) {
+        self.block_at = Some(now);
+    }
+
     /// A block holds this transaction. Returns it, if it is ours.
     pub fn on_final(&mut self, id: &Digest, now: Instant) -> Option<PendingTransaction> {
         let pending = self.remove(id)?;
@@ -367,7 +375,8 @@ impl Dispatch {
         let (all, is_looking_up) =
             (Vec::from_iter(self.live_replicas()), !self.doubtful.is_empty());
         // A ledger that is slow, or our own delay in reading its blocks, is no reason to send more.
-        self.slowest = self.slowest * 15 / 16;
+        let silence = self.block_at.map(|at| now - at).filter(|it| *it > timing.window);
+        self.slowest = (self.slowest * 15 / 16).max(silence.unwrap_or_default());
         let usual = timing.timeout.max(2 * self.slowest);
         let is_overdue = |it: &&mut PendingTransaction| {
             let timeout = match it.is_urgent {

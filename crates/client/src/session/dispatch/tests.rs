@@ -122,6 +122,16 @@ fn a_stalled_ledger_gets_the_least_credit_and_ever_fewer_repetitions() {
 }
 
 #[test]
+fn a_pause_between_two_blocks_has_nothing_sent_twice() {
+    let (mut dispatch, start) = four_replicas();
+    submit(&mut dispatch, 0);
+    sent(&mut dispatch, start);
+    dispatch.on_block(start + 100 * MS);
+    assert!((4..100).all(|tick| sent(&mut dispatch, start + 25 * tick * MS) == [0; 4]));
+    assert_eq!(sent(&mut dispatch, start + 3000 * MS), [1; 4]);
+}
+
+#[test]
 fn a_ledger_that_gets_slower_and_slower_gets_nothing_twice() {
     let (mut dispatch, start) = four_replicas();
     let mut in_flight = VecDeque::new();
