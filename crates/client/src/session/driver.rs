@@ -115,7 +115,7 @@ impl Driver {
                 _ = ticks.tick() => self.on_tick(),
                 Some(found) = self.lookups.next() => self.report(found).await,
                 () = sleep_until(flush_at.into()), if is_lingering => {}
-                                _ = inbox.recv_many(&mut commands, MAX_COMMANDS), if !is_lingering => if commands.is_empty() {
+                _ = inbox.recv_many(&mut commands, MAX_COMMANDS), if !is_lingering => if commands.is_empty() {
                     return;
                 },
                 Some((replica, event)) = links.next() => match event {

@@ -22,11 +22,11 @@ use tidewater_wire::{Credit, pb::Declined};
 
 /// What a transaction counts for against the credit, besides its bytes.
 const OVERHEAD: usize = 256;
-/// The least credit, in bytes: about 4,000 small transactions.
-pub const LEAST_CREDIT: usize = 2 << 20;
-/// Transactions that do not give up may use so many times the credit. They would wait here otherwise,
-/// and a ledger that is slow for other reasons than their number would get too few.
-const CREDIT_MULTIPLE: usize = 2;
+/// The least credit, in bytes: about 8,000 small transactions.
+pub const LEAST_CREDIT: usize = 4 << 20;
+/// Transactions that give up are refused beyond one part in so many of the credit, since their
+/// senders prefer a quick answer.
+pub const GIVING_UP_PART: usize = 2;
 
 /// A session's timings on one ledger.
 #[derive(Clone, Copy, Debug)]
@@ -50,13 +50,13 @@ impl Timing {
     /// For a ledger with this checkpoint interval, whose replicas are a `round_trip` away.
     pub fn new(tick: Duration, round_trip: Duration) -> Self {
         let ms = Duration::from_millis;
-        let window = ms(120) + 2 * tick + 5 * round_trip;
+        let slow = ms(120) + 2 * tick + 5 * round_trip;
         Self {
             batching_delay: (tick / 5).clamp(ms(1), ms(7)),
-            window,
-            short_timeout: window * 2 / 3,
-            timeout: window * 4,
-            longest_timeout: ms(3000).max(window * 4),
+            window: slow * 3 / 2,
+            short_timeout: slow * 2 / 3,
+            timeout: slow * 4,
+            longest_timeout: ms(3000).max(slow * 4),
             wide_for: ms(10_000),
         }
     }
@@ -188,6 +188,8 @@ pub struct Dispatch {
     slowest: Duration,
     /// When the newest block was read.
     block_at: Option<Instant>,
+    /// Nothing in flight is overdue before this, so until then it need not be searched.
+    search_at: Instant,
     /// By replica.
     outbox: Vec<Vec<Bytes>>,
     /// How many transactions were sent more than once.
@@ -213,6 +215,7 @@ impl Dispatch {
             credit: Credit::new(LEAST_CREDIT),
             slowest: Duration::ZERO,
             block_at: None,
+            search_at: now,
             outbox: vec![Vec::new(); replicas],
             resent: 0,
         }
@@ -225,7 +228,8 @@ impl Dispatch {
     /// The total weight of all submissions so far that the credit covers. It is cumulative, like a
     /// window in TCP, so a submitter on another thread can hold its own total against it.
     pub fn covered_weight(&self) -> u64 {
-        self.dequeued_weight - self.in_flight_weight as u64 + self.credit.limit() as u64
+        self.dequeued_weight - self.in_flight_weight as u64
+            + (self.credit.limit() / GIVING_UP_PART) as u64
     }
 
     /// Sends a transaction once, to the replica that would get it last.
@@ -242,7 +246,7 @@ impl Dispatch {
     /// By replica, all that is to be sent now.
     pub fn flush(&mut self, now: Instant) -> Vec<Vec<Bytes>> {
         while !self.targets.is_empty()
-            && self.in_flight_weight < CREDIT_MULTIPLE * self.credit.limit()
+            && self.in_flight_weight < self.credit.limit()
             && let Some(mut pending) = self.next_to_send(now)
         {
             if let Some(known) =
@@ -363,43 +367,54 @@ impl Dispatch {
             && (must_wait || decline.reason != Declined::TryLater && pending.timeouts == 0)
         {
             (pending.waits_since, pending.is_urgent) = (Some(now), true);
+            self.search_at = self.search_at.min(now + timing.short_timeout);
         }
         None
     }
 
-    /// Sends again what is overdue.
+    /// Lets time pass, and sends again what is overdue.
     pub fn on_tick(&mut self, now: Instant) {
-        let (faults, timing) = (faults(self.links.len()), self.timing);
-        self.credit.expire(timing.window, now - self.started);
+        self.credit.expire(self.timing.window, now - self.started);
         self.wide_until.take_if(|until| *until <= now);
-        let (all, is_looking_up) =
-            (Vec::from_iter(self.live_replicas()), !self.doubtful.is_empty());
         // A ledger that is slow, or our own delay in reading its blocks, is no reason to send more.
-        let silence = self.block_at.map(|at| now - at).filter(|it| *it > timing.window);
+        let silence = self.block_at.map(|at| now - at).filter(|it| *it > self.timing.window);
         self.slowest = (self.slowest * 15 / 16).max(silence.unwrap_or_default());
-        let usual = timing.timeout.max(2 * self.slowest);
-        let is_overdue = |it: &&mut PendingTransaction| {
-            let timeout = match it.is_urgent {
-                true => timing.short_timeout.max(self.slowest),
-                false => usual * (1 << it.timeouts.min(8)),
-            };
-            it.waits_since.is_some_and(|since| now - since >= timeout.min(timing.longest_timeout))
-        };
-        for pending in self.in_flight.values_mut().filter(is_overdue) {
-            let were_busy = pending.declined(Declined::TryLater) > faults;
-            if !were_busy && pending.declines.len() > pending.declined(Declined::NonceUsed) {
-                self.wide_until = Some(now + timing.wide_for);
-            }
-            if pending.declined(Declined::NonceUsed) > 0 && !is_looking_up {
-                self.doubtful.push_back(pending.id);
-            }
-            pending.declines.retain(|it| it.reason != Declined::TryLater);
-            pending.send(if were_busy { &self.targets } else { &all }, &mut self.outbox);
-            (pending.waits_since, pending.is_urgent) = (Some(now), false);
-            pending.timeouts += u32::from(!were_busy);
-            self.resent += u64::from(!std::mem::replace(&mut pending.is_resent, true));
+        if now >= self.search_at {
+            self.send_overdue(now);
         }
         self.choose_targets();
+    }
+
+    fn send_overdue(&mut self, now: Instant) {
+        let (faults, timing) = (faults(self.links.len()), self.timing);
+        let (all, is_looking_up) =
+            (Vec::from_iter(self.live_replicas()), !self.doubtful.is_empty());
+        let (short, usual) =
+            (timing.short_timeout.max(self.slowest), timing.timeout.max(2 * self.slowest));
+        let due = |it: &PendingTransaction| {
+            let timeout = if it.is_urgent { short } else { usual * (1 << it.timeouts.min(8)) };
+            it.waits_since.unwrap_or(now) + timeout.min(timing.longest_timeout)
+        };
+        self.search_at = now + timing.timeout;
+        for pending in self.in_flight.values_mut() {
+            if due(pending) <= now {
+                let were_busy = pending.declined(Declined::TryLater) > faults;
+                // A full pool is no sign of a silent replica, and more copies would add to the load.
+                let is_limited = pending.declines.iter().any(|it| !it.retry_after.is_zero());
+                if !were_busy && (is_limited || pending.declined_as_invalid() > 0) {
+                    self.wide_until = Some(now + timing.wide_for);
+                }
+                if pending.declined(Declined::NonceUsed) > 0 && !is_looking_up {
+                    self.doubtful.push_back(pending.id);
+                }
+                pending.declines.retain(|it| it.reason != Declined::TryLater);
+                pending.send(if were_busy { &self.targets } else { &all }, &mut self.outbox);
+                (pending.waits_since, pending.is_urgent) = (Some(now), false);
+                pending.timeouts += u32::from(!were_busy);
+                self.resent += u64::from(!std::mem::replace(&mut pending.is_resent, true));
+            }
+            self.search_at = self.search_at.min(due(pending));
+        }
     }
 
     /// An overdue transaction whose nonce is said to be used, which should be looked up.

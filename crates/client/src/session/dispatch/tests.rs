@@ -118,7 +118,7 @@ fn a_stalled_ledger_gets_the_least_credit_and_ever_fewer_repetitions() {
     (0..50_000).for_each(|tag| dispatch.submit(filler(tag)));
     let each_tick = (0..800).map(|tick| sent(&mut dispatch, start + 25 * tick * MS)[0]);
     let batches = Vec::from_iter(each_tick.filter(|count| *count > 0));
-    assert_eq!(batches, [CREDIT_MULTIPLE * LEAST_CREDIT / 512; 9]);
+    assert_eq!(batches, [LEAST_CREDIT / 512; 9]);
 }
 
 #[test]
