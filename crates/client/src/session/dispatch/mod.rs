@@ -78,6 +78,8 @@ pub struct PendingTransaction {
     /// How often it has been sent again for want of an answer.
     timeouts: u32,
     is_resent: bool,
+    /// Whether a copy goes to one more replica when it is first sent.
+    has_copy: bool,
     /// The final refusals, and "try later" since it was last sent: at most one from each replica.
     declines: Vec<Decline>,
 }
@@ -111,6 +113,7 @@ impl PendingTransaction {
             is_urgent: false,
             timeouts: 0,
             is_resent: false,
+            has_copy: false,
             declines: Vec::new(),
         }
     }
@@ -232,10 +235,18 @@ impl Dispatch {
             + (self.credit.limit() / GIVING_UP_PART) as u64
     }
 
-    /// Sends a transaction once, to the replica that would get it last.
+    /// Sends a transaction once, to the replica that would get it last. A copy of the newest submission
+    /// waits for that, or its block would be read before anything awaits it.
     pub fn send_copy(&mut self, transaction: &Transaction) {
+        match self.queued.back_mut() {
+            Some(newest) if newest.id == transaction.id() => newest.has_copy = true,
+            _ => self.send_to_last(transaction.bytes()),
+        }
+    }
+
+    fn send_to_last(&mut self, bytes: &Bytes) {
         if let Some(replica) = self.live_replicas().last() {
-            self.outbox[replica].push(transaction.bytes().clone());
+            self.outbox[replica].push(bytes.clone());
         }
     }
 
@@ -258,6 +269,9 @@ impl Dispatch {
             }
             (pending.waits_since, pending.is_urgent) = (Some(now), false);
             pending.send(&self.targets, &mut self.outbox);
+            if std::mem::take(&mut pending.has_copy) {
+                self.send_to_last(pending.bytes());
+            }
             self.in_flight_weight += pending.weight();
             self.in_flight.insert(pending.id, pending);
         }

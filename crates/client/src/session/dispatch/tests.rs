@@ -122,6 +122,17 @@ fn a_stalled_ledger_gets_the_least_credit_and_ever_fewer_repetitions() {
 }
 
 #[test]
+fn a_copy_does_not_overtake_a_transaction_that_waits_for_credit() {
+    let (mut dispatch, now) = four_replicas();
+    (0..LEAST_CREDIT as u64 / 512).for_each(|tag| dispatch.submit(filler(tag)));
+    submit(&mut dispatch, 0);
+    dispatch.send_copy(&transaction(0));
+    assert_eq!(sent(&mut dispatch, now)[3], 0);
+    dispatch.on_final(&filler(0).id, now).unwrap();
+    assert_eq!(sent(&mut dispatch, now), [1, 1, 0, 1]);
+}
+
+#[test]
 fn a_pause_between_two_blocks_has_nothing_sent_twice() {
     let (mut dispatch, start) = four_replicas();
     submit(&mut dispatch, 0);
