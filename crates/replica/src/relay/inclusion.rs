@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use tidewater_books::{Block, Item};
-use tidewater_proof::{Digest, Height, LedgerId, Sequence};
+use tidewater_proof::{Delivery, Digest, Height, LedgerId, Sequence};
 
 use crate::outline::is_large;
 
@@ -15,12 +15,27 @@ use crate::outline::is_large;
 const MAX_BLOCKS: u64 = 32;
 /// Large deliveries take longer to arrive and to check, and forwarding them in vain is costly.
 const LARGE_FACTOR: u64 = 4;
+/// But a live delivery up to this size is forwarded as soon as a small one. A leader that takes only
+/// what is forwarded is never deposed, so a busy lane would pay the longer wait in every round.
+const PROMPT_BYTES: usize = 1 << 20;
 
 /// How long a submission may be left out before each step.
 #[derive(Clone, Copy)]
 pub struct Patience {
     pub forward_ms: u64,
     pub complain_ms: u64,
+}
+
+impl Patience {
+    fn with(self, delivery: &Delivery) -> Self {
+        let is_prompt =
+            delivery.is_complete() && delivery.excerpt.run.packed().len() <= PROMPT_BYTES;
+        let factor = if is_large(delivery) { LARGE_FACTOR } else { 1 };
+        Self {
+            forward_ms: self.forward_ms * if is_prompt { 1 } else { factor },
+            complain_ms: self.complain_ms * factor,
+        }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,8 +48,7 @@ enum Subject {
 struct Wait {
     /// For a lane, the cursor that ends the wait.
     goal: Sequence,
-    /// What the patience is multiplied by.
-    factor: u64,
+    patience: Patience,
     since_ms: u64,
     since_height: Height,
     was_forwarded: bool,
@@ -57,9 +71,8 @@ impl InclusionMonitor {
         self.waits.retain(|subject, wait| {
             let Subject::Lane(source) = *subject else { return is_same_leader };
             let cursor = cursors.get(source.index());
-            let ends_here = |it: &tidewater_proof::Delivery| {
-                it.lane().source == source && Some(&it.range().end.0) == cursor
-            };
+            let ends_here =
+                |it: &Delivery| it.lane().source == source && Some(&it.range().end.0) == cursor;
             // Execution stops within a delivery only when the lane is out of fuel or paused.
             let is_throttled =
                 cursor != self.cursors.get(source.index()) && !block.deliveries().any(ends_here);
@@ -82,17 +95,16 @@ impl InclusionMonitor {
                 Some(delivery) => (Subject::Lane(delivery.lane().source), delivery.range().end),
                 None => (Subject::Other(item.id()), Sequence(0)),
             };
-            let factor = if item.delivery().is_some_and(is_large) { LARGE_FACTOR } else { 1 };
             let fresh = Wait {
                 goal,
-                factor,
+                patience: item.delivery().map_or(patience, |it| patience.with(it)),
                 since_ms: now_ms,
                 since_height: self.height,
                 was_forwarded: false,
             };
             let mut wait = before.get(&subject).copied().unwrap_or(fresh);
-            let allowed_ms = wait.factor
-                * if wait.was_forwarded { patience.complain_ms } else { patience.forward_ms };
+            let Patience { forward_ms, complain_ms } = wait.patience;
+            let allowed_ms = if wait.was_forwarded { complain_ms } else { forward_ms };
             let many_blocks = self.height.0 >= wait.since_height.0 + MAX_BLOCKS;
             if (if many_blocks { now_ms } else { self.time_ms }) >= wait.since_ms + allowed_ms {
                 overdue.push((item, wait.was_forwarded));
