@@ -14,7 +14,7 @@ use crate::pool::{Origin, Pool};
 use crate::slots::Slots;
 
 /// So few signatures are checked sooner than another thread wakes.
-const INLINE: usize = 24;
+pub const INLINE: usize = 24;
 
 /// What a bad signature costs its connection: four times what it costs to find.
 const BAD_SIGNATURE_PENALTY: Duration = Duration::from_micros(200);
@@ -50,26 +50,33 @@ impl Default for Turns {
 impl Replica {
     /// Takes transactions for a coming block, and returns the positions of those that it declines.
     pub async fn submit(&self, transactions: Vec<Transaction>) -> Vec<(usize, Declined)> {
-        self.submit_from(&CpuShare::default(), transactions).await
+        let count = transactions.len();
+        let admit = |replica: &Self, cpu: &CpuShare| replica.admit(cpu, transactions);
+        self.run_admission(&CpuShare::default(), count <= INLINE, admit).await
     }
 
-    /// The same, at the expense of the connection that has this share of the processor.
-    pub(crate) async fn submit_from(
+    /// Runs `work` at the expense of the connection that has this share of the processor.
+    /// Unless it `is_small`, it gets one of the threads for checking.
+    pub(crate) async fn run_admission<T: Send + 'static>(
+        &self,
+        cpu: &CpuShare,
+        is_small: bool,
+        work: impl FnOnce(&Self, &CpuShare) -> T + Send + 'static,
+    ) -> T {
+        if is_small {
+            return work(self, cpu);
+        }
+        let turn = self.turns.transactions.acquire().await;
+        let (replica, cpu) = (self.clone(), cpu.clone());
+        self.node.workers.run(move || (cpu.measure(|| work(&replica, &cpu)), turn).0).await
+    }
+
+    /// The cheap checks come before the signatures. No lock is held with another, or while those are checked.
+    pub(crate) fn admit(
         &self,
         cpu: &CpuShare,
         transactions: Vec<Transaction>,
     ) -> Vec<(usize, Declined)> {
-        if transactions.len() <= INLINE {
-            return self.admit(cpu, transactions);
-        }
-        let turn = self.turns.transactions.acquire().await;
-        let (replica, cpu) = (self.clone(), cpu.clone());
-        let admit = move || (cpu.measure(|| replica.admit(&cpu, transactions)), turn).0;
-        self.node.workers.run(admit).await
-    }
-
-    /// The cheap checks come before the signatures. No lock is held with another, or while those are checked.
-    fn admit(&self, cpu: &CpuShare, transactions: Vec<Transaction>) -> Vec<(usize, Declined)> {
         let (node, mut declined) = (&*self.node, Vec::new());
         let (clock_ms, now_ms) = (node.workers.now().as_millis() as u64, node.time_ms());
         let mut batch = Vec::from_iter(transactions.into_iter().enumerate());

@@ -30,7 +30,7 @@ pub enum Desk {
     Handovers,
     /// Those who can wait: they read what has been delivered, or bring a long chain of handovers.
     Archive,
-    /// Clients that send, or catch up on blocks.
+    /// Clients that catch up on blocks.
     Senders,
     /// Everybody who wants to know a status or a balance.
     Enquiries,

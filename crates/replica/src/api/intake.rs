@@ -8,8 +8,8 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
 use tidewater_books::{Transaction, TurnedAway};
 use tidewater_proof::{Decode, Delivery, Digest, Encode, Malformed, Submission};
-use tidewater_wire::pb;
 use tidewater_wire::tonic::{Status, Streaming};
+use tidewater_wire::{CpuShare, pb};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{JoinSet, unconstrained, yield_now};
 use tokio_stream::wrappers::{ReceiverStream, WatchStream};
@@ -17,10 +17,10 @@ use tokio_stream::wrappers::{ReceiverStream, WatchStream};
 use super::desk::Desk;
 use super::visitor::RELAYS;
 use super::{Answer, Frames, Parts, Visitor};
-use crate::door::credit;
+use crate::door::{self, credit};
 use crate::outline::is_large;
 use crate::pool::limit;
-use crate::{Declined, Relayed, Standing};
+use crate::{Declined, Relayed, Replica, Standing};
 
 /// About what an item takes beside its bytes, as a transaction or as the reason why it is none.
 const OVERHEAD: usize = 256;
@@ -60,7 +60,8 @@ fn explain(id: Digest, declined: Declined) -> pb::Decline {
     }
 }
 
-fn parse(batch: Vec<Bytes>) -> (Vec<Transaction>, Vec<pb::Decline>) {
+/// Parses and checks a batch on one thread, and returns the refusals.
+fn admit(replica: &Replica, cpu: &CpuShare, batch: Vec<Bytes>) -> Vec<pb::Decline> {
     let (mut transactions, mut declines) = (Vec::with_capacity(batch.len()), Vec::new());
     for bytes in batch {
         // A copy, or one transaction in the pool would keep its whole batch in memory.
@@ -69,7 +70,10 @@ fn parse(batch: Vec<Bytes>) -> (Vec<Transaction>, Vec<pb::Decline>) {
             Err(why) => declines.push(decline(Digest::of(&bytes), pb::Declined::Malformed, why)),
         }
     }
-    (transactions, declines)
+    let ids = Vec::from_iter(transactions.iter().map(Transaction::id));
+    let declined = replica.admit(cpu, transactions);
+    declines.extend(declined.into_iter().map(|(position, why)| explain(ids[position], why)));
+    declines
 }
 
 /// Adds the batches that have already arrived, so that a stream which falls behind gets cheaper
@@ -155,35 +159,21 @@ impl Parts {
     ) -> Answer<Vec<pb::Decline>> {
         self.tip()?;
         let size = |batch: &[Bytes]| batch.iter().map(|bytes| bytes.len() + OVERHEAD).sum();
+        let (total, mut rest) = (size(&batch), batch.into_iter());
         let take_chunks = async {
             let mut declines = Vec::new();
-            for (number, chunk) in batch.chunks(CHUNK).enumerate() {
-                if number > 0 {
+            while rest.len() > 0 {
+                let chunk = Vec::from_iter(rest.by_ref().take(CHUNK));
+                let is_small = chunk.len() <= door::INLINE && size(&chunk) <= INLINE;
+                let admit = |replica: &Replica, cpu: &CpuShare| admit(replica, cpu, chunk);
+                declines.extend(self.replica.run_admission(&visitor.cpu, is_small, admit).await);
+                if rest.len() > 0 {
                     yield_now().await;
                 }
-                declines
-                    .extend(self.take_transactions(visitor, chunk.to_vec(), size(chunk)).await?);
             }
             Ok(declines)
         };
-        visitor.charged(size(&batch), take_chunks).await
-    }
-
-    async fn take_transactions(
-        self: &Arc<Self>,
-        visitor: &Visitor,
-        batch: Vec<Bytes>,
-        size: usize,
-    ) -> Answer<Vec<pb::Decline>> {
-        let (transactions, mut declines) = if size <= INLINE {
-            parse(batch)
-        } else {
-            self.at(Desk::Senders, visitor, |_| parse(batch)).await?
-        };
-        let ids = Vec::from_iter(transactions.iter().map(Transaction::id));
-        let declined = self.replica.submit_from(&visitor.cpu, transactions).await;
-        declines.extend(declined.into_iter().map(|(position, why)| explain(ids[position], why)));
-        Ok(declines)
+        visitor.charged(total, take_chunks).await
     }
 
     pub(super) fn relay(
