@@ -178,7 +178,8 @@ impl Author {
     fn capture(&mut self) {
         self.scale.ledgers -= 1;
         self.fault("capture", &format!("ledger/{}", self.scale.ledgers), false);
-        self.behaviours(&Behaviour::OF_CAPTURE, 3);
+        // An outage can delay the attacker's start, and a later behaviour would then get no time.
+        self.behaviours(&Behaviour::OF_CAPTURE, 1);
     }
 
     fn liars(&mut self) {
