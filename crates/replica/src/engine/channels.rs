@@ -40,24 +40,36 @@ impl Channel {
     pub(super) const ALL: [Self; 3] = [Self::Votes, Self::Certificates, Self::Repairs];
 }
 
-type Inlet = mpsc::Sender<(u16, Bytes)>;
+type Messages = mpsc::Receiver<(u16, Bytes)>;
 
-/// Where arriving messages go. A channel that nobody listens to drops them.
+/// A channel's queue, and its receiving end until somebody listens.
+struct Inlet(mpsc::Sender<(u16, Bytes)>, Option<Messages>);
+
+impl Default for Inlet {
+    fn default() -> Self {
+        let (sender, messages) = mpsc::channel(BACKLOG.get());
+        Self(sender, Some(messages))
+    }
+}
+
+/// Where arriving messages go. The first of them wait for a channel's first listener, so a leader
+/// that starts a moment before its peers does not lose its first proposal, and with it its term.
 #[derive(Clone, Default)]
-pub struct Inlets(Arc<Mutex<[Option<Inlet>; 3]>>);
+pub struct Inlets(Arc<Mutex<[Inlet; 3]>>);
 
 impl Inlets {
     /// Takes a channel over from its previous listener.
-    pub fn listen(&self, channel: Channel) -> mpsc::Receiver<(u16, Bytes)> {
-        let (inlet, messages) = mpsc::channel(BACKLOG.get());
-        self.0.lock()[channel as usize] = Some(inlet);
-        messages
+    pub fn listen(&self, channel: Channel) -> Messages {
+        let inlet = &mut self.0.lock()[channel as usize];
+        inlet.1.take().unwrap_or_else(|| {
+            let (sender, messages) = mpsc::channel(BACKLOG.get());
+            inlet.0 = sender;
+            messages
+        })
     }
 
     pub fn deliver(&self, channel: Channel, from: u16, message: Bytes) {
-        if let Some(inlet) = &self.0.lock()[channel as usize] {
-            let _ = inlet.try_send((from, message));
-        }
+        let _ = self.0.lock()[channel as usize].0.try_send((from, message));
     }
 }
 
