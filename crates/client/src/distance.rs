@@ -1,4 +1,4 @@
-//! Which of a ledger's replicas are near, by the quickest answer that each has given.
+//! Which of a ledger's replicas are near, by how quickly each answers.
 //!
 //! A replica has a block's finality proof about as soon as another could pass it on. So the nearest is the best to hear.
 //! Distance only chooses among replicas: a liar gains no trust by being near. See journal/distance.md.
@@ -19,8 +19,10 @@ use crate::replicas::{DEADLINE, Stub};
 const SLACK: Duration = Duration::from_millis(20);
 /// The pause before each measurement, so that a short command makes none.
 const PAUSE: Duration = Duration::from_secs(1);
+/// The same for a replica whose last answer showed no distance.
+const PAUSE_IF_NEAR: Duration = Duration::from_secs(3);
 
-/// By replica, its shortest round trip, if it has ever answered.
+/// By replica, its round trip, if it has ever answered.
 #[derive(Clone)]
 pub struct RoundTrips(pub Vec<Option<Duration>>);
 
@@ -45,36 +47,53 @@ impl RoundTrips {
     }
 }
 
-/// Measures from the first question on, over connections of its own. It soon has done with a
-/// replica in the same building, and asks one that is far or down every second.
+/// One replica's round trips.
+#[derive(Clone, Copy)]
+struct Samples {
+    shortest: Duration,
+    last_two: [Duration; 2],
+}
+
+/// Measures from the first question on, over connections of its own.
 pub struct Distances {
-    known: Arc<Mutex<RoundTrips>>,
+    known: Arc<Mutex<Vec<Option<Samples>>>>,
     measuring: Mutex<(Vec<Stub>, JoinSet<()>)>,
 }
 
 impl Distances {
     pub fn new(stubs: Vec<Stub>) -> Self {
-        let known = Arc::new(Mutex::new(RoundTrips(vec![None; stubs.len()])));
+        let known = Arc::new(Mutex::new(vec![None; stubs.len()]));
         Self { known, measuring: Mutex::new((stubs, JoinSet::new())) }
     }
 
+    /// The shortest that were ever measured, which no load lengthens.
     pub fn round_trips(&self) -> RoundTrips {
+        self.by(|it| it.shortest)
+    }
+
+    /// The shorter of the last two, since a near replica can become slow to reach.
+    pub fn recent_round_trips(&self) -> RoundTrips {
+        self.by(|it| it.last_two[0].min(it.last_two[1]))
+    }
+
+    fn by(&self, estimate: fn(Samples) -> Duration) -> RoundTrips {
         let (unasked, tasks) = &mut *self.measuring.lock();
         for (replica, stub) in unasked.drain(..).enumerate() {
             tasks.spawn(measure(replica, stub, self.known.clone()));
         }
-        self.known.lock().clone()
+        RoundTrips(self.known.lock().iter().map(|it| it.map(estimate)).collect())
     }
 }
 
-async fn measure(replica: usize, mut stub: Stub, known: Arc<Mutex<RoundTrips>>) {
-    let mut shortest = DEADLINE;
-    while shortest > SLACK {
-        sleep(PAUSE).await;
+async fn measure(replica: usize, mut stub: Stub, known: Arc<Mutex<Vec<Option<Samples>>>>) {
+    let (mut shortest, mut last) = (DEADLINE, DEADLINE);
+    loop {
+        sleep(if last > SLACK { PAUSE } else { PAUSE_IF_NEAR }).await;
         let began = Instant::now();
         if let Ok(Ok(_)) = timeout(DEADLINE, stub.status(pb::StatusRequest {})).await {
-            shortest = shortest.min(began.elapsed());
-            known.lock().0[replica] = Some(shortest);
+            let last_two = [std::mem::replace(&mut last, began.elapsed()), last];
+            shortest = shortest.min(last);
+            known.lock()[replica] = Some(Samples { shortest, last_two });
         }
     }
 }

@@ -31,7 +31,7 @@ use crate::{
 /// How far a replica may trail the fastest.
 const LAG: Duration = Duration::from_secs(1);
 /// How often the places are held against the distances.
-const REVIEW: Duration = Duration::from_secs(3);
+const REVIEW: Duration = Duration::from_secs(1);
 
 /// Heights may fall where a new era begins.
 pub type Position = (Era, Height);
@@ -136,7 +136,8 @@ impl<F: Feed> Follower<F> {
         }
         self.review_at = now + REVIEW;
         let seated = self.places.iter().map(|place| place.replica);
-        if let Some(near) = self.replicas.distances.round_trips().nearer(seated, &self.bench) {
+        if let Some(near) = self.replicas.distances.recent_round_trips().nearer(seated, &self.bench)
+        {
             self.bench[..=near].rotate_right(1);
             self.bench.push(self.places.remove(0).replica);
         }
