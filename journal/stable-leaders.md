@@ -22,7 +22,7 @@ The engine has no call for it, and fixes its timeouts when it starts. Only the l
 | Sign the vote to skip ourselves | The engine would not know, and could vote to finalize the same view. Unsafe. |
 | **Advance the clock that the engine is given** | The engine's timeouts are seconds long, and its `Clock` jumps past them. It then votes by its own rules, as after a pause of the process. |
 
-`pacemaker/` decides when. A replica complains of the leader if one of these holds:
+`pacemaker/` decides when. These were its first rules, and [the one on slowness has changed since](slow-leaders.md). A replica complains of the leader if one of these holds:
 
 - **A block or a checkpoint is overdue** by 100 ms and three round trips to a quorum. A leader follows a block that has items within a tick and 30 ms, and an empty one within 200 ms.
 - **It is slow**: eight of its header signatures in a row came over 20 ms after a quorum's. One measure covers links, disk and processor, and it is relative,

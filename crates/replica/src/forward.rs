@@ -36,18 +36,20 @@ pub fn receive(node: &Node, peer: u16, transactions: Vec<Transaction>, lease: Le
     node.on_transactions();
 }
 
-/// Looks at the pool on every tick for as long as it holds anything.
+/// Looks at the pool after every tick for as long as it holds anything. What the tick's block left
+/// out is forwarded in time for the next tick's.
 pub async fn run(node: Arc<Node>) {
     let (timing, me) = (&node.timing, node.peers.me());
     loop {
         if node.pool.lock().transactions.is_unwatched() {
             node.held.notified().await;
         }
-        node.workers.sleep(Duration::from_millis(timing.tick_ms.min(timing.forward_ms))).await;
+        let since_look_ms = node.time_ms().saturating_sub(timing.forward_ms) % timing.tick_ms;
+        node.workers.sleep(Duration::from_millis(timing.tick_ms - since_look_ms)).await;
         let (leader, now_ms) = (*node.leader.borrow(), node.time_ms());
         let round_trip_ms = node.peers.round_trip().as_millis() as u64;
         let timeouts = Timeouts {
-            first_ms: timing.tick_ms + timing.forward_ms + 2 * round_trip_ms,
+            first_ms: timing.intake_ms + timing.forward_ms + 2 * round_trip_ms,
             repeat_ms: timing.tick_ms + timing.forward_again_ms + 3 * round_trip_ms,
             most_lag_ms: timing.queue_ms,
         };

@@ -136,10 +136,12 @@ impl Node {
     /// The ledger has reached `view`.
     pub fn on_view(&self, view: View) {
         let mut pacemaker = self.pacemaker.lock();
-        pacemaker.on_view(view, self.workers.now());
+        let now = self.workers.now();
+        let complaint = pacemaker.cause(now);
+        pacemaker.on_view(view, now);
         let leader = pacemaker.leader();
         if self.leader.send_if_modified(|known| std::mem::replace(known, leader) != leader) {
-            tracing::info!(leader, view, "the leader has changed");
+            tracing::info!(leader, view, ?complaint, "the leader has changed");
             self.stirred.notify_one();
         }
     }

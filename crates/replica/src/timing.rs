@@ -12,22 +12,24 @@ pub struct Timing {
     pub spacing_ms: u64,
     /// How long deliveries may wait for the tick's block, which saves a block of their own.
     pub tick_wait_ms: u64,
-    /// The longest that a leader waits after a block with items before it proposes an empty one.
-    pub busy_heartbeat_ms: u64,
-    /// The same after an empty block.
+    /// The longest that a leader waits after a block before it proposes an empty one.
     pub idle_heartbeat_ms: u64,
-    /// How long a follower waits to see a transaction proposed, besides a tick and the round trips.
+    /// A transaction that arrives this long before a tick should be in that tick's block.
+    pub intake_ms: u64,
+    /// How long after the tick a follower waits to see it proposed, besides the round trips.
     pub forward_ms: u64,
-    /// The same for seeing it executed after each time that it forwarded it.
+    /// How long it waits to see it executed after each time that it forwarded it, besides a tick.
     pub forward_again_ms: u64,
     /// The pool takes no more transactions than were executed in this time and the round trips.
     pub queue_ms: u64,
     /// How overdue a block may be before a replica complains, besides the network's round trips.
     pub leader_grace: Duration,
-    /// How long after a quorum's signatures a replica's own may arrive without counting as late.
+    /// How long after its time a signature or a block may arrive without counting as late.
     pub lag_tolerance: Duration,
-    /// How many late signatures in a row make a replica too slow to lead.
-    pub late_blocks: u32,
+    /// How long a replica may be late before it is too slow to lead.
+    pub lateness_limit: Duration,
+    /// How many times as long it must be on time to make up for being late.
+    pub lateness_drain: u32,
     /// The grace or the tolerance doubles when it ends a term, at most this many times.
     pub max_doublings: u32,
     /// One doubling is undone for each such period in which it ends none.
@@ -46,19 +48,20 @@ pub struct Timing {
 
 impl Timing {
     pub fn new(checkpoint_ms: u64) -> Self {
-        let (ms, idle_heartbeat_ms) = (Duration::from_millis, 200);
+        let ms = Duration::from_millis;
         Self {
             tick_ms: checkpoint_ms,
             spacing_ms: (checkpoint_ms / 4).clamp(1, 5),
             tick_wait_ms: (checkpoint_ms / 2).min(8),
-            busy_heartbeat_ms: (checkpoint_ms + 30).min(idle_heartbeat_ms),
-            idle_heartbeat_ms,
-            forward_ms: 25,
+            idle_heartbeat_ms: 200,
+            intake_ms: 8,
+            forward_ms: 22,
             forward_again_ms: 150,
             queue_ms: 300 + 4 * checkpoint_ms,
             leader_grace: ms(100),
             lag_tolerance: ms(20),
-            late_blocks: 8,
+            lateness_limit: ms(20),
+            lateness_drain: 16,
             max_doublings: 4,
             doubling_lifetime: ms(5000),
             complaint_interval: ms(50),
@@ -69,8 +72,10 @@ impl Timing {
         }
     }
 
-    /// The longest that a leader waits after a block before it proposes the next.
-    pub fn heartbeat_ms(&self, after_empty_block: bool) -> u64 {
-        if after_empty_block { self.idle_heartbeat_ms } else { self.busy_heartbeat_ms }
+    /// The longest that a leader waits after a block of `time_ms` before it proposes the next.
+    /// A block with items is followed on the next tick, so that followers can tell a late one early.
+    pub fn heartbeat_ms(&self, time_ms: u64, is_empty: bool) -> u64 {
+        let to_tick_ms = self.tick_ms - time_ms % self.tick_ms;
+        if is_empty { self.idle_heartbeat_ms } else { to_tick_ms.min(self.idle_heartbeat_ms) }
     }
 }

@@ -58,7 +58,8 @@ pub fn draft(node: &Node, branch: &Branch, turn: Turn, now_ms: u64) -> Draft {
     // A parent from the future must not make us wait.
     let parent_ms = parent.time_ms.min(turn.since_ms);
     let tick_ms = (pool.cut_ms(&pending).min(parent_ms) + 1).next_multiple_of(timing.tick_ms);
-    let heartbeat_ms = turn.follows_empty.map_or(0, |it| parent_ms + timing.heartbeat_ms(it));
+    let heartbeat_ms =
+        turn.follows_empty.map_or(0, |it| parent_ms + timing.heartbeat_ms(parent_ms, it));
     let (cut, is_heartbeat) = (now_ms >= tick_ms, now_ms >= heartbeat_ms);
 
     let mut items = pool.select_submissions(&pending);

@@ -63,6 +63,8 @@ pub struct Orderer<R> {
     learned_us: BTreeMap<View, u64>,
     /// Blocks whose checks and disk write have begun.
     begun: BTreeSet<(Height, Digest)>,
+    /// What the leader proposed to us in each view, until a quorum has voted there.
+    shown: BTreeMap<View, Digest>,
     /// Missing blocks: when to ask next, and how often we have.
     fetches: BTreeMap<Digest, (u64, usize)>,
     missing: BTreeSet<Digest>,
@@ -94,6 +96,7 @@ impl<R: Runtime> Orderer<R> {
             requests: Vec::new(),
             learned_us: BTreeMap::new(),
             begun: BTreeSet::new(),
+            shown: BTreeMap::new(),
             fetches: BTreeMap::new(),
             missing: BTreeSet::new(),
             wake_ms: 0,
@@ -123,9 +126,10 @@ impl<R: Runtime> Orderer<R> {
                 Ok(()) = decisions.changed() => {
                     if let Some(decision) = &*decisions.borrow_and_update() {
                         self.learned_us.entry(decision.view()).or_insert(unix_us(&self.context));
+                        self.on_notarized(decision.view(), decision.block());
                     }
                 }
-                Some(request) = requests.recv() => self.requests.push(request),
+                Some(request) = requests.recv() => self.on_request(request),
                 Some(arrival) = arrivals.recv(), if self.has_room() => self.on_arrival(arrival),
                 Some((candidate, proof)) = fetched.recv(), if self.has_room() => {
                     // It may follow a snapshot that was restored just now.
@@ -138,6 +142,24 @@ impl<R: Runtime> Orderer<R> {
                 () = self.context.sleep(pause) => {}
             }
         }
+    }
+
+    fn on_request(&mut self, request: Request) {
+        match request {
+            Request::Verify { view, block, .. } => drop(self.shown.insert(view, block)),
+            Request::Keep { view, block, .. } => self.on_notarized(view, block),
+            Request::Propose { .. } => {}
+        }
+        self.requests.push(request);
+    }
+
+    /// A quorum has voted for `block`. If the leader showed us another, this one is not on its way.
+    fn on_notarized(&mut self, view: View, block: Digest) {
+        if self.shown.get(&view).is_some_and(|shown| *shown != block) {
+            self.node.peers.broadcast(&Frame::Wanted(block));
+            self.node.pacemaker.lock().on_equivocation(view);
+        }
+        self.shown = self.shown.split_off(&(view + 1));
     }
 
     fn on_arrival(&mut self, arrival: Arrival) {
@@ -350,6 +372,7 @@ impl<R: Runtime> Orderer<R> {
             Some(outline) => Frame::Outline(candidate.digest, outline.into()),
             None => Frame::Block(candidate.block.clone()),
         });
+        self.node.pacemaker.lock().on_proposal(candidate.block.height, self.node.workers.now());
         self.begin(&candidate, true);
         self.proposed = Some((view, candidate.block.items.is_empty()));
         Some(candidate.digest)
@@ -375,6 +398,7 @@ impl<R: Runtime> Orderer<R> {
         if block.time_ms > parent.time_ms.max(now_ms + MAX_SKEW_MS) {
             return None;
         }
+        self.node.pacemaker.lock().on_proposal(block.height, self.node.workers.now());
         self.begin(&candidate, true);
         Some(true)
     }

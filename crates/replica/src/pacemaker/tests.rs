@@ -1,3 +1,6 @@
+use tidewater_books::Item;
+use tidewater_proof::{LedgerId, Submission, testing::Testnet};
+
 use super::*;
 
 fn ms(ms: u64) -> Duration {
@@ -27,7 +30,7 @@ fn a_leader_that_makes_blocks_and_no_checkpoints_is_complained_of() {
 
 #[test]
 fn a_leader_is_slow_only_beside_a_quorum_that_is_not() {
-    assert_eq!(first_complaint(&mut follower(), true, &[2, 3]), Some(100));
+    assert_eq!(first_complaint(&mut follower(), true, &[2, 3]), Some(50));
     assert_eq!(first_complaint(&mut follower(), true, &[0, 2]), None);
     assert_eq!(first_complaint(&mut follower(), true, &[]), None);
 }
@@ -98,4 +101,45 @@ fn a_silent_replica_loses_its_next_term_at_once_unless_it_has_signed_again() {
         pacemaker.on_view(first_view(2), ms(1020));
         assert_eq!(pacemaker.poll(Duration::ZERO, ms(1020)).complain.is_none(), has_signed);
     }
+}
+
+/// Plays a second of blocks that take 5 ms, while all claim to have signed every height to come.
+/// The leader proposes on each tick at which it `runs`. Says when the first complaint came.
+fn first_complaint_of_proposals(runs: fn(u64) -> bool) -> Option<u64> {
+    let (mut pacemaker, mut height, mut due_ms) = (follower(), Height(0), 0);
+    let mut in_progress = None;
+    [0, 2, 3].into_iter().for_each(|peer| pacemaker.on_signature(peer, Height(u64::MAX), ms(0)));
+    let mut source = Testnet::new(4, 2).source(LedgerId(1));
+    let checkpoint = source.cut().checkpoint();
+    let item = Item::from(Submission::Acknowledgement(source.certify(&checkpoint)));
+    (0..1000).find(|&time_ms| {
+        if time_ms >= due_ms && runs(time_ms) {
+            (height, due_ms) = (height.next(), (time_ms + 1).next_multiple_of(20));
+            pacemaker.on_proposal(height, ms(time_ms));
+            let items = vec![item.clone()];
+            in_progress = Some(Block { height, time_ms, cut: true, items, ..Block::default() });
+        }
+        if let Some(block) = in_progress.take_if(|it| it.time_ms + 5 == time_ms) {
+            pacemaker.on_sealed(&block, ms(time_ms));
+        }
+        pacemaker.poll(Duration::ZERO, ms(time_ms)).complain.is_some()
+    })
+}
+
+#[test]
+fn a_leader_that_is_often_a_little_late_is_complained_of_whatever_it_claims_to_have_signed() {
+    assert_eq!(first_complaint_of_proposals(|_| true), None);
+    assert_eq!(first_complaint_of_proposals(|time_ms| !(100..140).contains(&time_ms)), None);
+    assert_eq!(first_complaint_of_proposals(|time_ms| time_ms < 100), Some(145));
+    assert!(first_complaint_of_proposals(|time_ms| time_ms % 60 == 0).is_some_and(|it| it < 200));
+}
+
+#[test]
+fn a_leader_that_equivocates_is_complained_of_for_the_rest_of_its_term() {
+    let mut pacemaker = follower();
+    pacemaker.on_equivocation(1);
+    assert_eq!(pacemaker.cause(ms(5000)), Some(Cause::Equivocates));
+    pacemaker.on_view(first_view(1), ms(5000));
+    pacemaker.on_equivocation(2);
+    assert_eq!(pacemaker.cause(ms(5000)), None);
 }

@@ -1,0 +1,59 @@
+# Finding a slow leader quickly
+
+## The problem
+
+`slow-nodes.toml` slows the leader of every ledger three times in 50 s, and allows 1% of the messages to take over 150 ms. So each fault may hurt about 160 ms of traffic.
+In its first play, on a busy machine, leaders behind slow links were deposed after 0.37 to 0.45 s, those with slow disks after 0.24 to 0.41 s, and those with a fifth of a processor after 0.3 and 0.6 s.
+
+The rule was eight late header signatures in a row. It had three faults:
+
+- It counted blocks, and a slow leader makes few.
+- A leader that is stopped for 80 ms in every 100 proposes and signs a block within its 20 ms, so its signature is on time.
+- The other rule allowed every block to be 100 ms late, however often.
+
+## The options
+
+| option | |
+| --- | --- |
+| A shorter fixed timeout | One hiccup of a whole ledger deposes its leader, and a leader may still be just inside the limit for ever. |
+| Require a rate of sealed checkpoints | A ledger that is slow as a whole misses any rate in the end, and would change its leader every few seconds. |
+| Pings | They do not see a slow disk. |
+| **A leaky bucket of lateness for each replica** | Chosen, and the only one built (`pacemaker/lateness.rs`). |
+
+A replica is late while it owes a signature that a quorum gave over 20 ms ago. The leader is also late while its next block is over 20 ms past due and none of its blocks is in progress at the follower.
+The bucket holds 20 ms, fills in real time, and drains sixteen times more slowly. So a leader may be late for about 6% of the time.
+
+For a block to have a due time, a block with items is now followed on the next tick, by an empty one if need be. That empty block used to come a tick and 30 ms later.
+
+Three things keep a ledger that is slow as a whole from blaming its leader. A block in progress excuses the next. The 20 ms grow to the time that blocks have lately taken at the follower,
+and by half a round trip. And they double whenever they end a term, as before.
+
+## Two more causes
+
+**An equivocating leader made a block every 100 ms**, which is how long a replica waits before it asks for a block that it lacks. In `everything.toml` that cost one second a p99 of 808 ms.
+A replica that sees a quorum vote for another block than it was shown now asks all its peers at once, and complains. It does not pass the proof on: a leader that deceives only one replica does little harm.
+
+**A censor's transactions were 70 ms slower**, because the follower forwarded them after a tick and 25 ms, at any point of the interval. It now looks 22 ms after each tick, so they make the next one.
+
+## What was measured
+
+Two ledgers at 4,000 messages a second, single runs on a shared machine. The figures are the worst second's p99 from send to receipt, in ms, where other seconds had 60 to 110.
+
+| the leader | before | after | deposed after |
+| --- | --- | --- | --- |
+| has links of 60 to 100 ms | 413, with 130 to 400 of noise | 106 | 70 ms |
+| has syncs of 80 ms | 386, likewise | 113 | 50 to 70 ms |
+| has a fifth of a processor | 496 | 111 | 70 ms |
+| equivocates, in three terms | 241 to 343 | 108 to 170 | 70 to 110 ms |
+| the same in three more, while the other ledger's leader censors | 338 to 603 | 195 to 234 | 110 to 320 ms |
+
+## A wrong guess
+
+Half of the ledgers changed their leader just after genesis, and we blamed the new rule. The cause was older: a leader that started a few milliseconds before its peers lost its first proposal.
+Votes now wait for the engine to start. It mattered, because the scenario's first fault then missed the leader, and the figures looked better than they were.
+
+## What is left
+
+Claiming signatures for far heights no longer saves a leader whose blocks are late. It still hides slow links from the rule on signatures, and so would an early false signature, since that rule verifies none.
+We left that, because **no rule on blocks or signatures can bind a leader that means harm**: it can be punctual with blocks that hold only old work. Only the followers' own work shows that.
+Such a leader can hold a delivery for about 150 ms, and a transaction for about 700 ms (both by arithmetic), and keep its term. Shorter limits need a way to tell it from an overloaded one.
