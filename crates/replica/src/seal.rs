@@ -18,7 +18,7 @@ use crate::node::Node;
 use crate::{Failure, Runtime, Sealed};
 
 /// How far ahead of our own a peer's signature is still kept.
-const WINDOW: u64 = 256;
+const WINDOW: u64 = 1024;
 const REPEAT: Duration = Duration::from_millis(100);
 
 /// An executed block. The committer hands it on once its effects are on this replica's disk.

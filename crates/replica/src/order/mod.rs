@@ -201,6 +201,13 @@ impl<R: Runtime> Orderer<R> {
         self.settled.height.0 > self.node.sealed_height().0 + MAX_LAG + self.depth - MIN_DEPTH
     }
 
+    /// Whether the next blocks are left to [`crate::follow`], which brings their finality proofs. The
+    /// peers signed them long ago, so after a decision each proof would have to be asked for singly.
+    fn is_far_behind(&self) -> bool {
+        let ahead = self.node.peers.vouched(|status| status.sealed).unwrap_or(Height(0));
+        ahead.0 > self.settled.height.0 + 4 * MAX_LAG
+    }
+
     /// Whether the executor may be given another block. Heavy ones are bounded by their bytes.
     fn has_room(&self) -> bool {
         self.jobs.capacity() > 0 && self.tree.bytes_through(self.settled.height) < MAX_QUEUED_BYTES
@@ -249,7 +256,8 @@ impl<R: Runtime> Orderer<R> {
         }
         let Some(decision) = self.node.decisions.borrow().clone() else { return };
         self.learned_us.entry(decision.view()).or_insert(unix_us(&self.context));
-        let blocks = self.branch(decision.block()).map_or_else(Vec::new, |branch| branch.blocks);
+        let branch = if self.is_far_behind() { None } else { self.branch(decision.block()) };
+        let blocks = branch.map_or_else(Vec::new, |branch| branch.blocks);
         let decided = Arc::new(Decided { decision: decision.to_bytes(), blocks });
         for candidate in &decided.blocks {
             self.settle(candidate, Basis::Decision(decided.clone()));
@@ -420,8 +428,7 @@ impl<R: Runtime> Orderer<R> {
     fn fetch(&mut self, now_ms: u64) {
         let missing = std::mem::take(&mut self.missing);
         self.fetches.retain(|digest, _| missing.contains(digest));
-        let ahead = self.node.peers.vouched(|status| status.sealed).unwrap_or(Height(0));
-        if ahead.0 > self.settled.height.0 + 4 * MAX_LAG {
+        if self.is_far_behind() {
             return;
         }
         for digest in missing {

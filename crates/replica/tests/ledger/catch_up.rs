@@ -1,5 +1,8 @@
 //! A replica that was away fetches what it missed from peers that may withhold or alter it.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use tidewater_replica::frame::{Answer, Frame};
 use tidewater_store::transfer::Response;
 
@@ -41,5 +44,37 @@ fn entries_that_the_header_does_not_commit_to_make_no_transaction_be_skipped() {
             Some(frame)
         });
         assert!(return_ms(rig).await <= 500);
+    });
+}
+
+#[test]
+fn a_replica_that_is_far_behind_does_not_ask_for_its_finality_proofs_singly() {
+    play(async |rig| {
+        rig.pay_through(0).await;
+        rig.crash(3).await;
+        rig.pay_through(0).await;
+        // It hears the proposals and the decisions, but cannot execute them yet.
+        rig.tamper(|_, to, frame| {
+            use Frame::{Answer as Answered, Block, Signature};
+            let is_lost = matches!(frame, Answered(_, Answer::Transfer(_)) | Signature { .. })
+                || matches!(&frame, Block(block) if block.height.0 < 10);
+            (to != 3 || !is_lost).then_some(frame)
+        });
+        rig.sleep(2500).await;
+        rig.start(3).await;
+        for _ in 0..90 {
+            let transfer = rig.transfer();
+            rig.replica(0).submit(vec![transfer.clone()]).await;
+            rig.replica(1).submit(vec![transfer]).await;
+            rig.sleep(40).await;
+        }
+        let proofs = Arc::new(AtomicUsize::new(0));
+        let sent = proofs.clone();
+        rig.tamper(move |_, _, frame| {
+            sent.fetch_add(matches!(frame, Frame::Proof(_)).into(), Relaxed);
+            Some(frame)
+        });
+        rig.pay_through(0).await;
+        assert!(proofs.load(Relaxed) <= 3 * 48);
     });
 }
