@@ -80,6 +80,8 @@ pub struct Orderer<R> {
     is_idle: bool,
     /// Something waits for execution or signatures to catch up.
     is_held_up: bool,
+    /// Our vote to finalize waits for our own disk.
+    is_writing: bool,
 }
 
 impl<R: Runtime> Orderer<R> {
@@ -106,6 +108,7 @@ impl<R: Runtime> Orderer<R> {
             depth: MIN_DEPTH,
             is_idle: false,
             is_held_up: false,
+            is_writing: false,
         }
     }
 
@@ -225,7 +228,7 @@ impl<R: Runtime> Orderer<R> {
             if !is_voting {
                 // The leader may be starting too.
                 pacemaker.on_own_delay(now + Duration::from_millis(node.timing.idle_heartbeat_ms));
-            } else if self.settled.height > executed {
+            } else if self.settled.height > executed || std::mem::take(&mut self.is_writing) {
                 pacemaker.on_own_delay(now);
             }
             pacemaker.poll(round_trip, now)
@@ -421,7 +424,9 @@ impl<R: Runtime> Orderer<R> {
     fn is_kept(&mut self, digest: Digest) -> bool {
         let Some(branch) = self.branch(digest) else { return false };
         branch.blocks.iter().for_each(|candidate| self.begin(candidate, true));
-        branch.blocks.iter().all(|candidate| candidate.is_kept())
+        let is_kept = branch.blocks.iter().all(|candidate| candidate.is_kept());
+        self.is_writing |= !is_kept;
+        is_kept
     }
 
     /// Asks one peer after another for each block that is still missing.
