@@ -80,7 +80,7 @@ impl Parts {
     ) -> Answer<T> {
         let _share = visitor.questions.acquire().await;
         // Known callers are bounded by their threads alone, since a backlog's reads take whole cores.
-        let (desks, cpu) = match visitor.is_known {
+        let (desks, cpu) = match visitor.identity.is_some() {
             true => (&self.known_desks, CpuShare::default()),
             false => (&self.public_desks, visitor.cpu.clone()),
         };

@@ -273,11 +273,22 @@ impl Parts {
                         | Submission::Recovery { .. }
                         | Submission::Adoption(_)
                 );
+                let large = match &submission {
+                    Submission::Delivery(it) if is_large(it) => {
+                        Some((it.lane().source, it.range().start))
+                    }
+                    _ => None,
+                };
                 let replica = self.replica.clone();
                 let relay =
                     async move { (replica.relay(submission, &mut standing).await, standing) };
                 let relayed;
                 (relayed, standing) = unscheduled(relay).await?;
+                if let (Relayed::Taken, Some(relayer), Some((source, first))) =
+                    (&relayed, visitor.identity, large)
+                {
+                    self.replica.on_delivered(relayer, source, first);
+                }
                 // Governors take this verdict as confirmation, and the books are ahead of the disk.
                 if is_order && relayed == Relayed::Redundant && !self.are_books_sealed().await {
                     Relayed::TryLater

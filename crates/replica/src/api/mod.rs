@@ -222,9 +222,9 @@ impl Ledger for Api {
         if !self.0.replica.knows_its_lanes() || self.0.replica.is_lagging() {
             return Err(behind());
         }
-        let is_listed = Caller::of(&request).is_some_and(|caller| caller.is_known);
+        let relayer = Caller::of(&request).and_then(Caller::known_identity);
         let pb::ClaimRequest { source, size } = request.into_inner();
-        let granted = self.0.replica.claim(self.0.other_ledger(source)?, size, is_listed);
+        let granted = self.0.replica.claim(self.0.other_ledger(source)?, size, relayer);
         Ok(Response::new(pb::ClaimReply { granted: granted.map(Into::into) }))
     }
 

@@ -6,6 +6,7 @@ use std::net::{IpAddr, Ipv4Addr};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
+use tidewater_proof::VerifyingKey;
 use tidewater_wire::tonic::{Request, Status};
 use tidewater_wire::{Caller, CpuShare, Tab};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -25,7 +26,8 @@ pub struct Visitor {
     pub bundles: Semaphore,
     pub questions: Semaphore,
     pub origin: IpAddr,
-    pub is_known: bool,
+    /// Its key, if it is known.
+    pub identity: Option<VerifyingKey>,
     pub cpu: CpuShare,
     streams: Arc<Semaphore>,
     tab: Option<Tab>,
@@ -79,7 +81,7 @@ impl Visitors {
             questions: Semaphore::new(QUESTIONS),
             streams: Arc::new(Semaphore::new(STREAMS)),
             origin: Caller::of(request).map_or(Ipv4Addr::UNSPECIFIED.into(), Caller::origin),
-            is_known: Caller::of(request).is_some_and(|caller| caller.is_known),
+            identity: Caller::of(request).and_then(Caller::known_identity),
             cpu: CpuShare::of(request),
             tab: Tab::of(request).cloned(),
         });

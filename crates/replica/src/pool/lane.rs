@@ -8,10 +8,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use tidewater_proof::{Digest, Proven, Sequence};
+use tidewater_proof::{Digest, Proven, Sequence, VerifyingKey};
 
-/// Messages in a chunk of backlog. Chunks begin at multiples of this, so all relayers cut alike.
-const CHUNK: u64 = 8192;
+use super::claims::{CHUNK, Claims};
+
 /// How far past the cursor chunks are granted.
 const WINDOW: u64 = 24 * CHUNK;
 /// How far past the cursor a delivery may begin. The replica that granted it may be some blocks
@@ -21,13 +21,6 @@ const MAX_HELD: usize = 256;
 const MAX_BYTES: usize = 112 << 20;
 /// With more bytes than this waiting, only the first missing chunk is granted.
 const CROWDED: usize = 24 << 20;
-/// How long a claimed chunk is left to its first claimant.
-const FIRST_CHANCE: Duration = Duration::from_millis(400);
-/// And then to a second, before anybody may have it. Or every relayer would upload it at once.
-const SECOND_CHANCE: Duration = Duration::from_millis(100);
-/// Only so many chunks from the cursor on are ever granted twice. A later one delays nothing yet,
-/// and its claimant may only be slow.
-const URGENT: u64 = 6;
 
 /// Whether a delivery is worth checking. Decided before any cryptography.
 #[derive(Debug, PartialEq, Eq)]
@@ -45,21 +38,11 @@ struct Held {
     proven: Proven,
 }
 
-/// What has been granted of one chunk.
-struct Claim {
-    /// It is short of the chunk's end while the lane is.
-    end: Sequence,
-    /// Before this, nobody is granted the same messages again.
-    until: Duration,
-    grants: u32,
-}
-
 pub struct Lane {
     cursor: Sequence,
     /// By first message. None contains another, so their ends are in order too.
     held: BTreeMap<Sequence, Held>,
-    /// By chunk: those of strangers, and those of listed relayers, whom no stranger can delay.
-    claims: [BTreeMap<u64, Claim>; 2],
+    claims: Claims,
     is_paused: bool,
     /// Whether the lane last stopped in the middle of a delivery, for want of fuel.
     is_throttled: bool,
@@ -167,54 +150,40 @@ impl Lane {
         self.held.retain(|&first, held| {
             held.end > cursor && !(is_stuck && first <= cursor && was_tried(&held.id))
         });
-        self.claims.iter_mut().for_each(|it| *it = it.split_off(&(cursor.0 / CHUNK)));
+        self.claims.advance(cursor);
         if !is_stuck {
             self.is_throttled = self.held.range(..cursor).any(|(_, held)| was_tried(&held.id));
         }
     }
 
-    /// What a relayer that can prove the lane up to `size` should deliver next: what is missing of
-    /// the first messages that nobody has claimed, or else of the overdue chunk granted least often.
+    /// What a relayer that can prove the lane up to `size` should deliver next.
+    /// `relayer` is its key, if it is listed.
     pub fn claim(
         &mut self,
         now: Duration,
         size: Sequence,
-        is_listed: bool,
+        relayer: Option<VerifyingKey>,
     ) -> Option<Range<Sequence>> {
         if self.is_paused {
             return None;
         }
         let horizon = size.0.min(self.cursor.0.saturating_add(WINDOW) / CHUNK * CHUNK);
-        let (is_crowded, class) = (self.bytes() > CROWDED, usize::from(is_listed));
         let missing = (self.cursor.0 / CHUNK..horizon.div_ceil(CHUNK)).filter_map(|chunk| {
             let first = self.first_missing(Sequence(chunk * CHUNK).max(self.cursor));
             let end = Sequence(horizon.min((chunk + 1) * CHUNK));
-            (first < end).then_some((chunk, first..end))
+            (first < end).then_some(first..end)
         });
-        let (_, chunk, range) = missing
-            .take(if is_crowded { 1 } else { usize::MAX })
-            .filter_map(|(chunk, range)| {
-                let Some(claim) = self.claims[class].get(&chunk) else {
-                    return Some((0, chunk, range));
-                };
-                if claim.end < range.end {
-                    return Some((0, chunk, range.start.max(claim.end)..range.end));
-                }
-                let is_urgent = chunk < self.cursor.0 / CHUNK + URGENT;
-                (is_urgent && now >= claim.until).then_some((claim.grants, chunk, range))
-            })
-            .min_by_key(|(grants, chunk, _)| (*grants, *chunk))?;
-        let first_missing = self.first_missing(Sequence(chunk * CHUNK).max(self.cursor));
-        let fresh = Claim { end: range.end, until: now + FIRST_CHANCE, grants: 1 };
-        match self.claims[class].get_mut(&chunk).filter(|claim| claim.end > first_missing) {
-            Some(claim) if claim.end < range.end => claim.end = range.end,
-            Some(claim) => {
-                claim.until = if claim.grants == 1 { now + SECOND_CHANCE } else { claim.until };
-                claim.grants = claim.grants.saturating_add(1);
-            }
-            None => _ = self.claims[class].insert(chunk, fresh),
+        let missing =
+            Vec::from_iter(missing.take(if self.bytes() > CROWDED { 1 } else { usize::MAX }));
+        self.claims.grant(now, relayer, self.cursor, &missing)
+    }
+
+    /// A listed relayer's large delivery from `first` on was taken. It counts in that relayer's
+    /// favour unless it leaves a gap before it in its chunk.
+    pub fn on_delivered(&mut self, relayer: VerifyingKey, first: Sequence) {
+        if self.first_missing(Sequence(first.0 / CHUNK * CHUNK).max(self.cursor)) >= first {
+            self.claims.on_delivered(relayer);
         }
-        Some(range)
     }
 }
 
@@ -222,8 +191,11 @@ impl Lane {
 mod tests {
     use super::*;
 
+    const LISTED: Option<VerifyingKey> = Some(VerifyingKey([1; 32]));
+    const RIVAL: VerifyingKey = VerifyingKey([2; 32]);
+
     fn granted(lane: &mut Lane, now_ms: u64, size: u64) -> Option<Range<u64>> {
-        let range = lane.claim(Duration::from_millis(now_ms), Sequence(size), true)?;
+        let range = lane.claim(Duration::from_millis(now_ms), Sequence(size), LISTED)?;
         Some(range.start.0..range.end.0)
     }
 
@@ -257,8 +229,40 @@ mod tests {
     #[test]
     fn a_strangers_claims_do_not_delay_a_listed_relayer() {
         let lane = &mut Lane::new(Sequence(0));
-        while lane.claim(Duration::ZERO, Sequence(u64::MAX), false).is_some() {}
+        while lane.claim(Duration::ZERO, Sequence(u64::MAX), None).is_some() {}
         assert_eq!(granted(lane, 0, 3000), Some(0..3000));
+    }
+
+    #[test]
+    fn only_a_rival_that_has_delivered_delays_a_relayer_that_has_and_only_once() {
+        let hoard = |lane: &mut Lane, now_ms| {
+            let now = Duration::from_millis(now_ms);
+            (0..24).for_each(|_| _ = lane.claim(now, Sequence(u64::MAX), Some(RIVAL)));
+        };
+        let lane = &mut Lane::new(Sequence(0));
+        lane.on_delivered(LISTED.unwrap(), Sequence(0));
+        // Its delivery skips the message that is awaited.
+        lane.on_delivered(RIVAL, Sequence(1));
+        hoard(lane, 0);
+        assert_eq!(granted(lane, 0, CHUNK), Some(0..CHUNK));
+
+        lane.on_delivered(RIVAL, Sequence(0));
+        lane.advance(Sequence(WINDOW), |_| true);
+        hoard(lane, 0);
+        assert_eq!(granted(lane, 399, u64::MAX), None);
+        assert!(granted(lane, 400, u64::MAX).is_some());
+
+        lane.advance(Sequence(2 * WINDOW), |_| true);
+        hoard(lane, 500);
+        assert!(granted(lane, 500, u64::MAX).is_some());
+    }
+
+    #[test]
+    fn a_relayer_that_has_yet_to_deliver_does_not_repeat_the_work_of_one_that_has() {
+        let lane = &mut Lane::new(Sequence(0));
+        lane.on_delivered(RIVAL, Sequence(0));
+        lane.claim(Duration::ZERO, Sequence(u64::MAX), Some(RIVAL));
+        assert_eq!(granted(lane, 0, u64::MAX), Some(CHUNK..2 * CHUNK));
     }
 
     #[test]
@@ -287,7 +291,7 @@ mod tests {
     #[test]
     fn a_replica_three_full_blocks_behind_takes_all_that_its_peer_grants() {
         let (mut ahead, behind) = (Lane::new(Sequence(27 * CHUNK)), Lane::new(Sequence(0)));
-        let grants = std::iter::from_fn(|| ahead.claim(Duration::ZERO, Sequence(u64::MAX), true));
+        let grants = std::iter::from_fn(|| ahead.claim(Duration::ZERO, Sequence(u64::MAX), LISTED));
         let rooms = Vec::from_iter(grants.map(|chunk| behind.room(&chunk)));
         assert!(!rooms.is_empty() && rooms.iter().all(|room| *room == Room::Wanted));
     }

@@ -3,6 +3,7 @@
 //! Everything here is bounded, and none of it is promised: whoever handed it in sends it again.
 //! An item leaves when a block that holds it has been executed, or when it is of no more use.
 
+mod claims;
 mod lane;
 pub mod limit;
 mod rates;

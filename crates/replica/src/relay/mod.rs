@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_proof::{Delivery, LedgerId, Refusal, Sequence, Submission};
+use tidewater_proof::{Delivery, LedgerId, Refusal, Sequence, Submission, VerifyingKey};
 use tokio::sync::{OwnedRwLockWriteGuard, RwLock, Semaphore};
 
 use crate::Replica;
@@ -183,11 +183,21 @@ impl Replica {
     }
 
     /// Which messages a relayer that can prove `size` of them from `source` should bring next.
-    pub fn claim(&self, source: LedgerId, size: u64, is_listed: bool) -> Option<Range<Sequence>> {
-        self.node.pool.lock().lane(source)?.claim(
-            self.node.workers.now(),
-            Sequence(size),
-            is_listed,
-        )
+    /// `relayer` is its key, if it is listed.
+    pub fn claim(
+        &self,
+        source: LedgerId,
+        size: u64,
+        relayer: Option<VerifyingKey>,
+    ) -> Option<Range<Sequence>> {
+        let now = self.node.workers.now();
+        self.node.pool.lock().lane(source)?.claim(now, Sequence(size), relayer)
+    }
+
+    /// Notes that a listed relayer's large delivery, from `first` on, was taken. That ranks its claims.
+    pub(crate) fn on_delivered(&self, relayer: VerifyingKey, source: LedgerId, first: Sequence) {
+        if let Some(lane) = self.node.pool.lock().lane(source) {
+            lane.on_delivered(relayer, first);
+        }
     }
 }

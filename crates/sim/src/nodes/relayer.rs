@@ -246,7 +246,7 @@ impl Relayer {
             Errand::Claim { lane, size } => self.call(async move |caller| {
                 caller.world.tally.lock().add("claims on a backlog", 1);
                 let grant = caller.ask(lane.destination, |it, _| {
-                    Ok(Held::Here(it.claim(lane.source, size, true)))
+                    Ok(Held::Here(it.claim(lane.source, size, None)))
                 });
                 let grant = grant.await.map(|chunk| chunk.map_or(Grant::Nothing, Grant::Chunk));
                 Some(Answer::Claim(lane, grant.unwrap_or(Grant::Unanswered)))

@@ -108,6 +108,11 @@ pub struct Caller {
 }
 
 impl Caller {
+    /// Its key, if the server knows it.
+    pub fn known_identity(&self) -> Option<VerifyingKey> {
+        self.identity.filter(|_| self.is_known)
+    }
+
     /// Present on every request that came through [`serve`].
     pub fn of<T>(request: &tonic::Request<T>) -> Option<&Self> {
         request.extensions().get()
