@@ -11,6 +11,7 @@ use crate::topology::Placement;
 #[derive(Clone, Copy, Default)]
 pub struct ReplicaSettings {
     pub retention_s: Option<u64>,
+    pub proof_retention_s: Option<u64>,
     pub timings: bool,
 }
 
@@ -29,6 +30,7 @@ pub fn text(name: NodeName, place: &Placement, settings: ReplicaSettings) -> Str
                 quoted("listen", &place.listen),
             ]);
             lines.extend(settings.retention_s.map(|seconds| format!("retention_s = {seconds}")));
+            lines.extend(settings.proof_retention_s.map(|it| format!("proof_retention_s = {it}")));
             lines.extend(settings.timings.then(|| quoted("timings", &timings_file(name))));
         }
         NodeName::Validator(_) => lines.extend([

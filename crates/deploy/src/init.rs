@@ -150,7 +150,11 @@ fn furnish(plan: &HostPlan, topology: &Topology, network: &Network, site: &Path)
     network.save(folder.join(NETWORK_FILE))?;
     files::write(&Network::pin_path(&folder.join(NETWORK_FILE)), format!("{}\n", network.id()))?;
 
-    let settings = ReplicaSettings { retention_s: topology.retention_s, timings: topology.timings };
+    let settings = ReplicaSettings {
+        retention_s: topology.retention_s,
+        proof_retention_s: topology.proof_retention_s,
+        timings: topology.timings,
+    };
     for (&name, place) in &plan.nodes {
         files::write(&host.config(name), config::text(name, place, settings))?;
         if let NodeName::Replica(ledger, _) = name {

@@ -17,7 +17,8 @@ use crate::{
 };
 
 const MAGIC: &[u8] = b"tidewater/record/2\n";
-const MOST_RESERVED: usize = 1 << 26;
+/// More than an hour at 20,000 messages a second.
+const MOST_RESERVED: usize = 1 << 27;
 
 /// The first eight bytes of a SHA-256.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

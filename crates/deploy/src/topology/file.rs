@@ -19,6 +19,7 @@ const FIRST_PORT: u16 = 7100;
 struct TopologyKeys {
     accounts: Option<u64>,
     retention_s: Option<u64>,
+    proof_retention_s: Option<u64>,
     #[serde(default)]
     timings: bool,
     #[serde(default)]
@@ -65,6 +66,7 @@ impl Topology {
             accounts: keys.accounts.unwrap_or(Shape::default().accounts),
             parameters: keys.parameters,
             retention_s: keys.retention_s,
+            proof_retention_s: keys.proof_retention_s,
             listed: Vec::new(),
             timings: keys.timings,
         };

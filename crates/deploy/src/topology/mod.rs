@@ -63,6 +63,8 @@ pub struct Topology {
     pub parameters: Parameters,
     /// How long replicas keep what is acknowledged, if not for their default.
     pub retention_s: Option<u64>,
+    /// How much longer they keep the nodes for consistency proofs, if not for their default.
+    pub proof_retention_s: Option<u64>,
     /// Identity keys to list beside the relayers', so that nodes serve their holders apart from the public.
     pub listed: Vec<VerifyingKey>,
     /// Whether replicas record when each block became final and was stored.
@@ -116,6 +118,7 @@ impl Topology {
             accounts: shape.accounts,
             parameters: Parameters::default(),
             retention_s: None,
+            proof_retention_s: None,
             listed: Vec::new(),
             timings: false,
         };

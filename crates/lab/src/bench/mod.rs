@@ -148,6 +148,7 @@ fn found(scenario: &Scenario, folder: &Path, auditor: &SigningKey) -> Result<Sit
     topology.listed.push(auditor.verifying_key());
     let whole_run = scenario.length() + scenario.drain_timeout + AUDIT_TIME;
     topology.retention_s = scenario.retention_s.or(Some(whole_run.as_secs()));
+    topology.proof_retention_s = scenario.proof_retention_s;
     let rates = shared_rates(scenario);
     topology.parameters.shared_bytes_per_s = rates.bytes_per_s;
     topology.parameters.shared_fuel_per_s = rates.fuel_per_s;

@@ -38,6 +38,8 @@ pub struct Scenario {
     pub checkpoint_ms: Option<NonZeroU64>,
     /// How long replicas keep their history, if not for longer than the run.
     pub retention_s: Option<u64>,
+    /// How much longer they keep the nodes for consistency proofs, if not for their default.
+    pub proof_retention_s: Option<u64>,
     /// How many accounts are funded at genesis, over all the ledgers.
     pub accounts: u64,
     /// The load, one phase after another. Never empty.
@@ -121,16 +123,18 @@ impl File {
         let network = self.network.check()?;
         let phases = traffic::phases(&self.traffic, &self.phase, network)?;
         let length = phases.iter().map(|phase| phase.length).sum();
+        let retention = |it| keys::bounded(it, 1..=1 << 32);
         Ok(Scenario {
             about: self.about,
             drain_timeout: seconds(&self.drain_timeout_s)?.unwrap_or(Duration::from_secs(120)),
             network,
             checkpoint_ms: self.network.checkpoint_ms.as_ref().map(|it| *it.get_ref()),
-            retention_s: self
+            retention_s: self.network.retention_s.as_ref().map(retention).transpose()?,
+            proof_retention_s: self
                 .network
-                .retention_s
+                .proof_retention_s
                 .as_ref()
-                .map(|it| keys::bounded(it, 1..=1 << 32))
+                .map(retention)
                 .transpose()?,
             accounts: self.traffic.accounts(network)?,
             faults: fault::faults(&self.fault, network, length)?,

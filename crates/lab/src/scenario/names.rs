@@ -31,6 +31,7 @@ pub(super) struct SizeKeys {
     relayers: Key<u16>,
     pub(super) checkpoint_ms: Key<NonZeroU64>,
     pub(super) retention_s: Key<u64>,
+    pub(super) proof_retention_s: Key<u64>,
 }
 
 impl SizeKeys {
