@@ -15,6 +15,8 @@ use crate::{Error, Result};
 const LOCK: &str = "lock";
 /// A large write goes in such pieces, so that the drive takes one while the next is copied.
 const PIECE: usize = 1 << 20;
+/// It is synced after so many, so that others' small syncs never queue behind much of it.
+const PIECES_PER_SYNC: usize = 2;
 
 /// The [`Disk`] of a running replica.
 #[derive(Debug)]
@@ -102,7 +104,11 @@ impl File for fs::File {
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        for (piece, offset) in bytes.chunks(PIECE).zip((offset..).step_by(PIECE)) {
+        let pieces = bytes.chunks(PIECE).zip((offset..).step_by(PIECE));
+        for (written, (piece, offset)) in pieces.enumerate() {
+            if written > 0 && written % PIECES_PER_SYNC == 0 {
+                self.sync_data()?;
+            }
             self.write_all_at(piece, offset)?;
             if bytes.len() > 2 * PIECE {
                 release(self, offset, piece.len() as u64);
