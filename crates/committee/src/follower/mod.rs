@@ -8,15 +8,19 @@ mod desk;
 mod links;
 mod prosecutor;
 
-use std::{sync::Arc, time::Duration};
+use std::{future::poll_fn, sync::Arc, time::Duration};
 
 use desk::Desk;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, Fuse},
+    stream::FuturesUnordered,
+};
 use links::Links;
 use prosecutor::Prosecutor;
 use tidewater_proof::{Certified, Evidence, Genesis, Handover};
 use tidewater_wire::{Dialer, Source};
-use tokio::{sync::mpsc, task::JoinSet};
+use tokio::sync::mpsc;
 
 /// How often a paced stream sends, and a paced collector certifies.
 pub(crate) const BEAT: Duration = Duration::from_millis(200);
@@ -53,17 +57,24 @@ pub enum Finding {
 /// A running follower. Dropping it stops its tasks and closes its connections.
 pub struct Follower {
     findings: mpsc::Receiver<Finding>,
-    _desks: JoinSet<()>,
+    desks: Fuse<BoxFuture<'static, ()>>,
 }
 
 impl Follower {
     /// The next finding. Cancel-safe. While nobody calls it, no votes are read.
+    ///
+    /// The votes are counted in the caller's task. So all certificates that one batch vote completes
+    /// are ready before the first is returned, and can travel in one bundle.
     pub async fn next(&mut self) -> Option<Finding> {
-        self.findings.recv().await
+        poll_fn(|cx| {
+            let _ = self.desks.poll_unpin(cx);
+            self.findings.poll_recv(cx)
+        })
+        .await
     }
 }
 
-/// Starts following the committees of `sources`, in one task. Call it inside a runtime.
+/// Starts following the committees of `sources`. Call it inside a runtime.
 /// Since the sources take turns, the first to meet a batch vote verifies it for all.
 pub fn follow(
     genesis: Arc<Genesis>,
@@ -79,5 +90,5 @@ pub fn follow(
             let desk = Desk::new(source, links.clone(), prosecutor.clone(), found.clone());
             desk.run(genesis.clone(), inbox, pace)
         }));
-    Follower { findings, _desks: JoinSet::from_iter([desks.collect::<()>()]) }
+    Follower { findings, desks: desks.collect::<()>().boxed().fuse() }
 }

@@ -1,5 +1,6 @@
-//! A relayer's process: tasks that listen to the network, and one each for the courier, each monitor and
-//! the evidence. Nothing that a monitor or the evidence does can hold up the courier.
+//! A relayer's process: tasks that listen to the network, and one each for the courier with its vote
+//! collector, each monitor and the evidence.
+//! Nothing that a monitor or the evidence does can hold up the courier.
 
 mod borrowing;
 mod carrying;
@@ -155,9 +156,16 @@ pub async fn run(
         let serving = context.meters.all.clone().serve(listen(address).map_err(Error::Metrics)?);
         tasks.spawn(serving.map(|result| result.map_err(Error::Metrics)));
     }
-    tasks.spawn(carrying::carry(context.clone(), for_courier).map(Ok));
+    // In one task, so that the courier gets all of a round's certificates before it makes its bundles.
+    let collecting = listening::to_committee(context.clone(), config.dialer()?);
+    let carrying = carrying::carry(context.clone(), for_courier);
+    tasks.spawn(async {
+        tokio::select! {
+            () = collecting => Ok(()),
+            () = carrying => Ok(()),
+        }
+    });
     tasks.spawn(filing::file(context.clone(), for_filing));
-    tasks.spawn(listening::to_committee(context.clone(), config.dialer()?).map(Ok));
     tasks.spawn(borrowing::borrow(context.clone(), config.dialer()?).map(Ok));
     tasks.spawn(filing::visit_validators(context.clone(), config.dialer()?).map(Ok));
     for (ledger, news) in context.genesis.ledger_ids().zip(for_monitors) {
