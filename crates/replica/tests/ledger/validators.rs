@@ -4,13 +4,17 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::UNIX_EPOCH;
 
+use commonware_codec::DecodeExt;
+use commonware_consensus::simplex::scheme::ed25519::Scheme;
+use commonware_consensus::simplex::types::Vote;
+use commonware_cryptography::sha256;
 use commonware_runtime::deterministic::Context;
 use commonware_runtime::{Clock, Supervisor};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tidewater_proof::{Checkpoint, Encode, Final, Height, LedgerId, VerifyingKey};
-use tidewater_replica::frame::Frame;
-use tidewater_replica::{Hold, Validators};
+use tidewater_replica::frame::{Answer, Frame};
+use tidewater_replica::{Channel, Hold, Validators};
 use tidewater_wire::{Contact, pb};
 
 use crate::rig::{Rig, play};
@@ -131,6 +135,72 @@ fn restored_replicas_keep_the_blocks_that_the_intact_one_signed_and_has_no_proof
         rig.pay_through(0).await;
         assert_eq!(rig.replica(0).store().header(height).unwrap().here(), signed);
         rig.pay_through(3).await;
+    });
+}
+
+/// Lets the replicas from `first` on vote for a while, but learn of no decision. Returns the newest
+/// block that replica 0 has shown by then.
+async fn hide_decisions_from(rig: &Rig, first: u16) -> Final {
+    rig.tamper(move |_, to, frame| {
+        let decides = match &frame {
+            Frame::Engine(Channel::Votes, vote) => {
+                matches!(
+                    Vote::<Scheme, sha256::Digest>::decode(vote.clone()),
+                    Ok(Vote::Finalize(_))
+                )
+            }
+            Frame::Engine(..) | Frame::Proof(_) | Frame::Answer(_, Answer::Transfer(_)) => true,
+            _ => false,
+        };
+        (to < first || !decides).then_some(frame)
+    });
+    rig.sleep(250).await;
+    rig.replica(0).tip().borrow().as_ref().unwrap().finality.clone()
+}
+
+#[test]
+fn restored_replicas_keep_a_shown_block_even_if_the_intact_one_learnt_no_later_decision() {
+    play(async |rig| {
+        pay_and_stop(rig).await;
+        let backups = [0, 1, 2].map(|index| rig.backup(index));
+        start_all(rig).await;
+        rig.pay_through(3).await;
+        // From here on, every finality proof holds replica 3's signature.
+        rig.crash(2).await;
+        rig.pay_through(3).await;
+        let shown = hide_decisions_from(rig, 3).await;
+        for index in [0, 1, 3] {
+            rig.crash(index).await;
+        }
+
+        rig.tamper(|_, _, frame| Some(frame));
+        (0..).zip(backups).for_each(|(index, backup)| rig.restore(index, backup));
+        start_all(rig).await;
+        rig.pay_through(0).await;
+        let kept = rig.replica(0).store().header(shown.header().height).unwrap().here();
+        assert_eq!(kept.as_ref(), Some(shown.header()));
+    });
+}
+
+#[test]
+fn a_ledger_restarts_without_the_only_replica_that_learnt_the_newest_decisions() {
+    play(async |rig| {
+        let committee = pay_and_stop(rig).await;
+        start_all(rig).await;
+        rig.pay_through(0).await;
+        let shown = hide_decisions_from(rig, 1).await;
+        committee.state.lock().signed = Some(shown);
+        for index in 0..4 {
+            rig.crash(index).await;
+        }
+
+        rig.tamper(|_, _, frame| Some(frame));
+        for index in 1..4 {
+            rig.start(index).await;
+        }
+        rig.sleep(10_000).await;
+        assert!(rig.replica(1).hold().is_none(), "{:?}", rig.replica(1).hold());
+        rig.pay_through(1).await;
     });
 }
 
