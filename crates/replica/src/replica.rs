@@ -306,8 +306,9 @@ async fn live(
 
     Err(tokio::select! {
         biased;
-        ended = committing => why(ended),
+        // The committer ends when the executor does, which knows the cause.
         ended = executor => why(ended),
+        ended = committing => why(ended),
         ended = sealer => why(ended),
         ended = tender => why(ended),
         cause = node.journal.failure() => Failure::Journal(cause),
