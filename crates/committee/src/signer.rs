@@ -3,7 +3,9 @@
 //! Promises that a vote exists only for a final checkpoint of a committee on its own chain, conflicts with no other of this validator's,
 //! and can be had only for the journal's word that it is on disk.
 //! Assumes that batches are recorded in the order in which they were taken.
-//! When checkpoints come faster than batches are taken, it signs only the newest, and every handover.
+//! When checkpoints come faster than batches are taken, it signs the newest, every handover, and a
+//! sample of the others. The sample is those with the lowest digests, so validators whose batches end
+//! at different moments still sign some of the same heights.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -18,6 +20,8 @@ use crate::{
 
 /// How many of one source's checkpoints a batch holds, handovers aside.
 const BACKLOG: usize = 8;
+/// How many of those are the newest.
+const NEWEST: usize = 4;
 
 /// A validator's core.
 #[derive(Debug)]
@@ -90,9 +94,12 @@ impl Signer {
 
         pledges.insert(checkpoint.clone());
         ready.insert(height, (checkpoint, seat));
-        let mut skippable = ready.iter().rev().filter(|(_, (ready, _))| ready.next.is_none());
-        if let Some((&oldest, _)) = skippable.nth(BACKLOG) {
-            ready.remove(&oldest);
+        let skippable = ready.values().rev().map(|(it, _)| it).filter(|it| it.next.is_none());
+        if skippable.clone().count() > BACKLOG
+            && let Some(skipped) =
+                skippable.skip(NEWEST).max_by_key(|it| it.digest()).map(|it| it.height)
+        {
+            ready.remove(&skipped);
         }
         Ok(())
     }

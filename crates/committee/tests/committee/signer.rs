@@ -58,7 +58,25 @@ fn a_height_that_has_left_the_window_is_never_signed_again() {
         core.offer(&history.send("a"), &history).unwrap();
     }
     assert_eq!(core.offer(&forked, &history), Err(Declined::TooOld(Height(1))));
-    assert_eq!(heights(core.flush()), Vec::from_iter(93..=100));
+    let signed = heights(core.flush());
+    assert!(signed.len() == 8 && signed.ends_with(&[97, 98, 99, 100]), "{signed:?}");
+}
+
+#[test]
+fn validators_with_slow_disks_sign_common_heights_although_their_batches_end_apart() {
+    let mut history = start().0;
+    let blocks = Vec::from_iter((0..400).map(|_| history.send("a")));
+    let signed = [23, 29, 35].map(|checkpoints_per_sync| {
+        let (mut core, mut signed) = (start().1, Vec::new());
+        for batch in blocks.chunks(checkpoints_per_sync) {
+            batch.iter().for_each(|block| core.offer(block, &history).unwrap());
+            signed.extend(heights(core.flush()));
+        }
+        signed
+    });
+    let common = (1..=400).filter(|height| signed.iter().all(|it| it.contains(height)));
+    let common = Vec::from_iter([0].into_iter().chain(common));
+    assert!(common.windows(2).all(|pair| pair[1] - pair[0] <= 35), "{common:?}");
 }
 
 #[test]
