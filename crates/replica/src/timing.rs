@@ -22,6 +22,10 @@ pub struct Timing {
     pub forward_again_ms: u64,
     /// The pool takes no more transactions than were executed in this time and the round trips.
     pub queue_ms: u64,
+    /// The ledger is congested if a block took longer than this to become final, besides the round trips.
+    pub congestion_ms: u64,
+    /// The longest that a block then waits for its parent to become final.
+    pub congestion_wait_ms: u64,
     /// How overdue a block may be before a replica complains, besides the network's round trips.
     pub leader_grace: Duration,
     /// How long after its time a signature or a block may arrive without counting as late.
@@ -58,6 +62,8 @@ impl Timing {
             forward_ms: 22,
             forward_again_ms: 150,
             queue_ms: 300 + 4 * checkpoint_ms,
+            congestion_ms: 20,
+            congestion_wait_ms: 80,
             leader_grace: ms(100),
             lag_tolerance: ms(20),
             lateness_limit: ms(20),

@@ -4,6 +4,9 @@
 //! On a quiet ledger a tick has nearly always passed, so nothing waits. Deliveries and a crowd of
 //! transactions get a block between ticks, unless the next is near. This is the leader's choice alone: no replica refuses a
 //! block for its timing. See journal/stable-leaders.md.
+//!
+//! On a congested ledger, a block that is not full waits until its parent is final (Nagle's algorithm).
+//! Fewer blocks then leave more of the processors to the messages. See journal/overload.md.
 
 use std::sync::Arc;
 
@@ -16,6 +19,8 @@ use crate::outline::is_large;
 
 /// So many waiting transactions get a block between ticks, which keeps the tick's block small.
 const CROWD: usize = 2048;
+/// A block is full with so many transactions, or so many bytes of deliveries.
+const FULL: (usize, usize) = (2 * CROWD, 2 << 20);
 
 /// The view in which we are to propose, and since when.
 #[derive(Clone, Copy, Default)]
@@ -36,7 +41,7 @@ impl Turn {
 
 pub enum Draft {
     Ready(Block),
-    /// Nothing is due yet. If the ledger is idle, a transaction would change that.
+    /// Nothing is due yet. If the leader is idle, a transaction might change that.
     NotBefore {
         due_ms: u64,
         is_idle: bool,
@@ -49,7 +54,8 @@ fn is_urgent(item: &Item) -> bool {
     item.delivery().is_none_or(|delivery| is_large(delivery) || delivery.is_complete())
 }
 
-pub fn draft(node: &Node, branch: &Branch, turn: Turn, now_ms: u64) -> Draft {
+/// `is_congested` says that the last block was slow to become final, and that the parent is not final yet.
+pub fn draft(node: &Node, branch: &Branch, turn: Turn, is_congested: bool, now_ms: u64) -> Draft {
     let (parent, greetings, timing) = (branch.end, node.greetings(), &node.timing);
     let mut pool = node.pool.lock();
     let pending = branch.blocks.iter().filter(|candidate| candidate.block.height > pool.executed());
@@ -64,8 +70,14 @@ pub fn draft(node: &Node, branch: &Branch, turn: Turn, now_ms: u64) -> Draft {
 
     let mut items = pool.select_submissions(&pending);
     let proposed: usize = pending.iter().map(|block| block.items.len()).sum();
-    let is_heavy = items.iter().filter_map(Item::delivery).any(is_large)
-        || pool.transactions.len() >= proposed + CROWD;
+    let (waiting, deliveries) =
+        (pool.transactions.len().saturating_sub(proposed), items.iter().filter_map(Item::delivery));
+    let delivered: usize = deliveries.clone().map(|it| it.excerpt.run.packed().len()).sum();
+    let release_ms = parent_ms + timing.congestion_wait_ms;
+    if is_congested && waiting < FULL.0 && delivered < FULL.1 && now_ms < release_ms {
+        return Draft::NotBefore { due_ms: release_ms, is_idle: true };
+    }
+    let is_heavy = waiting >= CROWD || deliveries.clone().any(is_large);
     let is_urgent = items.iter().any(is_urgent) || !greetings.is_empty();
     let early_ms = parent_ms + timing.spacing_ms;
     let is_tick_near = early_ms.max(now_ms) + timing.tick_wait_ms >= tick_ms;

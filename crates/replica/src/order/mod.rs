@@ -76,6 +76,8 @@ pub struct Orderer<R> {
     leaving: Option<Term>,
     /// How many blocks may be proposed and not yet final.
     depth: u64,
+    /// How long the last block took from its proposal until it was final.
+    finality_ms: u64,
     /// It is our turn, and any transaction would get a block at once.
     is_idle: bool,
     /// Something waits for execution or signatures to catch up.
@@ -106,6 +108,7 @@ impl<R: Runtime> Orderer<R> {
             proposed: None,
             leaving: None,
             depth: MIN_DEPTH,
+            finality_ms: 0,
             is_idle: false,
             is_held_up: false,
             is_writing: false,
@@ -288,6 +291,7 @@ impl<R: Runtime> Orderer<R> {
         if self.jobs.try_send(Job::Block { candidate: candidate.clone(), basis, final_us }).is_ok()
         {
             self.settled = Link::of(candidate);
+            self.finality_ms = self.node.time_ms().saturating_sub(candidate.block.time_ms);
             self.node.progress.lock().settled = self.settled.height;
         }
     }
@@ -365,10 +369,14 @@ impl<R: Runtime> Orderer<R> {
         let is_in_flight = |it: &&Arc<Candidate>| {
             it.block.height > self.settled.height && Term::of(it.block.view) == Term::of(view)
         };
-        if branch.blocks.iter().filter(is_in_flight).count() as u64 >= self.depth {
+        let in_flight = branch.blocks.iter().filter(is_in_flight).count() as u64;
+        if in_flight >= self.depth {
             return None;
         }
-        let block = match draft(&self.node, &branch, self.turn, now_ms) {
+        let usual_ms =
+            self.node.timing.congestion_ms + 2 * self.node.peers.round_trip().as_millis() as u64;
+        let is_congested = in_flight > 0 && self.finality_ms > usual_ms;
+        let block = match draft(&self.node, &branch, self.turn, is_congested, now_ms) {
             Draft::Ready(block) => block,
             Draft::NotBefore { due_ms, is_idle } => {
                 (self.wake_ms, self.is_idle) = (self.wake_ms.min(due_ms), is_idle);
