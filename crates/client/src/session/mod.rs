@@ -126,6 +126,13 @@ impl Session {
         self.hand_in(transaction.ledger(), PendingTransaction::of(transaction, tag).giving_up())
     }
 
+    /// Whether [`try_submit`](Self::try_submit) would find credit on `ledger`.
+    pub fn has_credit(&self, ledger: LedgerId) -> bool {
+        self.desk(ledger).is_some_and(|Desk { counts, .. }| {
+            counts.submitted_weight.load(Relaxed) < counts.covered_weight.load(Relaxed)
+        })
+    }
+
     /// Like [`submit`](Self::submit), for bytes that need not be a transaction of that ledger.
     pub fn submit_raw(&self, ledger: LedgerId, bytes: Bytes, tag: u64) -> Result<(), Busy> {
         self.hand_in(ledger, PendingTransaction::raw(bytes, tag))
@@ -155,9 +162,7 @@ impl Session {
     fn hand_in(&self, ledger: LedgerId, pending: PendingTransaction) -> Result<(), Busy> {
         let desk = self.desk(ledger).ok_or(Busy(ledger))?;
         let (counts, weight) = (&desk.counts, pending.weight() as u64);
-        if pending.gives_up
-            && counts.submitted_weight.load(Relaxed) >= counts.covered_weight.load(Relaxed)
-        {
+        if pending.gives_up && !self.has_credit(ledger) {
             return Err(Busy(ledger));
         }
         let has_room = counts.pending.fetch_add(1, Relaxed) < self.options.max_pending;

@@ -37,6 +37,8 @@ pub struct Composed {
     pub draft: Draft,
     /// The transaction, or else bytes that are not one.
     pub content: Result<Transaction, Bytes>,
+    /// The fingerprint of those bytes.
+    pub id: Fingerprint,
     /// What to expect of its messages, if it is valid.
     pub messages: Vec<Tracking>,
 }
@@ -129,7 +131,9 @@ impl Composer {
             }));
             orders.push(order);
         }
-        Composed { draft, content: spoil(self.sign(&draft, orders), draft.intent), messages }
+        let content = spoil(self.sign(&draft, orders), draft.intent);
+        let id = content.as_ref().map_or_else(|bytes| Fingerprint::of(bytes), |it| it.id().into());
+        Composed { draft, content, id, messages }
     }
 
     fn order(
@@ -210,12 +214,5 @@ fn spoil(transaction: Transaction, intent: Intent) -> Result<Transaction, Bytes>
             let altered = Bytes::from(altered);
             Transaction::from_bytes(altered.clone()).map_err(|_| altered)
         }
-    }
-}
-
-impl Composed {
-    /// The fingerprint of the bytes that are sent.
-    pub fn id(&self) -> Fingerprint {
-        self.content.as_ref().map_or_else(|bytes| Fingerprint::of(bytes), |it| it.id().into())
     }
 }

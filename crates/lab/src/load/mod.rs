@@ -150,11 +150,12 @@ impl Load {
         let schedule = Schedule::new(scenario, &options).after(nonces.0);
         let composer = Composer::new(network, keyring, scenario, &options);
         let signers = rayon::ThreadPoolBuilder::new().num_threads(signers(scenario, options.share));
-        let signers = signers.thread_name(|_| "load-signer".into()).build()?;
-        let plan = move || pace::sign(schedule, Arc::new(composer), &signers, &slices_in);
+        let signers = Arc::new(signers.thread_name(|_| "load-signer".into()).build()?);
+        let its_signers = signers.clone();
+        let plan = move || pace::sign(schedule, Arc::new(composer), &its_signers, &slices_in);
         thread::Builder::new().name("load-planner".into()).spawn(plan)?;
         thread::Builder::new().name("load-sender".into()).spawn(move || {
-            pace::send(slices, start, &session, &state);
+            pace::send(slices, start, &signers, &session, &state);
             state.lock().progress.all_sent = true;
         })?;
         Ok(load)

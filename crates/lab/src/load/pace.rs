@@ -12,7 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rayon::ThreadPool;
 use tidewater_client::Session;
 use tidewater_proof::LedgerId;
@@ -27,6 +27,8 @@ pub(super) const SLICES_AHEAD: usize = 80;
 const SHORTEST_SLEEP: Duration = Duration::from_micros(200);
 /// How soon the sending thread notices that the load was stopped.
 const LONGEST_SLEEP: Duration = Duration::from_millis(100);
+/// So many transactions that are due are sent under one lock, which takes some tens of microseconds.
+const BURST: usize = 64;
 
 /// Transactions that are signed, or soon will be.
 pub(super) type Slice = Receiver<Vec<Composed>>;
@@ -56,6 +58,7 @@ pub(super) fn sign(
 pub(super) fn send(
     slices: Receiver<Slice>,
     start: Instant,
+    signers: &ThreadPool,
     session: &Session,
     state: &Mutex<State>,
 ) -> Option<()> {
@@ -63,29 +66,45 @@ pub(super) fn send(
         sleep(time.clamp(SHORTEST_SLEEP, LONGEST_SLEEP));
         (!state.lock().stopped).then_some(())
     };
-    'sending: for composed in slices.into_iter().flatten().flatten() {
-        let due = start + composed.draft.due;
-        while let Some(early) = due.checked_duration_since(Instant::now()) {
-            pause(early)?;
-        }
-        let tag = state.lock().sending(&composed, due.elapsed())?;
-        let submit = || match &composed.content {
-            Ok(transaction) if composed.draft.gives_up => {
-                session.try_submit(transaction.clone(), tag)
+    for slice in slices.into_iter().flatten() {
+        let mut unsent = slice.iter().peekable();
+        while let Some(first) = unsent.peek() {
+            let now = Instant::now();
+            if start + first.draft.due > now {
+                pause(start + first.draft.due - now)?;
+                continue;
             }
-            Ok(transaction) => session.submit(transaction.clone(), tag),
-            Err(bytes) => session.submit_raw(LedgerId(composed.draft.source), bytes.clone(), tag),
-        };
-        while submit().is_err() {
-            if composed.draft.gives_up {
-                state.lock().give_up(tag, due.elapsed());
-                continue 'sending;
+            let (now, mut locked) = (now - start, state.lock());
+            let due = std::iter::from_fn(|| unsent.next_if(|it| it.draft.due <= now));
+            for composed in due.take(BURST) {
+                let tag = locked.sending(composed, now - composed.draft.due)?;
+                while !submit(session, composed, tag) {
+                    if composed.draft.gives_up {
+                        locked.give_up(tag, start.elapsed() - composed.draft.due);
+                        break;
+                    }
+                    MutexGuard::unlocked(&mut locked, || pause(SLICE))?;
+                }
             }
-            pause(SLICE)?;
         }
-        if let (true, Ok(transaction)) = (composed.draft.resubmitted, composed.content) {
-            session.submit_copy(transaction);
-        }
+        // Freeing what was given up would take most of this thread's time.
+        signers.spawn(|| drop(slice));
     }
     Some(())
+}
+
+/// False if the session is busy.
+fn submit(session: &Session, composed: &Composed, tag: u64) -> bool {
+    let (draft, source) = (&composed.draft, LedgerId(composed.draft.source));
+    let is_taken = match &composed.content {
+        Ok(transaction) if draft.gives_up => {
+            session.has_credit(source) && session.try_submit(transaction.clone(), tag).is_ok()
+        }
+        Ok(transaction) => session.submit(transaction.clone(), tag).is_ok(),
+        Err(bytes) => session.submit_raw(source, bytes.clone(), tag).is_ok(),
+    };
+    if let (true, Ok(transaction)) = (is_taken && draft.resubmitted, &composed.content) {
+        session.submit_copy(transaction.clone());
+    }
+    is_taken
 }

@@ -42,7 +42,7 @@ impl Recorder {
     pub fn sending(&mut self, composed: &Composed) -> u64 {
         let record = &mut self.record;
         record.transactions.push(Sending {
-            id: composed.id(),
+            id: composed.id,
             due_us: record.start_us + composed.draft.due.as_micros() as u64,
             first_message: u32::try_from(record.messages.len()).expect("memory ends long before"),
             messages: composed.messages.len() as u32,
