@@ -3,7 +3,7 @@
 //! Links authenticate their sender and may lose any frame. What one peer says is only a hint;
 //! what f + 1 say is true of at least one honest replica.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,6 +29,9 @@ pub trait Links: Send + Sync + 'static {
     fn send(&self, peer: u16, class: Class, frame: Bytes);
 }
 
+/// About how many answers of each peer count as recent.
+const RECENT_POLLS: usize = 8;
+
 /// A peer's newest status, and how its clock differs from ours.
 #[derive(Clone)]
 pub struct Heard {
@@ -42,6 +45,8 @@ struct Memory {
     next_question: u64,
     awaited: BTreeMap<(u16, u64), oneshot::Sender<Answer>>,
     heard: BTreeMap<u16, Heard>,
+    /// The last few values of [`Peers::round_trip`].
+    round_trips: VecDeque<Duration>,
 }
 
 #[derive(Clone)]
@@ -123,11 +128,13 @@ impl Peers {
 
     /// Records a peer's status, or with `None` that it has fallen silent.
     pub fn note(&self, peer: u16, heard: Option<Heard>) {
-        let known = &mut self.memory.lock().heard;
         match heard {
-            Some(heard) => known.insert(peer, heard),
-            None => known.remove(&peer),
+            Some(heard) => self.memory.lock().heard.insert(peer, heard),
+            None => self.memory.lock().heard.remove(&peer),
         };
+        let (newest, recent) = (self.round_trip(), &mut self.memory.lock().round_trips);
+        recent.push_front(newest);
+        recent.truncate(RECENT_POLLS * usize::from(self.replicas));
     }
 
     /// The newest status of each peer that answers.
@@ -148,6 +155,11 @@ impl Peers {
         let mut times = Vec::from_iter(self.memory.lock().heard.values().map(|h| h.round_trip));
         times.sort_unstable();
         times.into_iter().take(self.quorum() - 1).next_back().unwrap_or_default()
+    }
+
+    /// The shortest recent [`Self::round_trip`], which leaves out the time spent in queues.
+    pub fn least_round_trip(&self) -> Duration {
+        self.memory.lock().round_trips.iter().copied().min().unwrap_or_default()
     }
 
     /// How far the median of the replicas' clocks is ahead of this machine's, when ours counts as

@@ -373,8 +373,8 @@ impl<R: Runtime> Orderer<R> {
         if in_flight >= self.depth {
             return None;
         }
-        let usual_ms =
-            self.node.timing.congestion_ms + 2 * self.node.peers.round_trip().as_millis() as u64;
+        let usual_ms = self.node.timing.congestion_ms
+            + 2 * self.node.peers.least_round_trip().as_millis() as u64;
         let is_congested = in_flight > 0 && self.finality_ms > usual_ms;
         let block = match draft(&self.node, &branch, self.turn, is_congested, now_ms) {
             Draft::Ready(block) => block,

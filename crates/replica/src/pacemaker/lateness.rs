@@ -102,6 +102,11 @@ impl Lateness {
         (self.round_trip, self.factor) = (round_trip, factor);
     }
 
+    /// How long blocks have lately taken here, without the network's round trips.
+    pub fn block_time(&self) -> Duration {
+        self.block_time
+    }
+
     /// Whether the replica's bucket was full at the last event.
     pub fn is_slow(&self, replica: u16) -> bool {
         self.replicas[usize::from(replica)].bucket >= self.timing.lateness_limit
