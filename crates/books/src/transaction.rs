@@ -67,18 +67,19 @@ impl Decode for Action {
 #[derive(Clone, Debug)]
 pub struct Transaction(Arc<Fields>);
 
+/// Those that the mempool reads come first, so that they share two cache lines.
 #[derive(Debug)]
+#[repr(C)]
 struct Fields {
-    ledger: LedgerId,
+    id: Digest,
     account: AccountId,
     nonce: u64,
-    key: VerifyingKey,
-    deadline_ms: Option<u64>,
-    action: Action,
-    signature: Signature,
-    bytes: Bytes,
-    id: Digest,
     cost: Cost,
+    bytes: Bytes,
+    action: Action,
+    deadline_ms: Option<u64>,
+    key: VerifyingKey,
+    ledger: LedgerId,
 }
 
 impl Transaction {
@@ -118,8 +119,8 @@ impl Transaction {
     }
 
     pub(crate) fn claim(&self, network: NetworkId) -> (VerifyingKey, Digest, Signature) {
-        let unsigned = &self.0.bytes[..self.0.bytes.len() - size_of::<Signature>()];
-        (self.0.key, signed_digest(network, unsigned), self.0.signature)
+        let (unsigned, signature) = self.0.bytes.split_last_chunk().expect("it was decoded");
+        (self.0.key, signed_digest(network, unsigned), Signature(*signature))
     }
 
     /// The SHA-256 of all its bytes.
@@ -211,7 +212,7 @@ impl Decode for Transaction {
     fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
         let start = reader.position();
         let (ledger, account, nonce, key, deadline_ms, action) = reader.read()?;
-        let signature = reader.read()?;
+        reader.read::<Signature>()?;
         let bytes = reader.since(start);
         if bytes.len() > MAX_TRANSACTION {
             return Err(Malformed::TooLong { found: bytes.len(), limit: MAX_TRANSACTION });
@@ -224,7 +225,6 @@ impl Decode for Transaction {
             key,
             deadline_ms,
             action,
-            signature,
             bytes,
             id,
             cost,

@@ -123,12 +123,14 @@ impl Candidate {
 
     /// Checks in one batch the transactions that are not in the pool.
     fn find_badly_signed(&self, node: &Node) -> HashSet<Digest> {
-        let unknown = {
+        let ids = Vec::from_iter(transactions(&self.block).map(Transaction::id));
+        let is_known = {
             let (now_ms, pool) = (node.time_ms(), &mut node.pool.lock().transactions);
             pool.on_proposal(self.block.height, now_ms);
-            let unknown = transactions(&self.block).filter(|it| !pool.on_proposed(&it.id()));
-            Vec::from_iter(unknown.cloned())
+            Vec::from_iter(ids.iter().map(|id| pool.on_proposed(id)))
         };
+        let unknown = transactions(&self.block).zip(is_known).filter(|(_, is_known)| !is_known);
+        let unknown = Vec::from_iter(unknown.map(|(it, _)| it.clone()));
         let network = node.genesis().network;
         let verdicts =
             spread(&unknown, SIGNATURES_A_THREAD, |all| Transaction::verify_batch(network, all));

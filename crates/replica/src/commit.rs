@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_books::{Entry, Executed, RateLimiter};
+use tidewater_books::{Entry, Executed, Item, RateLimiter};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::Failure;
@@ -85,13 +85,15 @@ impl Committer {
             node.peers.broadcast(&Frame::Signature { height, signature, again: false });
         }
         let queue = Duration::from_millis(node.timing.queue_ms) + 10 * node.peers.round_trip();
-        {
+        let ids = Vec::from_iter(durable.block.items.iter().map(Item::id));
+        let _removed = {
             let mut pool = node.pool.lock();
             pool.follow_rates(rate_limiter, header.time_ms);
             pool.transactions.on_drained(durable.block.items.len(), queue, node.workers.now());
-            pool.on_executed(&durable.block, header, &durable.inbound);
+            let removed = pool.on_executed(&durable.block, &ids, header, &durable.inbound);
             pool.transactions.remove_rivals(&durable.executed.entries);
-        }
+            removed
+        };
         node.on_executed(Link::of_header(header), &durable.block);
         crate::relay::forwarding::on_executed(node, &durable.block, header);
         let _ = self.sealer.send(Input::Durable(Box::new(durable))).await;

@@ -38,6 +38,7 @@ pub fn receive(node: &Node, peer: u16, transactions: Vec<Transaction>, lease: Le
 
 /// Looks at the pool after every tick for as long as it holds anything. What the tick's block left
 /// out is forwarded in time for the next tick's.
+/// It needs a thread of its own, since a busy ledger holds the locks that it takes for milliseconds.
 pub async fn run(node: Arc<Node>) {
     let (timing, me) = (&node.timing, node.peers.me());
     loop {
@@ -55,8 +56,7 @@ pub async fn run(node: Arc<Node>) {
         };
         let overdue = node.pool.lock().transactions.overdue(leader, timeouts, now_ms);
         if !overdue.is_empty() {
-            let its_node = node.clone();
-            node.workers.run(move || escalate(&its_node, overdue, leader, leader == me)).await;
+            escalate(&node, overdue, leader, leader == me);
         }
     }
 }
@@ -70,7 +70,7 @@ fn escalate(node: &Node, overdue: Vec<Overdue>, leader: u16, is_leading: bool) {
         if books.has_used(transaction.account(), transaction.nonce())
             || repeats > 0 && books.admits(&transaction).is_err()
         {
-            node.pool.lock().transactions.remove(&transaction.id());
+            node.pool.lock().transactions.remove(&[transaction.id()]);
         } else if !is_leading {
             is_ignored |= repeats > 1;
             let is_shared = repeats > 0 && origin == Origin::Client;

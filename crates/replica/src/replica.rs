@@ -162,7 +162,7 @@ impl Replica {
             rate_limited: Reasons::default(),
         };
         let forwarding = crate::forward::run(node.clone());
-        context.child("forward").spawn(|_| forwarding);
+        context.child("forward").dedicated().spawn(|_| forwarding);
         let endings = crate::endings::keep_finality(node.clone());
         context.child("endings").spawn(|_| endings);
         let testimony = crate::witness::testify(node.clone());

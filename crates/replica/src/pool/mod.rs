@@ -23,7 +23,7 @@ use tidewater_wire::InboundLane;
 
 pub use lane::{Lane, Room};
 use rates::Rates;
-pub use transactions::{Origin, Overdue, Timeouts, Transactions};
+pub use transactions::{Origin, Overdue, Removed, Timeouts, Transactions};
 use waits::{UNKNOWN, Waits};
 
 /// How many rare submissions of one [`class`] may wait. The classes share no room, so neither a
@@ -207,27 +207,27 @@ impl Pool {
         }
     }
 
-    /// Drops what an executed block held, and what it overtook.
-    pub fn on_executed(&mut self, block: &Block, header: &Header, inbound: &[InboundLane]) {
+    /// Drops what an executed block held, and what it overtook. `ids` are those of its items.
+    pub fn on_executed(
+        &mut self,
+        block: &Block,
+        ids: &[Digest],
+        header: &Header,
+        inbound: &[InboundLane],
+    ) -> Removed {
         (self.executed, self.is_uncut) = (header.height, !block.cut);
         if block.cut {
             self.cut_ms = header.time_ms;
         }
         self.transactions.on_executed(block);
-        let mut submissions = HashSet::new();
-        let waits = block.items.iter().map(|item| match item {
-            Item::Transaction(transaction) => {
-                let arrived_ms = self.transactions.remove(&transaction.id());
-                let wait_ms =
-                    arrived_ms.and_then(|it| header.time_ms.checked_sub(it)?.try_into().ok());
-                wait_ms.unwrap_or(UNKNOWN)
-            }
-            Item::Submission(_) => {
-                submissions.insert(item.id());
-                UNKNOWN
-            }
-        });
+        let removed = self.transactions.remove(ids);
+        let wait_ms =
+            |arrived_ms: Option<u64>| header.time_ms.checked_sub(arrived_ms?)?.try_into().ok();
+        let waits = removed.arrivals_ms().map(|it| wait_ms(it).unwrap_or(UNKNOWN));
         self.waits.record(header.height, waits.collect());
+        let submissions =
+            block.items.iter().zip(ids).filter(|(item, _)| matches!(item, Item::Submission(_)));
+        let submissions: HashSet<Digest> = submissions.map(|(_, id)| *id).collect();
         self.rare.retain(|item| !submissions.contains(&item.id()));
         self.limit_orders.retain(|_, item| !submissions.contains(&item.id()));
         for (lane, standing) in self.lanes.iter_mut().zip(inbound) {
@@ -237,6 +237,7 @@ impl Pool {
         for (lane, &cursor) in self.lanes.iter_mut().zip(&header.applied) {
             lane.advance(Sequence(cursor), |id| submissions.contains(id));
         }
+        removed
     }
 }
 

@@ -64,6 +64,9 @@ struct Sender {
 
 struct Waiting {
     transaction: Transaction,
+    /// Its nonce and size are repeated here, so that removing it need not read it.
+    nonce: Nonce,
+    size: usize,
     place: Place,
     sponsor: AccountId,
     origin: Origin,
@@ -71,6 +74,16 @@ struct Waiting {
     _lease: Option<Arc<Lease>>,
     arrived_ms: u64,
     is_proposed: bool,
+}
+
+/// Transactions that have left the pool. Freeing them is slow, so drop this after the pool's lock.
+pub struct Removed(Vec<Option<Waiting>>);
+
+impl Removed {
+    /// For each id that was asked for, when it had arrived, if it was there.
+    pub fn arrivals_ms(&self) -> impl Iterator<Item = Option<u64>> {
+        self.0.iter().map(|held| held.as_ref().map(|held| held.arrived_ms))
+    }
 }
 
 /// A transaction that the leader should have included by now.
@@ -274,6 +287,8 @@ impl Transactions {
         let (id, place) = (transaction.id(), (sender.finish, self.arrivals));
         self.queue.insert(place, transaction.clone());
         let waiting = Waiting {
+            nonce: nonce(&transaction),
+            size,
             transaction,
             place,
             sponsor,
@@ -287,23 +302,27 @@ impl Transactions {
         true
     }
 
-    /// Says when it had arrived, if it was here.
-    pub fn remove(&mut self, id: &Digest) -> Option<u64> {
-        let held = self.waiting.remove(id)?;
-        self.queue.remove(&held.place);
-        if let Some(count @ 2..) = self.nonces.remove(&nonce(&held.transaction)) {
-            self.nonces.insert(nonce(&held.transaction), count - 1);
+    /// Removes those of `ids` that are here. Each table gets a short loop, in which cache misses overlap.
+    pub fn remove(&mut self, ids: &[Digest]) -> Removed {
+        let removed = Vec::from_iter(ids.iter().map(|id| self.waiting.remove(id)));
+        for held in removed.iter().flatten() {
+            if let Some(count @ 2..) = self.nonces.remove(&held.nonce) {
+                self.nonces.insert(held.nonce, count - 1);
+            }
         }
-        let sender = self.senders.entry(held.sponsor).or_default();
-        for share in [self.shares.entry(held.origin).or_default(), &mut sender.held] {
-            share.count -= 1;
-            share.bytes -= held.transaction.bytes().len();
+        for held in removed.iter().flatten() {
+            let sender = self.senders.entry(held.sponsor).or_default();
+            for share in [self.shares.entry(held.origin).or_default(), &mut sender.held] {
+                share.count -= 1;
+                share.bytes -= held.size;
+            }
+            if sender.held.count == 0 {
+                self.senders.remove(&held.sponsor);
+            }
+            self.virtual_now = self.virtual_now.max(held.place.0);
         }
-        if sender.held.count == 0 {
-            self.senders.remove(&held.sponsor);
-        }
-        self.virtual_now = self.virtual_now.max(held.place.0);
-        Some(held.arrived_ms)
+        removed.iter().flatten().for_each(|held| _ = self.queue.remove(&held.place));
+        Removed(removed)
     }
 
     /// Drops what is still here with a nonce that an executed block's `entries` have used.
@@ -314,9 +333,8 @@ impl Transactions {
         });
         let used: HashSet<Nonce> = used.filter(|it| self.nonces.contains_key(it)).collect();
         if !used.is_empty() {
-            let rivals =
-                self.waiting.iter().filter(|(_, it)| used.contains(&nonce(&it.transaction)));
-            Vec::from_iter(rivals.map(|(id, _)| *id)).iter().for_each(|id| _ = self.remove(id));
+            let rivals = self.waiting.iter().filter(|(_, it)| used.contains(&it.nonce));
+            self.remove(&Vec::from_iter(rivals.map(|(id, _)| *id)));
         }
     }
 
@@ -330,9 +348,9 @@ impl Transactions {
             self.queue.insert(waiting.place, waiting.transaction.clone());
         }
         let added = pending.iter().filter(|block| lacks(&before, block));
-        for waiting in added.flat_map(|block| &block.items).filter_map(held) {
-            self.queue.remove(&waiting.place);
-        }
+        let ids = Vec::from_iter(added.flat_map(|block| &block.items).map(Item::id));
+        let places = Vec::from_iter(ids.iter().filter_map(|id| Some(self.waiting.get(id)?.place)));
+        places.iter().for_each(|place| _ = self.queue.remove(place));
     }
 
     /// This block's transactions are about to be removed, so they need never return to the queue.
@@ -368,7 +386,7 @@ impl Transactions {
     fn pending_nonces(&self) -> HashSet<Nonce> {
         let items = self.pending.iter().flat_map(|block| &block.items);
         let held = items.filter_map(|item| self.waiting.get(&item.id()));
-        held.map(|waiting| nonce(&waiting.transaction)).collect()
+        held.map(|waiting| waiting.nonce).collect()
     }
 }
 
@@ -449,7 +467,7 @@ mod tests {
         pool.set_pending(&[Arc::new(block)]);
         assert_eq!(pool.select(|_| true).count(), 0);
         let (id, verdict) = (chosen.id(), Verdict::Deployed(AccountId(1)));
-        pool.remove(&id);
+        pool.remove(&[id]);
         pool.remove_rivals(&[Entry::Transaction { account: AccountId(0), nonce: 0, id, verdict }]);
         assert_eq!(pool.len(), 0);
     }
