@@ -26,6 +26,8 @@ pub struct Timing {
     pub congestion_ms: u64,
     /// The longest that a block then waits for its parent to become final.
     pub congestion_wait_ms: u64,
+    /// The most time that a leader gains by congestion before a replica complains.
+    pub longest_allowance: Duration,
     /// How overdue a block may be before a replica complains, besides the network's round trips.
     pub leader_grace: Duration,
     /// How long after its time a signature or a block may arrive without counting as late.
@@ -64,6 +66,7 @@ impl Timing {
             queue_ms: 300 + 4 * checkpoint_ms,
             congestion_ms: 20,
             congestion_wait_ms: 80,
+            longest_allowance: ms(500),
             leader_grace: ms(100),
             lag_tolerance: ms(20),
             lateness_limit: ms(20),

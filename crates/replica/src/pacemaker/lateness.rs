@@ -16,6 +16,8 @@ use crate::timing::Timing;
 
 /// How many blocks' times are remembered.
 const BLOCKS: usize = 64;
+/// The allowance for each millisecond by which blocks take longer than on a ledger without congestion.
+const CONGESTION_FACTOR: u32 = 4;
 
 #[derive(Clone, Copy, Default)]
 struct Record {
@@ -102,9 +104,12 @@ impl Lateness {
         (self.round_trip, self.factor) = (round_trip, factor);
     }
 
-    /// How long blocks have lately taken here, without the network's round trips.
-    pub fn block_time(&self) -> Duration {
-        self.block_time
+    /// What to add to every wait for the leader while blocks are slow. A congested ledger's times vary
+    /// widely, and whoever leads it has the most work, so another leader would do no better.
+    pub fn congestion_allowance(&self) -> Duration {
+        let excess =
+            self.block_time.saturating_sub(Duration::from_millis(self.timing.congestion_ms));
+        (CONGESTION_FACTOR * excess).min(self.timing.longest_allowance)
     }
 
     /// Whether the replica's bucket was full at the last event.
@@ -122,7 +127,9 @@ impl Lateness {
     }
 
     fn tolerance(&self) -> Duration {
-        (self.timing.lag_tolerance * self.factor).max(self.block_time) + self.round_trip / 2
+        (self.timing.lag_tolerance * self.factor).max(self.block_time)
+            + self.round_trip / 2
+            + self.congestion_allowance()
     }
 
     /// From when on the replica is late, if nothing more is heard from it.

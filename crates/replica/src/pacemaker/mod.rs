@@ -218,10 +218,9 @@ impl Pacemaker {
             self.slow_until = now + self.timing.complaint_lifetime;
         }
         // A term's first block takes five one-way trips from the last vote to its finality proof.
-        // An overloaded ledger's blocks are slow under any leader, and their times vary widely.
-        let longest = self.timing.leader_grace * (1 << self.timing.max_doublings);
-        let backoff = self.timing.leader_grace * self.grace.factor(&self.timing, now);
-        let grace = backoff.max(4 * self.lateness.block_time()).min(longest) + 3 * round_trip;
+        let grace = self.timing.leader_grace * self.grace.factor(&self.timing, now)
+            + 3 * round_trip
+            + self.lateness.congestion_allowance();
         let deadline = self.block_due + grace;
         let tick = Duration::from_millis(self.timing.tick_ms);
         self.is_overdue =
