@@ -10,8 +10,6 @@ pub struct Timing {
     pub tick_ms: u64,
     /// The least time from one block to a next that does not wait for a tick.
     pub spacing_ms: u64,
-    /// How long deliveries may wait for the tick's block, which saves a block of their own.
-    pub tick_wait_ms: u64,
     /// The longest that a leader waits after a block before it proposes an empty one.
     pub idle_heartbeat_ms: u64,
     /// A transaction that arrives this long before a tick should be in that tick's block.
@@ -58,7 +56,6 @@ impl Timing {
         Self {
             tick_ms: checkpoint_ms,
             spacing_ms: (checkpoint_ms / 4).clamp(1, 5),
-            tick_wait_ms: (checkpoint_ms / 2).min(8),
             idle_heartbeat_ms: 200,
             intake_ms: 8,
             forward_ms: 22,

@@ -2,7 +2,7 @@
 //!
 //! A block on each tick of the checkpoint interval, if there is anything to send, cuts a checkpoint.
 //! On a quiet ledger a tick has nearly always passed, so nothing waits. Deliveries and a crowd of
-//! transactions get a block between ticks, unless the next is near. This is the leader's choice alone: no replica refuses a
+//! transactions get a block between ticks. This is the leader's choice alone: no replica refuses a
 //! block for its timing. See journal/stable-leaders.md.
 //!
 //! On a congested ledger, a block that is not full waits until its parent is final (Nagle's algorithm).
@@ -80,9 +80,7 @@ pub fn draft(node: &Node, branch: &Branch, turn: Turn, is_congested: bool, now_m
     let is_heavy = waiting >= CROWD || deliveries.clone().any(is_large);
     let is_urgent = items.iter().any(is_urgent) || !greetings.is_empty();
     let early_ms = parent_ms + timing.spacing_ms;
-    let is_tick_near = early_ms.max(now_ms) + timing.tick_wait_ms >= tick_ms;
-    let is_early = is_heavy || (is_urgent && !is_tick_near);
-    let due_ms = if is_early { early_ms.min(tick_ms) } else { tick_ms };
+    let due_ms = if is_heavy || is_urgent { early_ms.min(tick_ms) } else { tick_ms };
     if now_ms < due_ms && !is_heartbeat {
         return Draft::NotBefore { due_ms: due_ms.min(heartbeat_ms), is_idle: false };
     }
