@@ -1,6 +1,7 @@
 //! The flags that shape a local network. They take effect when it is made, and must agree with it later.
 
 use std::net::{IpAddr, Ipv4Addr};
+use std::num::NonZeroU64;
 
 use anyhow::{Context, Result, bail};
 use clap::value_parser;
@@ -33,6 +34,10 @@ pub struct Sizes {
     #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..=100_000_000))]
     accounts: Option<u64>,
 
+    /// The time between checkpoints [default: 40, or longer on a machine with fewer than 20 cores]
+    #[arg(long, value_name = "MS")]
+    checkpoint_ms: Option<NonZeroU64>,
+
     /// How long a recovery is pending on a ledger that no evidence has frozen [default: 86400]
     #[arg(long, value_name = "SECONDS")]
     recovery_delay: Option<u32>,
@@ -44,6 +49,15 @@ pub struct Sizes {
     /// The address of this machine that the nodes listen on [default: 127.0.0.1]
     #[arg(long, value_name = "IP")]
     listen: Option<IpAddr>,
+}
+
+/// About what a checkpoint of every ledger costs a network of the default size, in processor time.
+const ROUND_CPU_MS: u64 = 300;
+
+/// The shortest checkpoint interval at which checkpoints take only three eighths of this machine.
+fn shortest_interval_ms() -> NonZeroU64 {
+    let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u64);
+    NonZeroU64::new(ROUND_CPU_MS * 8 / 3 / cores).unwrap_or(NonZeroU64::MIN)
 }
 
 impl Sizes {
@@ -68,6 +82,8 @@ impl Sizes {
         let mut topology =
             Topology::local(shape, self.listen.unwrap_or(Ipv4Addr::LOCALHOST.into()))?;
         let parameters = &mut topology.parameters;
+        parameters.checkpoint_ms =
+            self.checkpoint_ms.unwrap_or(parameters.checkpoint_ms.max(shortest_interval_ms()));
         parameters.recovery_delay_ms =
             self.recovery_delay_ms().unwrap_or(parameters.recovery_delay_ms);
         parameters.handover_deadline_ms =
@@ -114,6 +130,7 @@ impl Sizes {
         let ip = nodes.iter().find_map(|&name| host.listen(name)).map(|address| address.ip());
         let delay_ms = description.parameters.recovery_delay_ms;
         if asked != found
+            || self.checkpoint_ms.is_some_and(|ms| ms != description.parameters.checkpoint_ms)
             || self.recovery_delay_ms().is_some_and(|ms| ms != delay_ms)
             || self
                 .handover_deadline_ms()
