@@ -101,7 +101,7 @@ It attacks until it is deposed, where it used to attack in every fourth view of 
 
 ## When a block is proposed
 
-On each tick of `checkpoint_ms` if there is anything to send, and that block cuts. Deliveries get a block at once, unless the tick is within half an interval and 8 ms.
+On each tick of `checkpoint_ms` if there is anything to send, and that block cuts. Deliveries get a block at once. At first they waited for a tick that was within 8 ms, [which cost more than it saved](round-timeline.md).
 Blocks are bounded by bytes; the limit of 8,192 items is gone.
 
 ## What a block costs
