@@ -138,6 +138,25 @@ pub fn costly_to_run() -> Vec<CostlyModule> {
         ),
         module("tail calls", 0, "", "(return_call $handle)"),
         module("deep recursion", 0, "", "(call $handle)"),
+        repeating("short branches", 0, "", "(block (br_if 0 (local.get $n))) (block (br 0))"),
+        repeating(
+            "extensions",
+            0,
+            "",
+            &format!("local.get $x {} local.set $x", "i64.eqz i64.extend_i32_s ".repeat(10)),
+        ),
+        repeating(
+            "comparisons of two",
+            0,
+            "",
+            &format!("local.get $n {} local.set $n", "local.get $n i32.lt_u ".repeat(20)),
+        ),
+        repeating(
+            "rotations",
+            0,
+            "",
+            &format!("local.get $n {} local.set $n", "local.get $n i32.rotl ".repeat(20)),
+        ),
         repeating("nested loops", 0, "", "loop loop loop loop end end end end"),
         repeating(
             "random branches",

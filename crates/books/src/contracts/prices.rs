@@ -49,12 +49,17 @@ pub(super) fn operators() -> OperatorCost {
             i64_load8_s i64_load8_u i64_load16_s i64_load16_u i64_load32_s i64_load32_u;
         2 => i32_store i64_store f32_store f64_store i32_store8 i32_store16 i64_store8 i64_store16
             i64_store32 global_get global_set memory_size table_size ref_func;
-        // A branch may be mispredicted.
-        2 => if_ br_if;
+        // A branch may be mispredicted, and the block that it enters counts its own fuel.
+        3 => if_ br br_if;
         4 => br_table table_get table_set data_drop elem_drop;
         4 => i32_div_s i32_div_u i32_rem_s i32_rem_u i64_div_s i64_div_u i64_rem_s i64_rem_u;
         4 => f32_add f32_sub f32_min f32_max f32_ceil f32_floor f32_trunc f32_nearest
             f64_add f64_sub f64_min f64_max f64_ceil f64_floor f64_trunc f64_nearest;
+        // An operator with one operand can be chained, with no other instruction to pay beside it.
+        4 => i32_eqz i64_eqz i32_wrap_i64 i64_extend_i32_s i64_extend_i32_u
+            i32_extend8_s i32_extend16_s i64_extend8_s i64_extend16_s i64_extend32_s;
+        2 => f32_neg f32_abs f32_copysign f64_neg f64_abs f64_copysign
+            f32_reinterpret_i32 f64_reinterpret_i64 i32_reinterpret_f32 i64_reinterpret_f64;
         2 => i32_clz i32_ctz i32_popcnt i64_clz i64_ctz i64_popcnt;
         4 => i32_trunc_f32_s i32_trunc_f32_u i32_trunc_f64_s i32_trunc_f64_u
             i64_trunc_f32_s i64_trunc_f32_u i64_trunc_f64_s i64_trunc_f64_u

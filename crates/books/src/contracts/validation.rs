@@ -72,7 +72,11 @@ impl Measures {
                 }
             }
             Payload::ImportSection(it) => self.items += 2 * u64::from(it.count()),
-            Payload::ExportSection(it) => self.items += u64::from(it.count()),
+            Payload::ExportSection(it) => {
+                self.items += u64::from(it.count());
+                // An instance copies the names, and compares them.
+                self.initialized_bytes += 2 * it.range().len() as u64;
+            }
             Payload::FunctionSection(it) => self.items += u64::from(it.count()),
             Payload::GlobalSection(globals) => {
                 for global in globals {
