@@ -1,7 +1,9 @@
 //! Plays the `abuse` episodes: hostile users, on threads of the player's own process.
 
 use std::{
+    io,
     sync::Arc,
+    thread,
     time::{Duration, Instant},
 };
 
@@ -10,6 +12,8 @@ use futures::future::try_join_all;
 use tidewater_deploy::Site;
 use tidewater_wire::NodeName;
 use tokio::{
+    runtime::{Builder, Runtime},
+    sync::oneshot,
     task::JoinSet,
     time::{sleep, sleep_until},
 };
@@ -18,7 +22,6 @@ use super::stage::Stage;
 use crate::attack::user::{Accounts, HostileUser};
 use crate::scenario::{Abuse, Action, Episode};
 
-const THREADS: usize = 6;
 const CHECK_EVERY: Duration = Duration::from_millis(50);
 
 /// Plays every such episode until it ends, or until the hostile users are told to stop.
@@ -37,15 +40,28 @@ pub fn play(stage: &Stage, site: &Site, start: Instant) -> Result<()> {
         play_episode(stage, site, start, (number, abuse), accounts)
     }));
     if !episodes.is_empty() {
-        let mut runtime = tokio::runtime::Builder::new_multi_thread();
-        runtime
-            .worker_threads(THREADS)
-            .thread_name("hostile-user")
-            .enable_all()
-            .build()?
-            .block_on(try_join_all(episodes))?;
+        runtime()?.block_on(try_join_all(episodes))?;
     }
     Ok(())
+}
+
+fn runtime() -> io::Result<Runtime> {
+    Builder::new_current_thread().thread_name("hostile-user").enable_all().build()
+}
+
+/// Attacks until this is dropped. On a shared runtime one behaviour's thousands of tasks slow the others.
+async fn attack_on_own_thread(user: HostileUser, accounts: Arc<Accounts>) -> Result<()> {
+    let (mut report, outcome) = oneshot::channel();
+    let runtime = runtime()?;
+    thread::Builder::new().name("hostile-user".into()).spawn(move || {
+        runtime.block_on(async {
+            tokio::select! {
+                ended = user.attack(&accounts) => drop(report.send(ended)),
+                () = report.closed() => {}
+            }
+        });
+    })?;
+    outcome.await?
 }
 
 async fn play_episode(
@@ -74,8 +90,7 @@ async fn play_episode(
                 ledger,
                 behaviour,
             };
-            let accounts = accounts.clone();
-            users.spawn(async move { user.attack(&accounts).await });
+            users.spawn(attack_on_own_thread(user, accounts.clone()));
         }
         users.join_next().await.map_or(Ok(()), |ended| ended?)
     };

@@ -32,6 +32,8 @@ const ADDRESSES: u32 = 64;
 const CONNECTIONS: usize = 16;
 /// How far a behaviour may fall behind its rate before it gives up on the requests that it missed.
 const MAX_LAG: Duration = Duration::from_millis(100);
+/// The requests of so long a time are made together, which saves system calls.
+const BATCH: Duration = Duration::from_millis(10);
 
 /// One behaviour's attack on one ledger.
 pub struct HostileUser {
@@ -68,10 +70,14 @@ impl HostileUser {
     /// Calls `request` with each number from 0, at the rate.
     async fn repeat(&self, mut request: impl FnMut(usize)) {
         let (period, mut due) = (Duration::from_secs_f64(1.0 / self.rate), Instant::now());
+        let mut woke = due;
         for number in 0.. {
             request(number);
             due = (due + period).max(Instant::now() - MAX_LAG);
-            sleep_until(due).await;
+            if due > woke + BATCH {
+                sleep_until(due).await;
+                woke = due;
+            }
         }
     }
 

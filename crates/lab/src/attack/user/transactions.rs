@@ -2,7 +2,12 @@
 //!
 //! They use the nonce of a declined transaction again, so that a refusal does not weaken the attack.
 
-use std::{collections::HashMap, ops::Range, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    ops::Range,
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -32,6 +37,10 @@ const DATA: usize = 60_000;
 const ORDER_OVERHEAD: usize = 32;
 /// With this many unsent requests, a connection is replaced.
 const UNSENT: usize = 8;
+
+/// They take a second to generate.
+static MODULES: LazyLock<Vec<costly_modules::CostlyModule>> =
+    LazyLock::new(costly_modules::costly_to_deploy);
 
 /// The hostile users' accounts on every ledger, and the contracts that they have deployed.
 pub struct Accounts {
@@ -168,15 +177,11 @@ struct Composer<'a> {
     user: &'a HostileUser,
     accounts: &'a Accounts,
     badly_signed: Vec<Bytes>,
-    modules: Vec<costly_modules::CostlyModule>,
 }
 
 impl<'a> Composer<'a> {
     fn new(user: &'a HostileUser, accounts: &'a Accounts) -> Result<Self> {
-        let mut composer = Self { user, accounts, badly_signed: Vec::new(), modules: Vec::new() };
-        if user.behaviour == Behaviour::Deploy {
-            composer.modules = costly_modules::costly_to_deploy();
-        }
+        let mut composer = Self { user, accounts, badly_signed: Vec::new() };
         // Each passes every check that comes before the signature's, which is well formed too.
         let sender = accounts.senders[user.ledger.index()].first().context("no account")?;
         for nonce in
@@ -215,7 +220,7 @@ impl<'a> Composer<'a> {
             Behaviour::Bulk if rand::random() => filled(transfer(1, 0), 0),
             Behaviour::Bulk => filled(Payload::Notice { text: vec![0; DATA].into() }, DATA),
             Behaviour::Deploy => {
-                Action::Deploy { code: self.modules[number % self.modules.len()].code.clone() }
+                Action::Deploy { code: MODULES[number % MODULES.len()].code.clone() }
             }
             Behaviour::State if rand::random() => {
                 skipped = 1;
