@@ -84,7 +84,7 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             handshakes: 512,
-            strangers: Ration { connections: 1024, bytes: 512 << 20 },
+            strangers: Ration { connections: 1024, bytes: 256 << 20 },
             known: Ration { connections: 32, bytes: 192 << 20 },
             streams: 128,
             handshake_cpu: 0.1,
