@@ -31,7 +31,7 @@ The slowest step is bound by the processors: 480 frames are written and read, an
 
 ## What we changed
 
-**Half of all bundles were partial.** The relayer's collector made a round's six certificates one after another, and the courier woke on another thread at the first.
+**A quarter to a half of all bundles were partial.** The relayer's collector made a round's six certificates one after another, and the courier woke on another thread at the first.
 The leader proposed what it had, and the rest waited for a second block. Both now run in one task, so the courier sees a whole round.
 Bundles with all five lanes went from 74% to 95%, and the p90 of "two have the finality proof" from 13.0 to 11.5 ms after the proposal.
 
