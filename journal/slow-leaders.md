@@ -28,12 +28,15 @@ For a block to have a due time, a block with items is now followed on the next t
 Three things keep a ledger that is slow as a whole from blaming its leader. A block in progress excuses the next. The 20 ms grow to the time that blocks have lately taken at the follower,
 and by half a round trip. And they double whenever they end a term, as before.
 
-## Two more causes
+## Three more causes
 
 **An equivocating leader made a block every 100 ms**, which is how long a replica waits before it asks for a block that it lacks. In `everything.toml` that cost one second a p99 of 808 ms.
 A replica that sees a quorum vote for another block than it was shown now asks all its peers at once, and complains. It does not pass the proof on: a leader that deceives only one replica does little harm.
 
 **A censor's transactions were 70 ms slower**, because the follower forwarded them after a tick and 25 ms, at any point of the interval. It now looks 22 ms after each tick, so they make the next one.
+
+**A replica with syncs of 80 ms fell behind without limit**, by 10 s in a fault of 10 s, and missed `catch_up_s`. Each block had a thread and a sync of its own, and the committer queued behind them all.
+Blocks that arrive during one sync now share the next (`order/writer.rs`). On two ledgers, its lag in a fault of 5 s fell from 4.8 s to 0.39 s.
 
 ## What was measured
 

@@ -89,12 +89,11 @@ impl Candidate {
         block.deliveries().map(|d| d.excerpt.run.packed().len()).sum::<usize>() > BYTES_A_THREAD
     }
 
-    /// Puts the block on disk, unless it is there.
-    pub fn keep(&self, node: &Node) -> Result<(), tidewater_store::Error> {
-        if !self.is_kept() {
-            node.store.keep_block(&self.block)?;
-            self.is_kept.store(true, Ordering::Release);
-        }
+    /// Puts the blocks on disk with one sync, unless they are there.
+    pub fn keep_all(candidates: &[Arc<Self>], node: &Node) -> Result<(), tidewater_store::Error> {
+        node.store
+            .keep_blocks(candidates.iter().filter(|it| !it.is_kept()).map(|it| &*it.block))?;
+        candidates.iter().for_each(|it| it.is_kept.store(true, Ordering::Release));
         Ok(())
     }
 

@@ -7,6 +7,7 @@
 
 mod draft;
 mod tree;
+mod writer;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use tokio::sync::mpsc;
 use draft::{Draft, Turn, draft};
 pub use tree::Link;
 use tree::{Branch, Missing, Tree};
+use writer::Writer;
 
 use crate::candidate::Candidate;
 use crate::engine::{PIPELINE_VIEWS, Request, Term, View};
@@ -56,6 +58,7 @@ pub struct Orderer<R> {
     node: Arc<Node>,
     jobs: mpsc::Sender<Job>,
     tree: Tree,
+    writer: Arc<Writer>,
     /// The last block handed to the executor.
     settled: Link,
     requests: Vec<Request>,
@@ -96,6 +99,7 @@ impl<R: Runtime> Orderer<R> {
             node,
             jobs,
             tree,
+            writer: Arc::default(),
             settled,
             requests: Vec::new(),
             learned_us: BTreeMap::new(),
@@ -303,11 +307,7 @@ impl<R: Runtime> Orderer<R> {
             return;
         }
         if writes {
-            let (node, kept) = (self.node.clone(), candidate.clone());
-            self.node.workers.start(move || match kept.keep(&node) {
-                Ok(()) => node.stirred.notify_one(),
-                Err(error) => node.fail(error),
-            });
+            self.writer.write(&self.node, candidate.clone());
         }
         if !candidate.block.items.is_empty() {
             let (node, checked) = (self.node.clone(), candidate.clone());
