@@ -1,5 +1,6 @@
 //! Chooses nonces that leave no gaps, since each gap stays in the ledger's state.
 
+use futures::future::try_join_all;
 use tidewater_proof::{LedgerId, quorum};
 use tidewater_wire::{Unanswered, pb};
 
@@ -7,6 +8,8 @@ use crate::{Client, Error, Wallet, replicas::Stub};
 
 /// After losing this many races in a row, a signer takes the other to be a busy one.
 const FAIR_RACES: u32 = 3;
+/// How many pages of accounts are asked for at once, so that a distant ledger is read in few round trips.
+const PAGES_IN_FLIGHT: usize = 8;
 
 impl Client {
     /// Moves a wallet on after a [`rival`](Self::rival) has taken its nonce, `losses` times in a row.
@@ -24,24 +27,42 @@ impl Client {
     /// The next nonce of each of a ledger's first `count` accounts, for one who signs for them all.
     /// Each is one that f + 1 replicas have reached. Assumes that the accounts are at rest.
     pub async fn next_nonces(&self, ledger: LedgerId, count: usize) -> Result<Vec<u64>, Error> {
-        let (replicas, mut nonces) = (self.ledger(ledger)?, Vec::new());
+        let mut nonces = Vec::new();
         while nonces.len() < count {
-            let request = pb::BalancesRequest { first: nonces.len() as u64 };
-            let question = |mut stub: Stub| async move {
-                Ok(stub.balances(request).await?.into_inner().next_nonces)
-            };
-            let is_enough = |pages: &[Vec<u64>]| pages.len() >= quorum(replicas.len());
-            let (pages, before) = (replicas.gather(question, is_enough).await?, nonces.len());
-            nonces.extend((0..).map_while(|index| {
-                let mut said = Vec::from_iter(pages.iter().filter_map(|page| page.get(index)));
-                said.sort_unstable();
-                said.into_iter().rev().nth(replicas.witnesses() - 1).copied()
-            }));
-            if nonces.len() == before {
-                return Err(Unanswered::Unavailable("too few replicas list them".into()).into());
+            // One page tells how long the next ones are, so those are read together.
+            let page = self.nonce_page(ledger, nonces.len()).await?;
+            let length = page.len();
+            nonces.extend(page);
+            let firsts = (nonces.len()..count).step_by(length).take(PAGES_IN_FLIGHT);
+            for page in try_join_all(firsts.map(|first| self.nonce_page(ledger, first))).await? {
+                let is_regular = page.len() == length;
+                nonces.extend(page);
+                if !is_regular {
+                    break;
+                }
             }
         }
         nonces.truncate(count);
+        Ok(nonces)
+    }
+
+    /// The next nonces of one or more accounts from `first` on.
+    async fn nonce_page(&self, ledger: LedgerId, first: usize) -> Result<Vec<u64>, Error> {
+        let replicas = self.ledger(ledger)?;
+        let request = pb::BalancesRequest { first: first as u64 };
+        let question = |mut stub: Stub| async move {
+            Ok(stub.balances(request).await?.into_inner().next_nonces)
+        };
+        let is_enough = |pages: &[Vec<u64>]| pages.len() >= quorum(replicas.len());
+        let pages = replicas.gather(question, is_enough).await?;
+        let nonces = Vec::from_iter((0..).map_while(|index| {
+            let mut said = Vec::from_iter(pages.iter().filter_map(|page| page.get(index)));
+            said.sort_unstable();
+            said.into_iter().rev().nth(replicas.witnesses() - 1).copied()
+        }));
+        if nonces.is_empty() {
+            return Err(Unanswered::Unavailable("too few replicas list them".into()).into());
+        }
         Ok(nonces)
     }
 }
