@@ -43,7 +43,7 @@ We did not trace this. We tested it by changing only when the check begins, and 
 | | 80 | 8 | 12 | 86 / 129 | 10.2 |
 
 An earlier check or smaller batches removed the second interval. Since `bb2cca7`, transactions are checked every 6 ms, the last time 3 ms before the tick.
-Checking on arrival did as well in its one run, so the batching delay may be needless. That deserves a longer comparison.
+Checking on arrival did as well in its one run, so the batching delay may be needless. That deserves a longer comparison. (The delay has [since been deleted](overload.md#admission).)
 
 ## Why 40 ms
 

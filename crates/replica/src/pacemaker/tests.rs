@@ -143,3 +143,25 @@ fn a_leader_that_equivocates_is_complained_of_for_the_rest_of_its_term() {
     pacemaker.on_equivocation(2);
     assert_eq!(pacemaker.cause(ms(5000)), None);
 }
+
+#[test]
+fn a_congested_ledger_keeps_a_leader_that_lags_but_not_one_that_stops() {
+    // Blocks take 100 ms, 250 ms apart. The leader signs each 150 ms late, and stops after the eighth.
+    let mut pacemaker = follower();
+    let complaint = (0..4000).find(|&now| {
+        let height = Height(1 + now / 250);
+        match now % 250 {
+            _ if height.0 > 8 => {}
+            0 => pacemaker.on_proposal(height, ms(now)),
+            100 => {
+                [2, 3].into_iter().for_each(|peer| pacemaker.on_signature(peer, height, ms(now)));
+                pacemaker.on_sealed(&Block { height, cut: true, ..Block::default() }, ms(now));
+            }
+            249 => pacemaker.on_signature(0, height, ms(now)),
+            _ => {}
+        }
+        pacemaker.on_own_delay(ms(now.min(100)));
+        pacemaker.poll(Duration::ZERO, ms(now)).complain.is_some()
+    });
+    assert!(complaint.is_some_and(|now| (2000..2600).contains(&now)), "{complaint:?}");
+}
