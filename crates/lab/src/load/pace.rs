@@ -27,8 +27,6 @@ pub(super) const SLICES_AHEAD: usize = 80;
 const SHORTEST_SLEEP: Duration = Duration::from_micros(200);
 /// How soon the sending thread notices that the load was stopped.
 const LONGEST_SLEEP: Duration = Duration::from_millis(100);
-/// So many transactions that are due are sent under one lock, which takes some tens of microseconds.
-const BURST: usize = 64;
 
 /// Transactions that are signed, or soon will be.
 pub(super) type Slice = Receiver<Vec<Composed>>;
@@ -69,15 +67,14 @@ pub(super) fn send(
     for slice in slices.into_iter().flatten() {
         let mut unsent = slice.iter().peekable();
         while let Some(first) = unsent.peek() {
-            let now = Instant::now();
-            if start + first.draft.due > now {
-                pause(start + first.draft.due - now)?;
+            if let Some(early) = (start + first.draft.due).checked_duration_since(Instant::now()) {
+                pause(early)?;
                 continue;
             }
-            let (now, mut locked) = (now - start, state.lock());
-            let due = std::iter::from_fn(|| unsent.next_if(|it| it.draft.due <= now));
-            for composed in due.take(BURST) {
-                let tag = locked.sending(composed, now - composed.draft.due)?;
+            // All that is due goes under one lock, since each wait for it can cost a time slice.
+            let mut locked = state.lock();
+            while let Some(composed) = unsent.next_if(|it| start + it.draft.due <= Instant::now()) {
+                let tag = locked.sending(composed, start.elapsed() - composed.draft.due)?;
                 while !submit(session, composed, tag) {
                     if composed.draft.gives_up {
                         locked.give_up(tag, start.elapsed() - composed.draft.due);
