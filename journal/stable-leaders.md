@@ -118,11 +118,7 @@ the engine's thread 28%, execution and sealing 21%, the API 12%, workers 8%. A t
 
 ## Executing before the last vote
 
-**Not built, and not measured.** A replica would execute a notarized block, sync block, effects and vote together, and send its header signature with its vote to finalize. That saves one round of three and two syncs of three. It needs:
-
-- books that can be rolled back, since a notarized block may be skipped;
-- one log for what are now three files, or the syncs only run side by side;
-- the view in what a replica signs, since an honest one may sign two headers at a height. Evidence against replicas, the checker and the Python client all rest on one header for each height.
+Built and measured later, and not taken: see [early-execution.md](early-execution.md).
 
 ## What is left
 

@@ -44,7 +44,27 @@ a load average of 110 to 220 on 32 cores.** No run kept the 25 rounds a second, 
 | attacked (honest nodes) | Ed25519 | 17, 15, 22 | 101, 91, 92 | 330, 295, 355 | 13, 13, 15 |
 | | BLS | 15, 13, 16 | 161, 166, 143 | 478, 379, 415 | 20, 19, 19 |
 
-Overload splits batches, which is BLS's worst case, so an idle machine would show a smaller gap. Neither side was played across regions.
+Overload splits batches, which is BLS's worst case, so an idle machine would show a smaller gap.
+
+### Again in the release profile, and across regions
+
+At commit e6827ed, full size, taking turns, with 10 to 12 s measured. The main job has its attackers throughout. **The machine was shared again**, at load averages of 60 to 160.
+So each scenario was also played light, at 2,000 messages a second and `checkpoint_ms = 120`, where both sides kept every round. Milliseconds of CPU of the honest nodes for each round, every run:
+
+| | | rounds a second | validators | replicas | relayers | in all | send to receipt p50, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| main job | Ed25519 | 25, 21 | 109, 87 | 494, 342 | 21, 13 | **624, 442** | 142, 711 |
+| | BLS | 12, 23 | 268, 116 | 729, 581 | 40, 26 | 1,037, 723 | 4,817, 678 |
+| main job, light | Ed25519 | 8.3, 8.3 | 179, 126 | 642, 550 | 28, 20 | **849, 696** | 475, 99 |
+| | BLS | 8.3, 8.3 | 238, 189 | 1,120, 687 | 42, 31 | 1,400, 907 | 466, 604 |
+| three continents | Ed25519 | 24 | 105 | 480 | 52 | **637** | 376 |
+| | BLS | 13 | 296 | 760 | 104 | 1,160 | 4,792 |
+| three continents, light | Ed25519 | 8.3, 8.3 | 146, 186 | 536, 678 | 74, 81 | **756, 945** | 240, 395 |
+| | BLS | 8.3, 8.4 | 168, 170 | 678, 710 | 88, 95 | 934, 975 | 288, 278 |
+
+BLS cost more in all seven pairs: 30 to 66% more under attack, and 3 and 24% more across regions when light. The 3% is within the noise, and the pair at full load across regions
+compares a run that kept up with one that did not. The latencies mostly measure the neighbours. BLS wins on size: in the light runs, proofs took 143 to 161 bytes a message, against 311 to 329.
+The choice stands. A comparison on an idle machine is still missing.
 
 ## The choice, and what it costs
 
