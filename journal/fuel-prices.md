@@ -35,3 +35,20 @@ make honest calls trap. Instead the message gets the fuel that is left, and each
 the most that a call can cause, and counts it when it accepts the call.
 
 **Deleted.** The fixed bounds of 1,024 contracts and 4 MiB of storage each, which [quotas](fair-shares.md) replace.
+
+## After the change of dispatch
+
+Measured again with `cargo bench --bench prices`, in the release profile on a busy machine, once for each set of prices.
+A plain loop had become the slowest module of all, at 6.2 ns a unit. Every other price therefore passed the test, while a
+destination's budget of 200,000 a millisecond took more than a core. A new worst case also showed that a chain of integer
+extensions took 6.0 ns. So branches now cost 3, those operators 4, and the bytes of export names are paid for at each start.
+
+| nanoseconds for a unit | before | now |
+| --- | --- | --- |
+| a plain loop | 6.2 | 2.9 |
+| integer extensions | 6.0 | 1.6 |
+| starting with long export names | 5.9 | 1.4 |
+| growing memory by pages, now the worst beside the loop | 2.4 | 2.0 |
+
+The yardstick is not steady. One of four builds ran the loop three times as fast as the others, for a reason that we did not find. At
+today's prices that would be 0.95 ns, of which the worst case is 2.2 times. In the last run it was 0.70 times.

@@ -42,9 +42,9 @@ was 378 ms against a limit of 300. It was 203 ms before the attack began, and th
 
 After the fix, with checkpoints every 30 ms and on a machine with a load average above 100, it finished at the full rate with a clean audit. Its p99 was 1,146 ms.
 
-## What is left
+## What was left
 
-These come from reading, and have no exploit yet.
+These came from reading, and [have since been addressed](hostile-users-at-full-rate.md).
 
 - Accounts' own calls to a forwarding contract can exceed the forwarding rate by their allowances, and the lane then falls behind.
 - Allowances of bytes have no bound together, and a small transaction counts for 48 bytes but stores several times that.

@@ -1,7 +1,7 @@
 //! The mempool: transactions that wait for a block.
 //!
 //! Clients and each peer have a share of their own, so that none can crowd out another. Within a share,
-//! the second half is kept for sponsors who hold little, so that transactions which wait for a rate limit
+//! the later parts are kept for sponsors who hold little, so that transactions which wait for a rate limit
 //! cannot keep out a payment. Nothing that was taken is evicted.
 //! Blocks are filled by fair queuing among the sponsors, by bytes, and in order within each sponsor.
 //! Of the transactions that share a nonce only one is proposed, since only one would count against the rates.
@@ -40,7 +40,7 @@ struct Share {
 const SHARE: Share = Share { count: 262_144, bytes: 96 << 20 };
 /// The transactions in the first half of the smallest share.
 const LEAST_SHARE: usize = 16_384;
-/// A sponsor who holds no more than this may use the second half, which takes 128 such sponsors or more to fill.
+/// A sponsor who holds no more than this may use the last quarter, which takes 128 such sponsors or more to fill.
 const LITTLE: Share = Share { count: 64, bytes: 128 << 10 };
 /// One who holds as few, but up to a message of the largest size, may fill three quarters.
 const MODERATE_BYTES: usize = MAX_DATA + LITTLE.bytes;

@@ -1,0 +1,67 @@
+# Hostile users at their full rate, and what the review had left
+
+Every figure here is from one run on a machine that others were using, with a load average of 40 to 230. Counts and processor
+times can be trusted. Latencies are upper bounds.
+
+## What the attack cost, and why
+
+`hostile-users.toml` had missed with a p99 of 938 ms. We played its behaviours apart on two ledgers, with a profiler.
+
+| found | how we knew | change |
+| --- | --- | --- |
+| The attackers sent 4 to 25% of their rate, so the earlier figures may be of a weaker attack | Their own counts. All 27 shared six threads, where the flood's tasks delayed the rest | One thread each. They now keep 70 to 100% of it on two ledgers, on 2.5 cores with the load. A request counts only once its connection takes it |
+| Handshakes used P-384 | It was 0.9 of the 2.2 cores of one ledger's handshake threads, and 1.1 of the attackers' 3.1 | X25519 alone, and 0.1 of a core for strangers' handshakes |
+| Choosing a connection to close walked all of them, under a lock that peers take for each read | 0.5 of those 2.2 cores | A lock for each room, and counts that are kept as connections come and go. With the row above, the threads took 0.5 of a core |
+| A plain loop took up to 6 ns for a unit of fuel, so a destination's budget was more than a core | [The prices](fuel-prices.md#after-the-change-of-dispatch) | Branches cost more |
+| A transaction of 65,536 transfers holds its lane for 150 to 350 ms | A run in which none got in had a p99 of 156 ms. One in which two did had two spikes, and 283 ms | None. See below |
+
+**A wrong guess.** We expected that receipts were late because the payer reads from replicas where it has no credit. With processor
+time to spare, the p99 from applied to receipt was 15 ms under all nine behaviours.
+
+**With and without the limits.** `experiments/hostile-users/two-ledgers.toml` has 5,000 payments a second and all nine behaviours
+against one ledger. `no-limits.patch` turns off the rate limiter, the quotas and the scheduler of the public's processor time. It
+leaves the prices, the destination's budget and the mempool's shares, so it is stronger than the code before these limits was.
+
+| | end-to-end p99 | worst lane | replicas' memory | disk | at the end |
+| --- | --- | --- | --- | --- | --- |
+| with the limits, a third of the machine idle, 12 s | 171 ms | 160 ms | 2.9 GB | 0.6 GB | audit clean |
+| with the limits, the machine full, 8 s | 568 ms | 392 ms | 3.0 GB | 0.5 GB | audit clean |
+| without, the machine full, 8 s | 23,020 ms | 20,939 ms | 12.1 GB | 9.2 GB | 3.7 million messages undelivered after 20 s |
+
+**At full size it has still not passed.** Every play shared the machine with builds. In the one with the present attackers, the network
+and the load got 15 cores. The p99 was 23 s, the audit was clean, and the network held 20.6 GB, after which we halved the strangers' bytes.
+From two ledgers we estimate that each attacked ledger costs 2 to 3 cores more in its replicas and 2 in its attackers, so that the
+scenario needs about 30 of 32. It must be played on a quiet machine.
+
+## The review's seven findings
+
+| finding | change | test |
+| --- | --- | --- |
+| Allowances of bytes had no bound together | One rule for bytes and fuel: allowances together get the shared rate once more, and beyond it their clock runs at 1/32. A transaction counts for 128 bytes beside its messages, and the allowance is doubled to make up for that | `the_allowances_of_many_accounts_do_not_add_up_to_unbounded_bytes`, `the_smallest_transaction_counts_for_no_less_than_its_size` |
+| Calls to a forwarding contract held up their lane | A source now lets out at most twice its rate, so three times may be passed on. The default rate is halved, so that six ledgers stay within one destination's budget | `all_that_a_source_lets_out_can_be_passed_on_without_holding_up_its_lane` |
+| Rivals for one nonce all entered blocks | The leader proposes one, and the rest leave the mempool when it is executed | `of_the_transactions_that_share_a_nonce_only_one_gets_into_a_block` |
+| A few sponsors kept large transactions out of the mempool | A middle tier for one message of the largest size. It takes about 40 sponsors to fill | `a_few_sponsors_who_fill_all_they_can_leave_room_for_a_message_of_the_largest_size` |
+| Many addresses starved a caller without credit | A /24 counts for at most 4 callers and a /16 for 16 (in IPv6, a /48 and a /32). The larger share of one who has paid ends after a minute | `a_stranger_is_not_starved_by_the_many_addresses_of_one_subnet`, `one_payment_does_not_buy_a_larger_share_for_ever` |
+| New addresses used up the handshake thread | The same, and nodes' addresses have a queue of their own | `a_node_connects_while_strangers_have_used_up_the_time_for_handshakes` |
+| Anybody's claim delayed a backlog | Strangers' claims are kept apart from those of listed relayers | `a_strangers_claims_do_not_delay_a_listed_relayer` |
+
+The tests of the first two rows were seen to fail before the change. The scenario's attackers now use a /16 for each address, so the
+grouping by prefix does not help it.
+
+**Options not taken**, all by reasoning.
+
+- To trap every call beyond the forwarding rate would also trap honest calls that had queued in an outage.
+- To stop the allowances' clock altogether gives a hard bound, but a ledger whose honest load exceeds its configured rate would
+  remember every account, and refuse each in the end.
+- To charge a rival in execution would let a faulty leader drain an account's allowance by repeating its old transactions.
+- To keep one transaction for each nonce in the mempool would let a user give the leader one that must wait and the followers one
+  that need not, and so have an honest leader deposed.
+
+## What is left
+
+- An attacker with addresses in hundreds of /16 prefixes still shares 0.4 of a core equally with a caller that has not paid
+  lately, and 0.1 with that caller's handshake. A relayer is such a caller until its first handshake after a replica's restart.
+- Beyond 512 hostile sponsors, each adds 1/32 of an allowance to the default rates.
+- A message counts for 48 bytes, so the rate that the bench sets for 20,000 payments a second lets a bulk sender put up to 175,000
+  messages a second through each ledger, 65,536 at a time. Those go by way of claims, and the payments behind them wait.
+  A lower limit on one transaction's messages would shorten that wait, but changes the format.
