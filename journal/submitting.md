@@ -69,7 +69,7 @@ Two ledgers, four validators and `checkpoint_ms = 15`, unless stated.
 
 From 10,000 to 40,000 a second, one more message cost the network 135 µs and the load 25 µs, in this profile. In an earlier profile signatures were
 21 µs, on four replicas, and the rest was flat. **One source is limited by its executor's thread,** at 5.6 to 6.8 µs a message: hashing 0.8, copying 0.6,
-looking up the account 0.4, and a long tail. 300,000 a second needs 3.3 µs. Writing to the store and emptying the pool could move to other threads. That was not done.
+looking up the account 0.4, and a long tail. 300,000 a second needs 3.3 µs. Writing to the store and emptying the pool could move to other threads. That was done [later](overload.md), and the credit was changed too.
 
 ## What went wrong
 
