@@ -28,10 +28,17 @@ leaves the prices, the destination's budget and the mempool's shares, so it is s
 | with the limits, the machine full, 8 s | 568 ms | 392 ms | 3.0 GB | 0.5 GB | audit clean |
 | without, the machine full, 8 s | 23,020 ms | 20,939 ms | 12.1 GB | 9.2 GB | 3.7 million messages undelivered after 20 s |
 
-**At full size it has still not passed.** Every play shared the machine with builds. In the one with the present attackers, the network
-and the load got 15 cores. The p99 was 23 s, the audit was clean, and the network held 20.6 GB, after which we halved the strangers' bytes.
-From two ledgers we estimate that each attacked ledger costs 2 to 3 cores more in its replicas and 2 in its attackers, so that the
-scenario needs about 30 of 32. It must be played on a quiet machine.
+**At full size it has still not passed.** Every play shared the machine with builds. Two had the present attackers, and 20 s of attack.
+Both audits were clean.
+
+| cores for the network, the load and the attackers | end-to-end p99 | worst lane | the network's memory |
+| --- | --- | --- | --- |
+| 15, before we halved the bytes that strangers may hold | 23 s | 10.6 s | 20.6 GB |
+| 26, with 6% of the machine idle | 868 ms | 995 ms | 15.6 GB |
+
+In the second, the p99 was about 77 ms before the attack. Most of the wait was from final to applied (591 ms at the p99), leaders changed
+about 27 times, and the attackers had 3.4 million messages applied, against the payers' 0.5 million. From two ledgers we estimate that the scenario
+needs about 30 of 32 cores. So a quiet machine may not be enough, and the bulk senders' messages are the next thing to bound.
 
 ## The review's seven findings
 
