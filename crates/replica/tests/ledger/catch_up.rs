@@ -54,13 +54,13 @@ fn a_replica_that_is_far_behind_does_not_ask_for_its_finality_proofs_singly() {
         rig.crash(3).await;
         rig.pay_through(0).await;
         // It hears the proposals and the decisions, but cannot execute them yet.
-        rig.tamper(|_, to, frame| {
+        let missed = rig.replica(0).store().committed();
+        rig.tamper(move |_, to, frame| {
             use Frame::{Answer as Answered, Block, Signature};
-            let is_lost = matches!(frame, Answered(_, Answer::Transfer(_)) | Signature { .. })
-                || matches!(&frame, Block(block) if block.height.0 < 10);
+            let is_lost = matches!(frame, Answered(..) | Signature { .. })
+                || matches!(&frame, Block(block) if block.height <= missed);
             (to != 3 || !is_lost).then_some(frame)
         });
-        rig.sleep(2500).await;
         rig.start(3).await;
         for _ in 0..90 {
             let transfer = rig.transfer();
@@ -75,6 +75,6 @@ fn a_replica_that_is_far_behind_does_not_ask_for_its_finality_proofs_singly() {
             Some(frame)
         });
         rig.pay_through(0).await;
-        assert!(proofs.load(Relaxed) <= 3 * 48);
+        assert!(proofs.load(Relaxed) <= 3 * 48, "{proofs:?}");
     });
 }
