@@ -10,14 +10,14 @@ use tidewater_proof::{Run, Sequence};
 use super::Grant;
 
 /// How many chunks are claimed or read at once: enough to hide the round trips of both.
-const DEPTH: usize = 3;
+const DEPTH: usize = 4;
 /// The most messages that one read asks for.
 const CHUNK: u64 = 8192;
 /// The most messages that are taken from one grant.
 const MAX_GRANT: u64 = 8 * CHUNK;
 /// More than a replica grants before it is crowded, with the chunks that are then on their way.
 /// With less, a grant waits for room, and nothing can be claimed while uploads wait behind a hole.
-const MAX_BYTES_IN_FLIGHT: usize = 40 * 1024 * 1024;
+const MAX_BYTES_IN_FLIGHT: usize = 72 * 1024 * 1024;
 /// The pause after a claim that others were first to. A move of the cursor ends it.
 const REST_WHEN_BEATEN: Duration = Duration::from_millis(25);
 const REST_WHEN_UNANSWERED: Duration = Duration::from_millis(100);

@@ -13,14 +13,16 @@ use tidewater_proof::{Digest, Proven, Sequence, VerifyingKey};
 use super::claims::{CHUNK, Claims};
 
 /// How far past the cursor chunks are granted.
-const WINDOW: u64 = 24 * CHUNK;
+const WINDOW: u64 = 48 * CHUNK;
 /// How far past the cursor a delivery may begin. The replica that granted it may be some blocks
 /// ahead, and nobody brings a chunk again for the sake of one replica that turned it away.
-const REACH: u64 = 3 * WINDOW;
+const REACH: u64 = 2 * WINDOW;
 const MAX_HELD: usize = 256;
 const MAX_BYTES: usize = 112 << 20;
 /// With more bytes than this waiting, only the first missing chunk is granted.
 const CROWDED: usize = 24 << 20;
+/// Unless all lanes together hold less than this, so that one lane alone can keep the ledger busy.
+const ALL_CROWDED: usize = 56 << 20;
 
 /// Whether a delivery is worth checking. Decided before any cryptography.
 #[derive(Debug, PartialEq, Eq)]
@@ -139,7 +141,8 @@ impl Lane {
         }
     }
 
-    fn bytes(&self) -> usize {
+    /// The size of the messages that it holds.
+    pub fn bytes(&self) -> usize {
         self.held.values().map(|held| held.proven.delivery().excerpt.run.packed().len()).sum()
     }
 
@@ -157,24 +160,25 @@ impl Lane {
     }
 
     /// What a relayer that can prove the lane up to `size` should deliver next.
-    /// `relayer` is its key, if it is listed.
+    /// `relayer` is its key, if it is listed. All lanes together hold `pool_bytes`.
     pub fn claim(
         &mut self,
         now: Duration,
         size: Sequence,
         relayer: Option<VerifyingKey>,
+        pool_bytes: usize,
     ) -> Option<Range<Sequence>> {
         if self.is_paused {
             return None;
         }
+        let is_crowded = self.bytes() > CROWDED && pool_bytes > ALL_CROWDED;
         let horizon = size.0.min(self.cursor.0.saturating_add(WINDOW) / CHUNK * CHUNK);
         let missing = (self.cursor.0 / CHUNK..horizon.div_ceil(CHUNK)).filter_map(|chunk| {
             let first = self.first_missing(Sequence(chunk * CHUNK).max(self.cursor));
             let end = Sequence(horizon.min((chunk + 1) * CHUNK));
             (first < end).then_some(first..end)
         });
-        let missing =
-            Vec::from_iter(missing.take(if self.bytes() > CROWDED { 1 } else { usize::MAX }));
+        let missing = Vec::from_iter(missing.take(if is_crowded { 1 } else { usize::MAX }));
         self.claims.grant(now, relayer, self.cursor, &missing)
     }
 
@@ -195,7 +199,7 @@ mod tests {
     const RIVAL: VerifyingKey = VerifyingKey([2; 32]);
 
     fn granted(lane: &mut Lane, now_ms: u64, size: u64) -> Option<Range<u64>> {
-        let range = lane.claim(Duration::from_millis(now_ms), Sequence(size), LISTED)?;
+        let range = lane.claim(Duration::from_millis(now_ms), Sequence(size), LISTED, 0)?;
         Some(range.start.0..range.end.0)
     }
 
@@ -229,7 +233,7 @@ mod tests {
     #[test]
     fn a_strangers_claims_do_not_delay_a_listed_relayer() {
         let lane = &mut Lane::new(Sequence(0));
-        while lane.claim(Duration::ZERO, Sequence(u64::MAX), None).is_some() {}
+        while lane.claim(Duration::ZERO, Sequence(u64::MAX), None, 0).is_some() {}
         assert_eq!(granted(lane, 0, 3000), Some(0..3000));
     }
 
@@ -237,7 +241,8 @@ mod tests {
     fn only_a_rival_that_has_delivered_delays_a_relayer_that_has_and_only_once() {
         let hoard = |lane: &mut Lane, now_ms| {
             let now = Duration::from_millis(now_ms);
-            (0..24).for_each(|_| _ = lane.claim(now, Sequence(u64::MAX), Some(RIVAL)));
+            (0..WINDOW / CHUNK)
+                .for_each(|_| _ = lane.claim(now, Sequence(u64::MAX), Some(RIVAL), 0));
         };
         let lane = &mut Lane::new(Sequence(0));
         lane.on_delivered(LISTED.unwrap(), Sequence(0));
@@ -261,7 +266,7 @@ mod tests {
     fn a_relayer_that_has_yet_to_deliver_does_not_repeat_the_work_of_one_that_has() {
         let lane = &mut Lane::new(Sequence(0));
         lane.on_delivered(RIVAL, Sequence(0));
-        lane.claim(Duration::ZERO, Sequence(u64::MAX), Some(RIVAL));
+        lane.claim(Duration::ZERO, Sequence(u64::MAX), Some(RIVAL), 0);
         assert_eq!(granted(lane, 0, u64::MAX), Some(CHUNK..2 * CHUNK));
     }
 
@@ -291,7 +296,8 @@ mod tests {
     #[test]
     fn a_replica_three_full_blocks_behind_takes_all_that_its_peer_grants() {
         let (mut ahead, behind) = (Lane::new(Sequence(27 * CHUNK)), Lane::new(Sequence(0)));
-        let grants = std::iter::from_fn(|| ahead.claim(Duration::ZERO, Sequence(u64::MAX), LISTED));
+        let grants =
+            std::iter::from_fn(|| ahead.claim(Duration::ZERO, Sequence(u64::MAX), LISTED, 0));
         let rooms = Vec::from_iter(grants.map(|chunk| behind.room(&chunk)));
         assert!(!rooms.is_empty() && rooms.iter().all(|room| *room == Room::Wanted));
     }

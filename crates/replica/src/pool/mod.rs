@@ -79,6 +79,11 @@ impl Pool {
         self.lanes.get_mut(usize::from(source.0))
     }
 
+    /// The size of the messages in all lanes' waiting deliveries.
+    pub fn delivery_bytes(&self) -> usize {
+        self.lanes.iter().map(Lane::bytes).sum()
+    }
+
     /// The waiting delivery of this id, whose messages need not be hashed again.
     pub fn proven(&self, id: &Digest) -> Option<Proven> {
         self.lanes.iter().find_map(|lane| lane.get(id)).cloned()

@@ -190,8 +190,9 @@ impl Replica {
         size: u64,
         relayer: Option<VerifyingKey>,
     ) -> Option<Range<Sequence>> {
-        let now = self.node.workers.now();
-        self.node.pool.lock().lane(source)?.claim(now, Sequence(size), relayer)
+        let (now, mut pool) = (self.node.workers.now(), self.node.pool.lock());
+        let pool_bytes = pool.delivery_bytes();
+        pool.lane(source)?.claim(now, Sequence(size), relayer, pool_bytes)
     }
 
     /// Notes that a listed relayer's large delivery, from `first` on, was taken. That ranks its claims.
