@@ -19,7 +19,7 @@ The six changed their leaders about 270 times in 92 s, and 42% of all transactio
 | A pause of 0.8 s had all that was in flight sent to every replica | 83,000 answers of "nonce used" in one second | The timeout follows the ledger's silence |
 | A transaction's second copy overtook the first, which waited for credit | The last 4,000 outcomes took 25 s, at the pace of lookups | The copy waits too |
 | The leader has the most work, so each in turn was overdue or slower than its peers | 30 changes in 14 s, nearly all for those two causes | Every wait for the leader grows by four times what blocks take beyond 20 ms, up to 500 ms |
-| A saturated machine still made 45 to 70 blocks a second on each ledger | Blocks and checkpoints took about half of the cores | Nagle's algorithm, below |
+| A saturated machine still made 45 to 70 blocks a second on each ledger | By their cost in the main job, blocks and checkpoints took about half of the cores | Nagle's algorithm, below |
 
 After these, `capacity.toml` had four changes of leader in 12 s, `headroom.toml` two and `rush.toml` one. The last two sent nothing again. That is not none: a replica that the system starves is slow, and is treated so.
 The price is that a faulty leader can gain up to 0.5 s on each wait by making its own blocks slow.
