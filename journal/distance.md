@@ -47,8 +47,8 @@ Later runs of 40 s gave a p99 of 1,380 ms, and 1,111 ms with the fourth replica 
 ## The choice, and the wrong guesses
 
 Whoever follows a ledger now measures its round trips (`client/src/distance.rs`), keeps one of its places for the nearest replica, and sends there.
-Patience grows by twice the longest round trip that `f` liars cannot have made up. A replica that answers within 20 ms is not asked again, so in one
-building this costs a few questions at the start and changes nothing. It saves about 170 ms in a typical second. **The goal is still missed, and by the count above no tuning will meet it in this placement.**
+Patience grows by twice the longest round trip that `f` liars cannot have made up. A replica that answered within 20 ms was not asked again, so in one
+building this cost a few questions at the start and changed nothing. It saves about 170 ms in a typical second. **The goal is still missed, and by the count above no tuning will meet it in this placement.**
 
 - We expected proposing early to halve both waits. It gained nothing, and it would let a lying leader spoil the next one's turn too.
 - We blamed the first seconds, whose p99 is 2 to 7 s, on the leader's timeout, and then on the kernel's pacing. Neither cured them. Most of that time is between
@@ -59,8 +59,25 @@ building this costs a few questions at the start and changes nothing. It saves a
 
 How long replicas wait for a leader [has changed since](failed-leaders.md).
 
+## With stable leaders
+
+These are single runs on a shared 32-core machine, built just after `e48ad19`, with clean audits.
+
+| scenario | send to receipt p99 | a quiet second's | target |
+| --- | --- | --- | --- |
+| `three-continents.toml` | 307 | 293 to 305 | 290 |
+| `spread-ledgers.toml` | 929 | 762 to 790 | 800 |
+
+**One validator could add 140 ms to a lane.** A replica that had once answered within 20 ms was never measured again. A validator that measured just before the links became slow then followed two far replicas for good,
+and all 27 are needed. We inferred that from the lanes' times: only one source was late, and only for the relayers far from the west. Near replicas are now asked every 3 s, and a follower goes by the last two answers.
+A quiet second's p99 in `spread-ledgers.toml` had been 865. The whole run still misses, because of three seconds in which every ledger was slow to store its blocks. We did not find out why.
+
+**In `three-continents.toml`**, the slowest lanes have a median of 283 ms: 220 of light, 20 of waiting for a tick, and 43 of work. At p99 the wait for a tick is 40.
+By the code, 8 of the 43 are a validator's wait for the other sources' checkpoints, which always runs out, since they arrive at other times. The rest is the cost of any round.
+
+**The leader's place needed no rule.** These ledgers begin under a leader in the region that has two replicas. One ledger moved to its middle replica in the first second, and stayed there.
+
 ## Not tried
 
 - Signing the header along with the vote to finalize, which would save two crossings. Replicas would have to execute blocks that may never be final, and
   a signature would no longer show that the effects are on disk.
-- A leader that stays, and proposes on every beat. It would shorten both waits, and give a censor or a slow leader its whole term.

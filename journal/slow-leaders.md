@@ -50,6 +50,19 @@ Two ledgers at 4,000 messages a second, single runs on a shared machine. The fig
 | equivocates, in three terms | 241 to 343 | 108 to 170 | 70 to 110 ms |
 | the same in three more, while the other ledger's leader censors | 338 to 603 | 195 to 234 | 110 to 320 ms |
 
+These are single runs at full size, with a build without link-time optimisation, on 32 cores that builds and tests shared. Every audit was clean. All but the last two were built just after `e48ad19`.
+
+| scenario | send to receipt p99 | target | worst second | what the slowest messages met |
+| --- | --- | --- | --- | --- |
+| `slow-nodes.toml` | **170** | 150 | **471** | Each ledger changed its leader exactly three times, 40 to 90 ms after each fault, and almost no message of those seconds took 150 ms. Of the 1.2% that did, 0.8 met a stall of all ledgers at once, while no fault was in force |
+| `failures-at-peak.toml` | 135 | 150 | 194 | Six replicas catching up at once, at seconds 20 and 65 |
+| `everything.toml` | **264** | 200 | 324 | A full machine: the attackers take 8 cores. Seconds with a tenth of the machine idle had 135 to 185, and those with 3% had 250 to 320 |
+| `rotation.toml`, shortened to 20 s | 142 | | 289 | One second, soon after the rotation began |
+| `partition.toml` | 104 | | 152 | Recovery took 0.75 s |
+
+Two earlier runs of `slow-nodes.toml` with the new rule had 548 ms and 15 s, and one of `failures-at-peak.toml` 755 ms. The host withheld up to 16% of the processors in the first, and about 45% just after the second.
+In the third the machine was nearly full. So these targets hold only with processors to spare.
+
 ## A wrong guess
 
 Half of the ledgers changed their leader just after genesis, and we blamed the new rule. The cause was older: a leader that started a few milliseconds before its peers lost its first proposal.
@@ -59,4 +72,4 @@ Votes now wait for the engine to start. It mattered, because the scenario's firs
 
 Claiming signatures for far heights no longer saves a leader whose blocks are late. It still hides slow links from the rule on signatures, and so would an early false signature, since that rule verifies none.
 We left that, because **no rule on blocks or signatures can bind a leader that means harm**: it can be punctual with blocks that hold only old work. Only the followers' own work shows that.
-Such a leader can hold a delivery for about 150 ms, and a transaction for about 700 ms (both by arithmetic), and keep its term. Shorter limits need a way to tell it from an overloaded one.
+Such a leader can hold a delivery for about 150 ms, and a transaction for about 700 ms (both by arithmetic), and keep its term. The [allowance for congestion](overload.md) lets a leader that makes its blocks slow gain up to 500 ms more. Shorter limits need a way to tell it from an overloaded one.
