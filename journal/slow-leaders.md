@@ -56,7 +56,7 @@ These are single runs at full size, with a build without link-time optimisation,
 | --- | --- | --- | --- | --- |
 | `slow-nodes.toml` | **170** | 150 | **471** | Each ledger changed its leader exactly three times, 40 to 90 ms after each fault, and almost no message of those seconds took 150 ms. Of the 1.2% that did, 0.8 met a stall of all ledgers at once, while no fault was in force |
 | `failures-at-peak.toml` | 135 | 150 | 194 | Six replicas catching up at once, at seconds 20 and 65 |
-| `everything.toml` | **264** | 200 | 324 | A full machine: the attackers take 8 cores. Seconds with a tenth of the machine idle had 135 to 185, and those with 3% had 250 to 320 |
+| `everything.toml` | **264** | 200 | 324 | A full machine: the attackers take 8 cores. Seconds with a tenth of the machine idle had 135 to 230, and those with 3% had 250 to 320 |
 | `rotation.toml`, shortened to 20 s | 142 | | 289 | One second, soon after the rotation began |
 | `partition.toml` | 104 | | 152 | Recovery took 0.75 s |
 
