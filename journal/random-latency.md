@@ -21,3 +21,6 @@ Three of the first eight small scenarios failed because an attacker "did nothing
 Attacks now begin in the first half of a run and last to its end, and no other fault hits a captured ledger.
 
 Fourteen small scenarios took 1.4 to 4.6 cores, and their load at most 0.6. They ran beside builds, at load averages of 56 to 256 on 32 cores.
+
+One full-size scenario was played, seed 41, just after `e48ad19` and at a load average of 119. Its audit was clean, and **it failed with 7.6 s unexplained**, in seconds 32 to 35.
+Hostile users were then sending bulk transactions from ledger 4, whose lane to ledger 3 was the slowest. We did not find the cause.
