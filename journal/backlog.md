@@ -119,3 +119,30 @@ left to the hedge, and one that is far behind still [catches up slowly](../docs/
 Two single threads on each replica, which get only their share of a machine with no idle core. The executor takes 0.55 µs a message, a third of it for the one in twenty that calls a contract,
 and falls up to eight blocks behind. The thread that serves the world takes as much, to decrypt and copy uploads. Relayers go by the verdicts of the two quickest replicas, so a slow one
 falls further behind, asks for whole blocks, and then misses its own turn: all lanes stand still for 0.4 s. A hoarded chunk still holds up its own lane for about as long.
+
+## After stable leaders
+
+These are single runs on a 32-core machine shared with builds and tests, without link-time optimisation. The same build could take half as long again when the machine was busier.
+`backlog-under-faults.toml` took 22.6 s at first, and 5.9 s after the first three changes below, with the other lanes at 160 ms from send to receipt.
+
+**A listed relayer that claims and never delivers** held the last lane to 250,000 messages a second, since each window cost 400 ms. Claims now have ranks (`pool/claims.rs`). A relayer that has delivered a whole chunk
+ignores the claims of those that have not, and loses that rank when a claim of its own expires. A ban for a fixed time was rejected: on a slow destination it hits every honest relayer, and then lets the hoarder back in first. Credit goes to
+the connection that uploaded, because a hoarder can make itself the last claimant of a chunk that another delivers. A relayer that delivers one chunk for each that it withholds can still cost 400 ms a window, as before.
+
+**Four leaders in a row were deposed** while all replicas wrote the first block of 12 MB. A replica no longer blames the leader while its own vote waits for its own disk.
+
+**Live lanes' syncs queued behind the backlog's writes.** A large write is now synced every 2 MiB. With four writers of 250 MB a second each, which all settings sustained (`drain-disk.py`, two rounds of 1.5 s):
+
+| MiB for each sync | no large writes | 12 | 4 | **2** | 1 |
+| --- | --- | --- | --- | --- | --- |
+| a small sync's p99, ms | 4, 9 | 17, 29 | 8, 13 | 6, 7 | 3, 6 |
+
+We took 2, since a drive with slow syncs pays for each. We did not lower the priority of the drain's threads: with the data in memory, live lanes kept a p99 of 104 ms through a drain that filled the machine.
+
+**The last lane went in bursts** of about 120 ms, at 600,000 to 900,000 a second, because it could hold 24 MB and the leader may have 36 MB in progress. A lane may now grow until all lanes together hold 56 MB, and a relayer reads
+four chunks at once. Alone on two ledgers, with its data in memory, one lane then drained at 2.2 million a second. We have no clean run of that network from before, and the one full-size run after it was on a busier machine and took 7.4 s.
+
+**Twelve million** (`twelve-million.toml`) took 9.3 s with the nodes' folders in memory, and 19.3 s on the disk. There, the drain ran at 1.3 million a second for 3 s and then at a steady 470,000, which is 300 MB a second, while other ledgers'
+small syncs went from 3 to 22 ms. That scenario writes 17 GB in the 30 s before, so we take it for the virtual disk's sustained rate. `outage.toml` spreads those over ten minutes, and was not played.
+
+What remains is the 0.9 s before a restarted ledger votes, and the executor's one thread at 1.5 million messages a second, half of it in contract calls. Together they make 5.1 s for six million, and 9.1 s for twelve.
