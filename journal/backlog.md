@@ -124,6 +124,7 @@ falls further behind, asks for whole blocks, and then misses its own turn: all l
 
 These are single runs on a 32-core machine shared with builds and tests, without link-time optimisation. The same build could take half as long again when the machine was busier.
 `backlog-under-faults.toml` took 22.6 s at first, and 5.9 s after the first three changes below, with the other lanes at 160 ms from send to receipt.
+`outage-short.toml` took 2.7 s after all four, and 6.9 s on a busier machine after three.
 
 **A listed relayer that claims and never delivers** held the last lane to 250,000 messages a second, since each window cost 400 ms. Claims now have ranks (`pool/claims.rs`). A relayer that has delivered a whole chunk
 ignores the claims of those that have not, and loses that rank when a claim of its own expires. A ban for a fixed time was rejected: on a slow destination it hits every honest relayer, and then lets the hoarder back in first. Credit goes to

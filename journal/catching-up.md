@@ -34,6 +34,13 @@ proofs. The peers had signed those headers seconds earlier, beyond the window in
 
 Now a replica that is more than 32 blocks behind ignores decisions, and takes each block with its proof. That also bounds the proposals that it holds. Keeping more signatures alone would have failed whenever the sealer's queue was full.
 
+## Damage that was found too late
+
+One run of the whole `pruning.toml` had a clean audit, every node back within 1.7 s, and 4.9 GB of disk. It missed its p99, with 178 ms, and its maximum, with 3.6 s. The scrubber found a flipped bit in one replica
+30 s after its restart, when a second replica of that ledger had been killed, so the ledger stood still for the repair. Outside those five seconds, three had a p99 above 150 ms.
+
+The first pass after a start now reads 16 MiB a second in place of one. On a small network, with one seed, it found a damaged index in 4 s, and the slow pass found none in 24 s. `pruning.toml` has not been played since.
+
 ## A validator with a slow disk
 
 With 13 validators out and nine needed ones taking 0.9 to 1.4 s for a sync (`slow-validator-disks.toml`), lanes stood still for 7 s at a time, and the slowest message took 8.4 s. Batch votes had not cured that. Each validator signed the

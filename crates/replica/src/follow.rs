@@ -33,6 +33,9 @@ const TRANSFER_PATIENCE: Duration = Duration::from_secs(2);
 const TEND: Duration = Duration::from_secs(1);
 /// How much is scrubbed in each [`TEND`]: ten minutes at full load are read in about as long.
 const SCRUB_BYTES: u64 = 1 << 20;
+/// The same in the first pass. Damage is likeliest after a crash, and a repair that begins while
+/// another replica is down stops the ledger.
+const FIRST_SCRUB_BYTES: u64 = 16 << 20;
 /// How much longer everything is kept while governors may need it to repair a forged lane.
 const DISPUTE_MS: u64 = 24 * 60 * 60 * 1000;
 /// Further behind a snapshot than either of these, fetching it is quicker than executing the blocks.
@@ -201,7 +204,8 @@ pub async fn tend(context: impl Runtime, node: Arc<Node>) -> Result<(), Failure>
         (Scrubber::default(), RetentionTimer::new(node.store.retention_ms()));
     loop {
         context.sleep(TEND).await;
-        scrubber.step(&node.store, SCRUB_BYTES)?;
+        let budget = if scrubber.passes == 0 { FIRST_SCRUB_BYTES } else { SCRUB_BYTES };
+        scrubber.step(&node.store, budget)?;
         node.progress.lock().scrub_passes = scrubber.passes;
         let block_ms = node.executed.borrow().time_ms;
         let ledger_ms = node.time_ms().min(block_ms);
