@@ -2,7 +2,10 @@
 
 mod rig;
 
-use rig::play;
+use std::fs;
+
+use rig::{Desk, PATIENTLY, play};
+use tidewater_wire::NodeName;
 
 #[test]
 fn one_honest_relayer_delivers_everything_past_nine_attackers() {
@@ -42,4 +45,26 @@ fn a_forgery_that_was_accepted_while_no_relayer_watched_is_found_afterwards() {
         ]
         expect.evidence = 1",
     );
+}
+
+#[test]
+fn relayers_that_divide_the_sources_each_carry_only_their_own() {
+    let desk = Desk::new();
+    let _up = desk.up("--ledgers 2 --validators 4 --relayers 2 --accounts 200");
+    desk.run("nodes stop relayer/0..1");
+    for source in 0..2 {
+        let file = desk.host().config(NodeName::Relayer(source));
+        let text = fs::read_to_string(&file).expect("a configuration");
+        fs::write(&file, format!("{text}sources = [{source}]\n")).expect("it is writable");
+    }
+    desk.run("nodes start relayer/0");
+    desk.run(&format!("send transfer --from 1/0 --to 0/0 --amount 1 {PATIENTLY}"));
+    for _ in 0..3 {
+        desk.send("transfer --from 0/0 --to 1/0 --amount 1");
+    }
+    desk.awaits("status 1/0/0", "/stage", "certified");
+
+    desk.run("nodes start relayer/1");
+    desk.awaits("status 1/0/0", "/acknowledged", true);
+    desk.awaits("status 0/1/2", "/acknowledged", true);
 }

@@ -128,8 +128,8 @@ pub trait Destination: Send + Sync {
     /// There is no verdict. The leader is learnt from [`inbound`](Self::inbound), while that is read.
     fn send_bundle(&self, deliveries: Vec<Delivery>, recipients: Recipients);
 
-    /// The inbound lanes, for ever.
-    fn inbound(&self, with_certificates: bool) -> BoxStream<'static, Inbound>;
+    /// The inbound lanes, for ever, and the certificates of these sources that the ledger accepts.
+    fn inbound(&self, certificates_of: &[LedgerId]) -> BoxStream<'static, Inbound>;
 
     /// Asks which messages from `source`, below `size`, nobody else is carrying.
     /// This is one replica's advice: the caller must not let it delay the cursor for long.

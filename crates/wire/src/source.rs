@@ -2,12 +2,13 @@
 //! Whatever a [`Source`] yields, it has verified, unless the item's documentation says otherwise.
 //! It promises no answer: a ledger may be down, behind, or have pruned what is asked for.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use async_trait::async_trait;
 use futures::stream::BoxStream;
 use tidewater_proof::{
-    Committee, CommitteeChange, ConsistencyProof, Epoch, Excerpt, Final, Handover, Height,
+    Committee, CommitteeChange, ConsistencyProof, Epoch, Excerpt, Final, Genesis, Handover, Height,
     LedgerId, RecoveryProof, Sequence, TreeHead,
 };
 
@@ -101,4 +102,10 @@ pub trait Source: Send + Sync {
 
     /// The handovers that end epoch `from` or a later one of the current era, and its recovery.
     async fn handovers(&self, from: Epoch) -> Result<Handovers, Unanswered>;
+}
+
+/// The ledgers that a request's `sources` field chooses: those that it names, or all if it names none.
+pub fn chosen_sources(genesis: &Genesis, named: &[u32]) -> BTreeSet<LedgerId> {
+    let is_named = |ledger: &LedgerId| named.is_empty() || named.contains(&ledger.0.into());
+    genesis.ledger_ids().filter(is_named).collect()
 }

@@ -49,8 +49,8 @@ impl Destination for StandIn {
         links.send_bundle(deliveries.iter().map(Encode::to_bytes).collect(), leader);
     }
 
-    fn inbound(&self, with_certificates: bool) -> BoxStream<'static, Inbound> {
-        inbound(&self.replicas, with_certificates, self.leader.clone())
+    fn inbound(&self, certificates_of: &[LedgerId]) -> BoxStream<'static, Inbound> {
+        inbound(&self.replicas, certificates_of, self.leader.clone())
     }
 
     async fn claim(

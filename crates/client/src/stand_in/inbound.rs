@@ -20,14 +20,18 @@ use crate::replicas::Replicas;
 /// Keeps `leader` up to date while it is read.
 pub fn inbound(
     replicas: &Replicas,
-    with_certificates: bool,
+    certificates_of: &[LedgerId],
     leader: Arc<Mutex<Option<usize>>>,
 ) -> BoxStream<'static, Inbound> {
+    let request = pb::InboundRequest {
+        with_certificates: !certificates_of.is_empty(),
+        sources: certificates_of.iter().map(|source| source.0.into()).collect(),
+    };
     let reports = |replica| {
-        let stub = replicas.stub(replica);
+        let (stub, request) = (replicas.stub(replica), request.clone());
         let open = move || {
-            let mut stub = stub.clone();
-            async move { stub.inbound(pb::InboundRequest { with_certificates }).await }
+            let (mut stub, request) = (stub.clone(), request.clone());
+            async move { stub.inbound(request).await }
         };
         resume(open).map(move |event| (replica, event))
     };

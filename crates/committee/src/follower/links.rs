@@ -128,10 +128,12 @@ async fn listen(
     // What a throttled stream has sent ahead waits in our memory.
     let channel = dialer.with_window((4 * largest_frame) as u32).channel(&contact);
     let client = ValidatorClient::new(channel).max_decoding_message_size(largest_frame);
-    let request = pb::VotesRequest { paced: false, bls: routes.pace == Pace::Paced };
+    let bls = routes.pace == Pace::Paced;
+    let sources = routes.inboxes.keys().map(|source| source.0.into()).collect();
+    let request = pb::VotesRequest { paced: false, bls, sources };
     let subscriber = client.clone();
     let streamed = resume(move || {
-        let mut client = subscriber.clone();
+        let (mut client, request) = (subscriber.clone(), request.clone());
         async move { client.votes(request).await }
     });
     let streamed = streamed.map(|event| match event {
@@ -144,9 +146,7 @@ async fn listen(
             let mut answer = timeout(ANSWER, client.sign(ask.ok()?)).await.ok()?.ok()?.into_inner();
             // A seat's batch vote would take the place of the BLS vote that follows on the stream.
             let is_bls = |vote: Vote| vote.signature.bls().is_some();
-            answer
-                .votes
-                .retain(|it| !request.bls || Vote::from_bytes(it.clone()).is_ok_and(is_bls));
+            answer.votes.retain(|it| !bls || Vote::from_bytes(it.clone()).is_ok_and(is_bls));
             Some(answer)
         }
     });

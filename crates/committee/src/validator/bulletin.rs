@@ -45,16 +45,18 @@ impl Board {
         self.eras.get(&source).copied().unwrap_or_default()
     }
 
-    fn since(&self, read: Option<u64>) -> Vec<Bytes> {
+    fn since(&self, read: Option<u64>, sources: &BTreeSet<LedgerId>) -> Vec<Bytes> {
         let unread = read.map(|read| (self.posted - read) as usize);
         match unread.filter(|&unread| unread <= FRAME_ITEMS) {
             Some(unread) => {
                 let unread = self.recent.range(self.recent.len() - unread..);
-                unread.map(|(_, bytes)| bytes.clone()).collect()
+                let chosen = unread.filter(|((source, ..), _)| sources.contains(source));
+                chosen.map(|(_, bytes)| bytes.clone()).collect()
             }
             None => {
-                let handovers = self.handovers.values().flat_map(BTreeMap::values);
-                handovers.chain(self.newest.values().map(|(_, bytes)| bytes)).cloned().collect()
+                let handovers = sources.iter().filter_map(|source| self.handovers.get(source));
+                let newest = sources.iter().filter_map(|source| Some(&self.newest.get(source)?.1));
+                handovers.flat_map(BTreeMap::values).chain(newest).cloned().collect()
             }
         }
     }
@@ -121,17 +123,19 @@ impl Bulletin {
         board.newest.get(&source).map(|(height, _)| (board.era(source), *height))
     }
 
-    /// Frames of items, unless `connection` is reading already.
+    /// Frames of the items about `sources`, unless `connection` is reading already.
     pub fn read(
         &self,
         connection: u64,
         pace: Pace,
+        sources: BTreeSet<LedgerId>,
     ) -> Option<impl Stream<Item = Vec<Bytes>> + use<>> {
         if !self.connections.lock().insert(connection) {
             return None;
         }
         let reader = Reader {
             board: self.board.subscribe(),
+            sources,
             read: None,
             unsent: Vec::new(),
             queue: (pace == Pace::Live).then(|| self.live.clone()),
@@ -145,6 +149,7 @@ impl Bulletin {
 
 struct Reader {
     board: watch::Receiver<Board>,
+    sources: BTreeSet<LedgerId>,
     read: Option<u64>,
     unsent: Vec<Bytes>,
     /// Where it waits for a live place, if it wants one.
@@ -167,7 +172,7 @@ impl Reader {
                 self.board.changed().await.ok()?;
             }
             let board = self.board.borrow_and_update();
-            self.unsent = board.since(self.read.replace(board.posted));
+            self.unsent = board.since(self.read.replace(board.posted), &self.sources);
         }
         let rest = self.unsent.split_off(self.unsent.len().min(FRAME_ITEMS));
         Some(std::mem::replace(&mut self.unsent, rest))

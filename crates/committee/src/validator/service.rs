@@ -10,7 +10,7 @@ use std::{
 use futures::{StreamExt, stream::BoxStream};
 use tidewater_proof::{Encode, Height, LedgerId};
 use tidewater_wire::{
-    Caller, async_trait,
+    Caller, async_trait, chosen_sources,
     pb::{self, validator_server::Validator},
     tonic::{Request, Response, Status},
 };
@@ -46,7 +46,8 @@ impl Validator for Service {
         let pace = if request.get_ref().paced { Pace::Paced } else { Pace::Live };
         let votes =
             if request.get_ref().bls { &self.0.voter.bls_votes } else { &self.0.voter.votes };
-        let frames = votes.read(connection(&request), pace).ok_or_else(one_stream)?;
+        let sources = chosen_sources(&self.0.genesis, &request.get_ref().sources);
+        let frames = votes.read(connection(&request), pace, sources).ok_or_else(one_stream)?;
         Ok(Response::new(frames.map(|votes| Ok(pb::VoteBatch { votes })).boxed()))
     }
 
@@ -54,7 +55,8 @@ impl Validator for Service {
         &self,
         request: Request<pb::CertificatesRequest>,
     ) -> Reply<Self::CertificatesStream> {
-        let frames = self.0.certificates.read(connection(&request), Pace::Live);
+        let sources = self.0.genesis.ledger_ids().collect();
+        let frames = self.0.certificates.read(connection(&request), Pace::Live, sources);
         let frames = frames.ok_or_else(one_stream)?;
         let wish = request.get_ref().second_hand.then(|| self.0.second_hand.subscribe());
         let batches = frames.map(move |certificates| {

@@ -125,7 +125,7 @@ impl Destination for Ledger {
 
     fn send_bundle(&self, _: Vec<tidewater_proof::Delivery>, _: tidewater_wire::Recipients) {}
 
-    fn inbound(&self, _: bool) -> BoxStream<'static, Inbound> {
+    fn inbound(&self, _: &[LedgerId]) -> BoxStream<'static, Inbound> {
         stream::pending().boxed()
     }
 

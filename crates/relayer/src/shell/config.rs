@@ -1,12 +1,14 @@
 //! A relayer's TOML file, and what can stop a relayer.
 
 use std::{
+    collections::BTreeSet,
     io,
     net::SocketAddr,
     path::{Path, PathBuf},
 };
 
 use serde::{Deserialize, Serialize};
+use tidewater_proof::{Genesis, LedgerId};
 use tidewater_wire::{Dialer, NetworkError, Proxy, keyfile};
 
 /// How to run one relayer. Only the network's description is needed.
@@ -24,12 +26,21 @@ pub struct Config {
     pub metrics: Option<SocketAddr>,
     /// A proxy for its connections.
     pub proxy: Option<Proxy>,
+    /// The ledgers whose messages it carries and whose certificates it watches. By default, all.
+    pub sources: Option<BTreeSet<u16>>,
 }
 
 impl Config {
     /// A relayer for the network that is described at `network`, with its folder in the current one.
     pub fn new(network: PathBuf) -> Self {
-        Self { network, data: Self::default_data(), identity_key: None, metrics: None, proxy: None }
+        Self {
+            network,
+            data: Self::default_data(),
+            identity_key: None,
+            metrics: None,
+            proxy: None,
+            sources: None,
+        }
     }
 
     /// Reads the file at `path`, in which paths are relative to the file.
@@ -52,6 +63,18 @@ impl Config {
         Ok(key.as_ref().map(Dialer::new).unwrap_or_default().through(self.proxy.clone()))
     }
 
+    /// The sources that it serves, in order.
+    pub(super) fn served(&self, genesis: &Genesis) -> Result<Vec<LedgerId>, Error> {
+        let Some(named) = &self.sources else { return Ok(genesis.ledger_ids().collect()) };
+        let ledgers = genesis.ledgers.len();
+        match named.last() {
+            Some(&last) if usize::from(last) < ledgers => {
+                Ok(named.iter().copied().map(LedgerId).collect())
+            }
+            _ => Err(Error::Sources(ledgers)),
+        }
+    }
+
     fn default_data() -> PathBuf {
         "relayer-data".into()
     }
@@ -66,6 +89,9 @@ pub enum Error {
     /// The network's description is unusable.
     #[error(transparent)]
     Network(#[from] NetworkError),
+    /// `sources` is empty, or names a ledger that a network of so many does not have.
+    #[error("`sources` must name one or more ledgers, each below {0}")]
+    Sources(usize),
     /// The identity key is unusable.
     #[error(transparent)]
     Key(#[from] keyfile::KeyError),

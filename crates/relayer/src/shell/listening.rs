@@ -25,7 +25,8 @@ const ASK_AGAIN: Duration = Duration::from_millis(100);
 const ROUTINE: Duration = Duration::from_secs(2);
 
 pub(super) async fn to_committee(context: Arc<Context>, dialer: Dialer) {
-    let mut follower = follow(context.genesis.clone(), dialer, context.sources.clone(), Pace::Live);
+    let sources = context.served.iter().map(|&it| context.source(it).clone()).collect();
+    let mut follower = follow(context.genesis.clone(), dialer, sources, Pace::Live);
     let mut errands = FuturesUnordered::new();
     loop {
         let finding = tokio::select! {
@@ -71,7 +72,7 @@ pub(super) async fn to_source(context: Arc<Context>, ledger: LedgerId) {
         }
     };
     tokio::select! {
-        () = checkpoints => {}
+        () = checkpoints, if context.served.contains(&ledger) => {}
         () = follow_handovers(&context, &progress.roster, epochs) => {}
     }
 }
@@ -98,18 +99,22 @@ async fn follow_handovers(
                 announcing.spawn(join_all(Vec::from_iter(
                     destinations.map(|it| announce_recovery(it, proof.clone())),
                 )));
-                let news = News::Recovery(Box::new(proof.clone()));
-                context.courier.send(news.clone()).await.ok();
-                context.monitors[news.source().index()].send(news).await.ok();
+                tell_without_loss(context, News::Recovery(Box::new(proof.clone()))).await;
             }
             for handover in newer.handovers().into_iter().filter(|it| !told.contains(it)) {
-                let news = News::Handover(Box::new(handover));
-                context.courier.send(news.clone()).await.ok();
-                context.monitors[news.source().index()].send(news).await.ok();
+                tell_without_loss(context, News::Handover(Box::new(handover))).await;
             }
             roster.send_replace(newer);
         }
         sleep(ASK_AGAIN).await;
+    }
+}
+
+/// Tells the courier and the monitor of a served source, and waits if the monitor is behind.
+async fn tell_without_loss(context: &Context, news: News) {
+    if let Some(monitor) = context.monitors.get(&news.source()) {
+        context.courier.send(news.clone()).await.ok();
+        monitor.send(news).await.ok();
     }
 }
 
@@ -126,7 +131,7 @@ pub(super) async fn to_destination(
 ) -> Result<(), Error> {
     let (coverage, froze) = (watch::Sender::new(Coverage::default()), Notify::new());
     let inbound = async {
-        let mut inbound = context.destination(destination).inbound(true);
+        let mut inbound = context.destination(destination).inbound(&context.served);
         while let Some(news) = inbound.next().await {
             match news {
                 Inbound::Lane(standing) => {

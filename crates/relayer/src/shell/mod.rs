@@ -12,7 +12,7 @@ mod meters;
 mod monitor;
 mod reviewing;
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 pub use config::{Config, Error};
 use folder::Folder;
@@ -70,13 +70,15 @@ struct Progress {
 struct Context {
     genesis: Arc<Genesis>,
     sources: Vec<Arc<dyn Source>>,
+    /// The sources that this relayer carries and watches. Of the others it follows only the committees.
+    served: Vec<LedgerId>,
     destinations: Vec<Arc<dyn Destination>>,
     progress: Vec<Progress>,
     folder: Folder,
     meters: Meters,
     courier: mpsc::Sender<News>,
-    /// By source.
-    monitors: Vec<mpsc::Sender<News>>,
+    /// For each served source.
+    monitors: BTreeMap<LedgerId, mpsc::Sender<News>>,
     /// Unverified, and it may repeat.
     evidence: mpsc::Sender<Evidence>,
 }
@@ -104,12 +106,14 @@ impl Context {
 
     /// Says whether the monitor took it. One that has fallen behind asks later for what it missed.
     fn tell_monitor(&self, news: News) -> bool {
-        self.monitors.get(news.source().index()).is_none_or(|it| it.try_send(news).is_ok())
+        self.monitors.get(&news.source()).is_none_or(|it| it.try_send(news).is_ok())
     }
 
     async fn tell_both(&self, news: News) {
-        self.tell_monitor(news.clone());
-        self.courier.send(news).await.ok();
+        if self.served.contains(&news.source()) {
+            self.tell_monitor(news.clone());
+            self.courier.send(news).await.ok();
+        }
     }
 }
 
@@ -125,6 +129,7 @@ pub async fn run(
     let genesis = Network::load(&config.network)?.genesis().clone();
     assert!(sources.iter().map(|source| source.ledger()).eq(genesis.ledger_ids()));
     assert!(destinations.iter().map(|destination| destination.ledger()).eq(genesis.ledger_ids()));
+    let served = config.served(&genesis)?;
     let (folder, meters) = (Folder::open(&config.data)?, Meters::new());
     let progress = |source| Progress {
         roster: watch::Sender::new(Roster::new(genesis.clone(), source)),
@@ -134,13 +139,15 @@ pub async fn run(
     };
     let progress = genesis.ledger_ids().map(progress).collect();
     let (courier, for_courier) = mpsc::channel(1024);
-    let (monitors, for_monitors): (_, Vec<_>) =
-        genesis.ledger_ids().map(|_| mpsc::channel(1024)).unzip();
+    let (monitors, for_monitors): (Vec<_>, Vec<_>) =
+        served.iter().map(|_| mpsc::channel(1024)).unzip();
+    let monitors = served.iter().copied().zip(monitors).collect();
     // Senders take turns, so a ledger that shows much evidence delays a monitor's by a piece or two.
     let (evidence, for_filing) = mpsc::channel(1);
     let context = Context {
         genesis,
         sources,
+        served,
         destinations,
         progress,
         folder,
@@ -168,8 +175,10 @@ pub async fn run(
     tasks.spawn(filing::file(context.clone(), for_filing));
     tasks.spawn(borrowing::borrow(context.clone(), config.dialer()?).map(Ok));
     tasks.spawn(filing::visit_validators(context.clone(), config.dialer()?).map(Ok));
-    for (ledger, news) in context.genesis.ledger_ids().zip(for_monitors) {
-        tasks.spawn(monitor::run(context.clone(), ledger, news).map(Ok));
+    for (&source, news) in context.served.iter().zip(for_monitors) {
+        tasks.spawn(monitor::run(context.clone(), source, news).map(Ok));
+    }
+    for ledger in context.genesis.ledger_ids() {
         tasks.spawn(monitor::poll_destination(context.clone(), ledger).map(Ok));
         tasks.spawn(listening::to_source(context.clone(), ledger).map(Ok));
         tasks.spawn(listening::to_destination(context.clone(), ledger));

@@ -112,7 +112,7 @@ async fn is_borne_out(context: &Context, destination: LedgerId, reliance: Relian
 async fn show(context: &Context, destination: LedgerId, height: Height) -> Result<(), Unanswered> {
     for submission in context.destination(destination).submissions(height).await? {
         if let Some(certificate) = submission.certificate().cloned().map(Box::new)
-            && let Some(monitor) = context.monitors.get(certificate.checkpoint.source.index())
+            && let Some(monitor) = context.monitors.get(&certificate.checkpoint.source)
         {
             monitor.send(News::Accepted(certificate)).await.ok();
         }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_books::{Entry, Item};
 use tidewater_proof::{Certificate, Encode, LedgerId, Submission};
-use tidewater_wire::{InboundLane, pb};
+use tidewater_wire::{InboundLane, chosen_sources, pb};
 use tokio::sync::{Notify, broadcast};
 use tokio_stream::StreamExt;
 
@@ -27,7 +27,7 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(30);
 
 pub struct Inbound {
     shown: Mutex<Shown>,
-    updates: broadcast::Sender<pb::InboundUpdate>,
+    updates: broadcast::Sender<Update>,
     has_unsent: Notify,
 }
 
@@ -38,7 +38,17 @@ struct Shown {
     lanes: Vec<InboundLane>,
     /// The newest that was accepted from each source.
     certificates: BTreeMap<LedgerId, Bytes>,
-    unsent: Vec<pb::InboundUpdate>,
+    unsent: Vec<Update>,
+}
+
+/// An update without certificates, and those from which each subscriber takes its sources'.
+type Update = (pb::InboundUpdate, Vec<(LedgerId, Bytes)>);
+
+impl Shown {
+    fn update(&self, certificates: Vec<(LedgerId, Bytes)>) -> Update {
+        let (height, leader, lanes) = (self.height, self.leader, lanes(&self.lanes));
+        (pb::InboundUpdate { height, leader, lanes, certificates: Vec::new() }, certificates)
+    }
 }
 
 impl Default for Inbound {
@@ -65,16 +75,12 @@ impl Inbound {
         shown.lanes.clone_from(&sealed.inbound);
         let fresh = accepted(sealed, certificates).filter_map(|certificate| {
             let bytes = certificate.to_bytes();
-            let before = shown.certificates.insert(certificate.checkpoint.source, bytes.clone());
-            (before.as_ref() != Some(&bytes)).then_some(bytes)
+            let source = certificate.checkpoint.source;
+            let before = shown.certificates.insert(source, bytes.clone());
+            (before.as_ref() != Some(&bytes)).then_some((source, bytes))
         });
         let certificates = fresh.collect();
-        let update = pb::InboundUpdate {
-            height: shown.height,
-            leader: shown.leader,
-            lanes: lanes(&shown.lanes),
-            certificates,
-        };
+        let update = shown.update(certificates);
         shown.unsent.push(update);
         if is_urgent || shown.unsent.len() >= SLACK / 4 {
             self.flush(&mut shown);
@@ -156,19 +162,16 @@ pub fn lanes(lanes: &[InboundLane]) -> Vec<pb::InboundLane> {
 }
 
 impl Parts {
-    pub(super) fn inbound(&self, with_certificates: bool) -> Frames<pb::InboundUpdate> {
+    pub(super) fn inbound(&self, request: &pb::InboundRequest) -> Frames<pb::InboundUpdate> {
+        let mut wanted = chosen_sources(self.replica.node.genesis(), &request.sources);
+        wanted.retain(|_| request.with_certificates);
         let later = self.inbound.updates.subscribe();
         let shown = self.inbound.shown.lock();
-        let certificates = shown.certificates.values().cloned().collect();
-        let first = pb::InboundUpdate {
-            height: shown.height,
-            leader: shown.leader,
-            lanes: lanes(&shown.lanes),
-            certificates,
-        };
-        let updates = live((shown.height > 0).then_some(first), later, |update| update.height);
-        Box::pin(updates.map(move |mut update| {
-            update.certificates.retain(|_| with_certificates);
+        let first = shown.update(shown.certificates.clone().into_iter().collect());
+        let updates = live((shown.height > 0).then_some(first), later, |(update, _)| update.height);
+        Box::pin(updates.map(move |(mut update, certificates)| {
+            let certificates = certificates.into_iter().filter(|(of, _)| wanted.contains(of));
+            update.certificates.extend(certificates.map(|(_, bytes)| bytes));
             Ok(update)
         }))
     }

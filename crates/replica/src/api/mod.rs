@@ -215,7 +215,7 @@ impl Ledger for Api {
 
     async fn inbound(&self, request: Request<pb::InboundRequest>) -> Reply<Self::InboundStream> {
         let (_, request) = self.greet(request)?;
-        Ok(Response::new(self.0.inbound(request.with_certificates)))
+        Ok(Response::new(self.0.inbound(&request)))
     }
 
     async fn claim(&self, request: Request<pb::ClaimRequest>) -> Reply<pb::ClaimReply> {

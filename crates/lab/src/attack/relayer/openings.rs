@@ -64,7 +64,7 @@ impl Openings {
             sources.iter().map(|it| it.checkpoints(true).map(News::Finalized).boxed());
         let inbound = destinations.iter().map(|destination| {
             let ledger = destination.ledger();
-            destination.inbound(false).map(move |news| News::Inbound(ledger, news)).boxed()
+            destination.inbound(&[]).map(move |news| News::Inbound(ledger, news)).boxed()
         });
         Self {
             follower: follow(network.genesis().clone(), dialer.clone(), sources.to_vec(), pace),
