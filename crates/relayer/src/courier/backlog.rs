@@ -13,6 +13,12 @@ use super::Grant;
 const DEPTH: usize = 4;
 /// The most messages that one read asks for.
 const CHUNK: u64 = 8192;
+/// The least to which that number falls while reads are slow.
+const LEAST_CHUNK: u64 = 64;
+/// A read that takes this long may be too large for its link.
+const SLOW_READ: Duration = Duration::from_secs(2);
+/// One that takes less than this leaves room for a larger one.
+const QUICK_READ: Duration = Duration::from_millis(500);
 /// The most messages that are taken from one grant.
 const MAX_GRANT: u64 = 8 * CHUNK;
 /// More than a replica grants before it is crowded, with the chunks that are then on their way.
@@ -57,7 +63,11 @@ pub(super) struct Backlog {
     wanted: BTreeMap<Sequence, Sequence>,
     /// By the cursor that will have passed each.
     in_flight: BTreeMap<Sequence, Flight>,
-    open_reads: usize,
+    /// The first message of each open read, and when it was asked for.
+    open_reads: Vec<(Sequence, Duration)>,
+    /// How many messages a read asks for, if reads have been slow. A read that times out is lost
+    /// whole, so on a narrow link reads of a fixed size would never deliver anything.
+    read_limit: Option<u64>,
     open_claims: usize,
     last_claim_granted: bool,
     claim_at: Duration,
@@ -98,7 +108,7 @@ impl Backlog {
         let due = self.claim_at <= now
             && self.in_flight.values().filter(|flight| flight.is_unanswered(now)).count() < DEPTH
             && (self.last_claim_granted || self.open_claims == 0)
-            && self.open_claims + self.open_reads < DEPTH
+            && self.open_claims + self.open_reads.len() < DEPTH
             && self.wanted.is_empty()
             && self.has_room();
         self.open_claims += usize::from(due);
@@ -138,21 +148,24 @@ impl Backlog {
         let (&start, &end) = self.wanted.first_key_value()?;
         // The chunk at the cursor is exempt, or the uploads that wait for it would shut it out.
         let fits = self.has_room() || start <= cursor;
-        if self.read_at > now || self.open_reads >= DEPTH || !fits {
+        if self.read_at > now || self.open_reads.len() >= DEPTH || !fits {
             return None;
         }
         self.wanted.pop_first();
-        let chunk = first_of(start.max(cursor)..end, CHUNK);
+        let chunk = first_of(start.max(cursor)..end, self.read_limit.unwrap_or(CHUNK));
         self.want(chunk.end..end);
         let flight = self.in_flight.entry(chunk.end).or_default();
         (flight.unanswered_since, flight.is_in_doubt) = (None, false);
-        self.open_reads += 1;
+        self.open_reads.push((chunk.start, now));
         Some(chunk)
     }
 
     /// Notes that `run` was read in answer to `asked`, and is being uploaded.
     pub fn on_read(&mut self, now: Duration, asked: Range<Sequence>, run: Option<&Run>) {
-        self.open_reads = self.open_reads.saturating_sub(1);
+        if let Some(index) = self.open_reads.iter().position(|(first, _)| *first == asked.start) {
+            let (_, asked_at) = self.open_reads.remove(index);
+            self.resize_reads(now.saturating_sub(asked_at), run.is_some());
+        }
         self.want(run.map_or(asked.start, Run::end)..asked.end);
         match run {
             Some(run) => {
@@ -161,6 +174,16 @@ impl Backlog {
                 flight.unanswered_since = Some(now);
             }
             None => self.read_at = now + REST_WHEN_UNANSWERED,
+        }
+    }
+
+    /// Halves the size of reads after a slow one, and adds a quarter after a quick success.
+    fn resize_reads(&mut self, took: Duration, succeeded: bool) {
+        let limit = self.read_limit.unwrap_or(CHUNK);
+        if took >= SLOW_READ {
+            self.read_limit = Some((limit / 2).max(LEAST_CHUNK));
+        } else if succeeded && took < QUICK_READ {
+            self.read_limit = Some(limit + limit / 4).filter(|limit| *limit < CHUNK);
         }
     }
 
@@ -190,6 +213,19 @@ mod tests {
         run.push(b"body");
         backlog.on_read(now, chunk, Some(&run.finish()));
         true
+    }
+
+    #[test]
+    fn a_read_that_times_out_is_repeated_at_half_the_size_and_one_that_is_refused_is_not() {
+        let (mut backlog, mut now) = (Backlog::default(), Duration::ZERO);
+        backlog.want(Sequence(0)..Sequence(CHUNK));
+        let sizes = [Duration::ZERO, SLOW_READ, SLOW_READ, SLOW_READ].map(|failing_after| {
+            let chunk = backlog.next_read(now, Sequence(0)).expect("a read");
+            backlog.on_read(now + failing_after, chunk.clone(), None);
+            now += failing_after + REST_WHEN_UNANSWERED;
+            chunk.end.0
+        });
+        assert_eq!(sizes, [CHUNK, CHUNK, CHUNK / 2, CHUNK / 4]);
     }
 
     #[test]
