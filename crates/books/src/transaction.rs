@@ -11,10 +11,11 @@ use tidewater_proof::{
 
 use crate::{AccountId, AccountKey, Cost, Order};
 
-/// The size of the largest transaction.
-pub const MAX_TRANSACTION: usize = 4 << 20;
+/// The size of the largest transaction. It has room for the largest message and little more, since
+/// a transaction is not split and the payments behind it on its lanes wait for it.
+pub const MAX_TRANSACTION: usize = 1280 << 10;
 /// The most messages that one transaction may send.
-pub const MAX_ORDERS: usize = 65_536;
+pub const MAX_ORDERS: usize = 8192;
 
 const TAG: &[u8] = b"tidewater/transaction/1";
 

@@ -56,7 +56,7 @@ class Order:
 
 @dataclass(frozen=True)
 class Send:
-    orders: Annotated[tuple[Order, ...], AtMost(65_536)]
+    orders: Annotated[tuple[Order, ...], AtMost(8192)]
 
 
 @dataclass(frozen=True)

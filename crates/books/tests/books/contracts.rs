@@ -198,9 +198,9 @@ fn a_backlog_of_ordinary_traffic_does_not_wait_for_fuel() {
     let mut net = Network::new();
     let mut twenty = vec![order(B, BOB, Payload::Notice { text: Bytes::new() }); 19];
     twenty.push(call(B, NETTING, netting::FUEL, netting::declare(1, b"")));
-    for _ in 0..4 {
-        net.time_ms += 1000;
-        net.send(A, twenty.iter().cycle().take(20_000).cloned());
+    for _ in 0..16 {
+        net.time_ms += 250;
+        net.send(A, twenty.iter().cycle().take(5000).cloned());
     }
     net.carry(A, B);
     assert_eq!(net.cursor(A, B), 80_000);

@@ -11,9 +11,18 @@ const RATES: SharedRates = SharedRates { bytes_per_s: 4 << 20, fuel_per_s: 16_00
 
 /// Ledgers with 60 funded accounts.
 fn crowded() -> Network {
+    crowded_at(RATES.bytes_per_s)
+}
+
+/// The same, where one message of the largest size uses up the shared rate for three quarters of a second.
+fn crowded_and_slow() -> Network {
+    crowded_at(RATES.bytes_per_s / 3)
+}
+
+fn crowded_at(bytes_per_s: u64) -> Network {
     Network::with(|charter| {
         charter.keys = (0..60).flat_map(|n| key(AccountId(n)).verifying_key().0).collect();
-        charter.shared_rates = RATES;
+        charter.shared_rates = SharedRates { bytes_per_s, ..RATES };
     })
 }
 
@@ -51,8 +60,8 @@ fn contend(attack: &[Order], payment: &[Order]) -> u64 {
 
 #[test]
 fn fifty_funded_accounts_share_the_byte_rate_and_refuse_no_payer() {
-    let taken = contend(&vec![notice(1 << 20); 2], &vec![transfer(B, BOB, 1); 50]);
-    assert!((10..=12).contains(&taken), "{taken} times 2 MiB");
+    let taken = contend(&[notice(1 << 20), notice(200 << 10)], &vec![transfer(B, BOB, 1); 50]);
+    assert!((17..=20).contains(&taken), "{taken} times 1.2 MiB");
 }
 
 #[test]
@@ -64,15 +73,16 @@ fn fifty_funded_accounts_share_a_lanes_fuel_and_refuse_no_caller() {
 
 #[test]
 fn an_occasional_large_message_gets_through_while_others_use_up_the_shared_rate() {
-    let mut net = crowded();
+    let mut net = crowded_and_slow();
     let large = |net: &Network, account, count| {
-        next(net, AccountId(account), Action::Send(vec![notice(MAX_DATA); count]))
+        let orders = [notice(MAX_DATA), notice(200 << 10)];
+        next(net, AccountId(account), Action::Send(orders[..count].to_vec()))
     };
-    net.execute(A, large(&net, 10, 3));
-    assert!(net.of(A).admits(&large(&net, 11, 3)).is_err());
+    net.execute(A, large(&net, 10, 2));
+    assert!(net.of(A).admits(&large(&net, 11, 2)).is_err());
     assert!(net.of(A).admits(&large(&net, 10, 1)).is_err());
     net.execute(A, large(&net, ALICE.0, 1));
-    assert_eq!(applied(&net.carry(A, B)).sequences.end, Sequence(4));
+    assert_eq!(applied(&net.carry(A, B)).sequences.end, Sequence(3));
 }
 
 #[test]
@@ -99,10 +109,9 @@ fn one_transaction_has_bounded_fuel() {
 
 #[test]
 fn rejected_transactions_and_deployments_count_against_the_rates() {
-    let overdraft =
-        vec![notice(MAX_DATA), notice(MAX_DATA), notice(MAX_DATA), transfer(B, BOB, u64::MAX)];
+    let overdraft = vec![notice(MAX_DATA), notice(200 << 10), transfer(B, BOB, u64::MAX)];
     for action in [Action::Send(overdraft), Action::Deploy { code: vec![0; MAX_CODE].into() }] {
-        let mut net = crowded();
+        let mut net = crowded_and_slow();
         assert!(matches!(act(&mut net, ALICE, action.clone()), Verdict::Rejected(_)));
         let again = net.of(A).admits(&next(&net, BOB, action));
         assert!(matches!(again, Err(TurnedAway::OverLimit(_))), "{again:?}");
@@ -111,10 +120,10 @@ fn rejected_transactions_and_deployments_count_against_the_rates() {
 
 #[test]
 fn fresh_accounts_share_their_sponsors_allowance() {
-    let mut net = crowded();
+    let mut net = crowded_and_slow();
     let Verdict::Opened(child) = open(&mut net, ALICE) else { panic!() };
     let Verdict::Opened(grandchild) = open(&mut net, child) else { panic!() };
-    act(&mut net, ALICE, Action::Send(vec![notice(MAX_DATA); 3]));
+    act(&mut net, ALICE, Action::Send(vec![notice(MAX_DATA)]));
     let large = || Action::Send(vec![notice(100 << 10)]);
     act(&mut net, child, large());
     assert!(net.of(A).admits(&next(&net, grandchild, large())).is_err());

@@ -45,7 +45,11 @@ fn decline(id: Digest, reason: pb::Declined, detail: impl ToString) -> pb::Decli
 
 fn explain(id: Digest, declined: Declined) -> pb::Decline {
     match declined {
-        Declined::TryLater => decline(id, pb::Declined::TryLater, "the replica is busy"),
+        Declined::TryLater => {
+            let detail =
+                "the sender's share of the mempool is full; try again after the next block";
+            decline(id, pb::Declined::TryLater, detail)
+        }
         Declined::BadSignature => {
             decline(id, pb::Declined::BadSignature, "the signature is invalid")
         }

@@ -438,19 +438,20 @@ mod tests {
     #[test]
     fn accounts_that_each_take_what_is_left_leave_room_for_a_payment() {
         let (mut pool, overhead) = (Transactions::default(), deploy(0, 0, 0).bytes().len());
-        let sizes = [4 << 20; (SHARE.bytes >> 22) - 1]
+        let sizes = [1 << 20; (SHARE.bytes >> 20) - 1]
             .into_iter()
-            .chain((8..22).rev().map(|power| 1 << power));
+            .chain((8..20).rev().map(|power| 1 << power));
         for (account, size) in (0..).zip(sizes) {
             pool.insert(deploy(account, 0, size - overhead), Origin::Client, None, 0);
         }
-        assert!(pool.insert(deploy(50, 0, 200), Origin::Client, None, 0));
+        assert!(pool.insert(deploy(500, 0, 200), Origin::Client, None, 0));
     }
 
     #[test]
     fn a_few_sponsors_who_fill_all_they_can_leave_room_for_a_message_of_the_largest_size() {
         let mut pool = Transactions::default();
-        for (nonce, size) in (0..).zip([MAX_DATA, 3 << 20, 100_000, 100_000, 10_000]) {
+        for (nonce, size) in (0..).zip([MAX_DATA; 4].into_iter().chain([100_000, 100_000, 10_000]))
+        {
             for account in 0..20 {
                 pool.insert(deploy(account, nonce, size), Origin::Client, None, 0);
             }

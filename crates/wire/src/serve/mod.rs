@@ -88,7 +88,7 @@ impl Default for Limits {
             known: Ration { connections: 32, bytes: 192 << 20 },
             streams: 128,
             handshake_cpu: 0.1,
-            public_cpu: 0.4,
+            public_cpu: 0.2,
             known_cpu: 0.8,
         }
     }
