@@ -11,6 +11,8 @@ use tidewater_store::transfer::{RESPONSE_BYTES, RESPONSE_HEIGHTS};
 
 /// With so many bytes waiting, only the next block is asked for.
 const MAX_BUFFERED_BYTES: usize = 64 << 20;
+/// Of a longer answer, the later blocks are dropped and asked for again.
+const MAX_ANSWER_BYTES: usize = 3 * RESPONSE_BYTES;
 /// How many heights a request covers until the size of the blocks is known.
 const FIRST_SPAN: usize = 16;
 
@@ -68,8 +70,14 @@ impl<T> Download<T> {
     }
 
     /// Takes the verified blocks, with their sizes, from the start of a peer's request on.
-    pub fn on_answer(&mut self, peer: u16, blocks: Vec<(T, usize)>) {
+    pub fn on_answer(&mut self, peer: u16, mut blocks: Vec<(T, usize)>) {
         let Some(heights) = self.requests.remove(&peer) else { return };
+        let mut total = 0;
+        blocks.retain(|(_, bytes)| {
+            let is_first = total == 0;
+            total += bytes;
+            is_first || total <= MAX_ANSWER_BYTES
+        });
         match blocks.iter().map(|(_, bytes)| bytes).sum::<usize>().checked_div(blocks.len()) {
             Some(mean) => self.block_bytes = Some(mean),
             None => _ = self.failed_at.insert(peer, heights.start),
