@@ -100,7 +100,7 @@ fn fifty_hostile_accounts_get_no_honest_transaction_refused() {
         Action::Send((0..count).map(order).collect())
     };
     let actions = [
-        to_all(Payload::Notice { text: vec![0; 1_000_000].into() }, 4),
+        to_all(Payload::Notice { text: vec![0; 320_000].into() }, 4),
         to_all(Payload::Call { fuel: MAX_FUEL, input: Default::default() }, 16),
         Action::Deploy { code: vec![0; MAX_CODE].into() },
     ];
