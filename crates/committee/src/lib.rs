@@ -28,11 +28,12 @@ mod rotation_file;
 mod sentry;
 mod signer;
 mod source_aggregator;
+mod timing;
 mod validator;
 mod voting;
 
 pub use bls_schedule::BlsSchedule;
-pub use collector::{Collector, Outcome, PATIENCE};
+pub use collector::{Collector, Outcome};
 pub use follower::{Finding, Follower, Pace, follow};
 pub use journal::{
     Damage, Durable, Journal, JournalError, JournalFile, Medium, journal_length, new_journal,
@@ -49,5 +50,6 @@ pub use rotation_client::{ask_for_change, largest_proposal};
 pub use sentry::Sentry;
 pub use signer::{Batch, Signer, Withheld};
 pub use source_aggregator::SourceAggregator;
+pub use timing::{TIMERS, Timers};
 pub use validator::{Config, Error, run};
 pub use voting::{SourceQuery, SourceReply, Voting, VotingOutcome, VotingStep};

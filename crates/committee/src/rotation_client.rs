@@ -10,9 +10,8 @@ use tidewater_wire::{
 };
 use tokio::time::{Instant, timeout, timeout_at};
 
+use crate::timing::TIMERS;
 use crate::{CommitteeChain, Offer, Reply, Request};
-
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The most members in a proposal that is read. Keys are slow to decode, and anybody may send one.
 pub fn largest_proposal(genesis: &Genesis) -> usize {
@@ -33,7 +32,7 @@ pub(crate) async fn exchange(
     let mut client =
         RotationClient::new(channel).max_decoding_message_size(largest_message(genesis));
     let reply = client.exchange(RotationMessage { message: request.to_bytes() });
-    Some(timeout(ANSWER_TIMEOUT, reply).await.ok()?.ok()?.into_inner().message)
+    Some(timeout(TIMERS.rotation_request_timeout, reply).await.ok()?.ok()?.into_inner().message)
 }
 
 /// Asks every member of the chain's newest committee, once, whether it has been succeeded, and offers

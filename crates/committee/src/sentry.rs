@@ -6,11 +6,10 @@
 
 use std::sync::Arc;
 
+use crate::timing::TIMERS;
 use tidewater_proof::{Chain, Evidence, Final, Genesis, Sequence};
 use tidewater_wire::{Finalized, Source, Unanswered};
 use tokio::{sync::mpsc, task::JoinSet, time::sleep};
-
-use crate::PATIENCE;
 
 const AT_ONCE: usize = 16;
 const ATTEMPTS: usize = 20;
@@ -71,7 +70,7 @@ async fn fork(
         match source.read(ledger, last.clone(), head, 0).await {
             Ok(excerpt) => return find(&[excerpt]),
             Err(Unanswered::Pruned) => break,
-            Err(_) => sleep(PATIENCE).await,
+            Err(_) => sleep(TIMERS.certificate_timeout).await,
         }
     }
     None

@@ -13,7 +13,8 @@ use tidewater_proof::{
     Certified, Epoch, Genesis, Handover, Height, LedgerId, MAX_MEMBERS, VerifyingKey, Vote,
 };
 
-use crate::{Collector, Outcome, PATIENCE, Roster};
+use crate::timing::TIMERS;
+use crate::{Collector, Outcome, Roster};
 
 /// The state of aggregation for one source.
 #[derive(Debug)]
@@ -33,7 +34,7 @@ pub struct SourceAggregator {
 impl SourceAggregator {
     /// Knows only the founding committee.
     pub fn new(genesis: &Arc<Genesis>, source: LedgerId) -> Self {
-        Self::with_patience(genesis, source, PATIENCE)
+        Self::with_patience(genesis, source, TIMERS.certificate_timeout)
     }
 
     /// The same, for votes that may arrive up to `patience` apart.

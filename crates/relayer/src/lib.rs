@@ -12,6 +12,7 @@ mod courier;
 mod dossier;
 mod monitor;
 mod shell;
+mod timing;
 
 pub use courier::{CHUNK_BYTES, Courier, Errand, Grant, Reading, TICK};
 pub use dossier::Dossier;

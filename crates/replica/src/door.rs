@@ -12,12 +12,10 @@ use tidewater_wire::CpuShare;
 use crate::Replica;
 use crate::pool::{Origin, Pool};
 use crate::slots::Slots;
+use crate::timing::TIMERS;
 
 /// So few signatures are checked sooner than another thread wakes.
 pub const INLINE: usize = 24;
-
-/// What a bad signature costs its connection: four times what it costs to find.
-const BAD_SIGNATURE_PENALTY: Duration = Duration::from_micros(200);
 
 /// The processor time that a connection earns with items that enter the pool: enough that a
 /// gateway still has credit when one in five of its users' signatures is bad.
@@ -119,7 +117,7 @@ impl Replica {
         let (count, bytes) = (held.len() - before.0, held.bytes() - before.1);
         drop(pool);
         cpu.reward(credit(count, bytes));
-        cpu.penalize(BAD_SIGNATURE_PENALTY * bad as u32);
+        cpu.penalize(TIMERS.bad_signature_penalty * bad as u32);
         for (_, why) in &declined {
             if let Declined::TurnedAway(TurnedAway::OverLimit(over)) = why {
                 self.rate_limited.count(&over.limit);

@@ -24,14 +24,10 @@ use crate::frame::{Answer, Question};
 use crate::node::Node;
 use crate::order::{Fetched, MAX_LAG};
 use crate::peers::{Heard, Peers};
+use crate::timing::TIMERS;
 use crate::{Failure, Runtime, unix_us};
 
-const POLL_WHILE_JOINING: Duration = Duration::from_millis(25);
-const POLL: Duration = Duration::from_millis(200);
-const STATUS_PATIENCE: Duration = Duration::from_secs(2);
-const TRANSFER_PATIENCE: Duration = Duration::from_secs(2);
-const TEND: Duration = Duration::from_secs(1);
-/// How much is scrubbed in each [`TEND`]: ten minutes at full load are read in about as long.
+/// How much is scrubbed in each `TIMERS.maintenance_interval`: ten minutes at full load are read in about as long.
 const SCRUB_BYTES: u64 = 1 << 20;
 /// The same in the first pass. Damage is likeliest after a crash, and a repair that begins while
 /// another replica is down stops the ledger.
@@ -57,7 +53,7 @@ pub async fn poll(context: impl Runtime, node: Arc<Node>, peer: u16) {
             }
             () = context.sleep_until(next) => {
                 asked.push(ask_status(&context, &node, peer));
-                next = context.current() + if node.is_voting() { POLL } else { POLL_WHILE_JOINING };
+                next = context.current() + if node.is_voting() { TIMERS.status_poll } else { TIMERS.joining_status_poll };
             }
         }
     }
@@ -66,7 +62,8 @@ pub async fn poll(context: impl Runtime, node: Arc<Node>, peer: u16) {
 /// When the question was asked, and what came of it.
 async fn ask_status(clock: &impl Clock, node: &Node, peer: u16) -> (u64, Option<Heard>) {
     let (question, asked_us) = (Question::Status(node.greeting()), unix_us(clock));
-    let Some(Answer::Status(status)) = node.peers.ask(clock, peer, question, STATUS_PATIENCE).await
+    let Some(Answer::Status(status)) =
+        node.peers.ask(clock, peer, question, TIMERS.status_timeout).await
     else {
         return (asked_us, None);
     };
@@ -86,7 +83,7 @@ pub struct Asker<'a, C> {
 impl<C: Clock> transfer::Peers for Asker<'_, C> {
     async fn ask(&self, peer: u16, request: Request) -> Option<Response> {
         let question = Question::Transfer(request);
-        match self.peers.ask(self.clock, peer, question, TRANSFER_PATIENCE).await? {
+        match self.peers.ask(self.clock, peer, question, TIMERS.transfer_timeout).await? {
             Answer::Transfer(response) => Some(response),
             Answer::Status(_) => None,
         }
@@ -117,7 +114,7 @@ impl<R: Runtime> Follower<R> {
     }
 
     fn poll_interval(&self) -> Duration {
-        if self.node.is_voting() { POLL / 2 } else { POLL_WHILE_JOINING }
+        if self.node.is_voting() { TIMERS.status_poll / 2 } else { TIMERS.joining_status_poll }
     }
 
     /// The newest block that needs no fetching.
@@ -203,7 +200,7 @@ pub async fn tend(context: impl Runtime, node: Arc<Node>) -> Result<(), Failure>
     let (mut scrubber, mut timer) =
         (Scrubber::default(), RetentionTimer::new(node.store.retention_ms()));
     loop {
-        context.sleep(TEND).await;
+        context.sleep(TIMERS.maintenance_interval).await;
         let budget = if scrubber.passes == 0 { FIRST_SCRUB_BYTES } else { SCRUB_BYTES };
         scrubber.step(&node.store, budget)?;
         node.progress.lock().scrub_passes = scrubber.passes;

@@ -26,16 +26,8 @@ use crate::engine::{
 use crate::frame::Status;
 use crate::node::Node;
 use crate::restore_check::RestoreCheck;
+use crate::timing::TIMERS;
 use crate::{Hold, Runtime, validators};
-
-const POLL: Duration = Duration::from_millis(10);
-/// Long enough for a ledger that can do without us to show it, even if we were its leader.
-const PATIENCE: Duration = Duration::from_millis(900);
-/// Lets the peers whose journals are current go first.
-const PATIENCE_BEHIND: Duration = PATIENCE.saturating_mul(2);
-const PATIENCE_IN_DOUBT: Duration = Duration::from_secs(3);
-/// Long enough for relayers to have reached every replica that came back with us.
-const STILL: Duration = Duration::from_millis(200);
 
 /// What a starting replica has found out. Every view here was proven by signatures.
 #[derive(Clone, Copy, Debug, Default)]
@@ -87,14 +79,17 @@ impl Findings {
         let has_lost_votes =
             self.seen_journalled > self.journalled || (self.journalled.is_none() && past > 0);
         let is_current = self.journalled.unwrap_or(0) >= past;
-        let patience = if is_current { PATIENCE } else { PATIENCE_BEHIND };
+        // The peers whose journals are current go first.
+        let patience = TIMERS.restart_wait * if is_current { 1 } else { 2 };
         match (self.is_level, has_lost_votes) {
             (true, false) if (self.is_new && past == 0) || self.stalled >= patience => {
                 Verdict::Vote
             }
-            (true, true) if self.stalled >= PATIENCE_IN_DOUBT => Verdict::VoteInDoubtThrough(
-                self.seen_voting.unwrap_or(0).max(past) + 1 + PIPELINE_VIEWS,
-            ),
+            (true, true) if self.stalled >= TIMERS.restart_wait_in_doubt => {
+                Verdict::VoteInDoubtThrough(
+                    self.seen_voting.unwrap_or(0).max(past) + 1 + PIPELINE_VIEWS,
+                )
+            }
             _ => Verdict::Wait,
         }
     }
@@ -112,7 +107,7 @@ pub async fn run(
     let mut progress = (context.current(), 0);
     let mut shown = Vec::new();
     let in_doubt_through = loop {
-        context.sleep(POLL).await;
+        context.sleep(TIMERS.join_poll).await;
         let statuses = node.peers.statuses();
         let mut proofs: Vec<_> = std::iter::from_fn(|| certificates.try_recv().ok()).collect();
         for (peer, status) in statuses.iter().filter(|status| !shown.contains(*status)) {
@@ -136,7 +131,7 @@ pub async fn run(
             progress = (context.current(), past);
         }
         findings.stalled = context.current().duration_since(progress.0).unwrap_or_default();
-        node.progress.lock().is_ledger_still = findings.stalled >= STILL;
+        node.progress.lock().is_ledger_still = findings.stalled >= TIMERS.still_ledger_wait;
         let validators::Findings { check, recovery, .. } = node.validators.lock().clone();
         findings.is_current = matches!(check, RestoreCheck::Current);
         findings.recovery = recovery.filter(|_| !findings.is_current && !findings.is_vouched);
@@ -183,7 +178,7 @@ fn survey(node: &Node, statuses: &[(u16, Status)], findings: &mut Findings) {
 /// Tells the operator why the ledger does not start, once it is clear that no peer has more to give.
 fn report_hold(node: &Node, findings: &Findings, check: RestoreCheck) {
     let hold = match check {
-        _ if findings.is_vouched || findings.stalled < PATIENCE_IN_DOUBT => None,
+        _ if findings.is_vouched || findings.stalled < TIMERS.restart_wait_in_doubt => None,
         RestoreCheck::Current => None,
         RestoreCheck::Undecided => Some(Hold::AwaitsValidators),
         RestoreCheck::Lacks(proof) => Some(Hold::Restored(proof)),

@@ -3,15 +3,13 @@
 
 use std::fmt::Debug;
 use std::sync::atomic::AtomicU64;
-use std::time::Duration;
 
 use tidewater_books::{Entry, Verdict};
 use tidewater_wire::{Counter, Gauge, Labelled, Metrics};
 use tokio::sync::broadcast::error::RecvError;
 
+use crate::timing::TIMERS;
 use crate::{Hold, Replica};
-
-const REFRESH: Duration = Duration::from_millis(250);
 
 /// A count for each variant of an enum, under the variant's name.
 #[derive(Clone, Default)]
@@ -51,7 +49,7 @@ async fn condition(replica: &Replica, metrics: &Metrics) {
         clock.set(replica.clock_error_ms());
         repairing.set(replica.store().salvageable().is_some().into());
         passes.inc_by(replica.node.progress.lock().scrub_passes - passes.get());
-        tokio::time::sleep(REFRESH).await;
+        tokio::time::sleep(TIMERS.metrics_interval).await;
     }
 }
 
@@ -64,7 +62,7 @@ async fn limits(replica: &Replica, metrics: &Metrics) {
     let held_amount = amount("lane_held_amount", "Their value");
     let paused = metrics.labelled::<Gauge>("lane_paused", "Whether the lane is paused");
     loop {
-        tokio::time::sleep(REFRESH).await;
+        tokio::time::sleep(TIMERS.metrics_interval).await;
         // A block that is executing has the books, and this thread must not wait for it.
         let lanes = replica.node.books.try_read().map(|books| books.limit_summaries());
         for lane in lanes.unwrap_or_default() {
@@ -119,7 +117,7 @@ async fn standing(replica: &Replica, metrics: &Metrics) {
     let frozen = metrics.labelled::<Gauge>("lane_frozen", "Whether evidence has frozen the lane");
     let tip = replica.tip();
     loop {
-        tokio::time::sleep(REFRESH).await;
+        tokio::time::sleep(TIMERS.metrics_interval).await;
         let tip = tip.borrow().clone();
         metrics.set_ready(replica.is_ready());
         pending.set(replica.pending() as i64);

@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_books::Block;
@@ -22,6 +21,7 @@ use crate::order::Arrival;
 use crate::pool::limit;
 use crate::relay::forwarding;
 use crate::share::{Lease, Share};
+use crate::timing::TIMERS;
 use crate::toll::SMALL;
 use crate::{forward, seal};
 
@@ -29,7 +29,6 @@ use crate::{forward, seal};
 const LEAST_READ: usize = MAX_FRAME / 8;
 /// A frame of transactions counts for at least this much, which bounds how many wait for a thread.
 const LEAST_FORWARD: usize = 16 << 10;
-const FILL_PAUSE: Duration = Duration::from_millis(2);
 const FILL_TRIES: usize = 20;
 
 pub struct Router {
@@ -177,7 +176,7 @@ impl Router {
                 });
                 let Some(again) = fill.await else { return };
                 unfilled = again;
-                node.workers.sleep(FILL_PAUSE).await;
+                node.workers.sleep(TIMERS.outline_retry).await;
             }
             node.peers.send([peer], &Frame::Wanted(digest));
         });

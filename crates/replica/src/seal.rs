@@ -6,7 +6,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use tidewater_books::{Block, Books, Executed, ScheduledRecovery};
 use tidewater_proof::{Final, Finality, Height, Signature};
@@ -15,11 +14,11 @@ use tokio::sync::mpsc;
 
 use crate::frame::Frame;
 use crate::node::Node;
+use crate::timing::TIMERS;
 use crate::{Failure, Runtime, Sealed};
 
 /// How far ahead of our own a peer's signature is still kept.
 const WINDOW: u64 = 1024;
-const REPEAT: Duration = Duration::from_millis(100);
 
 /// An executed block. The committer hands it on once its effects are on this replica's disk.
 pub struct Durable {
@@ -57,14 +56,14 @@ impl<R: Runtime> Sealer<R> {
     }
 
     pub async fn run(mut self, mut inputs: mpsc::Receiver<Input>) -> Result<(), Failure> {
-        let mut repeat_at = self.context.current() + REPEAT;
+        let mut repeat_at = self.context.current() + TIMERS.signature_retry;
         loop {
             tokio::select! {
                 biased;
                 () = self.context.sleep_until(repeat_at), if !self.waiting.is_empty() => {
                     let asked = self.waiting.iter().take(16).chain(self.waiting.iter().skip(16).last());
                     asked.for_each(|durable| self.repeat(durable));
-                    repeat_at = self.context.current() + REPEAT;
+                    repeat_at = self.context.current() + TIMERS.signature_retry;
                 }
                 input = inputs.recv() => {
                     let Some(input) = input else { return Ok(()) };
@@ -72,7 +71,7 @@ impl<R: Runtime> Sealer<R> {
                     self.on_input(input);
                     self.seal()?;
                     if self.oldest() != oldest {
-                        repeat_at = self.context.current() + REPEAT;
+                        repeat_at = self.context.current() + TIMERS.signature_retry;
                     }
                 }
             }

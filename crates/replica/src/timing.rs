@@ -1,4 +1,4 @@
-//! The timings of a replica's consensus. None of them affects safety.
+//! The timings of a replica. None of them affects safety.
 
 use std::time::Duration;
 
@@ -85,3 +85,89 @@ impl Timing {
         if is_empty { self.idle_heartbeat_ms } else { to_tick_ms.min(self.idle_heartbeat_ms) }
     }
 }
+
+/// Each timeout, pause and period outside consensus.
+pub struct Timers {
+    /// How long a client may leave a stream of blocks unread.
+    pub slow_reader_timeout: Duration,
+    /// How long an answer from the books waits for their block to be sealed.
+    pub seal_wait: Duration,
+    /// The least time from one batch of routine cursor updates to the next. Relayers' timeouts allow for it.
+    pub cursor_update_interval: Duration,
+    /// What a bad signature costs its connection: four times what it costs to find.
+    pub bad_signature_penalty: Duration,
+    /// How often each peer is asked for its status while this replica does not vote.
+    pub joining_status_poll: Duration,
+    /// The same while it votes.
+    pub status_poll: Duration,
+    /// How long a peer may take to tell its status.
+    pub status_timeout: Duration,
+    /// How long a peer may take to send blocks or part of a snapshot.
+    pub transfer_timeout: Duration,
+    /// How often the store is pruned and scrubbed.
+    pub maintenance_interval: Duration,
+    /// How often a starting replica checks whether it may vote.
+    pub join_poll: Duration,
+    /// How long a starting replica waits before it helps to restart the ledger. A ledger that can do without it
+    /// shows that in this time, even if it was the leader.
+    pub restart_wait: Duration,
+    /// The same when it is in doubt about its own log.
+    pub restart_wait_in_doubt: Duration,
+    /// How long nothing must be decided before the ledger counts as standing still. Relayers have by then
+    /// reached every replica that came back with this one.
+    pub still_ledger_wait: Duration,
+    /// How often the metrics are refreshed.
+    pub metrics_interval: Duration,
+    /// How long a claimed chunk is left to its first claimant.
+    pub first_claim: Duration,
+    /// How long it is then left to a second, before anybody may have it. Otherwise every relayer would upload
+    /// it at once.
+    pub second_claim: Duration,
+    /// What a connection waits after handing in something false.
+    pub false_submission_penalty: Duration,
+    /// The pause before a proposal whose messages have not all arrived is tried again.
+    pub outline_retry: Duration,
+    /// How often a header's signature is repeated while its finality proof is incomplete.
+    pub signature_retry: Duration,
+    /// How much unused time a peer can save up.
+    pub peer_burst: Duration,
+    /// How often a voting replica asks the validators for their clocks and newest headers.
+    pub validator_poll: Duration,
+    /// How long a validator may take to answer. A clock is misread by half of this at most.
+    pub validator_timeout: Duration,
+    /// The pause before a validator that did not answer is asked again, while the replica cannot vote.
+    pub validator_retry: Duration,
+    /// How often a replica that cannot vote compares the validators' reports with its growing history.
+    pub restore_check_interval: Duration,
+    /// The pause before evidence is offered to a full pool again.
+    pub evidence_retry: Duration,
+}
+
+/// Their values.
+pub const TIMERS: Timers = Timers {
+    slow_reader_timeout: Duration::from_secs(30),
+    seal_wait: Duration::from_secs(2),
+    cursor_update_interval: Duration::from_millis(30),
+    bad_signature_penalty: Duration::from_micros(200),
+    joining_status_poll: Duration::from_millis(25),
+    status_poll: Duration::from_millis(200),
+    status_timeout: Duration::from_secs(2),
+    transfer_timeout: Duration::from_secs(2),
+    maintenance_interval: Duration::from_secs(1),
+    join_poll: Duration::from_millis(10),
+    restart_wait: Duration::from_millis(900),
+    restart_wait_in_doubt: Duration::from_secs(3),
+    still_ledger_wait: Duration::from_millis(200),
+    metrics_interval: Duration::from_millis(250),
+    first_claim: Duration::from_millis(400),
+    second_claim: Duration::from_millis(100),
+    false_submission_penalty: Duration::from_millis(100),
+    outline_retry: Duration::from_millis(2),
+    signature_retry: Duration::from_millis(100),
+    peer_burst: Duration::from_millis(64),
+    validator_poll: Duration::from_secs(60),
+    validator_timeout: Duration::from_secs(2),
+    validator_retry: Duration::from_millis(200),
+    restore_check_interval: Duration::from_millis(50),
+    evidence_retry: Duration::from_millis(200),
+};

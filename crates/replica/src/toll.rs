@@ -10,9 +10,8 @@ use std::time::Duration;
 
 use crate::engine::Channel;
 use crate::frame::Frame;
+use crate::timing::TIMERS;
 
-/// How much unused time a peer can save up.
-const BURST: Duration = Duration::from_millis(64);
 /// Votes, signatures and questions are no larger, and never pay for the frames that are.
 pub const SMALL: usize = 1024;
 
@@ -44,7 +43,7 @@ impl Toll {
 
     fn pay(&mut self, now: Duration, queue: usize, price_us: u64) -> bool {
         let paid_until = self.0[queue].max(now) + Duration::from_micros(price_us);
-        let admits = paid_until <= now + BURST;
+        let admits = paid_until <= now + TIMERS.peer_burst;
         if admits {
             self.0[queue] = paid_until;
         }

@@ -18,15 +18,9 @@ use crate::candidate::Candidate;
 use crate::clock::median_offset_ms;
 use crate::node::Node;
 use crate::restore_check::{self, HeaderId, Report, RestoreCheck};
+use crate::timing::TIMERS;
 use crate::{Runtime, unix_us};
 
-const PERIOD: Duration = Duration::from_secs(60);
-/// A slower answer is dropped, so a clock is misread by half of this at most.
-const TIMEOUT: Duration = Duration::from_secs(2);
-/// The pause before a validator that did not answer is asked again, while the replica cannot vote.
-const RETRY: Duration = Duration::from_millis(200);
-/// How often a replica that cannot vote compares the reports with its growing history.
-const REVIEW: Duration = Duration::from_millis(50);
 /// Holds a header of the most ledgers, signed by the most replicas, and its checkpoint.
 const LARGEST_REPLY: usize = 256 << 10;
 
@@ -67,7 +61,7 @@ pub struct Findings {
 /// Runs for ever.
 pub async fn consult(context: impl Runtime, node: Arc<Node>, validators: Arc<dyn Validators>) {
     loop {
-        let end = context.current() + PERIOD;
+        let end = context.current() + TIMERS.validator_poll;
         round(&context, &node, &*validators, end).await;
     }
 }
@@ -83,8 +77,8 @@ async fn round(
     let answer = async |seat: usize| loop {
         match ask(context, node, validators, &members[seat]).await {
             Some(answer) => return (seat, answer),
-            None if node.is_voting() => context.sleep(PERIOD / 6).await,
-            None => context.sleep(RETRY).await,
+            None if node.is_voting() => context.sleep(TIMERS.validator_poll / 6).await,
+            None => context.sleep(TIMERS.validator_retry).await,
         }
     };
     let mut pending = FuturesUnordered::from_iter((0..members.len()).map(answer));
@@ -101,7 +95,7 @@ async fn round(
                 }
                 continue;
             }
-            () = context.sleep(if is_joining { REVIEW } else { TIMEOUT }) => {}
+            () = context.sleep(if is_joining { TIMERS.restore_check_interval } else { TIMERS.validator_timeout }) => {}
         }
         if is_joining {
             let (its_node, reports, size) = (node.clone(), reports.clone(), members.len());
@@ -131,11 +125,13 @@ async fn ask(
     validator: &Contact,
 ) -> Option<(Report, i64)> {
     let asked_us = unix_us(context);
-    let reply =
-        context.timeout(TIMEOUT, validators.latest(validator, node.ledger)).await.ok()??;
+    let reply = context
+        .timeout(TIMERS.validator_timeout, validators.latest(validator, node.ledger))
+        .await
+        .ok()??;
     let answered_us = unix_us(context);
     // The process may have been paused between the answer and the timer.
-    if Duration::from_micros(answered_us - asked_us) > TIMEOUT {
+    if Duration::from_micros(answered_us - asked_us) > TIMERS.validator_timeout {
         return None;
     }
     let offset_ms =

@@ -6,7 +6,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_proof::{
@@ -18,9 +17,9 @@ use tokio::sync::Notify;
 use crate::candidate::Cached;
 use crate::node::Node;
 use crate::pool::limit;
+use crate::timing::TIMERS;
 
 const REMEMBERED: usize = 4096;
-const OFFER_AGAIN: Duration = Duration::from_millis(200);
 
 /// One committee's term at one source.
 type Term = (LedgerId, Era, Epoch, Digest);
@@ -97,7 +96,7 @@ pub async fn testify(node: Arc<Node>) {
         tracing::warn!(id = %evidence.id(), source = %evidence.source(), "evidence: {}", evidence.clash);
         let submission = Submission::Evidence(evidence);
         while !node.pool.lock().hold(submission.clone()) {
-            node.workers.sleep(OFFER_AGAIN).await;
+            node.workers.sleep(TIMERS.evidence_retry).await;
         }
         node.stirred.notify_one();
     }

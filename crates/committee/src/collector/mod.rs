@@ -13,14 +13,12 @@ use std::{
     time::Duration,
 };
 
+use crate::timing::TIMERS;
 use ballots::{Ballot, Ballots, SHELF};
 use tidewater_proof::{
     Certificate, Certified, CheckpointSignature, Committee, Epoch, Genesis, Height, LedgerId,
     NetworkId, Seat, Vote,
 };
-
-/// How long honest votes may wait for a certificate before the collector does something about it.
-pub const PATIENCE: Duration = Duration::from_millis(250);
 
 /// What a collector found. Every signature in it was verified.
 #[derive(Clone, Debug)]
@@ -81,12 +79,12 @@ impl Collector {
             ripe: BTreeSet::new(),
             certified: BTreeMap::new(),
             forked: false,
-            patience: PATIENCE,
+            patience: TIMERS.certificate_timeout,
             waiting_since: None,
         }
     }
 
-    /// The same, but it waits `patience` in place of [`PATIENCE`].
+    /// The same, but it waits `patience` in place of `TIMERS.certificate_timeout`.
     pub fn with_patience(self, patience: Duration) -> Self {
         Self { patience, ..self }
     }

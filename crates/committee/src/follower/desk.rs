@@ -14,16 +14,12 @@ use tokio::{
 };
 
 use super::{
-    BEAT, Finding, Pace,
+    Finding, Pace,
     links::{Arrival, Links},
     prosecutor::Prosecutor,
 };
-use crate::{BlsSchedule, Outcome, PATIENCE, SourceAggregator, read_roster};
-
-/// How often the source is asked for handovers when nothing hints at one.
-const ROUTINE: Duration = Duration::from_secs(2);
-/// How often while more validators hint at one than may lie.
-const HINTED: Duration = Duration::from_millis(100);
+use crate::timing::TIMERS;
+use crate::{BlsSchedule, Outcome, SourceAggregator, read_roster};
 
 pub(super) struct Desk {
     source: Arc<dyn Source>,
@@ -50,14 +46,14 @@ impl Desk {
         pace: Pace,
     ) {
         let (pause, patience) = match pace {
-            Pace::Live => (Duration::ZERO, PATIENCE),
+            Pace::Live => (Duration::ZERO, TIMERS.certificate_timeout),
             // Each validator casts its BLS votes in passes of its own, so they arrive far apart.
-            Pace::Paced => (BEAT, 4 * BlsSchedule::PASS),
+            Pace::Paced => (TIMERS.paced_interval, 4 * BlsSchedule::PASS),
         };
         let mut core = SourceAggregator::with_patience(&genesis, self.source.ledger(), patience);
         let start = Instant::now();
         let (mut arrivals, mut polled_at, mut poll_at) = (Vec::new(), start, None);
-        let (mut reading, mut read_at) = (JoinSet::new(), start - ROUTINE);
+        let (mut reading, mut read_at) = (JoinSet::new(), start - TIMERS.handover_poll);
         self.links.need(core.roster());
         loop {
             tokio::select! {
@@ -125,7 +121,7 @@ impl Desk {
         let (source, links) = (self.source.clone(), self.links.clone());
         self.errands.spawn(async move {
             let mut checkpoints = source.checkpoints(false);
-            let tip = timeout(4 * PATIENCE, checkpoints.next()).await;
+            let tip = timeout(4 * TIMERS.certificate_timeout, checkpoints.next()).await;
             if let Ok(Some(tip)) = tip {
                 links.ask(source.ledger(), tip.finality.header().height);
             }
@@ -140,10 +136,10 @@ impl Desk {
 /// How often to ask the source for handovers.
 fn reading_interval(core: &SourceAggregator) -> Duration {
     if core.expects_handover() {
-        HINTED
+        TIMERS.hinted_handover_poll
     } else if core.roster().awaited().next().is_some() {
-        2 * PATIENCE
+        2 * TIMERS.certificate_timeout
     } else {
-        ROUTINE
+        TIMERS.handover_poll
     }
 }

@@ -9,7 +9,6 @@ use std::{
         Arc,
         atomic::{AtomicU32, Ordering::Relaxed},
     },
-    time::Duration,
 };
 
 use futures::{StreamExt, stream};
@@ -29,13 +28,7 @@ use tokio_stream::wrappers::BroadcastStream;
 
 use super::{FRAME_ITEMS, Pace};
 use crate::Roster;
-
-/// What a frame, a vote or a KiB costs a stream that has one source's share. An honest validator
-/// needs at most half of what this allows, even if every source makes 200 checkpoints a second.
-const TOLL: Duration = Duration::from_micros(1250);
-/// How much unused time a stream can save up.
-const BURST: Duration = Duration::from_millis(500);
-const ANSWER: Duration = Duration::from_secs(1);
+use crate::timing::TIMERS;
 
 /// A vote, and who sent it.
 pub(super) type Arrival = (VerifyingKey, Vote);
@@ -143,7 +136,11 @@ async fn listen(
     let answers = BroadcastStream::new(asks).map(|ask| {
         let mut client = client.clone();
         async move {
-            let mut answer = timeout(ANSWER, client.sign(ask.ok()?)).await.ok()?.ok()?.into_inner();
+            let mut answer = timeout(TIMERS.sign_request_timeout, client.sign(ask.ok()?))
+                .await
+                .ok()?
+                .ok()?
+                .into_inner();
             // A seat's batch vote would take the place of the BLS vote that follows on the stream.
             let is_bls = |vote: Vote| vote.signature.bls().is_some();
             answer.votes.retain(|it| !bls || Vote::from_bytes(it.clone()).is_ok_and(is_bls));
@@ -163,10 +160,10 @@ async fn listen(
             }
         }
         let now = Instant::now();
-        let cost = TOLL * units as u32 * 1000 / share.load(Relaxed).max(1);
+        let cost = TIMERS.vote_stream_cost * units as u32 * 1000 / share.load(Relaxed).max(1);
         paid_until = paid_until.max(now) + cost;
-        if paid_until > now + BURST {
-            sleep_until(paid_until - BURST).await;
+        if paid_until > now + TIMERS.vote_stream_burst {
+            sleep_until(paid_until - TIMERS.vote_stream_burst).await;
         }
     }
 }

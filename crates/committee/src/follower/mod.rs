@@ -8,7 +8,7 @@ mod desk;
 mod links;
 mod prosecutor;
 
-use std::{future::poll_fn, sync::Arc, time::Duration};
+use std::{future::poll_fn, sync::Arc};
 
 use desk::Desk;
 use futures::{
@@ -22,8 +22,6 @@ use tidewater_proof::{Certified, Evidence, Genesis, Handover};
 use tidewater_wire::{Dialer, Source};
 use tokio::sync::mpsc;
 
-/// How often a paced stream sends, and a paced collector certifies.
-pub(crate) const BEAT: Duration = Duration::from_millis(200);
 /// The most votes or certificates in one frame.
 pub(crate) const FRAME_ITEMS: usize = 128;
 

@@ -13,15 +13,12 @@ use std::{
     time::Duration,
 };
 
+use crate::timing::TIMERS;
 use tidewater_proof::{
     ApprovedProposal, Committee, CommitteeChange, CompactSignature, Digest, Encode, Genesis,
     QuorumSignature, Refusal, Seat, VoteKey, canonical,
 };
 
-/// How long attempt 0 lasts.
-const FIRST_ATTEMPT: Duration = Duration::from_secs(2);
-/// How much longer each later attempt lasts, so that one is eventually long enough.
-const ATTEMPT_GROWTH: Duration = Duration::from_millis(500);
 /// A bound for decoding reports. Each proposal takes a quorum of operators to make.
 const MAX_PROPOSALS: usize = 256;
 
@@ -222,7 +219,7 @@ impl Agreement {
     }
 
     fn duration(&self) -> Duration {
-        FIRST_ATTEMPT + ATTEMPT_GROWTH * self.state.attempt
+        TIMERS.first_attempt + TIMERS.attempt_growth * self.state.attempt
     }
 
     /// The proposal to prepare in this attempt, once that is known.

@@ -15,10 +15,8 @@ use parking_lot::Mutex;
 use tidewater_proof::{Checkpoint, Era, Height, LedgerId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
-use crate::{
-    Pace,
-    follower::{BEAT, FRAME_ITEMS},
-};
+use crate::timing::TIMERS;
+use crate::{Pace, follower::FRAME_ITEMS};
 
 const RECENT: usize = 512;
 const HANDOVERS_OF_EACH: usize = 2;
@@ -167,7 +165,7 @@ impl Reader {
             }
             if self.read.is_some() {
                 if self.live.is_none() {
-                    tokio::time::sleep(BEAT).await;
+                    tokio::time::sleep(TIMERS.paced_interval).await;
                 }
                 self.board.changed().await.ok()?;
             }

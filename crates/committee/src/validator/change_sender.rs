@@ -3,19 +3,13 @@
 //! Each ledger is served on its own, so one that is dead or hostile delays no other. Members start in
 //! the order of their seats, so a ledger that works hears from only a few.
 
-use std::time::Duration;
-
 use futures::future::join_all;
 use tidewater_proof::{Epoch, Submission};
 use tidewater_wire::{Destination, Relayed};
 use tokio::time::sleep;
 
 use super::Node;
-
-/// How much later each seat starts than the one before it.
-const STAGGER: Duration = Duration::from_millis(100);
-const FIRST_RETRY: Duration = Duration::from_millis(250);
-const LAST_RETRY: Duration = Duration::from_secs(8);
+use crate::timing::TIMERS;
 
 pub(super) async fn send_changes(node: &Node) {
     join_all(node.destinations.iter().map(|ledger| send_to(node, &**ledger))).await;
@@ -24,7 +18,7 @@ pub(super) async fn send_changes(node: &Node) {
 async fn send_to(node: &Node, ledger: &dyn Destination) {
     // The ledger has said that it carried out the changes before this epoch.
     let mut confirmed = Epoch(0);
-    let (mut pause, mut last) = (FIRST_RETRY, None);
+    let (mut pause, mut last) = (TIMERS.first_change_retry, None);
     loop {
         let due = node.voter.with_signer(|signer| {
             let change = signer.change_due(ledger.ledger(), confirmed)?.clone();
@@ -32,18 +26,18 @@ async fn send_to(node: &Node, ledger: &dyn Destination) {
             Some((seat.map_or(change.proposal.next.len(), |it| it.index()), change))
         });
         let Some((rank, change)) = due else {
-            sleep(FIRST_RETRY).await;
+            sleep(TIMERS.first_change_retry).await;
             continue;
         };
         let epoch = change.proposal.epoch;
         if last.replace(epoch) != Some(epoch) {
-            pause = FIRST_RETRY;
-            sleep(STAGGER * rank as u32).await;
+            pause = TIMERS.first_change_retry;
+            sleep(TIMERS.change_stagger * rank as u32).await;
         } else if ledger.submit(Submission::CommitteeChange(change)).await == Relayed::Redundant {
             confirmed = epoch.next();
         } else {
             sleep(pause).await;
-            pause = (2 * pause).min(LAST_RETRY);
+            pause = (2 * pause).min(TIMERS.last_change_retry);
         }
     }
 }

@@ -8,7 +8,6 @@ use std::{
     fs, io,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
 };
 
 use futures::future::join_all;
@@ -17,12 +16,12 @@ use tidewater_wire::{Destination, Relayed, stored};
 use tokio::sync::watch;
 
 use crate::durable_file;
+use crate::timing::TIMERS;
 
 const VERSION: u16 = 1;
 const EXTENSION: &str = "evidence";
 /// How many proofs of a fork are kept for each source, one to an era.
 const FORK_FILES: u64 = 16;
-const RETRY: Duration = Duration::from_millis(500);
 
 pub(super) struct Dossier {
     folder: PathBuf,
@@ -87,7 +86,7 @@ impl Dossier {
                     unsettled.push(piece);
                 }
             }
-            tokio::time::sleep(RETRY).await;
+            tokio::time::sleep(TIMERS.evidence_retry).await;
         }
     }
 }

@@ -5,16 +5,15 @@
 //! made without it, or else at the deadline in genesis, so that no ledger can keep it alive. Only the
 //! validator's own chain of committees starts either. Copies of the key are out of reach.
 
-use std::{io, path::PathBuf, time::Duration};
+use std::{io, path::PathBuf};
 
 use tidewater_proof::{LedgerId, Submission};
 use tidewater_wire::Relayed;
 use tokio::time::sleep;
 
 use super::{Config, Node, rotation_task::now_ms};
+use crate::timing::TIMERS;
 use crate::{Roster, durable_file};
-
-const POLL: Duration = Duration::from_secs(1);
 
 /// Tells a restart that the key is missing on purpose. It lies beside the key, and so outlives a lost disk.
 fn marker(config: &Config) -> PathBuf {
@@ -39,7 +38,7 @@ pub(super) async fn await_and_erase(node: &Node, config: &Config) -> io::Result<
     };
     let confirmed = async {
         while !sources_confirm(node).await {
-            sleep(POLL).await;
+            sleep(TIMERS.retirement_poll).await;
         }
     };
     let overdue = async {
@@ -50,7 +49,7 @@ pub(super) async fn await_and_erase(node: &Node, config: &Config) -> io::Result<
             .as_ref()
             .is_some_and(|it| it.is_past_deadline(now_ms()))
         {
-            sleep(POLL).await;
+            sleep(TIMERS.retirement_poll).await;
         }
     };
     tokio::select! {

@@ -7,16 +7,15 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_proof::{Final, Finality, Genesis, LedgerId};
 use tidewater_wire::stored;
 
 use crate::durable_file;
+use crate::timing::TIMERS;
 
 const VERSION: u16 = 1;
-const SAVE_EVERY: Duration = Duration::from_secs(3);
 
 pub(super) struct LatestHeaders {
     path: PathBuf,
@@ -47,7 +46,7 @@ impl LatestHeaders {
     pub async fn keep_saving(&self) -> io::Result<()> {
         let mut saved = Vec::new();
         loop {
-            tokio::time::sleep(SAVE_EVERY).await;
+            tokio::time::sleep(TIMERS.header_save_interval).await;
             let proofs = Vec::from_iter(self.proofs.lock().values().map(|it| it.proof().clone()));
             if proofs != saved {
                 let (path, bytes) = (self.path.clone(), stored::encode(VERSION, &proofs));

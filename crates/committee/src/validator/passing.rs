@@ -3,7 +3,7 @@
 //! Whatever readers do, this costs one stream from each seat that may be collecting, and about one
 //! check a second for each source. It never makes this validator collect.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use futures::future::join_all;
 use tidewater_proof::{Certificate, Checkpoint, Decode, Encode, LedgerId};
@@ -17,14 +17,9 @@ use tokio::{
     time::{Instant, sleep, timeout_at},
 };
 
-use super::{
-    Node,
-    turns::{TIMEOUT, first_in_line},
-};
-use crate::follower::{BEAT, FRAME_ITEMS, largest_frame};
-
-/// Any stranger can ask all validators to pass certificates on, so each passes on few.
-const ROUND: Duration = Duration::from_secs(1);
+use super::{Node, turns::first_in_line};
+use crate::follower::{FRAME_ITEMS, largest_frame};
+use crate::timing::TIMERS;
 
 pub(super) async fn pass_on(node: &Node, dialer: &Dialer) {
     let dialer = dialer.clone().with_window(1 << 18);
@@ -33,14 +28,14 @@ pub(super) async fn pass_on(node: &Node, dialer: &Dialer) {
         (node.second_hand.receiver_count() > 0).then(line).flatten()
     };
     loop {
-        sleep(BEAT).await;
+        sleep(TIMERS.paced_interval).await;
         let Some(collectors) = needed() else { continue };
         let channels = collectors.iter().map(|member| dialer.channel(&member.contact()));
         let rounds = Rounds { began: Instant::now(), turn: Mutex::new(()) };
         let unchanged = async {
-            sleep(TIMEOUT).await;
+            sleep(TIMERS.collector_failover).await;
             while needed().as_ref() == Some(&collectors) {
-                sleep(TIMEOUT).await;
+                sleep(TIMERS.collector_failover).await;
             }
         };
         tokio::select! {
@@ -53,7 +48,7 @@ pub(super) async fn pass_on(node: &Node, dialer: &Dialer) {
 async fn keep_hearing(node: &Node, collector: Channel, rounds: &Rounds) {
     loop {
         hear(node, collector.clone(), rounds).await;
-        sleep(TIMEOUT).await;
+        sleep(TIMERS.collector_failover).await;
     }
 }
 
@@ -76,7 +71,7 @@ async fn hear(node: &Node, collector: Channel, rounds: &Rounds) -> Option<()> {
                 keep_highest(&mut newest, certificate);
             }
             // Reads a flood no faster than an honest collector sends: one frame a beat for each source.
-            sleep(BEAT / (2 * node.sources.len() as u32)).await;
+            sleep(TIMERS.paced_interval / (2 * node.sources.len() as u32)).await;
         }
         let _turn = rounds.turn.lock().await;
         for certificate in newest.into_values() {
@@ -112,7 +107,9 @@ struct Rounds {
 
 impl Rounds {
     fn next_end(&self) -> Instant {
-        self.began + ROUND * (self.began.elapsed().div_duration_f32(ROUND) as u32 + 1)
+        self.began
+            + TIMERS.forwarding_interval
+                * (self.began.elapsed().div_duration_f32(TIMERS.forwarding_interval) as u32 + 1)
     }
 }
 

@@ -9,7 +9,7 @@ use std::{
     io,
     path::{Path, PathBuf},
     sync::Arc,
-    time::{Duration, SystemTime},
+    time::SystemTime,
 };
 
 use parking_lot::Mutex;
@@ -26,21 +26,14 @@ use tokio::{
 };
 
 use super::{Error, Node};
+use crate::timing::TIMERS;
 use crate::{
     Offer, Reply, Request, Rotation, Signer, Synced, TrustAnchor, largest_proposal,
     rotation_client::exchange, rotation_file,
 };
 
-/// How often each peer is polled, and the core is stepped, while a proposal is undecided.
-const POLL: Duration = Duration::from_millis(200);
-/// How often the core is stepped otherwise, to see a new trust anchor or a change learnt from a source.
-const IDLE: Duration = Duration::from_millis(500);
-/// How long a peer that gave an invalid reply, or none, is left alone.
-const BACKOFF: Duration = Duration::from_secs(1);
 /// How many more peers are dialled in each poll, so that the handshakes do not hold up votes on checkpoints.
 const DIALS_PER_POLL: usize = 8;
-/// The least time for which an offer holds its caller's place.
-const OFFER_PAUSE: Duration = Duration::from_millis(20);
 
 /// What the task shares with the rest of the validator.
 pub(super) struct RotationHandle {
@@ -142,8 +135,13 @@ impl RotationTask {
             for (from, last) in answered {
                 if let Some(peer) = peers.get_mut(&from) {
                     // The slower a peer answers, the less often it is asked, so polling cannot deepen an overload.
-                    let slowness = 2 * peer.asked.elapsed().saturating_sub(2 * POLL);
-                    let pause = if last.is_some() { slowness } else { BACKOFF.max(slowness) };
+                    let slowness =
+                        2 * peer.asked.elapsed().saturating_sub(2 * TIMERS.rotation_poll);
+                    let pause = if last.is_some() {
+                        slowness
+                    } else {
+                        TIMERS.rotation_backoff.max(slowness)
+                    };
                     (peer.last, peer.due) = (last, Some(Instant::now() + pause));
                 }
             }
@@ -169,7 +167,8 @@ impl RotationTask {
                         .spawn(async move { (to, exchange(&genesis, channel, &request).await) });
                 }
             }
-            let pause = if synced.is_deciding() { POLL } else { IDLE };
+            let pause =
+                if synced.is_deciding() { TIMERS.rotation_poll } else { TIMERS.idle_rotation_poll };
             timeout(pause, inbox.recv_many(&mut offers, 64)).await.ok();
         }
         Ok(())
@@ -245,7 +244,7 @@ async fn take_offer(
         if let Some(offer) = request.as_mut().and_then(|it| it.offer.take()) {
             node.rotation.offers.send(offer).await.ok();
         }
-        sleep(OFFER_PAUSE).await;
+        sleep(TIMERS.offer_pause).await;
         drop(place);
         member.inspect(|identity| _ = node.rotation.busy.lock().remove(identity));
         request

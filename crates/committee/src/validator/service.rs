@@ -2,10 +2,7 @@
 //!
 //! Only `Sign` can cause real work, and it is rationed.
 
-use std::{
-    sync::Arc,
-    time::{Duration, SystemTime},
-};
+use std::{sync::Arc, time::SystemTime};
 
 use futures::{StreamExt, stream::BoxStream};
 use tidewater_proof::{Encode, Height, LedgerId};
@@ -16,12 +13,9 @@ use tidewater_wire::{
 };
 
 use super::Node;
+use crate::timing::TIMERS;
 use crate::{Pace, Roster, Voting};
 
-/// The least time for which a request to sign holds its source's place.
-const SIGNING_PAUSE: Duration = Duration::from_millis(20);
-/// How long a caller waits to hear of a vote that is not at hand. A quick "no" invites the next call.
-const ANSWER_PAUSE: Duration = Duration::from_millis(200);
 /// How many such pauses a height may take to come by itself. All fit in a follower's patience.
 const PAUSES_FOR_THE_STREAM: usize = 3;
 
@@ -78,7 +72,7 @@ impl Validator for Service {
         // The stream may stop short of that height, or leap over it, and the caller asks only once.
         let mut pauses = 0..PAUSES_FOR_THE_STREAM;
         while voter.will_hear_of(ledger, height) && pauses.next().is_some() {
-            tokio::time::sleep(ANSWER_PAUSE).await;
+            tokio::time::sleep(TIMERS.missing_vote_pause).await;
         }
         if voter.votes.find(ledger, height).is_some() {
             return Ok(answer());
@@ -93,11 +87,11 @@ impl Validator for Service {
                 if let Ok(block) = source.final_at(height).await {
                     node.voter.vote(&*source, Voting::requested(block)).await;
                 }
-                tokio::time::sleep(SIGNING_PAUSE).await;
+                tokio::time::sleep(TIMERS.sign_request_pause).await;
                 drop(place);
             });
         }
-        tokio::time::sleep(ANSWER_PAUSE).await;
+        tokio::time::sleep(TIMERS.missing_vote_pause).await;
         if is_busy { Err(Status::resource_exhausted("busy: try later")) } else { Ok(answer()) }
     }
 

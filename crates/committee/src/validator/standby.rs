@@ -16,18 +16,16 @@ use tokio::{
     time::{Instant, sleep_until, timeout_at},
 };
 
-use super::{
-    Node,
-    turns::{TIMEOUT, ahead_of},
-};
+use super::{Node, turns::ahead_of};
 use crate::follower::{FRAME_ITEMS, largest_frame};
+use crate::timing::TIMERS;
 
 /// Counts in `missed` the timeouts in a row during which nobody ahead served a certificate.
 pub(super) async fn stand_by(node: &Node, dialer: &Dialer, missed: &watch::Sender<u32>) {
     let dialer = dialer.clone().with_window(1 << 18);
     let mut channels = BTreeMap::<VerifyingKey, Channel>::new();
     for source in node.sources.iter().map(|source| source.ledger()).cycle() {
-        let deadline = Instant::now() + TIMEOUT;
+        let deadline = Instant::now() + TIMERS.collector_failover;
         let ahead = node.voter.with_signer(|signer| ahead_of(signer));
         let ahead = ahead.unwrap_or_default();
         channels.retain(|identity, _| ahead.iter().any(|it| it.member.identity == *identity));

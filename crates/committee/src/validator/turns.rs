@@ -4,7 +4,7 @@
 //! none before them serves a certificate, or a handover's certificate has not reached its source.
 //! Nothing depends on validators agreeing whose turn it is: a certificate proves itself.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, sync::Arc};
 
 use tidewater_proof::{Checkpoint, Committee, Encode, Height, Seat, Submission};
 use tidewater_wire::{Dialer, ValidatorInfo};
@@ -15,15 +15,14 @@ use tokio::{
 };
 
 use super::Node;
-use crate::{Finding, Follower, Pace, Signer, follow, follower::BEAT};
+use crate::timing::TIMERS;
+use crate::{Finding, Follower, Pace, Signer, follow};
 
 /// A turn's length, in heights of the median ledger: a minute or two, since a turn costs a connection to each member.
 const TURN: u64 = 4096;
 const AT_A_TIME: usize = 2;
 /// For how many timeouts two seats collect for a source that does not take its handover's certificate.
 const LATE_TURN: u32 = 5;
-/// Long enough for a handover to become final: each collector that joins costs a crowded network more.
-pub(super) const TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How many timeouts must pass before `seat` collects.
 fn rank(seat: Seat, seats: usize, height: Height) -> u32 {
@@ -64,7 +63,7 @@ pub(super) async fn take_turns(
     dialer: &Dialer,
     missed: watch::Receiver<u32>,
 ) -> io::Result<()> {
-    let mut clock = interval(BEAT);
+    let mut clock = interval(TIMERS.paced_interval);
     clock.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut follower: Option<Follower> = None;
     let mut settled_at = Instant::now();
@@ -115,7 +114,7 @@ fn is_due(node: &Node, missed: u32, settled_at: &mut Instant) -> bool {
         if outgoing.is_empty() {
             *settled_at = Instant::now();
         }
-        let timeouts = settled_at.elapsed().div_duration_f32(TIMEOUT) as u32;
+        let timeouts = settled_at.elapsed().div_duration_f32(TIMERS.collector_failover) as u32;
         let helps_hand_over = |committee: &Committee| {
             let ranks = committee.len().div_ceil(AT_A_TIME) as u32;
             // Once all have tried, the source is at fault, and must not keep every member collecting.

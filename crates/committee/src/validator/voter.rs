@@ -22,18 +22,11 @@ use tokio::{
 };
 
 use super::{bulletin::Bulletin, diary::Diary, growth, latest::LatestHeaders};
+use crate::timing::TIMERS;
 use crate::{
     BlsSchedule, Journal, JournalFile, Roster, Sentry, Signer, SourceQuery, SourceReply, Voting,
     VotingOutcome, VotingStep, read_roster,
 };
-
-/// A source that has sent a checkpoint this lately is expected to send more.
-const LIVE: Duration = Duration::from_millis(150);
-const RETRY: Duration = Duration::from_millis(50);
-/// How soon a source that has pruned the proofs is asked again.
-const PRUNED_RETRY: Duration = Duration::from_secs(2);
-/// How soon a source is asked again whether a handover's certificate has reached it.
-const HANDOVER_POLL: Duration = Duration::from_millis(200);
 
 /// How long a vote may wait for those on other sources, to share their sync and their signature.
 /// It is all that a slow or idle source can cost the others.
@@ -130,7 +123,8 @@ impl Voter {
 
     /// Whether `height` lies ahead on a source from which checkpoints keep coming by themselves.
     pub fn will_hear_of(&self, source: LedgerId, height: Height) -> bool {
-        let is_live = self.heard.lock().get(&source).is_some_and(|at| at.elapsed() < LIVE);
+        let is_live =
+            self.heard.lock().get(&source).is_some_and(|at| at.elapsed() < TIMERS.live_source);
         is_live && self.newest(source) < Some(height)
     }
 
@@ -156,8 +150,8 @@ impl Voter {
                 self.heard.lock().insert(header.ledger, Instant::now());
                 let outcome = self.vote(source, Voting::streamed(finality.clone(), proofs)).await;
                 let retry = match outcome {
-                    VotingOutcome::NotYet => Some(RETRY),
-                    VotingOutcome::ProofsPruned => Some(PRUNED_RETRY),
+                    VotingOutcome::NotYet => Some(TIMERS.vote_retry),
+                    VotingOutcome::ProofsPruned => Some(TIMERS.pruned_retry),
                     _ => None,
                 };
                 if outcome != VotingOutcome::NotYet {
@@ -178,11 +172,11 @@ impl Voter {
             while epochs.changed().await.is_ok() {
                 let epoch = *epochs.borrow_and_update();
                 let unsettled = |roster: &Roster| roster.settled() < epoch.max(roster.epoch());
-                let mut pause = HANDOVER_POLL;
+                let mut pause = TIMERS.handover_certificate_poll;
                 while self.with_roster(source.ledger(), unsettled) == Some(true) {
                     self.vote(source, Voting::handovers(source.ledger())).await;
                     sleep(pause).await;
-                    pause = (2 * pause).min(10 * HANDOVER_POLL);
+                    pause = (2 * pause).min(10 * TIMERS.handover_certificate_poll);
                 }
             }
         };

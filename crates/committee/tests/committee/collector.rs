@@ -81,8 +81,8 @@ fn a_suspect_is_not_heard_while_others_suffice_and_is_heard_once_it_is_needed() 
     let second = next(&mut history);
     cast(&mut collector, &second, 0..27);
     assert!(collector.poll(START).is_empty());
-    assert_eq!(collector.deadline(), Some(PATIENCE));
-    assert_eq!(certified(&collector.poll(PATIENCE)), [&second]);
+    assert_eq!(collector.deadline(), Some(TIMERS.certificate_timeout));
+    assert_eq!(certified(&collector.poll(TIMERS.certificate_timeout)), [&second]);
     assert_eq!((collector.suspects().count(), collector.deadline()), (0, None));
 }
 
@@ -157,8 +157,8 @@ fn honest_validators_at_different_heights_are_told_to_line_up() {
     let (mut history, mut collector) = start();
     HONEST.for_each(|seat| cast(&mut collector, &next(&mut history), seat..seat + 1));
     assert!(collector.poll(START).is_empty());
-    assert!(matches!(collector.poll(PATIENCE)[..], [Outcome::Stalled]));
-    assert!(matches!(collector.poll(2 * PATIENCE)[..], [Outcome::Stalled]));
+    assert!(matches!(collector.poll(TIMERS.certificate_timeout)[..], [Outcome::Stalled]));
+    assert!(matches!(collector.poll(2 * TIMERS.certificate_timeout)[..], [Outcome::Stalled]));
 }
 
 #[test]

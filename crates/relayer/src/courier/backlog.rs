@@ -8,6 +8,7 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 use tidewater_proof::{Run, Sequence};
 
 use super::Grant;
+use crate::timing::TIMERS;
 
 /// How many chunks are claimed or read at once: enough to hide the round trips of both.
 const DEPTH: usize = 4;
@@ -24,14 +25,6 @@ const MAX_GRANT: u64 = 8 * CHUNK;
 /// More than a replica grants before it is crowded, with the chunks that are then on their way.
 /// With less, a grant waits for room, and nothing can be claimed while uploads wait behind a hole.
 const MAX_BYTES_IN_FLIGHT: usize = 72 * 1024 * 1024;
-/// The pause after a claim that others were first to. A move of the cursor ends it.
-const REST_WHEN_BEATEN: Duration = Duration::from_millis(25);
-const REST_WHEN_UNANSWERED: Duration = Duration::from_millis(100);
-
-/// How long an upload without a verdict counts as a sign that the destination is busy.
-const VERDICT_WITHIN: Duration = Duration::from_secs(2);
-/// And from when on as a sign that others' uploads are held up too: half the time that a claim lasts.
-const LATE: Duration = Duration::from_millis(200);
 
 /// A chunk that is being read, or was uploaded.
 #[derive(Debug, Default)]
@@ -44,16 +37,18 @@ struct Flight {
 
 impl Flight {
     fn is_unanswered(&self, now: Duration) -> bool {
-        self.unanswered_since.is_some_and(|since| now < since + VERDICT_WITHIN)
+        self.unanswered_since.is_some_and(|since| now < since + TIMERS.verdict_timeout)
     }
 
     /// Whether its upload may have reached nobody, because the verdict says so or none came.
     fn may_be_lost(&self, now: Duration) -> bool {
-        self.is_in_doubt || self.unanswered_since.is_some_and(|since| since + VERDICT_WITHIN <= now)
+        self.is_in_doubt
+            || self.unanswered_since.is_some_and(|since| since + TIMERS.verdict_timeout <= now)
     }
 
     fn is_late(&self, now: Duration) -> bool {
-        self.is_unanswered(now) && self.unanswered_since.is_some_and(|since| since + LATE <= now)
+        self.is_unanswered(now)
+            && self.unanswered_since.is_some_and(|since| since + TIMERS.late_verdict <= now)
     }
 }
 
@@ -120,14 +115,16 @@ impl Backlog {
         self.open_claims = self.open_claims.saturating_sub(1);
         self.last_claim_granted = false;
         self.claim_at = match grant {
-            Grant::Unanswered => now + REST_WHEN_UNANSWERED,
-            Grant::Nothing => now + REST_WHEN_BEATEN,
-            Grant::Chunk(chunk) if self.is_likely_on_its_way(now, &chunk) => now + REST_WHEN_BEATEN,
+            Grant::Unanswered => now + TIMERS.unanswered_claim_pause,
+            Grant::Nothing => now + TIMERS.lost_claim_pause,
+            Grant::Chunk(chunk) if self.is_likely_on_its_way(now, &chunk) => {
+                now + TIMERS.lost_claim_pause
+            }
             Grant::Chunk(chunk) => {
                 let chunk = chunk.start.max(unsent.start)..chunk.end.min(unsent.end);
                 self.last_claim_granted = !chunk.is_empty();
                 self.want(first_of(chunk, MAX_GRANT));
-                if self.last_claim_granted { now } else { now + REST_WHEN_BEATEN }
+                if self.last_claim_granted { now } else { now + TIMERS.lost_claim_pause }
             }
         };
     }
@@ -173,7 +170,7 @@ impl Backlog {
                 flight.bytes += run.packed().len();
                 flight.unanswered_since = Some(now);
             }
-            None => self.read_at = now + REST_WHEN_UNANSWERED,
+            None => self.read_at = now + TIMERS.unanswered_claim_pause,
         }
     }
 
@@ -222,7 +219,7 @@ mod tests {
         let sizes = [Duration::ZERO, SLOW_READ, SLOW_READ, SLOW_READ].map(|failing_after| {
             let chunk = backlog.next_read(now, Sequence(0)).expect("a read");
             backlog.on_read(now + failing_after, chunk.clone(), None);
-            now += failing_after + REST_WHEN_UNANSWERED;
+            now += failing_after + TIMERS.unanswered_claim_pause;
             chunk.end.0
         });
         assert_eq!(sizes, [CHUNK, CHUNK, CHUNK / 2, CHUNK / 4]);
@@ -232,8 +229,8 @@ mod tests {
     fn a_grant_that_a_later_one_overtook_is_carried_unless_uploads_are_late() {
         let backlog = &mut Backlog::default();
         assert!(carries(backlog, Duration::ZERO, 2));
-        assert!(carries(backlog, LATE / 2, 1));
-        assert!(!carries(backlog, LATE, 0));
+        assert!(carries(backlog, TIMERS.late_verdict / 2, 1));
+        assert!(!carries(backlog, TIMERS.late_verdict, 0));
     }
 
     #[test]
@@ -243,9 +240,9 @@ mod tests {
         backlog.on_verdict(Sequence(1), true);
         assert!(carries(backlog, Duration::ZERO, 0));
         assert!(!carries(backlog, Duration::ZERO, 0));
-        assert!(carries(backlog, VERDICT_WITHIN, 0));
+        assert!(carries(backlog, TIMERS.verdict_timeout, 0));
         backlog.on_verdict(Sequence(1), false);
         assert!(!carries(backlog, Duration::ZERO, 0));
-        assert!(!carries(backlog, 2 * VERDICT_WITHIN, 0));
+        assert!(!carries(backlog, 2 * TIMERS.verdict_timeout, 0));
     }
 }

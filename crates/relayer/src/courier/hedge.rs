@@ -7,19 +7,13 @@ use std::{ops::Range, time::Duration};
 use tidewater_proof::Sequence;
 
 use super::backlog::first_of;
+use crate::timing::TIMERS;
 
-/// Above an upload, a block and the report of it, on links of 110 ms each way.
-pub(super) const LIVE: Duration = Duration::from_millis(400);
-/// For a backlog, where the destination's own hedge on claims should act first, for a destination
-/// that says it holds the next message, and for one that the last rescue did not move.
-const PATIENT: Duration = Duration::from_secs(1);
 /// How many messages the cursor must pass within a hedge.
 const STRIDE: u64 = 2048;
 /// How many messages a rescue carries until one has been needed.
 const PROBE: u64 = 32;
 const MAX_RESCUE: u64 = 256 * STRIDE;
-/// A rescue says nothing about the next one after this long.
-const MEMORY: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Copy, Debug)]
 struct Rescue {
@@ -52,10 +46,18 @@ impl Hedge {
         let fresh = (!awaited.is_empty()).then(|| (first_of(awaited.clone(), STRIDE).end, now));
         self.goal = self.goal.filter(|(goal, _)| cursor < *goal).or(fresh);
         let (_, since) = self.goal?;
-        if now < since + if patient || self.is_stuck_at(cursor) { PATIENT } else { LIVE } {
+        if now
+            < since
+                + if patient || self.is_stuck_at(cursor) {
+                    TIMERS.patient_hedge
+                } else {
+                    TIMERS.live_hedge
+                }
+        {
             return None;
         }
-        let worked = self.last.filter(|last| last.was_needed && now < last.at + MEMORY);
+        let worked =
+            self.last.filter(|last| last.was_needed && now < last.at + TIMERS.rescue_memory);
         let messages =
             worked.map_or(PROBE, |last| (last.messages * 4).clamp(4 * STRIDE, MAX_RESCUE));
         self.last = Some(Rescue { at: now, cursor, messages, was_needed: false });

@@ -4,10 +4,9 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use crate::timing::TIMERS;
 use tidewater_proof::{Epoch, Era, Handover};
 use tidewater_wire::InboundLane;
-
-const REPEAT_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Default)]
 pub(super) struct Herald {
@@ -24,7 +23,7 @@ impl Herald {
         handovers: &'a BTreeMap<(Era, Epoch), Handover>,
     ) -> Option<&'a Handover> {
         let handover = handovers.get(&(standing.era, standing.epoch))?;
-        let pending = |(epoch, at)| epoch == standing.epoch && now < at + REPEAT_AFTER;
+        let pending = |(epoch, at)| epoch == standing.epoch && now < at + TIMERS.handover_retry;
         if standing.frozen || self.announced.is_some_and(pending) {
             return None;
         }

@@ -4,9 +4,9 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use crate::timing::TIMERS;
 use tidewater_proof::{Certified, Era, Height};
 
-const WAIT: Duration = Duration::from_millis(50);
 const MAX_WAITING: usize = 64;
 
 #[derive(Debug, Default)]
@@ -26,7 +26,7 @@ impl PendingCertificates {
         if place > self.newest {
             self.newest = place;
             self.waiting.truncate(MAX_WAITING - 1);
-            self.waiting.push_back((certified, now + WAIT));
+            self.waiting.push_back((certified, now + TIMERS.message_stream_wait));
         }
     }
 

@@ -4,11 +4,9 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use crate::timing::TIMERS;
 use tidewater_proof::{Excerpt, Run, Sequence, TreeHead};
 
-/// Longer than a certificate and an upload take between continents. It is no longer, because when a
-/// backlog ends, every racing relayer uploads what it still holds.
-const KEPT_FOR: Duration = Duration::from_millis(1500);
 const MAX_BYTES: usize = 2 * 1024 * 1024;
 
 #[derive(Debug)]
@@ -35,7 +33,8 @@ impl Recent {
 
     pub fn forget(&mut self, now: Duration, cursor: Sequence) {
         while let Some(oldest) = self.pieces.front() {
-            let stale = oldest.arrived + KEPT_FOR <= now || oldest.excerpt.run.end() <= cursor;
+            let stale = oldest.arrived + TIMERS.message_cache_lifetime <= now
+                || oldest.excerpt.run.end() <= cursor;
             if !stale && self.bytes <= MAX_BYTES {
                 break;
             }

@@ -6,17 +6,8 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use crate::timing::TIMERS;
 use tidewater_proof::Sequence;
-
-/// The timeout before any bundle has been confirmed: above a block and links of 110 ms each way.
-const FIRST_TIMEOUT: Duration = Duration::from_millis(300);
-/// Added to every timeout, for a busy machine and a cursor that waits for its replica's next batch.
-const SLACK: Duration = Duration::from_millis(30);
-/// A bundle that is unconfirmed for longer is forgotten, and left to the hedge.
-const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(1);
-/// How long bundles go to every replica after a timeout. A leader that takes only what its peers
-/// forward is never deposed, and costs one timeout in each such period.
-const BROADCAST_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default)]
 pub(super) struct Retransmit {
@@ -40,21 +31,23 @@ impl Retransmit {
     /// Whether the messages from `cursor` on should be sent again now.
     pub fn is_due(&mut self, now: Duration, cursor: Sequence) -> bool {
         while let Some((_, sent)) = self.unconfirmed.pop_front_if(|(end, _)| *end <= cursor) {
-            let sample = (now - sent).min(LONGEST_ROUND_TRIP);
+            let sample = (now - sent).min(TIMERS.longest_bundle_round_trip);
             self.round_trip = Some(self.round_trip.map_or(sample, |mean| (7 * mean + sample) / 8));
         }
         let has_new_leader = std::mem::take(&mut self.has_new_leader);
-        let timeout = self.round_trip.map_or(FIRST_TIMEOUT, |mean| 2 * mean + SLACK);
+        let timeout = self
+            .round_trip
+            .map_or(TIMERS.first_bundle_timeout, |mean| 2 * mean + TIMERS.bundle_timeout_slack);
         let Some(&(_, oldest)) = self.unconfirmed.front() else { return false };
         if !has_new_leader {
             if self.is_broadcasting(now) {
-                self.unconfirmed.retain(|(_, sent)| now < *sent + LONGEST_ROUND_TRIP);
+                self.unconfirmed.retain(|(_, sent)| now < *sent + TIMERS.longest_bundle_round_trip);
                 return false;
             }
             if now < oldest + timeout {
                 return false;
             }
-            self.broadcast_until = now + BROADCAST_FOR;
+            self.broadcast_until = now + TIMERS.broadcast_period;
         }
         self.unconfirmed.clear();
         true

@@ -11,17 +11,12 @@ use tidewater_proof::{Certified, Delivery, Excerpt, Lane, Sequence, Submission, 
 use tidewater_wire::{InboundLane, LARGE_DELIVERY, Relayed};
 
 use super::{
-    Errand, Grant, Reading,
-    backlog::Backlog,
-    hedge::{Hedge, LIVE},
-    recent::Recent,
-    retransmit::Retransmit,
+    Errand, Grant, Reading, backlog::Backlog, hedge::Hedge, recent::Recent, retransmit::Retransmit,
 };
+use crate::timing::TIMERS;
 
 /// So few missing messages are read at once: a claim's round trip would cost more than duplicates do.
 const SMALL_HOLE: u64 = 2048;
-/// How long an acknowledgement waits for a delivery whose certificate would carry it.
-const ACKNOWLEDGE_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(super) struct Route {
@@ -152,7 +147,7 @@ impl Route {
         if self.retransmit.is_due(now, cursor) && !self.draining {
             self.sent = self.sent.min(self.recent.reach(&head));
         }
-        let is_far = 2 * self.retransmit.round_trip() > LIVE;
+        let is_far = 2 * self.retransmit.round_trip() > TIMERS.live_hedge;
         let patient = self.draining || cursor < self.held || is_far;
         let rescue = self.hedge.rescue(now, self.awaited(), patient);
         if rescue.is_some() {
@@ -212,10 +207,10 @@ impl Route {
             self.acknowledge_at = None;
             return None;
         }
-        if *self.acknowledge_at.get_or_insert(now + ACKNOWLEDGE_AFTER) > now {
+        if *self.acknowledge_at.get_or_insert(now + TIMERS.acknowledgement_delay) > now {
             return None;
         }
-        self.acknowledge_at = Some(now + ACKNOWLEDGE_AFTER);
+        self.acknowledge_at = Some(now + TIMERS.acknowledgement_delay);
         let alone = Submission::Acknowledgement(certified.certificate().clone());
         Some(Errand::Submit(self.lane.destination, Box::new(alone)))
     }

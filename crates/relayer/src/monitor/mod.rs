@@ -18,6 +18,7 @@ use std::{
     time::Duration,
 };
 
+use crate::timing::TIMERS;
 use record::Record;
 pub use request::{EvidenceInputs, EvidenceRequest};
 use tidewater_proof::{
@@ -26,11 +27,6 @@ use tidewater_proof::{
 };
 use tidewater_wire::Finalized;
 
-/// How long a certificate may be ahead of the source's own stream before the source is asked.
-const GRACE: Duration = Duration::from_millis(300);
-/// The pause after a suspect's first request. It doubles, up to `LONGEST_PAUSE`.
-const FIRST_PAUSE: Duration = Duration::from_millis(125);
-const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 const MAX_UNMATCHED: usize = 1024;
 /// Verifying and requesting are slow, and one forgery is enough to freeze a source.
 const MAX_SUSPECTS: usize = 16;
@@ -137,7 +133,7 @@ impl Monitor {
         let due = match self.record.confirms(&certificate.checkpoint) {
             Some(true) => return,
             Some(false) => now,
-            None => now + GRACE,
+            None => now + TIMERS.suspect_grace,
         };
         let key = (certificate.checkpoint.time_ms.max(self.source_ms), certificate.id());
         if key_of(&self.unmatched, key.1).is_none() {
@@ -207,7 +203,7 @@ impl Monitor {
             _ => {}
         }
         suspect.due = Some(now + suspect.pause);
-        suspect.pause = LONGEST_PAUSE.min(suspect.pause * 2);
+        suspect.pause = TIMERS.longest_suspect_pause.min(suspect.pause * 2);
         self.suspects.insert(key, suspect);
     }
 
@@ -233,7 +229,7 @@ impl Monitor {
             if !has_room || (confirmed.is_none() && now < due) {
                 self.unmatched.insert(id, (certificate, due));
             } else if let Some(certified) = self.verify(&certificate) {
-                let (due, pause) = (Some(now), FIRST_PAUSE);
+                let (due, pause) = (Some(now), TIMERS.first_suspect_pause);
                 self.suspects.insert(key, Suspect { certified, due, pause, is_disputed: false });
                 if self.suspects.len() > MAX_SUSPECTS {
                     self.suspects.pop_last();

@@ -3,7 +3,7 @@
 //! Listens to every member, since only a few collect at a time. If those are out of reach, it asks the
 //! others to pass theirs on. Believes none: each certificate is verified.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 use futures::future::join_all;
 use tidewater_committee::Roster;
@@ -18,9 +18,7 @@ use tokio::{
 };
 
 use super::{Context, News, Progress};
-
-/// How long a final checkpoint may lack a certificate, and how long a bad lender is shunned.
-const PATIENCE: Duration = Duration::from_secs(1);
+use crate::timing::TIMERS;
 
 pub(super) async fn borrow(context: Arc<Context>, dialer: Dialer) {
     loop {
@@ -55,14 +53,14 @@ async fn is_starved(context: &Context) -> bool {
 /// Whether some checkpoint that is final now is still above what is `certified` after a while.
 async fn lags(context: &Context, certified: fn(&Progress) -> (Era, Height)) -> bool {
     let finalized: Vec<_> = context.progress.iter().map(|it| *it.finalized.borrow()).collect();
-    sleep(PATIENCE).await;
+    sleep(TIMERS.certificate_timeout).await;
     context.progress.iter().zip(finalized).any(|(it, then)| certified(it) < then)
 }
 
 async fn keep_hearing(context: &Context, lender: &Channel, request: CertificatesRequest) {
     loop {
         hear(context, lender.clone(), request).await;
-        sleep(PATIENCE).await;
+        sleep(TIMERS.certificate_timeout).await;
     }
 }
 
@@ -83,7 +81,7 @@ impl Heard {
 /// Ends when the lender repeats itself or lies.
 async fn hear(context: &Context, lender: Channel, request: CertificatesRequest) -> Option<()> {
     let mut validator = ValidatorClient::new(lender);
-    let opening = timeout(PATIENCE, validator.certificates(request));
+    let opening = timeout(TIMERS.certificate_timeout, validator.certificates(request));
     let mut batches = opening.await.ok()?.ok()?.into_inner();
     let mut heard = Heard::default();
     loop {

@@ -4,7 +4,6 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
-    time::Duration,
 };
 
 use bytes::Bytes;
@@ -23,13 +22,8 @@ use tokio::{
 
 use super::{Context, Error};
 use crate::Dossier;
+use crate::timing::TIMERS;
 
-const OFFER_AGAIN: Duration = Duration::from_millis(300);
-/// A ledger may say that it has a piece, and then crash before a block holds it.
-const REMIND_AFTER: Duration = Duration::from_secs(10);
-/// Validators and ledgers are visited seldom, since those who find evidence hand it round themselves.
-const BETWEEN_LEDGER_VISITS: Duration = Duration::from_secs(2);
-const BETWEEN_VALIDATOR_VISITS: Duration = Duration::from_millis(500);
 /// How many ids of pieces already judged are remembered.
 const REMEMBERED: usize = 16_384;
 /// The most pieces that are taken from a validator in one visit.
@@ -94,12 +88,14 @@ async fn offer(
         match destination.submit(Submission::Evidence(evidence.clone())).await {
             Relayed::Redundant | Relayed::Refused(_) => {
                 let Some(era) = freezes else { return };
-                sleep(REMIND_AFTER).await;
+                sleep(TIMERS.evidence_reminder).await;
                 if roster.wait_for(|roster| roster.era() == era).await.is_err() {
                     return;
                 }
             }
-            Relayed::Taken | Relayed::NotYet | Relayed::TryLater => sleep(OFFER_AGAIN).await,
+            Relayed::Taken | Relayed::NotYet | Relayed::TryLater => {
+                sleep(TIMERS.evidence_retry).await
+            }
         }
     }
 }
@@ -110,7 +106,7 @@ pub(super) async fn visit_ledger(context: &Context, ledger: LedgerId, froze: &No
         for evidence in context.destination(ledger).evidence().await.unwrap_or_default() {
             context.evidence.send(evidence).await.ok();
         }
-        timeout(BETWEEN_LEDGER_VISITS, froze.notified()).await.ok();
+        timeout(TIMERS.ledger_evidence_poll, froze.notified()).await.ok();
     }
 }
 
@@ -119,11 +115,13 @@ pub(super) async fn visit_validators(context: Arc<Context>, dialer: Dialer) {
     let mut taken = BTreeMap::new();
     loop {
         for member in context.sitting() {
-            sleep(BETWEEN_VALIDATOR_VISITS).await;
+            sleep(TIMERS.validator_evidence_poll).await;
             let skip = taken.entry(member.identity).or_insert(0);
             let mut validator = ValidatorClient::new(dialer.channel(&member));
             let asking = validator.evidence(EvidenceRequest { skip: *skip });
-            let Ok(Ok(reply)) = timeout(BETWEEN_LEDGER_VISITS, asking).await else { continue };
+            let Ok(Ok(reply)) = timeout(TIMERS.ledger_evidence_poll, asking).await else {
+                continue;
+            };
             let page: Vec<_> = reply.into_inner().evidence.into_iter().take(PAGE).collect();
             // Start over at the end, since a validator that restarts may number its pieces anew.
             *skip = if page.is_empty() { 0 } else { *skip + page.len() as u64 };

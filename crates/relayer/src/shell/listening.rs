@@ -1,6 +1,6 @@
 //! Follows the committee and each ledger, and passes on what they say.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
@@ -18,11 +18,7 @@ use super::{
     Context, Error, News, filing,
     reviewing::{self, Coverage},
 };
-
-/// How often a source is asked for a handover that its headers have shown.
-const ASK_AGAIN: Duration = Duration::from_millis(100);
-/// How often otherwise: a recovery need not change the epoch.
-const ROUTINE: Duration = Duration::from_secs(2);
+use crate::timing::TIMERS;
 
 pub(super) async fn to_committee(context: Arc<Context>, dialer: Dialer) {
     let sources = context.served.iter().map(|&it| context.source(it).clone()).collect();
@@ -86,7 +82,12 @@ async fn follow_handovers(
     // It holds the one task that tells the destinations of the newest recovery.
     let mut announcing = JoinSet::new();
     loop {
-        timeout(ROUTINE, epochs.wait_for(|shown| *shown > roster.borrow().settled())).await.ok();
+        timeout(
+            TIMERS.idle_handover_poll,
+            epochs.wait_for(|shown| *shown > roster.borrow().settled()),
+        )
+        .await
+        .ok();
         let known = roster.borrow().clone();
         let (source, told) = (context.source(known.source()), known.handovers());
         let era = known.era();
@@ -106,7 +107,7 @@ async fn follow_handovers(
             }
             roster.send_replace(newer);
         }
-        sleep(ASK_AGAIN).await;
+        sleep(TIMERS.handover_poll).await;
     }
 }
 
@@ -121,7 +122,7 @@ async fn tell_without_loss(context: &Context, news: News) {
 /// Tells `destination` that a source has left its era, until it knows that or has adopted the new one.
 async fn announce_recovery(destination: Arc<dyn Destination>, proof: RecoveryProof) {
     while destination.submit(Submission::EraEnded(proof.clone())).await != Relayed::Redundant {
-        sleep(ROUTINE).await;
+        sleep(TIMERS.idle_handover_poll).await;
     }
 }
 

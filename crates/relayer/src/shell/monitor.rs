@@ -3,7 +3,7 @@
 //! Each source has its own task and queue, so that none can crowd out another. The tasks work in
 //! rounds, so that news on its way to the courier wakes nobody else.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use futures::future::join_all;
 use tidewater_proof::LedgerId;
@@ -15,11 +15,8 @@ use tokio::{
 };
 
 use super::{Context, News};
+use crate::timing::TIMERS;
 use crate::{EvidenceInputs, EvidenceRequest, Monitor};
-
-const ROUND: Duration = Duration::from_millis(50);
-/// How often each destination is asked what it relies on.
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) async fn run(context: Arc<Context>, source: LedgerId, mut news: mpsc::Receiver<News>) {
     let mut monitor = Monitor::new(context.genesis.clone());
@@ -45,7 +42,7 @@ pub(super) async fn run(context: Arc<Context>, source: LedgerId, mut news: mpsc:
         for (evidence, _) in monitor.take_evidence() {
             context.evidence.send(evidence).await.ok();
         }
-        sleep(ROUND).await;
+        sleep(TIMERS.monitor_interval).await;
     }
 }
 
@@ -62,7 +59,7 @@ pub(super) async fn poll_destination(context: Arc<Context>, destination: LedgerI
         for certificate in trusted.unwrap_or_default() {
             context.tell_monitor(News::Accepted(Box::new(certificate)));
         }
-        sleep(POLL_INTERVAL).await;
+        sleep(TIMERS.destination_poll).await;
     }
 }
 

@@ -3,8 +3,6 @@
 //! Shows the monitor every block that believed a head or a count that is not the source's, or followed
 //! a handover. Cannot see what has been pruned.
 
-use std::time::Duration;
-
 use futures::StreamExt;
 use tidewater_proof::{Header, Height, LedgerId};
 use tidewater_wire::{Reliance, Source, Unanswered};
@@ -14,11 +12,7 @@ use tokio::{
 };
 
 use super::{Context, Error, News};
-
-/// How often the place reached is written down.
-const ROUND: Duration = Duration::from_secs(1);
-/// The pause after each block, so that a long look back does not compete with deliveries.
-const BREATH: Duration = Duration::from_millis(1);
+use crate::timing::TIMERS;
 
 /// How much of a destination's chain the monitor has been shown as it grew.
 #[derive(Clone, Copy, Debug, Default)]
@@ -56,7 +50,7 @@ pub(super) async fn review(
             reviewed = reviewed.max(std::mem::replace(&mut seen, reached));
         }
         context.folder.set_reviewed(destination, reviewed).await?;
-        sleep(ROUND).await;
+        sleep(TIMERS.scan_save_interval).await;
     }
 }
 
@@ -65,7 +59,11 @@ async fn look_back(context: &Context, ledger: LedgerId, reviewed: Height, last: 
     let mut reviewed = skip_pruned(&**context.source(ledger), reviewed, last).await;
     let mut blocks = context.destination(ledger).reliances(reviewed.next());
     while reviewed < last {
-        let Ok(Some((height, reliances))) = timeout(5 * ROUND, blocks.next()).await else { break };
+        let Ok(Some((height, reliances))) =
+            timeout(5 * TIMERS.scan_save_interval, blocks.next()).await
+        else {
+            break;
+        };
         let mut doubtful = false;
         for reliance in reliances {
             doubtful = doubtful || !is_borne_out(context, ledger, reliance).await;
@@ -74,7 +72,7 @@ async fn look_back(context: &Context, ledger: LedgerId, reviewed: Height, last: 
             break;
         }
         reviewed = height;
-        sleep(BREATH).await;
+        sleep(TIMERS.scan_pause).await;
     }
     reviewed
 }

@@ -2,7 +2,6 @@
 //! one who is behind is served from the disk, and one who stops reading is dropped.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_books::Entry;
@@ -16,8 +15,7 @@ use super::desk::Desk;
 use super::live::{SLACK, live};
 use super::{Answer, Frames, Parts, Visitor, here};
 use crate::Sealed;
-
-const PATIENCE: Duration = Duration::from_secs(30);
+use crate::timing::TIMERS;
 
 type Frame = (Height, Option<Arc<pb::FinalBlock>>);
 
@@ -78,7 +76,8 @@ impl Parts {
                 () = frames.closed() => None,
             } {
                 while next <= height {
-                    let Ok(Ok(slot)) = tokio::time::timeout(PATIENCE, frames.reserve()).await
+                    let Ok(Ok(slot)) =
+                        tokio::time::timeout(TIMERS.slow_reader_timeout, frames.reserve()).await
                     else {
                         return;
                     };

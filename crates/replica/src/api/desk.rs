@@ -4,7 +4,6 @@
 use std::collections::HashMap;
 use std::net::IpAddr;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_books::Books;
@@ -15,9 +14,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{Answer, Parts, Visitor, behind};
 use crate::slots::{Slot, Slots};
-
-/// How long an answer from the books waits for their block to be sealed.
-const SEALING: Duration = Duration::from_secs(2);
+use crate::timing::TIMERS;
 
 /// Who a question is typical of.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -133,7 +130,7 @@ impl Parts {
     pub(super) async fn sealed_through(&self, height: Height) -> Answer<()> {
         let mut tip = self.tip.clone();
         let sealed = tip.wait_for(|tip| tip.as_ref().is_some_and(|tip| tip.block.height >= height));
-        let is_sealed = matches!(tokio::time::timeout(SEALING, sealed).await, Ok(Ok(_)));
+        let is_sealed = matches!(tokio::time::timeout(TIMERS.seal_wait, sealed).await, Ok(Ok(_)));
         is_sealed.then_some(()).ok_or_else(behind)
     }
 }

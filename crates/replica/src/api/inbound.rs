@@ -6,7 +6,6 @@
 //! each subscriber. What relayers act on is sent at once: see [`is_routine`].
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -21,9 +20,7 @@ use super::{Frames, Parts};
 use crate::Sealed;
 use crate::certificates::Certificates;
 use crate::outline::is_large;
-
-/// The least time from one batch of routine updates to the next. Relayers' timeouts allow for it.
-const BATCH_INTERVAL: Duration = Duration::from_millis(30);
+use crate::timing::TIMERS;
 
 pub struct Inbound {
     shown: Mutex<Shown>,
@@ -94,7 +91,7 @@ impl Inbound {
         loop {
             self.has_unsent.notified().await;
             self.flush(&mut self.shown.lock());
-            tokio::time::sleep(BATCH_INTERVAL).await;
+            tokio::time::sleep(TIMERS.cursor_update_interval).await;
         }
     }
 

@@ -8,14 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
+use crate::timing::TIMERS;
 use tidewater_proof::{Sequence, VerifyingKey};
 
 /// Messages in a chunk of backlog. Chunks begin at multiples of this, so all relayers cut alike.
 pub const CHUNK: u64 = 8192;
-/// How long a claimed chunk is left to its first claimant.
-const FIRST_CHANCE: Duration = Duration::from_millis(400);
-/// And then to a second, before anybody may have it. Or every relayer would upload it at once.
-const SECOND_CHANCE: Duration = Duration::from_millis(100);
 /// Only so many chunks from the cursor on are ever granted twice. A later one delays nothing yet,
 /// and its claimant may only be slow.
 const URGENT: u64 = 6;
@@ -93,11 +90,12 @@ impl Claims {
                 if let Some(holder) = claim.holder.take() {
                     self.reliable.remove(&holder);
                 }
-                claim.until = if claim.grants == 1 { now + SECOND_CHANCE } else { claim.until };
+                claim.until =
+                    if claim.grants == 1 { now + TIMERS.second_claim } else { claim.until };
                 claim.grants = claim.grants.saturating_add(1);
             }
             None => {
-                let (end, until) = (range.end, now + FIRST_CHANCE);
+                let (end, until) = (range.end, now + TIMERS.first_claim);
                 own.insert(chunk, Claim { holder: relayer, end, until, grants: 1 });
             }
         }

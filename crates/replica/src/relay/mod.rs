@@ -10,7 +10,6 @@ mod inclusion;
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tidewater_proof::{Delivery, LedgerId, Refusal, Sequence, Submission, VerifyingKey};
 use tokio::sync::{OwnedRwLockWriteGuard, RwLock, Semaphore};
@@ -19,10 +18,8 @@ use crate::Replica;
 use crate::node::Node;
 use crate::order::MAX_LAG;
 use crate::outline::is_large;
+use crate::timing::TIMERS;
 use check::{admit, known_verdict};
-
-/// What a connection waits after handing in something false.
-const PENALTY: Duration = Duration::from_millis(100);
 
 /// What became of a submission.
 #[derive(Debug, PartialEq, Eq)]
@@ -156,7 +153,7 @@ impl Replica {
             Some(Relayed::Refused(refusal)) if !refusal.is_untimely() => {
                 self.refused.count(refusal);
                 *standing = Standing::Caught;
-                self.node.workers.sleep(PENALTY).await;
+                self.node.workers.sleep(TIMERS.false_submission_penalty).await;
             }
             _ if *standing == Standing::Stranger && verdicts.contains(&Relayed::Taken) => {
                 *standing = Standing::Proven;
