@@ -112,7 +112,7 @@ at 8.2 million for seven seconds. Two lanes' relayers claim their chunks at repl
 
 We first blamed the new skipping of slow leaders, which no longer holds a ledger to its slowest replica. But with one disk held to 60 MiB a second, the older code was as slow: 36 s against 37.
 Now a replica refuses claims while f + 1 peers are more than eight blocks ahead, and relayers go to the next. With that disk, the other three then took 8.7 s. A replica that *lies* about claims is still
-left to the hedge, and one that is far behind still [catches up slowly](../docs/machines.md#a-backlog-of-12-million), for a reason that we have not found.
+left to the hedge, and one that is far behind still [catches up slowly](machines-with-rotating-leaders.md#a-backlog-of-12-million), for a reason that we have not found.
 
 ## What is left
 

@@ -32,7 +32,7 @@
 | A genesis with more of an asset than one balance holds was accepted, and there a true refund could be cut short | review of the claim that only forged value fills a balance | such a description is refused |
 | After a restart a store found recent blocks by digest only if they lay in its newest file. Two replicas that had executed two blocks without a finality proof could then not give the first to the third, and the ledger halted | the simulation: 1 of 12,800 seeds, with files of 2 KiB | a start reads back as far as blocks count as recent |
 | A client took back invalid transactions from a censor one at a time, seconds apart, if nothing valid followed them. Only a final transaction counted as overtaking, so the ledger looked stalled | a random scenario, 1 of 56 ([fault-campaign.md](fault-campaign.md)) | a replica that ignored a probe which the others turn away loses all that it holds |
-| A ledger whose replicas had started with fast clocks halted when they were put right. No block may be earlier than its parent, so each looked as if it came from the future | separate machines, with four clocks 5 minutes fast ([machines.md](../docs/machines.md)) | a block that is no later than its parent is always timely |
+| A ledger whose replicas had started with fast clocks halted when they were put right. No block may be earlier than its parent, so each looked as if it came from the future | separate machines, with four clocks 5 minutes fast ([the earlier runs](machines-with-rotating-leaders.md)) | a block that is no later than its parent is always timely |
 | A replica a few blocks behind turned away the chunks of a backlog that a peer had granted, and nobody brought them again | separate machines: a drain made exactly three full blocks every 500 ms, on idle disks | deliveries are held three times as far ahead as they are granted. Alone, that only took 24.5 s to 21 s |
 | A replica that lagged took an acknowledgement of messages that it had yet to send for a lie, and made that honest relayer's connection queue with the liars' for good | the same drain: the two replicas that lagged were the two that had counted `NeverSent` | that refusal is untimely, not false. With both fixes, 18 s became 9.5 s |
 | On a full disk, a thread that found the store already stopped could report first, and the replica ended without naming the file or the cause | separate machines: two of four stops | the store repeats its first failure in every later refusal |

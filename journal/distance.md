@@ -28,7 +28,7 @@ That is ten crossings: 810 to 980 ms, and up to 380 of waiting. A ledger in one 
 ## The options
 
 On one machine (`experiments/distance`, shared with builds; one run each), the load is beside every replica and no packet is lost. On separate machines
-([set A](../docs/machines.md), 20 s at 20,000 a second, one run each) it is in the west, and the links lose 0.1%. Times are send to receipt, in ms.
+([set A](machines-with-rotating-leaders.md), 20 s at 20,000 a second, one run each) it is in the west, and the links lose 0.1%. Times are send to receipt, in ms.
 
 | | one machine: p99 | separate: p50 | p99 | a typical second's p99 | sent again, of 560,000 |
 | --- | --- | --- | --- | --- | --- |
@@ -54,7 +54,7 @@ building this cost a few questions at the start and changed nothing. It saves ab
 - We blamed the first seconds, whose p99 is 2 to 7 s, on the leader's timeout, and then on the kernel's pacing. Neither cured them. Most of that time is between
   final and applied, while the relayers' connections are new. It wears off in 10 to 15 s.
   The cause, found later, is the kernel's first receive buffer of 128 KiB. At `63835f1`, with the first send and receive buffers at 4 MiB, a run of 14 s began with 1.3 s in place of 3.1, and had a p99 of 1,210 ms;
-  with Cubic and no slow start after idling as well, 1.1 s and 1,122 ms. The receive buffer alone [does as much](../docs/machines.md#three-regions) for the start. Our 60,000-byte packets may make it worse than it is elsewhere.
+  with Cubic and no slow start after idling as well, 1.1 s and 1,122 ms. The receive buffer alone [does as much](machines-with-rotating-leaders.md#three-regions) for the start. Our 60,000-byte packets may make it worse than it is elsewhere.
   We leave it to the operator: a process that sets its own buffer is held to `rmem_max`, often 208 KiB, and the kernel then stops growing it.
 
 How long replicas wait for a leader [has changed since](failed-leaders.md).
