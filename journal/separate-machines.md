@@ -56,8 +56,20 @@ A relayer read four chunks of 8,192 messages at once, each read had five seconds
 The scenario then passed, and drained in 47 s. Our first rule shrank only on failure and grew on any success. It kept overshooting, and applied 24,000 of the 56,000 waiting messages in the minute.
 The lane still stands for about 20 s while the sizes fall and the abandoned replies clear the link.
 
-**That does not explain the changes of leader**, which we did not reproduce. We suspect the same fault in blocks: a leader proposes up to 4 MiB of transactions however narrow its links are, and is deposed before they arrive.
-The remedy would be a block size that falls when terms end without a final block. It is not built.
+That first run had left a third of its transactions unanswered, and two ledgers had changed their leaders 60 and 43 times. We played it twice more with the fix, and with one load beside every replica. **Both runs failed.**
+
+| code | what happened |
+| --- | --- |
+| `8dca1f6` | Every message was applied, with a p99 of 21 s. Three replicas were still behind at the audit, and two of them did not move at all. |
+| the same with [a timeout for downloads that grows](../experiments/separate-machines/download-timeout.patch) | Ledger 4 made almost no block for a minute, and ledger 2 none for over two. All four of its replicas stood at one height, and found each of about 70 leaders overdue or ignoring work. Three other replicas were behind at the audit, and one caught up later. |
+
+The second audit also found 7,916 messages that "nobody asked for". That is exactly how many more the sources held than the load had heard of, refunds aside, so we take them for transactions that became final unheard, after the load had given up.
+
+Two more places have a fixed size and a fixed time. We read both causes from the code, and did not trace them.
+
+- A replica asks a peer for 2 MiB of blocks and waits 2 s, which needs 8 Mbit/s. The patch did not clearly cure that, so we left it out.
+- A leader proposes up to 4 MiB of transactions and 12 MiB of deliveries however narrow its links are, and has at most about 2 s. Each deposed leader's block, and the forwarded transactions, stay in the send queues ahead of the next one's.
+  The remedy would be a block size that falls while terms end without a final block, and dropping queued blocks of ended terms. **It is not built.**
 
 ## Relayers divide the sources
 
