@@ -14,8 +14,7 @@ use crate::{
 };
 
 /// The figures that are the worst of a set. The worst of none breaks no bound.
-const WORST_OF_A_SET: [&str; 4] =
-    ["recovery_s", "worst_lane_p99_ms", "catch_up_s", "unexplained_p99_ms"];
+const WORST_OF_A_SET: [&str; 3] = ["recovery_s", "worst_lane_p99_ms", "catch_up_s"];
 
 /// All that is known about a run.
 #[derive(Debug, Default, Serialize)]

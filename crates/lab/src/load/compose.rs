@@ -63,13 +63,11 @@ pub(super) fn batch(traffic: &Traffic) -> u32 {
 }
 
 /// The shared rates that an operator who expects this scenario's load would set: a quarter more than
-/// the busiest ledger's peak. Hostile users can get no more than that.
+/// its peak, as if all of it went down one lane. Hostile users can get no more than that.
 pub fn shared_rates(scenario: &Scenario) -> SharedRates {
     let peak = |least: u64, each: fn(&Traffic) -> f64| {
         let phases = scenario.phases.iter();
-        let needed = phases.map(|phase| {
-            phase.rate.max(phase.ramp_to) * busiest_share(&phase.traffic) * each(&phase.traffic)
-        });
+        let needed = phases.map(|phase| phase.rate.max(phase.ramp_to) * each(&phase.traffic));
         least.max((needed.fold(0.0, f64::max) * 1.25) as u64)
     };
     let bytes = |it: &Traffic| {
@@ -77,13 +75,6 @@ pub fn shared_rates(scenario: &Scenario) -> SharedRates {
         (message + Cost::ENVELOPE_BYTES / u64::from(batch(it).max(1))) as f64
     };
     SharedRates { bytes_per_s: peak(4 << 20, bytes), fuel_per_s: peak(8_000_000, mean_fuel) }
-}
-
-/// The share of the traffic that one source has if the seed gives it all of the busiest lanes.
-fn busiest_share(Traffic { from, to, lane_skew, .. }: &Traffic) -> f64 {
-    let lanes = from.iter().map(|source| to.iter().filter(|it| *it != source).count());
-    let weight = |lanes: usize| (1..=lanes).map(|rank| (rank as f64).powf(-lane_skew)).sum::<f64>();
-    weight(lanes.clone().max().unwrap_or(1)) / weight(lanes.sum::<usize>().max(1))
 }
 
 fn mean_size(sizes: scenario::Payload) -> f64 {

@@ -147,10 +147,11 @@ impl Author {
         chosen.into_iter().for_each(|twist| self.line(twist));
     }
 
-    /// Opens a fault's table. One that `ends` may outlast the phases. Any other begins in their
-    /// first half, since an attacker that finds no time to act fails the run.
+    /// Opens a fault's table. One that `ends` may outlast the phases. An attack that does not
+    /// begins in their first half, since an attacker that finds no time to act fails the run.
     fn fault(&mut self, verb: &str, who: &str, ends: bool) {
-        let at = self.draws.random_range(0..if ends { self.length - 4 } else { self.length / 2 });
+        let latest = if ends || verb == "rotate" { self.length - 4 } else { self.length / 2 };
+        let at = self.draws.random_range(0..latest);
         self.line(format_args!("\n[[fault]]\nat = {at}\ndo = \"{verb}\"\nwho = [\"{who}\"]"));
         if ends {
             let seconds = self.one_of(&[0.3, 1.0, 3.0, 6.0, 12.0]);

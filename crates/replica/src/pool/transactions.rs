@@ -429,7 +429,7 @@ mod tests {
                 _ = pool.insert(deploy(account, nonce, size), Origin::Client, None, 0)
             });
         }
-        assert!(pool.bytes() > SHARE.bytes * 9 / 40);
+        assert!(pool.bytes() > SHARE.bytes * 9 / 20);
         let honest = deploy(50, 0, 200);
         assert!(pool.insert(honest.clone(), Origin::Client, None, 0));
         assert_eq!(pool.select(|_| true).next(), Some(honest));
