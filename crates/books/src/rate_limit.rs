@@ -88,6 +88,9 @@ pub enum Limit {
     Fuel { per_s: u64 },
     #[error("the shared part of the backlog for ledger {destination}")]
     Backlog { destination: LedgerId },
+    /// Only a replica's admission says this. Execution never does.
+    #[error("the ledger's spare capacity")]
+    SpareCapacity,
 }
 
 /// A transaction must wait. Its nonce is unused, and the same bytes may be sent again.
@@ -176,12 +179,16 @@ impl Resource {
         amount == 0 || self.allowance_wait(totals, usage, amount) == Some(0)
     }
 
+    fn may_use_reserve(&self, totals: &Totals, usage: Usage, amount: u64) -> bool {
+        amount <= self.moderate && usage.shared.level(totals.now) == 0
+    }
+
     /// How long until `amount` is admitted, by the allowance or by the shared bucket.
     fn wait(&self, totals: &Totals, usage: Usage, amount: u64, per_s: u64) -> u64 {
         if self.is_covered(totals, usage, amount) {
             return 0;
         }
-        let may_use_reserve = amount <= self.moderate && usage.shared.level(totals.now) == 0;
+        let may_use_reserve = self.may_use_reserve(totals, usage, amount);
         // The reserve begins above the level that the largest transaction can leave.
         let reserve =
             if may_use_reserve { duration(self.largest, per_s) + SHARED_BURST } else { 0 };
@@ -253,6 +260,19 @@ impl RateLimiter {
     /// Whether the transaction fits in its sponsor's own allowance of bytes.
     pub(crate) fn is_within_allowance(&self, transaction: &Transaction) -> bool {
         BYTES.is_covered(&self.bytes, self.usage(transaction).0, transaction.cost().bytes)
+    }
+
+    /// Whether the transaction is too large for any allowance.
+    pub fn is_large(transaction: &Transaction) -> bool {
+        transaction.cost().bytes > BYTES.allowance_burst
+    }
+
+    /// Whether it is large, and not the occasional one for which the reserve is kept.
+    pub fn is_bulk(&self, transaction: &Transaction) -> bool {
+        let may_use_reserve = || {
+            BYTES.may_use_reserve(&self.bytes, self.usage(transaction).0, transaction.cost().bytes)
+        };
+        Self::is_large(transaction) && !may_use_reserve()
     }
 
     /// Whether the transaction is within the limits now. This reads a few numbers and changes nothing,

@@ -225,6 +225,7 @@ impl Pool {
             self.cut_ms = header.time_ms;
         }
         self.transactions.on_executed(block);
+        self.rates.on_block(block);
         let removed = self.transactions.remove(ids);
         let wait_ms =
             |arrived_ms: Option<u64>| header.time_ms.checked_sub(arrived_ms?)?.try_into().ok();
