@@ -7,7 +7,7 @@ use std::net::Ipv4Addr;
 use std::process::Command;
 
 use serde_json::json;
-use tidewater_books::{AccountId, Action, Asset, Order, Payload, Transaction};
+use tidewater_books::{AccountId, Action, Asset, MAX_ORDERS, Order, Payload, Transaction};
 use tidewater_deploy::{Shape, Topology};
 use tidewater_proof::LedgerId;
 
@@ -119,7 +119,7 @@ fn after_the_retention_a_payment_is_too_old_to_know_and_neither_failed_nor_pendi
     let mut nonce = 0;
     eventually(|| {
         nonce += 1;
-        send(nonce, Payload::Notice { text: Default::default() }, 20_000);
+        send(nonce, Payload::Notice { text: Default::default() }, MAX_ORDERS);
         gateway.get(&by_id).status == 410
     });
     gateway.get(&format!("{by_id}/status")).refused(410, "pruned");
