@@ -267,12 +267,13 @@ impl RateLimiter {
         transaction.cost().bytes > BYTES.allowance_burst
     }
 
-    /// Whether it is large, and not the occasional one for which the reserve is kept.
+    /// Whether it is large, and not the occasional single message for which the reserve is kept.
     pub fn is_bulk(&self, transaction: &Transaction) -> bool {
-        let may_use_reserve = || {
-            BYTES.may_use_reserve(&self.bytes, self.usage(transaction).0, transaction.cost().bytes)
+        let is_occasional = || {
+            let (usage, bytes) = (self.usage(transaction).0, transaction.cost().bytes);
+            transaction.orders().len() <= 1 && BYTES.may_use_reserve(&self.bytes, usage, bytes)
         };
-        Self::is_large(transaction) && !may_use_reserve()
+        Self::is_large(transaction) && !is_occasional()
     }
 
     /// Whether the transaction is within the limits now. This reads a few numbers and changes nothing,

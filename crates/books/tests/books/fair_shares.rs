@@ -314,3 +314,16 @@ fn all_that_a_source_lets_out_can_be_passed_on_without_holding_up_its_lane() {
     assert!(net.sent(B, C) > 900, "{}", net.sent(B, C));
     assert_eq!(net.cursor(A, B), net.sent(A, B));
 }
+
+#[test]
+fn only_a_large_batch_or_a_repeated_large_message_is_bulk() {
+    let mut net = crowded();
+    let is_bulk = |net: &Network, orders: Vec<Order>| {
+        net.of(A).rate_limiter().is_bulk(&next(net, ALICE, Action::Send(orders)))
+    };
+    assert!(!is_bulk(&net, vec![transfer(B, BOB, 1); 500]));
+    assert!(is_bulk(&net, vec![transfer(B, BOB, 1); 5000]));
+    assert!(!is_bulk(&net, vec![notice(MAX_DATA)]));
+    act(&mut net, ALICE, Action::Send(vec![notice(MAX_DATA)]));
+    assert!(is_bulk(&net, vec![notice(MAX_DATA)]));
+}
