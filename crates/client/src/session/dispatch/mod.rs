@@ -52,7 +52,7 @@ impl Timing {
         let ms = Duration::from_millis;
         let slow = ms(120) + 2 * tick + 5 * round_trip;
         Self {
-            batching_delay: (tick / 5).clamp(ms(1), ms(7)),
+            batching_delay: (tick / 12).clamp(ms(1), ms(7)),
             window: slow * 3 / 2,
             short_timeout: slow * 2 / 3,
             timeout: slow * 4,
