@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, ensure};
 use tidewater_books::Block;
 use tidewater_proof::{
-    Checkpoint, Committee, Conviction, Digest, Epoch, Evidence, Header, Height, LedgerId, Vote,
+    Checkpoint, Committee, Conviction, Digest, Epoch, Era, Evidence, Header, Height, LedgerId, Vote,
 };
 use tidewater_store::Store;
 
@@ -35,6 +35,8 @@ pub struct Referee {
     pub chains: [Chain; 2],
     pub engines: Engines,
     pub votes: Votes,
+    /// What each honest validator first signed at each height, in whichever epoch.
+    voted: BTreeMap<(u16, LedgerId, (Era, Height)), Digest>,
     pub corrupt: BTreeSet<String>,
     /// What the evidence of relayers and ledgers proves.
     pub convictions: Vec<Conviction>,
@@ -54,6 +56,7 @@ impl Referee {
             chains: LEDGERS.map(|ledger| Chain::new(rules.charter(ledger))),
             engines: Engines::default(),
             votes: Votes::default(),
+            voted: BTreeMap::new(),
             corrupt: rules.corrupt.iter().map(|number| format!("validator/{number}")).collect(),
             convictions: Vec::new(),
             forked: None,
@@ -118,8 +121,10 @@ impl Referee {
         if !self.corrupt.contains(&format!("validator/{number}")) {
             let is_final = is_final(&self.finals, &vote.checkpoint);
             ensure!(is_final, "validator {number} signed what is not final, at {source}/{height}");
+            let (digest, place) = (vote.checkpoint.digest(), vote.checkpoint.position());
+            let first = *self.voted.entry((number, source, place)).or_insert(digest);
             ensure!(
-                self.votes.is_sole(vote),
+                self.votes.is_sole(vote) && first == digest,
                 "validator {number} signed twice at {source}/{height}"
             );
         }

@@ -196,8 +196,18 @@ fn check_one_branch_is_certified(world: &World, trunk: &Checkpoint) -> Result<()
         let certificate = Certificate::from_votes(checkpoint.clone(), committee, votes)?;
         certified.extend(certificate.verify(committee).is_ok().then_some(checkpoint));
     }
-    let heights = BTreeSet::from_iter(certified.iter().map(|checkpoint| checkpoint.height));
-    ensure!(heights.len() == certified.len(), "two certificates formed for one height");
+    // No light client accepts an epoch's certificates unless the handover into it has a certificate.
+    let is_acceptable = |it: &&&Checkpoint| {
+        let hands_over = |to: &&Checkpoint| {
+            to.next.is_some() && to.epoch.next() == it.epoch && to.height < it.height
+        };
+        it.epoch <= trunk.epoch || certified.iter().any(hands_over)
+    };
+    let heights = Vec::from_iter(certified.iter().filter(is_acceptable).map(|it| it.height));
+    ensure!(
+        BTreeSet::from_iter(&heights).len() == heights.len(),
+        "two certificates formed for one height"
+    );
     for (a, b) in certified.iter().flat_map(|a| certified.iter().map(move |b| (a, b))) {
         let clash = Clash::between(a, b).filter(|_| a.epoch == b.epoch);
         ensure!(clash.is_none(), "two certificates formed that clash: {clash:?}");
