@@ -96,7 +96,7 @@ and 187, 195, 186, 148, 230 and 136 after; the cores' median was 15.2 against 16
 We know of no way in which they would slow small blocks, but it needs measuring on a quiet machine.
 
 There, with these and other changes, `steady.toml` had a p99 of 127 ms in 13.6 cores, against 124 in 13.9, and [a longer gathering](pace.md#looking-for-the-next-millisecond) explains two of the three milliseconds.
-`outage.toml` took [11.4 to 14.6 s](../docs/performance.md#twelve-million-messages).
+`outage.toml` took [11.4 to 14.6 s](earlier-figures.md#twelve-million-messages).
 
 ## Not taken
 

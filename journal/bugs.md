@@ -311,3 +311,19 @@ nothing new in an epoch that it has left.
 - **The audit began while hostile users' last transactions were still arriving**, and once reported messages as not applied. It now waits until the lanes have been still for two seconds. No check changed.
 - **A test of forged handovers timed out once.** It sent each handover once, and a handover is refused while the one before it has not been executed everywhere. We did not reproduce the failure in eight runs, so
   that cause is inferred. The test now waits until each is accepted. A second reader found it as strict on its claim, and the change to the audit too.
+
+## A second reading of changed tests
+
+Someone who had written none of them read every change to an existing test between `b62425a` and `9348a4b`.
+
+- **Undone:** the bench's [lower shared rates](hostile-users-at-full-rate.md#the-disk-was-the-limit), a halved bound on how full fifty accounts make the mempool, rotations that were drawn only early in a random scenario, and a latency expectation that held when nothing was measured.
+- **Weaker, because the product's rule changed:** a captured ledger may have 81 calls passed on and not 65, a mempool share holds twice as much, and a slow validator signs a sample of the heights and not the newest.
+- **Not covered:** the simulation's relayers claim as strangers, so it does not exercise the ranks of listed and reliable relayers.
+
+Later, one test's filler was cut from 20,000 messages to the new limit of 8,192. It still sends until the history is pruned.
+
+**A download could buffer 192 MiB from each peer**, by its own unit test, which had been failing. It now drops what an answer holds beyond 12 MiB.
+
+**Seed 298 failed with "two certificates formed for one height", and the check was wrong.** The source had forked, and only one branch handed over. The old committee certified height 14 of the other branch,
+and the new one had a quorum's votes for height 14 of its own, with no honest signer in common. That handover can never be certified, so no verifier accepts the second. The check now counts only epochs that a certified handover begins.
+A second reader agreed, and had us add a direct check that no honest validator signs two checkpoints at one height, in whichever epochs.

@@ -28,7 +28,7 @@ leaves the prices, the destination's budget and the mempool's shares, so it is s
 | with the limits, the machine full, 8 s | 568 ms | 392 ms | 3.0 GB | 0.5 GB | audit clean |
 | without, the machine full, 8 s | 23,020 ms | 20,939 ms | 12.1 GB | 9.2 GB | 3.7 million messages undelivered after 20 s |
 
-**At full size it has still not passed.** Every play shared the machine with builds. Two had the present attackers, and 20 s of attack.
+**At full size it still did not pass.** Every play shared the machine with builds. Two had the present attackers, and 20 s of attack.
 Both audits were clean.
 
 | cores for the network, the load and the attackers | end-to-end p99 | worst lane | the network's memory |
@@ -39,6 +39,29 @@ Both audits were clean.
 In the second, the p99 was about 77 ms before the attack. Most of the wait was from final to applied (591 ms at the p99), leaders changed
 about 27 times, and the attackers had 3.4 million messages applied, against the payers' 0.5 million. From two ledgers we estimate that the scenario
 needs about 30 of 32 cores. So a quiet machine may not be enough, and the bulk senders' messages are the next thing to bound.
+
+## The disk was the limit
+
+These are single runs with 12 to 16 s of attack, on the same machine when little else ran. The disk's rate is over eight of those seconds.
+
+| code | folders | end-to-end p99 | written, MB a second |
+| --- | --- | --- | --- |
+| at most 8,192 messages in a transaction | disk | 496 | about 300, by the folders' growth |
+| and 0.2 of a core for callers without credit | memory | 279 | |
+| and at most 1,280 KiB in a transaction | memory | 127 | |
+| the same | disk | 412 | 355 |
+| and a congested ledger refuses bulk, unless the reserve takes it | disk | 319 | 307 |
+| and the reserve then takes only single messages | disk | **261** | 333 |
+
+With the folders in memory the scenario passed, so the processors were not the limit, as we had estimated. Each byte that a bulk sender gets in is written twelve times: in the source's block, in its outbox and in
+the destination's block, on four replicas each. All 24 replicas share one disk of about 350 MB a second here, and a payment's seven syncs wait behind those writes.
+
+A configured rate cannot know what the disk has to spare at the moment. So a replica whose blocks take over 20 ms, and whose last transactions included a small one, now tells large ones to try later.
+An occasional single large message is exempt, as it is from the shared rate. Fifty accounts that send only such messages could still take two fifths of the rate, and 128 accounts all of it; the scenario's attackers do not try that.
+The last two rows differ by no more than such runs vary. [performance.md](../docs/performance.md) has full runs.
+
+**A change that we undid.** We also had the bench size the shared rates for the busiest ledger's share of the load, and not for all of it (`543a3dc`). The p99 was then 221 ms.
+A second reader objected that this weakens the attack in a failing scenario, and does not mend the system. That is right, and the bench sizes them as before.
 
 ## The review's seven findings
 
@@ -66,9 +89,9 @@ grouping by prefix does not help it.
 
 ## What is left
 
-- An attacker with addresses in hundreds of /16 prefixes still shares 0.4 of a core equally with a caller that has not paid
+- An attacker with addresses in hundreds of /16 prefixes still shares 0.2 of a core equally with a caller that has not paid
   lately, and 0.1 with that caller's handshake. A relayer is such a caller until its first handshake after a replica's restart.
 - Beyond 512 hostile sponsors, each adds 1/32 of an allowance to the default rates.
-- A message counts for 48 bytes, so the rate that the bench sets for 20,000 payments a second lets a bulk sender put up to 175,000
-  messages a second through each ledger, 65,536 at a time. Those go by way of claims, and the payments behind them wait.
-  A lower limit on one transaction's messages would shorten that wait, but changes the format.
+- A large batch waits for as long as its ledger is congested and has small senders, however honest it is.
+- A bad signature suspends its connection, but in processor time it still costs us more than its sender.
+- Accounts cannot be given back. Contracts and their storage can.

@@ -51,7 +51,10 @@ Each cell is the p99 from send to receipt in three alternating runs, and the med
 
 The gain from whole bundles is within the noise of these runs, except perhaps in the third row.
 
-The default stays at 40 ms. An interval of 32 gains 6 ms for 2.3 cores, and is close to the point at which this machine saturates. The slow days need that slack.
+**The client gathered transactions for 7 ms**, all of which adds to the p99. On a machine with AVX-512, in single runs, 2.5 ms gave a p99 of 67 ms in 14.5 cores, against 71 in 13.8.
+It now gathers for a twelfth of the interval. With the short delay, that machine had 58 ms in 17.9 cores at an interval of 30, and 69 ms in 21.5 cores at 24, where its quiet seconds had 52.
+
+The default stays at 40 ms. An interval of about 30 gains 6 to 9 ms for about three cores, and is close to the point at which these machines saturate. The slow days need that slack.
 
 ## Wrong guesses
 
@@ -63,7 +66,7 @@ The default stays at 40 ms. An interval of 32 gains 6 ms for 2.3 cores, and is c
 
 ## Why the target is missed
 
-The p99 is the interval, 32 ms for the round, about 3 ms of batching in the client, and the round's own spread. A p99 of 50 ms needs an interval of about 15 ms.
+The p99 is the interval, 32 ms for the round, the client's batching, and the round's own spread. A p99 of 50 ms needs an interval of about 15 ms.
 A round costs about 300 ms of processor time, so that interval would take 20 cores for the rounds alone. The skeleton's round costs 60 ms.
 
 The difference has no single cause. One profile of 13.7 cores, with AVX-512 and an interval of 32 ms on a busy machine:
@@ -82,3 +85,8 @@ The difference has no single cause. One profile of 13.7 cores, with AVX-512 and 
 | the attackers | 1.8 |
 
 We estimate, without having built it, that plain framed TLS in place of gRPC on the hot streams would save a tenth. It would end the rule that anybody can write a relayer with a stock gRPC library.
+
+## Lines and constants
+
+The path was meant to shrink, and it grew. Without tests, the replica, client, relayer and committee had 16,231 lines at `aace26a`, and have 22,997 at `7ba41b9`. That includes this round's work on captured ledgers and hostile users.
+They had 211 constants and have 206, but only because 82 timers became fields of a `timing.rs` in each role. The client's timers and most limits on sizes are still constants beside their code.
