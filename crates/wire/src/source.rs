@@ -50,8 +50,9 @@ pub struct AwaitedHandover {
 /// A source's changes of committee.
 #[derive(Clone, Debug, Default)]
 pub struct Handovers {
-    /// Oldest first. **Not verified**: only the holder of the committee before can do that. They
-    /// come from several replicas, so an epoch may have several, those that f + 1 report first.
+    /// Those whose certificate is final on the source, oldest first. That is never one replica's word:
+    /// validators erase keys on it. The signatures are **not verified**, since only the holder of
+    /// the committee before can do that.
     pub certified: Vec<Handover>,
     /// Those that await their certificate, oldest first.
     pub awaited: Vec<AwaitedHandover>,

@@ -96,7 +96,7 @@ impl Destination for StandIn {
         let enough = |lists: &[_]| lists.len() >= quorum(self.replicas.len());
         let lists = self.replicas.gather(question, enough).await?;
         // A lane that took a forgery takes nothing true after it, so honest replicas soon agree.
-        Ok(Testimony::of(&self.replicas, lists.len()).sift(lists, |_| false))
+        Ok(Testimony::of(&self.replicas).sift(lists, |_| false))
     }
 
     fn reliances(&self, from: Height) -> BoxStream<'static, (Height, Vec<Reliance>)> {

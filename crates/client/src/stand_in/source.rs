@@ -143,7 +143,7 @@ impl StandIn {
     }
 
     fn sift_handovers(&self, replies: Vec<pb::HandoversReply>, from: Epoch) -> Handovers {
-        let testimony = Testimony::of(&self.replicas, replies.len());
+        let testimony = Testimony::of(&self.replicas);
         let lists = replies.iter().map(|reply| reply.certified.clone());
         let mut certified: Vec<Handover> = testimony.sift(lists.collect(), |_| false);
         certified.retain(|handover| handover.epoch() >= from);

@@ -1,12 +1,13 @@
 //! Sifts the replicas' lists of things that hold committees, before any is decoded.
 //!
-//! Keys are slow to decode. So what f + 1 replicas list comes first, and of the rest only a few
-//! small items are read. Once a quorum has answered, the true items will be listed by f + 1, now or soon.
+//! An item counts if f + 1 replicas list it, since then an honest one has it in its final state.
+//! On one replica's word an item counts only if it proves its own finality. Keys are slow to decode,
+//! so only a few small ones of those are read.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use tidewater_proof::{Decode, quorum};
+use tidewater_proof::Decode;
 
 use crate::replicas::Replicas;
 
@@ -15,17 +16,14 @@ const LONE: usize = 4;
 
 pub struct Testimony {
     witnesses: usize,
-    is_quorate: bool,
     /// The most keys in an item that is read on one replica's word.
     keys: usize,
 }
 
 impl Testimony {
-    /// For the lists of so many of `replicas`.
-    pub fn of(replicas: &Replicas, lists: usize) -> Self {
-        let (is_quorate, keys) =
-            (lists >= quorum(replicas.len()), 2 * replicas.genesis.committee.len());
-        Self { witnesses: replicas.witnesses(), is_quorate, keys }
+    /// For the lists of `replicas`.
+    pub fn of(replicas: &Replicas) -> Self {
+        Self { witnesses: replicas.witnesses(), keys: 2 * replicas.genesis.committee.len() }
     }
 
     /// The items to believe in. `is_signed_whole` tells those that need no second witness.
@@ -43,7 +41,7 @@ impl Testimony {
         let lone =
             lists.iter().flat_map(|list| list.iter().filter(|it| !is_vouched(it)).take(LONE));
         let lone = lone.flat_map(|item| T::with_keys_up_to(self.keys, item.clone()));
-        vouched.chain(lone.filter(|item| !self.is_quorate || is_signed_whole(item))).collect()
+        vouched.chain(lone.filter(is_signed_whole)).collect()
     }
 }
 
@@ -55,7 +53,7 @@ mod tests {
     use super::*;
 
     fn sift(lists: Vec<Vec<Bytes>>) -> Vec<Committee> {
-        Testimony { witnesses: 2, is_quorate: lists.len() >= 3, keys: 8 }.sift(lists, |_| false)
+        Testimony { witnesses: 2, keys: 8 }.sift(lists, |_| false)
     }
 
     fn renamed(to: usize) -> Bytes {
@@ -75,7 +73,14 @@ mod tests {
     }
 
     #[test]
+    fn one_replica_is_not_believed_however_slow_the_others_are() {
+        assert_eq!(sift(vec![vec![renamed(0)], vec![]]), []);
+        assert_eq!(sift(vec![vec![renamed(0), renamed(0)]]), []);
+    }
+
+    #[test]
     fn a_liar_gets_only_a_few_small_committees_decoded() {
+        let sift = |lists| Testimony { witnesses: 2, keys: 8 }.sift::<Committee>(lists, |_| true);
         assert_eq!(sift(vec![(0..20).map(renamed).collect()]).len(), LONE);
         assert_eq!(sift(vec![vec![committee(0..9).to_bytes()]]), []);
     }
