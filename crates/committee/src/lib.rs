@@ -15,12 +15,12 @@
 
 mod bls_schedule;
 mod collector;
+mod committee_sync;
 mod durable_file;
 mod follower;
 mod journal;
 mod pledges;
 mod proposal;
-mod reading;
 mod roster;
 mod rotation;
 mod rotation_client;
@@ -34,13 +34,13 @@ mod voting;
 
 pub use bls_schedule::BlsSchedule;
 pub use collector::{Collector, Outcome};
+pub use committee_sync::{SharedChain, read_roster};
 pub use follower::{Finding, Follower, Pace, follow};
 pub use journal::{
     Damage, Durable, Journal, JournalError, JournalFile, Medium, journal_length, new_journal,
 };
 pub use pledges::{Declined, Pledges};
 pub use proposal::{ProposalError, ProposalFile};
-pub use reading::read_roster;
 pub use roster::Roster;
 pub use rotation::{
     Ballot, CommitteeChain, Offer, Phase, Prepared, Reply, Report, Request, Rotation, Synced,

@@ -1,7 +1,7 @@
 //! One source's committees in its newest known era, epoch by epoch.
 //!
 //! Promises that each was named by the one before it, in a valid [`CommitteeChange`], or by the source's governors.
-//! A certified handover in it is valid, but only the source can say that it holds it.
+//! A complete handover in it is valid, and final on the source.
 //! The proof of a later era replaces all of it.
 
 use std::{
@@ -14,6 +14,8 @@ use tidewater_proof::{
     PublicKey, RecoveryProof, Term,
 };
 use tidewater_wire::{AwaitedHandover, Contact, Handovers, ValidatorInfo};
+
+use crate::CommitteeChain;
 
 /// How an epoch ended.
 #[derive(Clone, Debug)]
@@ -180,6 +182,11 @@ impl Roster {
     /// The verified decisions that the source has carried out, oldest first.
     pub fn changes(&self) -> impl Iterator<Item = &CommitteeChange> {
         self.changes.values()
+    }
+
+    /// The change on `chain` that the source must carry out next.
+    pub fn change_due<'a>(&self, chain: &'a CommitteeChain) -> Option<&'a CommitteeChange> {
+        chain.change(self.epoch()).filter(|it| it.proposal.sitting == self.sitting().digest())
     }
 
     /// The committees whose votes may still be needed, oldest first.

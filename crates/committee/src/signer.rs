@@ -10,8 +10,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tidewater_proof::{
-    Checkpoint, CommitteeChange, Digest, Encode, Epoch, Final, Genesis, Height, LedgerId,
-    PublicKey, Seat, Vote, VoteKey,
+    Checkpoint, Digest, Encode, Final, Genesis, Height, LedgerId, PublicKey, Seat, Vote, VoteKey,
 };
 
 use crate::{
@@ -167,11 +166,6 @@ impl Signer {
         if chain.anchor() != self.chain.anchor() || chain.epoch() > self.chain.epoch() {
             self.chain = chain.clone();
         }
-    }
-
-    /// The first change from epoch `from` on that `source` is not known to have carried out.
-    pub fn change_due(&self, source: LedgerId, from: Epoch) -> Option<&CommitteeChange> {
-        self.chain.change(self.roster(source)?.epoch().max(from).max(self.chain.anchor().epoch))
     }
 
     /// The lower median of the heights that it has signed, which no one source can raise.

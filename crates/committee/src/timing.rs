@@ -25,12 +25,8 @@ pub struct Timers {
     pub attempt_growth: Duration,
     /// How long a request about a change of committee may take.
     pub rotation_request_timeout: Duration,
-    /// How much later each seat sends a decided change to the ledgers than the seat before it.
-    pub change_stagger: Duration,
-    /// The first pause before such a change is sent again.
-    pub first_change_retry: Duration,
-    /// The longest such pause.
-    pub last_change_retry: Duration,
+    /// How often each sitting member is asked whether a change has been decided.
+    pub change_poll: Duration,
     /// The pause before evidence is offered to a ledger again.
     pub evidence_retry: Duration,
     /// How often a validator checks whether its key may be erased.
@@ -75,9 +71,7 @@ pub const TIMERS: Timers = Timers {
     first_attempt: Duration::from_secs(2),
     attempt_growth: Duration::from_millis(500),
     rotation_request_timeout: Duration::from_secs(3),
-    change_stagger: Duration::from_millis(100),
-    first_change_retry: Duration::from_millis(250),
-    last_change_retry: Duration::from_secs(8),
+    change_poll: Duration::from_secs(1),
     evidence_retry: Duration::from_millis(500),
     retirement_poll: Duration::from_secs(1),
     header_save_interval: Duration::from_secs(3),

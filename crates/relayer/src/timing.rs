@@ -20,7 +20,7 @@ pub struct Timers {
     pub patient_hedge: Duration,
     /// A rescue says nothing about the next one after this long.
     pub rescue_memory: Duration,
-    /// The pause before a handover is sent to a destination again.
+    /// The pause before a handover or a change of committee is sent to a ledger again.
     pub handover_retry: Duration,
     /// How long a certificate waits for its messages to arrive on the source's stream.
     pub message_stream_wait: Duration,

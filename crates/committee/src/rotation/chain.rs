@@ -75,6 +75,17 @@ impl CommitteeChain {
         changes.into_iter().for_each(|change| _ = self.extend(change));
     }
 
+    /// Becomes `other` if that is this same chain, only longer, and says whether it is.
+    pub fn merge(&mut self, other: &Self) -> bool {
+        let is_longer = other.epoch() > self.epoch()
+            && other.anchor == self.anchor
+            && other.contains(self.epoch(), self.sitting().digest());
+        if is_longer {
+            self.changes = other.changes.clone();
+        }
+        is_longer
+    }
+
     /// Where the chain starts.
     pub fn anchor(&self) -> &TrustAnchor {
         &self.anchor
@@ -125,7 +136,7 @@ impl CommitteeChain {
         (last < self.epoch()).then_some(last)
     }
 
-    pub(super) fn genesis(&self) -> &Arc<Genesis> {
+    pub(crate) fn genesis(&self) -> &Arc<Genesis> {
         &self.genesis
     }
 

@@ -1,19 +1,17 @@
 //! Erases the vote key of a validator that has left the committee.
 //!
 //! A destination that has not yet followed the handover still trusts that key, so it must not outlive
-//! its use. It is erased once every source has confirmed that it holds the certificates which cannot be
-//! made without it, or else at the deadline in genesis, so that no ledger can keep it alive. Only the
+//! its use. It is erased once the certificates that cannot be made without it are final on every
+//! source, or else at the deadline in genesis, so that no ledger can keep it alive. Only the
 //! validator's own chain of committees starts either. Copies of the key are out of reach.
 
 use std::{io, path::PathBuf};
 
-use tidewater_proof::{LedgerId, Submission};
-use tidewater_wire::Relayed;
 use tokio::time::sleep;
 
 use super::{Config, Node, rotation_task::now_ms};
+use crate::durable_file;
 use crate::timing::TIMERS;
-use crate::{Roster, durable_file};
 
 /// Tells a restart that the key is missing on purpose. It lies beside the key, and so outlives a lost disk.
 fn marker(config: &Config) -> PathBuf {
@@ -37,7 +35,7 @@ pub(super) async fn await_and_erase(node: &Node, config: &Config) -> io::Result<
         return Ok(());
     };
     let confirmed = async {
-        while !sources_confirm(node).await {
+        while node.voter.with_signer(|it| Some(it.is_retired())) != Some(true) {
             sleep(TIMERS.retirement_poll).await;
         }
     };
@@ -63,20 +61,4 @@ pub(super) async fn await_and_erase(node: &Node, config: &Config) -> io::Result<
     durable_file::erase(&config.vote_key)?;
     tracing::info!("retired: the vote key is erased; this process can be stopped");
     Ok(())
-}
-
-/// One replica can show a handover that its ledger does not hold. "Redundant" takes an honest one.
-async fn sources_confirm(node: &Node) -> bool {
-    if node.voter.with_signer(|it| Some(it.is_retired())) != Some(true) {
-        return false;
-    }
-    let handovers = |source: LedgerId| node.voter.with_roster(source, Roster::handovers);
-    for source in &node.destinations {
-        for handover in handovers(source.ledger()).unwrap_or_default() {
-            if source.submit(Submission::Handover(handover)).await != Relayed::Redundant {
-                return false;
-            }
-        }
-    }
-    true
 }

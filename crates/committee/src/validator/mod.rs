@@ -5,7 +5,6 @@
 //! Stops at the first failed write, before the vote that depended on it leaves.
 
 mod bulletin;
-mod change_sender;
 mod config;
 mod diary;
 mod dossier;
@@ -199,7 +198,6 @@ pub async fn run(
             serving,
             node.voter.publish_bls_votes(),
             node.clone().watch_sources(&metrics, forks),
-            change_sender::send_changes(&node),
             passing::pass_on(&node, &dialer),
             standby::stand_by(&node, &dialer, &missed),
             node.dossier.pass_on(&node.destinations)

@@ -105,6 +105,9 @@ async fn follow_handovers(
             for handover in newer.handovers().into_iter().filter(|it| !told.contains(it)) {
                 tell_without_loss(context, News::Handover(Box::new(handover))).await;
             }
+            let mut chain = context.chain.get();
+            chain.extend_with(newer.changes());
+            context.chain.merge(&chain);
             roster.send_replace(newer);
         }
         sleep(TIMERS.handover_poll).await;

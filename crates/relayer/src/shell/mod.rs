@@ -4,6 +4,7 @@
 
 mod borrowing;
 mod carrying;
+mod committee_changes;
 mod config;
 mod filing;
 mod folder;
@@ -18,7 +19,7 @@ pub use config::{Config, Error};
 use folder::Folder;
 use futures::FutureExt;
 use meters::Meters;
-use tidewater_committee::Roster;
+use tidewater_committee::{Roster, SharedChain};
 use tidewater_proof::{
     Certificate, Certified, Era, Evidence, Genesis, Handover, Height, LedgerId, RecoveryProof,
 };
@@ -69,6 +70,7 @@ struct Progress {
 /// What all tasks share.
 struct Context {
     genesis: Arc<Genesis>,
+    chain: SharedChain,
     sources: Vec<Arc<dyn Source>>,
     /// The sources that this relayer carries and watches. Of the others it follows only the committees.
     served: Vec<LedgerId>,
@@ -145,6 +147,7 @@ pub async fn run(
     // Senders take turns, so a ledger that shows much evidence delays a monitor's by a piece or two.
     let (evidence, for_filing) = mpsc::channel(1);
     let context = Context {
+        chain: genesis.clone().into(),
         genesis,
         sources,
         served,
@@ -172,6 +175,8 @@ pub async fn run(
             () = carrying => Ok(()),
         }
     });
+    let (chain, dialer) = (context.chain.clone(), config.dialer()?);
+    tasks.spawn(async move { chain.follow_validators(&dialer).map(Ok).await });
     tasks.spawn(filing::file(context.clone(), for_filing));
     tasks.spawn(borrowing::borrow(context.clone(), config.dialer()?).map(Ok));
     tasks.spawn(filing::visit_validators(context.clone(), config.dialer()?).map(Ok));
@@ -180,6 +185,7 @@ pub async fn run(
     }
     for ledger in context.genesis.ledger_ids() {
         tasks.spawn(monitor::poll_destination(context.clone(), ledger).map(Ok));
+        tasks.spawn(committee_changes::submit_to(context.clone(), ledger).map(Ok));
         tasks.spawn(listening::to_source(context.clone(), ledger).map(Ok));
         tasks.spawn(listening::to_destination(context.clone(), ledger));
     }

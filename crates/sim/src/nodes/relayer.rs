@@ -6,7 +6,7 @@ use anyhow::Result;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use tidewater_committee::{Outcome, Roster, SourceAggregator};
+use tidewater_committee::{CommitteeChain, Outcome, Reply, Request, Roster, SourceAggregator};
 use tidewater_proof::testing::identity_key;
 use tidewater_proof::{
     Attestation, Certificate, Conviction, Epoch, Era, Evidence, Excerpt, Handover, Height, Lane,
@@ -45,6 +45,7 @@ struct Followed {
 
 struct Relayer {
     caller: Caller,
+    chain: CommitteeChain,
     courier: Courier,
     ledgers: [Followed; 2],
     dossier: Dossier,
@@ -64,7 +65,8 @@ pub async fn live(caller: Caller, mut mailbox: Mailbox) -> Result<()> {
     });
     let (courier, dossier, calls) =
         (Courier::new(&genesis), Dossier::default(), Default::default());
-    let mut relayer = Relayer { caller, courier, ledgers, dossier, calls };
+    let chain = CommitteeChain::from_genesis(&genesis);
+    let mut relayer = Relayer { caller, chain, courier, ledgers, dossier, calls };
     let (mut letters, mut repeat_at) = (Vec::new(), world.now());
     loop {
         tokio::select! {
@@ -76,6 +78,7 @@ pub async fn live(caller: Caller, mut mailbox: Mailbox) -> Result<()> {
         letters.drain(..).for_each(|(from, letter)| relayer.on_letter(from, letter));
         if repeat_at <= world.now() {
             repeat_at = world.now() + REPEAT;
+            relayer.ask_for_change();
             LEDGERS.into_iter().for_each(|source| relayer.repeat(source));
         }
         LEDGERS.into_iter().for_each(|source| relayer.collect_and_monitor(source));
@@ -95,6 +98,7 @@ impl Relayer {
                         .on_vote(from, vote.clone());
                 }
             }
+            (Letter::RotationReply(Reply::Decided(change)), _) => _ = self.chain.extend(change),
             (Letter::Checkpoint(finality, excerpts), _) => {
                 let (header, source) =
                     (&finality.header, &mut self.ledgers[finality.header.ledger.index()]);
@@ -135,6 +139,7 @@ impl Relayer {
             Answer::Claim(lane, grant) => self.courier.on_claim(now, lane, grant),
             Answer::Roster(roster) => {
                 let roster = *roster;
+                self.chain.extend_with(roster.changes());
                 let followed = &mut self.ledgers[roster.source().index()];
                 if let Some(proof) =
                     roster.recovery().filter(|_| roster.era() > followed.aggregator.roster().era())
@@ -165,10 +170,19 @@ impl Relayer {
         self.courier.on_handover(handover);
     }
 
-    /// Presses on with what is unfinished: a source's handovers, and freezing its lane.
+    fn ask_for_change(&self) {
+        let (epoch, committee) = (self.chain.epoch(), self.chain.sitting().digest());
+        let request = Letter::RotationRequest(Request { epoch, committee, offer: None });
+        self.caller.world.post(self.caller.me, Name::is_validator, request);
+    }
+
+    /// Presses on with what is unfinished: a source's changes and handovers, and freezing its lane.
     fn repeat(&mut self, source: LedgerId) {
         let (Caller { world, me }, followed) = (self.caller.clone(), &self.ledgers[source.index()]);
         let roster = followed.aggregator.roster().clone();
+        if let Some(change) = roster.change_due(&self.chain) {
+            world.submit(me, source, Submission::CommitteeChange(change.clone()));
+        }
         if (roster.era(), roster.settled()) < followed.term {
             self.call(async |caller| {
                 caller.read_roster(roster).await.ok().map(Box::new).map(Answer::Roster)

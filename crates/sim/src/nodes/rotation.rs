@@ -5,11 +5,9 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use tidewater_committee::{Reply, Rotation, Signer, Synced};
-use tidewater_proof::{Epoch, Submission};
 
 use super::Caller;
 use crate::net::{Letter, Name};
-use crate::world::LEDGERS;
 
 pub struct RotationNode {
     caller: Caller,
@@ -48,20 +46,13 @@ impl RotationNode {
         }
     }
 
-    /// Polls the other members while a proposal is undecided, and submits the change to a ledger that lacks it.
+    /// Polls the other members while a proposal is undecided.
     pub fn repeat(&mut self, signer: &mut Signer) {
         let (synced, Caller { world, me }) = (self.step(signer), &self.caller);
         let founders = (0..world.genesis.committee.len() as u16).filter(|_| synced.is_deciding());
         for peer in founders.map(|number| Name::Validator { number, twin: false }) {
             let request = synced.request(self.last_replies.get(&peer));
             world.post(*me, |to| to == peer && to != *me, Letter::RotationRequest(request));
-        }
-        for ledger in LEDGERS {
-            if let Some(change) =
-                signer.change_due(ledger, Epoch(0)).filter(|_| world.dice.percent(20))
-            {
-                world.submit(*me, ledger, Submission::CommitteeChange(change.clone()));
-            }
         }
     }
 
