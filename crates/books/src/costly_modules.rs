@@ -15,12 +15,13 @@ pub struct CostlyModule {
 }
 
 /// The host functions and their types.
-const HOST: [(&str, &str); 5] = [
+const HOST: [(&str, &str); 6] = [
     ("time_ms", "(result i64)"),
     ("input", "(param i32 i32)"),
     ("get", "(param i32 i32 i32 i32) (result i32)"),
     ("set", "(param i32 i32 i32 i32)"),
     ("reply", "(param i32 i32)"),
+    ("call", "(param i32 i64 i32 i32)"),
 ];
 
 /// A module with `pages` of memory, further `fields`, and a handler with this `body`.
@@ -51,6 +52,14 @@ pub fn plain_loop() -> CostlyModule {
 pub fn largest_reply() -> CostlyModule {
     let bytes = MAX_FUEL / 17;
     module("largest reply", 1, "", &format!("(call $reply (i32.const 0) (i32.const {bytes}))"))
+}
+
+/// A module that passes each call on, with the fuel that is left. Its input names the contract
+/// (8 bytes) and then the ledger (2 bytes), both in little-endian order.
+pub fn forwarder() -> CostlyModule {
+    let body = "(call $input (i32.const 0) (i32.const 10))
+        (call $call (i32.load16_u (i32.const 8)) (i64.load (i32.const 0)) (i32.const 0) (i32.const 0))";
+    module("forwarder", 1, "", body)
 }
 
 /// A module that stores 48 KiB under new keys in each call. It needs 20,000 fuel.

@@ -144,13 +144,15 @@ pub enum Behaviour {
     Amplify,
     Deploy,
     State,
+    Forward,
+    Bounce,
     Queries,
     Connections,
 }
 
 impl Behaviour {
     /// The behaviours of hostile users.
-    pub const OF_USERS: [Self; 9] = [
+    pub const OF_USERS: [Self; 11] = [
         Self::Junk,
         Self::Rejects,
         Self::Bulk,
@@ -158,6 +160,8 @@ impl Behaviour {
         Self::Amplify,
         Self::Deploy,
         Self::State,
+        Self::Forward,
+        Self::Bounce,
         Self::Queries,
         Self::Connections,
     ];

@@ -1,4 +1,5 @@
-//! The behaviours that submit transactions: `junk`, `rejects`, `bulk`, `compute`, `amplify`, `deploy` and `state`.
+//! The behaviours that submit transactions: `junk`, `rejects`, `bulk`, `compute`, `amplify`, `deploy`,
+//! `state`, `forward` and `bounce`.
 //!
 //! They use the nonce of a declined transaction again, so that a refusal does not weaken the attack.
 
@@ -13,7 +14,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::{StreamExt, future::join_all};
 use parking_lot::Mutex;
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use tidewater_books::{
     AccountId, Action, Asset, MAX_FUEL, MAX_ORDERS, MAX_TRANSACTION, MAX_TRANSACTION_FUEL, Order,
     Payload, Transaction, Verdict, costly_modules,
@@ -35,6 +36,9 @@ const LARGEST_JUNK_BATCH: usize = 1024;
 /// The length of a memo or notice that every destination accepts, and the most that an order takes beside it.
 const DATA: usize = 60_000;
 const ORDER_OVERHEAD: usize = 32;
+/// The messages of a `bounce` and the fuel of a `forward`, half of the time. The others are smaller.
+const BOUNCED: usize = 2700;
+const FORWARDED_FUEL: usize = 250_000;
 /// With this many unsent requests, a connection is replaced.
 const UNSENT: usize = 8;
 
@@ -91,24 +95,32 @@ impl Accounts {
         let mut modules = vec![
             (Behaviour::Amplify, costly_modules::largest_reply()),
             (Behaviour::State, costly_modules::storage_filler()),
+            (Behaviour::Forward, costly_modules::forwarder()),
         ];
         modules.extend(
             costly.into_iter().take(COSTLY_CONTRACTS).map(|module| (Behaviour::Compute, module)),
         );
         modules.retain(|(behaviour, _)| behaviours.contains(behaviour));
+        let mut wanted = Vec::from_iter(
+            destinations.iter().flat_map(|&ledger| modules.iter().map(move |it| (ledger, it))),
+        );
+        // Forwarded calls end in a loop, which burns all their fuel.
+        let sink = (Behaviour::Compute, costly_modules::plain_loop());
+        if behaviours.contains(&Behaviour::Forward) {
+            wanted.extend(network.ledgers().map(|ledger| (ledger, &sink)));
+        }
         let client = &Client::new(network, &Dialer::anonymous());
-        let deployments = destinations.iter().flat_map(|&ledger| {
-            modules.iter().enumerate().map(move |(number, (behaviour, module))| async move {
-                let (transaction, _) = self
-                    .sign(ledger, number, Action::Deploy { code: module.code.clone() }, 0)
-                    .ok()?;
+        let deployments = wanted.into_iter().enumerate().map(
+            |(number, (ledger, (behaviour, module)))| async move {
+                let action = Action::Deploy { code: module.code.clone() };
+                let (transaction, _) = self.sign(ledger, number, action, 0).ok()?;
                 let accepted =
                     timeout(DEPLOY_TIMEOUT, client.send(transaction)).await.ok()?.ok()?;
                 let Verdict::Deployed(contract) = accepted.verdict else { return None };
                 self.contracts.lock().entry((ledger, *behaviour)).or_default().push(contract);
                 Some(())
-            })
-        });
+            },
+        );
         join_all(deployments).await;
     }
 
@@ -226,6 +238,11 @@ impl<'a> Composer<'a> {
                 skipped = 1;
                 Action::Open { key: SigningKey::from_seed(rand::random()).verifying_key() }
             }
+            Behaviour::Forward => self.forwarded_call(number),
+            Behaviour::Bounce => {
+                let expired = Order { expires_ms: Some(0), ..self.order(number, transfer(0, 0)) };
+                Action::Send(vec![expired; up_to(BOUNCED, 10)])
+            }
             _ => self.calls(number),
         };
         let (transaction, sender) =
@@ -240,13 +257,29 @@ impl<'a> Composer<'a> {
     /// Calls with the most fuel to the behaviour's own contracts, or else to the example contract.
     fn calls(&self, number: usize) -> Action {
         let mut call = self.order(number, Payload::Call { fuel: MAX_FUEL, input: Bytes::new() });
-        let contracts = self.accounts.contracts.lock();
-        let own = contracts
-            .get(&(call.destination, self.user.behaviour))
-            .and_then(|it| it.choose(&mut rand::rng()));
-        call.to = own.copied().unwrap_or(AccountId(self.user.funded_accounts().end));
+        call.to = self.contract(call.destination, self.user.behaviour);
         let most = (MAX_TRANSACTION_FUEL / u64::from(MAX_FUEL)) as usize;
         Action::Send(vec![call; if rand::random() { most } else { rand::random_range(1..=most) }])
+    }
+
+    /// A call that its contract passes on to a third ledger, or back to this one if there is none.
+    fn forwarded_call(&self, number: usize) -> Action {
+        let mut call = self.order(number, transfer(0, 0));
+        let ends = [self.user.ledger, call.destination];
+        let others = self.user.network.ledgers().filter(|it| !ends.contains(it));
+        let next = others.choose(&mut rand::rng()).unwrap_or(self.user.ledger);
+        let sink = self.contract(next, Behaviour::Compute);
+        let input = [&sink.0.to_le_bytes()[..], &next.0.to_le_bytes()].concat().into();
+        call.to = self.contract(call.destination, Behaviour::Forward);
+        call.payload = Payload::Call { fuel: up_to(FORWARDED_FUEL, 4) as u32, input };
+        Action::Send(vec![call])
+    }
+
+    /// One of the contracts that were deployed on `ledger` for `behaviour`, or else the example contract.
+    fn contract(&self, ledger: LedgerId, behaviour: Behaviour) -> AccountId {
+        let contracts = self.accounts.contracts.lock();
+        let own = contracts.get(&(ledger, behaviour)).and_then(|it| it.choose(&mut rand::rng()));
+        own.copied().unwrap_or(AccountId(self.user.funded_accounts().end))
     }
 
     /// An order to one of the hostile users' own accounts, on the destination whose turn `number` is.
@@ -255,6 +288,12 @@ impl<'a> Composer<'a> {
         let to = self.accounts.senders[destination.index()][0].account;
         Order { destination, to, expires_ms: None, payload }
     }
+}
+
+/// `most` half of the time, and otherwise a number of any magnitude down to `most >> halvings`.
+fn up_to(most: usize, halvings: u32) -> usize {
+    let largest = most >> rand::random_range(0..halvings);
+    if rand::random() { most } else { rand::random_range(largest / 2..=largest) }
 }
 
 fn transfer(amount: u64, memo: usize) -> Payload {
