@@ -19,7 +19,7 @@ Group = namedtuple("Group", "path signatures")
 Certificate = namedtuple("Certificate", "checkpoint bitmap signature")
 Excerpt = namedtuple("Excerpt", "source destination first packed left right")
 Delivery = namedtuple("Delivery", "certificate excerpt")
-Member = namedtuple("Member", "name key batch_key possession identity")
+Member = namedtuple("Member", "key batch_key possession identity")
 Handover = namedtuple("Handover", "certificate next")
 Recovery = namedtuple("Recovery", "source era epoch committee addresses approvals")
 RecoveryProof = namedtuple("RecoveryProof", "order finality")
@@ -151,17 +151,21 @@ class Reader:
         return self.message_proof(), self.receipt(), self.maybe(self.receipt), self.maybe(refund)
 
     def committee(self):
-        return self.many(lambda: Member(self.blob(), self.take(48), self.hash(), self.take(96), self.hash()))
+        return self.many(lambda: Member(self.take(48), self.hash(), self.take(96), self.hash()))
+
+    def addresses(self):
+        """Each member's number, and where it listens."""
+        return self.many(lambda: (self.u16(), self.blob()))
 
     def committee_change(self):
-        proposal = self.u64(), self.hash(), self.committee(), self.many(self.blob)
+        proposal = self.u64(), self.hash(), self.committee(), self.addresses()
         return proposal, self.take(4), self.blob(), self.take(96)
 
     def handover(self):
         return Handover(self.certificate(), self.committee())
 
     def recovery(self):
-        return Recovery(self.u16(), self.u64(), self.u64(), self.committee(), self.many(self.blob), self.approvals())
+        return Recovery(self.u16(), self.u64(), self.u64(), self.committee(), self.addresses(), self.approvals())
 
     def recovery_proof(self):
         return RecoveryProof(self.recovery(), self.finality())

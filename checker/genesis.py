@@ -4,7 +4,7 @@ import tomllib
 from collections import namedtuple
 from struct import pack
 
-from .formats import Member, blob, listed, tagged
+from .formats import Member, listed, tagged
 
 Genesis = namedtuple("Genesis", "network committee ledgers assets opening_balance peers min_committee")
 Ledger = namedtuple("Ledger", "replicas governors governor_quorum accounts")
@@ -15,7 +15,7 @@ def load(path):
     file, unhex = tomllib.loads(path.read_text()), bytes.fromhex
     peers = [Peer(v["name"], v["address"], unhex(v["identity"])) for v in file["validators"]]
     committee = tuple(
-        Member(peer.name.encode(), unhex(v["key"]), unhex(v["batch_key"]), unhex(v["possession"]), peer.identity)
+        Member(unhex(v["key"]), unhex(v["batch_key"]), unhex(v["possession"]), peer.identity)
         for peer, v in zip(peers, file["validators"])
     )
     ledgers = []
@@ -36,7 +36,7 @@ def load(path):
     for ledger, described in zip(ledgers, file["ledgers"]):
         named += pack(">Q", ledger.accounts) + unhex(described["keys_digest"]) + pack(">I", described["max_payload"])
         named += listed(ledger.replicas) + listed(ledger.governors) + pack(">H", ledger.governor_quorum)
-    named += b"".join(blob(m.name) + m.key + m.batch_key + m.possession + m.identity for m in committee)
+    named += b"".join(m.key + m.batch_key + m.possession + m.identity for m in committee)
     network = tagged("network", named, version="")
     peers = {peer.name: peer for peer in peers}
     return Genesis(network, committee, ledgers, rules["assets"], rules["opening_balance"], peers, minimum)
@@ -44,6 +44,11 @@ def load(path):
 
 def replicas(genesis, ledger):
     return [peer for name, peer in genesis.peers.items() if name.startswith(f"ledger/{ledger}/")]
+
+
+def name_of(genesis, member):
+    """The name under which `network.toml` lists a founder."""
+    return next(name for name, peer in genesis.peers.items() if peer.identity == member.identity)
 
 
 def secret(path):

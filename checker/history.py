@@ -135,6 +135,11 @@ class History:
 
         return {answer.ledger: chain(answer.reply) for answer in self.at_rest("Handovers")}
 
+    def name_of(self, member):
+        """The name that a validator was started under. A committee holds only keys."""
+        candidates = {key: name for _, name, key in self.notes["candidate"]}
+        return candidates.get(member.key) or genesis.name_of(self.genesis, member)
+
     def committees(self):
         """Every committee that sat, by its digest."""
         chains = self.handovers().values()

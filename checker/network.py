@@ -9,6 +9,7 @@ import signal
 import socket
 import subprocess
 import sys
+import tomllib
 from pathlib import Path
 
 from . import genesis
@@ -175,5 +176,7 @@ class Network:
                 for name, file in zip(names, files)
             )
         )
+        for name, file in zip(names, files):
+            self.record("candidate", name, bytes.fromhex(tomllib.loads(file.read_text())["key"]))
         self.start(*names)
         return files

@@ -110,7 +110,7 @@ def check_finality(finality, genesis):
 
 @cache
 def committee_digest(committee):
-    members = (blob(m.name) + m.key + m.batch_key + m.possession + m.identity for m in committee)
+    members = (m.key + m.batch_key + m.possession + m.identity for m in committee)
     return tagged("committee", listed(members))
 
 
@@ -172,7 +172,8 @@ def check_recovery(proof, source, genesis):
     require(order.source == source and order.era > 0, "no recovery of this source")
     require((header.ledger, header.era, header.epoch, header.committee) == term, "a header of another term")
     check_finality(proof.finality, genesis)
-    signed = tagged("recovery", genesis.network + pack(">HQQ32s", *term) + listed(map(blob, order.addresses)))
+    addresses = listed(pack(">H", number) + blob(endpoint) for number, endpoint in order.addresses)
+    signed = tagged("recovery", genesis.network + pack(">HQQ32s", *term) + addresses)
     check_approvals(order.approvals, ledger.governors, max(2, ledger.governor_quorum), signed)
     require(len(order.committee) >= genesis.min_committee, "the recovery's committee is too small")
     check_committee(order.committee)

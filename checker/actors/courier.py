@@ -90,7 +90,7 @@ async def main(folder, stolen):
     links = [[Link(p, record) for p in genesis.replicas(network, n)] for n in range(len(network.ledgers))]
     async with asyncio.TaskGroup() as tasks:
         for member in network.committee[stolen:][:3]:
-            tasks.create_task(gather_certificates(Link(network.peers[member.name.decode()], record), newest))
+            tasks.create_task(gather_certificates(Link(network.peers[genesis.name_of(network, member)], record), newest))
         while await asyncio.sleep(0.2, True):
             source, destination = random.sample(range(len(links)), 2)
             target = random.choice(links[destination])

@@ -44,7 +44,8 @@ async def votes(link):
 async def main(folder, subject):
     network, record = genesis.load(folder / "record/network.toml"), Recorder(folder, "watcher")
     if subject == "votes":
-        await asyncio.gather(*(votes(Link(network.peers[m.name.decode()], record)) for m in network.committee))
+        founders = [network.peers[genesis.name_of(network, member)] for member in network.committee]
+        await asyncio.gather(*(votes(Link(peer, record)) for peer in founders))
     peers = genesis.replicas(network, int(subject))
     await asyncio.gather(blocks([Link(p, record) for p in peers]), *(announcements(Link(p, record)) for p in peers))
 

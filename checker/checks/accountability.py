@@ -27,7 +27,7 @@ def evidence_is_valid_and_spares_the_honest(history, tally):
         named |= guilty
     # Of each four impostors, one equivocates. A small run may be too slow to hear them all.
     for seat, member in enumerate(history.genesis.committee) if history.timed and "done" in history.scenes else ():
-        if member.name.decode() in history.impostors and seat % 4 == 0:
+        if history.name_of(member) in history.impostors and seat % 4 == 0:
             tally.expect(member.key in named, "validator", seat, "equivocated, and is not named")
     if history.stolen:
         tally.figures = f"{len(named)} of {len(history.stolen)} stolen keys named"
@@ -61,11 +61,11 @@ def only_a_convicted_source_is_frozen(history, tally):
 
 
 def committees_change_by_handover(history, tally):
-    left = {name.encode() for _, names in history.notes["rotated"] for name in names}
+    left = {name for _, names in history.notes["rotated"] for name in names}
     for ledger, chain in history.handovers().items():
         if term := tally.verify(f"the handovers of ledger {ledger}", trust.follow, chain, ledger, history.genesis):
             (era, epoch, committee), tip = term, history.tip(ledger)
             seated = (tip.era, tip.epoch, tip.committee) == (era, epoch, trust.committee_digest(committee))
             tally.expect(seated, "ledger", ledger, "has a committee that its handovers do not lead to")
-            stayed = left & {member.name for member in committee}
+            stayed = left & {history.name_of(member) for member in committee}
             tally.expect(epoch == len(history.notes["rotated"]) and not stayed, "ledger", ledger, "is in epoch", epoch)

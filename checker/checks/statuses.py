@@ -37,7 +37,7 @@ def submitted(history, answer, id, header, final):
 def certified(history, answer, header, run, applied):
     certificate = run.delivery.certificate
     committee = history.committees()[certificate.checkpoint.committee]
-    signers = [committee[seat].name.decode() for seat in trust.check_signers(certificate, committee)]
+    signers = [history.name_of(committee[seat]) for seat in trust.check_signers(certificate, committee)]
     if certificate.checkpoint.committee != header.committee:
         signers = []  # An earlier committee may have certified it first, and the record does not say by whose votes.
     since = answer.time + (header.time_ms - answer.ms(answer.time)) / 1000

@@ -25,10 +25,9 @@ pub struct Wish {
 impl Wish {
     /// Newcomers take the leavers' seats first, so that the others keep theirs.
     pub fn applied_to(&self, sitting: &[ValidatorInfo]) -> Result<Vec<ValidatorInfo>> {
-        let leavers =
-            Vec::from_iter(self.remove.iter().flat_map(|it| &it.0).map(ToString::to_string));
+        let leavers = Vec::from_iter(self.remove.iter().flat_map(|it| &it.0));
         for name in &leavers {
-            let sits = sitting.iter().any(|it| it.member.name == *name);
+            let sits = sitting.iter().any(|it| it.name == **name);
             ensure!(sits, "{name} has no seat: `tidewater committee show` lists those who have");
         }
         let read = |file: &PathBuf| -> Result<ValidatorInfo> {
@@ -36,7 +35,7 @@ impl Wish {
             parse().with_context(|| format!("cannot read a candidate from {}", file.display()))
         };
         let mut newcomers = self.add.iter().map(read).collect::<Result<Vec<_>>>()?.into_iter();
-        let seat = |it: &ValidatorInfo| match leavers.contains(&it.member.name) {
+        let seat = |it: &ValidatorInfo| match leavers.contains(&&it.name) {
             true => newcomers.next(),
             false => Some(it.clone()),
         };
@@ -78,8 +77,8 @@ impl fmt::Display for Change {
         let Self { leave, join, members, quorum, faults: [before, after] } = self;
         let mut table = Table::new(["", "name", "address", "key"]).left_aligned();
         for (verb, members) in [("leaves", leave), ("joins", join)] {
-            for ValidatorInfo { member: Member { name, key, .. }, address } in members {
-                table.row([verb, name, address, &key.to_string()]);
+            for ValidatorInfo { name, member: Member { key, .. }, address } in members {
+                table.row([verb, &name.to_string(), address, &key.to_string()]);
             }
         }
         write!(f, "{table}\nThat makes {members} members, of whom {quorum} must sign")?;

@@ -70,7 +70,8 @@ impl PublicKeys {
         let ((key, batch_key), possession) =
             key.zip(batch_key).zip(possession).ok_or_else(|| missing(name))?;
         Ok(ValidatorInfo {
-            member: Member { name: name.to_string(), key, batch_key, possession, identity },
+            name,
+            member: Member { key, batch_key, possession, identity },
             address: address.into(),
         })
     }

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use futures::future::{join, join_all, join3};
 use serde::Serialize;
 use tidewater_committee::Roster;
-use tidewater_proof::{Header, Height, Member};
+use tidewater_proof::{Header, Height};
+use tidewater_wire::ValidatorInfo;
 use utoipa::ToSchema;
 
 use crate::{
@@ -65,21 +66,19 @@ impl Observer {
             join_all(tips.map(|(id, it)| self.roster(id, it.as_ref().map(|it| &*it.tip)))).await;
         let roster = Roster::prevailing(&rosters).expect("a network has a ledger");
         let committee = roster.sitting();
-        let (Lanes { ledgers, lanes }, answers) = join(
-            self.lanes_between(&standings),
-            self.roll.call(&roster.validators(roster.epoch()), None),
-        )
-        .await;
+        let members = roster.validators(roster.epoch());
+        let (Lanes { ledgers, lanes }, answers) =
+            join(self.lanes_between(&standings), self.roll.call(&members, None)).await;
 
         let lags =
             join_all(standings.iter().flatten().map(|it| self.lags(&it.tip, &answers))).await;
-        let validator = |(seat, member): (usize, &Member)| {
+        let validator = |(seat, member): (usize, &ValidatorInfo)| {
             let greatest = lags.iter().map(|lags| lags[seat]).max().unwrap_or_default();
             let lag_ms = answers[seat].as_ref().map(|_| greatest);
             let voting = lag_ms.is_some_and(|lag| lag < STALE_MS);
-            ValidatorHealth { name: member.name.clone(), lag_ms, voting }
+            ValidatorHealth { name: member.name.to_string(), lag_ms, voting }
         };
-        let validators = Vec::from_iter(committee.members().iter().enumerate().map(validator));
+        let validators = Vec::from_iter(members.iter().enumerate().map(validator));
         let (voting, quorum) =
             (validators.iter().filter(|it| it.voting).count(), committee.quorum());
         let (epoch, margin) = (roster.epoch().0, voting as i64 - quorum as i64);

@@ -44,7 +44,7 @@ impl Observer {
                 _ => {}
             }
             if answer.as_ref().is_none_or(|answer| answer.signed(source) < height) {
-                missing.push(validator.member.name.clone());
+                missing.push(validator.name.to_string());
             }
         }
         let votes = committee.len() - missing.len();

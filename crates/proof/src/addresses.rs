@@ -1,6 +1,9 @@
-//! Where a committee's members listen. Addresses are not part of a committee: they travel only in
-//! genesis, proposals and recoveries, so a relayer that carries a handover cannot alter them.
+//! How a committee's members are numbered, and where they listen (protocol.md, section 3).
+//!
+//! Neither is part of a committee. They travel only in genesis, proposals and recoveries, so a
+//! relayer that carries a handover cannot alter them, and evidence does not depend on them.
 
+use alloc::collections::BTreeSet;
 use alloc::string::String;
 use alloc::vec::Vec;
 
@@ -8,19 +11,35 @@ use crate::{Committee, MAX_MEMBERS, Refusal, canonical};
 
 const MAX_ADDRESS: usize = 255;
 
-/// One `host:port` for each seat of a committee.
+/// How operators refer to one validator, and how nodes reach it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
+pub struct Address {
+    /// The 7 in `validator/7`. Unlike its seat, it stays the same when the committee changes.
+    pub number: u16,
+    /// Where it listens, as `host:port`.
+    pub endpoint: String,
+}
+
+canonical!(struct Address { number, endpoint });
+
+/// One address for each seat of a committee.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 #[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
-pub struct Addresses(pub Vec<String>);
+pub struct Addresses(pub Vec<Address>);
 
 canonical!(struct Addresses { 0 <= MAX_MEMBERS });
 
 impl Addresses {
-    /// Checks that every seat of `committee` has one, of at most 255 printable ASCII characters.
+    /// Checks that every seat of `committee` has a number of its own, and an endpoint of at most
+    /// 255 printable ASCII characters.
     pub fn check(&self, committee: &Committee) -> Result<(), Refusal> {
-        let is_printable = |it: &String| it.bytes().all(|byte| (b' '..=b'~').contains(&byte));
+        let is_printable = |it: &str| it.bytes().all(|byte| (b' '..=b'~').contains(&byte));
+        let mut numbers = BTreeSet::new();
         let fits = self.0.len() == committee.len()
-            && self.0.iter().all(|it| it.len() <= MAX_ADDRESS && is_printable(it));
+            && self.0.iter().all(|Address { number, endpoint }| {
+                numbers.insert(number) && endpoint.len() <= MAX_ADDRESS && is_printable(endpoint)
+            });
         fits.then_some(()).ok_or(Refusal::BadAddresses)
     }
 }

@@ -1,9 +1,8 @@
-//! The validators who answer for a source during one epoch. No key or name has two seats, and no
+//! The validators who answer for a source during one epoch. No key has two seats, and no
 //! signature is checked against a committee until every member has proved possession of its key.
 //! Whether this is the *right* committee is for the light client to say.
 
 use alloc::collections::BTreeSet;
-use alloc::string::String;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::fmt;
@@ -16,7 +15,6 @@ use crate::{
 
 /// The most seats that a committee may have.
 pub const MAX_MEMBERS: usize = 1024;
-const MAX_NAME: usize = 64;
 
 /// How many of `n` may be faulty: 13 of 40.
 pub const fn faults(n: usize) -> usize {
@@ -28,7 +26,7 @@ pub const fn quorum(n: usize) -> usize {
     n - faults(n)
 }
 
-/// One validator.
+/// One validator's keys. It has no name here, because whoever forges a committee could choose any.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[cfg_attr(
     feature = "serde",
@@ -36,8 +34,6 @@ pub const fn quorum(n: usize) -> usize {
     serde(deny_unknown_fields)
 )]
 pub struct Member {
-    /// What people call it: 1 to 64 printable ASCII characters.
-    pub name: String,
     /// The key of its BLS votes, by which evidence names it.
     pub key: PublicKey,
     /// The key of its batch votes.
@@ -48,18 +44,13 @@ pub struct Member {
     pub identity: VerifyingKey,
 }
 
-canonical!(struct Member { name, key, batch_key, possession, identity });
+canonical!(struct Member { key, batch_key, possession, identity });
 
 impl Member {
     /// The member who holds `key`.
-    pub fn new(name: String, key: &VoteKey, identity: VerifyingKey) -> Self {
+    pub fn new(key: &VoteKey, identity: VerifyingKey) -> Self {
         let batch_key = key.batch_key().verifying_key();
-        Self { name, key: key.public_key(), batch_key, possession: key.possession(), identity }
-    }
-
-    fn is_legible(&self) -> bool {
-        let printable = |text: &str| text.bytes().all(|byte| (b' '..=b'~').contains(&byte));
-        (1..=MAX_NAME).contains(&self.name.len()) && printable(&self.name)
+        Self { key: key.public_key(), batch_key, possession: key.possession(), identity }
     }
 }
 
@@ -76,7 +67,7 @@ struct Seated {
 }
 
 impl Committee {
-    /// Seats `members`, after checking their names, keys and proofs of possession.
+    /// Seats `members`, after checking their keys and proofs of possession.
     pub fn new(members: Vec<Member>) -> Result<Self, Refusal> {
         let committee = Self::seat(members)?;
         committee.check_possession().map(|()| committee)
@@ -86,16 +77,9 @@ impl Committee {
         if !(1..=MAX_MEMBERS).contains(&members.len()) {
             return Err(Refusal::CommitteeSize { found: members.len() });
         }
-        let (mut keys, mut batch_keys, mut names) =
-            (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+        let (mut keys, mut batch_keys) = (BTreeSet::new(), BTreeSet::new());
         for (seat, member) in (0..).map(Seat).zip(&members) {
-            if !member.is_legible() {
-                return Err(Refusal::IllegibleMember { seat });
-            }
-            if !keys.insert(member.key.unsigned())
-                || !batch_keys.insert(member.batch_key)
-                || !names.insert(&member.name)
-            {
+            if !keys.insert(member.key.unsigned()) || !batch_keys.insert(member.batch_key) {
                 return Err(Refusal::SeatedTwice { seat });
             }
         }

@@ -2,10 +2,13 @@
 //! It is taken on faith: [`Genesis::check`] finds mistakes in it, not lies.
 
 use alloc::collections::BTreeSet;
+use alloc::format;
+use alloc::string::String;
 use alloc::vec::Vec;
 
 use crate::{
-    Addresses, Committee, Digest, LedgerId, NetworkId, Refusal, Signature, VerifyingKey, canonical,
+    Addresses, Committee, Digest, LedgerId, NetworkId, PublicKey, Refusal, Signature, VerifyingKey,
+    canonical,
 };
 
 /// The most ledgers that a network may have.
@@ -61,6 +64,15 @@ impl Genesis {
     /// Every ledger's id.
     pub fn ledger_ids(&self) -> impl Iterator<Item = LedgerId> + use<> {
         (0..self.ledgers.len() as u16).map(LedgerId)
+    }
+
+    /// How to show a validator's key to people: `validator/7` if it is a founder's, and otherwise
+    /// the start of the key. No later committee can choose how its members are shown.
+    pub fn name_of(&self, key: &PublicKey) -> String {
+        match self.committee.seat_of(key).and_then(|seat| self.addresses.0.get(seat.index())) {
+            Some(founder) => format!("validator/{}", founder.number),
+            None => format!("key/{key:.16}"),
+        }
     }
 
     /// Checks that no key counts twice and that every quorum can be met.

@@ -45,7 +45,7 @@ mod text;
 mod tree;
 mod vote;
 
-pub use addresses::Addresses;
+pub use addresses::{Address, Addresses};
 pub use batch_vote::{BatchPath, MAX_BATCH, SignatureGroup};
 pub use bls::{CompactSignature, PublicKey, VoteKey, VoteSignature};
 pub use bytes::Bytes;

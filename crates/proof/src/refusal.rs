@@ -23,11 +23,11 @@ pub enum Refusal {
     CommitteeSize { found: usize },
     #[error("a committee needs at least {minimum} members, and this one has {found}")]
     CommitteeTooSmall { found: usize, minimum: u16 },
-    #[error("each member needs one address, of at most 255 printable ASCII characters")]
+    #[error(
+        "each member needs a number of its own and one address, of at most 255 printable ASCII characters"
+    )]
     BadAddresses,
-    #[error("the name in seat {seat} is too short, too long or not printable ASCII")]
-    IllegibleMember { seat: Seat },
-    #[error("the name or key in seat {seat} already has a seat")]
+    #[error("the key in seat {seat} already has a seat")]
     SeatedTwice { seat: Seat },
     #[error("the member in seat {seat} has not proved that it holds its key")]
     NoPossession { seat: Seat },

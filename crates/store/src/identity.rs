@@ -11,7 +11,7 @@ use crate::volume::{self, Kind, LASTING, Volume};
 use crate::{Error, Options, Result};
 
 /// Each frame of the file begins with the version, in every release.
-const VERSION: u16 = 4;
+const VERSION: u16 = 5;
 const COPIES: usize = 2;
 
 #[derive(Clone, Copy)]

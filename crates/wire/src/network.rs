@@ -1,5 +1,5 @@
 //! A network's public description, `network.toml`: all that it takes to join it or to check it.
-//! The network's id is a digest of everything in it but the addresses, so two nodes that disagree
+//! The network's id is a digest of everything in it but the names and addresses, so two nodes that disagree
 //! on a key or a rule accept none of each other's signatures. Assumes that the file is the true one.
 
 use std::{
@@ -14,14 +14,14 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_proof::{
-    Addresses, Committee, Digest, Encode, Genesis, LedgerId, LedgerKeys, Member, NetworkId,
-    Refusal, VerifyingKey, faults,
+    Address, Addresses, Committee, Digest, Encode, Genesis, LedgerId, LedgerKeys, Member,
+    NetworkId, Refusal, VerifyingKey, faults,
 };
 
 use crate::{Contact, NodeName};
 
 /// The version of the file. One that names none has the first.
-const VERSION: i64 = 1;
+const VERSION: i64 = 2;
 
 /// The rules that every ledger of a network follows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,7 +118,9 @@ pub struct ReplicaInfo {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ValidatorInfo {
-    /// Its name and keys.
+    /// What operators call it. Like its address, this is not part of the network's id.
+    pub name: NodeName,
+    /// Its keys.
     #[serde(flatten)]
     pub member: Member,
     /// Where it listens, as `host:port`.
@@ -129,21 +131,35 @@ impl ValidatorInfo {
     /// The members of `committee` with their addresses, by seat.
     pub fn join(committee: &Committee, addresses: &Addresses) -> Vec<Self> {
         let pairs = committee.members().iter().cloned().zip(addresses.0.iter().cloned());
-        pairs.map(|(member, address)| Self { member, address }).collect()
+        pairs
+            .map(|(member, Address { number, endpoint })| Self {
+                name: NodeName::Validator(number),
+                member,
+                address: endpoint,
+            })
+            .collect()
     }
 
     /// The committee that `validators` make, and its addresses.
     pub fn split(validators: &[Self]) -> Result<(Committee, Addresses), Refusal> {
-        let (members, addresses) =
-            validators.iter().cloned().map(|it| (it.member, it.address)).unzip();
+        let entry = |it: &Self| match it.name {
+            NodeName::Validator(number) => {
+                Ok((it.member.clone(), Address { number, endpoint: it.address.clone() }))
+            }
+            _ => Err(Refusal::BadAddresses),
+        };
+        let (members, addresses) = validators.iter().map(entry).collect::<Result<_, _>>()?;
         let (committee, addresses) = (Committee::new(members)?, Addresses(addresses));
         addresses.check(&committee).map(|()| (committee, addresses))
     }
 
     /// How to dial it.
     pub fn contact(&self) -> Contact {
-        let Member { name, identity, .. } = &self.member;
-        Contact { name: name.clone(), address: self.address.clone(), identity: *identity }
+        Contact {
+            name: self.name.to_string(),
+            address: self.address.clone(),
+            identity: self.member.identity,
+        }
     }
 }
 

@@ -27,7 +27,8 @@ fn description() -> Description {
         parameters: Parameters::default(),
         ledgers: vec![ledger],
         validators: vec![tidewater_wire::ValidatorInfo {
-            member: Member::new("validator/0".into(), &key, identity(4)),
+            name: tidewater_wire::NodeName::Validator(0),
+            member: Member::new(&key, identity(4)),
             address: "b:1".into(),
         }],
     }

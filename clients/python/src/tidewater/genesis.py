@@ -15,7 +15,14 @@ from .ed25519 import Approvals, EdKey, approvers, is_valid
 from .encoding import U16, U64, AtMost, Digest, encode, tagged
 from .refusal import require
 
-Addresses = Annotated[tuple[str, ...], AtMost(1024)]
+
+@dataclass(frozen=True)
+class Address:
+    number: U16
+    endpoint: str
+
+
+Addresses = Annotated[tuple[Address, ...], AtMost(1024)]
 
 
 def faulty(signers: int) -> int:
@@ -28,15 +35,13 @@ def quorum(signers: int) -> int:
 
 @dataclass(frozen=True)
 class Member:
-    name: str
     key: BlsKey
     batch_key: EdKey
     possession: BlsCompact
     identity: EdKey
 
     def __post_init__(self) -> None:
-        require(bool(re.fullmatch("[ -~]{1,64}", self.name)), "Malformed", "a member's name")
-        require(bls.is_key(self.key), "Malformed", f"the key of {self.name}")
+        require(bls.is_key(self.key), "Malformed", "a member's key")
 
 
 @dataclass(frozen=True)
@@ -44,10 +49,9 @@ class Committee:
     members: Annotated[tuple[Member, ...], AtMost(1024)]
 
     def __post_init__(self) -> None:
-        names = {member.name for member in self.members}
         keys = {bls.unsigned(member.key) for member in self.members}
         batch_keys = {member.batch_key for member in self.members}
-        is_distinct = len(self) == len(names) == len(keys) == len(batch_keys)
+        is_distinct = len(self) == len(keys) == len(batch_keys)
         require(len(self) > 0 and is_distinct, "Malformed", "no member, or one twice")
 
     def __len__(self) -> int:
@@ -57,13 +61,15 @@ class Committee:
         return tagged("tidewater/committee/1", encode(self))
 
     def verify_addresses(self, addresses: Addresses) -> None:
-        printable = all(re.fullmatch("[ -~]{0,255}", address) for address in addresses)
-        require(printable and len(addresses) == len(self), "BadAddresses", addresses)
+        printable = all(re.fullmatch("[ -~]{0,255}", address.endpoint) for address in addresses)
+        numbers = {address.number for address in addresses}
+        fits = len(addresses) == len(numbers) == len(self)
+        require(printable and fits, "BadAddresses", addresses)
 
     def verify_possession(self) -> None:
         for member in self.members:
             is_possessed = bls.is_possessed(member.key, member.batch_key, member.possession)
-            require(is_possessed, "NoPossession", member.name)
+            require(is_possessed, "NoPossession", member.key.hex())
 
     def quorum_in(self, bitmap: tuple[int, ...]) -> set[int]:
         """The seats that a bitmap of signers names, which must be a quorum."""
@@ -118,9 +124,8 @@ class Genesis:
             require(len(entries) == len(self.ledgers), "LaneCount", len(entries))
 
     def name_of(self, member: Member) -> str:
-        """A name that a forged handover cannot have borrowed from a founder."""
-        founders = {founder.key: founder.name for founder in self.committee.members}
-        if member.key in founders:
-            return founders[member.key]
-        borrowed = member.name in founders.values()
-        return f"{member.name}#{member.key.hex()[:8]}" if borrowed else member.name
+        """A founder's name, or else the start of the key. No later committee can choose it."""
+        for founder, address in zip(self.committee.members, self.addresses, strict=False):
+            if founder.key == member.key:
+                return f"validator/{address.number}"
+        return f"key/{member.key.hex()[:16]}"

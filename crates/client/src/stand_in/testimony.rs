@@ -56,32 +56,32 @@ mod tests {
         Testimony { witnesses: 2, keys: 8 }.sift(lists, |_| false)
     }
 
-    fn renamed(to: usize) -> Bytes {
+    fn altered(to: usize) -> Bytes {
+        let identity = tidewater_proof::testing::identity_key(100 + to as u16).verifying_key();
         let members = committee(0..4).members().to_vec().into_iter();
-        Vec::from_iter(members.map(|it| Member { name: format!("{}/{to}", it.name), ..it }))
-            .to_bytes()
+        Vec::from_iter(members.map(|it| Member { identity, ..it })).to_bytes()
     }
 
     #[test]
     fn a_liar_cannot_alter_a_committee_while_an_honest_replica_lags() {
         let truth = committee(0..4).to_bytes();
-        assert_eq!(sift(vec![vec![renamed(0)], vec![truth.clone()], vec![]]), []);
+        assert_eq!(sift(vec![vec![altered(0)], vec![truth.clone()], vec![]]), []);
         assert_eq!(
-            sift(vec![vec![renamed(0)], vec![truth.clone()], vec![truth]]),
+            sift(vec![vec![altered(0)], vec![truth.clone()], vec![truth]]),
             [committee(0..4)]
         );
     }
 
     #[test]
     fn one_replica_is_not_believed_however_slow_the_others_are() {
-        assert_eq!(sift(vec![vec![renamed(0)], vec![]]), []);
-        assert_eq!(sift(vec![vec![renamed(0), renamed(0)]]), []);
+        assert_eq!(sift(vec![vec![altered(0)], vec![]]), []);
+        assert_eq!(sift(vec![vec![altered(0), altered(0)]]), []);
     }
 
     #[test]
     fn a_liar_gets_only_a_few_small_committees_decoded() {
         let sift = |lists| Testimony { witnesses: 2, keys: 8 }.sift::<Committee>(lists, |_| true);
-        assert_eq!(sift(vec![(0..20).map(renamed).collect()]).len(), LONE);
+        assert_eq!(sift(vec![(0..20).map(altered).collect()]).len(), LONE);
         assert_eq!(sift(vec![vec![committee(0..9).to_bytes()]]), []);
     }
 }

@@ -364,7 +364,11 @@ async fn governors_who_name_a_validator_many_times_do_not_use_up_a_followers_con
     let honest = &site.members[0];
     let alias = |number| {
         let member = Member { identity: honest.member.identity, ..testing::member(number) };
-        ValidatorInfo { member, address: honest.address.clone() }
+        ValidatorInfo {
+            name: tidewater_wire::NodeName::Validator(number),
+            member,
+            address: honest.address.clone(),
+        }
     };
     let (aliases, addresses) = ValidatorInfo::split(&Vec::from_iter((8..40).map(alias))).unwrap();
     site.ledgers[1].history.send_modify(|history| history.recover(aliases, addresses));

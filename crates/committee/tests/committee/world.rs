@@ -12,7 +12,11 @@ pub const DESTINATION: LedgerId = LedgerId(1);
 pub const NO_PROOFS: &[(LedgerId, ConsistencyProof)] = &[];
 
 pub fn member(number: u16, address: String) -> ValidatorInfo {
-    ValidatorInfo { member: testing::member(number), address }
+    ValidatorInfo {
+        name: tidewater_wire::NodeName::Validator(number),
+        member: testing::member(number),
+        address,
+    }
 }
 
 pub fn ledger_keys(ledger: LedgerId) -> LedgerKeys {

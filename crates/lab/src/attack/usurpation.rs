@@ -19,7 +19,7 @@ pub fn puppets(size: usize) -> Result<Committee, Refusal> {
     let member = |seat| {
         let name = format!("puppet/{seat}");
         let identity = SigningKey::from_seed(Digest::of(name.as_bytes()).0).verifying_key();
-        Member::new(name, &puppet_key(seat), identity)
+        Member::new(&puppet_key(seat), identity)
     };
     Committee::new((0..size).map(member).collect())
 }

@@ -25,7 +25,11 @@ pub(super) fn check(case: Case, findings: &mut Findings) -> (usize, BTreeSet<Str
             }
         };
         let source = conviction.source();
-        let validators = conviction.guilty().iter().map(|culprit| culprit.name.clone());
+        let validators = conviction.guilty().iter().map(|culprit| {
+            let later =
+                case.circumstances.later_members.iter().find(|it| it.member.key == culprit.key);
+            later.map_or(culprit.name.clone(), |it| it.name.to_string())
+        });
         let replicas = conviction.replicas().iter().map(|it| NodeName::Replica(source, it.0));
         for name in validators.chain(replicas.map(String::from)) {
             if !guilty.contains(&name) {

@@ -25,7 +25,7 @@ use std::collections::BTreeSet;
 use rayon::prelude::*;
 use serde::Serialize;
 use tidewater_proof::LedgerId;
-use tidewater_wire::{Network, NodeName};
+use tidewater_wire::{Network, NodeName, ValidatorInfo};
 
 pub use archive::Archive;
 pub use examine::{Examined, Examiner};
@@ -41,6 +41,8 @@ use crate::record::Record;
 pub struct Circumstances {
     /// The nodes that were ever Byzantine.
     pub byzantine: BTreeSet<NodeName>,
+    /// The members of later committees, since evidence shows them only by their keys.
+    pub later_members: Vec<ValidatorInfo>,
     /// The ledgers whose keys an attacker held. Only what the others hold is judged.
     pub captured: BTreeSet<LedgerId>,
     /// Whether evidence was asked for. Then a frozen lane need not deliver.

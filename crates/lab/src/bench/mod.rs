@@ -91,10 +91,11 @@ pub async fn play(
     let audit_began = Instant::now();
     let alive = Vec::from_iter(honest.iter().copied().filter(|&name| player.is_up(name)));
     let holdings = audit::survey(archive, &alive, partitioned).await?;
-    let faults = player.report();
+    let (faults, later_members) = (player.report(), player.later_members());
     block_in_place(|| drop(player));
     let circumstances = Circumstances {
         byzantine: faults.byzantine.keys().copied().collect(),
+        later_members,
         evidence_expected: scenario.expects_evidence(),
         captured: faults.captured_us.keys().copied().collect(),
         shared: false,

@@ -57,8 +57,7 @@ pub(super) async fn readiness(network: &Network, player: &Player) -> Result<()> 
         });
         let silent = members.iter().zip(join_all(answers).await).filter(|(_, answered)| !answered);
         let behind = replicas.iter().filter(|name| !ready.contains_key(name));
-        let missing =
-            behind.map(ToString::to_string).chain(silent.map(|it| it.0.member.name.clone()));
+        let missing = behind.map(ToString::to_string).chain(silent.map(|it| it.0.name.to_string()));
         let missing = Vec::from_iter(missing).join(", ");
         match supervisor.unbidden().first() {
             Some(death) => bail!("the network did not start: {death}"),

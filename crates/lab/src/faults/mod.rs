@@ -113,6 +113,11 @@ impl Player {
         }
     }
 
+    /// The members of every committee that a rotation seats.
+    pub fn later_members(&self) -> Vec<tidewater_wire::ValidatorInfo> {
+        self.rotations.iter().flat_map(|rotation| rotation.members.clone()).collect()
+    }
+
     /// How many episodes have yet to end: those with an end, and the rotations.
     pub fn open_faults(&self) -> usize {
         let ends = |episode: &Episode| episode.end.is_some() || episode.action == Action::Rotate;

@@ -26,6 +26,8 @@ const ASK_EVERY: Duration = Duration::from_millis(100);
 #[derive(Clone)]
 pub struct Rotation {
     pub start: Duration,
+    /// The committee afterwards.
+    pub members: Vec<ValidatorInfo>,
     episode: usize,
     /// Who leaves, and who comes.
     swaps: Vec<(NodeName, NodeName)>,
@@ -42,9 +44,10 @@ pub fn plan(site: &Site, host: &Host, episodes: &[Episode]) -> Result<Vec<Rotati
     for (place, episode) in
         episodes.iter().enumerate().filter(|(_, it)| it.action == Action::Rotate)
     {
+        let names = Vec::from_iter(members.iter().map(|it| it.name));
         let ((sitting, addresses), mut swaps) = (ValidatorInfo::split(&members)?, Vec::new());
         for &leaver in &episode.who {
-            if let Some(seat) = members.iter_mut().find(|it| it.member.name == leaver.to_string()) {
+            if let Some(seat) = members.iter_mut().find(|it| it.name == leaver) {
                 *seat = host.add_validator(number)?;
                 swaps.push((leaver, NodeName::Validator(number)));
                 number += 1;
@@ -53,15 +56,21 @@ pub fn plan(site: &Site, host: &Host, episodes: &[Episode]) -> Result<Vec<Rotati
         let mut approved = None;
         if !swaps.is_empty() {
             let mut file = ProposalFile::new(genesis.network, epoch, members.clone());
-            for member in &sitting.members()[..sitting.quorum()] {
-                let config = Config::load(host.config(member.name.parse()?))?;
+            for &name in &names[..sitting.quorum()] {
+                let config = Config::load(host.config(name))?;
                 file.approve(genesis, &sitting, &keyfile::read_vote_key(&config.vote_key)?)?;
             }
             let proposal = file.approved(genesis, &sitting)?;
             approved = Some((TrustAnchor { epoch, committee: sitting, addresses }, proposal));
             epoch = epoch.next();
         }
-        rotations.push(Rotation { start: episode.start, episode: place, swaps, approved });
+        rotations.push(Rotation {
+            start: episode.start,
+            members: members.clone(),
+            episode: place,
+            swaps,
+            approved,
+        });
     }
     Ok(rotations)
 }

@@ -1,15 +1,13 @@
-//! What valid evidence proves. Guilt attaches to keys. A name is only as good as the handover that
-//! gave it, so a founder's key keeps its founding name, and no other key may bear that name plain.
+//! What valid evidence proves. Guilt attaches to keys (protocol.md, section 8).
 
-use alloc::format;
 use alloc::string::String;
 use alloc::vec::Vec;
 use core::fmt;
 
 use super::{Clash, Evidence};
 use crate::{
-    Checkpoint, Committee, Digest, Encode, Epoch, Era, Final, Genesis, Height, LedgerId, Member,
-    NetworkId, PublicKey, Refusal, Seat, Term, VerifyingKey,
+    Checkpoint, Digest, Encode, Epoch, Era, Final, Genesis, Height, LedgerId, Member, NetworkId,
+    PublicKey, Refusal, Seat, Term, VerifyingKey,
 };
 
 /// A guilty validator.
@@ -18,24 +16,10 @@ use crate::{
 pub struct Culprit {
     /// Its seat in the accused committee.
     pub seat: Seat,
-    /// Its name, followed by `#` and the start of its key if the name is another key's in genesis.
+    /// Its key as people are shown it: see [`Genesis::name_of`].
     pub name: String,
     /// The key that signed.
     pub key: PublicKey,
-}
-
-impl Culprit {
-    fn new(seat: Seat, member: &Member, founders: &Committee) -> Self {
-        let founders = founders.members();
-        let name = match founders.iter().find(|founder| founder.key == member.key) {
-            Some(founder) => founder.name.clone(),
-            None if founders.iter().any(|founder| founder.name == member.name) => {
-                format!("{}#{:.8}", member.name, member.key)
-            }
-            None => member.name.clone(),
-        };
-        Self { seat, name, key: member.key }
-    }
 }
 
 /// What valid evidence shows to have happened, from the least grave to the most.
@@ -85,7 +69,7 @@ impl Conviction {
         let committee = term.committee();
         let guilty: Vec<_> = (committee.seats().zip(committee.members()))
             .filter(|&(seat, _)| first.is_signed_by(seat) && second.is_signed_by(seat))
-            .map(|(seat, member)| Culprit::new(seat, member, &genesis.committee))
+            .map(|(seat, &Member { key, .. })| Culprit { seat, name: genesis.name_of(&key), key })
             .collect();
         let offence = match guilty.len() {
             _ if first.is_finality() || second.is_finality() => Offence::Dispute,

@@ -20,8 +20,10 @@ mod destination;
 pub mod fuzz;
 mod source;
 
+use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 use alloc::{format, vec};
+use std::sync::Mutex;
 
 pub use destination::{NOW_MS, Outcome, submit};
 pub use source::TestSource;
@@ -30,6 +32,13 @@ use crate::*;
 
 const REPLICAS: u16 = 4;
 const GOVERNORS: u16 = 3;
+
+/// The number of every key that [`member`] has made, since a committee holds no names.
+static NUMBERS: Mutex<BTreeMap<PublicKey, u16>> = Mutex::new(BTreeMap::new());
+
+fn number_of(member: &Member) -> u16 {
+    NUMBERS.lock().expect("no test panics while it holds the lock")[&member.key]
+}
 
 fn seed(name: &str) -> [u8; 32] {
     Digest::tagged("tidewater/testing", name.as_bytes()).0
@@ -57,17 +66,15 @@ pub fn governor_key(ledger: LedgerId, index: u16) -> SigningKey {
 
 /// Validator `number`.
 pub fn member(number: u16) -> Member {
-    Member::new(
-        format!("validator/{number}"),
-        &vote_key(number),
-        identity_key(number).verifying_key(),
-    )
+    let member = Member::new(&vote_key(number), identity_key(number).verifying_key());
+    NUMBERS.lock().expect("no test panics while it holds the lock").insert(member.key, number);
+    member
 }
 
-/// Addresses for `committee`, at which nothing listens.
+/// Addresses for `committee`, at which nothing listens. Its members are numbered as in [`member`].
 pub fn addresses(committee: &Committee) -> Addresses {
-    let address = |member: &Member| format!("{}.test:7000", member.name.replace('/', "-"));
-    Addresses(committee.members().iter().map(address).collect())
+    let address = |number| Address { number, endpoint: format!("validator-{number}.test:7000") };
+    Addresses(committee.members().iter().map(number_of).map(address).collect())
 }
 
 /// The signature over `digest` of the first seats that make a quorum.
@@ -101,7 +108,7 @@ pub fn committee(numbers: impl IntoIterator<Item = u16>) -> Committee {
 
 /// The vote key of the member in `seat`.
 pub fn key_in(committee: &Committee, seat: Seat) -> VoteKey {
-    VoteKey::from_seed(seed(&committee.members()[seat.index()].name))
+    vote_key(number_of(&committee.members()[seat.index()]))
 }
 
 /// The vote of the member in `seat`.

@@ -175,10 +175,7 @@ fn a_validator_who_signed_an_abandoned_branch_may_serve_on_the_recovered_one() {
 
 #[test]
 fn a_forged_committee_cannot_put_an_honest_name_on_a_guilty_key() {
-    let impostor = changed(&member(100), |member| member.name = "validator/6".into());
-    let disguised = changed(&member(0), |member| member.name = "validator/5".into());
-    let forged =
-        Committee::new(vec![impostor.clone(), disguised, member(101), member(102)]).unwrap();
+    let forged = Committee::new([100, 0, 101, 102].map(member).to_vec()).unwrap();
     let mut source = source(&NET, 1);
     let handovers = [source.hand_over(&forged)];
     let one = source.cut().checkpoint();
@@ -187,7 +184,7 @@ fn a_forged_committee_cannot_put_an_honest_name_on_a_guilty_key() {
         let sign = |c: &Checkpoint| Vote::sign(c.clone(), Seat(seat), &testing::vote_key(number));
         convict(sign(&one), sign(&other), &handovers, &[]).unwrap().guilty()[0].name.clone()
     };
-    assert_eq!(named(0, 100), format!("validator/6#{:.8}", impostor.key));
+    assert_eq!(named(0, 100), format!("key/{:.16}", member(100).key));
     assert_eq!(named(1, 0), "validator/0");
 }
 

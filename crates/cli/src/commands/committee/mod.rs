@@ -135,8 +135,9 @@ fn pending(
     out: Output,
 ) -> Result<()> {
     let sitting = chain.sitting();
-    let change = Change::between(&chain.validators(chain.epoch()), &proposal.members);
-    let approvers = proposal.approvers().filter_map(|seat| Some(&sitting.member(seat)?.name));
+    let members = chain.validators(chain.epoch());
+    let change = Change::between(&members, &proposal.members);
+    let approvers = proposal.approvers().filter_map(|seat| Some(members.get(seat.index())?.name));
     let (approvers, needed) = (Vec::from_iter(approvers), sitting.quorum());
     let text = format!(
         "{} would end epoch {}:\n\n{change}\nIt has {} of the {needed} approvals that it needs. A member adds one with\n  {}",

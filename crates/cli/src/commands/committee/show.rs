@@ -73,7 +73,7 @@ pub async fn sitting(site: &Site, ledgers: &Ledgers, client: &Client, out: Outpu
     for (seat, it) in committee.seats().zip(chain.validators(epoch)) {
         members.row([
             seat.to_string(),
-            it.member.name.clone(),
+            it.name.to_string(),
             format!("{:.16}", it.member.key),
             it.address.clone(),
         ]);

@@ -19,7 +19,7 @@ use serde_json::json;
 use tidewater_client::Client;
 use tidewater_deploy::Site;
 use tidewater_explorer::Observer;
-use tidewater_proof::{Committee, Genesis, LedgerId};
+use tidewater_proof::{Genesis, LedgerId};
 use tidewater_wire::{Network, ValidatorInfo};
 
 use self::plan::{Governor, Plan};
@@ -127,7 +127,7 @@ async fn propose(
     let next = wish.applied_to(&sitting)?;
     let (committee, _) = ValidatorInfo::split(&next)?;
     committee.check_size(ledgers.genesis.min_committee)?;
-    check_innocence(&committee, place.site()?.network()).await?;
+    check_innocence(&next, place.site()?.network()).await?;
     // One epoch has one committee, so another committee takes the next epoch.
     let epoch = if committee == *chain.sitting() { chain.epoch() } else { chain.epoch().next() };
     Plan::new(ledgers.genesis.network, epoch, &next).save(file)?;
@@ -143,13 +143,11 @@ async fn propose(
     out.result(&json!({ "file": file, "epoch": epoch, "change": change }), text)
 }
 
-async fn check_innocence(committee: &Committee, network: &Network) -> Result<()> {
+async fn check_innocence(members: &[ValidatorInfo], network: &Network) -> Result<()> {
     let record = Observer::new(network).evidence().await?;
     let culprits = || record.charges.iter().flat_map(|charge| &charge.validators);
-    let guilty = committee
-        .members()
-        .iter()
-        .filter(|it| culprits().any(|named| named.key == it.key.to_string()));
+    let guilty =
+        members.iter().filter(|it| culprits().any(|named| named.key == it.member.key.to_string()));
     let guilty = listed(guilty.map(|member| &member.name));
     ensure!(guilty.is_empty(), "evidence names {guilty}: a recovery must `--remove` them");
     Ok(())

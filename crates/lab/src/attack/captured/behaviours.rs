@@ -73,8 +73,8 @@ impl Attacker {
         let founders = self.network.genesis().committee.len();
         let keys = Vec::from_iter((0..founders).map(|index| VoteKey::from_seed([index as u8; 32])));
         let identity = SigningKey::from_seed([0; 32]).verifying_key();
-        let member = |(index, key)| Member::new(format!("usurper/{index}"), key, identity);
-        let next = Committee::new(keys.iter().enumerate().map(member).collect())?;
+        let member = |key| Member::new(key, identity);
+        let next = Committee::new(keys.iter().map(member).collect())?;
         let finality = {
             let branch = self.branch();
             let mut branch = branch.lock();

@@ -32,14 +32,12 @@ fn one_vote_cannot_count_27_times() {
 }
 
 #[test]
-fn a_key_its_negation_or_a_name_cannot_take_a_second_seat() {
+fn a_key_or_its_negation_cannot_take_a_second_seat() {
     let first = member(0);
-    let changes: [&dyn Fn(&mut Member); 4] = [
-        &|m| m.batch_key = first.batch_key,
-        &|m| m.key = first.key,
-        &|m| m.key = negated(first.key),
-        &|m| m.name = first.name.clone(),
-    ];
+    let changes: [&dyn Fn(&mut Member); 3] =
+        [&|m| m.batch_key = first.batch_key, &|m| m.key = first.key, &|m| {
+            m.key = negated(first.key)
+        }];
     for change in changes {
         let members = vec![first.clone(), changed(&member(1), change)];
         assert_eq!(Committee::from_bytes(members.to_bytes()), Err(Malformed::Invalid("committee")));
@@ -48,9 +46,14 @@ fn a_key_its_negation_or_a_name_cannot_take_a_second_seat() {
 }
 
 #[test]
-fn a_name_cannot_rewrite_an_operators_terminal() {
-    let sly = changed(&member(0), |member| member.name = "\u{1b}[2Kvalidator/7".into());
-    assert_eq!(Committee::new(vec![sly]), Err(Refusal::IllegibleMember { seat: Seat(0) }));
+fn an_address_cannot_rewrite_an_operators_terminal_or_take_another_members_number() {
+    let committee = testing::committee(0..4);
+    let check = |change: fn(&mut Address)| {
+        changed(&testing::addresses(&committee), |it| change(&mut it.0[0])).check(&committee)
+    };
+    assert_eq!(check(|it| it.number = 9), Ok(()));
+    assert_eq!(check(|it| it.number = 1), Err(Refusal::BadAddresses));
+    assert_eq!(check(|it| it.endpoint = "\u{1b}[2Khost:1".into()), Err(Refusal::BadAddresses));
 }
 
 #[test]

@@ -80,7 +80,7 @@ fn no_minority_can_change_the_committee() {
     assert_eq!(refusal(|it| it.attempt = 1), "BadSignature");
     assert_eq!(refusal(|it| it.proposal.epoch = Epoch(1)), "BadSignature");
     assert_eq!(refusal(|it| it.proposal.next = committee(2..6)), "BadSignature");
-    assert_eq!(refusal(|it| it.proposal.addresses.0[0].push('0')), "BadSignature");
+    assert_eq!(refusal(|it| it.proposal.addresses.0[0].endpoint.push('0')), "BadSignature");
     let elsewhere = Genesis { network: NetworkId::default(), ..genesis.clone() };
     assert_eq!(decided.verify(&elsewhere, sitting), Err(Refusal::BadSignature));
 }

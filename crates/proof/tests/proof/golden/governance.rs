@@ -42,7 +42,7 @@ fn committee_changes_keep_their_bytes_and_verdicts() {
     cases.refused(
         "another address",
         "BadSignature",
-        &with(|it| it.proposal.addresses.0[0].push('0')),
+        &with(|it| it.proposal.addresses.0[0].endpoint.push('0')),
     );
     cases.refused(
         "another network",
