@@ -8,7 +8,7 @@ from pathlib import Path
 
 from .. import forgery, genesis
 from ..api import Link
-from ..formats import delivery_submission, read
+from ..formats import Certificate, delivery_submission, read
 from ..record import Recorder
 from ..trust import quorum
 
@@ -73,15 +73,26 @@ async def offer_trail(link, true):
         await offer(link.peer, link.record, "trail", true, read("excerpt", reply.excerpt))
 
 
-async def gather_certificates(link, newest):
+async def gather_votes(link, seat, seats, ballots, newest):
+    """Makes certificates of the validators' batch votes, as a relayer does."""
+
     def note(reply):
-        for certificate in (read("certificate", data) for data in reply.certificates):
-            known = newest.setdefault(certificate.checkpoint.source, certificate)
-            newest[known.checkpoint.source] = max(known, certificate, key=lambda c: c.checkpoint.height)
+        for vote in (read("vote", data) for data in reply.votes):
+            if vote.seat != seat or isinstance(vote.signature, bytes):
+                continue
+            checkpoint, groups = vote.checkpoint, ballots.setdefault(vote.checkpoint, {})
+            groups[seat] = vote.signature[0]
+            known = newest.get(checkpoint.source)
+            if len(groups) == quorum(seats) and (not known or known.checkpoint.height < checkpoint.height):
+                bitmap = sum(1 << signer for signer in groups).to_bytes((seats + 7) // 8, "little")
+                newest[checkpoint.source] = Certificate(checkpoint, bitmap, tuple(groups.values()))
+            if len(ballots) > 4096:
+                del ballots[next(iter(ballots))]
 
     while True:
-        await link.listen("Certificates", note, patience=3, second_hand=True)
+        await link.listen("Votes", note, patience=3, paced=True)
         link.close()
+        await asyncio.sleep(0.5)
 
 
 async def main(folder, stolen):
@@ -89,8 +100,10 @@ async def main(folder, stolen):
     keys, newest = [forgery.stolen_key(folder, seat) for seat in range(stolen)], {}
     links = [[Link(p, record) for p in genesis.replicas(network, n)] for n in range(len(network.ledgers))]
     async with asyncio.TaskGroup() as tasks:
-        for member in network.committee[stolen:][:3]:
-            tasks.create_task(gather_certificates(Link(network.peers[genesis.name_of(network, member)], record), newest))
+        ballots, seats = {}, len(network.committee)
+        for seat, member in list(enumerate(network.committee))[stolen:]:
+            link = Link(network.peers[genesis.name_of(network, member)], record)
+            tasks.create_task(gather_votes(link, seat, seats, ballots, newest))
         while await asyncio.sleep(0.2, True):
             source, destination = random.sample(range(len(links)), 2)
             target = random.choice(links[destination])

@@ -1,7 +1,7 @@
 """Takes the keys and the addresses of nodes that have been killed, and lies in their names.
 
-A validator in turn equivocates, signs only what is false, signs heights to come, or sends garbage, and hands out
-certificates that only the liars signed. A replica announces checkpoints that only it has signed.
+A validator in turn equivocates, signs only what is false, signs heights to come, or sends garbage.
+A replica announces checkpoints that only it has signed.
 """
 
 import asyncio
@@ -22,9 +22,8 @@ from grpclib.server import Server
 
 from .. import forgery, genesis
 from ..api import METHODS, Link, pb
-from ..formats import certificate_bytes, checkpoint_bytes, checkpoint_of, header_bytes, listed, read, tagged
+from ..formats import checkpoint_bytes, checkpoint_of, header_bytes, listed, read, tagged
 from ..record import Recorder
-from ..trust import quorum
 
 
 class Impostor:
@@ -57,13 +56,12 @@ class Impostor:
 
         return tell
 
-    def as_validator(self, true, false, certificate):
+    def as_validator(self, true, false):
         key = forgery.stolen_key(self.folder, self.number)
         signed = ([true, false], [false], [false._replace(height=false.height + 1000)], [])[self.number % 4]
         votes = [forgery.vote_bytes(key, self.number, checkpoint) for checkpoint in signed]
         garbage = [checkpoint_bytes(true) + pack(">HB", self.number, 0) + forgery.vote_bytes(key, 0, false)[-192:]]
         self.latest["Validator/Votes"] = pb.VoteBatch(votes=votes or garbage + [os.urandom(99)])
-        self.latest["Validator/Certificates"] = pb.CertificateBatch(certificates=[certificate])
 
     def as_replica(self, true, false):
         header = header_bytes(true._replace(height=true.height + 50, outbound=false.outbound, cut=1))
@@ -77,19 +75,17 @@ async def main(folder, names):
     validators = [Impostor(folder, network.peers[name]) for name in names if name.startswith("validator")]
     replicas = [Impostor(folder, network.peers[name]) for name in names if name.startswith("ledger")]
     await asyncio.gather(
-        *(v.serve("Validator/Votes", "Validator/Certificates") for v in validators),
+        *(v.serve("Validator/Votes") for v in validators),
         *(r.serve("Ledger/Checkpoints") for r in replicas),
     )
-    keys, seats = [forgery.stolen_key(folder, v.number) for v in validators], len(network.committee)
     links = [Link(peer, record) for peer in network.peers.values() if peer.name.startswith("ledger")]
     for link in itertools.cycle(sorted(links, key=lambda link: link.peer.name[::-1])):
         if reply := await link.ask("Checkpoints", patience=0.5):
             header = read("finality", reply.finality).header
             true, destination = checkpoint_of(header), (header.ledger + 1) % len(network.ledgers)
             false, _ = forgery.invent(true, destination, true.outbound[destination].size, 1)
-            padded = certificate_bytes(forgery.certify(false, keys, quorum(seats), seats))
             for validator in validators:
-                validator.as_validator(true, false, padded)
+                validator.as_validator(true, false)
             for replica in replicas:
                 if replica.peer.name.startswith(f"ledger/{header.ledger}/"):
                     replica.as_replica(header, false)

@@ -23,9 +23,9 @@ fn one_honest_relayer_delivers_everything_past_nine_attackers() {
 }
 
 #[test]
-fn a_relayer_that_cannot_reach_a_quorum_borrows_the_committees_certificates() {
+fn a_relayer_that_cannot_reach_a_quorum_holds_up_no_other() {
     play(
-        "network = { ledgers = 2, validators = 7, relayers = 1 }
+        "network = { ledgers = 2, validators = 7, relayers = 2 }
         traffic.accounts = 100
         phase = [{ seconds = 3, rate = 100 }]
         fault = [{ at = 0, do = 'partition', who = ['relayer/0'], from = ['validator/0..4'] }]",

@@ -6,8 +6,12 @@ mod rig;
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::sleep;
+use std::time::Duration;
 
-use rig::{Desk, SMALL, play};
+use rig::{Desk, SMALL, play, signal};
+use rustix::process::Signal;
 use tidewater_proof::Digest;
 
 const VICTIM: &str = "validator/0";
@@ -87,4 +91,40 @@ fn a_needed_validator_reports_a_zeroed_or_random_log_and_rejoins_but_stops_at_a_
     let said = String::from_utf8_lossy(&ended.stderr);
     assert!(!ended.status.success() && said.contains("version 99"), "{said}");
     assert!(fs::read(&path).unwrap() == newer);
+}
+
+/// Validator 0 is down. Validators 1 and 2 run in turn, each for 0.4 s in every 1.6 s, while traffic goes on.
+#[test]
+fn an_aggregate_is_made_though_needed_validators_hear_of_blocks_in_bursts() {
+    let desk = Desk::new();
+    let up = desk.up(SMALL);
+    desk.run(&format!("nodes stop {VICTIM}"));
+    let pids = ["validator/1", "validator/2"].map(|name| up.ready["pids"][name].as_u64().unwrap());
+    let is_over = AtomicBool::new(false);
+    let attempts = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_over.load(Relaxed) {
+                for pid in pids {
+                    signal(pid, Signal::CONT);
+                    sleep(Duration::from_millis(400));
+                    signal(pid, Signal::STOP);
+                    sleep(Duration::from_millis(400));
+                }
+            }
+            pids.into_iter().for_each(|pid| signal(pid, Signal::CONT));
+        });
+        scope.spawn(|| {
+            while !is_over.load(Relaxed) {
+                desk.attempt("send transfer --from 0/2 --to 1/2 --amount 1");
+            }
+        });
+        sleep(Duration::from_secs(3));
+        let attempts = [(); 3].map(|()| {
+            let (_, sent) = desk.attempt("send transfer --from 0/1 --to 1/1 --amount 1");
+            desk.attempt(&format!("proof {} --aggregate", sent["message"].as_str().unwrap_or("?")))
+        });
+        is_over.store(true, Relaxed);
+        attempts
+    });
+    assert!(attempts.iter().all(|(succeeded, _)| *succeeded), "{attempts:?}");
 }

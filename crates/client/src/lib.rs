@@ -26,7 +26,6 @@
 //! # }
 //! ```
 
-mod aggregate_proof;
 mod blocks;
 mod checkpoints;
 mod client;

@@ -3,17 +3,16 @@
 //! The core decides, and sees no socket, clock or thread:
 //! - [`Signer`] signs each final checkpoint once, within its [`Pledges`], behind a [`Journal`].
 //! - [`Voting`] gets the signer what it lacks, and decides what its refusals mean.
-//! - [`BlsSchedule`] chooses the few checkpoints that also get a BLS vote.
 //! - [`Collector`] turns votes into certificates, and conflicts into accusations.
 //! - [`SourceAggregator`] gives each vote to the collector of its committee.
 //! - [`Rotation`] agrees with the other members on each change, and keeps the [`CommitteeChain`].
 //! - [`Roster`] knows how far one source has handed over.
 //!
 //! The shells act: [`run`] is a validator's process, and [`follow`] gives anybody the committee's
-//! certificates. A [`Sentry`] proves that a source has forked.
+//! certificates. [`request_aggregate`] makes one with BLS votes. A [`Sentry`] proves that a source has forked.
 //! A [`ProposalFile`] carries a change of members from one operator to the next.
 
-mod bls_schedule;
+mod aggregate;
 mod collector;
 mod committee_sync;
 mod durable_file;
@@ -32,10 +31,10 @@ mod timing;
 mod validator;
 mod voting;
 
-pub use bls_schedule::BlsSchedule;
+pub use aggregate::request_aggregate;
 pub use collector::{Collector, Outcome};
 pub use committee_sync::{SharedChain, read_roster};
-pub use follower::{Finding, Follower, Pace, follow};
+pub use follower::{Finding, Follower, follow};
 pub use journal::{
     Damage, Durable, Journal, JournalError, JournalFile, Medium, journal_length, new_journal,
 };

@@ -168,14 +168,6 @@ impl Signer {
         }
     }
 
-    /// The lower median of the heights that it has signed, which no one source can raise.
-    pub fn median_height(&self) -> Height {
-        let height = |source| self.newest(source).map(|it| it.height).unwrap_or_default();
-        let mut heights = Vec::from_iter(self.sources.keys().copied().map(height));
-        heights.sort_unstable();
-        heights[(heights.len() - 1) / 2]
-    }
-
     /// Whether its chain has dropped it, and no source needs its votes any longer.
     pub fn is_retired(&self) -> bool {
         let last = self.chain.dropped_after(&self.public);

@@ -13,7 +13,6 @@ use tidewater_proof::{
     Certified, Epoch, Genesis, Handover, Height, LedgerId, MAX_MEMBERS, VerifyingKey, Vote,
 };
 
-use crate::timing::TIMERS;
 use crate::{Collector, Outcome, Roster};
 
 /// The state of aggregation for one source.
@@ -28,22 +27,15 @@ pub struct SourceAggregator {
     handovers: BTreeMap<Epoch, Certified>,
     /// Which sitting members have voted as if the newest known epoch were over.
     hints: BTreeSet<VerifyingKey>,
-    patience: Duration,
 }
 
 impl SourceAggregator {
     /// Knows only the founding committee.
     pub fn new(genesis: &Arc<Genesis>, source: LedgerId) -> Self {
-        Self::with_patience(genesis, source, TIMERS.certificate_timeout)
-    }
-
-    /// The same, for votes that may arrive up to `patience` apart.
-    pub fn with_patience(genesis: &Arc<Genesis>, source: LedgerId, patience: Duration) -> Self {
         let roster = Roster::new(genesis.clone(), source);
         let (collectors, early, handovers, hints) = Default::default();
         let genesis = genesis.clone();
-        let mut new =
-            Self { genesis, roster: roster.clone(), collectors, early, handovers, hints, patience };
+        let mut new = Self { genesis, roster: roster.clone(), collectors, early, handovers, hints };
         new.on_roster(roster);
         new
     }
@@ -94,10 +86,7 @@ impl SourceAggregator {
         self.collectors = self.collectors.split_off(&self.roster.settled());
         self.handovers = self.handovers.split_off(&self.roster.settled());
         for (epoch, committee) in self.roster.serving() {
-            let new = || {
-                Collector::new(&self.genesis, known.source(), epoch, committee.clone())
-                    .with_patience(self.patience)
-            };
+            let new = || Collector::new(&self.genesis, known.source(), epoch, committee.clone());
             self.collectors.entry(epoch).or_insert_with(new);
         }
         if (self.roster.era(), self.roster.epoch()) > (known.era(), known.epoch()) {

@@ -17,7 +17,9 @@ pub struct Timers {
     pub vote_stream_burst: Duration,
     /// How long a collector waits for a vote that it asked for.
     pub sign_request_timeout: Duration,
-    /// How often a paced stream sends, and a paced collector certifies.
+    /// How long a request for an aggregate certificate may take.
+    pub aggregate_timeout: Duration,
+    /// How often a paced stream sends.
     pub paced_interval: Duration,
     /// How long the first attempt to agree on a successor lasts.
     pub first_attempt: Duration,
@@ -27,14 +29,10 @@ pub struct Timers {
     pub rotation_request_timeout: Duration,
     /// How often each sitting member is asked whether a change has been decided.
     pub change_poll: Duration,
-    /// The pause before evidence is offered to a ledger again.
-    pub evidence_retry: Duration,
     /// How often a validator checks whether its key may be erased.
     pub retirement_poll: Duration,
     /// How often the sources' newest headers are written to disk.
     pub header_save_interval: Duration,
-    /// The period in which a validator forwards only a few certificates, since any stranger can ask it to.
-    pub forwarding_interval: Duration,
     /// How often each peer is polled, and the agreement is stepped, while a proposal is undecided.
     pub rotation_poll: Duration,
     /// How often it is stepped otherwise, to see a new trust anchor or a change learnt from a source.
@@ -47,8 +45,6 @@ pub struct Timers {
     pub sign_request_pause: Duration,
     /// How long a caller waits to hear of a vote that is not at hand. A quick "no" invites the next call.
     pub missing_vote_pause: Duration,
-    /// How long before two more validators collect. It is long enough for a handover to become final.
-    pub collector_failover: Duration,
     /// A source that has sent a checkpoint this lately is expected to send more.
     pub live_source: Duration,
     /// How soon a checkpoint that could not be signed yet is tried again.
@@ -67,22 +63,20 @@ pub const TIMERS: Timers = Timers {
     vote_stream_cost: Duration::from_micros(1250),
     vote_stream_burst: Duration::from_millis(500),
     sign_request_timeout: Duration::from_secs(1),
+    aggregate_timeout: Duration::from_secs(10),
     paced_interval: Duration::from_millis(200),
     first_attempt: Duration::from_secs(2),
     attempt_growth: Duration::from_millis(500),
     rotation_request_timeout: Duration::from_secs(3),
     change_poll: Duration::from_secs(1),
-    evidence_retry: Duration::from_millis(500),
     retirement_poll: Duration::from_secs(1),
     header_save_interval: Duration::from_secs(3),
-    forwarding_interval: Duration::from_secs(1),
     rotation_poll: Duration::from_millis(200),
     idle_rotation_poll: Duration::from_millis(500),
     rotation_backoff: Duration::from_secs(1),
     offer_pause: Duration::from_millis(20),
     sign_request_pause: Duration::from_millis(20),
     missing_vote_pause: Duration::from_millis(200),
-    collector_failover: Duration::from_secs(2),
     live_source: Duration::from_millis(150),
     vote_retry: Duration::from_millis(50),
     pruned_retry: Duration::from_secs(2),

@@ -4,6 +4,7 @@
 //! and for [`serve`] alike. Nothing runs in the background: a network that nobody looks at is asked
 //! nothing, and any number of onlookers cost as much as one.
 
+mod aggregate_proof;
 mod body;
 mod chain;
 mod charge;

@@ -1,12 +1,11 @@
 //! The roll call: how far each validator says that it has signed.
-//! That is its own word, so a liar can look healthy. Only a certificate is checked.
+//! That is its own word, so a liar can look healthy.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tidewater_committee::Roster;
-use tidewater_proof::{Certificate, Decode, Header, Height, LedgerId};
+use tidewater_proof::{Header, Height, LedgerId};
 use tidewater_wire::{
     Channel, Dialer, ValidatorInfo,
     pb::{self, validator_client::ValidatorClient},
@@ -30,10 +29,6 @@ impl Answer {
         Height(self.0.sources.get(source.index()).map_or(0, |it| it.signed))
     }
 
-    pub fn certified(&self, source: LedgerId) -> Height {
-        Height(self.0.sources.get(source.index()).map_or(0, |it| it.certified))
-    }
-
     /// When it voted for the block that it was asked about.
     pub fn voted_ms(&self) -> Option<u64> {
         self.0.voted_ms
@@ -51,8 +46,11 @@ impl Roll {
         validators: &[ValidatorInfo],
         about: Option<&Header>,
     ) -> Vec<Option<Answer>> {
-        let block =
-            about.map(|it| pb::SignRequest { source: it.ledger.0.into(), height: it.height.0 });
+        let block = about.map(|it| pb::SignRequest {
+            source: it.ledger.0.into(),
+            height: it.height.0,
+            bls: false,
+        });
         let request = pb::ValidatorStatusRequest { block };
         join_all(validators.iter().map(|member| self.ask(member, request))).await
     }
@@ -62,41 +60,19 @@ impl Roll {
         member: &ValidatorInfo,
         request: pb::ValidatorStatusRequest,
     ) -> Option<Answer> {
-        let mut stub = self.stub(member);
+        let mut stub = ValidatorClient::new(self.channel(member));
         let status = timeout(PATIENCE, stub.status(request)).await;
         Some(Answer(status.ok()?.ok()?.into_inner())).filter(|answer| !answer.0.retired)
     }
 
-    /// Whether `member` can show a valid certificate of the roster's source, at `height` or above.
-    pub async fn shows_certificate(
-        &self,
-        member: &ValidatorInfo,
-        roster: &Roster,
-        height: Height,
-    ) -> bool {
-        let mut stub = self.stub(member);
-        let newest = async {
-            let request = pb::CertificatesRequest { second_hand: false };
-            stub.certificates(request).await?.into_inner().message().await
-        };
-        let Ok(Ok(Some(batch))) = timeout(PATIENCE, newest).await else { return false };
-        let found =
-            batch.certificates.into_iter().flat_map(Certificate::from_bytes).find(|it| {
-                it.checkpoint.source == roster.source() && it.checkpoint.height >= height
-            });
-        found.is_some_and(|certificate| {
-            let committee = roster.committee(certificate.checkpoint.epoch);
-            committee.is_some_and(|committee| certificate.verify(committee).is_ok())
-        })
-    }
-
-    fn stub(&self, member: &ValidatorInfo) -> ValidatorClient<Channel> {
+    /// The shared connection to `member`.
+    pub fn channel(&self, member: &ValidatorInfo) -> Channel {
         let mut channels = self.channels.lock();
         if channels.len() == CHANNELS {
             channels.clear();
         }
         let channel = channels.entry((member.member.identity.0, member.address.clone()));
         let dial = || self.dialer.channel(&member.contact());
-        ValidatorClient::new(channel.or_insert_with(dial).clone())
+        channel.or_insert_with(dial).clone()
     }
 }

@@ -1,7 +1,6 @@
 //! Whether a block has a quorum of votes, since when, and if not, whose are missing.
 //! It rests on what validators say of themselves, so it is advice.
 
-use futures::future::join_all;
 use tidewater_proof::Header;
 
 use crate::{Observer, roll::Answer};
@@ -25,7 +24,7 @@ impl Observer {
         times.get(committee.quorum() - 1).map(|time_ms| block.time_ms.max(*time_ms))
     }
 
-    /// None if `block` has a quorum of votes, or a certificate from when it had.
+    /// None if `block` has a quorum of votes.
     pub(crate) async fn shortfall(&self, block: &Header, tip: &Header) -> Option<Shortfall> {
         let (source, roster) = (tip.ledger, self.roster(tip.ledger, Some(tip)).await);
         // Until a handover is certified, it is the outgoing committee that everything waits for.
@@ -35,20 +34,13 @@ impl Observer {
         };
         let (committee, validators) = (roster.committee(epoch)?, roster.validators(epoch));
         let (answers, quorum) = (self.roll.call(&validators, None).await, committee.quorum());
-        let (mut missing, mut shown) = (Vec::new(), Vec::new());
+        let mut missing = Vec::new();
         for (validator, answer) in validators.iter().zip(&answers) {
-            match answer {
-                Some(answer) if answer.certified(source) >= height => {
-                    shown.push(self.roll.shows_certificate(validator, &roster, height))
-                }
-                _ => {}
-            }
             if answer.as_ref().is_none_or(|answer| answer.signed(source) < height) {
                 missing.push(validator.name.to_string());
             }
         }
         let votes = committee.len() - missing.len();
-        let is_certified = votes >= quorum || join_all(shown).await.contains(&true);
-        (!is_certified).then_some(Shortfall { votes, quorum, missing })
+        (votes < quorum).then_some(Shortfall { votes, quorum, missing })
     }
 }

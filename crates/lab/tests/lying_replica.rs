@@ -124,7 +124,7 @@ async fn no_vote_appears_for_a_block_without_a_valid_finality_proof() {
     let listener = listen(network.replicas(LEDGER)[0].address.parse().unwrap()).unwrap();
     let routes = Routes::new(LedgerServer::new(Liar(served.into())));
     let config = Config::load(host.config(NodeName::Validator(0))).unwrap();
-    let (sources, destinations) = stand_ins(network, &config.dialer().unwrap(), 0);
+    let (sources, _) = stand_ins(network, &config.dialer().unwrap(), 0);
     let validator = network.description().validators[0].contact();
     let client = ValidatorClient::new(Dialer::anonymous().channel(&validator));
     let mut votes = resume(move || {
@@ -141,7 +141,7 @@ async fn no_vote_appears_for_a_block_without_a_valid_finality_proof() {
     // A new listener is sent the highest vote, so one on any of the lies would show, however late.
     tokio::select! {
         () = serve(listener, own, routes, Limits::default(), |_| false) => unreachable!(),
-        stopped = tidewater_committee::run(config, sources, destinations) => panic!("{stopped:?}"),
+        stopped = tidewater_committee::run(config, sources) => panic!("{stopped:?}"),
         () = tokio::time::sleep(Duration::from_secs(120)) => panic!("the final block got no vote"),
         vote = first_vote => assert_eq!(vote.checkpoint, truth.header.checkpoint()),
     }

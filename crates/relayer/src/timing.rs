@@ -44,9 +44,6 @@ pub struct Timers {
     pub first_suspect_pause: Duration,
     /// The longest such pause.
     pub longest_suspect_pause: Duration,
-    /// How long a final checkpoint may lack a certificate before validators are asked for one, and how long one
-    /// that gave a bad answer is avoided.
-    pub certificate_timeout: Duration,
     /// The pause before evidence is offered again.
     pub evidence_retry: Duration,
     /// When evidence that a ledger took is offered once more. The ledger may have crashed before a block held
@@ -55,8 +52,6 @@ pub struct Timers {
     /// How often a ledger is asked for evidence. This is seldom, since those who find evidence hand it round
     /// themselves.
     pub ledger_evidence_poll: Duration,
-    /// The pause between asking one validator for evidence and asking the next.
-    pub validator_evidence_poll: Duration,
     /// How often a source is asked for a handover that its headers have shown.
     pub handover_poll: Duration,
     /// How often otherwise: a recovery need not change the epoch.
@@ -91,11 +86,9 @@ pub const TIMERS: Timers = Timers {
     suspect_grace: Duration::from_millis(300),
     first_suspect_pause: Duration::from_millis(125),
     longest_suspect_pause: Duration::from_secs(1),
-    certificate_timeout: Duration::from_secs(1),
     evidence_retry: Duration::from_millis(300),
     evidence_reminder: Duration::from_secs(10),
     ledger_evidence_poll: Duration::from_secs(2),
-    validator_evidence_poll: Duration::from_millis(500),
     handover_poll: Duration::from_millis(100),
     idle_handover_poll: Duration::from_secs(2),
     monitor_interval: Duration::from_millis(50),

@@ -6,13 +6,12 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::{Value, json};
-use tidewater_books::OutcomeProof;
 use tidewater_client::Error;
+use tidewater_explorer::Observer;
 use tidewater_proof::{Digest, Encode, MessageId};
-use tidewater_wire::{Dialer, Unanswered};
+use tidewater_wire::Unanswered;
 
 use super::verify::transaction_outcome;
-use crate::ledgers::Ledgers;
 use crate::online::{with_client, with_observer};
 use crate::output::Output;
 use crate::place::{Place, check_message};
@@ -64,11 +63,7 @@ fn of_message(message: MessageId, args: Args, out: Output) -> Result<ExitCode> {
     with_client(&args.place, async |site, client| {
         check_message(site.network(), message)?;
         let proof = if args.aggregate {
-            let roster = Ledgers::of(site.network()).roster(message.lane.source).await?;
-            let (validators, dialer) = (roster.validators(roster.epoch()), Dialer::anonymous());
-            let validators =
-                Vec::from_iter(validators.iter().map(|it| dialer.channel(&it.contact())));
-            client.prove_with_aggregate(message, &validators).await.map(OutcomeProof::Certified)
+            Observer::new(site.network()).prove_with_aggregate(message).await
         } else {
             client.prove(message).await
         };

@@ -19,9 +19,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let config = Config::load(&args.config)?;
     let (network, dialer) = (Network::load(&config.network)?, config.dialer()?);
     on_one_thread(async {
-        let (sources, destinations) =
-            tidewater_client::stand_ins(&network, &dialer, rand::random());
-        tidewater_committee::run(config, sources, destinations).await?;
+        let (sources, _) = tidewater_client::stand_ins(&network, &dialer, rand::random());
+        tidewater_committee::run(config, sources).await?;
         Ok(ExitCode::SUCCESS)
     })
 }

@@ -4,6 +4,8 @@ use std::process::Command;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use tidewater_wire::Dialer;
+use tidewater_wire::pb::{ValidatorStatusRequest, validator_client::ValidatorClient};
 
 use crate::governors::govern;
 use crate::rig::{Desk, OPENING, signal};
@@ -24,9 +26,10 @@ fn copy_disks(desk: &Desk, back: bool) {
     }
 }
 
-/// Only the nodes whose names begin with `role` see both branches. They sleep while the second
+/// Only the nodes whose names begin with one of `roles` see both branches. They sleep while the second
 /// outgrows the first, so that no two heads which they are shown clash by themselves.
-fn fork(desk: &Desk, role: &str, others: &str) {
+/// Returns the last height of the first branch.
+fn fork(desk: &Desk, roles: &[&str], others: &str) -> u64 {
     pay(desk, 0, 1, 1, "--wait");
     desk.run("nodes stop ledger/0/0..3");
     copy_disks(desk, false);
@@ -37,7 +40,9 @@ fn fork(desk: &Desk, role: &str, others: &str) {
 
     desk.run(&format!("nodes stop {others} ledger/0/0..2"));
     let nodes = desk.run("nodes")["nodes"].as_array().unwrap().clone();
-    let witnesses = nodes.iter().filter(|node| node["name"].as_str().unwrap().starts_with(role));
+    let witnesses = nodes
+        .iter()
+        .filter(|node| roles.iter().any(|it| node["name"].as_str().unwrap().starts_with(it)));
     let witnesses = Vec::from_iter(witnesses.map(|node| node["pid"].as_u64().unwrap()));
     witnesses.iter().for_each(|&pid| signal(pid, Signal::STOP));
     copy_disks(desk, true);
@@ -51,6 +56,10 @@ fn fork(desk: &Desk, role: &str, others: &str) {
         pay(desk, 0, 1, 100, "");
     }
     witnesses.iter().for_each(|&pid| signal(pid, Signal::CONT));
+    first.height.0
+}
+
+fn await_evidence(desk: &Desk) {
     desk.awaits("evidence list", "/evidence/0/held_by", json!([0, 1, 2]));
 }
 
@@ -64,7 +73,8 @@ fn assert_names_the_twins(charge: &Value) {
 fn a_relayer_proves_a_forked_ledger_against_its_replicas_and_no_validator() {
     let desk = &Desk::new();
     let up = desk.up(THREE_LEDGERS);
-    fork(desk, "relayer", "validator/0..3");
+    fork(desk, &["relayer"], "validator/0..3");
+    await_evidence(desk);
     let listed = desk.run("evidence list")["evidence"][0].clone();
     assert_names_the_twins(&listed);
     assert_eq!(listed["effect"], "freezes");
@@ -84,15 +94,23 @@ fn a_relayer_proves_a_forked_ledger_against_its_replicas_and_no_validator() {
 }
 
 #[test]
-fn validators_prove_a_forked_ledger_and_certify_nothing_on_its_second_branch() {
+fn validators_sign_nothing_on_a_forked_ledgers_second_branch_and_a_relayer_that_returns_freezes_it()
+{
     let desk = &Desk::new();
     let _up = desk.up(THREE_LEDGERS);
-    fork(desk, "validator", "relayer/0");
+    let last_of_first_branch = fork(desk, &["validator"], "relayer/0");
     desk.run("nodes start relayer/0");
     pay(desk, 2, 1, 1, "--wait");
+    (0..2).for_each(|lane| desk.awaits("lanes", &format!("/lanes/{lane}/frozen"), true));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _inside = runtime.enter();
+    for validator in &desk.site().network().description().validators {
+        let mut client = ValidatorClient::new(Dialer::anonymous().channel(&validator.contact()));
+        let status = runtime.block_on(client.status(ValidatorStatusRequest::default())).unwrap();
+        assert!(status.get_ref().sources[0].signed <= last_of_first_branch, "{validator:?}");
+    }
     assert_eq!(desk.run("lanes")["lanes"][0]["applied"], 2);
     let evidence = desk.run("evidence list")["evidence"].clone();
-    assert_names_the_twins(&evidence[0]);
     assert!(each(&evidence, "validators").iter().all(|named| **named == json!([])), "{evidence}");
 }
 
@@ -101,8 +119,8 @@ fn validators_prove_a_forked_ledger_and_certify_nothing_on_its_second_branch() {
 fn a_forked_ledger_goes_on_in_a_new_era_with_the_same_committee() {
     let desk = &Desk::new();
     let _up = desk.up(THREE_LEDGERS);
-    fork(desk, "validator", "relayer/0");
-    desk.run("nodes start relayer/0");
+    fork(desk, &["validator", "relayer"], "");
+    await_evidence(desk);
     assert_eq!(desk.run("recovery propose plan.toml")["epoch"], 0);
     assert_eq!(govern(desk, "order", 0)["in_effect"], true);
     let adopted = govern(desk, "adopt", 1);

@@ -128,7 +128,8 @@ fn a_ledger_that_announces_its_own_committee_gets_no_vote_erases_no_key_and_bloc
             runtime.block_on(sources[0].handovers(Epoch(0))).unwrap_or_default().awaited.pop();
         announced.is_some()
     });
-    let request = SignRequest { source: 0, height: announced.unwrap().finality.header().height.0 };
+    let height = announced.unwrap().finality.header().height.0;
+    let request = SignRequest { source: 0, height, bls: false };
     // A vote that is not made within a moment would be given in the next round.
     for validator in network.description().validators.iter().cycle().take(12) {
         let mut client = ValidatorClient::new(Dialer::anonymous().channel(&validator.contact()));

@@ -58,6 +58,12 @@ fn every_outcome_can_be_checked_without_trusting_the_gateway() {
     let proof = decode::<OutcomeProof>(&gateway.get("/v1/messages/0/1/0/proof").ok()["proof"]);
     let proven = proof.verify(network.genesis()).unwrap();
     assert!(proven.message.body.ends_with(b"hello") && proven.outcome == ProvenOutcome::Delivered);
+    let aggregate = gateway.get("/v1/messages/0/1/0/proof?aggregate=true").ok();
+    let aggregate = decode::<OutcomeProof>(&aggregate["proof"]);
+    assert_eq!(aggregate.verify(network.genesis()).unwrap().message, proven.message);
+    assert!(
+        matches!(aggregate, OutcomeProof::Certified(it) if it.delivery.certificate.is_aggregate())
+    );
     assert_eq!(gateway.get("/v1/messages/0/1/0").ok()["body"]["data"], hex::encode("hello"));
 }
 

@@ -61,7 +61,6 @@ pub struct Collector {
     ripe: BTreeSet<Ballot>,
     certified: BTreeMap<Height, (Ballot, Certified)>,
     forked: bool,
-    patience: Duration,
     waiting_since: Option<Duration>,
 }
 
@@ -79,14 +78,8 @@ impl Collector {
             ripe: BTreeSet::new(),
             certified: BTreeMap::new(),
             forked: false,
-            patience: TIMERS.certificate_timeout,
             waiting_since: None,
         }
-    }
-
-    /// The same, but it waits `patience` in place of `TIMERS.certificate_timeout`.
-    pub fn with_patience(self, patience: Duration) -> Self {
-        Self { patience, ..self }
     }
 
     /// Files a vote that arrived from `from`, with no cryptography. Call [`Self::poll`] afterwards.
@@ -137,7 +130,7 @@ impl Collector {
 
     /// When to poll again even if no vote arrives.
     pub fn deadline(&self) -> Option<Duration> {
-        self.waiting_since.map(|since| since + self.patience)
+        self.waiting_since.map(|since| since + TIMERS.certificate_timeout)
     }
 
     /// The height of the newest certificate.

@@ -14,12 +14,12 @@ use tokio::{
 };
 
 use super::{
-    Finding, Pace,
+    Finding,
     links::{Arrival, Links},
     prosecutor::Prosecutor,
 };
 use crate::timing::TIMERS;
-use crate::{BlsSchedule, Outcome, SourceAggregator, read_roster};
+use crate::{Outcome, SourceAggregator, read_roster};
 
 pub(super) struct Desk {
     source: Arc<dyn Source>,
@@ -39,20 +39,10 @@ impl Desk {
         Self { source, links, prosecutor, found, errands: JoinSet::new() }
     }
 
-    pub async fn run(
-        mut self,
-        genesis: Arc<Genesis>,
-        mut inbox: mpsc::Receiver<Arrival>,
-        pace: Pace,
-    ) {
-        let (pause, patience) = match pace {
-            Pace::Live => (Duration::ZERO, TIMERS.certificate_timeout),
-            // Each validator casts its BLS votes in passes of its own, so they arrive far apart.
-            Pace::Paced => (TIMERS.paced_interval, 4 * BlsSchedule::PASS),
-        };
-        let mut core = SourceAggregator::with_patience(&genesis, self.source.ledger(), patience);
+    pub async fn run(mut self, genesis: Arc<Genesis>, mut inbox: mpsc::Receiver<Arrival>) {
+        let mut core = SourceAggregator::new(&genesis, self.source.ledger());
         let start = Instant::now();
-        let (mut arrivals, mut polled_at, mut poll_at) = (Vec::new(), start, None);
+        let (mut arrivals, mut poll_at) = (Vec::new(), None);
         let (mut reading, mut read_at) = (JoinSet::new(), start - TIMERS.handover_poll);
         self.links.need(core.roster());
         loop {
@@ -75,20 +65,15 @@ impl Desk {
                 },
             }
             let now = Instant::now();
-            if now < polled_at + pause {
-                poll_at = Some(polled_at + pause);
-                continue;
-            }
-            // A paced follower shares a thread with a validator, whose votes must not wait for it.
-            // And after a recovery the committee is of one source's choosing, so it may be costly.
-            let is_inline = pace == Pace::Live && core.roster().era() == Era(0);
+            // After a recovery the committee is of one source's choosing, so it may be costly.
+            let is_inline = core.roster().era() == Era(0);
             let poll = move || (core.poll(now - start), core);
             let polled =
                 if is_inline { Ok(poll()) } else { tokio::task::spawn_blocking(poll).await };
             let Ok((outcomes, polled)) = polled else { return };
             core = polled;
             self.act_on(outcomes, &core).await;
-            (polled_at, poll_at) = (now, core.deadline().map(|deadline| start + deadline));
+            poll_at = core.deadline().map(|deadline| start + deadline);
         }
     }
 

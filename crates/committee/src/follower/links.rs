@@ -26,7 +26,7 @@ use tokio::{
 };
 use tokio_stream::wrappers::BroadcastStream;
 
-use super::{FRAME_ITEMS, Pace};
+use super::FRAME_ITEMS;
 use crate::Roster;
 use crate::timing::TIMERS;
 
@@ -58,7 +58,6 @@ struct Open {
 struct Routes {
     inboxes: BTreeMap<LedgerId, mpsc::Sender<Arrival>>,
     ledgers: usize,
-    pace: Pace,
 }
 
 impl Links {
@@ -67,11 +66,10 @@ impl Links {
         genesis: &Genesis,
         dialer: Dialer,
         sources: &[Arc<dyn Source>],
-        pace: Pace,
     ) -> (Self, Vec<mpsc::Receiver<Arrival>>) {
         let (senders, receivers): (Vec<_>, _) = sources.iter().map(|_| mpsc::channel(256)).unzip();
         let inboxes = sources.iter().map(|source| source.ledger()).zip(senders).collect();
-        let routes = Arc::new(Routes { inboxes, ledgers: genesis.ledgers.len(), pace });
+        let routes = Arc::new(Routes { inboxes, ledgers: genesis.ledgers.len() });
         let asks = broadcast::Sender::new(2 * genesis.ledgers.len().max(8));
         let whole_shares = 2 * genesis.committee.len();
         (Self { whole_shares, dialer, routes, asks, open: Mutex::default() }, receivers)
@@ -106,7 +104,9 @@ impl Links {
 
     /// Asks every validator for its vote at `height`.
     pub fn ask(&self, source: LedgerId, height: Height) {
-        self.asks.send(pb::SignRequest { source: source.0.into(), height: height.0 }).ok();
+        self.asks
+            .send(pb::SignRequest { source: source.0.into(), height: height.0, bls: false })
+            .ok();
     }
 }
 
@@ -121,9 +121,8 @@ async fn listen(
     // What a throttled stream has sent ahead waits in our memory.
     let channel = dialer.with_window((4 * largest_frame) as u32).channel(&contact);
     let client = ValidatorClient::new(channel).max_decoding_message_size(largest_frame);
-    let bls = routes.pace == Pace::Paced;
     let sources = routes.inboxes.keys().map(|source| source.0.into()).collect();
-    let request = pb::VotesRequest { paced: false, bls, sources };
+    let request = pb::VotesRequest { paced: false, sources };
     let subscriber = client.clone();
     let streamed = resume(move || {
         let (mut client, request) = (subscriber.clone(), request.clone());
@@ -136,15 +135,8 @@ async fn listen(
     let answers = BroadcastStream::new(asks).map(|ask| {
         let mut client = client.clone();
         async move {
-            let mut answer = timeout(TIMERS.sign_request_timeout, client.sign(ask.ok()?))
-                .await
-                .ok()?
-                .ok()?
-                .into_inner();
-            // A seat's batch vote would take the place of the BLS vote that follows on the stream.
-            let is_bls = |vote: Vote| vote.signature.bls().is_some();
-            answer.votes.retain(|it| !bls || Vote::from_bytes(it.clone()).is_ok_and(is_bls));
-            Some(answer)
+            let answer = timeout(TIMERS.sign_request_timeout, client.sign(ask.ok()?)).await;
+            Some(answer.ok()?.ok()?.into_inner())
         }
     });
     let mut frames = stream::select(streamed, answers.buffer_unordered(routes.ledgers));

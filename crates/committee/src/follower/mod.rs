@@ -31,15 +31,6 @@ pub(crate) fn largest_frame(ledgers: usize) -> usize {
     FRAME_ITEMS * (288 + crate::journal::largest_checkpoint(ledgers))
 }
 
-/// Whether a follower spends CPU to save time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Pace {
-    /// Each vote at once, and a certificate as soon as one is possible.
-    Live,
-    /// Only the BLS votes, and so about two aggregate certificates a second for each source.
-    Paced,
-}
-
 /// What a follower found.
 #[derive(Clone, Debug)]
 #[expect(clippy::large_enum_variant, reason = "findings are few, and are not stored")]
@@ -74,19 +65,14 @@ impl Follower {
 
 /// Starts following the committees of `sources`. Call it inside a runtime.
 /// Since the sources take turns, the first to meet a batch vote verifies it for all.
-pub fn follow(
-    genesis: Arc<Genesis>,
-    dialer: Dialer,
-    sources: Vec<Arc<dyn Source>>,
-    pace: Pace,
-) -> Follower {
+pub fn follow(genesis: Arc<Genesis>, dialer: Dialer, sources: Vec<Arc<dyn Source>>) -> Follower {
     let (found, findings) = mpsc::channel(256);
-    let (links, inboxes) = Links::new(&genesis, dialer, &sources, pace);
+    let (links, inboxes) = Links::new(&genesis, dialer, &sources);
     let (links, prosecutor) = (Arc::new(links), Prosecutor::new(genesis.clone(), found.clone()));
     let desks =
         FuturesUnordered::from_iter(sources.into_iter().zip(inboxes).map(|(source, inbox)| {
             let desk = Desk::new(source, links.clone(), prosecutor.clone(), found.clone());
-            desk.run(genesis.clone(), inbox, pace)
+            desk.run(genesis.clone(), inbox)
         }));
     Follower { findings, desks: desks.collect::<()>().boxed().fuse() }
 }

@@ -1,4 +1,4 @@
-//! Where a validator posts its votes, or its certificates, for any number of readers.
+//! Where a validator posts its votes, for any number of readers.
 //!
 //! Promises a reader who is new or fell behind the newest item of each source and the recent handovers,
 //! and then every later item. Posting never waits for a reader, and no reader has a queue.
@@ -6,17 +6,17 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use bytes::Bytes;
 use futures::{Stream, stream};
 use parking_lot::Mutex;
-use tidewater_proof::{Checkpoint, Era, Height, LedgerId};
+use tidewater_proof::{Checkpoint, Encode, Era, Height, LedgerId, Vote};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
+use crate::follower::FRAME_ITEMS;
 use crate::timing::TIMERS;
-use crate::{Pace, follower::FRAME_ITEMS};
 
 const RECENT: usize = 512;
 const HANDOVERS_OF_EACH: usize = 2;
@@ -28,14 +28,22 @@ pub(super) struct Bulletin {
     connections: Arc<Mutex<BTreeSet<u64>>>,
 }
 
+/// A vote that has left the validator.
+pub(super) struct Posted {
+    pub vote: Vote,
+    pub encoded: Bytes,
+    /// The BLS vote on the same checkpoint, encoded, once somebody has asked for it.
+    pub bls: OnceLock<Bytes>,
+}
+
 #[derive(Default)]
 struct Board {
     posted: u64,
-    recent: VecDeque<((LedgerId, Era, Height), Bytes)>,
+    recent: VecDeque<((LedgerId, Era, Height), Arc<Posted>)>,
     /// The era of each source to which the next two belong.
     eras: BTreeMap<LedgerId, Era>,
-    newest: BTreeMap<LedgerId, (Height, Bytes)>,
-    handovers: BTreeMap<LedgerId, BTreeMap<Height, Bytes>>,
+    newest: BTreeMap<LedgerId, (Height, Arc<Posted>)>,
+    handovers: BTreeMap<LedgerId, BTreeMap<Height, Arc<Posted>>>,
 }
 
 impl Board {
@@ -49,12 +57,16 @@ impl Board {
             Some(unread) => {
                 let unread = self.recent.range(self.recent.len() - unread..);
                 let chosen = unread.filter(|((source, ..), _)| sources.contains(source));
-                chosen.map(|(_, bytes)| bytes.clone()).collect()
+                chosen.map(|(_, it)| it.encoded.clone()).collect()
             }
             None => {
                 let handovers = sources.iter().filter_map(|source| self.handovers.get(source));
                 let newest = sources.iter().filter_map(|source| Some(&self.newest.get(source)?.1));
-                handovers.flat_map(BTreeMap::values).chain(newest).cloned().collect()
+                handovers
+                    .flat_map(BTreeMap::values)
+                    .chain(newest)
+                    .map(|it| it.encoded.clone())
+                    .collect()
             }
         }
     }
@@ -66,11 +78,14 @@ impl Bulletin {
         Self { board: watch::Sender::default(), live, connections: Arc::default() }
     }
 
-    /// Posts encoded items, each about a checkpoint, so that they travel together.
-    pub fn post<'a>(&self, items: impl IntoIterator<Item = (&'a Checkpoint, Bytes)>) {
+    /// Posts votes so that they travel together.
+    pub fn post(&self, votes: Vec<Vote>) {
         self.board.send_if_modified(|board| {
             let before = board.posted;
-            for (&Checkpoint { source, era, height, next, .. }, bytes) in items {
+            for vote in votes {
+                let Checkpoint { source, era, height, next, .. } = vote.checkpoint;
+                let posted =
+                    Arc::new(Posted { encoded: vote.to_bytes(), vote, bls: OnceLock::new() });
                 if era < board.era(source) {
                     continue;
                 } else if era > board.era(source) {
@@ -79,11 +94,11 @@ impl Bulletin {
                     board.handovers.remove(&source);
                 }
                 if board.newest.get(&source).is_none_or(|(newest, _)| *newest < height) {
-                    board.newest.insert(source, (height, bytes.clone()));
+                    board.newest.insert(source, (height, posted.clone()));
                 }
                 if next.is_some() {
                     let handovers = board.handovers.entry(source).or_default();
-                    handovers.insert(height, bytes.clone());
+                    handovers.insert(height, posted.clone());
                     if handovers.len() > HANDOVERS_OF_EACH {
                         handovers.pop_first();
                     }
@@ -91,22 +106,22 @@ impl Bulletin {
                 if board.recent.len() == RECENT {
                     board.recent.pop_front();
                 }
-                board.recent.push_back(((source, era, height), bytes));
+                board.recent.push_back(((source, era, height), posted));
                 board.posted += 1;
             }
             board.posted > before
         });
     }
 
-    /// The item about this checkpoint, if it was posted lately or is its source's newest.
+    /// The vote on this checkpoint, if it was posted lately or is its source's newest.
     /// A busy source can push another's items out of the recent ones, but never its newest.
-    pub fn find(&self, source: LedgerId, height: Height) -> Option<Bytes> {
+    pub fn find(&self, source: LedgerId, height: Height) -> Option<Arc<Posted>> {
         let board = self.board.borrow();
         let mut recent = board.recent.iter().rev();
         let recent = recent
             .find(|(about, _)| *about == (source, board.era(source), height))
-            .map(|(_, bytes)| bytes);
-        let newest = board.newest.get(&source).filter(|it| it.0 == height).map(|(_, bytes)| bytes);
+            .map(|(_, it)| it);
+        let newest = board.newest.get(&source).filter(|it| it.0 == height).map(|(_, it)| it);
         recent.or(newest).cloned()
     }
 
@@ -115,17 +130,11 @@ impl Bulletin {
         self.board.borrow().newest.get(&source).map(|(height, _)| *height)
     }
 
-    /// The same height, with its era.
-    pub fn position(&self, source: LedgerId) -> Option<(Era, Height)> {
-        let board = self.board.borrow();
-        board.newest.get(&source).map(|(height, _)| (board.era(source), *height))
-    }
-
     /// Frames of the items about `sources`, unless `connection` is reading already.
     pub fn read(
         &self,
         connection: u64,
-        pace: Pace,
+        is_paced: bool,
         sources: BTreeSet<LedgerId>,
     ) -> Option<impl Stream<Item = Vec<Bytes>> + use<>> {
         if !self.connections.lock().insert(connection) {
@@ -136,7 +145,7 @@ impl Bulletin {
             sources,
             read: None,
             unsent: Vec::new(),
-            queue: (pace == Pace::Live).then(|| self.live.clone()),
+            queue: (!is_paced).then(|| self.live.clone()),
             live: None,
             connection,
             connections: self.connections.clone(),

@@ -20,9 +20,9 @@ pub struct Config {
     pub vote_key: PathBuf,
     /// The key by which others recognise its connections.
     pub identity_key: PathBuf,
-    /// The folder for its journal and the evidence that it finds.
+    /// The folder for its write-ahead log.
     pub data: PathBuf,
-    /// Where it serves votes and certificates.
+    /// Where it serves votes.
     pub listen: SocketAddr,
     /// Where it serves metrics and health checks, if anywhere.
     pub metrics: Option<SocketAddr>,

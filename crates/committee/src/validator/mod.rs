@@ -1,21 +1,17 @@
-//! A validator's process: it votes, serves its votes, takes turns at collecting, and retires.
+//! A validator's process: it reads the sources, votes, serves its votes, and retires.
 //!
 //! Needs one runtime thread, and one more that waits for the journal's syncs.
-//! Assumes that `sources` and `destinations` hold one entry for each ledger, in order.
+//! Assumes that `sources` holds one entry for each ledger, in order.
 //! Stops at the first failed write, before the vote that depended on it leaves.
 
 mod bulletin;
 mod config;
 mod diary;
-mod dossier;
 mod growth;
 mod key_erasure;
 mod latest;
-mod passing;
 mod rotation_task;
 mod service;
-mod standby;
-mod turns;
 mod voter;
 
 use std::{
@@ -25,29 +21,24 @@ use std::{
     sync::Arc,
 };
 
-use bulletin::Bulletin;
 pub use config::Config;
-use dossier::Dossier;
 use latest::LatestHeaders;
 use parking_lot::Mutex;
 use rotation_task::{RotationHandle, RotationService, RotationTask};
 use service::Service;
-use tidewater_proof::{Epoch, Evidence, Genesis, Height, LedgerId, VerifyingKey};
+use tidewater_proof::{Epoch, Genesis, Height, LedgerId, VerifyingKey};
 use tidewater_wire::{
-    Destination, Limits, Metrics, Network, NetworkError, Ration, Runtimes, Source,
+    Limits, Metrics, Network, NetworkError, Ration, Runtimes, Source,
     keyfile::{self, KeyError},
     listen,
     pb::{rotation_server::RotationServer, validator_server::ValidatorServer},
     serve_on,
     tonic::service::Routes,
 };
-use tokio::{
-    sync::{Semaphore, mpsc, watch},
-    task::JoinSet,
-};
+use tokio::{sync::Semaphore, task::JoinSet};
 use voter::Voter;
 
-use crate::{Journal, JournalError, JournalFile, Sentry, Signer, VotingOutcome};
+use crate::{Journal, JournalError, JournalFile, Signer, VotingOutcome};
 
 /// No request is longer than a ledger's number and a height.
 const LARGEST_REQUEST: usize = 1024;
@@ -88,24 +79,15 @@ impl Error {
 struct Node {
     genesis: Arc<Genesis>,
     sources: Vec<Arc<dyn Source>>,
-    destinations: Vec<Arc<dyn Destination>>,
     voter: Voter,
     rotation: RotationHandle,
     latest: LatestHeaders,
-    certificates: Bulletin,
-    /// Each reader who wants the collectors' certificates passed on holds a receiver.
-    second_hand: watch::Sender<()>,
-    dossier: Dossier,
     /// For each source, one place for a request to sign.
     signing: Vec<Arc<Semaphore>>,
 }
 
 /// Runs a validator until something fails. Dropping the future stops it.
-pub async fn run(
-    config: Config,
-    sources: Vec<Arc<dyn Source>>,
-    destinations: Vec<Arc<dyn Destination>>,
-) -> Result<(), Error> {
+pub async fn run(config: Config, sources: Vec<Arc<dyn Source>>) -> Result<(), Error> {
     let network = Network::load(&config.network)?;
     let genesis = network.genesis().clone();
     let identity = keyfile::read_signing_key(&config.identity_key)?;
@@ -125,18 +107,13 @@ pub async fn run(
     let open_rotation = |signer| RotationTask::open(&genesis, &config.vote_key, signer);
     let rotation_task = signer.as_mut().map(open_rotation).transpose()?;
     let (rotation, offers) = RotationHandle::new();
-    let evidence = data.join("evidence");
     let node = Arc::new(Node {
-        dossier: Dossier::open(&evidence).map_err(Error::file(&evidence))?,
         signing: sources.iter().map(|_| Arc::new(Semaphore::new(1))).collect(),
         voter: Voter::new(signer),
         rotation,
         latest,
-        certificates: Bulletin::new(),
-        second_hand: watch::Sender::new(()),
         genesis,
         sources,
-        destinations,
     });
     let listener = listen(config.listen).map_err(Error::Listen)?;
     let metrics_listener = config.metrics.map(listen).transpose().map_err(Error::Listen)?;
@@ -160,11 +137,9 @@ pub async fn run(
     let known = move |it: &_| network.description().relayers.contains(it) || member.is_member(it);
     let serving =
         serve_on(listener, &identity, routes, limits(), known, nodes, Runtimes::current());
-    let missed = watch::Sender::new(0);
     let publisher = node.clone();
     let mut publishing =
         JoinSet::from_iter([async move { publisher.voter.publish(journal, batch_window).await }]);
-    let (forks, found) = mpsc::channel(1);
     let failure = async {
         tokio::try_join!(
             async {
@@ -172,12 +147,6 @@ pub async fn run(
                 ended.map_or(Ok(()), |joined| joined?).map_err(Error::file(&journal_path))
             },
             async { node.latest.keep_saving().await.map_err(Error::file(&latest_path)) },
-            async { node.keep_evidence(found).await.map_err(Error::file(&evidence)) },
-            async {
-                turns::take_turns(node.clone(), &dialer, missed.subscribe())
-                    .await
-                    .map_err(Error::file(&evidence))
-            },
             async {
                 let Some(task) = rotation_task else { return Ok(()) };
                 task.run(&node, &dialer, offers).await
@@ -193,16 +162,7 @@ pub async fn run(
             },
         )
     };
-    let working = async {
-        tokio::join!(
-            serving,
-            node.voter.publish_bls_votes(),
-            node.clone().watch_sources(&metrics, forks),
-            passing::pass_on(&node, &dialer),
-            standby::stand_by(&node, &dialer, &missed),
-            node.dossier.pass_on(&node.destinations)
-        )
-    };
+    let working = async { tokio::join!(serving, node.clone().watch_sources(&metrics),) };
     tokio::select! {
         failure = failure => failure.map(drop),
         _ = working => Ok(()),
@@ -211,7 +171,7 @@ pub async fn run(
 
 impl Node {
     /// Each in a task of its own, so that news of one does not poll the others' streams.
-    async fn watch_sources(self: Arc<Self>, metrics: &Metrics, forks: mpsc::Sender<Evidence>) {
+    async fn watch_sources(self: Arc<Self>, metrics: &Metrics) {
         let signed = metrics.labelled::<tidewater_wire::Gauge>(
             "validator_height",
             "The newest checkpoint that the validator has dealt with",
@@ -221,33 +181,22 @@ impl Node {
             "Whether it cannot sign for a source that has forked or has pruned the proofs",
         );
         let behind = Arc::new(Mutex::new(BTreeSet::from_iter(self.genesis.ledger_ids())));
-        let watches =
-            self.sources.iter().cloned().map(|source| {
-                let ledger = source.ledger();
-                let labels = vec![("source", ledger.to_string())];
-                let gauge = signed.get_or_create(&labels).clone();
-                let abstaining = abstentions.get_or_create(&labels).clone();
-                let (node, behind, metrics) = (self.clone(), behind.clone(), metrics.clone());
-                let report = move |height: Height, outcome| {
-                    report_abstention(ledger, height, outcome, &abstaining);
-                    gauge.set(height.0 as i64);
-                    let mut behind = behind.lock();
-                    behind.remove(&ledger);
-                    metrics.set_ready(behind.is_empty());
-                };
-                let sentry = Sentry::new(self.genesis.clone(), source.clone(), forks.clone());
-                async move {
-                    node.voter.watch(&node.genesis, &*source, sentry, &node.latest, report).await
-                }
-            });
+        let watches = self.sources.iter().cloned().map(|source| {
+            let ledger = source.ledger();
+            let labels = vec![("source", ledger.to_string())];
+            let gauge = signed.get_or_create(&labels).clone();
+            let abstaining = abstentions.get_or_create(&labels).clone();
+            let (node, behind, metrics) = (self.clone(), behind.clone(), metrics.clone());
+            let report = move |height: Height, outcome| {
+                report_abstention(ledger, height, outcome, &abstaining);
+                gauge.set(height.0 as i64);
+                let mut behind = behind.lock();
+                behind.remove(&ledger);
+                metrics.set_ready(behind.is_empty());
+            };
+            async move { node.voter.watch(&node.genesis, &*source, &node.latest, report).await }
+        });
         JoinSet::from_iter(watches).join_all().await;
-    }
-
-    async fn keep_evidence(&self, mut found: mpsc::Receiver<Evidence>) -> io::Result<()> {
-        while let Some(evidence) = found.recv().await {
-            self.dossier.keep(evidence)?;
-        }
-        Ok(())
     }
 
     fn is_member(&self, identity: &VerifyingKey) -> bool {

@@ -1,6 +1,6 @@
 //! The `Validator` gRPC service. Anybody may call it, and no call makes it trust anything.
 //!
-//! Only `Sign` can cause real work, and it is rationed.
+//! Only `Sign` can cause real work: one look-up at a time for each source, and one BLS signature for each vote.
 
 use std::{sync::Arc, time::SystemTime};
 
@@ -14,7 +14,7 @@ use tidewater_wire::{
 
 use super::Node;
 use crate::timing::TIMERS;
-use crate::{Pace, Roster, Voting};
+use crate::{Roster, Voting};
 
 /// How many such pauses a height may take to come by itself. All fit in a follower's patience.
 const PAUSES_FOR_THE_STREAM: usize = 3;
@@ -34,40 +34,26 @@ fn one_stream() -> Status {
 #[async_trait]
 impl Validator for Service {
     type VotesStream = BoxStream<'static, Result<pb::VoteBatch, Status>>;
-    type CertificatesStream = BoxStream<'static, Result<pb::CertificateBatch, Status>>;
 
     async fn votes(&self, request: Request<pb::VotesRequest>) -> Reply<Self::VotesStream> {
-        let pace = if request.get_ref().paced { Pace::Paced } else { Pace::Live };
-        let votes =
-            if request.get_ref().bls { &self.0.voter.bls_votes } else { &self.0.voter.votes };
         let sources = chosen_sources(&self.0.genesis, &request.get_ref().sources);
-        let frames = votes.read(connection(&request), pace, sources).ok_or_else(one_stream)?;
+        let frames =
+            self.0.voter.votes.read(connection(&request), request.get_ref().paced, sources);
+        let frames = frames.ok_or_else(one_stream)?;
         Ok(Response::new(frames.map(|votes| Ok(pb::VoteBatch { votes })).boxed()))
     }
 
-    async fn certificates(
-        &self,
-        request: Request<pb::CertificatesRequest>,
-    ) -> Reply<Self::CertificatesStream> {
-        let sources = self.0.genesis.ledger_ids().collect();
-        let frames = self.0.certificates.read(connection(&request), Pace::Live, sources);
-        let frames = frames.ok_or_else(one_stream)?;
-        let wish = request.get_ref().second_hand.then(|| self.0.second_hand.subscribe());
-        let batches = frames.map(move |certificates| {
-            let _lasts_as_long_as_the_stream = &wish;
-            Ok(pb::CertificateBatch { certificates })
-        });
-        Ok(Response::new(batches.boxed()))
-    }
-
     async fn sign(&self, request: Request<pb::SignRequest>) -> Reply<pb::VoteBatch> {
-        let pb::SignRequest { source, height } = request.into_inner();
+        let pb::SignRequest { source, height, bls } = request.into_inner();
         let place = self.0.sources.iter().zip(&self.0.signing).nth(source as usize);
         let (source, place) = place.ok_or_else(|| Status::invalid_argument("no such ledger"))?;
         let (voter, ledger, height) = (&self.0.voter, source.ledger(), Height(height));
-        let answer = || {
-            let votes = Vec::from_iter(voter.votes.find(ledger, height));
-            Response::new(pb::VoteBatch { votes })
+        let answer = async || {
+            let vote = match voter.votes.find(ledger, height) {
+                Some(posted) if bls => voter.bls_vote(posted).await,
+                posted => posted.map(|it| it.encoded.clone()),
+            };
+            Response::new(pb::VoteBatch { votes: Vec::from_iter(vote) })
         };
         // The stream may stop short of that height, or leap over it, and the caller asks only once.
         let mut pauses = 0..PAUSES_FOR_THE_STREAM;
@@ -75,7 +61,7 @@ impl Validator for Service {
             tokio::time::sleep(TIMERS.missing_vote_pause).await;
         }
         if voter.votes.find(ledger, height).is_some() {
-            return Ok(answer());
+            return Ok(answer().await);
         }
         let is_coming = voter.will_hear_of(ledger, height);
         let place = (!is_coming).then(|| place.clone().try_acquire_owned());
@@ -92,25 +78,29 @@ impl Validator for Service {
             });
         }
         tokio::time::sleep(TIMERS.missing_vote_pause).await;
-        if is_busy { Err(Status::resource_exhausted("busy: try later")) } else { Ok(answer()) }
+        if is_busy {
+            Err(Status::resource_exhausted("busy: try later"))
+        } else {
+            Ok(answer().await)
+        }
     }
 
     async fn status(
         &self,
         request: Request<pb::ValidatorStatusRequest>,
     ) -> Reply<pb::ValidatorStatus> {
-        let Node { genesis, voter, certificates, .. } = &*self.0;
+        let Node { genesis, voter, .. } = &*self.0;
         let progress = |source: LedgerId| pb::SourceProgress {
             source: source.0.into(),
             signed: voter.votes.height(source).unwrap_or_default().0,
-            certified: certificates.height(source).unwrap_or_default().0,
             epoch: voter.with_roster(source, Roster::epoch).unwrap_or_default().0,
         };
         let retired = voter.with_signer(|_| Some(())).is_none();
         let sources = genesis.ledger_ids().map(progress).collect();
-        let voted_ms = request.into_inner().block.and_then(|pb::SignRequest { source, height }| {
-            voter.diary.lock().voted_ms(LedgerId(source.try_into().ok()?), Height(height))
-        });
+        let voted_ms =
+            request.into_inner().block.and_then(|pb::SignRequest { source, height, .. }| {
+                voter.diary.lock().voted_ms(LedgerId(source.try_into().ok()?), Height(height))
+            });
         Ok(Response::new(pb::ValidatorStatus { sources, retired, voted_ms }))
     }
 
@@ -124,11 +114,5 @@ impl Validator for Service {
             finality: self.0.latest.of(source).map(|it| it.proof().to_bytes()),
             clock_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
         }))
-    }
-
-    async fn evidence(&self, request: Request<pb::EvidenceRequest>) -> Reply<pb::EvidenceReply> {
-        let piece = self.0.dossier.piece(request.get_ref().skip as usize);
-        let evidence = piece.iter().map(Encode::to_bytes).collect();
-        Ok(Response::new(pb::EvidenceReply { evidence }))
     }
 }

@@ -12,6 +12,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use bytes::Bytes;
 use futures::{StreamExt, future::try_join_all};
 use parking_lot::Mutex;
 use tidewater_proof::{Encode, Epoch, Genesis, Header, Height, LedgerId, Vote};
@@ -21,11 +22,16 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{bulletin::Bulletin, diary::Diary, growth, latest::LatestHeaders};
+use super::{
+    bulletin::{Bulletin, Posted},
+    diary::Diary,
+    growth,
+    latest::LatestHeaders,
+};
 use crate::timing::TIMERS;
 use crate::{
-    BlsSchedule, Journal, JournalFile, Roster, Sentry, Signer, SourceQuery, SourceReply, Voting,
-    VotingOutcome, VotingStep, read_roster,
+    Journal, JournalFile, Roster, Signer, SourceQuery, SourceReply, Voting, VotingOutcome,
+    VotingStep, read_roster,
 };
 
 /// How long a vote may wait for those on other sources, to share their sync and their signature.
@@ -40,10 +46,10 @@ pub(super) struct Voter {
     ready: Notify,
     /// When each source's stream last brought a checkpoint.
     heard: Mutex<BTreeMap<LedgerId, Instant>>,
-    /// Every checkpoint's first vote: a batch vote, or a BLS vote for a handover.
+    /// Every checkpoint's vote: a batch vote, or a BLS vote for a handover.
     pub votes: Bulletin,
-    pub bls_votes: Bulletin,
-    bls_schedule: Mutex<BlsSchedule>,
+    /// Held by the one thread that makes requested BLS votes.
+    bls_permit: Arc<tokio::sync::Mutex<()>>,
     pub diary: Mutex<Diary>,
 }
 
@@ -54,8 +60,7 @@ impl Voter {
             ready: Notify::new(),
             heard: Mutex::default(),
             votes: Bulletin::new(),
-            bls_votes: Bulletin::new(),
-            bls_schedule: Mutex::default(),
+            bls_permit: Arc::default(),
             diary: Mutex::default(),
         }
     }
@@ -91,28 +96,32 @@ impl Voter {
             let durable;
             (durable, journal) = syncing.await?;
             let votes = withheld.release(durable?);
-            post(&self.votes, &votes);
-            post(&self.bls_votes, votes.iter().filter(|vote| vote.signature.bls().is_some()));
             let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
             for checkpoint in votes.iter().map(|vote| &vote.checkpoint) {
                 self.diary.lock().note(checkpoint.source, checkpoint.height, now_ms);
             }
-            votes.into_iter().for_each(|vote| self.bls_schedule.lock().on_vote(vote));
+            self.votes.post(votes);
         }
     }
 
-    /// Casts the BLS votes that are due, on another thread so that no batch vote waits for them.
-    pub async fn publish_bls_votes(&self) {
-        loop {
-            sleep(BlsSchedule::PASS).await;
-            let due = self.bls_schedule.lock().take_due();
-            let Some(key) = self.with_signer(|it| (!due.is_empty()).then(|| it.key())) else {
-                continue;
-            };
-            let sign = move |vote: Vote| Vote::sign(vote.checkpoint, vote.seat, &key);
-            let signing = tokio::task::spawn_blocking(|| Vec::from_iter(due.into_iter().map(sign)));
-            post(&self.bls_votes, &signing.await.unwrap_or_default());
+    /// The BLS vote on the checkpoint of a posted vote, unless the validator has retired.
+    ///
+    /// That checkpoint is in the write-ahead log already, so signing it again breaks no rule. Each
+    /// posted vote is signed again at most once, on another thread, whoever asks and however often.
+    pub async fn bls_vote(&self, posted: Arc<Posted>) -> Option<Bytes> {
+        if let Some(made) = posted.bls.get() {
+            return Some(made.clone());
         }
+        let permit = self.bls_permit.clone().lock_owned().await;
+        let key = self.with_signer(|signer| Some(signer.key()))?;
+        let signing = tokio::task::spawn_blocking(move || {
+            let (_permit, Vote { checkpoint, seat, .. }) = (permit, &posted.vote);
+            posted
+                .bls
+                .get_or_init(|| Vote::sign(checkpoint.clone(), *seat, &key).to_bytes())
+                .clone()
+        });
+        signing.await.ok()
     }
 
     async fn wait_until(&self, condition: fn(&Signer) -> bool) {
@@ -133,16 +142,13 @@ impl Voter {
         &self,
         genesis: &Genesis,
         source: &dyn Source,
-        mut sentry: Sentry,
         latest: &LatestHeaders,
         mut report: impl FnMut(Height, VotingOutcome),
     ) {
         let (reached, mut epochs) = watch::channel(Epoch(0));
         let voting = async {
-            let mut checkpoints = growth::checkpoints(source).inspect(|item| {
-                sentry.see(item);
-                latest.see(&item.finality);
-            });
+            let mut checkpoints =
+                growth::checkpoints(source).inspect(|item| latest.see(&item.finality));
             let mut next = checkpoints.next().await;
             while let Some(Finalized { finality, growth, .. }) = next.take() {
                 let proofs = genesis.ledger_ids().zip(growth.unwrap_or_default()).collect();
@@ -201,10 +207,6 @@ impl Voter {
     fn newest(&self, source: LedgerId) -> Option<Height> {
         self.with_signer(|signer| Some(signer.newest(source)?.height))
     }
-}
-
-fn post<'a>(bulletin: &Bulletin, votes: impl IntoIterator<Item = &'a Vote>) {
-    bulletin.post(votes.into_iter().map(|vote| (&vote.checkpoint, vote.to_bytes())));
 }
 
 async fn ask(source: &dyn Source, query: SourceQuery) -> SourceReply {

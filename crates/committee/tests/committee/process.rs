@@ -85,8 +85,7 @@ impl Site {
     }
 
     fn start_on(&self, number: u16, sources: Vec<Arc<dyn Source>>) -> JoinHandle<()> {
-        let destinations = self.ledgers.clone().map(|ledger| Arc::new(ledger) as _).into();
-        let running = run(self.config(number), sources, destinations);
+        let running = run(self.config(number), sources);
         tokio::spawn(async { running.await.unwrap() })
     }
 
@@ -95,7 +94,26 @@ impl Site {
     }
 
     fn follow(&self) -> Follower {
-        follow(self.genesis.clone(), Dialer::anonymous(), self.sources(None), Pace::Live)
+        follow(self.genesis.clone(), Dialer::anonymous(), self.sources(None))
+    }
+
+    /// Does a relayer's part in a handover: it gives the source the certificate.
+    fn relay_handovers(&self) -> JoinHandle<()> {
+        let (mut follower, ledgers) = (self.follow(), self.ledgers.clone());
+        tokio::spawn(async move {
+            while let Some(finding) = follower.next().await {
+                if let Finding::Handover(handover) = finding {
+                    ledgers[handover.source().index()].submit(Submission::Handover(handover)).await;
+                }
+            }
+        })
+    }
+
+    async fn aggregate(&self, least: Height) -> Result<Certified, Unanswered> {
+        let dial = |it: &ValidatorInfo| Dialer::anonymous().channel(&it.contact());
+        let validators = Vec::from_iter(self.members[..4].iter().map(dial));
+        let founders = (Epoch(0), &self.genesis.committee);
+        request_aggregate(&self.genesis, &self.ledgers[0], least, founders, &validators).await
     }
 
     fn client(&self, number: usize) -> ValidatorClient<Channel> {
@@ -177,37 +195,23 @@ async fn one_request_is_enough_though_the_stream_stops_just_short_of_its_height(
         status.map_or(0, |status| status.get_ref().sources[0].signed)
     };
     until(async || signed().await > 0).await;
-    client.clone().sign(pb::SignRequest { source: 0, height }).await.unwrap();
+    client.clone().sign(pb::SignRequest { source: 0, height, bls: false }).await.unwrap();
     until(async || signed().await == height).await;
 }
 
 #[tokio::test]
-async fn a_validator_out_of_turn_serves_certificates_when_those_in_turn_are_dead() {
+async fn a_bare_quorum_stuck_at_different_heights_gives_an_aggregate_when_asked() {
     let site = Site::new();
-    site.hand_over(0..7);
-    let founders = site.start([0, 1, 2, 3, 4, 5, 6]);
-    until(async || site.ledgers.iter().all(|it| !it.handovers.lock().is_empty())).await;
-    for in_turn in founders.into_iter().take(2) {
-        stop(in_turn).await;
-    }
-    let tip = site.send(1);
-    let client = site.client(2);
-    let mut certificates = resume(move || {
-        let mut client = client.clone();
-        async move { client.certificates(pb::CertificatesRequest::default()).await }
-    });
-    until(async || {
-        let event = futures::StreamExt::next(&mut certificates).await;
-        let Some(Resumed::Item(batch)) = event else { return false };
-        let mut all = batch.certificates.into_iter().map(|it| Certificate::from_bytes(it).unwrap());
-        all.any(|certificate| certificate.checkpoint == tip && certificate.is_aggregate())
-    })
-    .await;
+    let tip = site.send(5);
+    let _stuck = [1, 2, 3].map(|number| site.start_on(number, site.sources(Some(number.into()))));
+    let certified = site.aggregate(tip.height).await.unwrap();
+    assert!(*certified.checkpoint() == tip && certified.certificate().is_aggregate());
 }
 
 #[tokio::test]
-async fn the_whole_committee_is_replaced_in_two_steps_with_no_relayer_and_erases_its_keys() {
+async fn the_whole_committee_is_replaced_in_two_steps_and_erases_its_keys() {
     let site = Site::new();
+    let _relayer = site.relay_handovers();
     site.send(1);
     let _newcomers = site.start([4, 5, 6, 7]);
     site.hand_over(2..6);
@@ -233,64 +237,30 @@ async fn the_whole_committee_is_replaced_in_two_steps_with_no_relayer_and_erases
 }
 
 #[tokio::test]
-async fn two_votes_of_one_validator_become_evidence_that_outlives_a_restart_and_reaches_every_ledger()
- {
+async fn two_votes_of_one_validator_become_evidence_in_a_follower() {
     let site = Site::new();
     let fork = Ledger::new(site.ledgers[0].history.borrow().clone());
     fork.grow(|history| history.send("false"));
-    site.send(1);
-    // Validator 0 has made a certificate, so it has the vote of each of these three.
-    let [collector, other, liar] = site.start([0, 1, 3]);
-    let request = pb::CertificatesRequest::default();
-    until(async || {
-        let Ok(stream) = site.client(0).certificates(request).await else { return false };
-        let next = timeout(Duration::from_secs(1), stream.into_inner().message()).await;
-        matches!(next, Ok(Ok(Some(batch))) if !batch.certificates.is_empty())
-    })
-    .await;
+    // The certificate shows that the follower has the vote of each of these three.
+    let ([_, _, liar], mut follower) = (site.start([0, 1, 3]), site.follow());
+    await_certificate(&mut follower, &site.send(1)).await;
     stop(liar).await;
     std::fs::remove_dir_all(site.config(3).data).unwrap();
     let _liar = site.start_on(3, vec![Arc::new(fork), Arc::new(site.ledgers[1].clone())]);
-    let has_evidence = async |number| {
-        let reply = site.client(number).evidence(pb::EvidenceRequest { skip: 0 }).await;
-        reply.is_ok_and(|reply| !reply.get_ref().evidence.is_empty())
+    let evidence = loop {
+        if let Some(Finding::Evidence(it)) = timeout(FOR_EVER, follower.next()).await.unwrap() {
+            break it;
+        }
     };
-    until(async || has_evidence(0).await).await;
-
-    stop(collector).await;
-    stop(other).await;
-    site.ledgers.iter().for_each(|ledger| ledger.evidence.lock().clear());
-    let _again = site.start([0]);
-    until(async || site.ledgers.iter().all(|ledger| !ledger.evidence.lock().is_empty())).await;
-    let conviction = site.ledgers[1].evidence.lock()[0].verify(&site.genesis).unwrap();
+    let conviction = evidence.verify(&site.genesis).unwrap();
     assert!(conviction.guilty().iter().map(|culprit| culprit.seat).eq([Seat(3)]));
-}
-
-#[tokio::test]
-async fn a_stranger_who_asks_for_certificates_makes_no_validator_collect() {
-    let site = Site::new();
-    let _all = site.start([0, 1, 2, 3]);
-    let mut streams = Vec::new();
-    until(async || {
-        streams.extend(site.client(3).certificates(pb::CertificatesRequest::default()).await);
-        !streams.is_empty()
-    })
-    .await;
-    let certified = async |number| {
-        let status = site.client(number).status(pb::ValidatorStatusRequest::default()).await;
-        status.map_or(0, |status| status.get_ref().sources[0].certified)
-    };
-    for _ in 0..3 {
-        let tip = site.send(1);
-        until(async || certified(0).await == tip.height.0).await;
-    }
-    assert_eq!(certified(3).await, 0);
 }
 
 /// The source certifies a handover to members 1 to 4, and a checkpoint after it if `goes_on`. Then
 /// it turns out to have forked, and on the other branch its governors begin an era with `ordered`.
 async fn a_recovery_follows_a_fork(goes_on: bool, ordered: std::ops::Range<usize>) {
     let site = Site::new();
+    let _relayer = site.relay_handovers();
     let (_running, mut follower) = (site.start([0, 1, 2, 3, 4, 5]), site.follow());
     await_certificate(&mut follower, &site.send(1)).await;
     let ledger = &site.ledgers[0];
@@ -336,25 +306,25 @@ async fn a_validator_signs_nothing_for_being_told_that_proofs_are_pruned_even_af
     let mut site = Site::new();
     site.ledgers[0].has_pruned = true;
     let mut other = site.ledgers[0].history.borrow().clone();
-    let signs = async |height| loop {
-        if let Ok(reply) = site.client(0).sign(pb::SignRequest { source: 0, height }).await {
+    let signs = async |height, bls| loop {
+        if let Ok(reply) = site.client(0).sign(pb::SignRequest { source: 0, height, bls }).await {
             break !reply.into_inner().votes.is_empty();
         }
         tokio::time::sleep(Duration::from_millis(20)).await;
     };
     let [validator] = site.start([0]);
     site.send(1);
-    until(async || signs(1).await).await;
+    until(async || signs(1, false).await).await;
 
     (0..2).for_each(|_| drop(other.send("other")));
     site.ledgers[0].history.send_replace(other);
     for _ in 0..10 {
-        assert!(!signs(2).await);
+        assert!(!signs(2, false).await && !signs(2, true).await);
     }
     stop(validator).await;
     let _again = site.start([0]);
     for _ in 0..10 {
-        assert!(!signs(2).await);
+        assert!(!signs(2, false).await && !signs(2, true).await);
     }
 }
 
@@ -384,44 +354,10 @@ async fn governors_who_name_a_validator_many_times_do_not_use_up_a_followers_con
     })
     .await;
     let mut votes = votes.unwrap().into_inner();
-    let mut follower = follow(site.genesis.clone(), dialer, site.sources(None), Pace::Live);
+    let mut follower = follow(site.genesis.clone(), dialer, site.sources(None));
     for _ in 0..20 {
         await_certificate(&mut follower, &site.send(1)).await;
         timeout(FOR_EVER, votes.message()).await.unwrap().unwrap().unwrap();
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
-}
-
-#[tokio::test]
-async fn governors_cannot_make_a_validator_store_evidence_against_a_committee_that_they_invented() {
-    let site = Site::new();
-    let (invented, addresses) = ValidatorInfo::split(&site.members[4..8]).unwrap();
-    let ledger = &site.ledgers[0];
-    ledger.history.send_modify(|it| it.recover(invented.clone(), addresses.clone()));
-    let anchor = TrustAnchor { epoch: Epoch(1), committee: invented, addresses };
-    for path in (4..8).map(|number| TrustAnchor::path_beside(&site.config(number).vote_key)) {
-        anchor.save(&path, site.genesis.network).unwrap();
-    }
-    let fork = Ledger::new(ledger.history.borrow().clone());
-    fork.grow(|history| history.send("false"));
-    let tip = site.send(1);
-
-    // Validator 0 is a founder, and 4 is of the invented committee. Both collect.
-    let [_founder, _collector, _other, liar] = site.start([0, 4, 5, 7]);
-    let status =
-        async |number| site.client(number).status(pb::ValidatorStatusRequest::default()).await;
-    for number in [0, 4] {
-        let has_certified = |it: &pb::ValidatorStatus| it.sources[0].certified == tip.height.0;
-        until(async || status(number).await.is_ok_and(|it| has_certified(it.get_ref()))).await;
-    }
-    stop(liar).await;
-    std::fs::remove_dir_all(site.config(7).data).unwrap();
-    let _liar = site.start_on(7, vec![Arc::new(fork), Arc::new(site.ledgers[1].clone())]);
-    let has_evidence = async |number| {
-        let reply = site.client(number).evidence(pb::EvidenceRequest { skip: 0 }).await;
-        !reply.unwrap().get_ref().evidence.is_empty()
-    };
-    until(async || has_evidence(4).await).await;
-    tokio::time::sleep(Duration::from_secs(3)).await;
-    assert!(!has_evidence(0).await);
 }

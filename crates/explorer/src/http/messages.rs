@@ -8,6 +8,7 @@ use axum::{
     response::IntoResponse,
 };
 use serde::{Deserialize, Serialize};
+use tidewater_books::OutcomeProof;
 use tidewater_client::{Error, MessageStatus};
 use tidewater_proof::{Encode, MessageId};
 use tidewater_wire::Unanswered;
@@ -148,19 +149,37 @@ pub struct Proof {
     proof: String,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ProofQuery {
+    /// Prove only that it was sent, under one BLS aggregate of a quorum's votes.
+    #[serde(default)]
+    aggregate: bool,
+}
+
+impl ProofQuery {
+    async fn prove(&self, gateway: &Gateway, id: MessageId) -> Result<OutcomeProof, Error> {
+        match self.aggregate {
+            true => gateway.observer.prove_with_aggregate(id).await,
+            false => gateway.observer.client.prove(id).await,
+        }
+    }
+}
+
 /// The proof of a message, and of as much of its outcome as can be shown now.
 #[utoipa::path(
     get,
     path = "/v1/messages/{source}/{destination}/{sequence}/proof",
-    params(MessagePath),
+    params(MessagePath, ProofQuery),
     responses((status = OK, body = Proof))
 )]
 pub async fn proof(
     Extension(gateway): Shared,
     Path(path): Path<MessagePath>,
+    Query(query): Query<ProofQuery>,
 ) -> Answer<Json<Proof>> {
     let id = path.on(&gateway.observer.network)?;
-    let proof = gateway.observer.client.prove(id).await?;
+    let proof = query.prove(&gateway, id).await?;
     Ok(Json(Proof { message: id.to_string(), proof: hex::encode(proof.to_bytes()) }))
 }
 
@@ -168,15 +187,16 @@ pub async fn proof(
 #[utoipa::path(
     get,
     path = "/v1/messages/{source}/{destination}/{sequence}/proof.bin",
-    params(MessagePath),
+    params(MessagePath, ProofQuery),
     responses((status = OK, content_type = "application/octet-stream"))
 )]
 pub async fn proof_file(
     Extension(gateway): Shared,
     Path(path): Path<MessagePath>,
+    Query(query): Query<ProofQuery>,
 ) -> Answer<impl IntoResponse> {
     let id = path.on(&gateway.observer.network)?;
-    let bytes = gateway.observer.client.prove(id).await?.to_bytes();
+    let bytes = query.prove(&gateway, id).await?.to_bytes();
     let file = format!("attachment; filename=\"{}.proof\"", id.to_string().replace('/', "-"));
     Ok(([(CONTENT_TYPE, "application/octet-stream".into()), (CONTENT_DISPOSITION, file)], bytes))
 }

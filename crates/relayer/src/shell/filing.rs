@@ -1,19 +1,12 @@
-//! Keeps evidence on disk, hands it to every ledger, and fetches what ledgers and validators hold.
+//! Keeps evidence on disk, hands it to every ledger, and fetches what ledgers hold.
 //! Each piece goes to each ledger on its own, so a ledger that is down holds up no other.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, sync::Arc};
 
-use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use tidewater_committee::Roster;
-use tidewater_proof::{Conviction, Decode, Era, Evidence, LedgerId, Submission};
-use tidewater_wire::{
-    Destination, Dialer, Relayed,
-    pb::{EvidenceRequest, validator_client::ValidatorClient},
-};
+use tidewater_proof::{Conviction, Era, Evidence, LedgerId, Submission};
+use tidewater_wire::{Destination, Relayed};
 use tokio::{
     sync::{Notify, mpsc, watch},
     task::{JoinSet, spawn_blocking},
@@ -26,8 +19,6 @@ use crate::timing::TIMERS;
 
 /// How many ids of pieces already judged are remembered.
 const REMEMBERED: usize = 16_384;
-/// The most pieces that are taken from a validator in one visit.
-const PAGE: usize = 8;
 
 pub(super) async fn file(
     context: Arc<Context>,
@@ -107,63 +98,5 @@ pub(super) async fn visit_ledger(context: &Context, ledger: LedgerId, froze: &No
             context.evidence.send(evidence).await.ok();
         }
         timeout(TIMERS.ledger_evidence_poll, froze.notified()).await.ok();
-    }
-}
-
-/// Visits the sitting validators in turn, each over a connection that lasts only for the visit.
-pub(super) async fn visit_validators(context: Arc<Context>, dialer: Dialer) {
-    let mut taken = BTreeMap::new();
-    loop {
-        for member in context.sitting() {
-            sleep(TIMERS.validator_evidence_poll).await;
-            let skip = taken.entry(member.identity).or_insert(0);
-            let mut validator = ValidatorClient::new(dialer.channel(&member));
-            let asking = validator.evidence(EvidenceRequest { skip: *skip });
-            let Ok(Ok(reply)) = timeout(TIMERS.ledger_evidence_poll, asking).await else {
-                continue;
-            };
-            let page: Vec<_> = reply.into_inner().evidence.into_iter().take(PAGE).collect();
-            // Start over at the end, since a validator that restarts may number its pieces anew.
-            *skip = if page.is_empty() { 0 } else { *skip + page.len() as u64 };
-            let keys = context.progress.iter().map(|it| plausible_keys(&it.roster.borrow())).max();
-            let decoded = spawn_blocking(move || decode(page, keys.unwrap_or(0))).await;
-            for evidence in decoded.unwrap_or_default() {
-                context.evidence.send(evidence).await.ok();
-            }
-        }
-    }
-}
-
-/// Twice the keys in a source's known handovers and in one more, which no true piece exceeds for long.
-fn plausible_keys(roster: &Roster) -> usize {
-    let known: usize = roster.chain().committees().map(|committee| committee.len()).sum();
-    2 * (known + roster.sitting().len())
-}
-
-/// Keys are slow to decode, so a page ends at a piece that has more than `keys`.
-fn decode(page: Vec<Bytes>, keys: usize) -> Vec<Evidence> {
-    page.into_iter().map_while(|piece| Evidence::with_keys_up_to(keys, piece).ok()).collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use tidewater_proof::{Chain, Encode, testing::Testnet};
-
-    use super::*;
-
-    #[test]
-    fn a_validator_cannot_make_a_relayer_decode_a_long_chain_of_invented_committees() {
-        let network = Testnet::new(4, 2);
-        let [a, b] = [b"a", b"b"].map(|body| {
-            let mut source = network.source(LedgerId(0));
-            source.send(LedgerId(1), body);
-            let checkpoint = source.cut().checkpoint();
-            source.certify(&checkpoint)
-        });
-        let (evidence, _) = Evidence::find(&network.genesis, a, b, &Chain::EMPTY, &[]).unwrap();
-        let handover = network.source(LedgerId(0)).hand_over(&network.genesis.committee);
-        let padded = Evidence { chain: vec![handover; 50].into(), ..evidence.clone() };
-        let keys = plausible_keys(&Roster::new(network.genesis.into(), LedgerId(0)));
-        assert_eq!(decode(vec![evidence.to_bytes(), padded.to_bytes()], keys), [evidence]);
     }
 }

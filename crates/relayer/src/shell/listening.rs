@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use tidewater_committee::{Finding, Pace, Roster, Sentry, follow, read_roster};
+use tidewater_committee::{Finding, Roster, Sentry, follow, read_roster};
 use tidewater_proof::{Epoch, LedgerId, RecoveryProof, Submission};
 use tidewater_wire::{Destination, Relayed};
 use tidewater_wire::{Dialer, Inbound};
@@ -22,7 +22,7 @@ use crate::timing::TIMERS;
 
 pub(super) async fn to_committee(context: Arc<Context>, dialer: Dialer) {
     let sources = context.served.iter().map(|&it| context.source(it).clone()).collect();
-    let mut follower = follow(context.genesis.clone(), dialer, sources, Pace::Live);
+    let mut follower = follow(context.genesis.clone(), dialer, sources);
     let mut errands = FuturesUnordered::new();
     loop {
         let finding = tokio::select! {
@@ -30,13 +30,7 @@ pub(super) async fn to_committee(context: Arc<Context>, dialer: Dialer) {
             finding = follower.next() => finding,
         };
         match finding {
-            Some(Finding::Certified(it)) => {
-                let checkpoint = it.checkpoint();
-                context.progress[checkpoint.source.index()]
-                    .collected
-                    .send_replace(checkpoint.position());
-                context.tell_both(News::Certified(it)).await;
-            }
+            Some(Finding::Certified(it)) => context.tell_both(News::Certified(it)).await,
             Some(Finding::Handover(handover)) => {
                 context.tell_both(News::Handover(Box::new(handover.clone()))).await;
                 let source = context.destination(handover.source());
@@ -61,7 +55,6 @@ pub(super) async fn to_source(context: Arc<Context>, ledger: LedgerId) {
         while let Some(finalized) = checkpoints.next().await {
             sentry.see(&finalized);
             let header = finalized.finality.header();
-            progress.finalized.send_replace(header.position());
             let epoch = header.next_epoch();
             shown.send_if_modified(|known| std::mem::replace(known, epoch) != epoch);
             context.tell_both(News::Finalized(finalized)).await;

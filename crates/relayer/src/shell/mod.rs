@@ -2,7 +2,6 @@
 //! collector, each monitor and the evidence.
 //! Nothing that a monitor or the evidence does can hold up the courier.
 
-mod borrowing;
 mod carrying;
 mod committee_changes;
 mod config;
@@ -21,9 +20,9 @@ use futures::FutureExt;
 use meters::Meters;
 use tidewater_committee::{Roster, SharedChain};
 use tidewater_proof::{
-    Certificate, Certified, Era, Evidence, Genesis, Handover, Height, LedgerId, RecoveryProof,
+    Certificate, Certified, Evidence, Genesis, Handover, LedgerId, RecoveryProof,
 };
-use tidewater_wire::{Contact, Destination, Finalized, InboundLane, Network, Source, listen};
+use tidewater_wire::{Destination, Finalized, InboundLane, Network, Source, listen};
 use tokio::{
     sync::{mpsc, watch},
     task::JoinSet,
@@ -59,12 +58,6 @@ impl News {
 /// How far one source has come.
 struct Progress {
     roster: watch::Sender<Roster>,
-    /// The height of its newest checkpoint.
-    finalized: watch::Sender<(Era, Height)>,
-    /// The height of the newest certificate that this relayer made from votes.
-    collected: watch::Sender<(Era, Height)>,
-    /// The height of the newest certificate that a validator lent it.
-    borrowed: watch::Sender<(Era, Height)>,
 }
 
 /// What all tasks share.
@@ -94,18 +87,6 @@ impl Context {
         &self.destinations[ledger.index()]
     }
 
-    /// The members of every source's newest committee that may be dialled, each once.
-    fn sitting(&self) -> Vec<Contact> {
-        let rosters = Vec::from_iter(self.progress.iter().map(|it| it.roster.borrow().clone()));
-        let mut all = Vec::new();
-        for contact in rosters.iter().flat_map(|it| it.contacts(it.epoch(), &rosters)) {
-            if !all.contains(&contact) {
-                all.push(contact);
-            }
-        }
-        all
-    }
-
     /// Says whether the monitor took it. One that has fallen behind asks later for what it missed.
     fn tell_monitor(&self, news: News) -> bool {
         self.monitors.get(&news.source()).is_none_or(|it| it.try_send(news).is_ok())
@@ -133,12 +114,8 @@ pub async fn run(
     assert!(destinations.iter().map(|destination| destination.ledger()).eq(genesis.ledger_ids()));
     let served = config.served(&genesis)?;
     let (folder, meters) = (Folder::open(&config.data)?, Meters::new());
-    let progress = |source| Progress {
-        roster: watch::Sender::new(Roster::new(genesis.clone(), source)),
-        finalized: watch::Sender::default(),
-        collected: watch::Sender::default(),
-        borrowed: watch::Sender::default(),
-    };
+    let progress =
+        |source| Progress { roster: watch::Sender::new(Roster::new(genesis.clone(), source)) };
     let progress = genesis.ledger_ids().map(progress).collect();
     let (courier, for_courier) = mpsc::channel(1024);
     let (monitors, for_monitors): (Vec<_>, Vec<_>) =
@@ -178,8 +155,6 @@ pub async fn run(
     let (chain, dialer) = (context.chain.clone(), config.dialer()?);
     tasks.spawn(async move { chain.follow_validators(&dialer).map(Ok).await });
     tasks.spawn(filing::file(context.clone(), for_filing));
-    tasks.spawn(borrowing::borrow(context.clone(), config.dialer()?).map(Ok));
-    tasks.spawn(filing::visit_validators(context.clone(), config.dialer()?).map(Ok));
     for (&source, news) in context.served.iter().zip(for_monitors) {
         tasks.spawn(monitor::run(context.clone(), source, news).map(Ok));
     }

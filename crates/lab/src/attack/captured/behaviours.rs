@@ -2,16 +2,17 @@
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tidewater_books::{AccountId, Asset, Body, Content};
+use tidewater_committee::{Finding, Follower, follow};
 use tidewater_proof::{
-    Certificate, Chain, Clash, Committee, Decode, Encode, Evidence, Handover, MAX_LEDGERS, Member,
-    Seat, Sequence, SigningKey, Submission, TreeHead, VoteKey,
+    Certificate, Chain, Clash, Committee, Encode, Evidence, Handover, MAX_LEDGERS, Member, Seat,
+    Sequence, SigningKey, Submission, TreeHead, VoteKey,
 };
-use tidewater_wire::pb::{self, validator_client::ValidatorClient};
+use tidewater_wire::pb;
 use tidewater_wire::{Destination, Dialer, Network, Relayed};
 use tokio::time::{sleep, timeout};
 
@@ -36,14 +37,19 @@ impl Attacker {
     }
 
     pub async fn behave(&self, behaviour: Behaviour, tally: &Tally) -> Result<()> {
+        let mut follower = None;
         for round in 0.. {
             match behaviour {
                 Behaviour::Mint => self.mint(round),
                 Behaviour::Usurp => self.usurp(tally).await?,
                 Behaviour::Bloat => self.bloat(round),
                 Behaviour::Fork => self.fork(),
-                Behaviour::Frame if self.frame(round, tally).await.is_some() => {}
-                Behaviour::Frame => continue,
+                Behaviour::Frame => {
+                    let follower = follower.get_or_insert_with(|| self.follow_own_votes());
+                    if self.frame(follower, tally).await.is_none() {
+                        continue;
+                    }
+                }
                 other => bail!("a captured ledger cannot behave as `{other}`"),
             }
             tally.sent(1);
@@ -121,10 +127,12 @@ impl Attacker {
     }
 
     /// Signs a second header for a certified height, and presents the pair as evidence against the validators.
-    async fn frame(&self, round: u64, tally: &Tally) -> Option<()> {
+    async fn frame(&self, follower: &mut Follower, tally: &Tally) -> Option<()> {
         self.branch().lock().cut();
         sleep(PAUSE).await;
-        let certificate = timeout(ANSWER_TIMEOUT, self.own_certificate(round)).await.ok()?.ok()?;
+        let finding = timeout(ANSWER_TIMEOUT, follower.next()).await.ok()??;
+        let Finding::Certified(certified) = finding else { return None };
+        let certificate = certified.certificate().clone();
         let finality = {
             let branch = self.branch();
             let branch = branch.lock();
@@ -139,22 +147,11 @@ impl Attacker {
         Some(())
     }
 
-    /// The newest certificate for this ledger that one of the founders holds.
-    async fn own_certificate(&self, round: u64) -> Result<Certificate> {
-        let (members, ledger) =
-            (&self.network.description().validators, self.branch().lock().tip.ledger);
-        let contact = members[round as usize % members.len()].contact();
-        let mut validator = ValidatorClient::new(Dialer::anonymous().channel(&contact));
-        let request = pb::CertificatesRequest { second_hand: true };
-        let mut batches = validator.certificates(request).await?.into_inner();
-        loop {
-            for bytes in batches.message().await?.context("the stream ended")?.certificates {
-                let certificate = Certificate::from_bytes(bytes)?;
-                if certificate.checkpoint.source == ledger {
-                    return Ok(certificate);
-                }
-            }
-        }
+    /// Follows the validators' votes on this ledger.
+    fn follow_own_votes(&self) -> Follower {
+        let (dialer, ledger) = (Dialer::anonymous(), self.branch().lock().tip.ledger);
+        let (mut sources, _) = tidewater_client::stand_ins(&self.network, &dialer, 0);
+        follow(self.network.genesis().clone(), dialer, vec![sources.swap_remove(ledger.index())])
     }
 
     async fn submit(&self, submission: Submission, tally: &Tally) {

@@ -4,7 +4,6 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use rand::seq::IteratorRandom;
-use tidewater_committee::Pace;
 use tidewater_proof::{Run, Sequence, Submission};
 
 use super::{Smuggler, openings::Openings};
@@ -12,7 +11,7 @@ use super::{Smuggler, openings::Openings};
 const PAUSE: Duration = Duration::from_millis(250);
 
 pub(super) async fn attack(smuggler: &Smuggler) {
-    let mut openings = Openings::watch(smuggler, Pace::Live, PAUSE);
+    let mut openings = Openings::watch(smuggler, PAUSE);
     let mut sizes = BTreeMap::new();
     while let Some(opening) = openings.next().await {
         sizes.insert(opening.lane, opening.head.size);

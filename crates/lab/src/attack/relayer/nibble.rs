@@ -3,12 +3,10 @@
 
 use std::time::Duration;
 
-use tidewater_committee::Pace;
-
 use super::{Smuggler, openings::Openings};
 
 pub(super) async fn attack(smuggler: &Smuggler) {
-    let mut openings = Openings::watch(smuggler, Pace::Live, Duration::ZERO);
+    let mut openings = Openings::watch(smuggler, Duration::ZERO);
     while let Some(opening) = openings.next().await {
         smuggler.spawn(|smuggler| async move {
             let first = opening.next.start;

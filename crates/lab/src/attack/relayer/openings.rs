@@ -12,7 +12,7 @@ use futures::{
     StreamExt,
     stream::{self, BoxStream, SelectAll},
 };
-use tidewater_committee::{Finding, Follower, Pace, follow};
+use tidewater_committee::{Finding, Follower, follow};
 use tidewater_proof::{Certified, Excerpt, Lane, LedgerId, TreeHead};
 use tidewater_wire::{Finalized, Inbound};
 
@@ -58,7 +58,7 @@ pub(super) struct Openings {
 }
 
 impl Openings {
-    pub fn watch(smuggler: &Smuggler, pace: Pace, pause: Duration) -> Self {
+    pub fn watch(smuggler: &Smuggler, pause: Duration) -> Self {
         let Smuggler { network, dialer, sources, destinations, .. } = smuggler;
         let checkpoints =
             sources.iter().map(|it| it.checkpoints(true).map(News::Finalized).boxed());
@@ -67,7 +67,7 @@ impl Openings {
             destination.inbound(&[]).map(move |news| News::Inbound(ledger, news)).boxed()
         });
         Self {
-            follower: follow(network.genesis().clone(), dialer.clone(), sources.to_vec(), pace),
+            follower: follow(network.genesis().clone(), dialer.clone(), sources.to_vec()),
             news: stream::select_all(checkpoints.chain(inbound)),
             pause,
             lanes: BTreeMap::new(),

@@ -3,7 +3,6 @@
 
 use std::time::Duration;
 
-use tidewater_committee::Pace;
 use tidewater_proof::RunBuilder;
 
 use super::{
@@ -17,7 +16,7 @@ const PIECES: u64 = 4;
 const SHUFFLE_EVERY: u32 = 16;
 
 pub(super) async fn attack(smuggler: &Smuggler) {
-    let mut openings = Openings::watch(smuggler, Pace::Live, PAUSE);
+    let mut openings = Openings::watch(smuggler, PAUSE);
     while let Some(opening) = openings.next().await {
         match rand::random_ratio(1, SHUFFLE_EVERY) {
             true => smuggler.spawn(|smuggler| reverse_the_bodies(smuggler, opening)),

@@ -5,7 +5,6 @@ use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
-use tidewater_committee::Pace;
 use tidewater_proof::{Delivery, Submission};
 use tokio::time::sleep;
 
@@ -21,7 +20,7 @@ pub(super) async fn attack(smuggler: &Smuggler) {
 }
 
 async fn collect(smuggler: &Smuggler, kept: &Arc<Mutex<Vec<Delivery>>>) {
-    let mut openings = Openings::watch(smuggler, Pace::Paced, COLLECT_EVERY);
+    let mut openings = Openings::watch(smuggler, COLLECT_EVERY);
     while let Some(opening) = openings.next().await {
         let kept = kept.clone();
         smuggler.spawn(|smuggler| async move {

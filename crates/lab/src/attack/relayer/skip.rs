@@ -3,8 +3,6 @@
 
 use std::time::Duration;
 
-use tidewater_committee::Pace;
-
 use super::{
     Smuggler,
     openings::{BACKLOG, Opening, Openings},
@@ -13,7 +11,7 @@ use super::{
 const PAUSE: Duration = Duration::from_millis(100);
 
 pub(super) async fn attack(smuggler: &Smuggler) {
-    let mut openings = Openings::watch(smuggler, Pace::Live, PAUSE);
+    let mut openings = Openings::watch(smuggler, PAUSE);
     while let Some(opening) = openings.next().await {
         smuggler.spawn(|smuggler| leave_a_gap(smuggler, opening));
     }

@@ -3,7 +3,6 @@
 
 use std::time::Duration;
 
-use tidewater_committee::Pace;
 use tidewater_proof::{Delivery, Run, RunBuilder, Seat};
 
 use super::{Smuggler, openings::Openings};
@@ -13,7 +12,7 @@ const TRICKS: [fn(&mut Delivery) -> Option<()>; 6] =
     [alter_a_body, alter_the_proof, add_a_message, renumber, add_a_signer, acknowledge_more];
 
 pub(super) async fn attack(smuggler: &Smuggler) {
-    let mut openings = Openings::watch(smuggler, Pace::Live, PAUSE);
+    let mut openings = Openings::watch(smuggler, PAUSE);
     for trick in TRICKS.into_iter().cycle() {
         let Some(opening) = openings.next().await else { return };
         smuggler.spawn(|smuggler| async move {

@@ -47,22 +47,25 @@ fn variant(vote: &Vote, index: u64) -> Vote {
     Vote { checkpoint, ..vote.clone() }
 }
 
-/// Holds a stream of `member` open unread, and asks it to sign heights that it must look up first.
+/// Holds a stream of `member` open unread, and asks it to sign heights that it must look up first,
+/// and for BLS votes on its newest checkpoints.
 async fn pester(impostor: &Impostor, member: &ValidatorInfo, newest: &watch::Sender<Option<Vote>>) {
     let mut client = ValidatorClient::new(impostor.dialer.channel(&member.contact()));
-    let mut certificates = None;
+    let mut unread = None;
     loop {
         yield_now().await;
-        if certificates.is_none() {
-            certificates =
-                client.certificates(pb::CertificatesRequest { second_hand: true }).await.ok();
+        if unread.is_none() {
+            unread = client.votes(pb::VotesRequest::default()).await.ok();
         }
         let tip =
             newest.borrow().as_ref().map(|vote| (vote.checkpoint.source, vote.checkpoint.height));
         let (source, tip) = tip.unwrap_or_default();
         let height = rand::random_range(0..=2 * tip.0);
-        let answer = client.sign(pb::SignRequest { source: source.0.into(), height }).await;
-        impostor.tally.sent(1);
-        impostor.tally.refused(answer.is_err().into());
+        for (height, bls) in [(tip.0, true), (height, false)] {
+            let answer =
+                client.sign(pb::SignRequest { source: source.0.into(), height, bls }).await;
+            impostor.tally.sent(1);
+            impostor.tally.refused(answer.is_err().into());
+        }
     }
 }

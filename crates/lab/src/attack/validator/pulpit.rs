@@ -49,7 +49,6 @@ type Reply<T> = Result<Response<T>, Status>;
 #[async_trait]
 impl Validator for Pulpit {
     type VotesStream = BoxStream<'static, Result<pb::VoteBatch, Status>>;
-    type CertificatesStream = BoxStream<'static, Result<pb::CertificateBatch, Status>>;
 
     async fn votes(&self, request: Request<pb::VotesRequest>) -> Reply<Self::VotesStream> {
         let listener = Caller::of(&request).map_or(0, |caller| caller.connection);
@@ -70,14 +69,6 @@ impl Validator for Pulpit {
         Ok(Response::new(frames.boxed()))
     }
 
-    async fn certificates(
-        &self,
-        _: Request<pb::CertificatesRequest>,
-    ) -> Reply<Self::CertificatesStream> {
-        self.tally.withheld(1);
-        Ok(Response::new(stream::pending().boxed()))
-    }
-
     async fn sign(&self, _: Request<pb::SignRequest>) -> Reply<pb::VoteBatch> {
         self.withhold()
     }
@@ -90,9 +81,5 @@ impl Validator for Pulpit {
     async fn latest(&self, _: Request<pb::LatestRequest>) -> Reply<pb::LatestReply> {
         let clock_ms = crate::load::unix_us() / 1000 + 365 * 86_400_000;
         Ok(Response::new(pb::LatestReply { clock_ms, retired: true, ..Default::default() }))
-    }
-
-    async fn evidence(&self, _: Request<pb::EvidenceRequest>) -> Reply<pb::EvidenceReply> {
-        self.withhold()
     }
 }
