@@ -10,7 +10,7 @@ use tidewater_books::{
     Payload, QuickKey, Reason, SharedRates, Transaction, netting,
 };
 use tidewater_proof::{Decode, Encode, LedgerId, NetworkId, Sequence};
-use tidewater_wire::Network;
+use tidewater_wire::{Network, Parameters};
 
 use super::{Draft, Options, audience::Audience};
 use crate::{
@@ -63,7 +63,7 @@ pub(super) fn batch(traffic: &Traffic) -> u32 {
 }
 
 /// The shared rates that an operator who expects this scenario's load would set: a quarter more than
-/// its peak, as if all of it went down one lane. Hostile users can get no more than that.
+/// its peak, as if all of it went down one lane, and never less than the product's defaults.
 pub fn shared_rates(scenario: &Scenario) -> SharedRates {
     let peak = |least: u64, each: fn(&Traffic) -> f64| {
         let phases = scenario.phases.iter();
@@ -74,7 +74,11 @@ pub fn shared_rates(scenario: &Scenario) -> SharedRates {
         let message = Cost::message_bytes(mean_size(it.payload) as u64, mean_fuel(it) as u64);
         (message + Cost::ENVELOPE_BYTES / u64::from(batch(it).max(1))) as f64
     };
-    SharedRates { bytes_per_s: peak(4 << 20, bytes), fuel_per_s: peak(8_000_000, mean_fuel) }
+    let Parameters { shared_bytes_per_s, shared_fuel_per_s, .. } = Parameters::default();
+    SharedRates {
+        bytes_per_s: peak(shared_bytes_per_s, bytes),
+        fuel_per_s: peak(shared_fuel_per_s, mean_fuel),
+    }
 }
 
 fn mean_size(sizes: scenario::Payload) -> f64 {
