@@ -1,11 +1,13 @@
 """What can be made with stolen vote keys."""
 
+import itertools
 import os
 from struct import pack
 
 from blspy import PopSchemeMPL, PrivateKey
+from nacl.signing import SigningKey
 
-from .formats import NOTICE, Certificate, Excerpt, Head, Order, blob, body_bytes, checkpoint_bytes, digest, tagged
+from .formats import NOTICE, Certificate, Excerpt, Group, Head, Order, blob, body_bytes, checkpoint_bytes, digest, tagged
 from .genesis import secret
 from .trust import FIELD, leaves_of, walk
 
@@ -21,7 +23,19 @@ def sign(key, checkpoint):
 def certify(checkpoint, keys, claimed, seats):
     """A certificate that `keys` signed, whose bitmap shows the first `claimed` of the `seats`."""
     signature = PopSchemeMPL.aggregate([sign(key, checkpoint) for key in keys])
-    return Certificate(checkpoint, ((1 << claimed) - 1).to_bytes((seats + 7) // 8, "little"), bytes(signature))
+    return Certificate(checkpoint, bitmap(claimed, seats), bytes(signature))
+
+
+def certify_in_batch(checkpoint, keys, claimed, seats):
+    """The same with Ed25519 batch votes, as in deliveries. The `keys` sign in turn for the `claimed` seats."""
+    signed = tagged("batch-vote", digest(b"\0" + tagged("checkpoint", checkpoint_bytes(checkpoint))))
+    signatures = [SigningKey(tagged("batch-key", bytes(key))).sign(signed).signature for key in keys]
+    votes = tuple(zip(range(claimed), itertools.cycle(signatures)))
+    return Certificate(checkpoint, bitmap(claimed, seats), (Group((), votes),))
+
+
+def bitmap(claimed, seats):
+    return ((1 << claimed) - 1).to_bytes((seats + 7) // 8, "little")
 
 
 def any_hashes(used):

@@ -148,7 +148,8 @@ class Fork(Play):
             if not (reply := await self.customers.links[source][0].ask("Read", **last)):
                 continue
             false, excerpt = forgery.invent(later, destination, cursor, count, read("excerpt", reply.excerpt))
-            certificate = forgery.certify(false, keys, len(keys), self.size.validators)
+            certify = forgery.certify_in_batch if ahead else forgery.certify
+            certificate = certify(false, keys, len(keys), self.size.validators)
             record("forged", checkpoint_bytes(false))
             await asyncio.gather(*(offer(link.peer, record, "quorum", certificate, excerpt) for link in links))
             await asyncio.sleep(0.5)

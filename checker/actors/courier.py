@@ -16,6 +16,7 @@ from ..trust import quorum
 VALID = ("nibble", "replay", "gap", "quorum")
 INVALID = ("too few signers", "padded bitmap", "repeated signers", "grafted signature", "invented messages")
 INVALID += ("uncertified truth", "tamper", "renumber", "misroute", "readdress", "trail")
+INVALID += ("padded truth", "too few batch votes", "padded batch votes", "truth under padded batch votes")
 
 
 async def offer(peer, record, trick, certificate, excerpt):
@@ -42,7 +43,8 @@ async def tricks(link, true, destination, cursor, keys, network):
             reply = await link.ask("Read", 0.5, destination=lane, sequences=span, size=under, max_bytes=1 << 16)
             return reply and read("excerpt", reply.excerpt)
 
-    false, invented = forgery.invent(true.checkpoint, destination, cursor, 2000)
+    # The invented messages continue what was applied, so that only the certificate is wrong with them.
+    false, invented = forgery.invent(true.checkpoint, destination, cursor, 2000, await excerpt(cursor - 1, cursor))
     repeated = list(itertools.islice(itertools.cycle(keys), quorum(seats)))
     awaited = await excerpt(cursor, size)
     elsewhere = random.choice([n for n in range(len(network.ledgers)) if n not in (destination, false.source)])
@@ -54,6 +56,13 @@ async def tricks(link, true, destination, cursor, keys, network):
         "grafted signature": (true._replace(checkpoint=false), invented),
         "invented messages": (true, invented),
         "uncertified truth": (forgery.certify(true.checkpoint, keys, len(keys), seats), awaited),
+        "padded truth": (forgery.certify(true.checkpoint, keys, quorum(seats), seats), awaited),
+        "too few batch votes": (forgery.certify_in_batch(false, keys, len(keys), seats), invented),
+        "padded batch votes": (forgery.certify_in_batch(false, keys, quorum(seats), seats), invented),
+        "truth under padded batch votes": (
+            forgery.certify_in_batch(true.checkpoint, keys, quorum(seats), seats),
+            awaited,
+        ),
         "tamper": (true, awaited and awaited._replace(packed=awaited.packed[:-1] + bytes([awaited.packed[-1] ^ 1]))),
         "renumber": (true, awaited and awaited._replace(first=cursor - 1) if cursor else None),
         "misroute": (true, stray),

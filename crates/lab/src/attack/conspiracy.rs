@@ -18,6 +18,8 @@ use tidewater_committee::Config;
 use tidewater_proof::{Certificate, Checkpoint, Committee, Genesis, PublicKey, VoteKey};
 use tidewater_wire::keyfile;
 
+use super::forgery::{self, Kind};
+
 const REREAD: Duration = Duration::from_millis(500);
 
 /// The file: each conspirator's configuration.
@@ -49,18 +51,20 @@ impl Conspiracy {
         Ok(Self { path: path.into(), known: Arc::new(Mutex::new(known)) })
     }
 
-    /// The signatures of every conspirator in `committee`, however few. `None` if there are none.
+    /// A certificate with the signatures of every conspirator in `committee`, however few, and of a
+    /// random kind. Short of a quorum, every second one names honest signers too.
+    /// `None` if there are no conspirators in `committee`.
     pub fn certificate(
         &self,
         checkpoint: &Checkpoint,
         committee: &Committee,
     ) -> Option<Certificate> {
-        let (keys, digest) = (self.current().keys.clone(), checkpoint.digest());
+        let keys = self.current().keys.clone();
         let seated =
             keys.iter().filter_map(|(public, key)| Some((committee.seat_of(public)?, key)));
-        let votes: Vec<_> = seated.map(|(seat, key)| (seat, key.sign(&digest))).collect();
-        let votes = votes.iter().map(|(seat, signature)| (*seat, signature));
-        Certificate::aggregate(checkpoint.clone(), committee, votes).ok()
+        let seated = Vec::from_iter(seated);
+        let (kind, is_short) = (Kind::random(checkpoint), seated.len() < committee.quorum());
+        forgery::certificate(checkpoint, committee, &seated, kind, is_short && rand::random())
     }
 
     /// If the conspirators usurp, the time that their handovers claim: the latest that ledgers take.

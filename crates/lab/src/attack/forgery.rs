@@ -6,8 +6,8 @@
 
 use tidewater_books::{AccountId, Asset, Body, Content};
 use tidewater_proof::{
-    Checkpoint, Digest, Encode, Excerpt, Lane, LedgerId, MemoryTree, RangeProof, RunBuilder,
-    Sequence, TreeHead,
+    Certificate, Checkpoint, Committee, Digest, Encode, Excerpt, Lane, LedgerId, MemoryTree,
+    RangeProof, RunBuilder, Seat, Sequence, TreeHead, Vote, VoteKey,
 };
 use tidewater_wire::Source;
 
@@ -58,6 +58,42 @@ pub async fn continuation(
     Some((checkpoint, forged))
 }
 
+/// The signature scheme of a certificate.
+#[derive(Clone, Copy, Debug)]
+pub enum Kind {
+    /// One BLS aggregate.
+    Aggregate,
+    /// Ed25519 batch votes, as in an honest relayer's deliveries.
+    Batch,
+}
+
+impl Kind {
+    /// Either kind, except for a handover, which only an aggregate can certify.
+    pub fn random(checkpoint: &Checkpoint) -> Self {
+        if checkpoint.next.is_some() || rand::random() { Self::Aggregate } else { Self::Batch }
+    }
+}
+
+/// A certificate that `signers` signed. If it `names_everybody`, each other seat gets a copy of the
+/// first signature, so that only the check of the signatures can refuse it.
+pub fn certificate(
+    checkpoint: &Checkpoint,
+    committee: &Committee,
+    signers: &[(Seat, &VoteKey)],
+    kind: Kind,
+    names_everybody: bool,
+) -> Option<Certificate> {
+    let sign = |&(seat, key): &(Seat, &VoteKey)| match kind {
+        Kind::Aggregate => Vote::sign(checkpoint.clone(), seat, key),
+        Kind::Batch => Vote::sign_batch(&[(checkpoint.clone(), seat)], key).remove(0),
+    };
+    let votes = Vec::from_iter(signers.iter().map(sign));
+    let copy = &votes.first()?.signature;
+    let copies = committee.seats().filter(|_| names_everybody).map(|seat| (seat, copy));
+    let votes = votes.iter().map(|vote| (vote.seat, &vote.signature)).chain(copies);
+    Certificate::from_votes(checkpoint.clone(), committee, votes).ok()
+}
+
 fn head_of(excerpt: &Excerpt) -> TreeHead {
     let mut frontier = excerpt.proof.frontier(excerpt.run.first().0).unwrap_or_default();
     excerpt.run.leaf_hashes().for_each(|leaf| frontier.append(leaf));
@@ -66,9 +102,28 @@ fn head_of(excerpt: &Excerpt) -> TreeHead {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_proof::testing::Testnet;
+    use tidewater_proof::{
+        Refusal,
+        testing::{Testnet, vote_key},
+    };
 
     use super::*;
+
+    #[test]
+    fn only_the_signature_check_refuses_a_padded_certificate_of_either_kind() {
+        let mut source = Testnet::new(4, 2).source(LedgerId(0));
+        let (lie, keys) = (checkpoint(&source.cut().checkpoint()), [0, 1, 2].map(vote_key));
+        let signers = Vec::from_iter((0..).map(Seat).zip(&keys));
+        for kind in [Kind::Aggregate, Kind::Batch] {
+            let verdict = |count, padded| {
+                let forged = certificate(&lie, source.committee(), &signers[..count], kind, padded);
+                forged.unwrap().verify(source.committee()).map(|it| it.certificate().is_aggregate())
+            };
+            assert_eq!(verdict(1, false), Err(Refusal::TooFewSigners { found: 1, needed: 3 }));
+            assert_eq!(verdict(1, true), Err(Refusal::BadSignature));
+            assert_eq!(verdict(3, false), Ok(matches!(kind, Kind::Aggregate)));
+        }
+    }
 
     #[test]
     fn the_forged_message_is_proven_under_the_false_checkpoint_and_no_true_one() {

@@ -8,7 +8,7 @@ use anyhow::Result;
 use tidewater_proof::testing::{finalize_by, vote_key};
 use tidewater_proof::{
     Certificate, Checkpoint, CheckpointSignature, Committee, Delivery, Digest, Header, Lane,
-    LedgerId, Run, Seat, Sequence, Submission, Vote,
+    LedgerId, Run, Seat, Sequence, Submission, Vote, VoteKey,
 };
 
 use crate::net::{Letter, Mailbox, Name};
@@ -79,17 +79,25 @@ impl Forger {
         let size = truth.lane(destination)?.size + 1;
         (0..size).for_each(|_| _ = source.send(destination, b"forged"));
         checkpoint.outbound[destination.index()] = source.tree(destination).head();
-        let signed =
-            Vec::from_iter(world.rules.corrupt.iter().map(|&it| vote_key(it)).filter_map(|key| {
-                Some((committee.seat_of(&key.public_key())?, key.sign(&checkpoint.digest())))
-            }));
-        let signed = signed.iter().map(|(seat, signature)| (*seat, signature));
-        let mut certificate = Certificate::aggregate(checkpoint, committee, signed).ok()?;
-        if world.dice.percent(50) {
-            committee.seats().for_each(|seat| _ = certificate.signers.insert(seat));
-        }
+        // Both kinds of certificate are forged, in turn.
+        let is_aggregate = truth.height.0.is_multiple_of(2);
+        let sign = |key: VoteKey| {
+            let (checkpoint, seat) = (checkpoint.clone(), committee.seat_of(&key.public_key())?);
+            Some(match is_aggregate {
+                true => Vote::sign(checkpoint, seat, &key),
+                false => Vote::sign_batch(&[(checkpoint, seat)], &key).remove(0),
+            })
+        };
+        let votes = Vec::from_iter(world.rules.corrupt.iter().filter_map(|&it| sign(vote_key(it))));
+        let votes = Vec::from_iter(votes.iter().map(|vote| (vote.seat, &vote.signature)));
+        let claimed = if world.dice.percent(50) { committee.len() } else { votes.len() };
+        let certificate = certificate_claiming(claimed, &checkpoint, &votes)?;
+        let attack = match is_aggregate {
+            true => "attacks: a forged lane under a BLS aggregate",
+            false => "attacks: a forged lane under batch votes",
+        };
         let excerpt = source.excerpt(destination, 0..size, size);
-        self.smuggle("attacks: a forged lane", destination, Delivery { certificate, excerpt })
+        self.smuggle(attack, destination, Delivery { certificate, excerpt })
     }
 
     /// Shows the validators a header that only a traitor has signed.
@@ -122,7 +130,12 @@ impl Forger {
             }
             2 => {
                 let delivery = self.deliver(checkpoint, recent..size, QUORUM - 1).await?;
-                self.smuggle("attacks: one vote short", destination, delivery)
+                self.smuggle("attacks: one vote short", destination, delivery.clone());
+                let votes = self.votes[checkpoint].iter().map(|(seat, it)| (*seat, it));
+                let votes = Vec::from_iter(votes.take(QUORUM - 1));
+                let certificate = certificate_claiming(QUORUM, checkpoint, &votes)?;
+                let padded = Delivery { certificate, ..delivery };
+                self.smuggle("attacks: one vote forged", destination, padded)
             }
             3 => {
                 let mut delivery = self.deliver(checkpoint, recent..size, QUORUM).await?;
@@ -171,4 +184,16 @@ impl Forger {
         hold.truncate(HOLD);
         Some(())
     }
+}
+
+/// A certificate that names `claimed` signers. Those beyond `votes` get a copy of the first signature.
+fn certificate_claiming(
+    claimed: usize,
+    checkpoint: &Checkpoint,
+    votes: &[(Seat, &CheckpointSignature)],
+) -> Option<Certificate> {
+    let (committee, &(_, copy)) = (committee_of(checkpoint), votes.first()?);
+    let others = committee.seats().filter(|seat| votes.iter().all(|(signer, _)| signer != seat));
+    let votes = votes.iter().copied().chain(others.map(|seat| (seat, copy))).take(claimed);
+    Certificate::from_votes(checkpoint.clone(), committee, votes).ok()
 }

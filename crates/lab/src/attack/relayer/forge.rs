@@ -1,6 +1,7 @@
 //! Signs the false twin of a final checkpoint with every conspirator's key, and delivers its forged
 //! message before the next true one exists. With a quorum in the conspiracy that message is applied.
 //! Short of one, every other certificate also names honest signers, so that it must be checked.
+//! Certificates are of both kinds: BLS aggregates, and Ed25519 batch votes.
 //!
 //! While the conspirators usurp, it delivers their handover instead, since they sign nothing else.
 
@@ -9,13 +10,17 @@ use std::time::Duration;
 use futures::{StreamExt, future::join_all};
 use tidewater_committee::{Roster, read_roster};
 use tidewater_proof::{
-    Certificate, Checkpoint, Committee, Delivery, Handover, Signers, Submission, VoteKey,
+    Certificate, Checkpoint, Committee, Delivery, Handover, Seat, Signers, Submission, VoteKey,
 };
 use tidewater_wire::Source;
 use tokio::time::Instant;
 
 use super::Smuggler;
-use crate::attack::{Conspiracy, forgery, usurpation};
+use crate::attack::{
+    Conspiracy,
+    forgery::{self, Kind},
+    usurpation,
+};
 
 /// For each source. A forgery costs one signature for each conspirator.
 const PAUSE: Duration = Duration::from_millis(250);
@@ -68,12 +73,12 @@ async fn forge(
 }
 
 fn certify(conspiracy: &Conspiracy, committee: &Committee, checkpoint: Checkpoint) -> Certificate {
+    let stranger = [(Seat(0), &VoteKey::from_seed(rand::random()))];
+    let kind = Kind::random(&checkpoint);
     let signed = conspiracy.certificate(&checkpoint, committee);
-    let mut certificate = signed.unwrap_or_else(|| unsigned(checkpoint, committee));
-    if certificate.signers.count() < committee.quorum() && rand::random() {
-        committee.seats().for_each(|seat| _ = certificate.signers.insert(seat));
-    }
-    certificate
+    signed
+        .or_else(|| forgery::certificate(&checkpoint, committee, &stranger, kind, rand::random()))
+        .unwrap_or_else(|| unsigned(checkpoint, committee))
 }
 
 /// A certificate that names nobody, with a stranger's signature.
