@@ -33,6 +33,10 @@ fn after_any_storm_27_validators_and_one_relayer_deliver_everything() {
         "rotations",
         "attacks: a skip",
         "attacks: one vote short",
+        "attacks: one vote forged",
+        "attacks: a forged lane under a BLS aggregate",
+        "attacks: a forged lane under batch votes",
+        "attacks: a badly signed transaction in a block",
         "deliveries that a block held in vain",
         "messages applied",
     ] {

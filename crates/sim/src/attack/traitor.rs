@@ -1,5 +1,5 @@
-//! A replica that, as leader, slips the forger's deliveries into its blocks, past every door and pool.
-//! Nothing but execution then stands between them and the books.
+//! A replica that, as leader, slips the forger's deliveries and badly signed transactions into its blocks,
+//! past every door and pool. Nothing but execution then stands between them and the books.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,9 +10,9 @@ use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types::{Notarize, Vote};
 use commonware_cryptography::sha256;
 use parking_lot::Mutex;
-use tidewater_books::{Block, Item};
+use tidewater_books::{Block, Item, Transaction};
 use tidewater_proof::testing::replica_key;
-use tidewater_proof::{Digest, Encode, LedgerId};
+use tidewater_proof::{Decode as _, Digest, Encode, LedgerId};
 use tidewater_replica::frame::Frame;
 use tidewater_replica::{Channel, Seats};
 
@@ -41,6 +41,10 @@ impl Traitor {
                     let contraband =
                         std::mem::take(&mut world.contraband.lock()[self.ledger.index()]);
                     let items = contraband.into_iter().map(Item::from).chain(block.items.clone());
+                    let forged = block.items.iter().find_map(badly_signed).inspect(|_| {
+                        world.note("attacks: a badly signed transaction in a block", block.height);
+                    });
+                    let items = items.chain(forged);
                     Arc::new(Block { items: items.collect(), ..Block::clone(&block) })
                 });
                 Frame::Block(stuffed.clone())
@@ -56,4 +60,12 @@ impl Traitor {
         };
         Some(altered.to_bytes())
     }
+}
+
+/// A transaction like `item`, under an unused nonce that its signature does not cover.
+fn badly_signed(item: &Item) -> Option<Item> {
+    let Item::Transaction(transaction) = item else { return None };
+    let mut bytes = transaction.bytes().to_vec();
+    bytes[10..18].copy_from_slice(&(transaction.nonce() + (1 << 32)).to_be_bytes());
+    Transaction::from_bytes(bytes.into()).ok().map(Item::Transaction)
 }

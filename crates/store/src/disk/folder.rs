@@ -137,3 +137,30 @@ fn release(file: &fs::File, offset: u64, length: u64) {
     #[cfg(target_os = "linux")]
     let _ = rustix::fs::fadvise(file, offset, length.try_into().ok(), rustix::fs::Advice::DontNeed);
 }
+
+/// The kernel refuses to sync `/dev/null`, so an error shows that it was asked to.
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_files_sync_reaches_the_kernel_and_its_failure_is_reported() {
+        let path = tempfile::tempdir().unwrap();
+        std::os::unix::fs::symlink("/dev/null", path.path().join("null")).unwrap();
+        let folder = Folder::open(&path).unwrap();
+        for file in [folder.open("null").unwrap(), folder.create("null").unwrap()] {
+            file.write(0, b"block").unwrap();
+            assert_eq!(file.sync().unwrap_err().kind(), io::ErrorKind::InvalidInput);
+        }
+        folder.create("real").unwrap().sync().unwrap();
+    }
+
+    #[test]
+    fn a_folders_sync_reaches_the_kernel_and_its_failure_is_reported() {
+        let path = tempfile::tempdir().unwrap();
+        let mut folder = Folder::open(&path).unwrap();
+        folder.sync().unwrap();
+        folder.directory = fs::File::open("/dev/null").unwrap();
+        assert_eq!(folder.sync().unwrap_err().kind(), io::ErrorKind::InvalidInput);
+    }
+}
