@@ -150,7 +150,7 @@ impl Session {
         self.desks.iter().map(|desk| desk.counts.pending.load(Relaxed)).sum()
     }
 
-    /// How many transactions had to be sent again.
+    /// How often a transaction had to be sent again.
     pub fn resent(&self) -> u64 {
         self.desks.iter().map(|desk| desk.counts.resent.load(Relaxed)).sum()
     }

@@ -6,7 +6,9 @@
 //! happened, transactions go to 2f + 1 replicas for a while, of which f + 1 are honest.
 //!
 //! No more is in flight than the [`Credit`] allows. The rest waits here, or is refused at once.
-//! See journal/submitting.md.
+//! Repeats for want of an answer are bounded by a [`RetryBudget`]. See journal/submitting.md.
+
+mod retry_budget;
 
 use std::{
     cmp::Reverse,
@@ -19,6 +21,8 @@ use hashbrown::HashMap;
 use tidewater_books::Transaction;
 use tidewater_proof::{Decode, Digest, faults};
 use tidewater_wire::{Credit, pb::Declined};
+
+use retry_budget::RetryBudget;
 
 /// What a transaction counts for against the credit, besides its bytes.
 const OVERHEAD: usize = 256;
@@ -77,7 +81,6 @@ pub struct PendingTransaction {
     is_urgent: bool,
     /// How often it has been sent again for want of an answer.
     timeouts: u32,
-    is_resent: bool,
     /// Whether a copy goes to one more replica when it is first sent.
     has_copy: bool,
     /// The final refusals, and "try later" since it was last sent: at most one from each replica.
@@ -112,7 +115,6 @@ impl PendingTransaction {
             waits_since: None,
             is_urgent: false,
             timeouts: 0,
-            is_resent: false,
             has_copy: false,
             declines: Vec::new(),
         }
@@ -195,7 +197,8 @@ pub struct Dispatch {
     search_at: Instant,
     /// By replica.
     outbox: Vec<Vec<Bytes>>,
-    /// How many transactions were sent more than once.
+    retries: RetryBudget,
+    /// How often a transaction was sent again.
     pub resent: u64,
 }
 
@@ -220,6 +223,7 @@ impl Dispatch {
             block_at: None,
             search_at: now,
             outbox: vec![Vec::new(); replicas],
+            retries: RetryBudget::new(now),
             resent: 0,
         }
     }
@@ -283,7 +287,7 @@ impl Dispatch {
             self.deferred_until.pop();
             if let Some(mut pending) = self.deferred.remove(&id) {
                 pending.declines.retain(|it| it.reason != Declined::TryLater);
-                self.resent += u64::from(!std::mem::replace(&mut pending.is_resent, true));
+                self.resent += 1;
                 return Some(pending);
             }
         }
@@ -323,7 +327,7 @@ impl Dispatch {
         }
         for pending in self.in_flight.values_mut() {
             pending.send(&added, &mut self.outbox);
-            self.resent += u64::from(!std::mem::replace(&mut pending.is_resent, true));
+            self.resent += 1;
         }
     }
 
@@ -335,6 +339,7 @@ impl Dispatch {
     pub fn on_final(&mut self, id: &Digest, now: Instant) -> Option<PendingTransaction> {
         let pending = self.remove(id)?;
         self.slowest = self.slowest.max(now - pending.waits_since.unwrap_or(now));
+        self.retries.on_answer(now);
         self.credit.earn(pending.weight(), now - self.started);
         Some(pending)
     }
@@ -367,7 +372,10 @@ impl Dispatch {
         }
         pending.declines.push(decline);
         let must_wait = pending.declined(Declined::TryLater) > faults;
-        if pending.declined_as_invalid() > faults || must_wait && pending.gives_up {
+        if pending.declined_as_invalid() > faults {
+            self.retries.on_answer(now);
+            return self.remove(id);
+        } else if must_wait && pending.gives_up {
             return self.remove(id);
         }
         // The least of f + 1 is no more than an honest replica advised.
@@ -376,8 +384,13 @@ impl Dispatch {
         if must_wait && !retry_after.is_zero() {
             let pending = self.remove(id)?;
             self.deferred.insert(*id, pending);
-            self.deferred_until.push(Reverse((now + retry_after.min(timing.longest_timeout), *id)));
-        } else if !pending.is_urgent
+            let wait = retry_after.clamp(timing.short_timeout, timing.longest_timeout);
+            self.deferred_until.push(Reverse((now + wait, *id)));
+            return None;
+        } else if must_wait {
+            self.retries.on_overload(now + timing.timeout);
+        }
+        if !pending.is_urgent
             && (must_wait || decline.reason != Declined::TryLater && pending.timeouts == 0)
         {
             (pending.waits_since, pending.is_urgent) = (Some(now), true);
@@ -393,6 +406,7 @@ impl Dispatch {
         // A ledger that is slow, or our own delay in reading its blocks, is no reason to send more.
         let silence = self.block_at.map(|at| now - at).filter(|it| *it > self.timing.window);
         self.slowest = (self.slowest * 15 / 16).max(silence.unwrap_or_default());
+        self.retries.on_tick(now, now >= self.search_at);
         if now >= self.search_at {
             self.send_overdue(now);
         }
@@ -410,23 +424,36 @@ impl Dispatch {
             it.waits_since.unwrap_or(now) + timeout.min(timing.longest_timeout)
         };
         self.search_at = now + timing.timeout;
+        let mut overdue = Vec::new();
         for pending in self.in_flight.values_mut() {
             if due(pending) <= now {
-                let were_busy = pending.declined(Declined::TryLater) > faults;
-                // A full pool is no sign of a silent replica, and more copies would add to the load.
-                let is_limited = pending.declines.iter().any(|it| !it.retry_after.is_zero());
-                if !were_busy && (is_limited || pending.declined_as_invalid() > 0) {
-                    self.wide_until = Some(now + timing.wide_for);
-                }
-                if pending.declined(Declined::NonceUsed) > 0 && !is_looking_up {
-                    self.doubtful.push_back(pending.id);
-                }
-                pending.declines.retain(|it| it.reason != Declined::TryLater);
-                pending.send(if were_busy { &self.targets } else { &all }, &mut self.outbox);
-                (pending.waits_since, pending.is_urgent) = (Some(now), false);
-                pending.timeouts += u32::from(!were_busy);
-                self.resent += u64::from(!std::mem::replace(&mut pending.is_resent, true));
+                overdue.push(pending);
+            } else {
+                self.search_at = self.search_at.min(due(pending));
             }
+        }
+        overdue.sort_unstable_by_key(|it| it.waits_since);
+        for pending in overdue {
+            let were_busy = pending.declined(Declined::TryLater) > faults;
+            // Asking the others to confirm a refusal is free. It happens once for each transaction.
+            let confirms = pending.is_urgent && !were_busy;
+            if !confirms && !self.retries.try_spend() {
+                self.search_at = now;
+                continue;
+            }
+            // A full pool is no sign of a silent replica, and more copies would add to the load.
+            let is_limited = pending.declines.iter().any(|it| !it.retry_after.is_zero());
+            if !were_busy && (is_limited || pending.declined_as_invalid() > 0) {
+                self.wide_until = Some(now + timing.wide_for);
+            }
+            if pending.declined(Declined::NonceUsed) > 0 && !is_looking_up {
+                self.doubtful.push_back(pending.id);
+            }
+            pending.declines.retain(|it| it.reason != Declined::TryLater);
+            pending.send(if were_busy { &self.targets } else { &all }, &mut self.outbox);
+            (pending.waits_since, pending.is_urgent) = (Some(now), false);
+            pending.timeouts += u32::from(!were_busy);
+            self.resent += 1;
             self.search_at = self.search_at.min(due(pending));
         }
     }

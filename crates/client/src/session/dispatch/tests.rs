@@ -113,12 +113,66 @@ fn a_used_nonce_is_looked_up_only_if_no_block_explains_it() {
 }
 
 #[test]
-fn a_stalled_ledger_gets_the_least_credit_and_ever_fewer_repetitions() {
+fn a_stalled_ledger_gets_the_least_credit_and_then_four_probes_a_second() {
     let (mut dispatch, start) = four_replicas();
     (0..50_000).for_each(|tag| dispatch.submit(filler(tag)));
-    let each_tick = (0..800).map(|tick| sent(&mut dispatch, start + 25 * tick * MS)[0]);
-    let batches = Vec::from_iter(each_tick.filter(|count| *count > 0));
-    assert_eq!(batches, [LEAST_CREDIT / 512; 9]);
+    assert_eq!(sent(&mut dispatch, start)[0], LEAST_CREDIT / 512);
+    for second in 1..20 {
+        assert_eq!(sent(&mut dispatch, start + 1000 * second * MS), [4; 4]);
+    }
+    assert_eq!(dispatch.resent, 4 * 19);
+}
+
+#[test]
+fn every_repeat_of_a_transaction_is_counted() {
+    let (mut dispatch, start) = four_replicas();
+    submit(&mut dispatch, 0);
+    let sendings: usize = (0..800).map(|tick| sent(&mut dispatch, start + 25 * tick * MS)[0]).sum();
+    assert_eq!((sendings, dispatch.resent), (9, 8));
+}
+
+/// One round trip to a ledger that takes so many transactions and has no room for the others.
+/// Returns how many it was offered, and how many it took.
+fn offer(dispatch: &mut Dispatch, room: usize, now: Instant) -> (usize, usize) {
+    dispatch.on_tick(now);
+    let ids = Vec::from_iter(dispatch.flush(now)[0].iter().map(|bytes| Digest::of(bytes)));
+    let (fitting, surplus) = ids.split_at(ids.len().min(room));
+    for (id, replica) in surplus.iter().flat_map(|id| [(id, 0), (id, 1)]) {
+        dispatch.on_decline(id, decline(replica, Declined::TryLater), now);
+    }
+    fitting.iter().for_each(|id| _ = dispatch.on_final(id, now));
+    (ids.len(), fitting.len())
+}
+
+#[test]
+fn a_ledger_that_takes_nothing_is_offered_four_a_second_and_all_the_rest_soon_after_it_recovers() {
+    let (mut dispatch, start) = four_replicas();
+    (0..1000).for_each(|tag| dispatch.submit(filler(tag)));
+    let offers = (0..12).map(|second| offer(&mut dispatch, 0, start + 1000 * second * MS).0);
+    assert_eq!(Vec::from_iter(offers)[1..], [4; 11]);
+    let rounds = (0..8).map(|round| offer(&mut dispatch, 1000, start + (12_000 + 50 * round) * MS));
+    assert_eq!(rounds.map(|(_, taken)| taken).sum::<usize>(), 1000);
+}
+
+#[test]
+fn a_ledger_that_stays_full_gets_few_transactions_twice() {
+    let (mut dispatch, start) = four_replicas();
+    (0..20_000).for_each(|tag| dispatch.submit(filler(tag)));
+    let rounds = (0..100).map(|round| offer(&mut dispatch, 100, start + 200 * round * MS));
+    let (offered, taken) = rounds.skip(20).fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+    assert!(offered < taken * 11 / 10 && taken == 80 * 100, "{taken} of {offered}");
+}
+
+#[test]
+fn a_faulty_replicas_advice_cannot_make_a_transaction_repeat_at_once() {
+    let (mut dispatch, now) = four_replicas();
+    let limited = submit(&mut dispatch, 0);
+    sent(&mut dispatch, now);
+    for (replica, retry_after) in [(0, MS), (1, 1000 * MS)] {
+        let refusal = Decline { replica, reason: Declined::TryLater, retry_after };
+        dispatch.on_decline(&limited, refusal, now);
+    }
+    assert_eq!(sent(&mut dispatch, now + 99 * MS), [0; 4]);
 }
 
 #[test]
