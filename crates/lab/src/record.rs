@@ -92,6 +92,10 @@ pub enum Answer {
     TurnedAway,
     /// It was told "try later", and was not sent again. It may be final all the same.
     GivenUp,
+    /// The load's own client had no room for it, so it never left.
+    NotSent,
+    /// Its nonce is used, and the replicas have pruned the record of what used it. It is no refusal.
+    TooOld,
 }
 
 /// One message.
@@ -118,7 +122,7 @@ canonical!(struct Record { network, start_us, measured, transactions, messages, 
 canonical!(struct Sending { id, due_us, first_message, messages, height, source, intent, answer });
 canonical!(struct Tracking { body, sequence, receipt_height, waited_us, destination, intended, told });
 canonical!(enum Intent { 0 => Valid, 1 => BadSignature, 2 => Overdraft, 3 => Malformed });
-canonical!(enum Answer { 0 => Nothing, 1 => Accepted, 2 => LaneFull, 3 => Rejected, 4 => TurnedAway, 5 => GivenUp });
+canonical!(enum Answer { 0 => Nothing, 1 => Accepted, 2 => LaneFull, 3 => Rejected, 4 => TurnedAway, 5 => GivenUp, 6 => NotSent, 7 => TooOld });
 
 impl Fingerprint {
     /// The fingerprint of `bytes`.

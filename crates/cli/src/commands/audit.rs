@@ -66,7 +66,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
 
     let journeys = records.iter().zip(&timed).flat_map(|(record, it)| record.journeys(&it.0));
     let latency = Latency::of(journeys, &Calendar::of(&records));
-    let violations = Vec::from_iter(audit.violations.iter().map(ToString::to_string));
+    let violations = Vec::from_iter(audit.failures());
     let passed = violations.is_empty();
     // A stage begins on one clock and ends on another, and both may be off.
     let error_us = timed.iter().filter_map(|(_, error_us)| *error_us).max();

@@ -70,7 +70,7 @@ impl Examiner {
         Self { hostile, ..self }
     }
 
-    /// Notes the committees that `block` followed handovers to. Call it for each block, in order,
+    /// Notes the committees that `block` followed handovers or adopted recoveries to. Call it for each block, in order,
     /// before that block is examined.
     pub fn learn_committees(&self, block: &pb::FinalBlock) {
         let is_handover =
@@ -79,11 +79,12 @@ impl Examiner {
             && let Ok(block) = Block::from_bytes(block.block.clone())
         {
             for item in block.items {
-                if let Item::Submission(submission) = item
-                    && let Submission::Handover(handover) = *submission
-                {
-                    self.committees.lock().push(handover.next);
-                }
+                let Item::Submission(submission) = item else { continue };
+                self.committees.lock().extend(match *submission {
+                    Submission::Handover(handover) => Some(handover.next),
+                    Submission::Adoption(adoption) => Some(adoption.proof.recovery.committee),
+                    _ => None,
+                });
             }
         }
     }

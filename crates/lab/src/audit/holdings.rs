@@ -21,6 +21,8 @@ pub struct Holdings {
     pub evidence: BTreeMap<Digest, Evidence>,
     /// The proofs that failed, and the replicas that could not be read.
     pub flaws: Findings,
+    /// The chains and lanes that could not be read to their ends, each with the cause.
+    pub unread: Vec<String>,
 }
 
 /// One ledger's.

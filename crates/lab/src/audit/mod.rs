@@ -4,8 +4,8 @@
 //! help from the code that executed the blocks. [`judge`] then compares, and does no I/O.
 //!
 //! Assumes that the load has stopped, and that each ledger's whole history is in the [`Archive`] or
-//! within the retention of some replica. It does not follow a recovery that moved a cursor back, and reports one as
-//! messages applied out of order.
+//! within the retention of some replica. If it is not, the audit fails and says that it could not be
+//! made. It does not follow a recovery that moved a cursor back, and reports one as messages applied out of order.
 
 mod accusations;
 mod applying;
@@ -56,8 +56,10 @@ pub struct Circumstances {
 /// An audit's result.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Audit {
-    /// The promises that were broken. Empty if the audit is clean.
+    /// The promises that were broken.
     pub violations: Vec<Violation>,
+    /// What could not be read. If there is any, nothing was compared, and only failed proofs are violations.
+    pub unread: Vec<String>,
     /// Proven conflicts between two certificates.
     pub conflicts: usize,
     /// Everyone whom any evidence names.
@@ -82,6 +84,14 @@ pub struct Audit {
     pub replicas: usize,
     /// Those among them that no longer hold their first blocks.
     pub partial_replicas: Vec<NodeName>,
+}
+
+impl Audit {
+    /// Each reason why the audit is not clean, in words.
+    pub fn failures(&self) -> impl Iterator<Item = String> {
+        let unread = self.unread.iter().map(|what| format!("could not audit {what}"));
+        unread.chain(self.violations.iter().map(ToString::to_string))
+    }
 }
 
 /// All that a check may look at.
@@ -115,6 +125,11 @@ pub fn judge(
 ) -> Audit {
     let case = Case { network, records, holdings, circumstances };
     let mut findings = holdings.flaws.clone();
+    // A message whose source was not read would look forged.
+    if !holdings.unread.is_empty() {
+        let (violations, unread) = (findings.into_violations(), holdings.unread.clone());
+        return Audit { violations, unread, ..Audit::default() };
+    }
     let honest = holdings.ledgers.par_iter().filter(|ledger| !case.is_captured(ledger.id));
     let by_ledger = honest.flat_map(|ledger| {
         [sending::check, applying::check, value::check_balances].into_par_iter().map(move |check| {
@@ -144,6 +159,7 @@ pub fn judge(
     let sendings = records.iter().flat_map(|record| &record.transactions);
     Audit {
         violations: findings.into_violations(),
+        unread: Vec::new(),
         conflicts,
         convicted,
         frozen: lanes().filter(|(_, inbox)| inbox.frozen).map(|it| it.0.to_string()).collect(),

@@ -19,19 +19,20 @@ pub(super) fn check(case: Case, ledger: &Ledger, findings: &mut Findings) {
     }
     let unclaimed = ledger.outboxes.iter().map(|outbox| vec![true; outbox.len()]).collect();
     let mut outboxes = Outboxes { ledger, unclaimed, findings };
+    let pruned_below = Height(ledger.witnesses.iter().map(|it| it.first).max().unwrap_or(0));
     let mut given_up = BTreeMap::new();
     for record in case.records {
         let numbered = record.transactions.iter().enumerate();
         for (number, sending) in numbered.filter(|(_, sending)| sending.source == ledger.id) {
             let found = rulings.binary_search_by_key(&sending.id, |ruling| ruling.id);
             let ruling = found.ok().map(|place| rulings[place]);
-            if let Err((promise, how)) = compare(sending, ruling) {
+            if let Err((promise, how)) = compare(sending, ruling, pruned_below) {
                 outboxes.findings.add(promise, || format!("transaction {number} {how}"));
             }
             if sending.answer == Answer::Accepted {
                 outboxes.claim_sent(sending, &record.messages[sending.places()]);
             }
-            if sending.answer == Answer::GivenUp
+            if matches!(sending.answer, Answer::GivenUp | Answer::TooOld)
                 && ruling.is_some_and(|it| it.answer == Answer::Accepted)
             {
                 for message in &record.messages[sending.places()] {
@@ -53,13 +54,26 @@ pub(super) fn check(case: Case, ledger: &Ledger, findings: &mut Findings) {
 }
 
 /// Holds what was meant, what the sender was told and what the ledger has against each other.
-fn compare(sending: &Sending, ruling: Option<Ruling>) -> Result<(), (Promise, String)> {
+fn compare(
+    sending: &Sending,
+    ruling: Option<Ruling>,
+    pruned_below: Height,
+) -> Result<(), (Promise, String)> {
     let Sending { intent, answer, source, .. } = *sending;
     let held = ruling.map(|ruling| (ruling.answer, ruling.height));
-    let is_final = !matches!(answer, Answer::Nothing | Answer::TurnedAway);
+    let is_final = !matches!(answer, Answer::Nothing | Answer::TurnedAway | Answer::NotSent);
     let told = is_final.then_some((answer, Height(sending.height.into())));
     let accepted = answer == Answer::Accepted || matches!(held, Some((Answer::Accepted, _)));
+    // "Too old" is true if a block that some replica has pruned holds it. It must have ended as was meant.
+    let (answer, told) = match held {
+        Some((outcome, height)) if answer == Answer::TooOld && height < pruned_below => {
+            (outcome, held)
+        }
+        _ => (answer, told),
+    };
     let broken = match intent {
+        _ if answer == Answer::TooOld => Promise::Receipts,
+        _ if answer == Answer::NotSent && held.is_none() => return Ok(()),
         Intent::Valid
             if answer == Answer::GivenUp && !matches!(held, Some((Answer::Rejected, _))) =>
         {
@@ -153,7 +167,7 @@ impl Outboxes<'_> {
         }
     }
 
-    /// Transactions that were given up and became final all the same. Their senders never learned the
+    /// Final transactions that were given up, or too old to know. Their senders never learned the
     /// messages' numbers, so these are counted by destination and body.
     fn claim_given_up(&mut self, mut owed: BTreeMap<(usize, Fingerprint), u64>) {
         for (destination, outbox) in self.ledger.outboxes.iter().enumerate() {

@@ -82,11 +82,12 @@ pub async fn survey(
         replicas,
         standings,
         evidence: Mutex::default(),
+        unread: Mutex::default(),
     });
     let ledgers = archive.network.ledgers().map(|id| tokio::spawn(survey.clone().ledger(id)));
     let ledgers = try_join_all(ledgers).await?;
     let (evidence, flaws) = (take(&mut *survey.evidence.lock()), take(&mut *archive.flaws.lock()));
-    Ok(Holdings { ledgers, evidence, flaws })
+    Ok(Holdings { ledgers, evidence, flaws, unread: take(&mut *survey.unread.lock()) })
 }
 
 fn newest(standings: &Standings, ledger: LedgerId) -> Option<&Header> {
@@ -104,6 +105,7 @@ struct Survey {
     replicas: Vec<Replica>,
     standings: Standings,
     evidence: Mutex<BTreeMap<Digest, Evidence>>,
+    unread: Mutex<Vec<String>>,
 }
 
 impl Survey {
@@ -113,6 +115,11 @@ impl Survey {
             self.archive.flaws.lock().add(Promise::Readable, || format!("{who}: {error:#}"));
         };
         result.map_err(note).ok()
+    }
+
+    /// The result, or else a note that the auditor's copy of `what` has a gap.
+    fn unless_unread<T>(&self, what: impl std::fmt::Display, result: Result<T>) -> Option<T> {
+        result.map_err(|error| self.unread.lock().push(format!("{what}: {error:#}"))).ok()
     }
 
     fn tip(&self, replica: &Replica) -> &Header {
@@ -128,7 +135,7 @@ impl Survey {
         replicas.retain(|replica| replica.ledger == id);
         replicas.sort_by_key(|replica| std::cmp::Reverse(self.tip(replica).height));
         let tip = replicas.first().map(|it| self.tip(it)).context("no replica answers");
-        let Some(tip) = self.unless_flawed(format!("ledger/{id}"), tip) else { return ledger };
+        let Some(tip) = self.unless_unread(format!("ledger/{id}"), tip) else { return ledger };
         let witnesses = replicas.iter().map(|it| tokio::spawn(self.clone().witness(it.clone())));
         let witnesses = Vec::from_iter(witnesses);
 
@@ -140,12 +147,15 @@ impl Survey {
                 break;
             }
         }
-        self.unless_flawed(format!("ledger/{id}"), read);
+        self.unless_unread(format!("ledger/{id}"), read);
         replicas.retain(|replica| lanes(self.tip(replica)) == lanes(tip));
         for (destination, head) in tip.lanes() {
             let lane = Lane { source: id, destination };
             let known = &mut ledger.outboxes[destination.index()];
-            self.unless_flawed(lane, outbox::extend(&replicas, lane, head, known).await);
+            self.unless_unread(
+                format!("lane {lane}"),
+                outbox::extend(&replicas, lane, head, known).await,
+            );
         }
         ledger.witnesses = join_all(witnesses).await.into_iter().flatten().flatten().collect();
         ledger

@@ -126,7 +126,7 @@ impl Report {
 
     /// Fills in the figures and the verdict.
     pub(super) fn judged(mut self, expect: &[Expectation], usage: Usage, disk_bytes: u64) -> Self {
-        self.violations.extend(self.audit.violations.iter().map(ToString::to_string));
+        self.violations.extend(self.audit.failures());
         self.violations.extend(self.faults.violations.iter().cloned());
         let Latency { end_to_end, final_to_applied: relay, ref worst_lane, rate, .. } =
             self.latency;
@@ -136,6 +136,7 @@ impl Report {
         }
         self.audit_clean = self.violations.is_empty();
 
+        let sent = self.load.valid.saturating_sub(self.load.not_sent);
         let figures = BTreeMap::from([
             ("p50_ms", relay.map(|it| it.p50_ms)),
             ("p99_ms", relay.map(|it| it.p99_ms)),
@@ -148,7 +149,7 @@ impl Report {
             ("evidence", Some(self.audit.conflicts as f64)),
             ("worst_second_p99_ms", self.latency.worst_second_p99_ms),
             ("unexplained_p99_ms", self.unexplained_p99_ms()),
-            ("resent", Some(self.load.resent as f64 / self.load.valid.max(1) as f64)),
+            ("resent", Some(self.load.resent as f64 / sent.max(1) as f64)),
             ("catch_up_s", self.catch_up_s),
             ("cores", usage.cores),
             ("memory_gb", usage.memory_gb),

@@ -71,7 +71,7 @@ impl Report {
             f,
             "\nA ledger made {} blocks and {} checkpoints a second. Proofs took {} bytes a message.\n\
              Honest relayers uploaded {} MB, and blocks hold {:.1} MB of deliveries.\n\
-             Messages: {load}, {} of them refused. {} transactions were sent again.\n\
+             Messages: {load}, {} of them refused. {} times a transaction was sent again.\n\
              The load ran {} ms late at p99, and {} ms at worst. The drain took {:.1} s.",
             shown(pulse.blocks_per_s, 1),
             shown(pulse.checkpoints_per_s, 1),
@@ -153,6 +153,9 @@ impl Display for crate::audit::Audit {
         }
         if self.lane_full > 0 {
             writeln!(f, "{} transactions found their lane full.", self.lane_full)?;
+        }
+        if !self.unread.is_empty() {
+            return write!(f, "The audit COULD NOT BE MADE: some history could not be read.");
         }
         let verdict = if self.violations.is_empty() { "is clean" } else { "FAILED" };
         let Self { messages, refunds, replicas, .. } = self;

@@ -77,7 +77,7 @@ pub(super) fn send(
                 let tag = locked.sending(composed, start.elapsed() - composed.draft.due)?;
                 while !submit(session, composed, tag) {
                     if composed.draft.gives_up {
-                        locked.give_up(tag, start.elapsed() - composed.draft.due);
+                        locked.not_sent(tag);
                         break;
                     }
                     MutexGuard::unlocked(&mut locked, || pause(SLICE))?;

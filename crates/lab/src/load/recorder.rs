@@ -1,6 +1,6 @@
 //! Keeps a load's [`Record`] as transactions leave and answers come. It reads no clock.
 
-use std::{collections::HashMap, ops::Range, time::Duration};
+use std::{collections::HashMap, ops::Range};
 
 use tidewater_books::{Reason, Rejection};
 use tidewater_client::Event;
@@ -59,7 +59,7 @@ impl Recorder {
     /// Notes what the client learned at `now_us`.
     pub fn told(&mut self, event: &Event, now_us: u64) {
         if let Some(tag) = event.tag() {
-            self.time_answer(tag, |_| now_us);
+            self.time_answer(tag, now_us);
         }
         match event {
             Event::Accepted { tag, height, messages, .. } => {
@@ -77,7 +77,7 @@ impl Recorder {
             }
             Event::TurnedAway { tag, .. } => self.answered(*tag, Answer::TurnedAway, Height(0)),
             Event::Deferred { .. } => {}
-            Event::TooOld { tag, .. } => self.answered(*tag, Answer::TurnedAway, Height(0)),
+            Event::TooOld { tag, .. } => self.answered(*tag, Answer::TooOld, Height(0)),
             // The audit finds that the message has no receipt, and judges whether it should.
             Event::Displaced(id) | Event::ReceiptTooOld(id) => {
                 self.stop_awaiting(id.lane, id.sequence);
@@ -89,21 +89,20 @@ impl Recorder {
         }
     }
 
-    /// Notes that the client would not take a transaction, so much after it was due.
-    pub fn give_up(&mut self, tag: u64, late: Duration) {
-        self.time_answer(tag, |due_us| due_us + late.as_micros() as u64);
-        self.answered(tag, Answer::GivenUp, Height(0));
+    /// Notes that the client would not take a transaction. That is no answer of its source, so it is not timed.
+    pub fn not_sent(&mut self, tag: u64) {
+        self.answered(tag, Answer::NotSent, Height(0));
     }
 
-    fn time_answer(&mut self, tag: u64, answered_us: impl Fn(u64) -> u64) {
+    fn time_answer(&mut self, tag: u64, now_us: u64) {
         if let Some(&Sending { due_us, .. }) = self.record.transactions.get(tag as usize)
             && self.record.measured.iter().any(|phase| phase.contains(&due_us))
         {
-            self.answers.add(due_us, answered_us(due_us));
+            self.answers.add(due_us, now_us);
         }
     }
 
-    /// From their scheduled times until their answers, for the measured phases' transactions.
+    /// From their scheduled times until their sources' answers, for the measured phases' transactions.
     pub fn answer_times(&self) -> Option<Spread> {
         self.answers.spread()
     }

@@ -9,7 +9,7 @@ use std::{
 use parking_lot::Mutex;
 use serde::Serialize;
 use tidewater_client::{Event, Events};
-use tidewater_proof::Lane;
+use tidewater_proof::{Height, Lane, LedgerId};
 use tidewater_wire::pb::Declined;
 use tokio::sync::mpsc;
 
@@ -27,15 +27,17 @@ pub struct Progress {
     pub answered: u64,
     /// Messages in the valid transactions.
     pub messages: u64,
-    /// Transactions that were told "try later" and dropped.
+    /// Transactions that their source told "try later", and that were dropped.
     pub given_up: u64,
+    /// Those that the load's own client had no room for, and that were dropped.
+    pub not_sent: u64,
     /// Messages that are final on their source.
     pub accepted: u64,
     /// Messages with a receipt.
     pub applied: u64,
     /// Those among them that the destination refused.
     pub refused: u64,
-    /// Transactions that were sent again because a replica failed them.
+    /// How often the client chose to send a transaction again.
     pub resent: u64,
     /// Extra status queries that were due.
     pub polls: u64,
@@ -47,6 +49,9 @@ pub struct Progress {
     /// How many receipts each lane owes.
     #[serde(skip)]
     pub awaited: BTreeMap<Lane, u64>,
+    /// By ledger, the newest block in which the load learnt an outcome.
+    #[serde(skip)]
+    pub heights: BTreeMap<LedgerId, Height>,
 }
 
 impl Progress {
@@ -87,12 +92,12 @@ impl State {
         Some(self.recorder.as_mut().map_or(tag, |recorder| recorder.sending(composed)))
     }
 
-    /// The session had no credit for a transaction, so much after it was due.
-    pub(super) fn give_up(&mut self, tag: u64, late: Duration) {
+    /// The session had no credit for a transaction.
+    pub(super) fn not_sent(&mut self, tag: u64) {
         self.progress.answered += 1;
-        self.progress.given_up += 1;
+        self.progress.not_sent += 1;
         if let Some(recorder) = &mut self.recorder {
-            recorder.give_up(tag, late);
+            recorder.not_sent(tag);
         }
     }
 
@@ -101,6 +106,12 @@ impl State {
             recorder.told(event, now_us);
         }
         let progress = &mut self.progress;
+        if let Event::Accepted { ledger, height, .. }
+        | Event::Receipts { lane: Lane { destination: ledger, .. }, height, .. } = *event
+        {
+            let newest = progress.heights.entry(ledger).or_default();
+            *newest = height.max(*newest);
+        }
         match event {
             Event::Accepted { messages, .. } => {
                 progress.answered += 1;

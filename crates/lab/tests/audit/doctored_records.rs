@@ -1,11 +1,16 @@
 //! One thing is changed in what the clients recorded, or in what the ledgers hold.
 
 use tidewater_books::Reason;
+use tidewater_client::Event;
 use tidewater_lab::{
     audit::{Gist, Holdings, Inbox, Kind, Promise::*, Ruling},
+    load::{Composed, Draft, Options, Recorder, Schedule},
     record::{Answer, Intent, Record, Sending},
+    scenario::Scenario,
+    seed::Seed,
 };
-use tidewater_proof::{Digest, Height};
+use tidewater_proof::{Digest, Height, LedgerId};
+use tidewater_wire::pb::Declined;
 
 use crate::miniature::Miniature;
 
@@ -209,4 +214,51 @@ fn value_that_was_made_or_went_to_the_wrong_account_is_caught_on_any_replica() {
         });
         assert_eq!(broken, [Conserved]);
     }
+}
+
+#[test]
+fn too_old_is_no_refusal_and_is_true_only_of_a_pruned_block() {
+    let run = Miniature::played();
+    let forget = |record: &mut Record| first(record, Intent::Valid).answer = Answer::TooOld;
+    assert_eq!(run.broken(|record, _| forget(record)), [Receipts]);
+    let prune = |record: &mut Record, held: &mut Holdings| {
+        forget(record);
+        for witness in held.ledgers.iter_mut().flat_map(|ledger| &mut ledger.witnesses) {
+            (witness.first, witness.headers) = (2, witness.headers.split_off(1));
+        }
+    };
+    assert_eq!(run.broken(prune), []);
+    let never_sent = |record: &mut Record, held: &mut Holdings| {
+        prune(record, held);
+        first(record, Intent::BadSignature).answer = Answer::TooOld;
+    };
+    assert_eq!(run.broken(never_sent), [Receipts]);
+}
+
+#[test]
+fn a_transaction_that_the_client_refused_must_be_in_no_block() {
+    let refuse = |record: &mut Record| first(record, Intent::Valid).answer = Answer::NotSent;
+    assert!(Miniature::played().broken(|record, _| refuse(record)).contains(&Included));
+}
+
+#[test]
+fn only_the_sources_answers_are_timed_and_only_a_load_that_chose_to_is_excused_for_giving_up() {
+    let (run, scenario) = (Miniature::played(), "phase = [{ seconds = 1, rate = 100 }]");
+    let (scenario, options) = (scenario.parse::<Scenario>().unwrap(), Options::new(Seed(1)));
+    let mut recorder = Recorder::new(Record::blank(run.network.id(), &scenario, 0));
+    let (ledger, reason) = (LedgerId(0), Declined::TryLater);
+    for (draft, gives_up) in Schedule::new(&scenario, &options).zip([true, true, false, false]) {
+        let (content, id) = (Err(Default::default()), Default::default());
+        let draft = Draft { gives_up, ..draft };
+        recorder.sending(&Composed { draft, content, id, messages: Vec::new() });
+    }
+    recorder.not_sent(0);
+    assert!(recorder.answer_times().is_none());
+    for tag in [1, 2] {
+        recorder.told(&Event::TurnedAway { tag, ledger, reason, detail: String::new() }, 1 << 20);
+    }
+    assert_eq!(recorder.answer_times().unwrap().count, 2);
+    recorder.told(&Event::TooOld { tag: 3, ledger }, 1 << 20);
+    let answers = Vec::from_iter(recorder.finish().transactions.iter().map(|it| it.answer));
+    assert_eq!(answers, [Answer::NotSent, Answer::GivenUp, Answer::TurnedAway, Answer::TooOld]);
 }
