@@ -72,7 +72,9 @@ fn a_needed_validator_reports_a_zeroed_or_random_log_and_rejoins_but_stops_at_a_
 
     let length = fs::read(&path).unwrap().len();
     let random = (0..length / 32).flat_map(|n| Digest::of(&n.to_be_bytes()).0).collect();
-    for (count, damaged) in (1..).zip([vec![0; length], random]) {
+    let mut zeroed_after_one_kib = fs::read(&path).unwrap();
+    zeroed_after_one_kib[1024..].fill(0);
+    for (count, damaged) in (1..).zip([vec![0; length], random, zeroed_after_one_kib]) {
         desk.run(&format!("nodes stop {VICTIM}"));
         fs::write(&path, damaged).unwrap();
         desk.run(&format!("nodes start {VICTIM}"));

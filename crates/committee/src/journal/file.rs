@@ -20,29 +20,37 @@ use crate::durable_file;
 pub struct JournalFile(File);
 
 impl Journal<JournalFile> {
-    /// Opens the journal at `path`, or makes a new one. A damaged one is reported and kept under
-    /// another name, and the validator goes on as with an empty disk. Any error leaves the file as it is.
+    /// Opens the journal at `path`, or makes a new one. A damaged one is reported, and kept under another
+    /// name. The validator goes on with the records before the damage if they are complete, and otherwise
+    /// as with an empty disk. Any error leaves the file as it is.
     pub fn open_file(path: &Path, genesis: &Genesis) -> Result<Self, JournalError> {
         let open = || JournalFile::open(path, genesis.ledgers.len());
         let file = open()?;
         // The lock lasts until the damaged file has been replaced.
         let _lock = file.0.try_clone()?;
-        let damage = match Self::open(file, genesis) {
-            Err(JournalError::Damaged(damage)) => damage,
-            opened => return opened,
-        };
-        let mut number = 0;
-        while damaged_path(path, number).try_exists()? {
-            number += 1;
+        let kept_as = damaged_path(path, JournalFile::count_damaged(path));
+        match Self::open(file, genesis) {
+            Ok(mut journal) if journal.damaged_sectors() > 0 => {
+                tracing::error!(
+                    sectors = journal.damaged_sectors(),
+                    kept_as = %kept_as.display(),
+                    "the write-ahead log is damaged: this validator may have forgotten what it signed last"
+                );
+                durable_file::create(&kept_as, &journal.medium.read()?)?;
+                journal.mark_damaged_sectors()?;
+                Ok(journal)
+            }
+            Err(JournalError::Damaged(damage)) => {
+                tracing::error!(
+                    %damage,
+                    kept_as = %kept_as.display(),
+                    "the write-ahead log is damaged: this validator has forgotten what it signed, and rejoins as with an empty disk"
+                );
+                fs::rename(path, kept_as)?;
+                Self::open(open()?, genesis)
+            }
+            opened => opened,
         }
-        let kept_as = damaged_path(path, number);
-        tracing::error!(
-            %damage,
-            kept_as = %kept_as.display(),
-            "the write-ahead log is damaged: this validator has forgotten what it signed, and rejoins as with an empty disk"
-        );
-        fs::rename(path, kept_as)?;
-        Self::open(open()?, genesis)
     }
 }
 

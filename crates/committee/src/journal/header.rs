@@ -10,7 +10,7 @@ const MAGIC: &[u8] = b"tidewater validator log\n";
 
 /// The format that this program reads and writes. Any change to a record's encoding raises it,
 /// including a change to the encoding of a checkpoint.
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 
 /// The header of a log of the given version.
 pub fn encode(version: u32) -> Vec<u8> {

@@ -2,8 +2,9 @@
 //!
 //! A checkpoint for which [`Journal::record`] returned is remembered after a restart. A batch costs one
 //! write and one sync, and the file never grows. Every source has the same bounded share of it.
-//! Assumes that a crash damages nothing but the write in progress. Damage to the newest records alone
-//! looks like a crash before they were written. Any other that matters is a [`Damage`].
+//! Assumes that a crash damages nothing but the write in progress. A sector that was zeroed or
+//! overwritten is always noticed: see [`Journal::damaged_sectors`]. A flipped bit in the newest record looks
+//! like a crash before it was written. Any other damage that matters is a [`Damage`].
 //!
 //! The file is a header with the format's version, and two halves. A half opens with all that is
 //! remembered, and is appended to until it is full. Then the other half is opened anew, and the one
@@ -90,7 +91,7 @@ pub fn journal_length(ledgers: usize) -> usize {
 pub fn new_journal(ledgers: usize) -> Vec<u8> {
     let mut image = header::encode(VERSION);
     image.extend(Record { number: 0, opens_half: true, checkpoints: Vec::new() }.frame());
-    image.resize(journal_length(ledgers), 0);
+    image.extend(record::sector(&[]).repeat((journal_length(ledgers) - image.len()) / SECTOR));
     image
 }
 
@@ -108,6 +109,8 @@ pub struct Journal<M> {
     next_number: u64,
     /// The unused part of the half in use, counted from the end of the header.
     free: std::ops::Range<usize>,
+    /// The offsets of the sectors that lacked their mark at the start, counted in the same way.
+    unmarked: Vec<usize>,
 }
 
 impl<M: Medium> Journal<M> {
@@ -124,7 +127,7 @@ impl<M: Medium> Journal<M> {
             }
             None => return Err(Damage::Header.into()),
         }
-        let mut records = record::scan(image.slice(SECTOR..))?;
+        let mut records = record::scan(&image[SECTOR..])?;
         let mut checkpoints = records.values().flat_map(|(record, _)| &record.checkpoints);
         if checkpoints.any(|checkpoint| checkpoint.network != genesis.network) {
             return Err(JournalError::OtherNetwork);
@@ -137,7 +140,8 @@ impl<M: Medium> Journal<M> {
         let (&last, &(_, end)) = records.last_key_value().ok_or(Damage::Record(0))?;
         let (half, next_number) = ((expected - SECTOR) / 2, last.saturating_add(1));
         let free = end..end.next_multiple_of(half);
-        let mut journal = Self { medium, half, pledges: BTreeMap::new(), next_number, free };
+        let (pledges, unmarked) = (BTreeMap::new(), record::unmarked(&image[SECTOR..]));
+        let mut journal = Self { medium, half, pledges, next_number, free, unmarked };
         for number in (0..=last).rev() {
             let (record, _) = records.remove(&number).ok_or(Damage::Record(number))?;
             journal.remember(&record.checkpoints);
@@ -151,6 +155,19 @@ impl<M: Medium> Journal<M> {
     /// What it remembers of each source.
     pub fn pledges(&self) -> &BTreeMap<LedgerId, Pledges> {
         &self.pledges
+    }
+
+    /// How many sectors were found zeroed or overwritten. They may have held its newest records.
+    pub fn damaged_sectors(&self) -> usize {
+        self.unmarked.len()
+    }
+
+    /// Marks the damaged sectors again, so that they are reported only once.
+    fn mark_damaged_sectors(&mut self) -> io::Result<()> {
+        for offset in std::mem::take(&mut self.unmarked) {
+            self.medium.write(SECTOR + offset + record::PAYLOAD, &record::MARK)?;
+        }
+        Ok(())
     }
 
     /// Makes a batch durable. After an error the journal must be dropped, and no vote sent.

@@ -1,6 +1,8 @@
 //! One write to the journal: `checksum ‖ length ‖ record`, padded to whole sectors.
 //!
 //! No two records share a sector, so a torn write cannot take an earlier one with it.
+//! Every sector ends with the same mark, from the file's creation on. A write puts the same bytes
+//! there again, so a sector without the mark was damaged, and cannot be mistaken for an unused one.
 
 use std::collections::BTreeMap;
 
@@ -10,6 +12,9 @@ use tidewater_proof::{Checkpoint, Decode, Digest, Encode, Reader};
 use super::JournalError;
 
 pub(super) const SECTOR: usize = 512;
+pub(super) const MARK: [u8; 4] = *b"twal";
+/// The bytes of a sector before its mark.
+pub(super) const PAYLOAD: usize = SECTOR - MARK.len();
 
 #[derive(Debug)]
 pub(super) struct Record {
@@ -27,9 +32,22 @@ impl Record {
         let body = self.to_bytes();
         let mut frame = Vec::new();
         (checksum(&body), body).encode(&mut frame);
-        frame.resize(frame.len().next_multiple_of(SECTOR), 0);
-        frame
+        frame.chunks(PAYLOAD).map(sector).collect::<Vec<_>>().concat()
     }
+}
+
+/// A marked sector that begins with `payload`.
+pub(super) fn sector(payload: &[u8]) -> [u8; SECTOR] {
+    let mut sector = [0; SECTOR];
+    sector[..payload.len()].copy_from_slice(payload);
+    sector[PAYLOAD..].copy_from_slice(&MARK);
+    sector
+}
+
+/// The offsets of the sectors that lack their mark.
+pub(super) fn unmarked(image: &[u8]) -> Vec<usize> {
+    let sectors = (0..).step_by(SECTOR).zip(image.chunks(SECTOR));
+    sectors.filter(|(_, it)| !it.ends_with(&MARK)).map(|(offset, _)| offset).collect()
 }
 
 fn checksum(body: &[u8]) -> Digest {
@@ -48,11 +66,13 @@ pub(super) fn is_unversioned(image: Bytes) -> bool {
 }
 
 /// Every intact record by its number, with the offset at which it ends.
-pub(super) fn scan(image: Bytes) -> Result<BTreeMap<u64, (Record, usize)>, JournalError> {
+pub(super) fn scan(image: &[u8]) -> Result<BTreeMap<u64, (Record, usize)>, JournalError> {
     let mut records = BTreeMap::new();
-    let mut offset = 0;
-    while offset < image.len() {
-        match unframe(image.slice(offset..)).filter(|(found, body)| *found == checksum(body)) {
+    let payloads = image.as_chunks::<SECTOR>().0.iter().map(|sector| &sector[..PAYLOAD]);
+    let (payloads, mut offset) = (Bytes::from(Vec::from_iter(payloads).concat()), 0);
+    while offset + SECTOR <= image.len() {
+        let rest = payloads.slice(offset / SECTOR * PAYLOAD..);
+        match unframe(rest).filter(|(found, body)| *found == checksum(body)) {
             Some((_, body)) => {
                 // It is as it was written, so this is neither damage nor empty space.
                 let record = Record::from_bytes(body).map_err(|_| JournalError::UnknownRecord)?;

@@ -36,6 +36,7 @@ fn a_torn_write_at_any_point_of_several_laps_loses_nothing_that_was_synced() {
             assert!(core.record(&history.send("torn"), &history).is_err());
             disk.lose_power(step * 37 % 600);
             core = Core::start(&genesis, 0, &disk);
+            assert_eq!(core.journal.damaged_sectors(), 0);
             let remembered = core.journal.pledges()[&SOURCE].at(synced.header().height);
             assert_eq!(remembered, Some(&synced.header().checkpoint()), "step {step}");
         }
@@ -111,6 +112,24 @@ fn a_zeroed_random_or_truncated_log_is_kept_aside_and_replaced_by_an_empty_one()
     for (number, damaged) in cases.iter().enumerate() {
         let kept = std::fs::read(path.with_extension(format!("damaged-{number}"))).unwrap();
         assert!(kept == *damaged);
+    }
+}
+
+#[test]
+fn a_log_that_is_overwritten_from_any_sector_on_is_reported_once_and_keeps_what_is_intact() {
+    let (folder, used) = (tempfile::tempdir().unwrap(), used_journal());
+    let path = folder.path().join("journal");
+    // Its one vote lies in the third sector.
+    for (count, (start, filler)) in (1..).zip([(1024, 0), (1024, 0xa5), (1536, 0), (8192, 0xff)]) {
+        let damaged = [&used[..start], &vec![filler; used.len() - start]].concat();
+        std::fs::write(&path, &damaged).unwrap();
+        for _ in 0..2 {
+            let journal = Journal::open_file(&path, &genesis(4)).unwrap();
+            assert_eq!(journal.pledges().is_empty(), start == 1024);
+            assert_eq!(JournalFile::count_damaged(&path), count);
+        }
+        let kept = path.with_extension(format!("damaged-{}", count - 1));
+        assert!(std::fs::read(kept).unwrap() == damaged);
     }
 }
 
