@@ -6,11 +6,12 @@ mod rig;
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use rig::{Desk, SMALL, play, signal};
+use rig::{Desk, SMALL, eventually, play, signal};
 use rustix::process::Signal;
 use tidewater_proof::Digest;
 
@@ -129,4 +130,30 @@ fn an_aggregate_is_made_though_needed_validators_hear_of_blocks_in_bursts() {
         attempts
     });
     assert!(attempts.iter().all(|(succeeded, _)| *succeeded), "{attempts:?}");
+}
+
+#[test]
+fn a_validator_does_not_start_without_the_record_of_its_keys_votes() {
+    let desk = Desk::new();
+    let _up = desk.up(SMALL);
+    desk.run(&format!("nodes stop {VICTIM}"));
+    let record =
+        |number| desk.host().folder().join(format!("keys/validator-{number}.vote.key.rotation"));
+    let complaint = || {
+        let mut command = desk.command("validator --config");
+        command.arg(desk.host().config(VICTIM.parse().unwrap())).stderr(Stdio::piped());
+        let (mut process, began) = (command.spawn().unwrap(), Instant::now());
+        eventually(|| {
+            process.try_wait().unwrap().is_some() || began.elapsed() > Duration::from_secs(20)
+        });
+        process.kill().unwrap();
+        String::from_utf8(process.wait_with_output().unwrap().stderr).unwrap()
+    };
+
+    _ = fs::remove_file(record(0));
+    let said = complaint();
+    assert!(said.contains("rotation: it is missing") && !record(0).exists(), "{said}");
+    fs::copy(record(1), record(0)).unwrap();
+    let said = complaint();
+    assert!(said.contains("cannot use") && said.contains("vote.key.rotation"), "{said}");
 }

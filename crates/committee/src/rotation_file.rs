@@ -9,7 +9,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use tidewater_proof::{Bytes, Decode, Digest, Encode, NetworkId};
+use tidewater_proof::{Bytes, Decode, Digest, Encode, NetworkId, PublicKey};
+use tidewater_wire::keyfile;
 
 use crate::{TrustAnchor, durable_file};
 
@@ -32,8 +33,21 @@ impl TrustAnchor {
     }
 }
 
-pub(crate) fn state_path(vote_key: &Path) -> PathBuf {
-    vote_key.with_added_extension("rotation")
+/// The state that the holder of `key` stored at `path`, or `None` if it has never stored one.
+/// The file was made with the key, so a missing one is an error: the key may have voted.
+pub(crate) fn read_record(
+    path: &Path,
+    network: NetworkId,
+    key: &PublicKey,
+) -> io::Result<Option<Bytes>> {
+    match fs::read(path) {
+        Ok(file) if file == keyfile::unused_rotation_record(key).as_bytes() => Ok(None),
+        Ok(file) => decode(file.into(), network).map(Some),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Err(io::Error::other(
+            "it is missing, and the vote key must not be used without it: see \"Changing the committee\" in docs/operations.md",
+        )),
+        Err(error) => Err(error),
+    }
 }
 
 pub(crate) fn write(path: &Path, network: NetworkId, contents: &[u8]) -> io::Result<()> {
@@ -42,10 +56,13 @@ pub(crate) fn write(path: &Path, network: NetworkId, contents: &[u8]) -> io::Res
 }
 
 pub(crate) fn read(path: &Path, network: NetworkId) -> io::Result<Option<Bytes>> {
-    let file = match fs::read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        file => Bytes::from(file?),
-    };
+    match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        file => decode(file?.into(), network).map(Some),
+    }
+}
+
+fn decode(file: Bytes, network: NetworkId) -> io::Result<Bytes> {
     let invalid = |why: &str| io::Error::new(io::ErrorKind::InvalidData, why);
     let body = match file.split_first_chunk() {
         Some((checksum, body)) if Digest::of(body).0 == *checksum => file.slice_ref(body),
@@ -60,7 +77,7 @@ pub(crate) fn read(path: &Path, network: NetworkId) -> io::Result<Option<Bytes>>
     }
     let (_, of, contents) =
         <(u32, NetworkId, Bytes)>::from_bytes(body).map_err(io::Error::other)?;
-    if of == network { Ok(Some(contents)) } else { Err(invalid("it belongs to another network")) }
+    if of == network { Ok(contents) } else { Err(invalid("it belongs to another network")) }
 }
 
 #[cfg(test)]

@@ -8,7 +8,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use tidewater_proof::{SigningKey, VoteKey};
+use tidewater_proof::{PublicKey, SigningKey, VoteKey};
 
 /// Why a key file cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -37,9 +37,20 @@ pub fn read_signing_key(path: &Path) -> Result<SigningKey, KeyError> {
     read(path, SIGNING).map(SigningKey::from_seed)
 }
 
-/// Writes the key that a validator votes with.
+/// Writes the key that a validator votes with, and beside it a rotation record that holds no vote yet.
 pub fn write_vote_key(path: &Path, key: &VoteKey) -> Result<(), KeyError> {
-    write(path, VOTE, key.scalar())
+    write(path, VOTE, key.scalar())?;
+    create(&rotation_record_path(path), &unused_rotation_record(&key.public_key()))
+}
+
+/// Where the holder of a vote key records its votes on the next committee. The key is unusable without it.
+pub fn rotation_record_path(vote_key: &Path) -> PathBuf {
+    vote_key.with_added_extension("rotation")
+}
+
+/// What that file holds until a validator first writes to it.
+pub fn unused_rotation_record(key: &PublicKey) -> String {
+    format!("tidewater rotation record 1: no votes by {key}\n")
 }
 
 /// Reads what [`write_vote_key`] wrote.
@@ -48,9 +59,13 @@ pub fn read_vote_key(path: &Path) -> Result<VoteKey, KeyError> {
 }
 
 fn write(path: &Path, kind: &str, secret: [u8; 32]) -> Result<(), KeyError> {
+    create(path, &format!("{kind} {}\n", hex::encode(secret)))
+}
+
+fn create(path: &Path, text: &str) -> Result<(), KeyError> {
     let create = || {
         let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
-        file.write_all(format!("{kind} {}\n", hex::encode(secret)).as_bytes())?;
+        file.write_all(text.as_bytes())?;
         file.sync_all()
     };
     create().map_err(|error| KeyError::File(path.into(), error))

@@ -12,7 +12,7 @@ pub use agreement::{Ballot, Phase, Prepared, Report};
 pub use chain::{CommitteeChain, TrustAnchor};
 pub use exchange::{Offer, Reply, Request, Synced};
 use tidewater_proof::{
-    Bytes, CommitteeChange, Decode, Encode, Genesis, Malformed, PublicKey, Refusal, VoteKey,
+    Bytes, CommitteeChange, Decode, Encode, Genesis, PublicKey, Refusal, VoteKey,
 };
 
 /// One validator's view of who sits, and its votes on who sits next.
@@ -29,18 +29,15 @@ pub struct Rotation {
 
 impl Rotation {
     /// The state of the validator with `key`: new, or as [`sync`](Self::sync) last stored it.
-    pub fn open(
-        genesis: &Arc<Genesis>,
-        key: PublicKey,
-        stored: Option<Bytes>,
-    ) -> Result<Self, Malformed> {
+    pub fn open(genesis: &Arc<Genesis>, key: PublicKey, stored: Option<Bytes>) -> io::Result<Self> {
         let (owner, anchor, changes, state, dropped_at_ms) = match stored {
-            Some(bytes) => Decode::from_bytes(bytes)?,
+            Some(bytes) => Decode::from_bytes(bytes).map_err(io::Error::other)?,
             None => (key, TrustAnchor::of(genesis), Vec::new(), State::default(), None),
         };
-        // Votes and the deadline belong to a key, and this one may have replaced another in its file.
-        let (state, dropped_at_ms) =
-            if owner == key { (state, dropped_at_ms) } else { Default::default() };
+        // Another key's record says nothing of what this key has voted for.
+        if owner != key {
+            return Err(io::Error::other("it is the record of another vote key"));
+        }
         let chain = CommitteeChain::restore(genesis.clone(), anchor, changes);
         let mut rotation = Self { key, chain, agreement: None, dropped_at_ms, synced: None };
         rotation.begin_epoch(state);

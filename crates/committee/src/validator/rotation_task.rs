@@ -6,7 +6,6 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    io,
     path::{Path, PathBuf},
     sync::Arc,
     time::SystemTime,
@@ -15,7 +14,7 @@ use std::{
 use parking_lot::Mutex;
 use tidewater_proof::{Bytes, Decode, Encode, Genesis, PublicKey, VerifyingKey, VoteKey};
 use tidewater_wire::{
-    Caller, Channel, Dialer, async_trait,
+    Caller, Channel, Dialer, async_trait, keyfile,
     pb::{RotationMessage, rotation_server},
     tonic::{self, Response, Status},
 };
@@ -79,10 +78,10 @@ impl RotationTask {
         vote_key: &Path,
         signer: &mut Signer,
     ) -> Result<Self, Error> {
-        let state_path = rotation_file::state_path(vote_key);
-        let core = rotation_file::read(&state_path, genesis.network).and_then(|stored| {
-            Rotation::open(genesis, signer.public_key(), stored).map_err(io::Error::other)
-        });
+        let state_path = keyfile::rotation_record_path(vote_key);
+        let key = signer.public_key();
+        let core = rotation_file::read_record(&state_path, genesis.network, &key)
+            .and_then(|stored| Rotation::open(genesis, key, stored));
         let mut task = Self {
             genesis: genesis.clone(),
             core: core.map_err(Error::file(&state_path))?,
