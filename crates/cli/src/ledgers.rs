@@ -63,9 +63,7 @@ impl Ledgers {
             anchor.unwrap_or_else(|| TrustAnchor::of(genesis)),
         );
         rosters.iter().flatten().for_each(|roster| chain.extend_with(roster.changes()));
-        while ask_for_change(genesis, &Dialer::anonymous(), &mut chain, None, VALIDATORS_ANSWER)
-            .await
-        {}
+        while ask_for_change(genesis, &Dialer::anonymous(), &mut chain, VALIDATORS_ANSWER).await {}
         Ok(chain)
     }
 

@@ -10,7 +10,8 @@
 //!
 //! The shells act: [`run`] is a validator's process, and [`follow`] gives anybody the committee's
 //! certificates. [`request_aggregate`] makes one with BLS votes. A [`Sentry`] proves that a source has forked.
-//! A [`ProposalFile`] carries a change of members from one operator to the next.
+//! A [`ProposalFile`] carries a change of members from one operator to the next, and a
+//! [`ProposalInbox`] from an operator to its validator.
 
 mod aggregate;
 mod collector;
@@ -20,6 +21,7 @@ mod follower;
 mod journal;
 mod pledges;
 mod proposal;
+mod proposal_inbox;
 mod roster;
 mod rotation;
 mod rotation_client;
@@ -40,6 +42,7 @@ pub use journal::{
 };
 pub use pledges::{Declined, Pledges};
 pub use proposal::{ProposalError, ProposalFile};
+pub use proposal_inbox::ProposalInbox;
 pub use roster::Roster;
 pub use rotation::{
     Ballot, CommitteeChain, Offer, Phase, Prepared, Reply, Report, Request, Rotation, Synced,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use tidewater_proof::{ApprovedProposal, Bytes, Decode, Encode, Genesis, MAX_MEMBERS};
+use tidewater_proof::{Bytes, Decode, Encode, Genesis, MAX_MEMBERS};
 use tidewater_wire::{
     Channel, Dialer,
     pb::{RotationMessage, rotation_client::RotationClient},
@@ -11,9 +11,9 @@ use tidewater_wire::{
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::timing::TIMERS;
-use crate::{CommitteeChain, Offer, Reply, Request};
+use crate::{CommitteeChain, Reply, Request};
 
-/// The most members in a proposal that is read. Keys are slow to decode, and anybody may send one.
+/// The most members in a proposal that is read. Keys are slow to decode, and a faulty member may send one.
 pub fn largest_proposal(genesis: &Genesis) -> usize {
     (8 * genesis.committee.len()).clamp(64, MAX_MEMBERS)
 }
@@ -35,17 +35,16 @@ pub(crate) async fn exchange(
     Some(timeout(TIMERS.rotation_request_timeout, reply).await.ok()?.ok()?.into_inner().message)
 }
 
-/// Asks every member of the chain's newest committee, once, whether it has been succeeded, and offers
-/// each the `proposal`. Extends the chain if so. Returns as soon as one shows a valid decision.
+/// Asks every member of the chain's newest committee, once, whether it has been succeeded.
+/// Extends the chain if so. Returns as soon as one shows a valid decision.
 pub async fn ask_for_change(
     genesis: &Genesis,
     dialer: &Dialer,
     chain: &mut CommitteeChain,
-    proposal: Option<&ApprovedProposal>,
     wait: Duration,
 ) -> bool {
     let (epoch, committee) = (chain.epoch(), chain.sitting().digest());
-    let request = Request { epoch, committee, offer: proposal.cloned().map(Offer::Proposal) };
+    let request = Request { epoch, committee, offer: None };
     let channels = chain.validators(epoch).into_iter().map(|it| dialer.channel(&it.contact()));
     let mut replies =
         FuturesUnordered::from_iter(channels.map(|it| exchange(genesis, it, &request)));

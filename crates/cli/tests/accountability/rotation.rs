@@ -1,10 +1,14 @@
 //! The committee replaces itself, with rival proposals and with a ledger away, dead or captured.
 
 use std::process::{Child, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use serde_json::{Value, json};
 use tidewater_proof::{Checkpoint, Epoch, Height};
-use tidewater_wire::pb::{SignRequest, validator_client::ValidatorClient};
+use tidewater_wire::pb::{RotationMessage, SignRequest};
+use tidewater_wire::pb::{rotation_client::RotationClient, validator_client::ValidatorClient};
 use tidewater_wire::{Dialer, Relayed};
 
 use crate::rig::{Desk, OPENING, PATIENTLY, eventually};
@@ -170,4 +174,36 @@ fn a_dead_ledger_keeps_no_retired_key_alive_past_the_deadline() {
     assert!(before_the_decision.elapsed().as_secs() >= 15, "the key was erased early");
     assert!((1..5).all(|member| desk.path(vote_key(member)).exists()));
     pay(desk, 2, 1, 1, "--wait");
+}
+
+/// Each validator has 256 one-byte requests to answer, again and again.
+#[test]
+fn a_strangers_flood_does_not_block_a_change_of_committee() {
+    let desk = &Desk::new();
+    let _up = desk.up(THREE_LEDGERS);
+    propose(desk, "next.toml", "0", &[4]);
+    let (runtime, refused) =
+        (tokio::runtime::Runtime::new().unwrap(), Arc::new(AtomicUsize::new(0)));
+    let _inside = runtime.enter();
+    for validator in desk.site().network().description().validators.iter().cycle().take(4 * 8) {
+        let client = RotationClient::new(Dialer::anonymous().channel(&validator.contact()));
+        for (mut client, refused) in std::iter::repeat_n((client, refused.clone()), 32) {
+            runtime.spawn(async move {
+                while client.exchange(RotationMessage { message: vec![0].into() }).await.is_err() {
+                    refused.fetch_add(1, Relaxed);
+                    tokio::time::sleep(Duration::from_millis(250)).await;
+                }
+            });
+        }
+    }
+    eventually(|| refused.load(Relaxed) > 1024);
+
+    for member in [1, 2] {
+        assert!(!takes_effect(&desk.run(&approval("next.toml", &[member]))));
+    }
+    let last = format!("committee approve next.toml --timeout 45 --key {}", vote_key(3));
+    assert!(takes_effect(&desk.run(&last)));
+    desk.awaits("committee show", "/settled", true);
+    eventually(|| !desk.path(vote_key(0)).exists());
+    pay(desk, 0, 1, 1, "--wait");
 }

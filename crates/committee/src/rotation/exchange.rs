@@ -1,4 +1,4 @@
-//! What validators say to each other about the next committee, and what operators say to them.
+//! What validators say to each other about the next committee.
 //!
 //! A member that holds an undecided proposal polls its peers, and offers each what that peer's last
 //! reply showed it to lack. While nothing is proposed, nobody asks anything.
@@ -20,7 +20,7 @@ pub struct Request {
 
 canonical!(struct Request { epoch, committee, offer });
 
-/// What anybody may hand a validator, since it proves itself.
+/// What one member may hand another. It proves itself.
 #[derive(Clone, Debug)]
 pub enum Offer {
     /// A candidate for the agreement.

@@ -12,7 +12,7 @@ pub use agreement::{Ballot, Phase, Prepared, Report};
 pub use chain::{CommitteeChain, TrustAnchor};
 pub use exchange::{Offer, Reply, Request, Synced};
 use tidewater_proof::{
-    Bytes, CommitteeChange, Decode, Encode, Genesis, PublicKey, Refusal, VoteKey,
+    Bytes, CommitteeChange, Decode, Encode, Epoch, Genesis, PublicKey, Refusal, VoteKey,
 };
 
 /// One validator's view of who sits, and its votes on who sits next.
@@ -45,6 +45,11 @@ impl Rotation {
         Ok(rotation)
     }
 
+    /// The newest epoch of its chain.
+    pub fn epoch(&self) -> Epoch {
+        self.chain.epoch()
+    }
+
     /// Starts a new chain from the committee that this validator's operator adopted, unless it is on this one.
     pub fn adopt(&mut self, anchor: &TrustAnchor) {
         if !self.chain.contains(anchor.epoch, anchor.committee.digest()) {
@@ -68,7 +73,7 @@ impl Rotation {
         }
     }
 
-    /// Takes in what anybody offered.
+    /// Takes in what a member or the operator offered.
     pub fn on_offer(&mut self, offer: Offer) -> Result<(), Refusal> {
         match (offer, &mut self.agreement) {
             (Offer::Change(change), _) => self.on_change(&change),

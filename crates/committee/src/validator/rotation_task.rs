@@ -1,11 +1,12 @@
-//! Runs the [`Rotation`] core: feeds it offers, peers' replies and the operator's trust anchor, stores
-//! its state, and shares its chain with the signer.
+//! Runs the [`Rotation`] core: feeds it members' offers and replies, and the operator's proposals and
+//! trust anchor, stores its state, and shares its chain with the signer.
 //!
 //! It dials the other members only while it holds an undecided proposal. Each member may have one offer
-//! checked at a time, and all other callers share one place, so no flood of offers holds up a vote.
+//! checked at a time. Anybody else can only read, so no stranger shares a queue with the agreement.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    io,
     path::{Path, PathBuf},
     sync::Arc,
     time::SystemTime,
@@ -27,7 +28,7 @@ use tokio::{
 use super::{Error, Node};
 use crate::timing::TIMERS;
 use crate::{
-    Offer, Reply, Request, Rotation, Signer, Synced, TrustAnchor, largest_proposal,
+    Offer, ProposalInbox, Reply, Request, Rotation, Signer, Synced, TrustAnchor, largest_proposal,
     rotation_client::exchange, rotation_file,
 };
 
@@ -41,7 +42,6 @@ pub(super) struct RotationHandle {
     offers: mpsc::Sender<Offer>,
     /// The members whose offer is being checked.
     busy: Mutex<BTreeSet<VerifyingKey>>,
-    public_place: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// The core, with its files.
@@ -49,6 +49,7 @@ pub(super) struct RotationTask {
     genesis: Arc<Genesis>,
     core: Rotation,
     state_path: PathBuf,
+    proposals: ProposalInbox,
     anchor_path: PathBuf,
     /// When the anchor's file was written, as last read.
     anchor_written: Option<SystemTime>,
@@ -66,8 +67,8 @@ struct Peer {
 impl RotationHandle {
     pub fn new() -> (Self, mpsc::Receiver<Offer>) {
         let (offers, inbox) = mpsc::channel(64);
-        let (synced, busy, public_place) = Default::default();
-        (Self { synced, offers, busy, public_place }, inbox)
+        let (synced, busy) = Default::default();
+        (Self { synced, offers, busy }, inbox)
     }
 }
 
@@ -86,6 +87,7 @@ impl RotationTask {
             genesis: genesis.clone(),
             core: core.map_err(Error::file(&state_path))?,
             state_path,
+            proposals: ProposalInbox::beside(vote_key, genesis.network),
             anchor_path: TrustAnchor::path_beside(vote_key),
             anchor_written: None,
             began: Instant::now(),
@@ -187,9 +189,36 @@ impl RotationTask {
                 .map_err(Error::file(&self.anchor_path))?;
             anchor.iter().for_each(|anchor| self.core.adopt(anchor));
         }
+        let taken = self.take_proposals().map_err(Error::file(self.proposals.folder()))?;
         self.core.advance(self.began.elapsed(), now_ms(), &key);
         let store = |state: &[u8]| rotation_file::write(&self.state_path, network, state);
-        self.core.sync(store).map_err(Error::file(&self.state_path))
+        let synced = self.core.sync(store).map_err(Error::file(&self.state_path))?;
+        // One that cannot be removed is only taken again.
+        taken.into_iter().for_each(|path| _ = std::fs::remove_file(path));
+        Ok(synced)
+    }
+
+    /// Gives the core what the operator has left in the inbox, and returns the files that are done with.
+    /// A proposal for an epoch that this validator has not reached yet stays there.
+    fn take_proposals(&mut self) -> io::Result<Vec<PathBuf>> {
+        let mut taken = Vec::new();
+        for (path, read) in self.proposals.list()? {
+            let offered = match read {
+                Ok(approved) if approved.proposal.epoch > self.core.epoch() => continue,
+                Ok(approved) => {
+                    self.core.on_offer(Offer::Proposal(approved)).map_err(io::Error::other)
+                }
+                Err(error) => Err(error),
+            };
+            match offered {
+                Ok(()) => tracing::info!(file = %path.display(), "took the operator's proposal"),
+                Err(error) => {
+                    tracing::warn!(file = %path.display(), %error, "discarded a proposal")
+                }
+            }
+            taken.push(path);
+        }
+        Ok(taken)
     }
 }
 
@@ -197,7 +226,7 @@ pub(super) fn now_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
-/// The `Rotation` gRPC service. Anybody may call it, since every offer proves itself.
+/// The `Rotation` gRPC service. Anybody may ask, and only members may offer.
 pub(super) struct RotationService(pub Arc<Node>);
 
 #[async_trait]
@@ -207,13 +236,17 @@ impl rotation_server::Rotation for RotationService {
         request: tonic::Request<RotationMessage>,
     ) -> Result<Response<RotationMessage>, Status> {
         let node = self.0.clone();
-        let member =
-            Caller::of(&request).and_then(|it| it.identity).filter(|it| node.is_member(it));
+        let identity = Caller::of(&request).and_then(|it| it.identity);
         let bytes = request.into_inner().message;
         // Decoding no key at all is cheap, and is enough for a request without an offer.
         let request = match Request::with_keys_up_to(0, bytes.clone()) {
-            Ok(request) => request,
-            Err(_) => take_offer(node.clone(), member, bytes).await?,
+            Ok(request @ Request { offer: None, .. }) => request,
+            _ => {
+                let member = identity.filter(|it| node.is_member(it));
+                let member =
+                    member.ok_or_else(|| Status::permission_denied("only members may offer"))?;
+                take_offer(node.clone(), member, bytes).await?
+            }
         };
         let synced = node.rotation.synced.borrow().clone();
         let synced = synced
@@ -224,17 +257,15 @@ impl rotation_server::Rotation for RotationService {
     }
 }
 
-/// Decodes a request in its caller's place, and passes its offer to the core.
+/// Decodes a member's request, and passes its offer to the core.
 async fn take_offer(
     node: Arc<Node>,
-    member: Option<VerifyingKey>,
+    member: VerifyingKey,
     bytes: Bytes,
 ) -> Result<Request, Status> {
-    let place = match member {
-        Some(identity) if node.rotation.busy.lock().insert(identity) => None,
-        Some(_) => return Err(Status::resource_exhausted("an earlier offer is being checked")),
-        None => Some(node.rotation.public_place.clone().lock_owned().await),
-    };
+    if !node.rotation.busy.lock().insert(member) {
+        return Err(Status::resource_exhausted("an earlier offer is being checked"));
+    }
     // In a task of its own, so that a caller who hangs up does not free its place early.
     let checking = tokio::spawn(async move {
         let keys = largest_proposal(&node.genesis);
@@ -244,8 +275,7 @@ async fn take_offer(
             node.rotation.offers.send(offer).await.ok();
         }
         sleep(TIMERS.offer_pause).await;
-        drop(place);
-        member.inspect(|identity| _ = node.rotation.busy.lock().remove(identity));
+        node.rotation.busy.lock().remove(&member);
         request
     });
     checking.await.ok().flatten().ok_or_else(|| Status::invalid_argument("malformed request"))

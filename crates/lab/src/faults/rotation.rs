@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures::future::join_all;
-use tidewater_committee::{CommitteeChain, Config, ProposalFile, TrustAnchor, ask_for_change};
+use tidewater_committee::{Config, ProposalFile, ProposalInbox};
 use tidewater_deploy::{Host, Site};
-use tidewater_proof::{ApprovedProposal, Epoch, Genesis};
+use tidewater_proof::{ApprovedProposal, Epoch};
 use tidewater_wire::{Dialer, NodeName, Source, ValidatorInfo, keyfile};
 use tokio::time::sleep;
 
@@ -19,8 +19,6 @@ use crate::scenario::{Action, Episode};
 
 /// Operators approve a committee once its newcomers run, but do not wait for ever for a dead one.
 const NEWCOMERS_START: Duration = Duration::from_secs(2);
-/// How often the proposal is handed to the validators until they decide, as `committee approve` does.
-const PROPOSE_EVERY: Duration = Duration::from_millis(500);
 const ASK_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
@@ -31,8 +29,8 @@ pub struct Rotation {
     episode: usize,
     /// Who leaves, and who comes.
     swaps: Vec<(NodeName, NodeName)>,
-    /// None if all who were to leave have left before.
-    approved: Option<(TrustAnchor, ApprovedProposal)>,
+    /// The change, and the inboxes of those who approved it. None if all who were to leave have left before.
+    approved: Option<(ApprovedProposal, Vec<ProposalInbox>)>,
 }
 
 /// Makes every newcomer's keys and configuration, and has every change approved.
@@ -45,7 +43,7 @@ pub fn plan(site: &Site, host: &Host, episodes: &[Episode]) -> Result<Vec<Rotati
         episodes.iter().enumerate().filter(|(_, it)| it.action == Action::Rotate)
     {
         let names = Vec::from_iter(members.iter().map(|it| it.name));
-        let ((sitting, addresses), mut swaps) = (ValidatorInfo::split(&members)?, Vec::new());
+        let ((sitting, _), mut swaps) = (ValidatorInfo::split(&members)?, Vec::new());
         for &leaver in &episode.who {
             if let Some(seat) = members.iter_mut().find(|it| it.name == leaver) {
                 *seat = host.add_validator(number)?;
@@ -56,12 +54,13 @@ pub fn plan(site: &Site, host: &Host, episodes: &[Episode]) -> Result<Vec<Rotati
         let mut approved = None;
         if !swaps.is_empty() {
             let mut file = ProposalFile::new(genesis.network, epoch, members.clone());
+            let mut inboxes = Vec::new();
             for &name in &names[..sitting.quorum()] {
                 let config = Config::load(host.config(name))?;
                 file.approve(genesis, &sitting, &keyfile::read_vote_key(&config.vote_key)?)?;
+                inboxes.push(ProposalInbox::beside(&config.vote_key, genesis.network));
             }
-            let proposal = file.approved(genesis, &sitting)?;
-            approved = Some((TrustAnchor { epoch, committee: sitting, addresses }, proposal));
+            approved = Some((file.approved(genesis, &sitting)?, inboxes));
             epoch = epoch.next();
         }
         rotations.push(Rotation {
@@ -87,9 +86,7 @@ pub fn play(stage: &Stage, site: &Site, rotations: &[Rotation], start: Instant) 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
         let (sources, _) = tidewater_client::stand_ins(site.network(), &Dialer::anonymous(), 0);
-        let all = rotations
-            .iter()
-            .map(|rotation| rotation.play(stage, start, &sources, site.network().genesis()));
+        let all = rotations.iter().map(|rotation| rotation.play(stage, start, &sources));
         let closed = async {
             while !stage.is_closed() {
                 sleep(ASK_EVERY).await;
@@ -105,37 +102,23 @@ impl Rotation {
         self.swaps.iter().any(|&(_, newcomer)| newcomer == name)
     }
 
-    async fn play(
-        &self,
-        stage: &Stage,
-        start: Instant,
-        sources: &[Arc<dyn Source>],
-        genesis: &Arc<Genesis>,
-    ) {
+    async fn play(&self, stage: &Stage, start: Instant, sources: &[Arc<dyn Source>]) {
         tokio::time::sleep_until((start + self.start).into()).await;
         stage.began(self.episode);
-        if let Some((outgoing, approved)) = &self.approved {
+        if let Some((approved, inboxes)) = &self.approved {
             let deadline = Instant::now() + NEWCOMERS_START;
             for &(_, newcomer) in &self.swaps {
                 stage.wait_for_listener(newcomer, deadline);
             }
-            let propose = async {
-                let (mut chain, dialer) =
-                    (CommitteeChain::new(genesis.clone(), outgoing.clone()), Dialer::anonymous());
-                while !ask_for_change(genesis, &dialer, &mut chain, Some(approved), NEWCOMERS_START)
-                    .await
-                {
-                    sleep(PROPOSE_EVERY).await;
-                }
-                std::future::pending().await
-            };
+            // A member that has never run as an honest validator has no inbox.
+            inboxes.iter().for_each(|inbox| _ = inbox.put(approved));
             let follow = async |source: &Arc<dyn Source>| {
                 while !has_handed_over(&**source, approved).await {
                     sleep(ASK_EVERY).await;
                 }
             };
             let honest = sources.iter().filter(|it| !stage.captured().contains(&it.ledger()));
-            tokio::select! { _ = join_all(honest.map(follow)) => {}, () = propose => {} }
+            join_all(honest.map(follow)).await;
         }
         stage.released(self.episode, stage.episodes[self.episode].who.len());
     }

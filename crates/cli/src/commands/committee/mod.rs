@@ -1,7 +1,7 @@
 //! `tidewater committee`: who sits, and changing that by the approvals of a quorum of them.
 //!
 //! A proposal is a file that goes from operator to operator. The approval that makes a quorum also
-//! hands it to the validators, who decide on one proposal for each epoch.
+//! hands it to that operator's own validator. The validators decide on one proposal for each epoch.
 
 mod candidate;
 mod show;
@@ -12,8 +12,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use tidewater_committee::{CommitteeChain, ProposalFile, ask_for_change, largest_proposal};
-use tidewater_proof::Genesis;
+use tidewater_committee::{
+    CommitteeChain, ProposalFile, ProposalInbox, ask_for_change, largest_proposal,
+};
+use tidewater_proof::{ApprovedProposal, Genesis};
 use tidewater_wire::{Dialer, keyfile};
 use tokio::time::{Instant, sleep};
 
@@ -52,7 +54,7 @@ enum Task {
         #[command(flatten)]
         wish: Wish,
     },
-    /// Approve a proposal as a sitting member. The approval that makes a quorum puts it into effect
+    /// Approve a proposal as a sitting member. The approval that makes a quorum hands it to your validator
     Approve {
         /// The proposal, to which the approval is added
         proposal: PathBuf,
@@ -97,7 +99,7 @@ pub fn run(Args { task, place }: Args, out: Output) -> Result<ExitCode> {
                 let proposal = approve(&file, &key, genesis, &chain)?;
                 let is_over = chain.epoch() > proposal.epoch;
                 if is_over || proposal.approvers().len() >= chain.sitting().quorum() {
-                    enact(&proposal, genesis, chain, patience, &place, out).await
+                    enact(&proposal, &key, genesis, chain, patience, &place, out).await
                 } else {
                     pending(&proposal, &file, &chain, &place, out)
                 }
@@ -152,9 +154,27 @@ fn pending(
     out.result(&result, text)
 }
 
-/// Hands an approved proposal to the validators until they have decided, for it or for a rival.
+/// Leaves `approved` with the validator of each key. A key may be a copy that no validator uses.
+fn hand_to_validators(
+    approved: &ApprovedProposal,
+    keys: &[PathBuf],
+    genesis: &Genesis,
+) -> Result<()> {
+    let inboxes = keys.iter().map(|key| ProposalInbox::beside(key, genesis.network));
+    let inboxes = Vec::from_iter(inboxes.filter(|it| it.folder().is_dir()));
+    ensure!(
+        !inboxes.is_empty(),
+        "the proposal has enough approvals, but no validator has run with this key file. Repeat the command on a member's host, with the key file that its validator uses"
+    );
+    inboxes.iter().try_for_each(|inbox| {
+        inbox.put(approved).with_context(|| format!("cannot write to {}", inbox.folder().display()))
+    })
+}
+
+/// Hands an approved proposal to the validators of `keys`, and waits for a decision, for it or for a rival.
 async fn enact(
     proposal: &ProposalFile,
+    keys: &[PathBuf],
     genesis: &Genesis,
     mut chain: CommitteeChain,
     patience: Patience,
@@ -163,13 +183,12 @@ async fn enact(
 ) -> Result<()> {
     let (ended, epoch) = (proposal.epoch, proposal.epoch.next());
     if chain.epoch() == ended {
-        let (approved, dialer) =
-            (proposal.approved(genesis, chain.sitting())?, Dialer::anonymous());
-        let deadline = Instant::now() + patience.timeout;
-        while !ask_for_change(genesis, &dialer, &mut chain, Some(&approved), ANSWER_TIMEOUT).await {
+        hand_to_validators(&proposal.approved(genesis, chain.sitting())?, keys, genesis)?;
+        let (dialer, deadline) = (Dialer::anonymous(), Instant::now() + patience.timeout);
+        while !ask_for_change(genesis, &dialer, &mut chain, ANSWER_TIMEOUT).await {
             ensure!(
                 Instant::now() < deadline,
-                "the validators have not decided yet: {} of them must be running. Repeating this command is safe",
+                "the validators have not decided yet: yours and {} in all must be running. Any member can safely repeat this command",
                 chain.sitting().quorum()
             );
             sleep(ASK_EVERY).await;
