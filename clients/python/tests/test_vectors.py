@@ -23,7 +23,7 @@ from tidewater import (
 )
 from tidewater.checkpoint import Certificate
 from tidewater.delivery import Delivery
-from tidewater.governance import CommitteeChange, LimitOrder
+from tidewater.governance import ApprovedProposal, CommitteeChange, LimitOrder
 from tidewater.handover import Handover
 from tidewater.light_client import Adoption
 from tidewater.tree import RangeProof, TreeHead, verify_consistency
@@ -117,6 +117,17 @@ def test_outcome_proofs_get_the_references_verdict(case: Any) -> None:
         proven = decode(OutcomeProof, data).verify(GENESIS)
         found = {"id": str(proven.message.id), "body": proven.message.body.hex()}
         return {**found, "outcome": proven.outcome, "reason": proven.reason}
+
+    agree(case, verify)
+
+
+@each_case_of("approvals")
+def test_approvals_get_the_references_verdict(case: Any) -> None:
+    def verify(data: bytes) -> object:
+        approved = decode(ApprovedProposal, data)
+        approved.verify(GENESIS, GENESIS.committee)
+        digest = approved.proposal.digest(GENESIS).hex()
+        return {"proposal_digest": digest, "expires_ms": approved.expires_ms}
 
     agree(case, verify)
 

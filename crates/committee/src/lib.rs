@@ -45,8 +45,8 @@ pub use proposal::{ProposalError, ProposalFile};
 pub use proposal_inbox::ProposalInbox;
 pub use roster::Roster;
 pub use rotation::{
-    Ballot, CommitteeChain, Offer, Phase, Prepared, Reply, Report, Request, Rotation, Synced,
-    TrustAnchor,
+    Ballot, CommitteeChain, Offer, Phase, Prepared, ProposalStatus, Reply, Report, Request,
+    Rotation, Synced, TrustAnchor,
 };
 pub use rotation_client::{ask_for_change, largest_proposal};
 pub use sentry::Sentry;

@@ -50,6 +50,8 @@ pub struct ProposalFile {
     pub network: NetworkId,
     /// The epoch that is to end.
     pub epoch: Epoch,
+    /// When the approvals expire, in Unix milliseconds.
+    pub expires_ms: u64,
     /// The proposed members, by seat.
     pub members: Vec<ValidatorInfo>,
     #[serde(default)]
@@ -64,9 +66,14 @@ struct Approval {
 }
 
 impl ProposalFile {
-    /// Proposes that `members` succeed the committee of `epoch`.
-    pub fn new(network: NetworkId, epoch: Epoch, members: Vec<ValidatorInfo>) -> Self {
-        Self { network, epoch, members, approvals: Vec::new() }
+    /// Proposes that `members` succeed the committee of `epoch`, if that is agreed before `expires_ms`.
+    pub fn new(
+        network: NetworkId,
+        epoch: Epoch,
+        expires_ms: u64,
+        members: Vec<ValidatorInfo>,
+    ) -> Self {
+        Self { network, epoch, expires_ms, members, approvals: Vec::new() }
     }
 
     /// Reads a proposal's file.
@@ -101,6 +108,7 @@ impl ProposalFile {
     ) -> Result<Seat, ProposalError> {
         let seat = sitting.seat_of(&key.public_key()).ok_or(ProposalError::NotAMember)?;
         let digest = self.proposal(genesis, sitting)?.digest(self.network);
+        let digest = ApprovedProposal::approval_digest(digest, self.expires_ms);
         self.approvals.retain(|it| {
             let verified =
                 it.signature.expand().and_then(|by| sitting.verify(&digest, [it.seat], &by));
@@ -134,7 +142,8 @@ impl ProposalFile {
         let signed = signed.collect::<Result<Vec<_>, Refusal>>()?;
         let approvals =
             QuorumSignature::aggregate(sitting, signed.iter().map(|(seat, it)| (*seat, it)))?;
-        let approved = ApprovedProposal { proposal: self.proposal(genesis, sitting)?, approvals };
+        let (proposal, expires_ms) = (self.proposal(genesis, sitting)?, self.expires_ms);
+        let approved = ApprovedProposal { proposal, expires_ms, approvals };
         approved.verify(genesis, sitting).map(|()| approved)
     }
 }

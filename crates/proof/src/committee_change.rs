@@ -60,7 +60,7 @@ pub struct Proposal {
 canonical!(struct Proposal { epoch, sitting, next, addresses });
 
 impl Proposal {
-    /// What an operator signs to approve it.
+    /// What identifies it in approvals and votes.
     pub fn digest(&self, network: NetworkId) -> Digest {
         let names = (self.epoch, self.sitting, self.next.digest());
         Digest::tagged("tidewater/proposal/1", &(network, names, &self.addresses).to_bytes())
@@ -86,18 +86,26 @@ impl Proposal {
 pub struct ApprovedProposal {
     /// What was approved.
     pub proposal: Proposal,
-    /// The operators' signatures over its digest.
+    /// The Unix time in milliseconds from which no validator begins to vote for it.
+    pub expires_ms: u64,
+    /// The operators' signatures over its approval digest.
     pub approvals: QuorumSignature,
 }
 
-canonical!(struct ApprovedProposal { proposal, approvals });
+canonical!(struct ApprovedProposal { proposal, expires_ms, approvals });
 
 impl ApprovedProposal {
-    /// Checks that a quorum of `sitting` approved a sound proposal.
+    /// What an operator signs to approve the proposal with this digest until `expires_ms`.
+    pub fn approval_digest(proposal: Digest, expires_ms: u64) -> Digest {
+        Digest::tagged("tidewater/approval/1", &(proposal, expires_ms).to_bytes())
+    }
+
+    /// Checks that a quorum of `sitting` approved a sound proposal. It may have expired since.
     /// The caller checks that `sitting` is the committee of the proposal's epoch.
     pub fn verify(&self, genesis: &Genesis, sitting: &Committee) -> Result<(), Refusal> {
+        let digest = Self::approval_digest(self.proposal.digest(genesis.network), self.expires_ms);
         // The signature comes first, so that only a quorum can demand the proofs of possession.
-        self.approvals.verify(sitting, &self.proposal.digest(genesis.network))?;
+        self.approvals.verify(sitting, &digest)?;
         self.proposal.check(genesis, sitting)
     }
 }

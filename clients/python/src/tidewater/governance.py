@@ -29,6 +29,24 @@ class Proposal:
 
 
 @dataclass(frozen=True)
+class ApprovedProposal:
+    proposal: Proposal
+    expires_ms: U64
+    signers: Annotated[tuple[U8, ...], AtMost(128)]
+    signature: BlsCompact
+
+    def verify(self, genesis: Genesis, sitting: Committee) -> None:
+        """That a quorum of `sitting` approved it until `expires_ms`, which may have passed."""
+        proposal = self.proposal
+        expiry = encode(self.expires_ms, U64)
+        digest = tagged("tidewater/approval/1", proposal.digest(genesis), expiry)
+        sitting.verify_signed(sitting.quorum_in(self.signers), digest, self.signature)
+        require(proposal.sitting == sitting.digest(), "WrongCommittee", proposal.sitting.hex())
+        proposal.next.verify_addresses(proposal.addresses)
+        verify_seatable(proposal.next, genesis)
+
+
+@dataclass(frozen=True)
 class CommitteeChange:
     proposal: Proposal
     attempt: U32

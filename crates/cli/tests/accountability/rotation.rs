@@ -207,3 +207,30 @@ fn a_strangers_flood_does_not_block_a_change_of_committee() {
     eventually(|| !desk.path(vote_key(0)).exists());
     pay(desk, 0, 1, 1, "--wait");
 }
+
+#[test]
+fn an_abandoned_proposal_expires_and_the_next_one_takes_effect() {
+    let desk = &Desk::new();
+    let _up = desk.up(THREE_LEDGERS);
+    propose(desk, "next.toml", "0", &[4]);
+    desk.run("committee candidate validator/5");
+    desk.run("nodes stop validator/2..3");
+    desk.run(
+        "committee propose old.toml --remove validator/0 --add validator-5.member --expires-in 12",
+    );
+    let keys = [1, 2, 3].map(vote_key).join(" ");
+    desk.refuses(
+        &format!("committee approve old.toml --timeout 1 --key {keys}"),
+        "not decided yet",
+    );
+    eventually(|| !desk.attempt("committee show old.toml").0);
+    desk.refuses(&approval("old.toml", &[1]), "expired");
+
+    // These two find the expired proposal in their inboxes, and the others have voted for it.
+    desk.run("nodes start validator/2..3");
+    desk.run("nodes stop validator/0");
+    pay(desk, 0, 1, 1, "--wait");
+    std::thread::sleep(Duration::from_secs(3));
+    assert_eq!(desk.run("committee show")["epoch"], 0);
+    assert!(takes_effect(&desk.run(&approval("next.toml", &[1, 2, 3]))));
+}

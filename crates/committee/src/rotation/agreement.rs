@@ -6,6 +6,10 @@
 //!
 //! With at most f faulty members, at most one proposal is decided, whatever the timing. One is decided
 //! once reports arrive within a bounded time. Both assume that [`State`] is on disk before a report leaves.
+//!
+//! A member casts no prepare vote for a proposal whose approvals have expired, unless it has a prepare
+//! certificate. Expiry only withholds votes, so no clock affects safety. An expired proposal is still kept
+//! and passed on: votes for it may have spoilt an attempt, and every member must know to time out.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -61,11 +65,24 @@ impl Phase {
 /// A prepare certificate: an attempt, and a quorum's prepare votes in it for one proposal.
 pub type Prepared = (u32, QuorumSignature);
 
+/// What a member knows of one proposal that it holds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ProposalStatus {
+    /// The proposal's digest.
+    pub digest: Digest,
+    /// When its latest approvals expire, in Unix milliseconds.
+    pub expires_ms: u64,
+    /// The highest prepare certificate for it.
+    pub prepared: Option<Prepared>,
+}
+
+canonical!(struct ProposalStatus { digest, expires_ms, prepared });
+
 /// All that a member tells its peers.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Report {
-    /// The digest of each proposal that it holds, with the highest prepare certificate for it.
-    pub proposals: Vec<(Digest, Option<Prepared>)>,
+    /// Each proposal that it holds.
+    pub proposals: Vec<ProposalStatus>,
     /// It has given up on the attempts below this one.
     pub wanted_attempt: u32,
     /// Its latest prepare vote. A leader's is also its choice for that attempt.
@@ -96,6 +113,8 @@ pub(super) struct Agreement {
     state: State,
     /// When the current attempt began, or resumed after a restart.
     began: Option<Duration>,
+    /// The proposals that could still get its vote when it last advanced, by index.
+    candidates: Vec<usize>,
     /// Each member's latest vote of each phase. Signatures are checked together, once they are a quorum.
     ballots: BTreeMap<(Phase, Seat), Ballot>,
     /// The members that sent an invalid signature, and are no longer heard.
@@ -114,6 +133,7 @@ impl Agreement {
             seat,
             state,
             began: None,
+            candidates: Vec::new(),
             ballots,
             faulty: BTreeSet::new(),
             wanted_attempts: BTreeMap::new(),
@@ -124,13 +144,40 @@ impl Agreement {
         &self.state
     }
 
-    /// Takes a proposal for this epoch as a candidate, if a quorum of operators approved it.
+    /// Whether any proposal can still get its vote.
+    pub fn is_deciding(&self) -> bool {
+        !self.candidates.is_empty()
+    }
+
+    /// Takes a proposal for this epoch, or later approvals of one, if a quorum of operators gave them.
     pub fn on_proposal(&mut self, approved: ApprovedProposal) -> Result<(), Refusal> {
-        let digest = approved.proposal.digest(self.genesis.network);
-        if self.position(digest).is_none() && self.state.proposals.len() < MAX_PROPOSALS {
-            approved.verify(&self.genesis, &self.committee)?;
-            self.state.report.proposals.push((digest, None));
-            self.state.proposals.push(approved);
+        let (digest, expires_ms) =
+            (approved.proposal.digest(self.genesis.network), approved.expires_ms);
+        let position = self.position(digest);
+        let State { proposals, report, .. } = &mut self.state;
+        match position {
+            Some(index) if proposals[index].expires_ms < expires_ms => {
+                approved.verify(&self.genesis, &self.committee)?;
+                (report.proposals[index].expires_ms, proposals[index]) = (expires_ms, approved);
+            }
+            None if proposals.len() < MAX_PROPOSALS => {
+                approved.verify(&self.genesis, &self.committee)?;
+                report.proposals.push(ProposalStatus { digest, expires_ms, prepared: None });
+                proposals.push(approved);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Takes another member's prepare certificate for a proposal, if it is higher than the known one.
+    pub fn on_status(&mut self, status: ProposalStatus) -> Result<(), Refusal> {
+        if let (Some(index), Some((attempt, votes))) =
+            (self.position(status.digest), status.prepared)
+            && self.prepared_in(index) < Some(attempt)
+        {
+            votes.verify(&self.committee, &Phase::Prepare.digest(attempt, status.digest))?;
+            self.state.report.proposals[index].prepared = Some((attempt, votes));
         }
         Ok(())
     }
@@ -143,14 +190,7 @@ impl Agreement {
         }
         let wanted = self.wanted_attempts.entry(seat).or_default();
         *wanted = report.wanted_attempt.max(*wanted);
-        for (proposal, prepared) in report.proposals {
-            if let (Some(index), Some((attempt, votes))) = (self.position(proposal), prepared)
-                && self.prepared_in(index) < Some(attempt)
-            {
-                votes.verify(&self.committee, &Phase::Prepare.digest(attempt, proposal))?;
-                self.state.report.proposals[index].1 = Some((attempt, votes));
-            }
-        }
+        report.proposals.into_iter().try_for_each(|status| self.on_status(status))?;
         for (phase, ballot) in [(Phase::Prepare, report.prepare), (Phase::Commit, report.commit)] {
             let known = self.ballots.get(&(phase, seat)).map(|it| it.attempt);
             if let Some(ballot) = ballot.filter(|it| known < Some(it.attempt)) {
@@ -161,8 +201,19 @@ impl Agreement {
     }
 
     /// Casts whatever votes are due, and returns the decision if there is one.
-    pub fn advance(&mut self, now: Duration, key: &VoteKey) -> Option<CommitteeChange> {
-        if self.state.proposals.is_empty() {
+    pub fn advance(
+        &mut self,
+        now: Duration,
+        now_ms: u64,
+        key: &VoteKey,
+    ) -> Option<CommitteeChange> {
+        // A prepare certificate outlasts the approvals: a member may be locked on it, and can vote for nothing else.
+        let is_candidate = |&index: &usize| {
+            now_ms < self.state.proposals[index].expires_ms || self.prepared_in(index).is_some()
+        };
+        self.candidates = self.indices().filter(is_candidate).collect();
+        if self.candidates.is_empty() {
+            self.began = None;
             return None;
         }
         let elapsed = self.synchronize(now);
@@ -174,7 +225,7 @@ impl Agreement {
             self.state.report.prepare = Some(self.cast(Phase::Prepare, index, key));
         }
         if let Some((index, prepared)) = self.quorum_of(Phase::Prepare) {
-            self.state.report.proposals[index].1 = Some(prepared);
+            self.state.report.proposals[index].prepared = Some(prepared);
         }
         // A commit vote only in the current attempt, so that every later prepare vote obeys its lock.
         if self.state.report.commit.is_none_or(|it| it.attempt < attempt)
@@ -194,7 +245,7 @@ impl Agreement {
     /// Moves to the attempt that a quorum wants, and returns how long the current one has lasted.
     fn synchronize(&mut self, now: Duration) -> Duration {
         let began = *self.began.get_or_insert(now);
-        // Only a rival can spoil an attempt. Without one, a slow attempt is better finished than begun again.
+        // Only a rival, expired or not, can spoil an attempt. Without one, a slow attempt is better finished than begun again.
         let timed_out =
             self.state.proposals.len() > 1 && now.saturating_sub(began) >= self.duration();
         let own = self.state.attempt.saturating_add(timed_out.into());
@@ -226,16 +277,18 @@ impl Agreement {
     fn choice(&self, elapsed: Duration) -> Option<usize> {
         let attempt = self.state.attempt;
         let leader = Seat((attempt as usize % self.committee.len()) as u16);
-        if self.state.proposals.len() == 1 {
+        if let [only] = self.candidates[..] {
             // A proposal without a rival needs no leader.
-            Some(0)
+            Some(only)
         } else if leader == self.seat {
             // The leader first waits to hear of every honest member's lock, which its choice must override.
-            let highest = self.indices().max_by_key(|&index| self.prepared_in(index));
+            let highest =
+                self.candidates.iter().copied().max_by_key(|&index| self.prepared_in(index));
             highest.filter(|_| elapsed >= self.duration() / 4)
         } else {
             let ballot = self.ballots.get(&(Phase::Prepare, leader));
-            self.position(ballot.filter(|it| it.attempt == attempt)?.proposal)
+            let chosen = self.position(ballot.filter(|it| it.attempt == attempt)?.proposal);
+            chosen.filter(|index| self.candidates.contains(index))
         }
     }
 
@@ -245,7 +298,7 @@ impl Agreement {
     }
 
     fn cast(&mut self, phase: Phase, index: usize, key: &VoteKey) -> Ballot {
-        let ballot = phase.sign(self.state.attempt, self.state.report.proposals[index].0, key);
+        let ballot = phase.sign(self.state.attempt, self.state.report.proposals[index].digest, key);
         self.ballots.insert((phase, self.seat), ballot);
         ballot
     }
@@ -296,10 +349,10 @@ impl Agreement {
     }
 
     fn position(&self, proposal: Digest) -> Option<usize> {
-        self.state.report.proposals.iter().position(|(digest, _)| *digest == proposal)
+        self.state.report.proposals.iter().position(|it| it.digest == proposal)
     }
 
     fn prepared_in(&self, index: usize) -> Option<u32> {
-        self.state.report.proposals[index].1.as_ref().map(|(attempt, _)| *attempt)
+        self.state.report.proposals[index].prepared.as_ref().map(|(attempt, _)| *attempt)
     }
 }

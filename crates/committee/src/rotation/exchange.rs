@@ -5,7 +5,7 @@
 
 use tidewater_proof::{ApprovedProposal, CommitteeChange, Digest, Epoch, canonical};
 
-use super::{CommitteeChain, Report, agreement::State};
+use super::{CommitteeChain, ProposalStatus, Report, agreement::State};
 
 /// Asks how the agreement of one epoch stands.
 #[derive(Clone, Debug)]
@@ -27,9 +27,11 @@ pub enum Offer {
     Proposal(ApprovedProposal),
     /// A decision.
     Change(CommitteeChange),
+    /// A prepare certificate, which a member that takes the proposal for expired would not ask for.
+    Prepared(ProposalStatus),
 }
 
-canonical!(enum Offer { 0 => Proposal(proposal), 1 => Change(change) });
+canonical!(enum Offer { 0 => Proposal(proposal), 1 => Change(change), 2 => Prepared(status) });
 
 /// A validator's answer to a [`Request`].
 #[derive(Clone, Debug)]
@@ -50,6 +52,7 @@ canonical!(enum Reply { 0 => Unknown(epoch), 1 => Undecided(epoch, committee, re
 pub struct Synced {
     pub(super) chain: CommitteeChain,
     pub(super) agreement: State,
+    pub(super) is_deciding: bool,
     pub(super) dropped_at_ms: Option<u64>,
 }
 
@@ -59,9 +62,9 @@ impl Synced {
         &self.chain
     }
 
-    /// Whether it holds an undecided proposal, and so should poll the other sitting members.
+    /// Whether it holds a proposal that can still get its vote, and so should poll the other sitting members.
     pub fn is_deciding(&self) -> bool {
-        !self.agreement.proposals.is_empty()
+        self.is_deciding
     }
 
     /// Whether the chain dropped this validator so long ago that it must erase its key, whatever the sources lack.
@@ -78,10 +81,17 @@ impl Synced {
                 self.chain.change(*reached).cloned().map(Offer::Change)
             }
             Some(Reply::Undecided(_, _, theirs)) => {
-                let lacks = |digest| theirs.proposals.iter().all(|(held, _)| *held != digest);
                 let mut own = self.agreement.report.proposals.iter().zip(&self.agreement.proposals);
-                own.find(|((digest, _), _)| lacks(*digest))
-                    .map(|(_, it)| Offer::Proposal(it.clone()))
+                own.find_map(|(ours, approved)| {
+                    match theirs.proposals.iter().find(|it| it.digest == ours.digest) {
+                        Some(held) if held.expires_ms >= ours.expires_ms => {
+                            let lacks_certificate =
+                                held.prepared.is_none() && ours.prepared.is_some();
+                            lacks_certificate.then(|| Offer::Prepared(ours.clone()))
+                        }
+                        _ => Some(Offer::Proposal(approved.clone())),
+                    }
+                })
             }
             Some(Reply::Decided(_)) | None => None,
         };

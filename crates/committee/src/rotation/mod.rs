@@ -8,7 +8,7 @@ mod exchange;
 use std::{io, sync::Arc, time::Duration};
 
 use agreement::{Agreement, State};
-pub use agreement::{Ballot, Phase, Prepared, Report};
+pub use agreement::{Ballot, Phase, Prepared, ProposalStatus, Report};
 pub use chain::{CommitteeChain, TrustAnchor};
 pub use exchange::{Offer, Reply, Request, Synced};
 use tidewater_proof::{
@@ -82,7 +82,8 @@ impl Rotation {
             {
                 agreement.on_proposal(approved)
             }
-            (Offer::Proposal(_), _) => Ok(()),
+            (Offer::Prepared(status), Some(agreement)) => agreement.on_status(status),
+            (Offer::Proposal(_) | Offer::Prepared(_), _) => Ok(()),
         }
     }
 
@@ -102,7 +103,7 @@ impl Rotation {
 
     /// Casts the votes that are due. `now` is a monotonic time, and `now_ms` the Unix time.
     pub fn advance(&mut self, now: Duration, now_ms: u64, key: &VoteKey) {
-        if let Some(change) = self.agreement.as_mut().and_then(|it| it.advance(now, key)) {
+        if let Some(change) = self.agreement.as_mut().and_then(|it| it.advance(now, now_ms, key)) {
             self.on_change(&change).expect("its proposal and its commit votes were verified");
         }
         let is_dropped = self.chain.dropped_after(&self.key).is_some();
@@ -115,6 +116,7 @@ impl Rotation {
         let is_same = |old: &&Arc<Synced>| {
             (old.chain.anchor(), old.chain.epoch(), &old.agreement, old.dropped_at_ms)
                 == (new.chain.anchor(), new.chain.epoch(), &new.agreement, new.dropped_at_ms)
+                && old.is_deciding == new.is_deciding
         };
         if let Some(unchanged) = self.synced.as_ref().filter(is_same) {
             return Ok(unchanged.clone());
@@ -128,7 +130,13 @@ impl Rotation {
 
     fn snapshot(&self) -> Synced {
         let agreement = self.agreement.as_ref().map(Agreement::state).cloned().unwrap_or_default();
-        Synced { chain: self.chain.clone(), agreement, dropped_at_ms: self.dropped_at_ms }
+        let is_deciding = self.agreement.as_ref().is_some_and(Agreement::is_deciding);
+        Synced {
+            chain: self.chain.clone(),
+            agreement,
+            is_deciding,
+            dropped_at_ms: self.dropped_at_ms,
+        }
     }
 
     fn begin_epoch(&mut self, state: State) {

@@ -107,7 +107,11 @@ impl Liars {
         let (commits, wanted_attempt) = (rng.percent(3), attempt + rng.below(3) as u32);
         for seat in self.seats() {
             let report = Report {
-                proposals: vec![(proposal, certificate.clone())],
+                proposals: vec![ProposalStatus {
+                    digest: proposal,
+                    expires_ms: u64::MAX,
+                    prepared: certificate.clone(),
+                }],
                 wanted_attempt,
                 prepare: Some(self.sign(Phase::Prepare, attempt, proposal, seat)),
                 commit: commits.then(|| self.sign(Phase::Commit, attempt, proposal, seat)),
@@ -222,6 +226,83 @@ fn forty_with_thirteen_liars_decide_on_exactly_one_of_two_rivals() {
 #[test]
 fn an_even_split_is_resolved_though_the_first_thirteen_leaders_are_silent() {
     play_seeds(40, 0..1, 0);
+}
+
+/// `approved`, with approvals that expire at another time.
+fn expiring(genesis: &Genesis, approved: &ApprovedProposal, expires_ms: u64) -> ApprovedProposal {
+    let proposal = approved.proposal.clone();
+    testing::approve_until(expires_ms, genesis.network, proposal, &genesis.committee)
+}
+
+/// A lock on the expired proposal must not keep anybody from deciding.
+#[test]
+fn exactly_one_rival_is_decided_though_the_other_expires_at_any_moment() {
+    let genesis = genesis(4);
+    let [first, second] = rivals(&genesis);
+    for seed in 0..120 {
+        play(&genesis, &[expiring(&genesis, &first, 250 * seed), second.clone()], seed, 60);
+    }
+}
+
+/// Members 1 to 3 of four, all of whom are needed. The first holds `approved`.
+fn bare_quorum(genesis: &Arc<Genesis>, approved: &ApprovedProposal) -> [Honest; 3] {
+    let mut members = [1, 2, 3].map(|number| Honest::start(genesis, number, None));
+    members[0].core.on_offer(Offer::Proposal(approved.clone())).unwrap();
+    members
+}
+
+/// Lets `members` poll each other during these steps.
+fn confer(members: &mut [Honest], steps: std::ops::Range<u32>) {
+    for step in steps {
+        for index in 0..members.len() {
+            members[index].step(STEP * step);
+            let synced = members[index].synced.clone();
+            for peer in (0..members.len()).filter(|&peer| peer != index && synced.is_deciding()) {
+                let Request { epoch, committee, .. } = synced.request(None);
+                let (from, reply) =
+                    (members[peer].key.public_key(), members[peer].synced.reply(epoch, committee));
+                let offer = synced.request(Some(&reply)).offer;
+                offer.into_iter().for_each(|it| members[peer].core.on_offer(it).unwrap());
+                members[index].core.on_reply(&from, reply).unwrap();
+            }
+        }
+    }
+}
+
+#[test]
+fn an_expired_proposal_is_not_decided_and_blocks_neither_a_rival_nor_its_own_renewal() {
+    let genesis = genesis(4);
+    let [abandoned, rival] = rivals(&genesis);
+    for next in [&rival, &abandoned] {
+        let mut members = bare_quorum(&genesis, &expiring(&genesis, &abandoned, 5000));
+        // Two members spend their prepare vote of attempt 0 on it while the third is away.
+        confer(&mut members[..2], 0..10);
+        members[2].core.on_offer(Offer::Proposal(expiring(&genesis, &abandoned, 5000))).unwrap();
+        confer(&mut members, 10..100);
+        assert!(members.iter().all(|it| it.decision().is_none() && !it.synced.is_deciding()));
+
+        members[2].core.on_offer(Offer::Proposal(next.clone())).unwrap();
+        confer(&mut members, 100..200);
+        assert!(members.iter().all(|it| it.decision() == Some(&next.proposal)));
+    }
+}
+
+#[test]
+fn a_proposal_with_a_prepare_certificate_never_expires() {
+    let genesis = genesis(4);
+    let ([approved, _], sitting) = (rivals(&genesis), &genesis.committee);
+    let digest = approved.proposal.digest(genesis.network);
+    let mut members = bare_quorum(&genesis, &expiring(&genesis, &approved, 5000));
+    // Only the first member hears the liar's vote, and locks. The third has heard nothing at all.
+    let prepare = Some(Phase::Prepare.sign(0, digest, &vote_key(0)));
+    let reply =
+        Reply::Undecided(Epoch(0), sitting.digest(), Report { prepare, ..Report::default() });
+    members[0].core.on_reply(&sitting.members()[0].key, reply).unwrap();
+    confer(&mut members[..2], 0..3);
+    assert!(members[0].decision().is_none());
+
+    confer(&mut members, 1000..1020);
+    assert!(members.iter().all(|it| it.decision() == Some(&approved.proposal)));
 }
 
 #[test]

@@ -53,7 +53,7 @@ pub fn plan(site: &Site, host: &Host, episodes: &[Episode]) -> Result<Vec<Rotati
         }
         let mut approved = None;
         if !swaps.is_empty() {
-            let mut file = ProposalFile::new(genesis.network, epoch, members.clone());
+            let mut file = ProposalFile::new(genesis.network, epoch, u64::MAX, members.clone());
             let mut inboxes = Vec::new();
             for &name in &names[..sitting.quorum()] {
                 let config = Config::load(host.config(name))?;

@@ -90,9 +90,20 @@ pub fn proposal(epoch: Epoch, sitting: &Committee, next: &Committee) -> Proposal
     Proposal { epoch, sitting: sitting.digest(), next: next.clone(), addresses: addresses(next) }
 }
 
-/// `proposal`, approved by a quorum of `sitting`.
+/// `proposal`, approved for ever by a quorum of `sitting`.
 pub fn approve(network: NetworkId, proposal: Proposal, sitting: &Committee) -> ApprovedProposal {
-    ApprovedProposal { approvals: quorum_signature(sitting, &proposal.digest(network)), proposal }
+    approve_until(u64::MAX, network, proposal, sitting)
+}
+
+/// The same, until `expires_ms`.
+pub fn approve_until(
+    expires_ms: u64,
+    network: NetworkId,
+    proposal: Proposal,
+    sitting: &Committee,
+) -> ApprovedProposal {
+    let digest = ApprovedProposal::approval_digest(proposal.digest(network), expires_ms);
+    ApprovedProposal { proposal, expires_ms, approvals: quorum_signature(sitting, &digest) }
 }
 
 /// `proposal`, decided by a quorum of `sitting`.

@@ -8,9 +8,10 @@ mod show;
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
+use indicatif::HumanDuration;
 use serde_json::json;
 use tidewater_committee::{
     CommitteeChain, ProposalFile, ProposalInbox, ask_for_change, largest_proposal,
@@ -53,6 +54,9 @@ enum Task {
         proposal: PathBuf,
         #[command(flatten)]
         wish: Wish,
+        /// For how many seconds from now its approvals count [default: a week]
+        #[arg(long, value_name = "SECONDS", default_value = "604800", hide_default_value = true)]
+        expires_in: u32,
     },
     /// Approve a proposal as a sitting member. The approval that makes a quorum hands it to your validator
     Approve {
@@ -79,7 +83,7 @@ pub fn run(Args { task, place }: Args, out: Output) -> Result<ExitCode> {
                 proposal.check(genesis.network, chain.epoch())?;
                 pending(&proposal, &file, &chain, &place, out)
             }
-            Task::Propose { proposal: file, wish } => {
+            Task::Propose { proposal: file, wish, expires_in } => {
                 ensure!(!file.exists(), "{} exists: name a new file", file.display());
                 let chain = chain.await?;
                 let sitting = chain.validators(chain.epoch());
@@ -89,7 +93,8 @@ pub fn run(Args { task, place }: Args, out: Output) -> Result<ExitCode> {
                     next.len() <= most,
                     "validators read no proposal of more than {most} members"
                 );
-                let proposal = ProposalFile::new(genesis.network, chain.epoch(), next);
+                let expires_ms = now_ms() + 1000 * u64::from(expires_in);
+                let proposal = ProposalFile::new(genesis.network, chain.epoch(), expires_ms, next);
                 proposal.proposal(genesis, chain.sitting())?;
                 proposal.save(&file)?;
                 pending(&proposal, &file, &chain, &place, out)
@@ -119,6 +124,7 @@ fn approve(
     let mut proposal = ProposalFile::load(file)?;
     proposal.check(genesis.network, chain.epoch().min(proposal.epoch))?;
     if proposal.epoch == chain.epoch() {
+        time_left(&proposal)?;
         for key in keys {
             let approved =
                 proposal.approve(genesis, chain.sitting(), &keyfile::read_vote_key(key)?);
@@ -127,6 +133,18 @@ fn approve(
         proposal.save(file)?;
     }
     Ok(proposal)
+}
+
+fn now_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+/// How long the approvals of `proposal` still count, unless they have expired.
+fn time_left(proposal: &ProposalFile) -> Result<Duration> {
+    let left = proposal.expires_ms.checked_sub(now_ms()).context(
+        "the proposal has expired: make a new one. The validators can still decide on it only if a quorum of them voted for it in time",
+    )?;
+    Ok(Duration::from_millis(left))
 }
 
 fn pending(
@@ -142,14 +160,16 @@ fn pending(
     let approvers = proposal.approvers().filter_map(|seat| Some(members.get(seat.index())?.name));
     let (approvers, needed) = (Vec::from_iter(approvers), sitting.quorum());
     let text = format!(
-        "{} would end epoch {}:\n\n{change}\nIt has {} of the {needed} approvals that it needs. A member adds one with\n  {}",
+        "{} would end epoch {}:\n\n{change}\nIt has {} of the {needed} approvals that it needs, and they expire in {}. A member adds one with\n  {}",
         file.display(),
         proposal.epoch,
         approvers.len(),
+        HumanDuration(time_left(proposal)?),
         place.suggest(&format!("committee approve {} --key VOTE_KEY", file.display())),
     );
     let result = json!({
-        "file": file, "change": change, "approved_by": approvers, "needed": needed, "in_effect": false,
+        "file": file, "change": change, "approved_by": approvers, "needed": needed,
+        "expires_ms": proposal.expires_ms, "in_effect": false,
     });
     out.result(&result, text)
 }

@@ -1,12 +1,40 @@
-//! `vectors/committee_changes.json` and `vectors/limit_orders.json`. Which signatures make a decision.
+//! `vectors/approvals.json`, `vectors/committee_changes.json` and `vectors/limit_orders.json`. Which signatures make a decision.
 
 use serde_json::json;
 use tidewater_proof::testing::fuzz::{LANE, network};
-use tidewater_proof::testing::{approve, committee, decide, governor_key, proposal};
+use tidewater_proof::testing::{approve, approve_until, committee, decide, governor_key, proposal};
 use tidewater_proof::*;
 
 use super::{Cases, pin};
 use crate::world::changed;
+
+#[test]
+fn approvals_keep_their_bytes_and_verdicts() {
+    let net = network();
+    let (id, sitting) = (net.genesis.network, &net.genesis.committee);
+    let mut cases = Cases::new(|bytes| {
+        let approved = ApprovedProposal::from_bytes(bytes)?;
+        approved.verify(&net.genesis, sitting)?;
+        Ok(
+            json!({ "proposal_digest": approved.proposal.digest(id), "expires_ms": approved.expires_ms }),
+        )
+    });
+    let proposed = proposal(Epoch(0), sitting, &committee(3..7));
+    let good = approve_until(1_800_000_000_000, id, proposed.clone(), sitting);
+    let with = |change: fn(&mut ApprovedProposal)| changed(&good, change);
+    let commits = decide(id, proposed, sitting).commits;
+
+    cases.valid("five of seven approve", &good);
+    cases.refused("four of seven", "TooFewSigners", &with(|it| it.approvals.signers.0[0] &= !1));
+    cases.refused("a later expiry", "BadSignature", &with(|it| it.expires_ms += 1));
+    cases.refused("another epoch", "BadSignature", &with(|it| it.proposal.epoch = Epoch(1)));
+    cases.refused(
+        "commit votes in place of approvals",
+        "BadSignature",
+        &changed(&good, |it| it.approvals = commits.clone()),
+    );
+    pin("approvals.json", cases.cases.into());
+}
 
 #[test]
 fn committee_changes_keep_their_bytes_and_verdicts() {
