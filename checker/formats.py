@@ -31,16 +31,16 @@ Transaction = namedtuple("Transaction", "ledger account nonce key deadline_ms or
 Body = namedtuple("Body", "sender to expires_ms kind of asset amount data")
 Outline = namedtuple("Outline", "parent height time_ms cut greetings ids transaction_bytes fields")
 Outcome = namedtuple("Outcome", "account nonce id verdict detail")
-Applied = namedtuple("Applied", "source start end certified head refusals replies held")
+Applied = namedtuple("Applied", "source start end certified head refusals replies")
 Convicted = namedtuple("Convicted", "source evidence")
 Frozen = namedtuple("Frozen", "source")
 Acknowledged = namedtuple("Acknowledged", "source certified count")
-Resolved = namedtuple("Resolved", "source sequence leaf refused")
 LimitsChanged = namedtuple("LimitsChanged", "source number kind detail")
 
 TRANSFER, NOTICE, CALL, REFUND = range(4)
 ACCEPTED, DEPLOYED, OPENED, REJECTED = range(4)
-SET, PAUSE, RESUME, CANCEL, DISCARD = range(5)
+SET, PAUSE, RESUME, PAY_OUT = range(4)
+OVER_CAP, SUSPENDED = 8, 9
 
 
 def digest(data):
@@ -144,11 +144,11 @@ class Reader:
         return self.chain(), self.delivery()
 
     def outcome_proof(self):
-        """A settled message's proof, its receipt, its resolution and its refund."""
-        if self.take(2) != b"\1\1":
-            raise ValueError("not a settled message's proof of version 1")
-        refund = lambda: (self.excerpt(), self.receipt(), self.maybe(self.receipt))
-        return self.message_proof(), self.receipt(), self.maybe(self.receipt), self.maybe(refund)
+        """A settled message's proof, its receipt and its refund."""
+        if self.take(2) != b"\2\1":
+            raise ValueError("not a settled message's proof of version 2")
+        refund = lambda: (self.excerpt(), self.receipt())
+        return self.message_proof(), self.receipt(), self.maybe(refund)
 
     def committee(self):
         return self.many(lambda: Member(self.take(48), self.hash(), self.take(96), self.hash()))
@@ -210,9 +210,9 @@ class Reader:
         return head.size, len(leaves)
 
     def limit_change(self):
-        """Its kind, and its details: for `Set` the asset, the cap, the rate and the period."""
-        limits = lambda: (self.u16(), self.number(16), self.number(16), self.number(4))
-        start, detail = self.at, self.choice(limits, tuple, tuple, self.span, self.span)
+        """Its kind, and its details: an asset and its cap, or a pay-out's asset, account and amount."""
+        cap, pay_out = lambda: (self.u16(), self.number(16)), lambda: (self.u16(), self.u64(), self.u64())
+        start, detail = self.at, self.choice(cap, tuple, tuple, pay_out)
         return self.data[start], detail
 
     def span(self):
@@ -263,7 +263,6 @@ class Reader:
             lambda: Convicted(self.u16(), self.hash()),
             lambda: Frozen(self.u16()),
             lambda: Acknowledged(self.u16(), self.u64(), self.u64()),
-            lambda: Resolved(self.u16(), self.u64(), self.hash(), self.maybe(self.refused)),
             lambda: LimitsChanged(self.u16(), self.u64(), *self.limit_change()),
         )
 
@@ -280,8 +279,11 @@ class Reader:
         return Outcome(*start, self.rejection() if start[3] == REJECTED else self.u64())
 
     def rejection(self):
+        """Its bytes, with its tag."""
+        start = self.at
         sizes = 2 + 8, 2, 0, 0, 2 + 2 + 8, 8 + 8, 0, 0
-        return self.choice(*(lambda size=size: self.take(size) for size in sizes))
+        self.choice(*(lambda size=size: self.take(size) for size in sizes))
+        return bytes(self.data[start : self.at])
 
     def refused(self):
         return self.u64(), self.u8(), self.maybe(self.u64)
@@ -289,7 +291,7 @@ class Reader:
     def applied(self):
         start = self.u16(), self.u64(), self.u64(), self.u64(), self.head()
         refusals, replies = self.many(self.refused), self.many(lambda: (self.u64(), self.u16(), self.u16(), self.u64()))
-        return Applied(*start, refusals, replies, self.many(self.u64))
+        return Applied(*start, refusals, replies)
 
 
 def read(kind, data):

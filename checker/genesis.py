@@ -28,9 +28,7 @@ def load(path):
     named = pack(">HQH", minimum, rules["handover_deadline_ms"], rules["assets"])
     numbers = ("opening_balance", "lane_limit", "snapshot_ms", "max_clock_skew_ms", "recovery_delay_ms")
     named += listed(pack(">Q", rules[name]) for name in numbers)
-    named += pack(
-        ">QQIII", *(rules["limits"][name] for name in ("cap", "rate", "period_ms", "max_held", "bytes_per_s"))
-    )
+    named += pack(">QI", rules["limits"]["cap"], rules["limits"]["bytes_per_s"])
     named += pack(">QQQ", rules["shared_bytes_per_s"], rules["shared_fuel_per_s"], rules["state_quota"])
     named += pack(">Q", len(ledgers))
     for ledger, described in zip(ledgers, file["ledgers"]):

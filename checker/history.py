@@ -11,7 +11,6 @@ from .formats import (
     Chain,
     Delivery,
     Outcome,
-    Resolved,
     bodies,
     checkpoint_bytes,
     digest,
@@ -72,14 +71,12 @@ class History:
 
     def index(self):
         """Finds, for each lane, its runs of applied messages; and the messages that our own transactions became."""
-        self.arrivals, self.outcomes, self.messages, self.resolutions = defaultdict(list), [], [], {}
+        self.arrivals, self.outcomes, self.messages = defaultdict(list), [], []
         for ledger, chain in self.chains.items():
             for block in chain:
                 for entry in block.entries:
                     if isinstance(entry, Applied):
                         self.arrivals[entry.source, ledger].append(Arrival(entry, block, carrier(entry, block)))
-                    elif isinstance(entry, Resolved):
-                        self.resolutions[entry.source, ledger, entry.sequence] = entry, block.finality.header
                     elif isinstance(entry, Outcome) and entry.id in self.sent:
                         self.outcomes.append((ledger, entry))
         for ledger, outcome in self.outcomes:
@@ -114,13 +111,9 @@ class History:
             return None, None
         return run, list(bodies(run.delivery.excerpt))[sequence - run.delivery.excerpt.first]
 
-    def ending(self, run, sequence):
-        """A message's refusal, if it met one, and the header that settled it, which is a later one if it was held."""
-        header = run.block.finality.header
-        if sequence in run.entry.held:
-            entry, header = self.resolutions.get((run.entry.source, header.ledger, sequence), (None, None))
-            return entry and entry.refused, header
-        return next((refusal for refusal in run.entry.refusals if refusal[0] == sequence), None), header
+    def refusal(self, run, sequence):
+        """The refusal that a message of this run met, if it met one."""
+        return next((refusal for refusal in run.entry.refusals if refusal[0] == sequence), None)
 
     def at_rest(self, method):
         """The answers that were given once all traffic had ended."""

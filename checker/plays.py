@@ -1,6 +1,7 @@
 """What is done to a network under load: four plays. Times are in beats, which last a second at full size."""
 
 import asyncio
+import json
 from collections import namedtuple
 from functools import partial
 
@@ -201,18 +202,31 @@ class Repairs(Play):
         net, pay = self.network, partial(self.customers.pay, source, destination)
         keys = [part for n in range(2) for part in ("--key", net.folder / f"net/faucet/governor-{destination}-{n}.key")]
         order = lambda kind, *details: net.command("limits", kind, f"{source}/{destination}", *details, *keys)
-        await order("set", "--cap", 0)
+
+        async def stake(ledger, other):
+            lanes = json.loads(await net.command("limits", "show", ledger))["lanes"]
+            return next(lane for lane in lanes if lane["source"] == other)["assets"][0]
+
+        # A transfer and a refund wait behind the pause while the cap falls.
+        await order("pause")
         await pay()
-        await order("cancel", f"0..{(await self.customers.header(source)).outbound[destination].size}")
-        await pay(expires_in_ms=2000)
         await self.customers.pay(destination, source, expires_in_ms=-1000)
+        await order("set", "--cap", 0)
+        await order("resume")
+        while (await stake(source, destination))["reverse_room"]:
+            await asyncio.sleep(0.1)
         await pay()
+        while not (await stake(destination, source))["suspense"]:
+            await asyncio.sleep(0.1)
+
         await order("pause")
         await self.lasting(1, net.kill, net.start, *replicas(destination))
         await self.customers.header(destination)
         await order("set", "--cap", 10**12)
         await self.beats(2)
         await order("resume")
+        owed = (await stake(destination, source))["suspense"]
+        await order("pay-out", "--to", min(self.customers.accounts[destination]), "--amount", owed)
 
     async def damage(self):
         await self.lasting(1, self.network.damage, self.network.start, "ledger/1/1", *self.faulty)

@@ -40,7 +40,7 @@ class Customers:
         self.links = [[Link(p, self.record) for p in genesis.replicas(network.genesis, n)] for n in self.ledgers]
         self.accounts, self.contracts = [{} for _ in self.ledgers], {}
         self.nonces, self.errands, self.receipts = itertools.count(), [], []
-        self.signed, self.settled, self.refunded, self.held = {}, [], [], []
+        self.signed, self.settled, self.refunded, self.capped = {}, [], [], []
         self.gateway, self.probes = network.start_gateway("live gateway"), []
 
     async def insist(self, ledger, method, **fields):
@@ -82,8 +82,8 @@ class Customers:
             head, body = b"", repr(error).encode()
         self.record(kind, name, entry, int(head.split()[1]) if head else 0, body)
 
-    async def settle(self, *rivals):
-        """Sends transactions with one nonce, each to any replica, until one has an outcome. Awaits its messages."""
+    async def finalize(self, *rivals):
+        """Sends transactions with one nonce, each to any replica, until one has an outcome."""
         ledger, account, nonce, *_ = read("transaction", rivals[0])
         self.signed |= {digest(rival): rival for rival in rivals}
 
@@ -94,6 +94,11 @@ class Customers:
 
         outcome = await self.receipt(ledger, dict(nonce=dict(account=account, nonce=nonce)), submit)
         self.settled.append((ledger, outcome))
+        return ledger, outcome
+
+    async def settle(self, *rivals):
+        """The same, and awaits its messages."""
+        ledger, outcome = await self.finalize(*rivals)
         for destination, start, end in outcome.detail if outcome.verdict == ACCEPTED else ():
             subject = dict(inbound=dict(ledger=ledger, sequence=end - 1), with_certificate=True)
             applied = await self.receipt(destination, subject, asyncio.sleep)
@@ -159,12 +164,12 @@ class Customers:
             await random.choice(self.links[ledger]).ask("Submit", 0.3, transactions=[plain])
 
     async def pay(self, source, destination, expires_in_ms=None):
-        """A payment that a limit is meant to hold, or whose refund it is."""
+        """A payment that a cap is meant to stop, or whose refund it is."""
         (account, key), to = min(self.accounts[source].items()), min(self.accounts[destination])
         expiry = expires_in_ms and int(time.time() * 1000) + expires_in_ms
         order = order_bytes(Order(destination, to, expiry, TRANSFER, 0, 777, b""))
-        outcome = await self.settle(self.sign(source, account, key, b"\0" + listed([order]), next(self.nonces)))
-        self.held.append((source, outcome))
+        signed = self.sign(source, account, key, b"\0" + listed([order]), next(self.nonces))
+        self.capped.append(await self.finalize(signed))
 
     async def trade(self, rate):
         while await asyncio.sleep(1 / rate, True):

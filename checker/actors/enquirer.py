@@ -27,10 +27,10 @@ def exchange(port, path, body=None, until=None):
 
 
 def sample(customers):
-    """Transactions from all through the play, and the rarer kinds: rejected, refunded and held."""
+    """Transactions from all through the play, and the rarer kinds: rejected, refunded and over a cap."""
     settled = customers.settled
     rejected = [(ledger, outcome) for ledger, outcome in settled if outcome.verdict == REJECTED]
-    rare = *rejected[:RARE_SAMPLE], *customers.refunded[:RARE_SAMPLE], *customers.held
+    rare = *rejected[:RARE_SAMPLE], *customers.refunded[:RARE_SAMPLE], *customers.capped
     return {*settled[:: max(1, len(settled) // SAMPLE)], *rare}
 
 

@@ -4,9 +4,25 @@ from collections import Counter, defaultdict
 from struct import pack
 
 from .. import trust
-from ..formats import CALL, NOTICE, OPENED, REFUND, REJECTED, TRANSFER, Outcome, body_bytes, read, tagged
+from ..formats import (
+    CALL,
+    NOTICE,
+    OPENED,
+    OVER_CAP,
+    PAY_OUT,
+    REFUND,
+    REJECTED,
+    SUSPENDED,
+    TRANSFER,
+    LimitsChanged,
+    Outcome,
+    body_bytes,
+    read,
+    tagged,
+)
 
 EXPIRED, UNKNOWN_RECIPIENT, WRONG_RECIPIENT, TRAPPED, OUT_OF_FUEL = 1, 2, 3, 6, 7
+BEYOND_ROOM = b"\4"  # the tag of the rejection `OverCap`
 
 
 def transactions_count_once_and_only_if_signed(history, tally):
@@ -28,7 +44,8 @@ def transactions_count_once_and_only_if_signed(history, tally):
                 overdrawn = any(order.amount >= 1 << 60 for order in ours.orders)
                 late = ours.deadline_ms is not None and time_ms > ours.deadline_ms
                 is_rejected = outcome.verdict == REJECTED
-                tally.expect(is_rejected == (overdrawn or late), name, "has the verdict", outcome.verdict)
+                capped = is_rejected and outcome.detail[:1] == BEYOND_ROOM  # The check of limits judges this.
+                tally.expect(is_rejected == (overdrawn or late or capped), name, "has the verdict", outcome.verdict)
 
 
 def refusal_due(history, order, time_ms):
@@ -49,9 +66,8 @@ def fates(history):
     for message in history.messages if "done" in history.scenes else ():
         run, body = history.arrival(message.source, message.order.destination, message.sequence)
         due = run and refusal_due(history, message.order, run.block.finality.header.time_ms)
-        if run and not due and message.sequence in run.entry.held:
-            refusal, _ = history.ending(run, message.sequence)  # The check of limits judges its reason.
-            due = refusal and refusal[1]
+        if run and not due and (refusal := history.refusal(run, message.sequence)) and refusal[1] == OVER_CAP:
+            due = OVER_CAP  # The check of limits judges this.
         yield message, run, body, due
 
 
@@ -61,7 +77,7 @@ def messages_arrive_as_sent_and_refusals_are_refunded(history, tally):
         name = f"{source}/{order.destination}/{sequence}"
         if not tally.expect(body == body_bytes(sender, order), name, "did not arrive as it was sent"):
             continue
-        _, reason, refund = history.ending(run, sequence)[0] or (None, None, None)
+        _, reason, refund = history.refusal(run, sequence) or (None, None, None)
         tally.expect(reason == due, name, "met the refusal", reason, "and not", due)
         tally.expect((refund is not None) == bool(due and order.kind == TRANSFER), name, "has the refund", refund)
         if refund is not None:
@@ -71,6 +87,12 @@ def messages_arrive_as_sent_and_refusals_are_refunded(history, tally):
     tally.figures = f"{len(history.messages):,} messages, {refunds} refunds"
 
 
+def is_refund_suspended(history, run, sequence):
+    *_, refund = history.refusal(run, sequence) or [None]
+    back = refund is not None and history.arrival(run.block.finality.header.ledger, run.entry.source, refund)[0]
+    return bool(back) and history.refusal(back, refund) == (refund, SUSPENDED, None)
+
+
 def accounts_and_contracts_hold_what_they_were_sent(history, tally):
     balances, notices, declared = Counter(), defaultdict(list), defaultdict(list)
     for (source, sender, sequence, order), run, _, due in fates(history):
@@ -78,12 +100,19 @@ def accounts_and_contracts_hold_what_they_were_sent(history, tally):
         if order.kind == TRANSFER and not due:
             balances[source, sender, order.asset] -= order.amount
             balances[*recipient, order.asset] += order.amount
+        elif order.kind == TRANSFER and is_refund_suspended(history, run, sequence):
+            balances[source, sender, order.asset] -= order.amount
         elif order.kind == NOTICE and run and not due:
             notices[recipient].append((run.block.finality.header.height, source, sequence, body_bytes(sender, order)))
         elif order.kind == CALL and not due:
             declared[order.destination, pack(">H", source)].append(int.from_bytes(order.data[1:9], "big"))
     if "done" not in history.scenes:
         return
+    for ledger, chain in history.chains.items():
+        for entry in (entry for block in chain for entry in block.entries if isinstance(entry, LimitsChanged)):
+            if entry.kind == PAY_OUT:
+                asset, account, amount = entry.detail
+                balances[ledger, account, asset] += amount
     for _, node, ledger, request, reply in history.at_rest("Account"):
         due = [balances[ledger, request.account, asset] for asset in range(history.genesis.assets)]
         tally.expect(list(reply.balances) == due, node, "gives account", request.account, reply.balances, "not", due)
@@ -103,7 +132,7 @@ def accounts_and_contracts_hold_what_they_were_sent(history, tally):
 
 
 def value_is_conserved(history, tally):
-    """Every account of every ledger, with nothing in flight. The checker's forgeries are notices, and mint nothing."""
+    """Every account of every ledger, with nothing in flight or in suspense. The checker's forgeries mint nothing."""
     genesis, pages = history.genesis, [answer.reply.balances for answer in history.at_rest("Balances")]
     minted = genesis.opening_balance * sum(ledger.accounts for ledger in genesis.ledgers)
     for asset in range(genesis.assets) if "done" in history.scenes else ():

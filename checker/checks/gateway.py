@@ -57,7 +57,7 @@ def check_message_receipt(history, tally, told, run):
     refusals = [(number, None if refund is None else f"{back}/{refund}") for number, _, refund in entry.refusals]
     told = told and told | dict(refusals=[(refusal["sequence"], refusal["refund"]) for refusal in told["refusals"]])
     true = dict(source=entry.source, destination=header.ledger, start=entry.start, end=entry.end, refusals=refusals)
-    check_receipt(history, tally, name, told, true | dict(held=list(entry.held)), entry, header)
+    check_receipt(history, tally, name, told, true, entry, header)
 
 
 def sending_again_gives_the_same_receipt(history, tally):

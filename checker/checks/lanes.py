@@ -10,7 +10,6 @@ from ..formats import (
     Frozen,
     LimitsChanged,
     Outcome,
-    Resolved,
     bodies,
     checkpoint_of,
     digest,
@@ -65,7 +64,7 @@ def lanes_apply_once_and_in_order(history, tally):
 
 
 def numbers_are_dealt_in_order(history, tally, source):
-    """A block's orders, refunds, replies and rate limits take exactly the numbers by which its lanes grew."""
+    """A block's orders, refunds, replies and announcements take exactly the numbers by which its lanes grew."""
     sizes = [0] * len(history.ledgers)
     for block in history.chains[source]:
         spans, header = [], block.finality.header
@@ -75,8 +74,6 @@ def numbers_are_dealt_in_order(history, tally, source):
             elif isinstance(entry, Applied):
                 spans += [(entry.source, refund, refund + 1) for *_, refund in entry.refusals if refund is not None]
                 spans += [(destination, number, number + 1) for *_, destination, number in entry.replies]
-            elif isinstance(entry, Resolved) and entry.refused and (refund := entry.refused[2]) is not None:
-                spans.append((entry.source, refund, refund + 1))
             elif isinstance(entry, LimitsChanged) and entry.kind == SET:
                 number = max([sizes[entry.source], *(end for to, _, end in spans if to == entry.source)])
                 spans.append((entry.source, number, number + 1))

@@ -1,33 +1,34 @@
-"""The rules of docs/limits.md, replayed over every message of each lane for which governors gave an order.
+"""The rules of docs/limits.md, replayed at both ends of each lane for which governors gave an order.
 
-No play comes near the default cap or the rate limit, so only a cap that governors set may hold a transfer.
+No play comes near the default cap, so only a cap that governors set may stop a transfer or a refund.
 """
 
 from collections import Counter, defaultdict
 from itertools import islice
 from math import inf
-from struct import pack
+from struct import pack, unpack
 
 from ..formats import (
     ACCEPTED,
-    CANCEL,
+    OVER_CAP,
     PAUSE,
+    PAY_OUT,
     REFUND,
+    REJECTED,
     RESUME,
     SET,
+    SUSPENDED,
     TRANSFER,
     Applied,
     LimitsChanged,
     Outcome,
-    Resolved,
     bodies,
-    digest,
     read,
 )  # fmt: skip
-from .books import EXPIRED
+from .books import BEYOND_ROOM
 from .gateway import answers
 
-CANCELLED = 8
+ANNOUNCEMENT = 5
 
 
 def messages(history, source, destination):
@@ -37,88 +38,98 @@ def messages(history, source, destination):
     return {number: body for part in parts for number, body in part}
 
 
-class Lane:
-    """What a destination must know of one source's value."""
+class Stake:
+    """What one ledger must know of the value that it exchanges with another."""
 
-    def __init__(self, history, tally, source, destination):
-        self.tally, self.source, self.destination = tally, source, destination
-        self.inbound, self.outbound = messages(history, source, destination), messages(history, destination, source)
-        self.positions, self.caps, self.held = Counter(), defaultdict(lambda: inf), defaultdict(list)
-        self.paused, self.cancelled, self.endings = False, range(0), Counter()
-        for block in history.chains[destination]:
-            for entry in block.entries:
-                self.take(entry, block.finality.header.time_ms)
+    def __init__(self, history, tally, ledger, other):
+        self.history, self.tally, self.ledger, self.other = history, tally, ledger, other
+        self.inbound, self.outbound = messages(history, other, ledger), messages(history, ledger, other)
+        self.positions, self.suspense, self.unreturned = Counter(), Counter(), Counter()
+        self.caps, self.announced = defaultdict(lambda: inf), defaultdict(lambda: inf)
+        self.paused, self.seen = False, Counter()
+        for entry in (entry for block in history.chains[ledger] for entry in block.entries):
+            if isinstance(entry, Outcome):
+                self.send(entry)
+            elif isinstance(entry, Applied) and entry.source == other:
+                self.apply(entry)
+            elif isinstance(entry, LimitsChanged) and entry.source == other:
+                self.govern(entry)
 
-    def expect(self, condition, sequence, *complaint):
-        return self.tally.expect(condition, f"{self.source}/{self.destination}/{sequence}", *complaint)
+    def expect(self, condition, *complaint):
+        return self.tally.expect(condition, f"ledger {self.ledger}, about ledger {self.other}:", *complaint)
 
-    def take(self, entry, time_ms):
-        if isinstance(entry, Outcome) and entry.verdict == ACCEPTED:
-            for number in (n for to, start, end in entry.detail if to == self.source for n in range(start, end)):
+    def room(self, asset):
+        """The announced cap, less what was sent and not refunded, plus the transfers that were credited."""
+        return max(0, self.announced[asset] - self.unreturned[asset])
+
+    def send(self, outcome):
+        if outcome.verdict == ACCEPTED:
+            for number in (n for to, start, end in outcome.detail if to == self.other for n in range(start, end)):
                 if (body := read("body", self.outbound[number])).kind == TRANSFER:
+                    self.expect(body.amount <= self.room(body.asset), "it sent", number, "beyond its room")
                     self.positions[body.asset] -= body.amount
-        elif isinstance(entry, Applied) and entry.source == self.source:
-            self.apply(entry)
-        elif isinstance(entry, Resolved) and entry.source == self.source:
-            self.resolve(entry, time_ms)
-        elif isinstance(entry, LimitsChanged) and entry.source == self.source:
-            self.paused = {PAUSE: True, RESUME: False}.get(entry.kind, self.paused)
-            if entry.kind == SET:
-                self.caps[entry.detail[0]] = entry.detail[1]
-            elif entry.kind == CANCEL:
-                self.cancelled = range(*entry.detail)
-
-    def fits(self, body):
-        return self.positions[body.asset] + body.amount <= self.caps[body.asset]
+                    self.unreturned[body.asset] += body.amount
+        elif outcome.verdict == REJECTED and outcome.detail[:1] == BEYOND_ROOM:
+            destination, asset, room = unpack(">HHQ", outcome.detail[1:])
+            if destination == self.other:
+                self.expect(room == self.room(asset), "it gave a room of", room, "and not", self.room(asset))
+                self.seen["rejected"] += 1
+                if data := self.history.sent.get(outcome.id):
+                    orders = [it for it in read("transaction", data).orders if it.destination == destination]
+                    asked = sum(order.amount for order in orders if order.asset == asset)
+                    self.expect(asked > room, "it rejected", asked, "with room for", room)
 
     def apply(self, entry):
-        self.expect(not self.paused, entry.start, "was applied during a pause")
-        refused = {sequence for sequence, *_ in entry.refusals}
+        self.expect(not self.paused, "it applied", entry.start, "during a pause")
+        reasons = {sequence: (reason, refund) for sequence, reason, refund in entry.refusals}
         for sequence in range(entry.start, entry.end):
-            body = read("body", self.inbound[sequence])
-            has_value = body.kind in (TRANSFER, REFUND) and sequence not in refused
-            due = has_value and bool(self.held[body.asset] or not self.fits(body))
-            self.expect((sequence in entry.held) == due, sequence, "was not held" if due else "was held")
-            if sequence in entry.held:
-                self.held[body.asset].append(sequence)
-            elif has_value:
-                self.positions[body.asset] += body.amount
+            body, (reason, refund) = read("body", self.inbound[sequence]), reasons.get(sequence, (None, None))
+            if body.kind == ANNOUNCEMENT and body.data[0] == 0:
+                self.announced[int.from_bytes(body.data[1:3], "big")] = int.from_bytes(body.data[3:], "big")
+            if body.kind != REFUND and (body.kind != TRANSFER or reason not in (None, OVER_CAP)):
+                continue
+            fits = self.positions[body.asset] + body.amount <= self.caps[body.asset]
+            due = None if fits else SUSPENDED if body.kind == REFUND else OVER_CAP
+            self.expect(reason == due, "it gave", sequence, "the reason", reason, "and not", due)
+            self.seen[reason] += 1
+            if reason == OVER_CAP:
+                owed = pack(">QBBQHQ", body.sender, 0, REFUND, sequence, body.asset, body.amount)
+                self.expect(self.outbound.get(refund, b"")[8:] == owed, "it did not refund", sequence, "in full")
+            else:
+                (self.suspense if reason else self.positions)[body.asset] += body.amount
+                self.unreturned[body.asset] -= body.amount
 
-    def resolve(self, entry, time_ms):
-        sequence, data = entry.sequence, self.inbound[entry.sequence]
-        body, leaf = read("body", data), digest(b"\0" + pack(">HHQ", self.source, self.destination, sequence) + data)
-        waiting, (_, reason, refund) = self.held[body.asset], entry.refused or (None, None, None)
-        if not self.expect(sequence in waiting and entry.leaf == leaf, sequence, "was resolved, and was not held"):
-            return
-        if reason == CANCELLED:
-            self.expect(sequence in self.cancelled and body.kind == TRANSFER, sequence, "was cancelled by no order")
-        else:
-            self.expect(sequence == waiting[0] and not self.paused, sequence, "was released out of turn")
-            expired = body.expires_ms is not None and time_ms > body.expires_ms
-            self.expect(reason == (EXPIRED if expired else None), sequence, "ended with the reason", reason)
-        if reason is None:
-            self.expect(self.fits(body), sequence, "was credited beyond the cap")
-            self.positions[body.asset] += body.amount
-        else:
-            owed = pack(">QBBQHQ", body.sender, 0, REFUND, sequence, body.asset, body.amount)
-            self.expect(self.outbound.get(refund, b"")[8:] == owed, sequence, "was not refunded in full")
-        waiting.remove(sequence)
-        self.endings[reason] += 1
+    def govern(self, entry):
+        self.paused = {PAUSE: True, RESUME: False}.get(entry.kind, self.paused)
+        if entry.kind == SET:
+            self.caps[entry.detail[0]] = entry.detail[1]
+        elif entry.kind == PAY_OUT:
+            asset, _, amount = entry.detail
+            self.expect(amount <= self.suspense[asset], "it paid out", amount, "of", self.suspense[asset])
+            self.suspense[asset] -= amount
+            self.positions[asset] += amount
+
+    def check_report(self, told):
+        lane = next(it for it in told["lanes"] if (it["source"], it["destination"]) == (self.other, self.ledger))
+        for asset, it in enumerate(lane["assets"]):
+            due = self.positions[asset], self.suspense[asset]
+            self.expect((it["position"], it["suspense"]) == due, "the gateway gives", it, "and not", due)
 
 
 def a_lane_keeps_to_its_cap_and_its_pause(history, tally):
-    entries = ((ledger, e) for ledger, chain in history.chains.items() for block in chain for e in block.entries)
+    entries = [(ledger, e) for ledger, chain in history.chains.items() for block in chain for e in block.entries]
     governed = {(entry.source, ledger) for ledger, entry in entries if isinstance(entry, LimitsChanged)}
-    for (source, destination), runs in history.arrivals.items():
-        if any(run.entry.held for run in runs):
-            tally.expect((source, destination) in governed, f"lane {source}/{destination} held a transfer for no limit")
+    for ledger, entry in entries:
+        if isinstance(entry, Applied) and any(reason in (OVER_CAP, SUSPENDED) for _, reason, _ in entry.refusals):
+            tally.expect((entry.source, ledger) in governed, f"lane {entry.source}/{ledger} met a cap that nobody set")
+        elif isinstance(entry, Outcome) and entry.verdict == REJECTED and entry.detail[:1] == BEYOND_ROOM:
+            lane = ledger, int.from_bytes(entry.detail[1:3], "big")
+            tally.expect(lane in governed, "lane", lane, "had no room under a cap that nobody set")
     for source, destination in governed if "done" in history.scenes else ():
-        lane, name = Lane(history, tally, source, destination), f"lane {source}/{destination}"
-        tally.expect(not any(lane.held.values()), name, "still holds transfers that its cap allows")
-        tally.expect(lane.endings[None] and lane.endings[CANCELLED], name, "ended its holds only so:", lane.endings)
+        receiver, sender = Stake(history, tally, destination, source), Stake(history, tally, source, destination)
+        counts = sender.seen["rejected"], receiver.seen[OVER_CAP], receiver.seen[SUSPENDED]
+        tally.figures = "{:,} rejected by the source, {:,} refused, {:,} refunds suspended".format(*counts)
+        receiver.expect(all(counts), "the play showed only", tally.figures)
         for answer in answers(history, tally, "limits"):
-            told = next(it for it in answer.told["lanes"] if (it["source"], it["destination"]) == (source, destination))
-            for asset, it in enumerate(told["assets"]):
-                tally.expect(it["position"] == lane.positions[asset], name, "has", it, "and not", lane.positions[asset])
-        credited, cancelled, expired = (lane.endings[reason] for reason in (None, CANCELLED, EXPIRED))
-        tally.figures = f"of those held, {credited:,} credited, {cancelled:,} cancelled, {expired} expired"
+            receiver.check_report(answer.told)
+            sender.check_report(answer.told)

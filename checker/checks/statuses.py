@@ -111,14 +111,14 @@ def a_messages_stages_are_its_blocks(history, tally):
         first = run and acknowledgement(history, *answer.subject, applied.height)
         if not tally.expect(first, name, "was not applied and acknowledged"):
             continue
-        refusal, settled = history.ending(run, sequence)
+        refusal = history.refusal(run, sequence)
         stage = "refused" if refusal else "applied"
         due = [submitted(history, answer, id, header, heard[source])] if id else []
         due += [step("final", header), certified(history, answer, header, run, heard[destination])]
-        due += [step("held", applied)] * (sequence in run.entry.held)
-        due += [step(stage, settled), step("acknowledged", first)]
+        due += [step(stage, applied), step("acknowledged", first)]
         if refusal and refusal[2] is not None and (back := history.arrival(destination, source, refusal[2])[0]):
-            due.append(step(stage := "refunded", history.ending(back, refusal[2])[1]))
+            stage = "suspended" if history.refusal(back, refusal[2]) else "refunded"
+            due.append(step(stage, back.block.finality.header))
         true = dict(message=name, transaction=id and id.hex(), stage=stage, acknowledged=True)
         for field, value in (true | dict(body=body_as_told(source, destination, body))).items():
             tally.expect(status[field] == value, name, f"has the {field}", status[field], "and not", value)

@@ -9,4 +9,4 @@ with Client(url, reported_genesis(url)) as client:
     print(client.wait(message))  # ledger 1's signed receipt for these very bytes
     print(client.read(message))  # read from a proof that the committee certified
     for outcome in client.follow(source=0, destination=1, start=message.id.sequence):
-        print(outcome.message, outcome.refused or ("held" if outcome.held else "applied"))
+        print(outcome.message, outcome.refused or "applied")

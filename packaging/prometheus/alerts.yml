@@ -29,11 +29,11 @@ groups:
         annotations:
           summary: A lane from ledger {{ $labels.source }} is paused. `tidewater limits` says why.
 
-      - alert: TransfersHeld
-        expr: max by (source, asset) (tidewater_lane_held) > 0
+      - alert: RefundsSuspended
+        expr: max by (source, asset) (tidewater_lane_suspense - min_over_time(tidewater_lane_suspense[1h])) > 0
         labels: {severity: page}
         annotations:
-          summary: A limit holds transfers from ledger {{ $labels.source }}, which may be captured. See `tidewater limits`.
+          summary: Refunds from ledger {{ $labels.source }} went to the suspense account. They are forged, or are owed to their senders. See `tidewater limits`.
 
       - alert: PositionNearCap
         expr: max by (source, asset) (tidewater_lane_position / tidewater_lane_position_cap) > 0.8

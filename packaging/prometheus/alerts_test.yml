@@ -27,17 +27,17 @@ tests:
         eval_time: 2m
         exp_samples: [{labels: '{alertname="LaneLate",destination="5"}', value: 1}]
 
-  - name: a position warns as it nears its cap, and the first held transfer pages
+  - name: a position warns as it nears its cap, and the first refund in suspense pages
     interval: 1m
     input_series:
       - {series: tidewater_quorum_margin, values: 13x5}
       - {series: 'tidewater_lane_position{source="0",asset="1"}', values: 10 90 90 90 100 100}
       - {series: 'tidewater_lane_position_cap{source="0",asset="1"}', values: 100x5}
-      - {series: 'tidewater_lane_held{source="0",asset="1"}', values: 0 0 0 0 3 3}
+      - {series: 'tidewater_lane_suspense{source="0",asset="1"}', values: 0 0 0 0 3 3}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 3m
         exp_samples: [{labels: '{alertname="PositionNearCap"}', value: 1}]
       - expr: count by (alertname) (ALERTS{alertstate="firing", severity="page"})
         eval_time: 4m
-        exp_samples: [{labels: '{alertname="TransfersHeld"}', value: 1}]
+        exp_samples: [{labels: '{alertname="RefundsSuspended"}', value: 1}]

@@ -232,20 +232,26 @@ def test_both_verifiers_accept_a_proof_that_crosses_a_handover(
     assert network.command("verify ours.proof")["network"] == client.genesis.network.hex()
 
 
-def test_a_held_transfer_is_not_called_applied_until_it_is_released(
+def test_a_cap_refuses_a_transfer_and_a_refund_over_it_is_proved_to_be_in_suspense(
     network: Network, client: Client, alice: Account
 ) -> None:
-    governors = "--key faucet/governor-1-0.key --key faucet/governor-1-1.key"
-    network.command(f"limits set 0/1 --asset 3 --cap 10 {governors}")
-    released, cancelled = (client.send(alice, 1, 2, Transfer(3, amount)) for amount in (20, 900))
-    assert client.wait(released).held and client.wait(cancelled).held
-    assert client.reported_status(released).stage == "held"
-    assert client.proof(released).verify(client.genesis).outcome == "held, outcome not shown"
+    def govern(ledger: int, order: str) -> None:
+        keys = (f"--key faucet/governor-{ledger}-{index}.key" for index in range(2))
+        network.command(f"limits {order} {' '.join(keys)}")
 
-    network.command(f"limits cancel 0/1 {cancelled.id.sequence} {governors}")
-    outcome = client.wait_while_held(cancelled)
-    assert outcome.refused == "Cancelled" and outcome.refund and not outcome.held
-    network.command(f"limits set 0/1 --asset 3 --cap 1000000 {governors}")
-    outcome = client.wait_while_held(released)
-    assert (outcome.held, outcome.refused) == (False, None) and client.wait(released) == outcome
-    assert client.proof(released).verify(client.genesis).outcome == "delivered"
+    # Ledger 0 gains a position with ledger 1, and then lowers its cap below that.
+    network.command("send transfer --from 1/5 --to 0/5 --asset 3 --amount 5000 --wait")
+    govern(0, "set 1/0 --asset 3 --cap 0")
+    govern(1, "set 0/1 --asset 3 --cap 0")
+
+    astray = client.send(alice, 1, 1 << 40, Transfer(3, 20))
+    outcome = client.wait(astray)
+    assert outcome.refused == "UnknownRecipient" and outcome.refund
+    assert client.wait(outcome.refund).refused == "Suspended"
+    assert client.reported_status(astray).stage == "suspended"
+    assert client.proof(astray).verify(client.genesis).outcome == "failed, refund in suspense"
+
+    with pytest.raises(NotSent, match="OverCap"):
+        client.send(alice, 1, 2, Transfer(3, 5001))
+    for ledger in range(2):
+        govern(ledger, f"set {1 - ledger}/{ledger} --asset 3 --cap 1000000")

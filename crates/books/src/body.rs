@@ -1,7 +1,7 @@
 //! What a message says. A body is read in place, without allocating, and any bytes at all may
 //! arrive as one: a committee that has been bought can certify anything.
 
-use tidewater_proof::{Encode, MAX_BODY, Rate, Sequence};
+use tidewater_proof::{Announcement, Encode, MAX_BODY, Sequence};
 
 use crate::{AccountId, Asset};
 
@@ -35,8 +35,8 @@ pub enum Content<'a> {
     Refund { of: Sequence, asset: Asset, amount: u64 },
     /// Answers message `of` on the reverse lane. It is a notice, and to a contract also a call.
     Reply { of: Sequence, fuel: u32, hops: u8, data: &'a [u8] },
-    /// Announces the rate limit that its sender's governors have set on the reverse lane.
-    RateLimit { asset: Asset, rate: Rate },
+    /// Announces a limit that its sender's governors have set on the reverse lane.
+    Announcement(Announcement),
 }
 
 impl<'a> Body<'a> {
@@ -65,7 +65,7 @@ impl Encode for Body<'_> {
             Content::Call { fuel, hops, .. } => (2u8, fuel, hops).encode(out),
             Content::Refund { of, asset, amount } => (3u8, of, asset, amount).encode(out),
             Content::Reply { of, fuel, hops, .. } => (4u8, of, fuel, hops).encode(out),
-            Content::RateLimit { asset, rate } => (5u8, asset, rate).encode(out),
+            Content::Announcement(announcement) => (5u8, announcement).encode(out),
         }
         out.extend_from_slice(self.content.data());
     }
@@ -84,7 +84,7 @@ impl<'a> Content<'a> {
             | Self::Notice { text: data }
             | Self::Call { input: data, .. }
             | Self::Reply { data, .. } => data,
-            Self::Refund { .. } | Self::RateLimit { .. } => &[],
+            Self::Refund { .. } | Self::Announcement(_) => &[],
         }
     }
 }
@@ -107,9 +107,17 @@ impl<'a> Fields<'a> {
                 Content::Reply { of, fuel, hops, data: self.0 }
             }
             5 => {
-                let (asset, amount) = (self.asset()?, u128::from_be_bytes(self.take()?));
-                let rate = Rate { amount, period_ms: self.u32()? };
-                self.0.is_empty().then_some(Content::RateLimit { asset, rate })?
+                let announcement = self.announcement()?;
+                self.0.is_empty().then_some(Content::Announcement(announcement))?
+            }
+            _ => return None,
+        })
+    }
+
+    fn announcement(&mut self) -> Option<Announcement> {
+        Some(match self.u8()? {
+            0 => {
+                Announcement::Cap { asset: self.asset()?.0, cap: u128::from_be_bytes(self.take()?) }
             }
             _ => return None,
         })

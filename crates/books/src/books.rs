@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use tidewater_proof::{
-    Digest, Encode, Epoch, Era, Frontier, Header, Height, LedgerId, LightClient, MessageId, Pause,
-    Run, TreeHead, VerifyingKey, canonical,
+    Digest, Encode, Epoch, Era, Frontier, Header, Height, LedgerId, LightClient, LimitOrder,
+    MessageId, Pause, Refusal, Run, TreeHead, VerifyingKey, canonical,
 };
 
 use crate::accounts::Accounts;
@@ -219,9 +219,14 @@ impl Books {
         &self.trust
     }
 
-    /// The positions, caps, rate limits and held transfers.
+    /// The positions, caps and suspense accounts.
     pub fn limits(&self) -> &Limits {
         &self.limits
+    }
+
+    /// Whether the next block would execute `order`. False if it is the one last executed.
+    pub fn check_limit_order(&self, order: &LimitOrder) -> Result<bool, Refusal> {
+        execution::check_limit_order(&self.limits, &self.accounts, order, &self.charter.genesis)
     }
 
     /// Why the lane from `source` is paused, if it is.
@@ -236,9 +241,8 @@ impl Books {
             self.limits.inbound(source).map(|lane| LaneSummary {
                 source,
                 pause: self.pause(source),
-                max_held: lane.max_held(),
                 next_order: lane.next_order(),
-                assets: lane.assets().iter().map(Into::into).collect(),
+                assets: lane.assets().to_vec(),
             })
         };
         self.charter.genesis.ledger_ids().filter_map(summary).collect()

@@ -61,8 +61,6 @@ pub enum Entry {
         /// How many messages, in all.
         count: u64,
     },
-    /// A held transfer was released, or failed.
-    Resolved(Resolution),
     /// This ledger's governors changed its limits on the lane from `source`.
     LimitsChanged {
         /// The ledger that sends on the lane.
@@ -82,8 +80,7 @@ canonical!(enum Entry {
     4 => Convicted { source, evidence },
     5 => Frozen { source },
     6 => Acknowledged { source, certified, count },
-    7 => Resolved(resolution),
-    8 => LimitsChanged { source, number, change },
+    7 => LimitsChanged { source, number, change },
 });
 
 /// How a transaction ended.
@@ -133,7 +130,7 @@ impl Verdict {
     }
 }
 
-/// What became of consecutive inbound messages. All that are neither refused nor held succeeded.
+/// What became of consecutive inbound messages. All that are not refused succeeded.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Applied {
     /// The ledger that sent them.
@@ -148,11 +145,9 @@ pub struct Applied {
     pub refusals: Vec<Refused>,
     /// Each call that made its contract send a message, and that message, in ascending order.
     pub replies: Vec<(Sequence, MessageId)>,
-    /// The transfers and refunds that a limit holds, in ascending order.
-    pub held: Vec<Sequence>,
 }
 
-canonical!(struct Applied { source, sequences, certified, head, refusals, replies, held });
+canonical!(struct Applied { source, sequences, certified, head, refusals, replies });
 
 impl Applied {
     /// Whether `delivery`, if it proves itself, holds these very messages to `destination`.
@@ -168,14 +163,10 @@ impl Applied {
 
     /// The outcome of message `sequence`, which is one of these.
     pub fn outcome(&self, sequence: Sequence) -> Outcome {
-        match self.refusal(sequence) {
-            Some(refused) => Outcome::Failed(*refused),
-            None if self.held.binary_search(&sequence).is_ok() => Outcome::Held,
-            None => Outcome::Delivered,
-        }
+        self.refusal(sequence).map_or(Outcome::Delivered, |refused| Outcome::Failed(*refused))
     }
 
-    /// Why message `sequence` was refused, if it was. If not, it may still be held.
+    /// Why message `sequence` was refused, if it was.
     pub fn refusal(&self, sequence: Sequence) -> Option<&Refused> {
         let found = self.refusals.binary_search_by_key(&sequence, |refused| refused.sequence);
         self.refusals.get(found.ok()?)
@@ -206,30 +197,6 @@ canonical!(struct Refused { sequence, reason, refund });
 pub enum Outcome {
     /// It had its effect.
     Delivered,
-    /// It exceeded a limit and has not been credited. A later [`Resolution`] says how it ended.
-    Held,
     /// It had no effect.
     Failed(Refused),
-}
-
-/// How a held transfer ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Resolution {
-    /// The ledger that sent it.
-    pub source: LedgerId,
-    /// Its number.
-    pub sequence: Sequence,
-    /// The leaf hash of its message, which binds this entry to those very bytes.
-    pub leaf: Digest,
-    /// Why it failed. If this is absent, it was released and credited.
-    pub refused: Option<Refused>,
-}
-
-canonical!(struct Resolution { source, sequence, leaf, refused });
-
-impl Resolution {
-    /// The transfer's final outcome.
-    pub fn outcome(&self) -> Outcome {
-        self.refused.map_or(Outcome::Delivered, Outcome::Failed)
-    }
 }

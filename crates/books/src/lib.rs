@@ -40,7 +40,7 @@ pub use books::{Account, Books, Executed};
 pub use charter::{Charter, SnapshotPace};
 pub use contracts::{Contract, InvalidContract, MAX_CODE, MAX_FUEL, assemble, deploy_fuel};
 pub use cost::{Cost, MAX_TRANSACTION_FUEL};
-pub use entry::{Applied, Entry, Outcome, Refused, Resolution, Span, Verdict};
+pub use entry::{Applied, Entry, Outcome, Refused, Span, Verdict};
 pub use execution::MAX_SUBMISSIONS;
 pub use ids::{AccountId, Asset};
 pub use nonces::MAX_GAPS;

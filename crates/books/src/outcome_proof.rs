@@ -11,7 +11,7 @@ use tidewater_proof::{
 
 use crate::{Body, Content, Entry, Outcome, Reason, Receipt};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// Why a proof of an outcome proves nothing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -23,7 +23,7 @@ pub enum OutcomeError {
     #[error("the receipt does not cover message {0}")]
     WrongEntry(MessageId),
     /// The refund does not return this message's value to its sender.
-    #[error("message {0} is not this message's refund, or was not credited")]
+    #[error("message {0} is not this message's refund, or was refused")]
     WrongRefund(MessageId),
 }
 
@@ -34,48 +34,33 @@ pub struct BoundReceipt {
     pub excerpt: Excerpt,
     /// The receipt of the block that applied its number.
     pub receipt: Receipt,
-    /// If that block held it, the receipt of its later release or failure.
-    pub resolution: Option<Receipt>,
 }
 
-canonical!(struct BoundReceipt { excerpt, receipt, resolution });
+canonical!(struct BoundReceipt { excerpt, receipt });
 
 impl BoundReceipt {
     /// The message, and what its destination did with it.
     pub fn verify(&self, genesis: &Genesis) -> Result<(Message, Outcome), OutcomeError> {
-        for receipt in [&self.receipt].into_iter().chain(&self.resolution) {
-            receipt.verify(genesis)?;
-        }
+        self.receipt.verify(genesis)?;
         self.outcome()
     }
 
-    /// The same, for a caller that has verified the receipts themselves.
+    /// The same, for a caller that has verified the receipt itself.
     pub fn outcome(&self) -> Result<(Message, Outcome), OutcomeError> {
         let message = self.excerpt.only_message().map_err(Refusal::from)?;
-        let (id @ MessageId { lane, sequence }, leaf) = (message.id, message.leaf_hash());
-        let is_destinations = |it: &Receipt| it.finality.header.ledger == lane.destination;
+        let id @ MessageId { lane, sequence } = message.id;
 
         // The receipt is the destination's, and covers the message's number.
         let Entry::Applied(applied) = &self.receipt.entry else {
             return Err(OutcomeError::WrongEntry(id));
         };
         let covers = applied.source == lane.source && applied.sequences.contains(&sequence);
-        if !is_destinations(&self.receipt) || !covers {
+        if self.receipt.finality.header.ledger != lane.destination || !covers {
             return Err(OutcomeError::WrongEntry(id));
         }
         // These bytes had that number in the tree from which the destination applied it.
         self.excerpt.verify(&applied.head)?;
-
-        // A resolution names the leaf of the held message, which binds its lane, number and bytes.
-        match (applied.outcome(sequence), &self.resolution) {
-            (outcome, None) => Ok((message, outcome)),
-            (Outcome::Held, Some(later @ Receipt { entry: Entry::Resolved(resolved), .. }))
-                if is_destinations(later) && resolved.leaf == leaf =>
-            {
-                Ok((message, resolved.outcome()))
-            }
-            _ => Err(OutcomeError::WrongEntry(id)),
-        }
+        Ok((message, applied.outcome(sequence)))
     }
 }
 
@@ -86,12 +71,12 @@ pub enum ProvenOutcome {
     Delivered,
     /// It had no effect, and its value is back with its sender.
     Refunded(Reason),
+    /// It had no effect, and its refund went to the source's suspense account.
+    RefundSuspended(Reason),
     /// It had no effect, and its refund was sent. The proof does not show that it arrived.
     RefundNotShown(Reason),
     /// It had no effect, and carried no value.
     Failed(Reason),
-    /// A limit of its destination held it. The proof does not show how that ended.
-    Held,
     /// It was sent. The proof shows nothing more.
     Sent,
 }
@@ -101,9 +86,9 @@ impl std::fmt::Display for ProvenOutcome {
         f.write_str(match self {
             Self::Delivered => "delivered",
             Self::Refunded(_) => "failed and refunded",
+            Self::RefundSuspended(_) => "failed, refund in suspense",
             Self::RefundNotShown(_) => "failed, refund not shown",
             Self::Failed(_) => "failed, nothing to refund",
-            Self::Held => "held, outcome not shown",
             Self::Sent => "sent, outcome not shown",
         })
     }
@@ -113,7 +98,10 @@ impl ProvenOutcome {
     /// Why the message failed, if it did.
     pub fn reason(self) -> Option<Reason> {
         match self {
-            Self::Refunded(why) | Self::RefundNotShown(why) | Self::Failed(why) => Some(why),
+            Self::Refunded(why)
+            | Self::RefundSuspended(why)
+            | Self::RefundNotShown(why)
+            | Self::Failed(why) => Some(why),
             _ => None,
         }
     }
@@ -136,9 +124,7 @@ pub enum OutcomeProof {
         certified: MessageProof,
         /// The destination's receipt.
         receipt: Receipt,
-        /// If the message was held, the receipt of its release or failure.
-        resolution: Option<Receipt>,
-        /// If a transfer failed and its refund has been credited, the source's receipt for that.
+        /// If a transfer failed and its refund has arrived, the source's receipt for that.
         refund: Option<BoundReceipt>,
     },
     /// The committee certified the message. `tidewater proof --aggregate` writes this.
@@ -180,12 +166,11 @@ impl OutcomeProof {
                 let attester = Attester::Committee(certified);
                 Ok(VerifiedOutcome { message, outcome: ProvenOutcome::Sent, attester })
             }
-            Self::Settled { certified, receipt, resolution, refund } => {
+            Self::Settled { certified, receipt, refund } => {
                 let attester = Attester::Committee(certified.verify(genesis)?.1);
                 let bound = BoundReceipt {
                     excerpt: certified.delivery.excerpt.clone(),
                     receipt: receipt.clone(),
-                    resolution: resolution.clone(),
                 };
                 let (message, outcome) = bound.verify(genesis)?;
                 let outcome = with_refund(&message, outcome, refund.as_ref(), genesis)?;
@@ -204,23 +189,24 @@ fn with_refund(
     let Some(refund) = refund else {
         return Ok(match outcome {
             Outcome::Delivered => ProvenOutcome::Delivered,
-            Outcome::Held => ProvenOutcome::Held,
             Outcome::Failed(it) if it.refund.is_some() => ProvenOutcome::RefundNotShown(it.reason),
             Outcome::Failed(it) => ProvenOutcome::Failed(it.reason),
         });
     };
-    match (outcome, refund.verify(genesis)?) {
-        // The refund was credited. It has the number that the destination gave it, and the bytes
-        // that return this message's value to its sender.
-        (Outcome::Failed(refused), (returned, Outcome::Delivered))
-            if returned.id.lane == message.id.lane.reverse()
-                && refused.refund == Some(returned.id.sequence)
-                && refund_of(message)
-                    .is_some_and(|due| Body::parse(&returned.body) == Some(due)) =>
-        {
-            Ok(ProvenOutcome::Refunded(refused.reason))
+    let (returned, arrival) = refund.verify(genesis)?;
+    let wrong = OutcomeError::WrongRefund(returned.id);
+    let Outcome::Failed(refused) = outcome else { return Err(wrong) };
+    // The refund has the number that the destination gave it, and the bytes that return this
+    // message's value to its sender.
+    let is_due = returned.id.lane == message.id.lane.reverse()
+        && refused.refund == Some(returned.id.sequence)
+        && refund_of(message).is_some_and(|due| Body::parse(&returned.body) == Some(due));
+    match arrival {
+        Outcome::Delivered if is_due => Ok(ProvenOutcome::Refunded(refused.reason)),
+        Outcome::Failed(it) if is_due && it.reason == Reason::Suspended => {
+            Ok(ProvenOutcome::RefundSuspended(refused.reason))
         }
-        (_, (returned, _)) => Err(OutcomeError::WrongRefund(returned.id)),
+        _ => Err(wrong),
     }
 }
 
@@ -236,9 +222,8 @@ impl Encode for OutcomeProof {
         VERSION.encode(out);
         match self {
             Self::Sent { finality, excerpt } => (0u8, finality, excerpt).encode(out),
-            Self::Settled { certified, receipt, resolution, refund } => {
-                (1u8, certified, receipt).encode(out);
-                (resolution, refund).encode(out);
+            Self::Settled { certified, receipt, refund } => {
+                (1u8, certified, receipt, refund).encode(out);
             }
             Self::Certified(proof) => (2u8, proof).encode(out),
         }
@@ -255,7 +240,6 @@ impl Decode for OutcomeProof {
             1 => Ok(Self::Settled {
                 certified: reader.read()?,
                 receipt: reader.read()?,
-                resolution: reader.read()?,
                 refund: reader.read()?,
             }),
             2 => reader.read().map(Self::Certified),

@@ -52,17 +52,17 @@ pub enum Rejection {
     #[error("this account has deployed no such contract")]
     NotOwner,
     #[error(
-        "the rate limit of ledger {destination} lets this account send only {allowance} of asset \
-         {asset} now: send less, or later, under a new nonce"
+        "the cap of ledger {destination} leaves room for only {room} of asset {asset}: send less \
+         under a new nonce, or wait until value comes back or that ledger's governors raise the cap"
     )]
-    RateLimited { destination: LedgerId, asset: Asset, allowance: u64 },
+    OverCap { destination: LedgerId, asset: Asset, room: u64 },
     #[error("its deadline had passed")]
     DeadlinePassed,
 }
 
 canonical!(enum Rejection {
     0 => Overdraft { asset, balance }, 1 => LaneFull { destination }, 2 => InvalidContract, 3 => NoRoom,
-    4 => RateLimited { destination, asset, allowance }, 5 => OverQuota { needed, free }, 6 => NotOwner,
+    4 => OverCap { destination, asset, room }, 5 => OverQuota { needed, free }, 6 => NotOwner,
     7 => DeadlinePassed,
 });
 
@@ -86,13 +86,15 @@ pub enum Reason {
     Trapped,
     #[error("the contract ran out of fuel")]
     OutOfFuel,
-    #[error("it was held, and the destination's governors cancelled it")]
-    Cancelled,
-    #[error("it was held, and the destination's governors discarded it as a forgery")]
-    Discarded,
+    #[error("the transfer would exceed the destination's cap on its source")]
+    OverCap,
+    #[error(
+        "the refund is over a cap, so it went to the suspense account, which governors pay out"
+    )]
+    Suspended,
 }
 
 canonical!(enum Reason {
     0 => Malformed, 1 => Expired, 2 => UnknownRecipient, 3 => WrongRecipient, 4 => UnknownAsset,
-    5 => Overflow, 6 => Trapped, 7 => OutOfFuel, 8 => Cancelled, 9 => Discarded,
+    5 => Overflow, 6 => Trapped, 7 => OutOfFuel, 8 => OverCap, 9 => Suspended,
 });

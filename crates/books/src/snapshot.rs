@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// The first byte of a snapshot.
-pub const SNAPSHOT_VERSION: u8 = 2;
+pub const SNAPSHOT_VERSION: u8 = 3;
 
 /// What has passed since the last snapshot.
 #[derive(Clone, Copy, Default)]

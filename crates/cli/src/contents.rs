@@ -16,7 +16,7 @@ pub fn described(MessageId { lane, .. }: MessageId, body: Option<&MessageBody>) 
         Kind::Call => "a call",
         Kind::Refund => "a refund",
         Kind::Reply => "a reply",
-        Kind::RateLimit => return "an announcement of a new rate limit".into(),
+        Kind::Announcement => return "an announcement of a new limit".into(),
     });
     words
         .extend(amount.zip(*asset).map(|(amount, asset)| format!(" of {amount} of asset {asset}")));

@@ -13,8 +13,6 @@ pub struct Fate {
     /// The destination's block.
     height: u64,
     time_ms: u64,
-    /// Whether a limit still holds it.
-    held: bool,
     /// Why it had no effect, if it had none.
     refused: Option<String>,
     /// The message that returns a refused transfer's value.
@@ -27,13 +25,10 @@ impl Fate {
     pub fn of(message: MessageId, receipt: &MessageReceipt) -> Self {
         let refusal = receipt.refusal(message.sequence);
         let reply = receipt.replies.iter().find(|it| it.sequence == message.sequence.0);
-        let ended = receipt.resolution.as_ref().map(|it| (it.height, it.time_ms));
-        let (height, time_ms) = ended.unwrap_or((receipt.height, receipt.time_ms));
         Self {
             message,
-            height,
-            time_ms,
-            held: receipt.is_held(message.sequence),
+            height: receipt.height,
+            time_ms: receipt.time_ms,
             refused: refusal.map(|it| it.reason.clone()),
             refund: refusal.and_then(|it| it.refund),
             reply: reply.map(|it| it.reply),
@@ -43,7 +38,6 @@ impl Fate {
     pub fn stage(&self) -> Stage {
         match self.refused {
             Some(_) => Stage::Refused,
-            None if self.held => Stage::Held,
             None => Stage::Applied,
         }
     }
@@ -54,10 +48,6 @@ impl fmt::Display for Fate {
         let (ledger, height) = (self.message.lane.destination, self.height);
         match &self.refused {
             Some(reason) => write!(f, "Ledger {ledger} refused it at height {height}: {reason}."),
-            None if self.held => write!(
-                f,
-                "Ledger {ledger} has held it since height {height}, because of a limit. It may yet arrive: do not send it again."
-            ),
             None => write!(f, "Ledger {ledger} applied it at height {height}."),
         }?;
         self.refund.iter().try_for_each(|id| write!(f, " Its value returns as message {id}."))?;

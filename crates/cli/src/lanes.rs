@@ -39,8 +39,7 @@ fn remarks(lane: &LaneHealth) -> impl Iterator<Item = String> {
     let offence = lane.freeze.as_ref().map(|freeze| format!("frozen: {}", freeze.offence));
     let frozen = offence.or(lane.frozen.then(|| "frozen".into()));
     let states = [frozen, lane.paused.as_ref().map(|_| "paused".into())];
-    let held = (lane.held > 0).then(|| format!("{} held", lane.held));
-    states.into_iter().flatten().chain(held)
+    states.into_iter().flatten()
 }
 
 /// A line for each source, and while they fit, a column for each destination.

@@ -129,12 +129,11 @@ fn a_proof_says_what_became_of_the_message_and_only_delivery_exits_with_zero() {
     proves("0/1/2", "failed, nothing to refund", "failed");
     proves("0/1/3", "delivered", "delivered");
 
-    let OutcomeProof::Settled { certified, receipt, resolution, .. } = first else { panic!() };
+    let OutcomeProof::Settled { certified, receipt, .. } = first else { panic!() };
     let OutcomeProof::Settled { refund: anothers, .. } = second else { panic!() };
     let verify = |refund| {
-        let (certified, receipt, resolution) =
-            (certified.clone(), receipt.clone(), resolution.clone());
-        let proof = OutcomeProof::Settled { certified, receipt, resolution, refund };
+        let (certified, receipt) = (certified.clone(), receipt.clone());
+        let proof = OutcomeProof::Settled { certified, receipt, refund };
         fs::write(desk.path("it.proof"), proof.to_bytes()).unwrap();
         desk.attempt("verify it.proof --accept refunded")
     };

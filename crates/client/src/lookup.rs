@@ -113,8 +113,7 @@ impl Replicas {
         let reply = stub.lookup(request).await?.into_inner();
         let (excerpt, certificate) = (reply.excerpt.clone(), reply.certificate.clone());
         let receipt = self.receipt_in(reply)?;
-        let bound =
-            BoundReceipt { excerpt: Excerpt::from_bytes(excerpt)?, receipt, resolution: None };
+        let bound = BoundReceipt { excerpt: Excerpt::from_bytes(excerpt)?, receipt };
         Miss::unless(bound.outcome()?.0.id == id, "another message's receipt")?;
         Ok((bound, certificate))
     }

@@ -18,22 +18,7 @@ impl Client {
     /// What the destination has applied under a number. Compare the bytes with those that you mean.
     pub async fn status(&self, id: MessageId) -> Result<MessageStatus, Error> {
         self.ledger(id.lane.source)?;
-        match self.ledger(id.lane.destination)?.find_message(id).await? {
-            MessageStatus::Applied(bound) => match self.resolved(*bound).await {
-                Err(Error::Unanswered(Unanswered::Pruned)) => Ok(MessageStatus::Pruned),
-                bound => Ok(MessageStatus::Applied(bound?.into())),
-            },
-            status => Ok(status),
-        }
-    }
-
-    /// Adds the receipt of a held message's release or failure, unless it is still held.
-    async fn resolved(&self, bound: BoundReceipt) -> Result<BoundReceipt, Error> {
-        let Ok((message, Outcome::Held)) = bound.outcome() else { return Ok(bound) };
-        match self.resolution(message.id, Some(message.leaf_hash())).await {
-            Err(Error::Unanswered(Unanswered::NotYet)) => Ok(bound),
-            resolution => Ok(BoundReceipt { resolution: Some(resolution?), ..bound }),
-        }
+        Ok(self.ledger(id.lane.destination)?.find_message(id).await?)
     }
 
     /// The receipt that covers a number, for one who reads a whole lane. It shows no bytes.
@@ -44,7 +29,6 @@ impl Client {
 
     /// Waits until the destination has applied a message's number, and returns the verified
     /// receipt of these very bytes. Fails with [`Error::Displaced`] if other bytes took the number.
-    /// Its outcome may be "held": see [`await_resolution`](Self::await_resolution).
     pub async fn receipt(&self, message: &Message) -> Result<BoundReceipt, Error> {
         let id = message.id;
         self.ledger(id.lane.source)?;
@@ -98,10 +82,10 @@ impl Client {
         match settled {
             Ok((certified, bound)) if is_the_same(&bound.excerpt) => {
                 let refund = self.refund(&bound).await;
-                let BoundReceipt { receipt, resolution, .. } = bound;
+                let receipt = bound.receipt;
                 let genesis = &self.ledger(id.lane.source)?.genesis;
-                let mut proof = OutcomeProof::Settled { certified, receipt, resolution, refund };
-                // The refund's number may have been taken by other bytes, or its credit held or refused.
+                let mut proof = OutcomeProof::Settled { certified, receipt, refund };
+                // The refund's number may have been taken by other bytes, or it may have been refused.
                 if proof.verify(genesis).is_err()
                     && let OutcomeProof::Settled { refund, .. } = &mut proof
                 {
@@ -137,8 +121,7 @@ impl Client {
             proof.verify(&source.genesis)?;
             Ok((proof, bound))
         };
-        let (proof, bound) = destination.ask(Route::Spread, question).await?;
-        Ok((proof, self.resolved(bound).await?))
+        Ok(destination.ask(Route::Spread, question).await?)
     }
 
     async fn refund(&self, bound: &BoundReceipt) -> Option<BoundReceipt> {

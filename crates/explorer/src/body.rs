@@ -15,7 +15,7 @@ pub enum Kind {
     Call,
     Refund,
     Reply,
-    RateLimit,
+    Announcement,
 }
 
 /// A message's body.
@@ -73,7 +73,7 @@ impl MessageBody {
                 (Kind::Refund, Some((asset, amount)), Some(of))
             }
             Content::Reply { of, .. } => (Kind::Reply, None, Some(of)),
-            Content::RateLimit { .. } => (Kind::RateLimit, None, None),
+            Content::Announcement(_) => (Kind::Announcement, None, None),
         };
         Some(Self {
             kind,

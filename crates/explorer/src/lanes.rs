@@ -74,8 +74,6 @@ pub struct LaneHealth {
     pub freeze: Option<Freeze>,
     /// Why its destination takes none of its messages for now, if it does not.
     pub paused: Option<Paused>,
-    /// Transfers that have taken their numbers, and that a limit holds.
-    pub held: u32,
 }
 
 impl Observer {
@@ -129,7 +127,6 @@ impl Observer {
             }),
             frozen: to.and_then(|it| it.inbound(source)).is_some_and(|it| it.frozen),
             paused: to.and_then(|it| it.inbound(source)?.paused).map(Paused::from),
-            held: to.and_then(|it| it.inbound(source)).map_or(0, |it| it.held),
             ..Default::default()
         };
         if let Some(&era) =

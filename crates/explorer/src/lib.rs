@@ -36,11 +36,9 @@ pub use freeze::Freeze;
 pub use health::{Health, ValidatorHealth};
 pub use http::serve;
 pub use lanes::{LaneHealth, Lanes, LedgerHealth};
-pub use limits::{AssetLimits, Held, LaneLimits, Limits, Paused};
+pub use limits::{AssetLimits, LaneLimits, Limits, Paused};
 pub use observer::Observer;
-pub use receipts::{
-    HoldResolution, MessageReceipt, RefusedMessage, Reply, Span, TransactionReceipt,
-};
+pub use receipts::{MessageReceipt, RefusedMessage, Reply, Span, TransactionReceipt};
 pub use recovery::PendingRecovery;
 pub use status::Status;
 pub use timeline::{Clock, Stage, Step};

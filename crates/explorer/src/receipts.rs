@@ -5,7 +5,7 @@ use tidewater_books::{BoundReceipt, Entry, Receipt, Refused, Verdict};
 use tidewater_proof::{Encode, Lane, MessageId, Sequence};
 use utoipa::ToSchema;
 
-/// Consecutive messages that one block applied. All that are neither refused nor held succeeded.
+/// Consecutive messages that one block applied. All that are not refused succeeded.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct MessageReceipt {
     /// The ledger that sent them.
@@ -22,8 +22,6 @@ pub struct MessageReceipt {
     pub time_ms: u64,
     /// Those that had no effect.
     pub refusals: Vec<RefusedMessage>,
-    /// The transfers and refunds that a limit held. Each ends later, in a `resolution`.
-    pub held: Vec<u64>,
     /// The calls that their contracts answered.
     pub replies: Vec<Reply>,
     /// The `Receipt` that proves all this, in hex.
@@ -31,40 +29,6 @@ pub struct MessageReceipt {
     /// The `Excerpt` of the one message that was asked about, under the lane head in the receipt,
     /// in hex. It proves which bytes had this outcome. A lane's stream has none.
     pub excerpt: Option<String>,
-    /// If that message was held and is no longer, how it ended.
-    pub resolution: Option<HoldResolution>,
-}
-
-/// How a held transfer ended.
-#[derive(Clone, Debug, Serialize, ToSchema)]
-pub struct HoldResolution {
-    /// Its number.
-    pub sequence: u64,
-    /// The destination's block.
-    pub height: u64,
-    /// That block's time.
-    pub time_ms: u64,
-    /// Why it failed. If this is null, it was released and credited.
-    pub refusal: Option<RefusedMessage>,
-    /// The `Receipt` that proves this, in hex. Its entry names the message's leaf hash.
-    pub receipt: String,
-}
-
-impl HoldResolution {
-    /// None if the receipt is of something else.
-    pub fn of(receipt: &Receipt) -> Option<Self> {
-        let (Entry::Resolved(resolved), header) = (&receipt.entry, &receipt.finality.header) else {
-            return None;
-        };
-        let reverse = Lane { source: header.ledger, destination: resolved.source };
-        Some(Self {
-            sequence: resolved.sequence.0,
-            height: header.height.0,
-            time_ms: header.time_ms,
-            refusal: resolved.refused.map(|refused| RefusedMessage::of(&refused, reverse)),
-            receipt: hex::encode(receipt.to_bytes()),
-        })
-    }
 }
 
 /// A message that took its number and had no effect.
@@ -116,34 +80,20 @@ impl MessageReceipt {
             height: header.height.0,
             time_ms: header.time_ms,
             refusals: applied.refusals.iter().map(refusal).collect(),
-            held: applied.held.iter().map(|sequence| sequence.0).collect(),
             replies: applied.replies.iter().map(reply).collect(),
             receipt: hex::encode(receipt.to_bytes()),
             excerpt: None,
-            resolution: None,
         })
     }
 
     /// The same, with the message that it is bound to.
-    pub fn bound(BoundReceipt { excerpt, receipt, resolution }: &BoundReceipt) -> Option<Self> {
-        let resolution = resolution.as_ref().and_then(HoldResolution::of);
-        Some(Self {
-            excerpt: Some(hex::encode(excerpt.to_bytes())),
-            resolution,
-            ..Self::of(receipt)?
-        })
+    pub fn bound(BoundReceipt { excerpt, receipt }: &BoundReceipt) -> Option<Self> {
+        Some(Self { excerpt: Some(hex::encode(excerpt.to_bytes())), ..Self::of(receipt)? })
     }
 
-    /// Why message `sequence` was refused, at once or after being held, if it was.
+    /// Why message `sequence` was refused, if it was.
     pub fn refusal(&self, sequence: Sequence) -> Option<&RefusedMessage> {
-        let later = self.resolution.iter().flat_map(|resolution| &resolution.refusal);
-        self.refusals.iter().chain(later).find(|refusal| refusal.sequence == sequence.0)
-    }
-
-    /// Whether message `sequence` is still held, as far as this shows.
-    pub fn is_held(&self, sequence: Sequence) -> bool {
-        let has_ended = self.resolution.as_ref().is_some_and(|it| it.sequence == sequence.0);
-        self.held.contains(&sequence.0) && !has_ended
+        self.refusals.iter().find(|refusal| refusal.sequence == sequence.0)
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use futures::future::{join, join3};
 use serde::Serialize;
-use tidewater_books::{BoundReceipt, Entry, Outcome, Receipt};
+use tidewater_books::{BoundReceipt, Entry, Outcome, Reason};
 use tidewater_client::Error;
 use tidewater_proof::{Digest, Header, Height, MessageId};
 use tidewater_wire::Unanswered;
@@ -60,16 +60,8 @@ impl Status {
         let certified = certified.refined(Clock::Votes, certified_ms);
         self.reach(Step { height: Some(applied.certified.0), ..certified });
         self.reach(Step::at(stage_of(applied.outcome(sequence)), header));
-        bound.resolution.iter().for_each(|resolution| self.resolve(resolution));
         self.receipt = MessageReceipt::bound(bound);
         self.body = bound.excerpt.run.iter().find_map(|(_, it)| MessageBody::parse(lane, it));
-    }
-
-    /// Adds the end of a hold.
-    fn resolve(&mut self, receipt: &Receipt) {
-        if let Entry::Resolved(resolution) = &receipt.entry {
-            self.reach(Step::at(stage_of(resolution.outcome()), &receipt.finality.header));
-        }
     }
 
     /// What had happened by some time, had also by the time of any later step.
@@ -87,7 +79,6 @@ impl Status {
 fn stage_of(outcome: Outcome) -> Stage {
     match outcome {
         Outcome::Delivered => Stage::Applied,
-        Outcome::Held => Stage::Held,
         Outcome::Failed(_) => Stage::Refused,
     }
 }
@@ -160,20 +151,10 @@ impl Observer {
         match found {
             Ok(Settlement::Applied(bound)) => status.settle(&bound, certified_ms),
             Ok(Settlement::Displaced) => status.reach(by_now(Stage::Displaced, lane.destination)),
-            // A hold can outlast the receipt that recorded it.
-            Ok(Settlement::Pruned) => match self.client.resolution(message, None).await {
-                Ok(resolution) => status.resolve(&resolution),
-                Err(_) if self.find_held(message).await.is_some() => {
-                    status.reach(by_now(Stage::Held, lane.destination));
-                }
-                Err(_) => status.reach(by_now(Stage::Pruned, lane.destination)),
-            },
+            Ok(Settlement::Pruned) => status.reach(by_now(Stage::Pruned, lane.destination)),
             _ if block.is_some() && signs.is_some_and(|it| it.shortfall.is_none()) => status
                 .reach(by_now(Stage::Certified, lane.source).refined(Clock::Votes, certified_ms)),
             _ => {}
-        }
-        if status.stage == Stage::Held {
-            status.waiting = Some(self.why_held(message, to.as_ref()).await);
         }
         self.follow_back(&mut status, tip.as_ref()).await;
         status.tighten();
@@ -194,11 +175,13 @@ impl Observer {
         }
         if let Some(refund) = refund
             && let Ok(Settlement::Applied(bound)) = self.settlement(refund).await
-            && matches!(bound.outcome(), Ok((_, Outcome::Delivered)))
         {
-            // A refund that a limit held was credited only by its release.
-            let credit = bound.resolution.as_ref().unwrap_or(&bound.receipt);
-            status.reach(Step::at(Stage::Refunded, &credit.finality.header));
+            let stage = match bound.outcome() {
+                Ok((_, Outcome::Delivered)) => Stage::Refunded,
+                Ok((_, Outcome::Failed(it))) if it.reason == Reason::Suspended => Stage::Suspended,
+                _ => return,
+            };
+            status.reach(Step::at(stage, &bound.receipt.finality.header));
         }
     }
 

@@ -28,8 +28,6 @@ pub enum Stage {
     Final,
     /// A quorum of validators has voted for it.
     Certified,
-    /// It has taken its number on its destination, and a limit there holds its value.
-    Held,
     /// It has taken effect on its destination.
     Applied,
     /// It has taken its number there, and had no effect.
@@ -42,6 +40,8 @@ pub enum Stage {
     Acknowledged,
     /// It was refused, and its value is back with its sender.
     Refunded,
+    /// It was refused, and its refund went to its source's suspense account, which governors pay out.
+    Suspended,
 }
 
 /// Where a step's time comes from.

@@ -18,8 +18,6 @@ pub enum Cause {
     Adoption,
     /// Its destination has paused its lane.
     Paused,
-    /// It has taken its number, and a limit of its destination holds it.
-    Limit,
     /// Its destination is unreachable, or makes no blocks.
     Destination,
     /// Its source is unreachable, or makes no block for its transaction.

@@ -93,16 +93,17 @@ def a_transaction_that_no_block_holds_says_why(page):
     sees(page, "accepted")
 
 
-def a_held_transfer_names_its_limit_and_moves_on_when_that_is_raised(page):
-    keys = [f"--key={os.environ['TIDEWATER_DIR']}/faucet/governor-1-{index}.key" for index in (0, 1)]
-    tidewater("limits", "set", "0/1", "--cap", "0", *keys)
-    send(page, amount="777")
-    sees(page, "past the cap of 0", "held")
+def a_refund_over_the_cap_is_shown_in_suspense_until_it_is_paid_out(page):
+    keys = [f"--key={os.environ['TIDEWATER_DIR']}/faucet/governor-0-{index}.key" for index in (0, 1)]
+    tidewater("send", "transfer", "--from", "1/5", "--to", "0/5", "--amount", "1000000000", "--wait")
+    tidewater("limits", "set", "1/0", "--cap", "0", *keys)
+    send(page, to="1/99999999", amount="777")
+    sees(page, "its value awaits a pay-out by the governors of ledger 0", "suspended")
     page.get_by_role("link", name="Limits").click()
-    sees(page, "1, worth 777", "limits")
-    page.go_back()
-    tidewater("limits", "set", "0/1", "--cap", "1000000000000", *keys)
-    sees(page, "took effect", "released")
+    sees(page, "777 to pay out", "limits")
+    tidewater("limits", "pay-out", "1/0", "--to", "1", "--amount", "777", *keys)
+    expect(page.locator("main")).not_to_contain_text("to pay out")
+    tidewater("limits", "set", "1/0", "--cap", "1000000000000", *keys)
 
 
 def evidence_names_its_validator_and_verifies(page):
@@ -142,7 +143,7 @@ with sync_playwright() as playwright:
         one_box_finds_accounts_transactions_and_messages,
         a_stuck_message_says_why_and_moves_on_by_itself,
         a_transaction_that_no_block_holds_says_why,
-        a_held_transfer_names_its_limit_and_moves_on_when_that_is_raised,
+        a_refund_over_the_cap_is_shown_in_suspense_until_it_is_paid_out,
         evidence_names_its_validator_and_verifies,
     ]
     for claim in claims:

@@ -1,10 +1,8 @@
-// The limits: what each ledger has at stake with each other one, and what it holds back.
+// The limits: what each ledger has at stake with each other one, and what awaits a pay-out.
 
 import { ask } from "./api.js";
-import { accountLink, badge, banner, card, heading, html, link, messageLink, quiet, table } from "./dom.js";
-import { count, duration } from "./format.js";
-
-const ROWS = 20;
+import { badge, banner, card, heading, html, link, quiet, table } from "./dom.js";
+import { count } from "./format.js";
 
 const share = ({ position, cap }) => (cap > 0 ? Math.max(0, Number(position)) / Number(cap) : 1);
 
@@ -18,11 +16,10 @@ const figures = (asset, number) => [
   count(asset.position),
   count(asset.cap),
   gauge(asset),
-  `${count(asset.rate)} in ${duration(asset.period_ms)}`,
-  asset.held ? badge("warn", `${count(asset.held)}, worth ${count(asset.held_amount)}`) : quiet("none"),
+  asset.suspense > 0 ? badge("warn", `${count(asset.suspense)} to pay out`) : quiet("empty"),
 ];
 
-const TITLES = ["Asset", "Position", "Cap", "Cap used", "Rate limit", "Held"];
+const TITLES = ["Asset", "Position", "Cap", "Cap used", "Suspense account"];
 
 export const pauseBanner = ({ source, destination, paused }) =>
   paused && banner("bad", html("b", {}, `Lane ${source} → ${destination} is paused: `), paused.reason);
@@ -40,15 +37,8 @@ export async function limits({ ledgers }) {
   return [heading("", "Limits"), lanes.map(pauseBanner), Array.from({ length: ledgers }, ledger)];
 }
 
-// The cards of one lane's page.
+// The card of one lane's page.
 export async function laneLimits(source, destination) {
   const lane = (await ask("limits")).lanes.find((it) => it.source == source && it.destination == destination);
-  if (!lane) return null;
-  const held = lane.assets.reduce((sum, asset) => sum + asset.held, 0);
-  const { items } = held ? await ask(`lanes/${source}/${destination}/held?limit=${ROWS}`) : { items: [] };
-  const row = (it) => [messageLink(it.message), it.refund ? "refund" : "transfer", accountLink(source, it.from), accountLink(destination, it.to), it.asset, count(it.amount)];
-  return [
-    card("Limits", `set by the governors of ledger ${destination}`, table(TITLES, lane.assets.map(figures))),
-    held > 0 && card("Held", `${count(held)} of at most ${count(lane.max_held)}, oldest first`, table(["Message", "Kind", "From", "To", "Asset", "Amount"], items.map(row))),
-  ];
+  return lane && card("Limits", `set by the governors of ledger ${destination}`, table(TITLES, lane.assets.map(figures)));
 }

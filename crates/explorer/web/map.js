@@ -6,9 +6,9 @@ import { compact, count, duration } from "./format.js";
 const [CENTRE, RADIUS] = [160, 126];
 const [SLOW_MS, LATE_MS] = [2000, 10_000];
 
-export function tone({ frozen, paused, held, oldest_ms, rate }) {
+export function tone({ frozen, paused, oldest_ms, rate }) {
   if (frozen || paused || oldest_ms >= LATE_MS) return "bad";
-  if (held || oldest_ms >= SLOW_MS) return "warn";
+  if (oldest_ms >= SLOW_MS) return "warn";
   return rate > 0 ? "good" : "idle";
 }
 
@@ -42,7 +42,7 @@ export function grid({ ledgers, lanes }) {
     const lane = lanes.find((it) => it.source === from && it.destination === to);
     if (!lane) return html("td");
     const waiting = lane.backlog ? `${compact(lane.backlog)} · ${duration(lane.oldest_ms)}` : lane.backlog === 0 ? "clear" : "unknown";
-    const figures = [html("b", {}, lane.frozen ? "frozen" : lane.paused ? "paused" : `${count(lane.rate)}/s`), html("small", {}, lane.held && !lane.backlog ? `${compact(lane.held)} held` : waiting)];
+    const figures = [html("b", {}, lane.frozen ? "frozen" : lane.paused ? "paused" : `${count(lane.rate)}/s`), html("small", {}, waiting)];
     return html("td", {}, html("a", { href: `#/lane/${from}/${to}`, class: `tile ${tone(lane)}` }, figures));
   };
   const ids = ledgers.map(({ ledger }) => ledger);

@@ -5,14 +5,14 @@ import { accountLink, badge, banner, card, facts, heading, html, link, messageLi
 import { count, data, moment } from "./format.js";
 import { timeline, whyItWaits } from "./timeline.js";
 
-const TONES = { applied: "good", held: "warn", refused: "bad", displaced: "bad", refunded: "warn" };
+const TONES = { applied: "good", refused: "bad", displaced: "bad", refunded: "warn", suspended: "bad" };
 
 export const untrusted = (hex, longest) => html("bdi", { class: "data" }, data(hex, longest));
 
 export async function message(_, source, destination, sequence) {
   const status = await ask(`messages/${source}/${destination}/${sequence}`);
   const { stage, receipt, body } = status;
-  const refusal = receipt?.refusals.find((it) => it.sequence == sequence) ?? receipt?.resolution?.refusal;
+  const refusal = receipt?.refusals.find((it) => it.sequence == sequence);
   const reply = receipt?.replies.find((it) => it.sequence == sequence);
   const contents = facts({
     Lane: link(`lane/${source}/${destination}`, `${source} → ${destination}`),

@@ -34,7 +34,6 @@ function troubles({ ledgers, lanes, margin, quorum }) {
     ...ledgers.filter((it) => !it.live).map((it) => `Ledger ${it.ledger} is unreachable or makes no blocks.`),
     ...new Set(lanes.filter((lane) => lane.frozen).map((lane) => `Lanes are frozen by ${lane.freeze?.cause ?? "evidence"}.`)),
     lanes.some((lane) => lane.paused) && "Some lanes are paused.",
-    lanes.some((lane) => lane.held) && ["Some transfers are held by ", link("limits", "limits"), "."],
     worst && ["See why ", messageLink(`${worst.source}/${worst.destination}/${worst.applied}`), " waits."],
   ].filter(Boolean);
   return html("div", {}, lines.length > 0 && banner("bad", lines.map((line) => [line, " "])));

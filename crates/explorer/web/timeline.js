@@ -7,13 +7,13 @@ const MEANINGS = {
   submitted: "reached a replica of ledger",
   final: "in a final block of ledger",
   certified: "a quorum signed a checkpoint of ledger",
-  held: "over a limit of ledger",
   applied: "took effect on ledger",
   refused: "had no effect on ledger",
   displaced: "another message took its number on ledger",
   pruned: "settled before the retention of ledger",
   acknowledged: "known to be settled by ledger",
   refunded: "its value is back on ledger",
+  suspended: "its value awaits a pay-out by the governors of ledger",
 };
 const CLOCKS = { block: "block time", replica: "a replica's word", votes: "the validators' word", bound: "or earlier" };
 
@@ -26,7 +26,7 @@ export function timeline({ timeline, waiting }, expected) {
   const reached = ({ stage, ledger, height, time_ms, clock }, index) =>
     html(
       "li",
-      { class: ["refused", "displaced"].includes(stage) ? "bad" : stage === "held" ? "warn" : "good" },
+      { class: ["refused", "displaced", "suspended"].includes(stage) ? "bad" : "good" },
       html("b", {}, stage),
       html("time", { title: moment(time_ms) }, index && began.clock !== "bound" ? `+${duration(Math.max(0, time_ms - began.time_ms))}` : moment(time_ms)),
       html("div", {}, quiet(`${MEANINGS[stage]} ${ledger}`, height != null && `, at height ${count(height)}`), html("small", {}, quiet(CLOCKS[clock]))),

@@ -64,7 +64,7 @@ pub use handover::{Chain, Handover, MAX_HANDOVERS};
 pub use ids::{Epoch, Era, Height, Lane, LedgerId, MessageId, NetworkId, Seat, Sequence};
 pub use inclusion::InclusionProver;
 pub use light_client::{Admission, CertifiedPrefix, LightClient};
-pub use limit_order::{LimitChange, LimitOrder, MAX_LIMIT, Pause, Rate};
+pub use limit_order::{Announcement, LimitChange, LimitOrder, MAX_CAP, Pause};
 pub use message::{Bodies, MAX_BODY, Message, Run, RunBuilder};
 pub use message_proof::MessageProof;
 pub use recovery::{Adoption, Recovery, RecoveryProof};

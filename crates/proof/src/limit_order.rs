@@ -2,34 +2,15 @@
 //! change them. The orders for a lane are numbered, so each takes effect at most once.
 
 use alloc::vec::Vec;
-use core::ops::Range;
 
 use crate::genesis::verify_quorum;
 use crate::{
-    Digest, Encode, Genesis, Lane, MAX_MEMBERS, NetworkId, Refusal, Sequence, Signature,
-    SigningKey, canonical,
+    Digest, Encode, Genesis, Lane, MAX_MEMBERS, NetworkId, Refusal, Signature, SigningKey,
+    canonical,
 };
 
-/// The largest cap or rate. Multiplied by a period, it still fits in 128 bits.
-pub const MAX_LIMIT: u128 = (1 << 96) - 1;
-
-/// A rate limit on value: `amount` at once, replenished evenly over `period_ms`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Rate {
-    /// The most that is credited at once, and the most that is replenished in one period.
-    pub amount: u128,
-    /// The period, in milliseconds of block time.
-    pub period_ms: u32,
-}
-
-canonical!(struct Rate { amount, period_ms });
-
-impl Rate {
-    /// Whether the period is positive and the amount is at most [`MAX_LIMIT`].
-    pub fn is_valid(&self) -> bool {
-        self.period_ms > 0 && self.amount <= MAX_LIMIT
-    }
-}
+/// The largest cap. Sums of caps and positions stay far within 128 bits.
+pub const MAX_CAP: u128 = (1 << 96) - 1;
 
 /// Why a lane takes no messages for now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -37,59 +18,72 @@ impl Rate {
 pub enum Pause {
     #[error("the destination's governors have paused it")]
     Governors,
-    #[error("its list of held transfers is full")]
-    HeldListFull,
-    #[error(
-        "it was frozen or recovered while transfers were held, which the governors must review"
-    )]
-    Review,
     #[error("its source has not acknowledged the refunds that it caused")]
     UnacknowledgedRefunds,
     #[error("its source has sent more bytes than its rate allows")]
     TrafficLimit,
 }
 
-canonical!(enum Pause {
-    0 => Governors, 1 => HeldListFull, 2 => Review, 3 => UnacknowledgedRefunds, 4 => TrafficLimit,
-});
+canonical!(enum Pause { 0 => Governors, 1 => UnacknowledgedRefunds, 2 => TrafficLimit });
 
 impl Pause {
     /// Every cause, by its tag.
-    pub const ALL: [Self; 5] = [
-        Self::Governors,
-        Self::HeldListFull,
-        Self::Review,
-        Self::UnacknowledgedRefunds,
-        Self::TrafficLimit,
-    ];
+    pub const ALL: [Self; 3] = [Self::Governors, Self::UnacknowledgedRefunds, Self::TrafficLimit];
 }
 
 /// What a [`LimitOrder`] does.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum LimitChange {
-    /// Sets one asset's limits.
-    Set {
+    /// Sets one asset's cap.
+    SetCap {
         /// The asset.
         asset: u16,
         /// The highest position that a credit may lead to.
         cap: u128,
-        /// How fast value may be credited.
-        rate: Rate,
     },
-    /// Stops applying the lane's messages and releasing its held transfers.
+    /// Stops applying the lane's messages.
     Pause,
     /// Ends a pause.
     Resume,
-    /// Returns the held transfers with these numbers to their senders. Held refunds stay held.
-    Cancel(Range<Sequence>),
-    /// Drops the held transfers and refunds with these numbers, and returns nothing: for forgeries.
-    Discard(Range<Sequence>),
+    /// Credits an account from the lane's suspense account, whatever the cap.
+    PayOut {
+        /// The asset.
+        asset: u16,
+        /// The account, on the lane's destination.
+        to: u64,
+        /// How much.
+        amount: u64,
+    },
 }
 
 canonical!(enum LimitChange {
-    0 => Set { asset, cap, rate }, 1 => Pause, 2 => Resume, 3 => Cancel(sequences),
-    4 => Discard(sequences),
+    0 => SetCap { asset, cap }, 1 => Pause, 2 => Resume, 3 => PayOut { asset, to, amount },
 });
+
+impl LimitChange {
+    /// What the lane's source must learn of this change, if anything.
+    pub fn announcement(&self) -> Option<Announcement> {
+        match *self {
+            Self::SetCap { asset, cap } => Some(Announcement::Cap { asset, cap }),
+            Self::Pause | Self::Resume | Self::PayOut { .. } => None,
+        }
+    }
+}
+
+/// A limit that a destination tells a source, as a message on the reverse lane, so that an honest
+/// source can keep within it. It causes no answer, and affects only the lane to the announcer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Announcement {
+    /// One asset's new cap.
+    Cap {
+        /// The asset.
+        asset: u16,
+        /// The highest position that a credit may lead to.
+        cap: u128,
+    },
+}
+
+canonical!(enum Announcement { 0 => Cap { asset, cap } });
 
 /// An order of the governors of `lane.destination`. The lane's source has no say in it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -115,7 +109,7 @@ impl LimitOrder {
     /// What a governor signs.
     pub fn digest(&self, network: NetworkId) -> Digest {
         let order = (network, self.lane, self.number, &self.change);
-        Digest::tagged("tidewater/limit-order/1", &order.to_bytes())
+        Digest::tagged("tidewater/limit-order/2", &order.to_bytes())
     }
 
     /// Adds the approval of the destination's governor number `index`.

@@ -99,8 +99,12 @@ pub enum Refusal {
     Paused { ledger: LedgerId },
     #[error("it is order {found} for its lane, and the next is order {expected}")]
     OrderNumber { found: u64, expected: u64 },
-    #[error("a limit needs a known asset, amounts below 2^96 and a period above zero")]
+    #[error("a limit needs a known asset, and a cap below 2^96")]
     InvalidLimit,
+    #[error("the order pays out {amount}, and the suspense account holds {suspense}")]
+    SuspenseTooLow { amount: u64, suspense: u128 },
+    #[error("account {account} does not exist, is a contract, or cannot hold so much")]
+    InvalidPayee { account: u64 },
 
     #[error("the two attestations do not clash in the way that is claimed")]
     NoClash,

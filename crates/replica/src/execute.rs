@@ -231,7 +231,6 @@ fn inbound(books: &Books) -> Vec<InboundLane> {
         acknowledged: client.acknowledged(),
         frozen: client.is_frozen(),
         paused: books.pause(LedgerId(source)),
-        held: books.limits().inbound(LedgerId(source)).map_or(0, |lane| lane.held() as u32),
     };
     (0..).zip(books.light_clients()).map(lane).collect()
 }

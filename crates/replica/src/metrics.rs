@@ -57,9 +57,7 @@ async fn limits(replica: &Replica, metrics: &Metrics) {
     let amount = |name, help| metrics.labelled::<Gauge<f64, AtomicU64>>(name, help);
     let position = amount("lane_position", "Value credited from the source, less value sent to it");
     let cap = amount("lane_position_cap", "The highest position that a credit may lead to");
-    let available = amount("lane_rate_available", "The value that the rate limit allows now");
-    let held = amount("lane_held", "Transfers that a limit holds");
-    let held_amount = amount("lane_held_amount", "Their value");
+    let suspense = amount("lane_suspense", "Refunds from the source that await a pay-out");
     let paused = metrics.labelled::<Gauge>("lane_paused", "Whether the lane is paused");
     loop {
         tokio::time::sleep(TIMERS.metrics_interval).await;
@@ -72,9 +70,7 @@ async fn limits(replica: &Replica, metrics: &Metrics) {
                 let labels = vec![source.clone(), ("asset", asset.to_string())];
                 position.get_or_create(&labels).set(summary.position as f64);
                 cap.get_or_create(&labels).set(summary.cap as f64);
-                available.get_or_create(&labels).set(summary.available as f64);
-                held.get_or_create(&labels).set(summary.held.into());
-                held_amount.get_or_create(&labels).set(summary.held_amount as f64);
+                suspense.get_or_create(&labels).set(summary.suspense as f64);
             }
         }
     }

@@ -128,9 +128,6 @@ impl<'a> Process<'a> {
         charter.opening_balance = rules.opening_balance;
         charter.lane_limit = rules.lane_limit;
         charter.limits.cap = rules.limits.cap.into();
-        charter.limits.rate.amount = rules.limits.rate.into();
-        charter.limits.rate.period_ms = rules.limits.period_ms.get();
-        charter.limits.max_held = rules.limits.max_held.get();
         charter.limits.bytes_per_s = rules.limits.bytes_per_s.get().into();
         charter.state_quota = rules.state_quota;
         charter.shared_rates = SharedRates {

@@ -102,11 +102,6 @@ impl Store {
         self.ask(|view| view.find(Key::transaction(id)))
     }
 
-    /// The height that ended a transfer's hold. Once any history is gone, a miss is `Pruned`.
-    pub fn find_resolution(&self, source: LedgerId, sequence: Sequence) -> Result<Held<Height>> {
-        self.ask(|view| view.find(Key::resolution(source, sequence)))
-    }
-
     /// The height that applied an inbound message.
     pub fn find_applied(&self, source: LedgerId, sequence: Sequence) -> Result<Held<Height>> {
         self.ask(|view| view.find_applied(source, sequence))

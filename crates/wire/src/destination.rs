@@ -46,8 +46,6 @@ pub struct InboundLane {
     pub frozen: bool,
     /// Why the destination takes no deliveries for now, if it does not. It takes all else.
     pub paused: Option<Pause>,
-    /// How many of the lane's transfers its limits hold.
-    pub held: u32,
 }
 
 /// News from a destination.

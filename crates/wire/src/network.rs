@@ -62,25 +62,13 @@ pub struct Parameters {
 pub struct InitialLimits {
     /// The highest position with one source that a credit may lead to.
     pub cap: u64,
-    /// The most that is credited from one source at once, or replenished in one period.
-    pub rate: u64,
-    /// The rate limit's period.
-    pub period_ms: NonZeroU32,
-    /// How many transfers from one source may be held before its lane pauses.
-    pub max_held: NonZeroU32,
     /// How many bytes of messages a second one source may have applied, in the long run.
     pub bytes_per_s: NonZeroU32,
 }
 
 impl Default for InitialLimits {
     fn default() -> Self {
-        Self {
-            cap: 1_000_000_000_000,
-            rate: 250_000_000_000,
-            period_ms: const { NonZeroU32::new(600_000).unwrap() },
-            max_held: const { NonZeroU32::new(10_000).unwrap() },
-            bytes_per_s: const { NonZeroU32::new(32 << 20).unwrap() },
-        }
+        Self { cap: 1_000_000_000_000, bytes_per_s: const { NonZeroU32::new(32 << 20).unwrap() } }
     }
 }
 
@@ -221,8 +209,7 @@ impl Description {
         [opening_balance, lane_limit, snapshot_ms, max_clock_skew_ms, recovery_delay_ms]
             .to_vec()
             .encode(&mut bytes);
-        (limits.cap, limits.rate, limits.period_ms.get(), limits.max_held.get()).encode(&mut bytes);
-        limits.bytes_per_s.get().encode(&mut bytes);
+        (limits.cap, limits.bytes_per_s.get()).encode(&mut bytes);
         (shared_bytes_per_s, shared_fuel_per_s, state_quota).encode(&mut bytes);
         (self.ledgers.len() as u64).encode(&mut bytes);
         for ledger in &self.ledgers {

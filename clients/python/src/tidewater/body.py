@@ -6,6 +6,7 @@ Its memo, text or input is a stranger's bytes.
 from dataclasses import dataclass
 
 from .encoding import U8, U16, U32, U64, U128, Rest
+from .refusal import require
 
 
 @dataclass(frozen=True)
@@ -43,10 +44,15 @@ class Reply:
 
 
 @dataclass(frozen=True)
-class RateLimit:
+class Announcement:
+    """A destination's new cap on one asset, which it tells the source."""
+
+    kind: U8
     asset: U16
-    amount: U128
-    period_ms: U32
+    cap: U128
+
+    def __post_init__(self) -> None:
+        require(self.kind == 0, "Malformed", f"an announcement of kind {self.kind}")
 
 
 @dataclass(frozen=True)
@@ -54,4 +60,4 @@ class Body:
     sender: U64
     to: U64
     expires_ms: U64 | None
-    content: Transfer | Notice | Call | Refund | Reply | RateLimit
+    content: Transfer | Notice | Call | Refund | Reply | Announcement

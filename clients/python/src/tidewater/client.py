@@ -22,7 +22,7 @@ from .gateway import Gateway, Problem, TooOld, hexadecimal
 from .genesis import Genesis
 from .keys import Key
 from .outcome import BoundReceipt, Excerpt, OutcomeProof
-from .receipt import REASONS, Accepted, Applied, Executed, Receipt, Resolved, Verdict
+from .receipt import REASONS, Accepted, Applied, Executed, Receipt, Verdict
 from .refusal import Refusal, require
 from .status import Status
 from .transaction import Account, Action, Call, Notice, Order, Send, Transaction, Transfer
@@ -30,7 +30,7 @@ from .transaction import Account, Action, Call, Notice, Order, Send, Transaction
 
 @dataclass(frozen=True)
 class Outcome:
-    """What its destination did with a message. It took effect unless `refused` or `held`."""
+    """What its destination did with a message. It took effect unless `refused`."""
 
     message: MessageId
     height: int
@@ -38,7 +38,6 @@ class Outcome:
     refused: str | None
     refund: MessageId | None
     reply: MessageId | None
-    held: bool
 
 
 def _name(message: Message | MessageId) -> MessageId:
@@ -162,17 +161,11 @@ class Client:
         outcome = next(self._outcomes(answer, name))
         excerpt = decode(Excerpt, hexadecimal(answer, "excerpt"))
         receipt = decode(Receipt, hexadecimal(answer, "receipt"))
-        BoundReceipt(excerpt, receipt, None).verify(self.genesis)
+        BoundReceipt(excerpt, receipt).verify(self.genesis)
         require(excerpt.message().id == name, "WrongMessage", excerpt.message().id)
         if is_known and excerpt.message() != message:
             raise Displaced(name)
-        if outcome.held and answer.get("resolution"):
-            return self._resolved(answer["resolution"], excerpt.message())
         return outcome
-
-    def wait_while_held(self, message: Message) -> Outcome:
-        """How a transfer ended that `wait` found held. Raises `NotYet` if it is held still."""
-        return self._resolved(self._gateway.ask(f"/v1/messages/{message.id}/resolution"), message)
 
     def follow(self, source: int, destination: int, start: int = 0) -> Iterator[Outcome]:
         """A lane's outcomes from `start` on, for ever: in order, each once, none left out.
@@ -239,18 +232,6 @@ class Client:
             raise Refusal("WrongEntry", "a receipt for something else")
         return receipt, entry
 
-    def _resolved(self, answer: dict[str, Any], message: Message) -> Outcome:
-        name, receipt = message.id, decode(Receipt, hexadecimal(answer, "receipt"))
-        entry, header = receipt.verify(self.genesis, name.destination), receipt.finality.header
-        if not isinstance(entry, Resolved) or entry.leaf != message.leaf():
-            raise Refusal("WrongEntry", f"a resolution that is not of {name}")
-        refused = refund = None
-        if entry.refused:
-            refused = REASONS[entry.refused.reason]
-            if entry.refused.refund is not None:
-                refund = MessageId(name.destination, name.source, entry.refused.refund)
-        return Outcome(name, header.height, header.time_ms, refused, refund, None, False)
-
     def _outcomes(self, answer: dict[str, Any], first: MessageId) -> Iterator[Outcome]:
         """Of `first`, which the receipt must cover, and of those after it in the receipt."""
         receipt = decode(Receipt, hexadecimal(answer, "receipt"))
@@ -270,5 +251,4 @@ class Client:
                     refund = MessageId(first.destination, first.source, refusal.refund)
             message = MessageId(first.source, first.destination, sequence)
             reply = replies.get(sequence)
-            held = sequence in entry.held
-            yield Outcome(message, header.height, header.time_ms, refused, refund, reply, held)
+            yield Outcome(message, header.height, header.time_ms, refused, refund, reply)

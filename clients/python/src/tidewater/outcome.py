@@ -12,16 +12,16 @@ from .delivery import Message, MessageId, MessageProof, Run
 from .encoding import U8, decode, encode
 from .finality import Finality
 from .genesis import Genesis
-from .receipt import REASONS, Applied, Receipt, Refused, Resolved
+from .receipt import REASONS, Applied, Receipt, Refused
 from .refusal import Refusal, require
 from .tree import RangeProof, TreeHead
 
 Proven = Literal[
     "delivered",
     "failed and refunded",
+    "failed, refund in suspense",
     "failed, refund not shown",
     "failed, nothing to refund",
-    "held, outcome not shown",
     "sent, outcome not shown",
 ]
 
@@ -44,29 +44,18 @@ class Excerpt:
 class BoundReceipt:
     excerpt: Excerpt
     receipt: Receipt
-    resolution: Receipt | None
 
-    def verify(self, genesis: Genesis) -> Refused | Literal["delivered", "held"]:
-        """What the destination did with the excerpt's message."""
-        message = self.excerpt.message()
-        name = message.id
-        ledgers = {it.finality.header.ledger for it in (self.receipt, self.resolution) if it}
-        require(ledgers == {name.destination}, "WrongEntry", "another ledger's receipt")
+    def verify(self, genesis: Genesis) -> Refused | None:
+        """The destination's refusal of the excerpt's message, or `None` if that took effect."""
+        name, ledger = self.excerpt.message().id, self.receipt.finality.header.ledger
+        require(ledger == name.destination, "WrongEntry", "another ledger's receipt")
         entry = self.receipt.verify(genesis, name.destination)
         if not isinstance(entry, Applied):
             raise Refusal("WrongEntry", "a receipt for no message")
         covers = entry.source == name.source and name.sequence in entry.sequences
         require(covers, "WrongEntry", f"a receipt without {name}")
         self.excerpt.verify(entry.head)
-
-        is_held = name.sequence in entry.held
-        if self.resolution is None:
-            refused = next((it for it in entry.refusals if it.sequence == name.sequence), None)
-            return refused or ("held" if is_held else "delivered")
-        later = self.resolution.verify(genesis, name.destination)
-        if not (is_held and isinstance(later, Resolved) and later.leaf == message.leaf()):
-            raise Refusal("WrongEntry", f"a resolution that is not of {name}")
-        return later.refused or "delivered"
+        return next((it for it in entry.refusals if it.sequence == name.sequence), None)
 
 
 @dataclass(frozen=True)
@@ -100,7 +89,6 @@ class Sent:
 class Settled:
     certified: MessageProof
     receipt: Receipt
-    resolution: Receipt | None
     refund: BoundReceipt | None
 
     def message(self) -> Message:
@@ -109,17 +97,19 @@ class Settled:
 
     def verify(self, genesis: Genesis) -> Verified:
         excerpt = Excerpt(self.certified.delivery.run, self.certified.delivery.proof)
-        outcome = BoundReceipt(excerpt, self.receipt, self.resolution).verify(genesis)
+        outcome = BoundReceipt(excerpt, self.receipt).verify(genesis)
         message = self.certified.verify(genesis)
-        if not isinstance(outcome, Refused):
+        if outcome is None:
             require(self.refund is None, "WrongRefund", "a refund of what did not fail")
-            is_held = outcome == "held"
-            return Verified(message, "held, outcome not shown" if is_held else "delivered")
+            return Verified(message, "delivered")
         reason = REASONS[outcome.reason]
         if self.refund is not None:
-            is_credited = self.refund.verify(genesis) == "delivered"
+            refused = self.refund.verify(genesis)
+            has_arrived = refused is None or REASONS[refused.reason] == "Suspended"
             is_due = self.refund.excerpt.message() == _refund_of(message, outcome)
-            require(is_credited and is_due, "WrongRefund", self.refund.excerpt.message().id)
+            require(has_arrived and is_due, "WrongRefund", self.refund.excerpt.message().id)
+            if refused is not None:
+                return Verified(message, "failed, refund in suspense", reason)
             return Verified(message, "failed and refunded", reason)
         if outcome.refund is None:
             return Verified(message, "failed, nothing to refund", reason)
@@ -155,7 +145,7 @@ class OutcomeProof:
     shown: Sent | Settled | Certified
 
     def __post_init__(self) -> None:
-        require(self.version == 1, "Malformed", f"a proof file of version {self.version}")
+        require(self.version == 2, "Malformed", f"a proof file of version {self.version}")
 
     def verify(self, genesis: Genesis) -> Verified:
         return self.shown.verify(genesis)

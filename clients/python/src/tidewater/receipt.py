@@ -37,10 +37,10 @@ class NoRoom:
 
 
 @dataclass(frozen=True)
-class RateLimited:
+class OverCap:
     destination: U16
     asset: U16
-    allowance: U64
+    room: U64
 
 
 @dataclass(frozen=True)
@@ -87,7 +87,7 @@ class Rejected:
         | LaneFull
         | InvalidContract
         | NoRoom
-        | RateLimited
+        | OverCap
         | OverQuota
         | NotOwner
         | DeadlinePassed
@@ -121,8 +121,8 @@ REASONS = (
     "Overflow",
     "Trapped",
     "OutOfFuel",
-    "Cancelled",
-    "Discarded",
+    "OverCap",
+    "Suspended",
 )
 
 
@@ -150,7 +150,6 @@ class Applied:
     head: TreeHead
     refusals: Annotated[tuple[Refused, ...], AtMost()]
     replies: Annotated[tuple[Replied, ...], AtMost()]
-    held: Annotated[tuple[U64, ...], AtMost()]
 
 
 @dataclass(frozen=True)
@@ -184,21 +183,9 @@ class Acknowledged:
 
 
 @dataclass(frozen=True)
-class Resolved:
-    """How a held transfer ended: it was credited if `refused` is `None`."""
-
-    source: U16
-    sequence: U64
-    leaf: Digest
-    refused: Refused | None
-
-
-@dataclass(frozen=True)
-class SetLimit:
+class SetCap:
     asset: U16
     cap: U128
-    rate: U128
-    period_ms: U32
 
 
 @dataclass(frozen=True)
@@ -212,16 +199,13 @@ class Resume:
 
 
 @dataclass(frozen=True)
-class Cancel:
-    sequences: Span
+class PayOut:
+    asset: U16
+    to: U64
+    amount: U64
 
 
-@dataclass(frozen=True)
-class Discard:
-    sequences: Span
-
-
-LimitChange = SetLimit | Pause | Resume | Cancel | Discard
+LimitChange = SetCap | Pause | Resume | PayOut
 
 
 @dataclass(frozen=True)
@@ -239,7 +223,6 @@ Entry = (
     | Convicted
     | Frozen
     | Acknowledged
-    | Resolved
     | LimitsChanged
 )
 

@@ -7,13 +7,13 @@ Stage = Literal[
     "submitted",
     "final",
     "certified",
-    "held",
     "applied",
     "refused",
     "displaced",
     "pruned",
     "acknowledged",
     "refunded",
+    "suspended",
 ]
 
 

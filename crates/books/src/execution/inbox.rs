@@ -1,5 +1,5 @@
 //! Inbound messages. Each takes its number whatever it says, so none can block its lane: it
-//! has its effect, or is held by a limit, or is refused with a reason and its value sent back.
+//! has its effect, or is refused with a reason and its value sent back.
 //! Trusts no field of a body, not even a certified one.
 
 use tidewater_proof::{Bodies, Delivery, MessageId, Run, Sequence};
@@ -9,13 +9,6 @@ use crate::{AccountId, Applied, Asset, Body, Content, Entry, Reason, Refused, Ve
 
 /// About what [`LOOK_AHEAD`] transfers take.
 const LOOK_AHEAD_BYTES: usize = 12 << 10;
-
-/// What became of a message that was not refused.
-enum Received {
-    /// It had its effect. A contract may have sent a message in turn.
-    Done(Option<MessageId>),
-    Held,
-}
 
 impl Execution<'_> {
     pub(super) fn deliver(&mut self, delivery: &Delivery, verifier: &mut impl Verifier) {
@@ -34,10 +27,8 @@ impl Execution<'_> {
             head: checkpoint.outbound[lane.destination.index()],
             refusals: Vec::new(),
             replies: Vec::new(),
-            held: Vec::new(),
         };
         let fresh = run.skip_to(first);
-        self.discard_superseded(&fresh);
         let (mut ahead, mut body_bytes) = (fresh.iter(), 0);
         for (count, (sequence, bytes)) in fresh.iter().enumerate() {
             if count % LOOK_AHEAD == 0 {
@@ -57,18 +48,17 @@ impl Execution<'_> {
             applied.sequences.end = sequence.next();
             body_bytes += bytes.len() as u64;
             match readable.and_then(|body| Ok((body, self.receive(id, body, run)?))) {
-                Ok((body, Received::Done(reply))) => {
+                Ok((body, reply)) => {
                     applied.replies.extend(reply.map(|reply| (sequence, reply)));
                     self.effects.notices.extend(body.content.is_notice().then_some((body.to, id)));
                     continue;
                 }
-                Ok((_, Received::Held)) => applied.held.push(sequence),
                 Err(reason) => {
                     let refund = body.and_then(|body| self.refund(id, &body));
                     applied.refusals.push(Refused { sequence, reason, refund });
                 }
             }
-            // Only a hold or a refund can pause the lane.
+            // Only a refund can pause the lane.
             if self.is_paused(lane.source) {
                 break;
             }
@@ -87,8 +77,8 @@ impl Execution<'_> {
     /// the one from then. `applied` goes on after that message.
     fn pass_over(&mut self, applied: &mut Applied) {
         let next = applied.sequences.end.next();
-        let (refusals, replies, held) = Default::default();
-        let rest = Applied { sequences: next..next, refusals, replies, held, ..*applied };
+        let (refusals, replies) = Default::default();
+        let rest = Applied { sequences: next..next, refusals, replies, ..*applied };
         self.record(std::mem::replace(applied, rest));
     }
 
@@ -115,19 +105,22 @@ impl Execution<'_> {
         std::hint::black_box(balances.fold(0, u64::wrapping_add));
     }
 
-    /// Gives a message its effect, unless a limit holds it.
+    /// Gives a message its effect. Returns the message that a contract sent in turn, if any.
     #[inline]
-    fn receive(&mut self, id: MessageId, body: &Body, run: &Run) -> Result<Received, Reason> {
+    fn receive(
+        &mut self,
+        id: MessageId,
+        body: &Body,
+        run: &Run,
+    ) -> Result<Option<MessageId>, Reason> {
         let expired = body.expires_ms.is_some_and(|last| self.time_ms > last);
-        let to_key = self.accounts.has_key(body.to);
+        let (source, to_key) = (id.lane.source, self.accounts.has_key(body.to));
         match body.content {
             Content::Refund { asset, amount, .. } => {
-                // Only a forged refund can name no balance.
-                self.accounts.balance(body.to, asset).ok_or(Reason::Malformed)?;
-                return self.credit_or_hold(id, body, asset, amount);
+                self.credit_refund(source, body.to, asset, amount)?;
             }
-            Content::RateLimit { asset, rate } => {
-                self.limits.set_outbound(id.lane.source, asset.0, rate).ok_or(Reason::Malformed)?;
+            Content::Announcement(announcement) => {
+                self.limits.on_announcement(source, announcement).ok_or(Reason::Malformed)?;
             }
             _ if expired => return Err(Reason::Expired),
             _ if body.to.index() >= self.accounts.len() => return Err(Reason::UnknownRecipient),
@@ -135,39 +128,23 @@ impl Execution<'_> {
                 return Err(Reason::UnknownAsset);
             }
             Content::Transfer { asset, amount, .. } if to_key => {
-                return self.credit_or_hold(id, body, asset, amount);
+                self.credit(source, body.to, asset, amount)?;
             }
             Content::Notice { .. } | Content::Reply { .. } if to_key => {}
             Content::Call { fuel, hops, input }
             | Content::Reply { fuel, hops, data: input, .. } => {
                 let input = run.packed().slice_ref(input);
-                return self.call(id, body, input, fuel, hops).map(Received::Done);
+                return self.call(id, body, input, fuel, hops);
             }
             Content::Transfer { .. } | Content::Notice { .. } => {
                 return Err(Reason::WrongRecipient);
             }
         }
-        Ok(Received::Done(None))
-    }
-
-    /// Credits a transfer or refund, or holds it if it exceeds a limit.
-    #[inline]
-    fn credit_or_hold(
-        &mut self,
-        id: MessageId,
-        body: &Body,
-        asset: Asset,
-        amount: u64,
-    ) -> Result<Received, Reason> {
-        if self.limits.inbound_mut(id.lane.source).admits(asset.0, amount.into()) {
-            return self.credit(id.lane.source, body).map(|()| Received::Done(None));
-        }
-        self.hold(id, body, asset, amount);
-        Ok(Received::Held)
+        Ok(None)
     }
 
     /// Sends a refused transfer's value back, however full the lane is.
-    pub(super) fn refund(&mut self, id: MessageId, refused: &Body) -> Option<Sequence> {
+    fn refund(&mut self, id: MessageId, refused: &Body) -> Option<Sequence> {
         let Content::Transfer { asset, amount, .. } = refused.content else { return None };
         let content = Content::Refund { of: id.sequence, asset, amount };
         let refund = Body { from: refused.to, to: refused.from, expires_ms: None, content };

@@ -2,8 +2,8 @@
 //! invalid is skipped. The work is bounded by the block's size, [`MAX_SUBMISSIONS`] and fuel.
 
 mod calls;
+mod credits;
 mod fuel_budget;
-mod held;
 mod inbox;
 mod lasting_state;
 mod outbox;
@@ -16,6 +16,7 @@ use crate::{
     AccountId, Books, Charter, Entry, Item, RateLimiter, Trust, Verifier, accounts::Accounts,
     contracts::Contracts, quotas::Quotas,
 };
+pub(crate) use credits::check_limit_order;
 pub(crate) use fuel_budget::FuelBudget;
 use fuel_budget::SourceUsage;
 use outbox::Outbox;
@@ -94,7 +95,6 @@ pub(crate) fn execute(
             Item::Submission(_) => {}
         }
     }
-    execution.release_held();
     Effects { sent: execution.outbox.close(), ..execution.effects }
 }
 
@@ -107,7 +107,7 @@ pub(crate) fn pause(
 ) -> Option<Pause> {
     // Refunds are exempt from the lane limit, so a source could fill the disk with them. Two honest
     // ledgers cannot both reach this bound, and so never wait for each other (docs/limits.md).
-    let bound = charter.lane_limit.saturating_add(charter.limits.max_held.into()).saturating_mul(2);
+    let bound = charter.lane_limit.saturating_mul(2);
     let is_flooded = sent.saturating_sub(client.acknowledged()) > bound;
     let pause = limits.inbound(client.lane().source)?.pause();
     pause.or(is_flooded.then_some(Pause::UnacknowledgedRefunds))
@@ -121,11 +121,6 @@ impl Execution<'_> {
         match submission {
             Submission::Delivery(delivery) => self.deliver(delivery, verifier),
             Submission::LimitOrder(order) => self.execute_limit_order(order),
-            Submission::Adoption(adoption) => {
-                if self.trust.apply(submission, verifier, &mut self.effects.entries) == Ok(true) {
-                    self.limits.inbound_mut(adoption.proof.recovery.source).require_review();
-                }
-            }
             other => _ = self.trust.apply(other, verifier, &mut self.effects.entries),
         }
     }

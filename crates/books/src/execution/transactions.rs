@@ -169,7 +169,7 @@ impl Execution<'_> {
         Ok(spans)
     }
 
-    /// Burns what `orders` transfer, if the account holds all of it and the rate limits allow it.
+    /// Burns what `orders` transfer, if the account holds all of it and it fits the destinations' caps.
     fn debit(&mut self, from: AccountId, orders: &[Order]) -> Result<(), Rejection> {
         let mut sums = Vec::from_iter(orders.iter().filter_map(|order| {
             let Payload::Transfer { asset, amount, .. } = order.payload else { return None };
@@ -187,16 +187,15 @@ impl Execution<'_> {
             }
         }
         for &(asset, destination, sum) in &sums {
-            let rate = self.limits.outbound(destination, asset.0);
-            let allowance = rate.map_or(0, |rate| rate.allowance(from.0));
-            if sum > allowance {
-                let allowance = allowance as u64;
-                return Err(Rejection::RateLimited { destination, asset, allowance });
+            let room = self.limits.asset_mut(destination, asset.0).room();
+            if sum > room {
+                // The sum is within a balance, so the room fits in 64 bits.
+                return Err(Rejection::OverCap { destination, asset, room: room as u64 });
             }
         }
         for (asset, destination, sum) in sums {
             self.accounts.burn(from, asset, sum as u64);
-            self.limits.record_debit(destination, asset.0, from.0, sum);
+            self.limits.asset_mut(destination, asset.0).record_debit(sum);
         }
         Ok(())
     }

@@ -21,16 +21,10 @@ fn delivery(net: &Network, source: LedgerId, destination: LedgerId, number: u64)
     delivery
 }
 
-fn settled(
-    delivery: &Delivery,
-    receipt: &Receipt,
-    resolution: Option<&Receipt>,
-    refund: Option<&BoundReceipt>,
-) -> OutcomeProof {
+fn settled(delivery: &Delivery, receipt: &Receipt, refund: Option<&BoundReceipt>) -> OutcomeProof {
     OutcomeProof::Settled {
         certified: MessageProof { chain: Chain::EMPTY, delivery: delivery.clone() },
         receipt: receipt.clone(),
-        resolution: resolution.cloned(),
         refund: refund.cloned(),
     }
 }
@@ -64,24 +58,28 @@ fn case(about: &str, bytes: Bytes) -> (Value, String) {
 
 #[test]
 fn outcome_proofs_keep_their_bytes_and_verdicts() {
-    let mut net = Network::under(fuzz::network(), |charter| charter.limits.cap = 100);
+    let mut net = Network::under(fuzz::network(), |_| {});
     let notice = order(B, NOBODY, Payload::Notice { text: "lost".into() });
-    let payments = [(BOB, 5), (NOBODY, 6), (NOBODY, 7), (BOB, 200), (BOB, 300)];
+    let payments = [(BOB, 5), (NOBODY, 6), (NOBODY, 7), (BOB, 200)];
     let orders = payments.map(|(to, amount)| transfer(B, to, amount));
     let finality = finalize(&net.send(A, orders.into_iter().chain([notice])).header);
-    let [paid, astray, _, released, cancelled, lost] =
-        [0, 1, 2, 3, 4, 5].map(|it| delivery(&net, A, B, it));
+    let [paid, astray, _, over_cap, lost] = [0, 1, 2, 3, 4].map(|it| delivery(&net, A, B, it));
+    net.govern(LimitChange::SetCap { asset: 0, cap: 100 });
     let applied = &receipt(&net.carry(A, B), 0);
-    let cancellation = &receipt(&net.govern(LimitChange::Cancel(Sequence(4)..Sequence(5))), 1);
-    let excerpts = [0, 1, 2].map(|number| delivery(&net, B, A, number).excerpt);
+    let excerpts = [1, 2, 3].map(|number| delivery(&net, B, A, number).excerpt);
     let returned = &receipt(&net.carry(B, A), 0);
-    let [refund, anothers, late] = &excerpts.map(|excerpt| BoundReceipt {
-        excerpt,
-        receipt: returned.clone(),
-        resolution: None,
-    });
-    let rate = Rate { amount: 1000, period_ms: 1000 };
-    let release = &receipt(&net.govern(LimitChange::Set { asset: 0, cap: 1000, rate }), 1);
+    let [refund, anothers, third] =
+        &excerpts.map(|excerpt| BoundReceipt { excerpt, receipt: returned.clone() });
+
+    // B's cap falls below its position, so the refund of its own transfer goes to suspense.
+    net.govern(LimitChange::SetCap { asset: 0, cap: 0 });
+    net.send(B, [transfer(A, NOBODY, 1), transfer(A, NOBODY, 2)]);
+    let returning = delivery(&net, B, A, 5);
+    let turned_back = &receipt(&net.carry(B, A), 0);
+    let excerpts = [5, 6].map(|number| delivery(&net, A, B, number).excerpt);
+    let arrival = receipt(&net.carry(A, B), 0);
+    let [suspended, anothers_suspended] =
+        &excerpts.map(|excerpt| BoundReceipt { excerpt, receipt: arrival.clone() });
 
     let sent = |it: &Delivery| OutcomeProof::Sent {
         finality: finality.clone(),
@@ -98,64 +96,46 @@ fn outcome_proofs_keep_their_bytes_and_verdicts() {
     entry.refusals.clear();
     let proofs = [
         ("a final message", sent(&paid), "sent, outcome not shown"),
-        ("a credited transfer", settled(&paid, applied, None, None), "delivered"),
-        ("a refused transfer", settled(&astray, applied, None, None), "failed, refund not shown"),
+        ("a credited transfer", settled(&paid, applied, None), "delivered"),
+        ("a refused transfer", settled(&astray, applied, None), "failed, refund not shown"),
         (
             "a refused transfer and its refund",
-            settled(&astray, applied, None, Some(refund)),
+            settled(&astray, applied, Some(refund)),
             "failed and refunded",
         ),
-        ("a refused notice", settled(&lost, applied, None, None), "failed, nothing to refund"),
-        ("a held transfer", settled(&released, applied, None, None), "held, outcome not shown"),
-        ("a released transfer", settled(&released, applied, Some(release), None), "delivered"),
+        ("a refused notice", settled(&lost, applied, None), "failed, nothing to refund"),
         (
-            "a cancelled transfer and its refund",
-            settled(&cancelled, applied, Some(cancellation), Some(late)),
+            "a transfer over the cap and its refund",
+            settled(&over_cap, applied, Some(third)),
             "failed and refunded",
+        ),
+        (
+            "a refund that went to suspense",
+            settled(&returning, turned_back, Some(suspended)),
+            "failed, refund in suspense",
         ),
         ("other bytes under a final header", sent(&twin), "WrongRoot"),
         (
             "other certified bytes with the receipt's number",
-            settled(&twin, applied, None, None),
+            settled(&twin, applied, None),
             "WrongRoot",
         ),
+        ("the source's receipt for that number", settled(&paid, returned, None), "WrongEntry"),
+        ("a receipt that two replicas signed", settled(&paid, &unsigned, None), "TooFewSigners"),
+        ("a receipt without its refusals", settled(&astray, &altered, None), "WrongRoot"),
         (
-            "the source's receipt for that number",
-            settled(&paid, returned, None, None),
-            "WrongEntry",
-        ),
-        (
-            "a receipt that two replicas signed",
-            settled(&paid, &unsigned, None, None),
-            "TooFewSigners",
-        ),
-        ("a receipt without its refusals", settled(&astray, &altered, None, None), "WrongRoot"),
-        (
-            "another transfer's release",
-            settled(&cancelled, applied, Some(release), None),
-            "WrongEntry",
-        ),
-        (
-            "a release of what was never held",
-            settled(&astray, applied, Some(release), None),
-            "WrongEntry",
-        ),
-        (
-            "another transfer's refund",
-            settled(&astray, applied, None, Some(anothers)),
+            "another transfer's refund in suspense",
+            settled(&returning, turned_back, Some(anothers_suspended)),
             "WrongRefund",
         ),
-        (
-            "a refund of what was delivered",
-            settled(&paid, applied, None, Some(refund)),
-            "WrongRefund",
-        ),
+        ("another transfer's refund", settled(&astray, applied, Some(anothers)), "WrongRefund"),
+        ("a refund of what was delivered", settled(&paid, applied, Some(refund)), "WrongRefund"),
     ];
-    let newer = [&[2], &sent(&paid).to_bytes()[1..]].concat();
+    let newer = [&[3], &sent(&paid).to_bytes()[1..]].concat();
     let inputs = proofs.map(|(about, proof, verdict)| (about, proof.to_bytes(), verdict));
     let mut cases = Vec::new();
     for (about, bytes, expected) in
-        inputs.into_iter().chain([("version 2", newer.into(), "Malformed")])
+        inputs.into_iter().chain([("version 3", newer.into(), "Malformed")])
     {
         let (case, verdict) = case(about, bytes);
         assert_eq!(verdict, expected, "{about}");

@@ -125,8 +125,7 @@ fn a_cut_makes_a_checkpoint_only_when_there_is_news() {
 
 #[test]
 fn a_bought_committee_can_neither_overflow_a_balance_nor_block_a_lane() {
-    let mut net =
-        Network::with(|it| (it.limits.cap, it.limits.rate.amount) = (MAX_LIMIT, MAX_LIMIT));
+    let mut net = Network::with(|it| it.limits.cap = MAX_CAP);
     let body = |to, content| Body { from: ALICE, to, expires_ms: None, content }.to_bytes();
     let pay =
         |asset, amount| body(BOB, Content::Transfer { asset: Asset(asset), amount, memo: &[] });
@@ -144,9 +143,10 @@ fn a_bought_committee_can_neither_overflow_a_balance_nor_block_a_lane() {
     ];
     let executed = net.execute(B, Submission::Delivery(net.forge(&bodies)));
     use Reason::*;
-    assert_eq!(reasons(&executed), [Malformed, Malformed, Overflow, UnknownAsset, Malformed]);
-    assert_eq!((net.cursor(A, B), net.balance(B, BOB)), (7, u64::MAX));
-    assert_eq!(net.in_flight(), i128::from(OPENING) - i128::from(u64::MAX));
+    let due = [Malformed, Malformed, Overflow, UnknownAsset, Malformed, Suspended];
+    assert_eq!(reasons(&executed), due);
+    assert_eq!((net.cursor(A, B), net.balance(B, BOB)), (7, OPENING));
+    assert_eq!((net.in_flight(), net.limits(B, A).suspense), (0, u64::MAX.into()));
 }
 
 proptest! {

@@ -90,8 +90,6 @@ fn troubles(Health { ledgers, lanes, .. }: &Health) -> Vec<String> {
     });
     let unadopted = lanes.iter().filter(|it| it.unadopted_era.is_some());
     let unadopted = unadopted.map(|it| format!("{}/{}", it.source, it.destination));
-    let held = lanes.iter().filter(|it| it.held > 0);
-    let held = held.map(|it| format!("{}/{} ({})", it.source, it.destination, it.held));
     let late = lanes.iter().filter(|it| it.paused.is_none()).filter_map(|it| {
         let waited = match it.oldest_ms {
             Some(waited) if waited > LATE_MS => format!("{} s", waited / 1000),
@@ -104,7 +102,6 @@ fn troubles(Health { ledgers, lanes, .. }: &Health) -> Vec<String> {
         line("Ledgers that are unreachable or make no blocks", listed(down)),
         line("Lanes whose destination has yet to adopt a recovery", listed(unadopted)),
         line("Paused lanes", listed(paused)),
-        line("Transfers held by a limit (see `tidewater limits`)", listed(held)),
         line("Late lanes", listed(late)),
     ];
     frozen(lanes).into_iter().chain(lines.into_iter().flatten()).collect()

@@ -1,7 +1,7 @@
 //! `tidewater send`: one message to an account on another ledger.
 //!
 //! It returns once the message is final on its source, or with `--wait`, once a receipt proves the
-//! outcome of its very bytes. A message that was refused, held or displaced makes the command fail.
+//! outcome of its very bytes. A message that was refused or displaced makes the command fail.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -181,7 +181,6 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
             "receipt": fate,
         });
         out.result(&result, text)?;
-        let has_failed = matches!(stage, Stage::Refused | Stage::Held);
-        Ok(if has_failed { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+        Ok(if stage == Stage::Refused { ExitCode::FAILURE } else { ExitCode::SUCCESS })
     })
 }

@@ -1,4 +1,4 @@
-//! A destination's governors limit, pause and resume a lane alone, and everybody is told the truth.
+//! A destination's governors cap, pause and resume a lane alone, and everybody is told the truth.
 
 use serde_json::json;
 
@@ -16,51 +16,74 @@ fn govern(desk: &Desk, order: &str) {
 }
 
 #[test]
-fn a_transfer_over_the_cap_is_held_through_a_restart_and_then_released_or_cancelled() {
+fn a_cap_refuses_transfers_and_a_refund_over_it_stays_in_suspense_through_a_restart_until_paid_out()
+{
     let desk = &Desk::new();
     let up = desk.up(SMALL);
+    let pay = |rest: &str| format!("send transfer {rest} {PATIENTLY}");
+
+    // The source learns the cap, and refuses what exceeds its room.
     govern(desk, "set 0/1 --cap 100");
+    desk.awaits("status 1/0/0", "/stage", "applied");
     desk.send("transfer --from 0/1 --to 1/2 --amount 90");
-    for amount in [50, 7] {
-        let pay = format!("send transfer --from 0/1 --to 1/2 --amount {amount} --wait {PATIENTLY}");
-        let (succeeded, sent) = desk.attempt(&pay);
-        assert!(!succeeded && sent["stage"] == "held", "{sent}");
-    }
+    desk.refuses(&pay("--from 0/1 --to 1/2 --amount 11"), "leaves room for only 10 of asset 0");
+    desk.awaits("limits show 0", "/lanes/0/assets/0/reverse_room", 10);
+
+    // A transfer that was on its way when the cap fell is refused and refunded.
+    govern(desk, "pause 0/1");
+    desk.run(&pay("--from 0/1 --to 1/2 --amount 10"));
+    govern(desk, "set 0/1 --cap 60");
+    govern(desk, "resume 0/1");
+    desk.awaits("status 0/1/1", "/stage", "refunded");
+    desk.run("proof 0/1/1 --out refunded.proof");
+    let verified = desk.run("verify refunded.proof --accept refunded");
+    assert_eq!(verified["reason"], "the transfer would exceed the destination's cap on its source");
+    desk.awaits("balance 0/1", "/balances/0", OPENING - 90);
+
+    // This takes the position to 50, and its refund would take it back to 90.
+    let astray = desk.run(&pay("--from 1/3 --to 0/999999 --amount 40"));
+    let astray = astray["message"].as_str().unwrap();
+    desk.awaits(&format!("status {astray}"), "/stage", "suspended");
     drop(up);
     let up = desk.up(SMALL);
     let gateway = Gateway::of(&up);
-    let reason = "ledger 1 holds it, and it would take the position from 90 past the cap of 100";
-    desk.awaits("status 0/1/1", "/waiting", json!({ "cause": "limit", "reason": reason }));
-    desk.awaits("health", "/lanes/0/held", 2);
-    assert!(!desk.attempt("health").0);
-    desk.awaits("limits held 0/1", "/held/1/amount", 7);
-    desk.awaits("limits show 1", "/lanes/0/assets/0/position", 90);
-    desk.awaits("balance 1/2", "/balances/0", OPENING + 90);
-    assert_eq!(gateway.get("/v1/lanes/0/1/held?after=1").ok()["items"][0]["message"], "0/1/2");
-    assert_eq!(gateway.get("/v1/messages/0/1/1/receipt").ok()["held"], json!([1]));
-    gateway.get("/v1/messages/0/1/1/resolution").refused(404, "not-yet");
+    let has = |position: u64, suspense: u64| {
+        let limits = gateway.get("/v1/limits").ok();
+        let room = OPENING + position + suspense;
+        let due =
+            json!({ "position": position, "cap": 60, "suspense": suspense, "reverse_room": room });
+        limits["lanes"][1]["assets"][0] == due
+    };
+    eventually(|| has(50, 40));
+    desk.awaits("balance 1/3", "/balances/0", OPENING - 40);
+    eventually(|| gateway.get(&format!("/v1/messages/{astray}")).ok()["stage"] == "suspended");
+    let refusal = gateway.get("/v1/messages/0/1/2/receipt").ok()["refusals"][0].clone();
+    assert!(
+        refusal["reason"].as_str().unwrap().contains("suspense") && refusal["refund"].is_null()
+    );
     let nodes = desk.run("nodes");
     let replica = nodes["nodes"].as_array().unwrap().iter().find(|it| it["name"] == "ledger/1/0");
     let replica = Gateway::at(replica.unwrap()["metrics"].as_str().unwrap());
-    let held = r#"tidewater_lane_held_amount{source="0",asset="0"} 57"#;
-    eventually(|| replica.get("/metrics").text().contains(held));
-    desk.run("proof 0/1/1 --out held.proof");
-    assert!(!desk.attempt("verify held.proof").0);
+    let suspense = r#"tidewater_lane_suspense{source="0",asset="0"} 40"#;
+    eventually(|| replica.get("/metrics").text().contains(suspense));
+    desk.run(&format!("proof {astray} --out suspended.proof"));
+    assert!(!desk.attempt("verify suspended.proof --accept delivered,refunded").0);
+    let verified = desk.run("verify suspended.proof --accept failed");
+    assert_eq!(verified["outcome"], "failed, refund in suspense");
+    desk.run("audit");
 
-    govern(desk, "cancel 0/1 2");
-    desk.awaits("status 0/1/2", "/stage", "refunded");
-    desk.send("transfer --from 1/3 --to 0/3 --amount 40");
-    desk.awaits("status 0/1/1", "/stage", "applied");
-    desk.run("proof 0/1/1 --out released.proof");
-    desk.run("verify released.proof");
-    assert!(gateway.get("/v1/messages/0/1/1/resolution").ok()["refusal"].is_null());
-    desk.awaits("balance 1/2", "/balances/0", OPENING + 140);
-    desk.awaits("balance 0/1", "/balances/0", OPENING - 140);
-    eventually(|| gateway.get("/v1/limits").ok()["lanes"][1]["assets"][0]["position"] == 100);
+    let pay_out =
+        |rest| format!("limits pay-out 0/1 {rest} {} {} {PATIENTLY}", key(1, 0), key(1, 1));
+    desk.refuses(&pay_out("--to 3 --amount 41"), "the suspense account holds 40");
+    desk.refuses(&pay_out("--to 999999 --amount 40"), "account 999999 does not exist");
+    govern(desk, "pay-out 0/1 --to 3 --amount 40");
+    desk.awaits("balance 1/3", "/balances/0", OPENING);
+    eventually(|| has(90, 0));
+    desk.run("audit");
 }
 
 #[test]
-fn governors_pause_and_resume_their_own_lane_and_the_source_keeps_to_their_rate() {
+fn governors_pause_and_resume_their_own_lane() {
     let desk = &Desk::new();
     let _up = desk.up(SMALL);
     desk.refuses(&format!("limits pause 0/1 {} {}", key(0, 0), key(0, 1)), "not the key of a gov");
@@ -80,12 +103,4 @@ fn governors_pause_and_resume_their_own_lane_and_the_source_keeps_to_their_rate(
     govern(desk, "resume 0/1");
     desk.awaits("status 0/1/0", "/stage", "applied");
     desk.refuses(&approve, "the next is order 2");
-
-    govern(desk, "set 0/1 --asset 1 --rate 1600");
-    desk.awaits("status 1/0/1", "/stage", "applied");
-    let pay =
-        |from, amount| format!("transfer --from 0/{from} --to 1/2 --asset 1 --amount {amount}");
-    desk.refuses(&format!("send {} {PATIENTLY}", pay(1, 101)), "send only 100 of asset 1");
-    desk.send(&pay(1, 100));
-    desk.send(&pay(2, 12));
 }

@@ -87,11 +87,8 @@ pub enum Event {
         sequences: Range<Sequence>,
         /// The destination's block.
         height: Height,
-        /// Those that had no effect.
+        /// Those that had no effect. All others succeeded.
         refusals: Vec<(Sequence, Reason)>,
-        /// Those that a limit holds, of which the session says no more: see
-        /// [`Client::await_resolution`](crate::Client::await_resolution). All others succeeded.
-        held: Vec<Sequence>,
     },
 }
 

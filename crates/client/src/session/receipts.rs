@@ -94,8 +94,7 @@ fn receipts(lane: Lane, sequences: Range<Sequence>, height: Height, applied: &Ap
     let first = applied.refusals.partition_point(|r| r.sequence < sequences.start);
     let ours = applied.refusals[first..].iter().take_while(|r| r.sequence < sequences.end);
     let refusals = ours.map(|refused| (refused.sequence, refused.reason)).collect();
-    let held = applied.held.iter().copied().filter(|held| sequences.contains(held)).collect();
-    Event::Receipts { lane, sequences, height, refusals, held }
+    Event::Receipts { lane, sequences, height, refusals }
 }
 
 #[derive(Default)]
@@ -245,7 +244,6 @@ mod tests {
                 refund: None,
             }],
             replies: Vec::new(),
-            held: Vec::new(),
         }
     }
 

@@ -144,7 +144,6 @@ impl Tally {
                 let reports = latest.values().filter(|lane| lane.paused == code);
                 (reports.count() >= self.witnesses).then_some(pause)
             }),
-            held: vouched(None, |lane| lane.held.into())? as u32,
         };
         (believed.replace(lane) != Some(lane) || is_back).then_some(lane)
     }

@@ -185,8 +185,10 @@ pub async fn open_account(
     let sequence = Sequence(paid.spans.first().ok_or_else(|| rejected(&paid))?.start);
     let id = MessageId { lane, sequence };
     let _place = gateway.budgets.take(Budget::Waiting(lane.destination), 1)?;
-    if gateway.once_applied(id, || gateway.receipt(id, false)).await?.is_held(sequence) {
-        let why = format!("account {account} is open, but a limit holds its funds: message {id}");
+    let receipt = gateway.once_applied(id, || gateway.receipt(id, false)).await?;
+    if let Some(refusal) = receipt.refusal(sequence) {
+        let why =
+            format!("account {account} is open, but its funds were refused: {}", refusal.reason);
         return Err(Kind::Unavailable.because(why));
     }
     Ok(Json(Opened { ledger, account }))

@@ -123,8 +123,6 @@ fn api() -> OpenApiRouter {
         .routes(routes!(lanes::messages))
         .routes(routes!(lanes::receipts))
         .routes(routes!(limits::limits))
-        .routes(routes!(limits::held))
-        .routes(routes!(limits::resolution))
         .routes(routes!(faucet::open_account))
         .routes(routes!(faucet::transfer))
 }

@@ -13,10 +13,10 @@ use std::{
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidewater_books::{Applied, Block, Entry, Item, Rejection, Resolution, Verdict};
+use tidewater_books::{Applied, Block, Entry, Item, Rejection, Verdict};
 use tidewater_proof::{
     Certificate, Checkpoint, Committee, Decode, Delivery, Digest, Encode, Finality, Frontier,
-    Genesis, Header, Lane, LedgerId, MessageId, Sequence, Submission, leaf_hash,
+    Genesis, Header, Lane, LedgerId, LimitChange, MessageId, Sequence, Submission, leaf_hash,
 };
 use tidewater_wire::pb;
 
@@ -43,19 +43,9 @@ pub struct Examined {
     applied: Vec<(Applied, Option<Backing>)>,
     frozen: Vec<LedgerId>,
     unrecorded: Vec<(MessageId, Fingerprint)>,
-    /// The resolutions of held transfers, and the changes of limits.
-    limits: Vec<Entry>,
+    /// What the governors' orders changed, each with its lane's source.
+    limits: Vec<(LedgerId, LimitChange)>,
     carried: Carried,
-}
-
-impl Examined {
-    /// The held transfers that the block released, by source and number.
-    pub(super) fn released(&self) -> impl Iterator<Item = (LedgerId, Sequence)> {
-        self.limits.iter().filter_map(|entry| match entry {
-            Entry::Resolved(it) if it.refused.is_none() => Some((it.source, it.sequence)),
-            _ => None,
-        })
-    }
 }
 
 impl Examiner {
@@ -126,7 +116,7 @@ impl Examiner {
                 | Entry::Followed { .. }
                 | Entry::Convicted { .. }
                 | Entry::Acknowledged { .. } => {}
-                entry @ (Entry::Resolved(_) | Entry::LimitsChanged { .. }) => limits.push(entry),
+                Entry::LimitsChanged { source, change, .. } => limits.push((source, change)),
             }
         }
         Ok(Examined {
@@ -240,18 +230,9 @@ impl Ledger {
         for source in frozen {
             self.inboxes.get_mut(source.index()).context("an unknown source")?.frozen = true;
         }
-        for entry in limits {
-            let (Entry::Resolved(Resolution { source, .. }) | Entry::LimitsChanged { source, .. }) =
-                entry
-            else {
-                continue;
-            };
+        for (source, change) in limits {
             let inbox = self.inboxes.get_mut(source.index()).context("an unknown source")?;
-            match entry {
-                Entry::Resolved(resolution) => inbox.resolutions.push((height, resolution)),
-                Entry::LimitsChanged { change, .. } => inbox.orders.push((height, change)),
-                _ => {}
-            }
+            inbox.orders.push((height, change));
         }
         self.rulings.extend(rulings);
         self.unrecorded.extend(unrecorded);

@@ -41,7 +41,7 @@ pub enum Promise {
     Refunded,
     #[error("every asset is conserved")]
     Conserved,
-    #[error("no credit exceeds a cap or a rate limit")]
+    #[error("no credit exceeds a cap")]
     Limited,
     #[error("evidence is valid and names only the guilty")]
     Accountable,

@@ -1,9 +1,10 @@
 //! What the ledgers hold, boiled down to 32 bytes a message at each end of its lane.
 //! Every proof behind it has been checked: what failed is in [`Holdings::flaws`].
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use tidewater_books::{Applied, Asset, Body, Content, Outcome, Resolution};
+use tidewater_books::limits::LaneSummary;
+use tidewater_books::{Applied, Asset, Body, Content, Outcome, Reason, Refused};
 use tidewater_proof::{
     Checkpoint, Digest, Evidence, Header, Height, Lane, LedgerId, LimitChange, MessageId, Sequence,
 };
@@ -64,9 +65,7 @@ pub struct Inbox {
     pub entries: Vec<(Height, Applied, Checkpoint)>,
     /// Those entries' messages, as the deliveries in the blocks had them.
     pub messages: Vec<Gist>,
-    /// How held transfers ended, in order, each with its height.
-    pub resolutions: Vec<(Height, Resolution)>,
-    /// What the governors' orders changed, likewise.
+    /// What the governors' orders changed, in order, each with its height.
     pub orders: Vec<(Height, LimitChange)>,
     /// Whether evidence has frozen the lane.
     pub frozen: bool,
@@ -83,8 +82,8 @@ pub struct Witness {
     pub headers: Vec<Digest>,
     /// By account and then asset, unless it is behind or a lane moved while they were read.
     pub balances: Option<Vec<u64>>,
-    /// The held transfers that its blocks released while the balances were read, by source and number.
-    pub released: Vec<(LedgerId, Sequence)>,
+    /// The limits of its inbound lanes, read after the balances.
+    pub limits: Vec<LaneSummary>,
 }
 
 /// The bytes of deliveries in final blocks.
@@ -140,29 +139,37 @@ impl Gist {
 }
 
 impl Inbox {
-    /// Each transfer and refund that was credited, at once or on its release, with that height.
+    /// Each transfer and refund that was credited, with that height.
     pub fn credits(&self) -> impl Iterator<Item = (Height, &Gist)> {
         let outcomes = self.entries.iter().flat_map(|(height, entry, _)| {
             let sequences = (entry.sequences.start.0..entry.sequences.end.0).map(Sequence);
             sequences.map(|sequence| (*height, entry.outcome(sequence)))
         });
-        let at_once = outcomes.zip(&self.messages).filter(|((_, it), _)| *it == Outcome::Delivered);
-        let released = self.resolutions.iter().filter(|(_, it)| it.refused.is_none());
-        let released =
-            released.filter_map(|(height, it)| Some((*height, self.message(it.sequence)?)));
-        let credits = at_once.map(|((height, _), gist)| (height, gist)).chain(released);
-        credits.filter(|(_, gist)| gist.kind != Kind::Other)
+        let applied = outcomes.zip(&self.messages).filter(|((_, it), _)| *it == Outcome::Delivered);
+        applied.map(|((height, _), gist)| (height, gist)).filter(|(_, it)| it.kind != Kind::Other)
     }
 
-    /// The transfers and refunds that are still held.
-    pub fn still_held(&self) -> impl Iterator<Item = (Sequence, &Gist)> {
-        let ended = BTreeSet::from_iter(self.resolutions.iter().map(|(_, it)| it.sequence));
-        let held = self.entries.iter().flat_map(|(_, entry, _)| &entry.held);
-        held.filter(move |it| !ended.contains(it)).filter_map(|&it| Some((it, self.message(it)?)))
+    /// The transfers that a cap refused, and the refunds that went to the suspense account.
+    pub fn over_cap(&self) -> impl Iterator<Item = &Refused> {
+        let refusals = self.entries.iter().flat_map(|(_, entry, _)| &entry.refusals);
+        refusals.filter(|it| matches!(it.reason, Reason::OverCap | Reason::Suspended))
     }
 
-    fn message(&self, sequence: Sequence) -> Option<&Gist> {
-        self.messages.get(sequence.0 as usize)
+    /// Each pay-out from the suspense account: its height, account, asset and amount.
+    pub fn pay_outs(&self) -> impl Iterator<Item = (Height, u64, Asset, u64)> {
+        self.orders.iter().filter_map(|(height, change)| match *change {
+            LimitChange::PayOut { asset, to, amount } => Some((*height, to, Asset(asset), amount)),
+            _ => None,
+        })
+    }
+
+    /// What the suspense account must hold of `asset`.
+    pub fn suspense(&self, asset: Asset) -> i128 {
+        let suspended = self.over_cap().filter(|it| it.reason == Reason::Suspended);
+        let refunds = suspended.filter_map(|it| self.messages.get(it.sequence.0 as usize));
+        let paid_in = refunds.filter(|it| it.asset == asset).map(|it| i128::from(it.amount));
+        let paid_out = self.pay_outs().filter(|it| it.2 == asset).map(|it| i128::from(it.3));
+        paid_in.sum::<i128>() - paid_out.sum::<i128>()
     }
 }
 

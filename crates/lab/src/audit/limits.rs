@@ -1,5 +1,5 @@
-//! Limits: no credit took a position past its cap or exceeded the rate limit, and no honest transfer
-//! was held. Positions are worked out again from the messages, block by block.
+//! Limits: no credit took a position past its cap, and no honest transfer or refund met a cap.
+//! Positions are worked out again from the messages and pay-outs, block by block.
 
 use std::collections::BTreeMap;
 
@@ -12,21 +12,14 @@ use super::{Case, Findings, Kind, Ledger, Promise};
 struct Flow {
     credited: i128,
     debited: i128,
-}
-
-/// One asset's limits, as the network file and the governors' orders set them.
-#[derive(Clone, Copy)]
-struct Limit {
-    cap: i128,
-    rate: i128,
-    period_ms: i128,
+    paid_out: i128,
 }
 
 /// Checks the lanes into `ledger`, and returns its highest position with any source at any time.
 pub(super) fn check(case: Case, ledger: &Ledger, findings: &mut Findings) -> i128 {
     let mut highest = 0;
     for lane in case.holdings.lanes().filter(|lane| lane.destination == ledger.id) {
-        check_holds(case, lane, findings);
+        check_refusals(case, lane, findings);
         for (asset, flows) in flows(case, ledger, lane) {
             highest = highest.max(check_asset(case, lane, asset, &flows, findings));
         }
@@ -34,21 +27,15 @@ pub(super) fn check(case: Case, ledger: &Ledger, findings: &mut Findings) -> i12
     highest
 }
 
-/// Only a captured source or a lost committee may run into a limit.
-fn check_holds(case: Case, lane: Lane, findings: &mut Findings) {
-    let inbox = case.holdings.inbox(lane);
-    let mut held = Vec::from_iter(inbox.entries.iter().flat_map(|it| it.1.held.iter().copied()));
-    if held.is_empty() || case.is_captured(lane.source) || case.committee_is_lost() {
+/// Only a captured source or a lost committee may run into a cap. On a shared network other users
+/// may have, and the recorded messages are judged by their intended outcomes.
+fn check_refusals(case: Case, lane: Lane, findings: &mut Findings) {
+    if case.is_captured(lane.source) || case.committee_is_lost() || case.circumstances.shared {
         return;
     }
-    if case.circumstances.shared {
-        let recorded = case.records.iter().flat_map(|record| record.accepted());
-        let names = recorded.map(|(sending, message)| sending.name(message));
-        let own = names.filter(|it| it.lane == lane && held.binary_search(&it.sequence).is_ok());
-        held = own.map(|name| name.sequence).collect();
-    }
-    for sequence in held {
-        findings.add(Promise::Intended, || format!("{} was held", MessageId { lane, sequence }));
+    for refused in case.holdings.inbox(lane).over_cap() {
+        let name = MessageId { lane, sequence: refused.sequence };
+        findings.add(Promise::Intended, || format!("{name} was over the cap"));
     }
 }
 
@@ -58,6 +45,9 @@ fn flows(case: Case, ledger: &Ledger, lane: Lane) -> BTreeMap<u16, BTreeMap<Heig
     for (height, gist) in case.holdings.inbox(lane).credits() {
         let flow = flows.entry(gist.asset.0).or_default().entry(height).or_default();
         flow.credited += i128::from(gist.amount);
+    }
+    for (height, _, asset, amount) in case.holdings.inbox(lane).pay_outs() {
+        flows.entry(asset.0).or_default().entry(height).or_default().paid_out += i128::from(amount);
     }
     let (sent, mut counted) = (case.holdings.outbox(lane.reverse()), 0);
     for header in &ledger.headers {
@@ -78,41 +68,28 @@ fn check_asset(
     flows: &BTreeMap<Height, Flow>,
     findings: &mut Findings,
 ) -> i128 {
-    let ledger = &case.holdings.ledgers[lane.destination.index()];
-    let initial = case.network.description().parameters.limits;
-    let (cap, rate) = (initial.cap.into(), initial.rate.into());
-    let mut limit = Limit { cap, rate, period_ms: initial.period_ms.get().into() };
+    let mut cap = i128::from(case.network.description().parameters.limits.cap);
     let mut orders = case.holdings.inbox(lane).orders.iter().peekable();
-    // `used` is what the rate limit has yet to replenish, in units of 1 / `period_ms`.
-    let (mut position, mut highest, mut used, mut then_ms) = (0, 0, 0i128, 0);
+    let (mut position, mut highest) = (0, 0);
     for (&height, flow) in flows {
-        // The order of events within a block is not kept, so the loosest of its limits counts.
-        let (mut loosest_cap, mut is_changing) = (limit.cap, false);
+        // The order of events within a block is not kept, so the loosest of its caps counts.
+        let mut loosest_cap = cap;
         while let Some((at, change)) = orders.next_if(|(at, _)| *at <= height) {
-            if let LimitChange::Set { asset: named, cap, rate } = *change
+            if let LimitChange::SetCap { asset: named, cap: set } = *change
                 && named == asset
             {
-                let period_ms = rate.period_ms.into();
-                limit = Limit { cap: cap as i128, rate: rate.amount as i128, period_ms };
-                loosest_cap = if *at < height { limit.cap } else { loosest_cap.max(limit.cap) };
-                (used, is_changing) = (0, *at == height);
+                cap = set as i128;
+                loosest_cap = if *at < height { cap } else { loosest_cap.max(cap) };
             }
         }
         position += flow.credited - flow.debited;
-        highest = highest.max(position);
         if flow.credited > 0 && position > loosest_cap {
             let how = || format!("asset {asset} of {lane} is at {position} at height {height}");
             findings.add(Promise::Limited, how);
         }
-        let now_ms = ledger.header(height).map_or(then_ms, |header| header.time_ms);
-        let elapsed_ms = i128::from(now_ms.saturating_sub(std::mem::replace(&mut then_ms, now_ms)));
-        used = used.saturating_sub(limit.rate.saturating_mul(elapsed_ms)).max(0);
-        used += if is_changing { 0 } else { flow.credited * limit.period_ms };
-        if flow.credited > 0 && used > limit.rate.saturating_add(1).saturating_mul(limit.period_ms)
-        {
-            let how = || format!("asset {asset} of {lane} exceeds its rate at height {height}");
-            findings.add(Promise::Limited, how);
-        }
+        // Governors may pay out beyond the cap.
+        position += flow.paid_out;
+        highest = highest.max(position);
     }
     highest
 }

@@ -72,8 +72,8 @@ pub struct Audit {
     pub forged_value: Vec<i128>,
     /// The highest position that any ledger had with any source, in any asset.
     pub highest_position: i128,
-    /// Transfers and refunds that a limit held.
-    pub held: u64,
+    /// Transfers that a cap refused, and refunds that went to a suspense account.
+    pub over_cap: u64,
     /// Messages applied on all lanes, with refunds.
     pub messages: u64,
     /// The refunds among the messages sent.
@@ -166,7 +166,7 @@ pub fn judge(
         forged_messages: forgeable.map(|lane| holdings.forged(lane).count() as u64).sum(),
         forged_value,
         highest_position: positions.into_iter().max().unwrap_or(0),
-        held: lanes().flat_map(|(_, inbox)| &inbox.entries).map(|it| it.1.held.len() as u64).sum(),
+        over_cap: lanes().map(|(_, inbox)| inbox.over_cap().count() as u64).sum(),
         messages: lanes().map(|(_, inbox)| inbox.messages.len() as u64).sum(),
         refunds: sent.filter(|gist| gist.kind == Kind::Refund).count() as u64,
         lane_full: sendings.filter(|it| it.answer == crate::record::Answer::LaneFull).count()

@@ -5,6 +5,7 @@ use std::{ops::Range, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use futures::{Stream, stream};
+use tidewater_books::limits::LaneSummary;
 use tidewater_proof::{Decode, Evidence, Excerpt, Finality, Header, LedgerId};
 use tidewater_wire::{
     Channel, Dialer, MAX_FRAME, Network, NodeName,
@@ -161,6 +162,13 @@ impl Replica {
             }
             balances.extend(page.balances);
         }
+    }
+
+    /// The limits of its inbound lanes.
+    pub(super) async fn limits(&self) -> Result<Vec<LaneSummary>> {
+        let ask =
+            |mut client: LedgerClient<_>| async move { client.limits(pb::LimitsRequest {}).await };
+        Ok(Vec::from_bytes(self.ask(ask).await?.answer)?)
     }
 
     /// The evidence that its ledger has recorded.

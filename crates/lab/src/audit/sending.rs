@@ -151,10 +151,10 @@ impl Outboxes<'_> {
             for &(_, reply) in entries().flat_map(|entry| &entry.replies) {
                 self.claim(reply);
             }
-            let ended_holds = inbox.resolutions.iter().flat_map(|(_, it)| &it.refused);
-            for refused in entries().flat_map(|entry| &entry.refusals).chain(ended_holds) {
+            for refused in entries().flat_map(|entry| &entry.refusals) {
                 let Some(sent) = inbox.messages.get(refused.sequence.0 as usize) else { continue };
-                let is_owed = sent.kind != Kind::Other && refused.reason != Reason::Discarded;
+                let is_suspended = (sent.kind, refused.reason) == (Kind::Refund, Reason::Suspended);
+                let is_owed = sent.kind != Kind::Other && !is_suspended;
                 let owed = is_owed.then_some((Kind::Refund, sent.from, sent.asset, sent.amount));
                 let refund =
                     refused.refund.and_then(|sequence| self.claim(MessageId { lane, sequence }));

@@ -1,7 +1,7 @@
 //! Reads a network's [`Holdings`] from its replicas, all at once and on every core.
 //!
 //! One replica of each ledger gives its blocks in full. Every replica gives each finality proof and
-//! entry that it holds, its balances, its evidence, and a share of the outboxes.
+//! entry that it holds, its balances and limits, its evidence, and a share of the outboxes.
 
 use std::{collections::BTreeMap, mem::take, ops::Range, sync::Arc, time::Duration};
 
@@ -11,7 +11,7 @@ use futures::{
     future::{join_all, try_join_all},
 };
 use parking_lot::Mutex;
-use tidewater_proof::{Digest, Evidence, Header, Lane, LedgerId, Sequence, TreeHead};
+use tidewater_proof::{Digest, Evidence, Header, Lane, LedgerId, TreeHead};
 use tidewater_wire::{Dialer, Network, NodeName};
 use tokio::{task::spawn_blocking, time::sleep};
 
@@ -169,12 +169,11 @@ impl Survey {
         let (tip, id) = (self.tip(replica), replica.ledger);
         let balances =
             replica.balances(self.archive.network.description().parameters.assets).await?;
+        let limits = replica.limits().await?;
         let after = ask_standings(std::slice::from_ref(replica)).await;
         let at_rest = [newest(&after, id), newest(&self.standings, id)]
             .iter()
             .all(|other| other.is_none_or(|other| lanes(other) == lanes(tip)));
-        let read_by = newest(&after, id).unwrap_or(tip).height;
-        let released = self.released(replica, tip.height.0 + 1..read_by.0 + 1).await?;
         let evidence = replica.evidence().await?;
         self.evidence.lock().extend(evidence.into_iter().map(|it| (it.id(), it)));
 
@@ -187,20 +186,7 @@ impl Survey {
             }
         };
         let balances = at_rest.then_some(balances);
-        Ok(Witness { name: replica.name, first, headers, balances, released })
-    }
-
-    /// The held transfers that were released at these heights.
-    async fn released(
-        &self,
-        replica: &Replica,
-        heights: Range<u64>,
-    ) -> Result<Vec<(LedgerId, Sequence)>> {
-        let mut released = Vec::new();
-        for block in replica.blocks(heights, true).try_collect::<Vec<_>>().await? {
-            released.extend(self.archive.examiner.examine(replica.ledger, &block)?.released());
-        }
-        Ok(released)
+        Ok(Witness { name: replica.name, first, headers, balances, limits })
     }
 
     async fn header_digests(&self, replica: &Replica, heights: Range<u64>) -> Result<Vec<Digest>> {

@@ -1,43 +1,47 @@
-//! Value: each balance is what the messages make it, and each asset adds up to what genesis gave.
+//! Value: each balance and suspense account is what the messages and pay-outs make it, and each asset
+//! adds up to what genesis gave.
 
-use std::collections::{BTreeMap, BTreeSet};
+use tidewater_books::Asset;
 
-use tidewater_proof::LedgerId;
+use super::{Case, Findings, Gist, Inbox, Kind, Ledger, Promise, Witness};
 
-use super::{Case, Findings, Gist, Inbox, Kind, Ledger, Promise};
+/// The replicas that gave their balances, without those that had executed an order after the
+/// chain was read: a pay-out changes a balance and moves no lane.
+fn at_rest(ledger: &Ledger) -> impl Iterator<Item = (&Witness, &Vec<u64>)> {
+    let orders = |source: usize| ledger.inboxes.get(source).map_or(0, |it| it.orders.len() as u64);
+    let is_current = move |it: &&Witness| {
+        it.limits.iter().all(|lane| lane.next_order <= orders(lane.source.index()))
+    };
+    ledger.witnesses.iter().filter(is_current).filter_map(|it| Some((it, it.balances.as_ref()?)))
+}
 
 /// Works every balance out from the ledger's messages, and holds each replica's against that.
 pub(super) fn check_balances(case: Case, ledger: &Ledger, findings: &mut Findings) {
     let description = case.network.description();
     let assets = usize::from(description.parameters.assets);
     let funded = description.ledgers[ledger.id.index()].accounts as usize * assets;
-    let stated = || ledger.witnesses.iter().filter_map(|it| Some((it, it.balances.as_ref()?)));
     let mut due = vec![i128::from(description.parameters.opening_balance); funded];
-    due.resize(stated().map(|(_, balances)| balances.len()).fold(funded, usize::max), 0);
-    let mut change = |account: u32, gist: &Gist, sign: i128| {
-        if let Some(balance) = due.get_mut(account as usize * assets + gist.asset.index()) {
-            *balance += sign * i128::from(gist.amount);
+    due.resize(at_rest(ledger).map(|(_, balances)| balances.len()).fold(funded, usize::max), 0);
+    let mut change = |account: u64, asset: Asset, amount: i128| {
+        let place = (account as usize).saturating_mul(assets).saturating_add(asset.index());
+        if let Some(balance) = due.get_mut(place) {
+            *balance += amount;
         }
     };
     for gist in ledger.outboxes.iter().flatten().filter(|gist| gist.kind == Kind::Transfer) {
-        change(gist.from, gist, -1);
+        change(gist.from.into(), gist.asset, -i128::from(gist.amount));
     }
     for (_, gist) in ledger.inboxes.iter().flat_map(Inbox::credits) {
-        change(gist.to, gist, 1);
+        change(gist.to.into(), gist.asset, gist.amount.into());
     }
-    for (witness, balances) in stated() {
-        // What was released while the balances were read may be in them, or not yet.
-        let (name, released) = (witness.name, BTreeSet::from_iter(&witness.released));
-        let mut releasable = BTreeMap::<usize, i128>::new();
-        for (source, inbox) in (0..).map(LedgerId).zip(&ledger.inboxes) {
-            for (_, gist) in inbox.still_held().filter(|it| released.contains(&(source, it.0))) {
-                let place = gist.to as usize * assets + gist.asset.index();
-                *releasable.entry(place).or_default() += i128::from(gist.amount);
-            }
-        }
+    for (_, to, asset, amount) in ledger.inboxes.iter().flat_map(Inbox::pay_outs) {
+        change(to, asset, amount.into());
+    }
+    for (witness, balances) in at_rest(ledger) {
+        let name = witness.name;
         for (place, &due) in due.iter().enumerate() {
             let held = balances.get(place).copied().unwrap_or(0);
-            if !(due..=due + releasable.get(&place).unwrap_or(&0)).contains(&held.into()) {
+            if due != held.into() {
                 let (account, asset) = (place / assets, place % assets);
                 let how = || {
                     format!("on {name}, account {account} has {held} of asset {asset}, not {due}")
@@ -45,19 +49,38 @@ pub(super) fn check_balances(case: Case, ledger: &Ledger, findings: &mut Finding
                 findings.add(Promise::Conserved, how);
             }
         }
+        check_suspense(ledger, witness, description.parameters.assets, findings);
     }
-    if stated().next().is_none() && !case.committee_is_lost() {
+    if at_rest(ledger).next().is_none() && !case.committee_is_lost() {
         let how = || format!("ledger/{} did not hold still for its balances", ledger.id);
         findings.add(Promise::Readable, how);
     }
 }
 
-/// Balances and value in flight equal genesis, but for what forged messages made or displaced,
-/// which is returned by asset.
+fn check_suspense(ledger: &Ledger, witness: &Witness, assets: u16, findings: &mut Findings) {
+    for (source, inbox) in ledger.inboxes.iter().enumerate() {
+        let lane = witness.limits.iter().find(|lane| lane.source.index() == source);
+        for asset in (0..assets).map(Asset) {
+            let held = lane.and_then(|it| it.assets.get(asset.index())).map_or(0, |it| it.suspense);
+            let (name, due) = (witness.name, inbox.suspense(asset));
+            if i128::try_from(held) != Ok(due) {
+                let how = || {
+                    format!(
+                        "on {name}, {held} of asset {asset} from ledger {source} is in suspense, not {due}"
+                    )
+                };
+                findings.add(Promise::Conserved, how);
+            }
+        }
+    }
+}
+
+/// Balances, suspense accounts and value in flight equal genesis, but for what forged messages made
+/// or displaced, which is returned by asset.
 pub(super) fn check_conservation(case: Case, findings: &mut Findings) -> Vec<i128> {
     let (description, holdings) = (case.network.description(), case.holdings);
     let assets = usize::from(description.parameters.assets);
-    let (mut forged, mut total) = (vec![0; assets], vec![0; assets]);
+    let (mut forged, mut total) = (vec![0; assets], vec![0i128; assets]);
     let add = |sums: &mut [i128], gist: &Gist, sign: i128| {
         if let Some(sum) = sums.get_mut(gist.asset.index()) {
             *sum += sign * i128::from(gist.amount);
@@ -73,12 +96,15 @@ pub(super) fn check_conservation(case: Case, findings: &mut Findings) -> Vec<i12
             displaced.inspect(|displaced| add(&mut forged, displaced, -1));
         }
         let in_flight = holdings.outbox(lane).iter().skip(holdings.inbox(lane).messages.len());
-        let in_flight = in_flight.chain(holdings.inbox(lane).still_held().map(|(_, gist)| gist));
         in_flight.for_each(|gist| add(&mut total, gist, 1));
     }
     for ledger in &holdings.ledgers {
-        let stated = ledger.witnesses.iter().find_map(|witness| witness.balances.as_ref());
-        let Some(balances) = stated else { return forged };
+        let Some((witness, balances)) = at_rest(ledger).next() else { return forged };
+        for lane in &witness.limits {
+            for (sum, asset) in total.iter_mut().zip(&lane.assets) {
+                *sum = sum.saturating_add_unsigned(asset.suspense);
+            }
+        }
         for (place, &balance) in balances.iter().enumerate() {
             total[place % assets] += i128::from(balance);
         }

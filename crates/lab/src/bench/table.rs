@@ -140,9 +140,12 @@ impl Display for crate::audit::Audit {
         if !self.frozen.is_empty() {
             writeln!(f, "Frozen lanes: {}.", self.frozen.join(", "))?;
         }
-        if self.held > 0 {
-            let (held, highest) = (self.held, self.highest_position);
-            writeln!(f, "Limits held {held} transfers. The highest position was {highest}.")?;
+        if self.over_cap > 0 {
+            let (count, highest) = (self.over_cap, self.highest_position);
+            writeln!(
+                f,
+                "Caps stopped {count} transfers and refunds. The highest position was {highest}."
+            )?;
         }
         if self.forged_messages > 0 {
             let (count, value) = (self.forged_messages, &self.forged_value);

@@ -1,7 +1,8 @@
-//! The audit works positions out for itself, and takes no hold of honest traffic for granted.
+//! The audit works positions out for itself, and counts the suspense accounts.
 
-use tidewater_lab::audit::{Kind, Promise::*};
-use tidewater_proof::{LedgerId, Sequence};
+use tidewater_books::{Reason, Refused};
+use tidewater_lab::audit::{Gist, Holdings, Kind, Promise::*};
+use tidewater_proof::{Height, LedgerId, LimitChange, Sequence};
 use tidewater_wire::{InitialLimits, Network};
 
 use crate::miniature::Miniature;
@@ -17,45 +18,57 @@ fn judged_under(change: fn(&mut InitialLimits)) -> Vec<tidewater_lab::audit::Pro
 }
 
 #[test]
-fn a_credit_beyond_a_cap_or_a_rate_limit_fails_the_run() {
+fn a_credit_beyond_a_cap_fails_the_run() {
     assert_eq!(judged_under(|_| {}), []);
     assert_eq!(judged_under(|limits| limits.cap = 10), [Limited]);
-    assert_eq!(judged_under(|limits| limits.rate = 10), [Limited]);
+}
+
+/// Rewrites ledger 1's entry for a refund from ledger 0, as if that had gone to suspense.
+fn suspend_a_refund(holdings: &mut Holdings) -> Gist {
+    let inbox = &mut holdings.ledgers[1].inboxes[0];
+    let place = inbox.messages.iter().position(|it| it.kind == Kind::Refund).unwrap();
+    let sequence = Sequence(place as u64);
+    let entry = inbox.entries.iter_mut().find(|it| it.1.sequences.contains(&sequence)).unwrap();
+    entry.1.refusals.push(Refused { sequence, reason: Reason::Suspended, refund: None });
+    entry.1.refusals.sort_by_key(|it| it.sequence);
+    inbox.messages[place]
+}
+
+/// Changes what ledger 1's replicas state: the refund's value in its recipient's balance, and in suspense.
+fn restate(holdings: &mut Holdings, refund: Gist, is_credited: bool, is_in_suspense: bool) {
+    for witness in &mut holdings.ledgers[1].witnesses {
+        let (balances, asset) = (witness.balances.as_mut().unwrap(), refund.asset.index());
+        balances[refund.to as usize * 4 + asset] -= refund.amount * u64::from(!is_credited);
+        witness.limits[0].assets[asset].suspense +=
+            u128::from(refund.amount * u64::from(is_in_suspense));
+    }
 }
 
 #[test]
-fn a_held_honest_transfer_fails_the_run() {
+fn an_honest_refund_in_suspense_fails_the_run_though_the_sums_add_up() {
     let broken = Miniature::played().broken(|_, holdings| {
-        let ledger = &mut holdings.ledgers[1];
-        let inbox = &mut ledger.inboxes[0];
-        let place = inbox.messages.iter().position(|it| it.kind == Kind::Transfer && it.to < 20);
-        let gist = inbox.messages[place.unwrap()];
-        inbox.entries[0].1.held.push(Sequence(place.unwrap() as u64));
-        for witness in &mut ledger.witnesses {
-            let balances = witness.balances.as_mut().unwrap();
-            balances[gist.to as usize * 4 + gist.asset.index()] -= gist.amount;
-        }
+        let refund = suspend_a_refund(holdings);
+        restate(holdings, refund, false, true);
     });
-    assert!(broken.contains(&Intended) && !broken.contains(&Conserved), "{broken:?}");
+    assert_eq!(broken, [Intended]);
 }
 
-/// Ledger 0 is captured, so holds are allowed and only the balances can show this.
+/// Ledger 0 is captured, so its refunds may meet the cap, and only the sums can show a fault.
 #[test]
-fn a_held_transfer_in_a_balance_fails_the_run_unless_a_block_released_it_meanwhile() {
+fn a_suspended_refund_is_in_suspense_alone_until_a_pay_out_moves_it_to_a_balance() {
     let mut run = Miniature::played();
     run.circumstances.captured.insert(LedgerId(0));
-    for (is_released, due) in [(false, &[Conserved][..]), (true, &[])] {
+    for case in 0..8 {
+        let [is_paid_out, is_credited, is_in_suspense] = [1, 2, 4].map(|bit| case & bit != 0);
         let broken = run.broken(|_, holdings| {
-            let ledger = &mut holdings.ledgers[1];
-            let inbox = &mut ledger.inboxes[0];
-            let place =
-                inbox.messages.iter().position(|it| it.kind == Kind::Transfer && it.to < 20);
-            let sequence = Sequence(place.unwrap() as u64);
-            inbox.entries[0].1.held.push(sequence);
-            for witness in &mut ledger.witnesses {
-                witness.released.extend(is_released.then_some((LedgerId(0), sequence)));
-            }
+            let refund @ Gist { to, asset, amount, .. } = suspend_a_refund(holdings);
+            restate(holdings, refund, is_credited, is_in_suspense);
+            let pay_out = LimitChange::PayOut { asset: asset.0, to: to.into(), amount };
+            holdings.ledgers[1].inboxes[0]
+                .orders
+                .extend(is_paid_out.then_some((Height(3), pay_out)));
         });
-        assert_eq!(broken, due);
+        let adds_up = is_credited == is_paid_out && is_in_suspense != is_paid_out;
+        assert_eq!(broken, if adds_up { &[][..] } else { &[Conserved] }, "case {case}");
     }
 }

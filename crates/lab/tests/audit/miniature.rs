@@ -135,7 +135,6 @@ impl Miniature {
                     lane: Lane { source: applied.source, destination },
                     height: run.books[destination.index()].header().height,
                     refusals: applied.refusals.iter().map(|it| (it.sequence, it.reason)).collect(),
-                    held: applied.held.clone(),
                     sequences: applied.sequences,
                 };
                 recorder.told(&event, 2);
@@ -201,7 +200,7 @@ impl Miniature {
                 Finality::from_bytes(it.finality.clone()).unwrap().header.digest()
             };
             let witness = |index| Witness {
-                released: Vec::new(),
+                limits: self.books[id.index()].limit_summaries(),
                 name: NodeName::Replica(id, index),
                 first: 1,
                 headers: chain.iter().map(digest).collect(),

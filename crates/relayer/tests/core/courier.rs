@@ -79,9 +79,8 @@ fn the_lanes_that_are_ready_share_a_bundle_and_wait_for_no_other() {
     let (net, to) = (Testnet::new(4, 4), LedgerId(0));
     let mut courier = Courier::new(&net.genesis);
     for id in [1, 2, 3].map(LedgerId) {
-        let (cursor, era, epoch, acknowledged, frozen, paused, held) = Default::default();
-        let lane =
-            InboundLane { source: id, cursor, era, epoch, acknowledged, frozen, paused, held };
+        let (cursor, era, epoch, acknowledged, frozen, paused) = Default::default();
+        let lane = InboundLane { source: id, cursor, era, epoch, acknowledged, frozen, paused };
         courier.on_inbound(to, lane);
         let mut source = net.source(id);
         source.send(to, b"body");

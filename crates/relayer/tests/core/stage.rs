@@ -282,7 +282,6 @@ impl Stage {
             acknowledged: self.client.acknowledged(),
             frozen: self.client.is_frozen(),
             paused: self.paused,
-            held: 0,
         });
         if std::mem::replace(&mut self.reported, standing) != standing {
             self.events.extend(standing.map(|it| (self.now + self.latency, Event::Standing(it))));

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidewater_books::{AccountId, Applied, Books, Entry, Receipt, Verdict, entry_leaves};
+use tidewater_books::{AccountId, Applied, Entry, Receipt, Verdict, entry_leaves};
 use tidewater_proof::{
     Decode, Digest, Encode, Finality, Header, Height, InclusionProver, LedgerId, MemoryTree,
     Sequence,
@@ -46,7 +46,6 @@ pub enum Subject {
     Nonce(AccountId, u64),
     Transaction(Digest),
     Message(LedgerId, Sequence),
-    Resolution(LedgerId, Sequence),
     Sender(LedgerId, Sequence),
     Acknowledgement(LedgerId, Sequence),
 }
@@ -60,9 +59,6 @@ impl Subject {
             (Self::Transaction(sought), Entry::Transaction { id, .. }) => sought == *id,
             (Self::Message(source, sequence), Entry::Applied(applied)) => {
                 applied.source == source && applied.sequences.contains(&sequence)
-            }
-            (Self::Resolution(source, sequence), Entry::Resolved(resolution)) => {
-                (resolution.source, resolution.sequence) == (source, sequence)
             }
             (
                 Self::Sender(destination, sequence),
@@ -129,13 +125,6 @@ impl Parts {
             Subject::Message(source, sequence) => {
                 sequence.0 < self.tip()?.finality.header().applied[source.index()]
             }
-            Subject::Resolution(source, sequence) => {
-                let has_ended = move |books: &Books| {
-                    sequence.0 < books.header().applied[source.index()]
-                        && !books.limits().inbound(source).is_some_and(|it| it.is_held(sequence))
-                };
-                self.settled(Desk::Enquiries, visitor, has_ended).await?.1
-            }
             _ => true,
         };
         // Before the search, so that a transaction is seen that leaves the pool meanwhile.
@@ -166,23 +155,21 @@ impl Parts {
     }
 
     fn subject(&self, subject: Option<lookup_request::Subject>) -> Answer<Option<Subject>> {
-        let subject = match subject
-            .ok_or_else(|| Status::invalid_argument("say what to look up"))?
-        {
-            lookup_request::Subject::Newest(_) => return Ok(None),
-            lookup_request::Subject::Nonce(used) => {
-                Ok(Subject::Nonce(AccountId(used.account), used.nonce))
-            }
-            lookup_request::Subject::TransactionId(id) => Digest::from_bytes(id)
-                .map(Subject::Transaction)
-                .map_err(|_| Status::invalid_argument("a transaction id has 32 bytes")),
-            lookup_request::Subject::Inbound(place) => self.about(place, Subject::Message),
-            lookup_request::Subject::Resolution(place) => self.about(place, Subject::Resolution),
-            lookup_request::Subject::Outbound(place) => self.about(place, Subject::Sender),
-            lookup_request::Subject::Acknowledged(place) => {
-                self.about(place, Subject::Acknowledgement)
-            }
-        };
+        let subject =
+            match subject.ok_or_else(|| Status::invalid_argument("say what to look up"))? {
+                lookup_request::Subject::Newest(_) => return Ok(None),
+                lookup_request::Subject::Nonce(used) => {
+                    Ok(Subject::Nonce(AccountId(used.account), used.nonce))
+                }
+                lookup_request::Subject::TransactionId(id) => Digest::from_bytes(id)
+                    .map(Subject::Transaction)
+                    .map_err(|_| Status::invalid_argument("a transaction id has 32 bytes")),
+                lookup_request::Subject::Inbound(place) => self.about(place, Subject::Message),
+                lookup_request::Subject::Outbound(place) => self.about(place, Subject::Sender),
+                lookup_request::Subject::Acknowledged(place) => {
+                    self.about(place, Subject::Acknowledgement)
+                }
+            };
         subject.map(Some)
     }
 
@@ -199,7 +186,6 @@ impl Parts {
             Subject::Nonce(account, nonce) => store.find_transaction(account, nonce),
             Subject::Transaction(id) => store.find_transaction_id(&id),
             Subject::Message(source, sequence) => store.find_applied(source, sequence),
-            Subject::Resolution(source, sequence) => store.find_resolution(source, sequence),
             Subject::Sender(destination, sequence) => store.find_sent(destination, sequence),
             Subject::Acknowledgement(..) => scan(store, subject, request.from_height),
         })?;

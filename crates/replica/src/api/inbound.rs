@@ -102,8 +102,8 @@ impl Inbound {
 
 /// Whether only a lane's counts have changed, and not which deliveries it admits.
 fn is_routine(old: &InboundLane, new: &InboundLane) -> bool {
-    let InboundLane { cursor, acknowledged, held, .. } = *new;
-    InboundLane { cursor, acknowledged, held, ..*old } == *new
+    let InboundLane { cursor, acknowledged, .. } = *new;
+    InboundLane { cursor, acknowledged, ..*old } == *new
 }
 
 /// The block's certificates that agree with what it did. A leader can pad a block with false ones
@@ -153,7 +153,6 @@ pub fn lanes(lanes: &[InboundLane]) -> Vec<pb::InboundLane> {
         acknowledged: lane.acknowledged,
         frozen: lane.frozen,
         paused: lane.paused.map_or(0, |pause| pause as u32 + 1),
-        held: lane.held,
     });
     lanes.collect()
 }

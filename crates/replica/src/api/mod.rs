@@ -229,8 +229,8 @@ impl Ledger for Api {
     }
 
     async fn limits(&self, request: Request<pb::LimitsRequest>) -> Reply<pb::LimitsReply> {
-        let (visitor, request) = self.greet(request)?;
-        self.0.limits(&visitor, request).await.map(Response::new)
+        let (visitor, _) = self.greet(request)?;
+        self.0.limits(&visitor).await.map(Response::new)
     }
 
     async fn trusted_certificates(

@@ -81,8 +81,8 @@ pub fn is_wanted(node: &Node, submission: &Submission) -> Result<bool, Refusal> 
     match submission {
         Submission::Delivery(it) => node.committee_for(&it.certificate.checkpoint).map(|_| true),
         Submission::LimitOrder(order) => {
-            let limits = node.books.read().limits().clone();
-            limits.check_order(order, node.genesis())
+            let books = node.books.read().clone();
+            books.check_limit_order(order)
         }
         _ => {
             let trust = node.books.read().trust().clone();

@@ -92,7 +92,6 @@ impl Chain {
                 | Entry::Followed { .. }
                 | Entry::Convicted { .. }
                 | Entry::Acknowledged { .. }
-                | Entry::Resolved(_)
                 | Entry::LimitsChanged { .. } => {}
             }
         }

@@ -55,13 +55,15 @@ pub async fn play(context: Context, dice: Dice) -> Result<Stage> {
     // A stream passes on only rising heights.
     let height = AtomicU64::new(minting.height.0);
     let next = || Header { height: Height(height.fetch_add(1, Relaxed)), ..minting.clone() };
-    let has_held = |stage: &Stage| {
+    let has_met_the_cap = |stage: &Stage| {
         show(&stage.world, &next(), vec![excerpt.clone()], 100);
         on_honest_ledger(&stage.world, |books| {
-            (books.limit_summaries()[0].assets[0].held > 0).then_some(()).context("nothing is held")
+            (books.limit_summaries()[0].assets[0].suspense > 0)
+                .then_some(())
+                .context("nothing is in suspense")
         })
     };
-    stage.reach(LIMIT, has_held).await?;
+    stage.reach(LIMIT, has_met_the_cap).await?;
 
     stage.spawn(|world| client::propose(world, Name::Client(1)));
     let usurpers = committee(100..140).digest();

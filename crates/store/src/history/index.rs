@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 
 use bytes::Buf;
 use tidewater_books::AccountId;
-use tidewater_proof::{Digest, Encode, Height, LedgerId, Sequence, canonical};
+use tidewater_proof::{Digest, Encode, Height, LedgerId, canonical};
 
 use super::rows::Row;
 use crate::Result;
@@ -60,11 +60,6 @@ impl Key {
     /// cursor of its lane have moved back.
     pub fn followed(source: LedgerId, height: Height) -> Self {
         Self { kind: 5, major: source.0.into(), minor: height.0 }
-    }
-
-    /// Leads to the height at which a held transfer was released or failed.
-    pub fn resolution(source: LedgerId, sequence: Sequence) -> Self {
-        Self { kind: 6, major: source.0.into(), minor: sequence.0 }
     }
 }
 

@@ -61,7 +61,6 @@ fn rows(
             [Some(Key::nonce(account, nonce)), Some(Key::transaction(&id))]
         }
         Entry::Followed { source, .. } => [Some(Key::followed(source, height)), None],
-        Entry::Resolved(it) => [Some(Key::resolution(it.source, it.sequence)), None],
         _ => [None, None],
     });
     let notices = notices.iter().map(move |&(account, _)| Key::notice(account, height));

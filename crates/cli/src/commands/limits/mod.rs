@@ -3,13 +3,12 @@
 mod order;
 mod show;
 
-use std::ops::Range;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use tidewater_proof::{Lane, LedgerId, LimitChange, Sequence};
+use tidewater_proof::{Lane, LedgerId, LimitChange};
 
-use self::order::{Setting, Signing};
+use self::order::Signing;
 use crate::output::Output;
 use crate::place::Place;
 
@@ -29,32 +28,40 @@ orders about it. Give --key once for each governor who is present. If that is to
 
 #[derive(clap::Subcommand)]
 enum Task {
-    /// Show positions, caps and rate limits. This is the default
+    /// Show positions, caps and suspense accounts. This is the default
     Show {
         /// Only those of this destination
         ledger: Option<u16>,
     },
-    /// List a lane's held transfers
-    Held {
-        /// The lane, as SOURCE/DESTINATION
-        #[arg(value_parser = lane)]
-        lane: Lane,
-    },
-    /// As governors, set the cap or the rate limit of one asset
+    /// As governors, set the cap of one asset
     Set {
         #[command(flatten)]
         target: Target,
-        #[command(flatten)]
-        setting: Setting,
+        /// Which asset
+        #[arg(long, default_value_t = 0)]
+        asset: u16,
+        /// The highest position: credits from the source, less what was sent to it
+        #[arg(long, value_name = "AMOUNT")]
+        cap: u128,
     },
-    /// As governors, stop applying a lane's messages and releasing its held transfers
+    /// As governors, stop applying a lane's messages
     Pause(Target),
     /// As governors, end a pause
     Resume(Target),
-    /// As governors, return held transfers to their senders. Held refunds stay held
-    Cancel(Selection),
-    /// As governors, drop held transfers and refunds that are forged. Nothing is returned
-    Discard(Selection),
+    /// As governors, credit an account from a lane's suspense account, where refunds over the cap go
+    PayOut {
+        #[command(flatten)]
+        target: Target,
+        /// Which asset
+        #[arg(long, default_value_t = 0)]
+        asset: u16,
+        /// The account's number, on the lane's destination
+        #[arg(long, value_name = "NUMBER")]
+        to: u64,
+        /// How much
+        #[arg(long)]
+        amount: u64,
+    },
     /// As a governor, add your signature to an order that another has begun
     Approve {
         /// The file that `--order` made
@@ -76,15 +83,6 @@ struct Target {
     signing: Signing,
 }
 
-#[derive(clap::Args)]
-struct Selection {
-    #[command(flatten)]
-    target: Target,
-    /// One sequence number, or FIRST..LAST, which includes both ends
-    #[arg(value_parser = sequences)]
-    sequences: Range<Sequence>,
-}
-
 fn lane(text: &str) -> Result<Lane, &'static str> {
     let ends = text.split_once('/').and_then(|(a, b)| a.parse().ok().zip(b.parse().ok()));
     let ends = ends.filter(|(source, destination)| source != destination);
@@ -92,26 +90,16 @@ fn lane(text: &str) -> Result<Lane, &'static str> {
         .ok_or("a lane is written SOURCE/DESTINATION, like 0/1")
 }
 
-fn sequences(text: &str) -> Result<Range<Sequence>, &'static str> {
-    let (first, last) = text.split_once("..").unwrap_or((text, text));
-    let ends = first.parse::<u64>().ok().zip(last.parse::<u64>().ok());
-    let ends = ends.filter(|(first, last)| first <= last);
-    ends.map(|(first, last)| Sequence(first)..Sequence(last.saturating_add(1)))
-        .ok_or("expected a sequence number like 17, or a range like 17..20")
-}
-
 pub fn run(Args { task, place }: Args, out: Output) -> Result<ExitCode> {
-    let give = |target, change: LimitChange| order::give(target, |_| Ok(change), &place, out);
+    let give = |target, change| order::give(target, change, &place, out);
     match task.unwrap_or(Task::Show { ledger: None }) {
         Task::Show { ledger } => show::limits(ledger.map(LedgerId), &place, out),
-        Task::Held { lane } => show::held(lane, &place, out),
-        Task::Set { target, setting } => {
-            order::give(target, |now| setting.change(now), &place, out)
-        }
+        Task::Set { target, asset, cap } => give(target, LimitChange::SetCap { asset, cap }),
         Task::Pause(target) => give(target, LimitChange::Pause),
         Task::Resume(target) => give(target, LimitChange::Resume),
-        Task::Cancel(it) => give(it.target, LimitChange::Cancel(it.sequences)),
-        Task::Discard(it) => give(it.target, LimitChange::Discard(it.sequences)),
+        Task::PayOut { target, asset, to, amount } => {
+            give(target, LimitChange::PayOut { asset, to, amount })
+        }
         Task::Approve { file, signing } => order::approve(&file, &signing, &place, out),
     }?;
     Ok(ExitCode::SUCCESS)

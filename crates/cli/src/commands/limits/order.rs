@@ -2,20 +2,16 @@
 //! An order with too few signatures goes from governor to governor as a file of its canonical bytes.
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use tidewater_books::limits::LaneSummary;
-use tidewater_proof::{
-    Decode, Encode, Genesis, LimitChange, LimitOrder, MAX_LIMIT, Rate, Submission,
-};
+use tidewater_proof::{Decode, Encode, Genesis, LimitChange, LimitOrder, Submission};
 use tidewater_wire::{Network, keyfile};
 
 use super::Target;
 use super::show::grouped;
 use crate::ledgers::{Ledgers, Patience};
-use crate::online::{persist, seconds, with_client};
+use crate::online::{persist, with_client};
 use crate::output::Output;
 use crate::place::{Place, check_ledger};
 use crate::sender::may_pass;
@@ -29,41 +25,10 @@ pub struct Signing {
     patience: Patience,
 }
 
-/// What is left out stays as it is.
-#[derive(clap::Args)]
-pub struct Setting {
-    /// Which asset
-    #[arg(long, default_value_t = 0)]
-    asset: u16,
-    /// The highest position: credits from the source, less what was sent to it
-    #[arg(long, value_name = "AMOUNT", required_unless_present_any = ["rate", "period"])]
-    cap: Option<u128>,
-    /// The most that is credited at once, and replenished in each period
-    #[arg(long, value_name = "AMOUNT")]
-    rate: Option<u128>,
-    /// The rate limit's period
-    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
-    period: Option<Duration>,
-}
-
-impl Setting {
-    pub fn change(&self, lane: &LaneSummary) -> Result<LimitChange> {
-        let asset = self.asset;
-        let now = lane.assets.get(usize::from(asset));
-        let now = now.with_context(|| format!("there is no asset {asset}"))?;
-        let period_ms = self.period.map_or(now.rate.period_ms.into(), |it| it.as_millis());
-        let period_ms = u32::try_from(period_ms).ok().filter(|&ms| ms > 0);
-        let period_ms = period_ms.context("a period lasts from a millisecond to 49 days")?;
-        let (cap, amount) = (self.cap.unwrap_or(now.cap), self.rate.unwrap_or(now.rate.amount));
-        ensure!(cap.max(amount) <= MAX_LIMIT, "a cap or a rate is at most {MAX_LIMIT}");
-        Ok(LimitChange::Set { asset, cap, rate: Rate { amount, period_ms } })
-    }
-}
-
-/// Begins the lane's next order, whose change may depend on the limits as they stand.
+/// Begins the lane's next order.
 pub(super) fn give(
     Target { lane, order: file, signing }: Target,
-    change: impl FnOnce(&LaneSummary) -> Result<LimitChange>,
+    change: LimitChange,
     place: &Place,
     out: Output,
 ) -> Result<()> {
@@ -75,7 +40,7 @@ pub(super) fn give(
         let ask = async || client.limits(lane.destination).await;
         let lanes = persist(signing.patience.timeout, may_pass, ask).await?;
         let now = lanes.iter().find(|it| it.source == lane.source).context("no such lane")?;
-        let order = LimitOrder::new(lane, now.next_order, change(now)?);
+        let order = LimitOrder::new(lane, now.next_order, change);
         sign(order, file.as_deref(), &signing, site.network(), place, out).await
     })
 }
@@ -138,20 +103,15 @@ fn add_approval(order: &mut LimitOrder, file: &Path, genesis: &Genesis) -> Resul
 }
 
 fn describe(change: &LimitChange) -> String {
-    let last = |end: u64| end.saturating_sub(1);
-    match change {
-        LimitChange::Set { asset, cap, rate } => {
-            let (cap, amount) = (grouped(cap), grouped(rate.amount));
-            let seconds = f64::from(rate.period_ms) / 1000.0;
-            format!("cap asset {asset} at {cap}, and limit its rate to {amount} in {seconds} s")
-        }
+    match *change {
+        LimitChange::SetCap { asset, cap } => format!("cap asset {asset} at {}", grouped(cap)),
         LimitChange::Pause => "pause the lane".into(),
         LimitChange::Resume => "resume the lane".into(),
-        LimitChange::Cancel(it) => {
-            format!("return the held transfers from {} to {}", it.start, last(it.end.0))
-        }
-        LimitChange::Discard(it) => {
-            format!("drop all that is held from {} to {}, unreturned", it.start, last(it.end.0))
+        LimitChange::PayOut { asset, to, amount } => {
+            format!(
+                "pay {} of asset {asset} from the suspense account to account {to}",
+                grouped(amount)
+            )
         }
     }
 }

@@ -1,9 +1,8 @@
-//! `tidewater limits show` and `tidewater limits held`.
+//! `tidewater limits show`.
 
 use anyhow::{Result, ensure};
-use serde_json::json;
-use tidewater_explorer::{Held, LaneLimits, Limits};
-use tidewater_proof::{Lane, LedgerId, MessageId, Sequence};
+use tidewater_explorer::{LaneLimits, Limits};
+use tidewater_proof::LedgerId;
 
 use crate::online::{IS_IT_UP, with_observer};
 use crate::output::Output;
@@ -31,16 +30,8 @@ pub fn limits(only: Option<LedgerId>, place: &Place, out: Output) -> Result<()> 
 }
 
 fn table(lanes: &[LaneLimits]) -> Table {
-    let mut table = Table::new([
-        "lane",
-        "asset",
-        "position",
-        "cap",
-        "rate limit",
-        "available",
-        "held",
-        "worth",
-    ]);
+    let mut table =
+        Table::new(["lane", "asset", "position", "cap", "in suspense", "room to send back"]);
     for lane in lanes {
         for (asset, it) in lane.assets.iter().enumerate() {
             table.row([
@@ -48,42 +39,12 @@ fn table(lanes: &[LaneLimits]) -> Table {
                 asset.to_string(),
                 grouped(it.position),
                 grouped(it.cap),
-                format!("{} in {} s", grouped(it.rate), f64::from(it.period_ms) / 1000.0),
-                grouped(it.available),
-                grouped(it.held),
-                grouped(it.held_amount),
+                grouped(it.suspense),
+                grouped(it.reverse_room),
             ]);
         }
     }
     table
-}
-
-pub fn held(lane: Lane, place: &Place, out: Output) -> Result<()> {
-    with_observer(place, async |network, observer| {
-        [lane.source, lane.destination].into_iter().try_for_each(|it| check_ledger(network, it))?;
-        let mut all = Vec::<Held>::new();
-        loop {
-            let sequence = all.last().map_or(Sequence(0), |last| last.message.sequence.next());
-            let page = observer.held(MessageId { lane, sequence }).await?;
-            if page.is_empty() {
-                break;
-            }
-            all.extend(page);
-        }
-        let mut table = Table::new(["message", "kind", "from", "to", "asset", "amount"]);
-        for held in &all {
-            table.row([
-                held.message.to_string(),
-                if held.refund { "refund" } else { "transfer" }.into(),
-                format!("{}/{}", lane.source, held.from),
-                format!("{}/{}", lane.destination, held.to),
-                held.asset.to_string(),
-                grouped(held.amount),
-            ]);
-        }
-        let none = format!("Lane {lane} holds no transfers.");
-        out.result(&json!({ "held": all }), if all.is_empty() { none } else { table.to_string() })
-    })
 }
 
 /// `-1,234,567`, for integers of any width.

@@ -105,15 +105,13 @@ fn limit_orders_keep_their_bytes_and_verdicts() {
         order
     };
     let signed = |change| signed_by(LANE.destination, genesis.network, change);
-    let (rate, numbers) = (Rate { amount: 250, period_ms: 600_000 }, Sequence(4)..Sequence(9));
     let pause = signed(LimitChange::Pause);
     let with = |change: fn(&mut LimitOrder)| changed(&pause, change);
 
-    cases.valid("a cap and a rate", &signed(LimitChange::Set { asset: 1, cap: MAX_LIMIT, rate }));
+    cases.valid("a cap", &signed(LimitChange::SetCap { asset: 1, cap: MAX_CAP }));
     cases.valid("a pause", &pause);
     cases.valid("a resumption", &signed(LimitChange::Resume));
-    cases.valid("a cancellation", &signed(LimitChange::Cancel(numbers.clone())));
-    cases.valid("a discard", &signed(LimitChange::Discard(numbers)));
+    cases.valid("a pay-out", &signed(LimitChange::PayOut { asset: 1, to: 7, amount: 250 }));
     cases.refused("one governor", "TooFewSigners", &with(|it| it.approvals.truncate(1)));
     cases.refused(
         "one governor twice",

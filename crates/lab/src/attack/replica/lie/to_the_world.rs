@@ -125,7 +125,7 @@ impl Falsify for pb::InboundLane {
         self.epoch = either(self.epoch, inflated(self.epoch));
         self.acknowledged = inflated(self.acknowledged);
         self.frozen = rand::random();
-        (self.paused, self.held) = (either(0, 1), rand::random());
+        self.paused = either(0, 1);
     }
 }
 

@@ -1,7 +1,7 @@
-"""False holds, releases and pauses."""
+"""False refusals, pay-outs and pauses."""
 
 from ..checks.limits import a_lane_keeps_to_its_cap_and_its_pause as check
-from ..formats import CANCEL, RESUME, SET, LimitsChanged, Resolved
+from ..formats import OVER_CAP, PAY_OUT, RESUME, SET, SUSPENDED, LimitsChanged
 from .answers import reword
 from .scalpel import caught_by, swap
 
@@ -16,14 +16,24 @@ def forget_order(history, kind):
     entries.remove(order)
 
 
+def forget_refusals(history, reason):
+    run = next(run for run in history.arrivals[1, 0] if any(it[1] == reason for it in run.entry.refusals))
+    others = tuple(it for it in run.entry.refusals if it[1] != reason)
+    swap(run.block.entries, run.entry, run.entry._replace(refusals=others))
+
+
 @caught_by(check, "repairs")
 def a_transfer_passes_the_cap(history):
-    run = next(run for run in history.arrivals[1, 0] if run.entry.held)
-    swap(run.block.entries, run.entry, run.entry._replace(held=()))
+    forget_refusals(history, OVER_CAP)
 
 
 @caught_by(check, "repairs")
-def a_transfer_is_released_beyond_the_cap(history):
+def a_refund_passes_the_cap(history):
+    forget_refusals(history, SUSPENDED)
+
+
+@caught_by(check, "repairs")
+def a_cap_rises_without_an_order(history):
     forget_order(history, SET)
 
 
@@ -33,14 +43,14 @@ def a_paused_lane_goes_on(history):
 
 
 @caught_by(check, "repairs")
-def a_transfer_is_cancelled_without_an_order(history):
-    forget_order(history, CANCEL)
+def suspense_is_paid_out_without_an_order(history):
+    forget_order(history, PAY_OUT)
 
 
 @caught_by(check, "repairs")
-def a_transfer_is_released_twice(history):
-    entries, release = last(history, Resolved, lambda entry: not entry.refused)
-    entries.append(release)
+def suspense_is_paid_out_twice(history):
+    entries, order = last(history, LimitsChanged, lambda order: order.kind == PAY_OUT)
+    entries.append(order)
 
 
 @caught_by(check, "repairs")
