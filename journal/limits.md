@@ -1,8 +1,10 @@
 # Limits on what one ledger can do to another
 
+[caps.md](caps.md) has since replaced the held transfers and the rate of value that this entry describes.
+
 **The problem.** A destination credited whatever a certified message said, also as the refund of a message that was never sent.
 Whoever held one ledger's replica keys could mint without limit on all others, and their governors could not close the lane.
-[limits.md](../docs/limits.md) has the rules that we chose. This says why.
+This says why we chose the rules that we first did.
 
 ## A rate limit that passes a backlog
 
