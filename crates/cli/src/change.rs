@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use tidewater_deploy::Names;
 use tidewater_proof::{Member, faults, quorum};
-use tidewater_wire::ValidatorInfo;
+use tidewater_wire::{ValidatorInfo, versioned_toml};
 
 use crate::table::Table;
 
@@ -31,7 +31,7 @@ impl Wish {
             ensure!(sits, "{name} has no seat: `tidewater committee show` lists those who have");
         }
         let read = |file: &PathBuf| -> Result<ValidatorInfo> {
-            let parse = || anyhow::Ok(toml::from_str(&std::fs::read_to_string(file)?)?);
+            let parse = || anyhow::Ok(versioned_toml::from_str(&std::fs::read_to_string(file)?)?);
             parse().with_context(|| format!("cannot read a candidate from {}", file.display()))
         };
         let mut newcomers = self.add.iter().map(read).collect::<Result<Vec<_>>>()?.into_iter();

@@ -15,7 +15,7 @@ use tidewater_proof::{
     ApprovedProposal, Committee, CompactSignature, Epoch, Genesis, NetworkId, Proposal,
     QuorumSignature, Refusal, Seat, VoteKey,
 };
-use tidewater_wire::ValidatorInfo;
+use tidewater_wire::{ValidatorInfo, versioned_toml};
 
 /// Why a proposal cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -78,13 +78,14 @@ impl ProposalFile {
 
     /// Reads a proposal's file.
     pub fn load(path: &Path) -> Result<Self, ProposalError> {
-        let read = || toml::from_str(&fs::read_to_string(path)?).map_err(io::Error::other);
+        let read =
+            || versioned_toml::from_str(&fs::read_to_string(path)?).map_err(io::Error::other);
         read().map_err(|error| ProposalError::File(path.into(), error))
     }
 
     /// Writes it, replacing what was there.
     pub fn save(&self, path: &Path) -> Result<(), ProposalError> {
-        let text = toml::to_string(self).map_err(io::Error::other);
+        let text = versioned_toml::to_string(self).map_err(io::Error::other);
         text.and_then(|text| crate::durable_file::create(path, text.as_bytes()))
             .map_err(|error| ProposalError::File(path.into(), error))
     }

@@ -1,6 +1,6 @@
 //! The TOML file that each role runs from. Its paths are relative, so a host's folder can be moved.
 
-use tidewater_wire::NodeName;
+use tidewater_wire::{NodeName, versioned_toml};
 
 use crate::host::{data_folder, role, stem, timings_file};
 use crate::node_keys::{identity_file, vote_file};
@@ -19,6 +19,7 @@ pub fn text(name: NodeName, place: &Placement, settings: ReplicaSettings) -> Str
     let quoted = |key: &str, value: &dyn std::fmt::Display| format!("{key} = \"{value}\"");
     let mut lines = vec![
         format!("# {name}: tidewater {} --config {}.toml", role(name), stem(name)),
+        format!("version = {}", versioned_toml::VERSION),
         quoted("network", &NETWORK_FILE),
         quoted("data", &data_folder(name)),
     ];

@@ -6,6 +6,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 use serde::de::DeserializeOwned;
+use tidewater_wire::versioned_toml;
 
 use crate::error::{At, Result};
 
@@ -15,7 +16,7 @@ pub fn write(path: &Path, content: impl AsRef<[u8]>) -> Result<()> {
 }
 
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    toml::from_str(&fs::read_to_string(path).at(path)?).at(path)
+    versioned_toml::from_str(&fs::read_to_string(path).at(path)?).at(path)
 }
 
 /// Makes a folder that only its owner can enter, inside one that exists.

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use tidewater_proof::{CompactSignature, Member, PublicKey, SigningKey, VerifyingKey, VoteKey};
-use tidewater_wire::{NodeName, ReplicaInfo, ValidatorInfo, keyfile};
+use tidewater_wire::{NodeName, ReplicaInfo, ValidatorInfo, keyfile, versioned_toml};
 
 use crate::error::{At, Error, Result};
 use crate::files;
@@ -61,7 +61,7 @@ impl PublicKeys {
 
     /// Writes the file that a topology's `public_keys` names.
     pub fn save(&self, path: &Path) -> Result<()> {
-        files::write(path, toml::to_string(self).at(path)?)
+        files::write(path, versioned_toml::to_string(self).at(path)?)
     }
 
     /// A validator as a committee lists it.

@@ -17,6 +17,7 @@ use tidewater_wire::pb::diagnostics_server::DiagnosticsServer;
 use tidewater_wire::tonic::service::Routes;
 use tidewater_wire::{
     Class, Dialer, Limits, Mesh, Metrics, Network, Proxy, Runtimes, keyfile, serve_on, stored,
+    versioned_toml,
 };
 use tokio::runtime::{Builder, Runtime};
 
@@ -63,7 +64,8 @@ impl Config {
 
     /// Reads the file, whose paths are relative to its own folder.
     pub fn load(file: &Path) -> Result<Self, Failure> {
-        let read = || toml::from_str(&std::fs::read_to_string(file)?).map_err(io::Error::other);
+        let read =
+            || versioned_toml::from_str(&std::fs::read_to_string(file)?).map_err(io::Error::other);
         let mut config: Self = read().map_err(|error| Failure::File(file.into(), error))?;
         let paths = [&mut config.network, &mut config.key, &mut config.data];
         for path in paths.into_iter().chain(&mut config.timings) {

@@ -1,4 +1,5 @@
 //! Secret keys on disk: one to a file, in hexadecimal, readable by their owner alone.
+//! A file is one line, such as `ed25519/1 HEX`: the kind, the version and the secret.
 //! A file is never overwritten, and no error repeats its content. Keys are not encrypted.
 
 use std::{
@@ -22,8 +23,12 @@ pub enum KeyError {
     /// It holds something else.
     #[error("{} does not hold a key of the kind `{}`", .0.display(), .1)]
     Malformed(PathBuf, &'static str),
+    /// Another release wrote it.
+    #[error("the key file {} has version {}, and this release reads version {VERSION}", .0.display(), .1)]
+    UnknownVersion(PathBuf, u32),
 }
 
+const VERSION: u32 = 1;
 const SIGNING: &str = "ed25519";
 const VOTE: &str = "bls12-381";
 
@@ -59,7 +64,7 @@ pub fn read_vote_key(path: &Path) -> Result<VoteKey, KeyError> {
 }
 
 fn write(path: &Path, kind: &str, secret: [u8; 32]) -> Result<(), KeyError> {
-    create(path, &format!("{kind} {}\n", hex::encode(secret)))
+    create(path, &format!("{kind}/{VERSION} {}\n", hex::encode(secret)))
 }
 
 fn create(path: &Path, text: &str) -> Result<(), KeyError> {
@@ -79,7 +84,15 @@ fn read(path: &Path, kind: &'static str) -> Result<[u8; 32], KeyError> {
     }
     let mut text = String::new();
     file.take(256).read_to_string(&mut text).map_err(unusable)?;
-    text.strip_prefix(kind)
-        .and_then(|digits| hex::FromHex::from_hex(digits.trim()).ok())
-        .ok_or_else(|| KeyError::Malformed(path.into(), kind))
+    let malformed = || KeyError::Malformed(path.into(), kind);
+    let (version, digits) =
+        text.strip_prefix(kind).and_then(|it| it.split_once(' ')).ok_or_else(malformed)?;
+    // The first key files named no version.
+    match version.strip_prefix('/').map(str::parse) {
+        None if version.is_empty() => {}
+        Some(Ok(VERSION)) => {}
+        Some(Ok(other)) => return Err(KeyError::UnknownVersion(path.into(), other)),
+        _ => return Err(malformed()),
+    }
+    hex::FromHex::from_hex(digits.trim()).map_err(|_| malformed())
 }

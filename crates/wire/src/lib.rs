@@ -24,6 +24,7 @@ mod source;
 pub mod stored;
 mod tls;
 mod turns;
+pub mod versioned_toml;
 
 pub use async_trait::async_trait;
 pub use channel::Channel;

@@ -94,3 +94,31 @@ fn no_network_has_more_of_an_asset_than_one_balance_can_hold() {
     description.parameters.opening_balance = 1 << 63;
     assert!(matches!(Network::new(description), Err(NetworkError::Invalid(_))));
 }
+
+#[test]
+fn a_key_file_of_another_version_is_neither_read_nor_called_malformed() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("key");
+    keyfile::write_signing_key(&path, &SigningKey::from_seed([7; 32])).unwrap();
+    let text = std::fs::read_to_string(&path).unwrap();
+    let read_as = |kind: &str| {
+        std::fs::write(&path, text.replace("ed25519/1 ", kind)).unwrap();
+        keyfile::read_signing_key(&path).map(|key| key.seed())
+    };
+    assert_eq!(read_as("ed25519 ").unwrap(), [7; 32]);
+    let error = read_as("ed25519/2 ").unwrap_err().to_string();
+    assert!(error.contains("has version 2"), "{error}");
+}
+
+#[test]
+fn a_configuration_of_another_version_is_refused_before_its_fields_are_read() {
+    use tidewater_wire::{ReplicaInfo, versioned_toml};
+    let identity = SigningKey::from_seed([7; 32]).verifying_key();
+    let replica = ReplicaInfo { identity, address: "host:1".into() };
+    let text = versioned_toml::to_string(&replica).unwrap();
+    assert_eq!(versioned_toml::from_str(&text), Ok(replica));
+    let error =
+        |text: String| versioned_toml::from_str::<ReplicaInfo>(&text).unwrap_err().to_string();
+    assert!(error(text.replace("version = 1", "version = 2\nnew = 1")).contains("has version 2"));
+    assert!(error(text + "new = 1").contains("line 4"));
+}

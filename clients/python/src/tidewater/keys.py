@@ -24,14 +24,14 @@ class Key:
     @staticmethod
     def load(path: str | Path) -> "Key":
         match Path(path).read_text().split():
-            case ["ed25519", seed]:
+            case ["ed25519" | "ed25519/1", seed]:
                 return Key(bytes.fromhex(seed))
-        raise ValueError(f"{path} holds no Ed25519 key")
+        raise ValueError(f"{path} holds no Ed25519 key of version 1")
 
     def save(self, path: str | Path) -> None:
         """Never replaces a file, which might be the only copy of another key."""
         with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "w") as file:
-            file.write(f"ed25519 {bytes(self._secret).hex()}\n")
+            file.write(f"ed25519/1 {bytes(self._secret).hex()}\n")
             file.flush()
             os.fsync(file.fileno())
 

@@ -6,7 +6,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tidewater_wire::{Dialer, Proxy, keyfile};
+use tidewater_wire::{Dialer, Proxy, keyfile, versioned_toml};
 
 use super::Error;
 
@@ -35,8 +35,8 @@ impl Config {
     pub fn load(path: impl AsRef<Path>) -> Result<Self, Error> {
         let path = path.as_ref();
         let text = std::fs::read_to_string(path).map_err(Error::file(path))?;
-        let mut config: Self =
-            toml::from_str(&text).map_err(|error| Error::Config(path.into(), Box::new(error)))?;
+        let mut config: Self = versioned_toml::from_str(&text)
+            .map_err(|error| Error::Config(path.into(), Box::new(error)))?;
         let Self { network, vote_key, identity_key, data, .. } = &mut config;
         for relative in [network, vote_key, identity_key, data] {
             *relative = path.with_file_name("").join(&relative);

@@ -9,7 +9,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tidewater_proof::{Genesis, LedgerId};
-use tidewater_wire::{Dialer, NetworkError, Proxy, keyfile};
+use tidewater_wire::{Dialer, NetworkError, Proxy, keyfile, versioned_toml};
 
 /// How to run one relayer. Only the network's description is needed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,8 +47,8 @@ impl Config {
     pub fn load(path: impl AsRef<Path>) -> Result<Self, Error> {
         let path = path.as_ref();
         let text = std::fs::read_to_string(path).map_err(Error::file(path))?;
-        let mut config: Self =
-            toml::from_str(&text).map_err(|error| Error::Config(path.into(), Box::new(error)))?;
+        let mut config: Self = versioned_toml::from_str(&text)
+            .map_err(|error| Error::Config(path.into(), Box::new(error)))?;
         for relative in
             [&mut config.network, &mut config.data].into_iter().chain(&mut config.identity_key)
         {

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail};
 use serde_json::json;
 use tidewater_deploy::{Placement, Site};
-use tidewater_wire::NodeName;
+use tidewater_wire::{NodeName, versioned_toml};
 
 use crate::output::Output;
 
@@ -45,7 +45,7 @@ pub fn make(args: Args, site: &Site, out: Output) -> Result<()> {
     };
     let path = args.out.unwrap_or_else(|| format!("validator-{number}.member").into());
     let (file, config) = (path.display(), host.config(args.name));
-    std::fs::write(&path, toml::to_string(&member)?)
+    std::fs::write(&path, versioned_toml::to_string(&member)?)
         .with_context(|| format!("cannot write {file}"))?;
     let start = match host.is_occupied() {
         true => "`tidewater up` starts it in a moment.".to_owned(),

@@ -13,7 +13,7 @@ use tidewater_proof::{
     Addresses, Committee, Digest, Epoch, Era, Genesis, LedgerId, NetworkId, RecoveryProof,
     Signature, SigningKey, VerifyingKey,
 };
-use tidewater_wire::{ValidatorInfo, keyfile};
+use tidewater_wire::{ValidatorInfo, keyfile, versioned_toml};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -69,7 +69,7 @@ impl Plan {
     }
 
     pub fn load(file: &Path, genesis: &Genesis) -> Result<Self> {
-        let read = || anyhow::Ok(toml::from_str(&std::fs::read_to_string(file)?)?);
+        let read = || anyhow::Ok(versioned_toml::from_str(&std::fs::read_to_string(file)?)?);
         let plan: Self =
             read().with_context(|| format!("cannot read the plan {}", file.display()))?;
         ensure!(
@@ -81,7 +81,7 @@ impl Plan {
     }
 
     pub fn save(&self, file: &Path) -> Result<()> {
-        let (text, draft) = (toml::to_string(self)?, file.with_added_extension("draft"));
+        let (text, draft) = (versioned_toml::to_string(self)?, file.with_added_extension("draft"));
         let written = std::fs::write(&draft, text).and_then(|()| std::fs::rename(&draft, file));
         written.with_context(|| format!("cannot write {}", file.display()))
     }
