@@ -205,8 +205,9 @@ class Reader:
         )
 
     def resumption(self):
-        """The size at which the lane resumes, and how many numbers it opens again."""
-        head, _, leaves, _ = self.head(), self.many(self.hash), self.many(self.hash), self.path()
+        """The size at which the lane resumes, and how many leaves this page lists."""
+        head, _, _, _ = self.head(), self.many(self.hash), self.u64(), self.u64()
+        leaves, _ = self.many(self.hash), self.path()
         return head.size, len(leaves)
 
     def limit_change(self):

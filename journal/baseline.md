@@ -24,3 +24,8 @@ that were short of CPU. [falling-behind.md](falling-behind.md) has what that tau
 
 `aace26a` is the commit that the second round is measured against. Its figures are in `docs/performance.md` as of that commit:
 a p99 of 137 ms from send to receipt on `main-job.toml`, in 14 cores.
+
+## The third round
+
+`68bfe55` is the commit that the third round is measured against. It has 40,691 lines of Rust that ship, and a p99 of 72 to 90 ms from send to
+receipt on `main-job.toml`, depending on the machine.

@@ -43,7 +43,7 @@ Three details close ways round it. The lane resumes from a proved beginning of t
 The reopened leaves are kept in a set for good, and not dropped as the cursor passes, or a second forgery at the same number would hide a true message from a second adoption. And governors
 sign the number at which the lane resumes, or anyone could reuse their signatures to resume later and lose the displaced messages.
 
-**What it does not do.** An adoption must fit in a block, so it lists at most 50,000 leaves (1.6 MB). Displaced messages before those are never applied, and the command says so. Governors can still
+**What it did not do**, until [adoption-in-pages.md](adoption-in-pages.md). An adoption must fit in a block, so it lists at most 50,000 leaves (1.6 MB). Displaced messages before those are never applied, and the command says so. Governors can still
 choose to resume later than they should: that loses messages on their own ledger, and repeats none.
 
 ## Wrong guesses

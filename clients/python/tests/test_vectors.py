@@ -24,7 +24,7 @@ from tidewater import (
 from tidewater.checkpoint import Certificate
 from tidewater.delivery import Delivery
 from tidewater.governance import ApprovedProposal, CommitteeChange, LimitOrder
-from tidewater.handover import Handover
+from tidewater.handover import Handover, RecoveryProof
 from tidewater.light_client import Adoption
 from tidewater.tree import RangeProof, TreeHead, verify_consistency
 
@@ -182,6 +182,8 @@ def submit(client: LightClient, sent: int, now_ms: int, submission: bytes) -> ob
         client.follow(handover)
     elif tag == 3:
         client.hear(decode(Evidence, data))
+    elif tag == 9:
+        client.end_era(decode(RecoveryProof, data))
     else:
         assert tag == 6
         client.adopt(decode(Adoption, data))
@@ -201,7 +203,7 @@ def test_a_light_client_takes_no_certificate_from_the_end_of_an_era_until_its_ad
     story = next(case for case in vectors("light_client") if case["about"] == "recovery")
     valid = [bytes.fromhex(step["bytes"]) for step in story["steps"] if "valid" in step]
     place = next(place for place, step in enumerate(valid) if step[0] == 6)
-    forged_handover, adoption, delivery = valid[0], valid[place], valid[place + 1]
+    forged_handover, (adoption, last_page, delivery) = valid[0], valid[place : place + 3]
     client = LightClient(GENESIS, *map(int, story["lane"].split("/")))
     feed = partial(submit, client, story["sent"], story["now_ms"])
 
@@ -212,4 +214,5 @@ def test_a_light_client_takes_no_certificate_from_the_end_of_an_era_until_its_ad
         feed(forged_handover)
 
     feed(adoption)
+    feed(last_page)
     assert client.deliver(decode(Delivery, delivery[1:]))

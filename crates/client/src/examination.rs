@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, future::ready, stream};
 use tidewater_books::{Applied, Entry, Refused};
 use tidewater_proof::{
-    ConsistencyProof, Era, Excerpt, Height, Lane, LedgerId, MAX_REOPENED, MemoryTree, Resumption,
+    ConsistencyProof, Era, Excerpt, Header, Height, Lane, LedgerId, MemoryTree, Resumption,
     Sequence, Submission, TreeHead,
 };
 use tidewater_wire::{Destination, Source, Unanswered};
@@ -150,30 +150,29 @@ impl Client {
         if last == tip.height { Ok(examinations) } else { Err(Unanswered::Pruned.into()) }
     }
 
-    /// Where the examined lane should resume, given its head `sent` in the recovery's header: at the
-    /// first forgery, or as near it as an adoption can go.
+    /// The pages that resume the examined lane, given its head `sent` in the recovery's header: at
+    /// the first forgery that the destination still holds, or where that head ends.
     pub async fn resumption(
         &self,
         examination: &Examination,
         sent: TreeHead,
-    ) -> Result<Resumption, Error> {
+    ) -> Result<Vec<Resumption>, Error> {
         let Examination { lane, applied, differences, suffix, .. } = examination;
-        let end = sent.size.min(*applied);
-        let suffix = suffix.as_ref().filter(|(_, tree)| tree.size() == *applied);
-        let forged = suffix.and_then(|(start, _)| differences.range(start..).next());
-        let earliest = end.saturating_sub(MAX_REOPENED as u64);
-        let first = Sequence(forged.map_or(end, |(first, _)| first.0.clamp(earliest, end)));
-        if first.0 == sent.size {
-            return Ok(Resumption::at(sent, ConsistencyProof::default()));
-        }
-        let source = StandIn::new(self.ledger(lane.source)?.clone());
-        let excerpt = source.read(lane.destination, first..first.next(), sent, 0).await?;
-        let resumption = excerpt.prefix(&sent).map(|(from, proof)| Resumption::at(from, proof));
-        let resumption = match suffix {
-            Some((_, tree)) => resumption.and_then(|it| it.reopening(tree, *applied, sent.size)),
-            None => resumption,
+        let unknown = (Sequence(*applied), MemoryTree::new());
+        let (held_from, tree) =
+            suffix.as_ref().filter(|(_, tree)| tree.size() == *applied).unwrap_or(&unknown);
+        let forged = differences.range(held_from..).next().map(|(first, _)| first.0);
+        let first = Sequence(forged.unwrap_or(*applied).min(sent.size));
+        let prefix = if first.0 == sent.size {
+            Some((sent, ConsistencyProof::default()))
+        } else {
+            let source = StandIn::new(self.ledger(lane.source)?.clone());
+            source.read(lane.destination, first..first.next(), sent, 0).await?.prefix(&sent)
         };
-        Ok(resumption.expect("the excerpt was verified, and the tree holds its suffix"))
+        let resumption =
+            prefix.map(|(from, proof)| Resumption::at(from, proof, first.max(*held_from)));
+        let pages = resumption.and_then(|it| it.pages(tree, *applied));
+        Ok(pages.expect("the excerpt was verified, and the tree holds its suffix"))
     }
 
     async fn oldest_block(&self, ledger: LedgerId, tip: Height) -> Result<Height, Error> {
@@ -197,7 +196,10 @@ impl Ends {
         let mut finding =
             Finding { sequences, differences: Vec::new(), is_compared: true, excerpt: None };
         let claimed = self.source.final_at(applied.certified).await;
-        if claimed.is_ok_and(|block| block.header().outbound[to.index()] == applied.head) {
+        // A header of a later era bears nothing out: a certificate for its lane was forged.
+        let bears_out =
+            |it: &Header| it.era <= self.adopted && it.outbound[to.index()] == applied.head;
+        if claimed.is_ok_and(|block| bears_out(block.header())) {
             return Ok(finding);
         }
         let mut sent = match self.sent(to, applied.sequences.clone()).await {

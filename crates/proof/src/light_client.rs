@@ -59,13 +59,15 @@ pub struct LightClient {
     acknowledged: u64,
     last_acknowledgement: Option<Arc<Certificate>>,
     frozen: bool,
-    /// Whether the source is known to have left the term's era.
-    era_ended: bool,
+    /// The greatest era that the source is known to have begun.
+    newest_era: Era,
+    /// While an adoption's pages come in: the number from which they have listed the applied leaves.
+    listed: Option<Sequence>,
 }
 
 canonical!(struct LightClient {
     lane, term, outgoing, chain, applied, last_applied, reopened, reopened_end,
-    acknowledged, last_acknowledgement, frozen, era_ended
+    acknowledged, last_acknowledgement, frozen, newest_era, listed
 });
 
 impl LightClient {
@@ -83,7 +85,8 @@ impl LightClient {
             acknowledged: 0,
             last_acknowledgement: None,
             frozen: false,
-            era_ended: false,
+            newest_era: Era(0),
+            listed: None,
         }
     }
 
@@ -287,25 +290,44 @@ impl LightClient {
         freezes
     }
 
-    /// Enters the era of the source's recovery, on this ledger's governors' word, and thaws.
+    /// Whether `adoption` could change anything. No cryptography.
+    pub fn needs(&self, adoption: &Adoption) -> bool {
+        let page = &adoption.resumption;
+        adoption.proof.recovery.era > self.era()
+            && (page.is_last_page() || page.first < self.listed.unwrap_or(self.cursor()))
+    }
+
+    /// Takes one page of an adoption. With the last it enters the era of the source's recovery, on
+    /// this ledger's governors' word, and thaws.
     pub fn adopt(&mut self, adoption: &Adoption, genesis: &Genesis) -> Result<(), Refusal> {
         let (found, expected) = (adoption.destination, self.lane.destination);
         if found != expected {
             return Err(Refusal::WrongLedger { found, expected });
         }
         adoption.verify(genesis)?;
+        // The source makes no more headers of an era that it has left, so none could dispute a forgery.
+        if adoption.proof.recovery.era < self.newest_era {
+            let found = adoption.proof.recovery.era;
+            return Err(Refusal::EraReached { found, current: self.newest_era });
+        }
         let term = self.term.recover(&adoption.proof, genesis)?;
         let sent = adoption.proof.finality.header.outbound.get(expected.index()).copied();
         let sent = sent.ok_or(Refusal::WrongLane { found: self.lane })?;
-        let resumption = &adoption.resumption;
-        let reopened = resumption.verify(&self.applied, &sent)?;
+        let (resumption, listed) = (&adoption.resumption, self.listed.unwrap_or(self.cursor()));
+        resumption.verify(&self.applied, &sent, listed)?;
 
-        self.applied = resumption.from;
         Arc::make_mut(&mut self.reopened).extend(&resumption.reopened);
-        self.reopened_end = self.reopened_end.max(reopened.end);
+        self.reopened_end = self.reopened_end.max(self.cursor());
+        // This stops the lane until the last page, so the cursor stays where the pages found it.
+        self.newest_era = term.era();
+        if !resumption.is_last_page() {
+            self.listed = Some(listed.min(resumption.first));
+            return Ok(());
+        }
+        (self.applied, self.listed) = (resumption.from, None);
         (self.last_applied, self.last_acknowledgement) = (None, None);
         self.chain = adoption.proof.clone().into();
-        (self.term, self.outgoing, self.frozen, self.era_ended) = (term, None, false, false);
+        (self.term, self.outgoing, self.frozen) = (term, None, false);
         Ok(())
     }
 
@@ -316,16 +338,16 @@ impl LightClient {
         if found != expected {
             return Err(Refusal::WrongLedger { found, expected });
         }
-        if self.era_ended || proof.recovery.era <= self.era() {
+        if proof.recovery.era <= self.newest_era {
             return Ok(false);
         }
         proof.verify(genesis)?;
-        self.era_ended = true;
+        self.newest_era = proof.recovery.era;
         Ok(true)
     }
 
     fn check_thawed(&self) -> Result<(), Refusal> {
-        if self.era_ended && !self.frozen {
+        if self.era() < self.newest_era && !self.frozen {
             return Err(Refusal::AwaitsAdoption { ledger: self.lane.source });
         }
         (!self.frozen).then_some(()).ok_or(Refusal::Frozen { ledger: self.lane.source })

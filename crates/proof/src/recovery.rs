@@ -109,8 +109,8 @@ impl Adoption {
 
     /// What a governor signs. The header names the network, the era and the committee.
     pub fn digest(&self) -> Digest {
-        let order =
-            (self.destination, self.proof.finality.header.digest(), self.resumption.from.size);
+        let Resumption { from, list_from, .. } = self.resumption;
+        let order = (self.destination, self.proof.finality.header.digest(), from.size, list_from);
         Digest::tagged("tidewater/adoption/1", &order.to_bytes())
     }
 

@@ -1,74 +1,93 @@
 //! Where a lane resumes when its destination adopts a recovery (protocol.md, section 7).
 //!
-//! The cursor falls freely to the size of the source's lane, since higher numbers were never sent.
-//! It falls further only over leaves that are proved to be those that were applied, and a message
-//! with such a leaf is not applied again. So no governors can have a true message applied twice.
+//! The cursor falls over leaves that are proved to be those that were applied, and a message with
+//! such a leaf is not applied again. A long list of leaves comes in pages, the last leaves first.
+//! Only numbers beyond the source's lane may stay unlisted, for a destination that has pruned them.
 
 use alloc::vec::Vec;
-use core::ops::Range;
 
 use crate::{ConsistencyProof, Digest, Nodes, RangeProof, Refusal, Sequence, TreeHead, canonical};
 
-/// The most numbers that one adoption may open again. Their leaves must fit in a block.
-pub const MAX_REOPENED: usize = 50_000;
+/// The most leaves in one page, which must fit in a block.
+pub const MAX_REOPENED: usize = 16_384;
 
-/// A new position for a lane's cursor, with its proofs.
+/// A new position for a lane's cursor, with its proof and one page of the applied leaves.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Resumption {
     /// The tree of the source's messages before the new cursor.
     pub from: TreeHead,
     /// The proof that `from` begins the lane in the recovery's header.
     pub proof: ConsistencyProof,
-    /// The leaves that were applied from the new cursor on, as far as the source's lane goes.
+    /// The pages together list every applied leaf from this number on.
+    pub list_from: Sequence,
+    /// The number of this page's first leaf.
+    pub first: Sequence,
+    /// This page's leaves.
     pub reopened: Vec<Digest>,
     /// The proof of those leaves in the tree of what was applied. Empty if there are none.
     pub reopened_proof: RangeProof,
 }
 
-canonical!(struct Resumption { from, proof, reopened <= MAX_REOPENED, reopened_proof });
+canonical!(struct Resumption {
+    from, proof, list_from, first, reopened <= MAX_REOPENED, reopened_proof
+});
 
 impl Resumption {
-    /// Resumes after `from`, which `proof` shows to begin the source's lane, and reopens nothing.
-    pub fn at(from: TreeHead, proof: ConsistencyProof) -> Self {
-        Self { from, proof, ..Self::default() }
+    /// Resumes after `from`, which `proof` shows to begin the source's lane, and lists no leaves yet.
+    pub fn at(from: TreeHead, proof: ConsistencyProof, list_from: Sequence) -> Self {
+        Self { from, proof, list_from, first: list_from, ..Self::default() }
     }
 
-    /// Lists the leaves from the new cursor on. `applied` is the destination's tree of `cursor`
-    /// leaves, and `sent` the size of the source's lane. `None` if a node is not held.
-    pub fn reopening(self, applied: &impl Nodes, cursor: u64, sent: u64) -> Option<Self> {
-        let numbers = self.from.size..cursor.min(sent);
-        if numbers.is_empty() {
-            return Some(self);
+    /// The pages, in the order in which they must be submitted. `applied` is the destination's tree
+    /// of `cursor` leaves. `None` if a node is not held.
+    pub fn pages(&self, applied: &impl Nodes, cursor: u64) -> Option<Vec<Self>> {
+        if self.list_from.0 >= cursor {
+            return Some([self.clone()].into());
         }
-        let reopened =
-            numbers.clone().map(|index| applied.node(0, index)).collect::<Option<_>>()?;
-        Some(Self {
-            reopened,
-            reopened_proof: RangeProof::build(applied, numbers, cursor)?,
-            ..self
-        })
+        let page = |first: u64| {
+            let numbers = first..cursor.min(first + MAX_REOPENED as u64);
+            Some(Self {
+                first: Sequence(first),
+                reopened: numbers.clone().map(|it| applied.node(0, it)).collect::<Option<_>>()?,
+                reopened_proof: RangeProof::build(applied, numbers, cursor)?,
+                ..self.clone()
+            })
+        };
+        let firsts = Vec::from_iter((self.list_from.0..cursor).step_by(MAX_REOPENED));
+        firsts.into_iter().rev().map(page).collect()
     }
 
-    /// Checks it against the trees that were `applied` and `sent`. Returns the reopened numbers.
+    /// Whether this page completes the list.
+    pub fn is_last_page(&self) -> bool {
+        self.first == self.list_from
+    }
+
+    /// Checks it against the trees that were `applied` and `sent`. Earlier pages have listed the
+    /// leaves from `listed` on.
     pub(crate) fn verify(
         &self,
         applied: &TreeHead,
         sent: &TreeHead,
-    ) -> Result<Range<Sequence>, Refusal> {
+        listed: Sequence,
+    ) -> Result<(), Refusal> {
         // The lane goes on from a beginning of the true one, so that a later adoption cannot pass
         // off a true message as one that was never applied.
         self.proof.verify(&self.from, sent)?;
-        // The cursor never moves forward, and every number that was both sent and applied is listed.
-        let numbers = self.from.size..applied.size.min(sent.size);
-        if numbers.end.checked_sub(numbers.start) != Some(self.reopened.len() as u64) {
+        let page = self.first.0..self.first.0.saturating_add(self.reopened.len() as u64);
+        // The cursor never moves forward, and the pages leave no gap.
+        let is_ordered = [self.from.size, self.list_from.0, page.start].is_sorted()
+            && (listed.0..=applied.size).contains(&page.end);
+        // Every number that was both sent and applied is listed.
+        let omits_none_sent = self.list_from.0 == self.from.size || self.from.size == sent.size;
+        if !is_ordered || !omits_none_sent {
             return Err(Refusal::CannotReopen { cursor: Sequence(applied.size) });
         }
         // The listed leaves are those that were applied.
-        if !numbers.is_empty() {
-            self.reopened_proof.verify(numbers.clone(), self.reopened.iter().copied(), applied)?;
-        } else if self.reopened_proof != RangeProof::default() {
-            return Err(Refusal::ProofShape);
+        if page.is_empty() {
+            return (self.reopened_proof == RangeProof::default())
+                .then_some(())
+                .ok_or(Refusal::ProofShape);
         }
-        Ok(Sequence(numbers.start)..Sequence(numbers.end))
+        self.reopened_proof.verify(page, self.reopened.iter().copied(), applied)
     }
 }

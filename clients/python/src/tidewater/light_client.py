@@ -19,19 +19,24 @@ from .tree import Consistency, RangeProof, TreeHead, verify_consistency
 
 @dataclass(frozen=True)
 class Resumption:
-    """Where a lane goes on after a recovery."""
+    """Where a lane goes on after a recovery, with one page of the leaves that were applied."""
 
     start: TreeHead
     proof: Consistency
-    reopened: Annotated[tuple[Digest, ...], AtMost(50_000)]
+    list_from: U64
+    first: U64
+    reopened: Annotated[tuple[Digest, ...], AtMost(16_384)]
     reopened_proof: RangeProof
 
-    def verify(self, applied: TreeHead, sent: TreeHead) -> None:
+    def verify(self, applied: TreeHead, sent: TreeHead, listed: int) -> None:
+        """Earlier pages have listed the leaves from `listed` on."""
         verify_consistency(self.start, sent, self.proof)
-        end = self.start.size + len(self.reopened)
-        require(end == min(applied.size, sent.size), "CannotReopen", applied.size)
+        ordered = self.start.size <= self.list_from <= self.first
+        adjoins = listed <= self.first + len(self.reopened) <= applied.size
+        omits_none_sent = self.start.size in (self.list_from, sent.size)
+        require(ordered and adjoins and omits_none_sent, "CannotReopen", applied.size)
         if self.reopened:
-            self.reopened_proof.verify(applied, self.start.size, self.reopened)
+            self.reopened_proof.verify(applied, self.first, self.reopened)
         else:
             require(self.reopened_proof == RangeProof((), ()), "ProofShape", "too many hashes")
 
@@ -49,6 +54,7 @@ class Adoption:
             encode(self.destination, U16),
             self.proof.finality.header.digest(),
             encode(self.resumption.start.size, U64),
+            encode(self.resumption.list_from, U64),
         )
 
 
@@ -59,7 +65,8 @@ class LightClient:
         self.applied = TreeHead(0, sha256(b""))
         self.acknowledged = 0
         self.frozen = False
-        self.awaits_adoption = False
+        self.newest_era = 0
+        self._listed: int | None = None
         self._reopened = set[bytes]()
         self._outgoing: tuple[Term, Handover] | None = None
 
@@ -109,24 +116,29 @@ class LightClient:
 
     def end_era(self, proof: RecoveryProof) -> None:
         """The source has begun a later era, so no certificate counts until an adoption."""
-        self.term.recover(proof)
-        self.awaits_adoption = True
+        self.newest_era = max(self.newest_era, self.term.recover(proof).era)
 
     def adopt(self, adoption: Adoption) -> None:
         require(adoption.destination == self.destination, "WrongLedger", adoption.destination)
         governors = self.term.genesis.ledger(self.destination)
         governors.verify_governed(adoption.approvals, adoption.digest())
         term = self.term.recover(adoption.proof)
+        require(term.era >= self.newest_era, "EraReached", self.newest_era)
         lanes, resumption = adoption.proof.finality.header.outbound, adoption.resumption
         require(self.destination < len(lanes), "WrongLane", self.destination)
-        resumption.verify(self.applied, lanes[self.destination])
+        listed = self.cursor if self._listed is None else self._listed
+        resumption.verify(self.applied, lanes[self.destination], listed)
         self._reopened.update(resumption.reopened)
+        self.newest_era = term.era
+        if resumption.first > resumption.list_from:
+            self._listed = min(listed, resumption.first)
+            return
         self.applied, self.term, self.frozen, self._outgoing = resumption.start, term, False, None
-        self.awaits_adoption = False
+        self._listed = None
 
     def _verify_open(self) -> None:
         require(not self.frozen, "Frozen", self.term.source)
-        require(not self.awaits_adoption, "AwaitsAdoption", self.term.source)
+        require(self.term.era == self.newest_era, "AwaitsAdoption", self.term.source)
 
     def _verify_good(self, certificate: Certificate) -> None:
         self._verify_open()

@@ -249,10 +249,13 @@ impl Trust {
     fn adopt(&mut self, adoption: &Adoption, entries: &mut Vec<Entry>) -> Result<bool, Refusal> {
         let (charter, source) = (self.charter.clone(), adoption.proof.recovery.source);
         let client = self.client(source)?;
-        if client.era() >= adoption.proof.recovery.era {
+        if !client.needs(adoption) {
             return Ok(false);
         }
         client.adopt(adoption, &charter.genesis)?;
+        if !adoption.resumption.is_last_page() {
+            return Ok(true);
+        }
         entries.push(Entry::Followed { source, epoch: client.epoch() });
         // Evidence about the new era may have come before its adoption.
         let (client, era) = (&mut self.clients[source.index()], adoption.proof.recovery.era);

@@ -93,7 +93,7 @@ fn a_destination_takes_nothing_from_a_new_era_until_its_own_governors_adopt_it()
     net.send(A, [transfer(B, BOB, 1)]);
     assert!(matches!(net.wants(B, &net.delivery(A, B, 0..1)), Err(Refusal::OtherEra { .. })));
     let resumption = net.resumption(0, &MemoryTree::new());
-    let resumption = Resumption::at(resumption.from, ConsistencyProof::default());
+    let resumption = Resumption::at(resumption.from, ConsistencyProof::default(), Sequence(0));
     let header = net.execute(B, Submission::Adoption(adoption(B, &proof, resumption))).header;
     assert!(header.is_checkpoint && header.adopted[A.index()] == Era(1));
     assert_eq!(reasons(&net.carry(A, B)), []);
@@ -164,4 +164,55 @@ fn a_forgery_between_a_recovery_and_its_adoption_is_refused() {
     net.execute(B, Submission::EraEnded(proof));
     net.execute(B, Submission::Delivery(forged));
     assert_eq!(net.balance(B, ALICE), OPENING);
+}
+
+#[test]
+fn adopting_the_first_of_two_recoveries_does_not_reopen_its_era() {
+    let mut net = Network::new();
+    let first = recover(&mut net, A, &committee(4..8));
+    let adoption = adoption(B, &first, net.resumption(0, &MemoryTree::new()));
+    let second = recover(&mut net, A, &committee(8..12));
+    for proof in [first, second] {
+        net.execute(B, Submission::EraEnded(proof));
+    }
+    assert_eq!(net.execute(B, Submission::Adoption(adoption)).header.adopted[A.index()], Era(0));
+}
+
+/// The guilty quorum certifies, in the old era, a copy of what the source sends in the new one.
+#[test]
+fn a_message_sent_after_the_recovery_and_applied_before_its_adoption_is_not_applied_again() {
+    let mut net = Network::new();
+    let proof = recover(&mut net, A, &committee(4..8));
+    let mut forger = net.keys.source(A);
+    forger.send(B, &transfer(B, BOB, 500).body(ALICE).to_bytes());
+    let checkpoint = forger.cut().checkpoint();
+    let adoption = adoption(B, &proof, net.resumption(0, forger.tree(B)));
+    net.send(A, [transfer(B, BOB, 500)]);
+    net.execute(B, Submission::Delivery(forger.delivery(&checkpoint, B, 0..1)));
+    net.execute(B, Submission::Adoption(adoption));
+    net.carry(A, B);
+    assert_eq!(net.of(B).header().adopted[A.index()], Era(1));
+    assert_eq!(net.balance(B, BOB), OPENING + 500);
+}
+
+#[test]
+fn an_adoption_goes_back_over_any_number_of_forgeries_page_by_page() {
+    let mut net = Network::new();
+    let mut forger = net.keys.source(A);
+    let forged = 2 * MAX_REOPENED as u64 + 1;
+    (0..forged).for_each(|_| _ = forger.send(B, b""));
+    let checkpoint = forger.cut().checkpoint();
+    net.execute(B, Submission::Delivery(forger.delivery(&checkpoint, B, 0..forged)));
+    net.send(A, [transfer(B, BOB, 500)]);
+    let proof = recover(&mut net, A, &committee(4..8));
+    let pages = net.resumption(0, forger.tree(B)).pages(forger.tree(B), forged).unwrap();
+    assert_eq!(pages.len(), 3);
+    for page in pages {
+        assert_eq!(net.of(B).header().applied[A.index()], forged);
+        let page = Submission::Adoption(adoption(B, &proof, page));
+        net.execute(B, page.clone());
+        assert_eq!(net.wants(B, &page), Ok(false));
+    }
+    net.carry(A, B);
+    assert_eq!(net.balance(B, BOB), OPENING + 500);
 }

@@ -94,9 +94,8 @@ impl TestSource {
         let sent = self.tree(destination);
         let prefix = sent.head_at(from).zip(ConsistencyProof::build(sent, from, sent.size()));
         let (from, proof) = prefix.expect("a number within the lane");
-        let resumption =
-            Resumption::at(from, proof).reopening(applied, applied.size(), sent.size());
-        resumption.expect("the whole tree")
+        let pages = Resumption::at(from, proof, Sequence(from.size)).pages(applied, applied.size());
+        pages.expect("the whole tree").remove(0)
     }
 
     /// Some messages to `destination`, proved under the lane's head at `size`.

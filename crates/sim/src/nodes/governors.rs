@@ -50,5 +50,5 @@ fn resumption(world: &World, proof: &RecoveryProof) -> Resumption {
     let cursor = referee.chains[lane.destination.index()].applied;
     let sent = proof.finality.header.outbound[lane.destination.index()].size;
     let prefix = tree.head_at(cursor).zip(ConsistencyProof::build(&tree, cursor, sent));
-    prefix.map(|(from, proof)| Resumption::at(from, proof)).unwrap_or_default()
+    prefix.map(|(from, proof)| Resumption::at(from, proof, Sequence(cursor))).unwrap_or_default()
 }

@@ -9,7 +9,7 @@ use anyhow::Result;
 use serde::Serialize;
 use serde_json::json;
 use tidewater_client::Client;
-use tidewater_proof::{Adoption, Lane, Resumption, Sequence, Submission};
+use tidewater_proof::{Adoption, Lane, Resumption, Submission};
 use tidewater_wire::Relayed;
 
 use super::Signing;
@@ -24,8 +24,8 @@ struct Outcome {
     #[serde(flatten)]
     stage: Stage,
     report: Option<Report>,
-    /// How many displaced messages lie before the place where the lane resumes.
-    left_out: usize,
+    /// How many numbers beyond the source's lane open again without their leaves, which were pruned.
+    unlisted: u64,
 }
 
 #[derive(Serialize)]
@@ -45,7 +45,7 @@ pub async fn all(signing: &Signing, ledgers: &Ledgers, client: &Client, out: Out
         let lane = Lane { source, destination };
         match to_adopt(lane, &plan, ledgers).await {
             Ok(adoption) => open.push(adoption),
-            Err(stage) => outcomes.push(Outcome { lane, stage, report: None, left_out: 0 }),
+            Err(stage) => outcomes.push(Outcome { lane, stage, report: None, unlisted: 0 }),
         }
     }
     let sources = Vec::from_iter(open.iter().map(|adoption| adoption.proof.recovery.source));
@@ -53,23 +53,26 @@ pub async fn all(signing: &Signing, ledgers: &Ledgers, client: &Client, out: Out
         if open.is_empty() { Vec::new() } else { client.examine(destination, &sources).await? };
     for (mut adoption, examination) in open.into_iter().zip(examinations) {
         let sent = adoption.proof.finality.header.outbound[destination.index()];
-        adoption.resumption = client.resumption(&examination, sent).await?;
-        let earlier = examination.differences.range(..Sequence(adoption.resumption.from.size));
-        let left_out = earlier.count();
+        let pages = client.resumption(&examination, sent).await?;
+        adoption.resumption = pages[0].clone();
+        let unlisted = adoption.resumption.list_from.0 - adoption.resumption.from.size;
         adoption.approvals = plan.sign(&governor, adoption.digest());
         plan.save(&signing.plan)?;
         let (signed, needed) = (adoption.approvals.len(), governor.quorum);
         let stage = if signed < needed {
             Stage::Signed { signed, needed }
         } else {
-            ledgers.insist(destination, Submission::Adoption(adoption), signing.patience).await?;
+            for resumption in pages {
+                let page = Submission::Adoption(Adoption { resumption, ..adoption.clone() });
+                ledgers.insist(destination, page, signing.patience).await?;
+            }
             Stage::Adopted
         };
         outcomes.push(Outcome {
             lane: examination.lane,
             stage,
             report: Some(Report::of(&examination)),
-            left_out,
+            unlisted,
         });
     }
     outcomes.sort_by_key(|outcome| outcome.lane);
@@ -95,11 +98,12 @@ impl fmt::Display for Outcome {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Lane { source, destination } = self.lane;
         self.report.iter().try_for_each(|report| report.fmt(f))?;
-        if self.left_out > 0 {
+        if self.unlisted > 0 {
             writeln!(
                 f,
-                "The first {} displaced messages are beyond an adoption's reach, and will never be applied.",
-                self.left_out
+                "Ledger {destination} has pruned what it applied under {} numbers that open again. \
+                 If ledger {source} sends one of those very messages, it will be applied a second time.",
+                self.unlisted
             )?;
         }
         match &self.stage {

@@ -219,7 +219,21 @@ fn recovery(net: &Testnet) -> Vec<Value> {
         "NotARecovery",
         &adopt(adoption(TO, &pending, resume(1))),
     );
-    let thawed = story.valid("the adoption", &adopt(good.clone()));
+    let unlisted = Resumption::at(good.resumption.from, good.resumption.proof.clone(), Sequence(4));
+    let unlisted = adopt(adoption(TO, &recovery, unlisted));
+    story.refused("sent numbers without their leaves", "CannotReopen", &unlisted);
+    story.refused("another start of the list", "BadSignature", &altered(&|r| r.list_from.0 += 1));
+    let page = |numbers: std::ops::Range<u64>| {
+        altered(&|r| {
+            r.first = Sequence(numbers.start);
+            r.reopened = numbers.clone().filter_map(|it| fork.tree(TO).node(0, it)).collect();
+            r.reopened_proof = RangeProof::build(fork.tree(TO), numbers.clone(), 4).unwrap();
+        })
+    };
+    story.refused("the last page first", "CannotReopen", &page(1..3));
+    assert_eq!(story.valid("the first page", &page(3..4))["cursor"], 4);
+    story.refused("a gap between pages", "CannotReopen", &page(1..2));
+    let thawed = story.valid("the last page", &page(1..3));
     assert_eq!(
         (&thawed["frozen"], &thawed["epoch"], &thawed["cursor"]),
         (&json!(false), &json!(1), &json!(1))
@@ -249,5 +263,9 @@ fn recovery(net: &Testnet) -> Vec<Value> {
             ["frozen"],
         true
     );
+    let (second, third) = (source.recover(&committee(14..18)), source.recover(&committee(18..22)));
+    story.valid("the end of two more eras", &Submission::EraEnded(third));
+    let stale = adoption(TO, &second, source.resumption(TO, 5, source.tree(TO)));
+    story.refused("the adoption of an era that has ended", "EraReached", &adopt(stale));
     story.cases
 }
