@@ -1,15 +1,13 @@
 //! The ledgers as those see them who answer for the committee: its history, and the orders
 //! that change it.
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::join_all;
 use tidewater_client::stand_ins;
-use tidewater_committee::{CommitteeChain, Roster, TrustAnchor, ask_for_change, read_roster};
-use tidewater_deploy::Site;
+use tidewater_committee::{CommitteeChain, Roster, SharedChain, ask_for_change};
 use tidewater_proof::{Genesis, LedgerId, Submission};
 use tidewater_wire::{Destination, Dialer, Network, Relayed, Source};
 use tokio::time::{Instant, sleep};
@@ -18,11 +16,6 @@ use crate::online::{ASK_EVERY, IS_IT_UP, seconds};
 
 /// How long validators get to say that their committee has been succeeded.
 const VALIDATORS_ANSWER: Duration = Duration::from_secs(1);
-
-/// Where a network's folder keeps the trust anchor that its operator adopted, if any.
-pub fn anchor_path(site: &Site) -> PathBuf {
-    site.folder().join(format!("network-{:.16}.anchor", site.network().id()))
-}
 
 #[derive(clap::Args, Clone, Copy)]
 pub struct Patience {
@@ -33,6 +26,7 @@ pub struct Patience {
 
 pub struct Ledgers {
     pub genesis: Arc<Genesis>,
+    chain: SharedChain,
     sources: Vec<Arc<dyn Source>>,
     destinations: Vec<Arc<dyn Destination>>,
 }
@@ -40,7 +34,12 @@ pub struct Ledgers {
 impl Ledgers {
     pub fn of(network: &Network) -> Self {
         let (sources, destinations) = stand_ins(network, &Dialer::anonymous(), rand::random());
-        Self { genesis: network.genesis().clone(), sources, destinations }
+        Self {
+            genesis: network.genesis().clone(),
+            chain: SharedChain::of(network),
+            sources,
+            destinations,
+        }
     }
 
     /// A ledger's committees, each verified from the one before.
@@ -50,26 +49,27 @@ impl Ledgers {
 
     /// By id, the roster of each ledger that answers.
     pub async fn rosters(&self) -> Vec<Option<Roster>> {
-        join_all(self.genesis.ledger_ids().map(async |ledger| self.roster(ledger).await.ok())).await
+        let rosters = self.genesis.ledger_ids().map(async |ledger| self.roster(ledger).await.ok());
+        // One ledger may have shown the changes that lead to another's committee.
+        let again = async |roster: Option<Roster>| match roster? {
+            roster if roster.is_on_chain() => Some(roster),
+            roster => self.continued(roster).await.ok(),
+        };
+        join_all(join_all(rosters).await.into_iter().map(again)).await
     }
 
-    /// The chain of committees from the trust anchor of `site`, as far as `rosters` and the validators show it.
-    pub async fn chain(&self, site: &Site, rosters: &[Option<Roster>]) -> Result<CommitteeChain> {
-        let (genesis, path) = (&self.genesis, anchor_path(site));
-        let anchor = TrustAnchor::load(&path, genesis.network)
-            .with_context(|| format!("cannot use {}", path.display()))?;
-        let mut chain = CommitteeChain::new(
-            genesis.clone(),
-            anchor.unwrap_or_else(|| TrustAnchor::of(genesis)),
-        );
-        rosters.iter().flatten().for_each(|roster| chain.extend_with(roster.changes()));
+    /// The chain of committees from this folder's trust anchor, as far as the validators and the
+    /// rosters that were read show it.
+    pub async fn chain(&self) -> Result<CommitteeChain> {
+        self.chain.load_anchor()?;
+        let (genesis, mut chain) = (&self.genesis, self.chain.get());
         while ask_for_change(genesis, &Dialer::anonymous(), &mut chain, VALIDATORS_ANSWER).await {}
         Ok(chain)
     }
 
     async fn continued(&self, roster: Roster) -> Result<Roster> {
         let ledger = roster.source();
-        let read = read_roster(roster, &*self.sources[ledger.index()]).await;
+        let read = self.chain.read_roster(roster, &*self.sources[ledger.index()]).await;
         read.map_err(|error| anyhow!("ledger {ledger}: {error}. {IS_IT_UP}"))
     }
 

@@ -4,8 +4,7 @@
 use futures::StreamExt;
 use tidewater_books::{BoundReceipt, Outcome, OutcomeProof, Receipt};
 use tidewater_proof::{
-    Certificate, Chain, Decode, Delivery, Epoch, Excerpt, Final, Message, MessageId, MessageProof,
-    TreeHead,
+    Certificate, Decode, Delivery, Excerpt, Final, Message, MessageId, MessageProof, TreeHead,
 };
 use tidewater_wire::{Source, Unanswered};
 
@@ -107,11 +106,7 @@ impl Client {
         let question = |stub| async move {
             let (bound, certificate) = destination.bound_receipt(stub, id, true).await?;
             let certificate = Certificate::from_bytes(certificate)?;
-            let (stand_in, era) = (StandIn::new(source.clone()), certificate.checkpoint.era);
-            let known = stand_in.handovers_in(Some(era), Epoch(0)).await?;
-            let recovery =
-                known.recoveries.into_iter().find(|it| it.verify(&source.genesis).is_ok());
-            let handovers = &Chain { recovery, handovers: known.certified };
+            let handovers = &StandIn::chain_to(source, &certificate.checkpoint).await?;
             let no_proof = || Miss::Failed("a certificate that leads to no proof".into());
             let proof = MessageProof::new(
                 Delivery { certificate, excerpt: bound.excerpt.clone() },

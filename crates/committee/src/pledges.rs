@@ -2,7 +2,9 @@
 //!
 //! Promises that no two checkpoints which pass [`Pledges::permit`] conflict, even on a forked source.
 //! Assumes that each permitted checkpoint is inserted before the next is judged.
-//! Remembers a bounded window, and so refuses any height below it.
+//! Remembers a bounded window, and so refuses any height below it, with one exception. It also remembers
+//! the last checkpoint of each recent epoch, so a handover can be signed after later epochs. Nothing
+//! that a validator is told about a handover can therefore keep it from signing that handover.
 
 use std::{cmp::Ordering, collections::BTreeMap};
 
@@ -12,8 +14,11 @@ use tidewater_proof::{
 
 /// How many of a source's newest checkpoints are remembered.
 pub(crate) const WINDOW: usize = 64;
-/// How many of a source's handovers are remembered besides, since they cannot be skipped.
+/// Of how many epochs the last checkpoint is remembered besides.
 pub(crate) const HANDOVERS: usize = 16;
+
+// A roster ends so many epochs after the oldest handover that is not final, and nothing later is signed.
+const _: () = assert!(tidewater_wire::EPOCHS_PER_READ < HANDOVERS);
 
 /// For each destination whose lane differs between two checkpoints, a proof from the shorter tree to
 /// the longer.
@@ -31,9 +36,6 @@ pub enum Declined {
     /// This validator is not in that committee, or has erased its key.
     #[error("this validator has no seat in epoch {0}")]
     NoSeat(Epoch),
-    /// A handover could not be signed after a later height.
-    #[error("the handover at height {0} must be signed first")]
-    HandoverFirst(Height),
     /// What was signed around that height is no longer remembered, or its epoch was left behind.
     #[error("height {0} is too far below the newest one signed")]
     TooOld(Height),
@@ -54,7 +56,7 @@ pub struct Pledges {
     /// The era of all of them. It never falls.
     era: Era,
     recent: BTreeMap<Height, Checkpoint>,
-    handovers: BTreeMap<Height, Checkpoint>,
+    last_of_epoch: BTreeMap<Epoch, Checkpoint>,
 }
 
 impl Pledges {
@@ -65,7 +67,9 @@ impl Pledges {
 
     /// The one at this height, if it is remembered.
     pub fn at(&self, height: Height) -> Option<&Checkpoint> {
-        self.recent.get(&height).or_else(|| self.handovers.get(&height))
+        self.recent
+            .get(&height)
+            .or_else(|| self.last_of_epoch.values().find(|it| it.height == height))
     }
 
     /// Whether signing `checkpoint` is compatible with all that was ever signed.
@@ -81,6 +85,9 @@ impl Pledges {
             return if signed == checkpoint { Ok(()) } else { Err(Declined::Conflict(height)) };
         }
         let Some(newest) = self.newest() else { return Ok(()) };
+        if checkpoint.next.is_some() && checkpoint.epoch < newest.epoch {
+            return self.permit_late_handover(checkpoint, proofs);
+        }
         let (_, before) =
             self.recent.range(..height).next_back().ok_or(Declined::TooOld(height))?;
         if !may_follow(before, checkpoint) {
@@ -96,6 +103,31 @@ impl Pledges {
         }
     }
 
+    /// Judges the handover of an epoch that is older than the newest one signed.
+    fn permit_late_handover(
+        &self,
+        handover: &Checkpoint,
+        proofs: &LaneProofs,
+    ) -> Result<(), Declined> {
+        let height = handover.height;
+        // It lies between what was signed in earlier epochs and what was signed in later ones.
+        let mut signed = self.remembered();
+        let fits = |it: &Checkpoint| match it.epoch <= handover.epoch {
+            true => it.height < height && may_follow(it, handover),
+            false => it.height > height && may_follow(handover, it),
+        };
+        if let Some(conflicting) = signed.find(|it| !fits(it)) {
+            return Err(Declined::Conflict(conflicting.height));
+        }
+        // It extends all that was signed in its own epoch, unless that has been forgotten.
+        let is_full = self.last_of_epoch.len() == HANDOVERS;
+        match self.last_of_epoch.range(..=handover.epoch).next_back() {
+            Some((_, last)) => continues(last, handover, proofs),
+            None if is_full => Err(Declined::TooOld(height)),
+            None => Ok(()),
+        }
+    }
+
     /// Starts a fresh history, if `era` is a later one.
     pub(crate) fn enter(&mut self, era: Era) {
         if era > self.era {
@@ -108,12 +140,13 @@ impl Pledges {
         if checkpoint.era < self.era {
             return;
         }
-        if checkpoint.next.is_some() {
-            self.handovers.insert(checkpoint.height, checkpoint.clone());
+        if self.last_of_epoch.get(&checkpoint.epoch).is_none_or(|it| it.height < checkpoint.height)
+        {
+            self.last_of_epoch.insert(checkpoint.epoch, checkpoint.clone());
         }
         self.recent.insert(checkpoint.height, checkpoint);
-        if self.handovers.len() > HANDOVERS {
-            self.handovers.pop_first();
+        if self.last_of_epoch.len() > HANDOVERS {
+            self.last_of_epoch.pop_first();
         }
         if self.recent.len() > WINDOW {
             self.recent.pop_first();
@@ -122,7 +155,7 @@ impl Pledges {
 
     /// Checkpoints whose insertion, in any order, rebuilds this value.
     pub(crate) fn remembered(&self) -> impl Iterator<Item = &Checkpoint> {
-        self.handovers.values().chain(self.recent.values())
+        self.last_of_epoch.values().chain(self.recent.values())
     }
 }
 

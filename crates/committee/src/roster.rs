@@ -1,19 +1,17 @@
-//! One source's committees in its newest known era, epoch by epoch.
+//! One source's committees in its newest known era, as far as they are on the holder's own
+//! [`CommitteeChain`] (protocol.md, section 6).
 //!
-//! Promises that each was named by the one before it, in a valid [`CommitteeChange`], or by the source's governors.
-//! A complete handover in it is valid, and final on the source.
-//! The proof of a later era replaces all of it.
+//! Its size is bounded by that chain, whatever the source or its governors sign. Of a recovery to
+//! another committee it keeps the proof alone, and it goes on from there once the chain has that committee.
+//! A complete handover in it is valid, and final on the source. The proof of a later era replaces all of it.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::sync::Arc;
 
 use tidewater_proof::{
     Chain, Checkpoint, Committee, CommitteeChange, Epoch, Era, Final, Genesis, Handover, LedgerId,
     PublicKey, RecoveryProof, Term,
 };
-use tidewater_wire::{AwaitedHandover, Contact, Handovers, ValidatorInfo};
+use tidewater_wire::{AwaitedHandover, EPOCHS_PER_READ, Handovers, ValidatorInfo};
 
 use crate::CommitteeChain;
 
@@ -28,65 +26,52 @@ enum Ending {
 /// The committees of one source, as far as they are known.
 #[derive(Clone, Debug)]
 pub struct Roster {
-    genesis: Arc<Genesis>,
+    chain: CommitteeChain,
     source: LedgerId,
     /// What began the era, unless it is era 0.
     recovery: Option<RecoveryProof>,
-    /// By epoch, from the first of the era.
+    /// By epoch, from the first of the era. At most [`EPOCHS_PER_READ`] follow the last that is settled.
     endings: Vec<Ending>,
-    /// By epoch, the validators' decisions that those endings carry out.
-    changes: BTreeMap<Epoch, CommitteeChange>,
 }
 
 impl Roster {
     /// Knows only the founding committee.
     pub fn new(genesis: Arc<Genesis>, source: LedgerId) -> Self {
-        Self { genesis, source, recovery: None, endings: Vec::new(), changes: BTreeMap::new() }
+        let chain = CommitteeChain::from_genesis(&genesis);
+        Self { chain, source, recovery: None, endings: Vec::new() }
+    }
+
+    /// Takes the holder's chain, and drops the handovers that are not on it.
+    pub fn on_chain(&mut self, chain: &CommitteeChain) {
+        let own = std::mem::replace(&mut self.chain, chain.clone());
+        self.chain.merge(&own);
+        let kept = self.terms().take_while(|(epoch, it)| self.may_keep(*epoch, it)).count();
+        self.endings.truncate(kept.saturating_sub(1));
     }
 
     /// Takes in whatever continues the chain, and ignores the rest.
     pub fn update(&mut self, Handovers { certified, awaited, changes, recoveries }: Handovers) {
+        let genesis = self.chain.genesis().clone();
         for proof in recoveries {
-            let first = Term::first(&self.genesis, self.source);
-            if proof.recovery.era > self.era() && first.recover(&proof, &self.genesis).is_ok() {
-                *self =
-                    Self { recovery: Some(proof), ..Self::new(self.genesis.clone(), self.source) };
+            let first = Term::first(&genesis, self.source);
+            if proof.recovery.era > self.era() && first.recover(&proof, &genesis).is_ok() {
+                (self.recovery, self.endings) = (Some(proof), Vec::new());
             }
         }
-        for index in self.complete().. {
+        self.chain.extend_with(&changes);
+        let complete = self.complete();
+        for index in complete..complete + EPOCHS_PER_READ {
             let (epoch, known) = (self.epoch_at(index), self.endings.get(index));
             if matches!(known, Some(Ending::Complete(_))) {
                 continue;
             }
-            let is_valid = |it: &&CommitteeChange| {
-                it.proposal.epoch == epoch
-                    && self.committee(epoch).is_some_and(|by| it.verify(&self.genesis, by).is_ok())
-            };
-            let change =
-                self.changes.get(&epoch).or_else(|| changes.iter().find(is_valid)).cloned();
-            let is_decided = |next: &Committee| change.iter().any(|it| it.proposal.next == *next);
-            let complete =
-                certified.iter().find(|it| is_decided(&it.next) && self.is_ended_by(epoch, it));
-            let awaited = awaited.iter().find(|AwaitedHandover { finality, next }| {
-                let header = finality.header();
-                is_decided(next)
-                    && (header.ledger, header.era, header.epoch, header.next)
-                        == (self.source, self.era(), epoch, Some(next.digest()))
-            });
-            match (known, complete, awaited) {
-                (Some(_), Some(handover), _) => {
-                    self.endings[index] = Ending::Complete(handover.clone())
-                }
-                (Some(_), None, _) => {}
-                (None, Some(handover), _) => self.endings.push(Ending::Complete(handover.clone())),
-                (None, None, Some(handover)) => {
-                    self.endings.push(Ending::Awaited(handover.clone()))
-                }
-                (None, None, None) => return,
-            }
-            if let Some(change) = change {
-                self.endings[index].next().inherit_possession(&change.proposal.next);
-                self.changes.insert(epoch, change);
+            let complete = certified.iter().find_map(|it| self.complete_ending(epoch, it));
+            let awaited = || awaited.iter().find_map(|it| self.awaited_ending(epoch, it));
+            match (known, complete.or_else(awaited)) {
+                (Some(_), Some(ending)) => self.endings[index] = ending,
+                (Some(_), None) => {}
+                (None, Some(ending)) => self.endings.push(ending),
+                (None, None) => return,
             }
         }
     }
@@ -96,7 +81,8 @@ impl Roster {
     pub fn prevailing(all: &[Self]) -> Option<&Self> {
         all.iter().max_by_key(|roster| {
             let shares = |it: &&Self| it.committee(roster.epoch()) == Some(roster.sitting());
-            (all.iter().filter(shares).count().min(all.len().div_ceil(2)), roster.epoch())
+            let shared = all.iter().filter(shares).count().min(all.len().div_ceil(2));
+            (shared, roster.is_on_chain(), roster.epoch())
         })
     }
 
@@ -110,7 +96,7 @@ impl Roster {
         self.recovery.as_ref().map_or(Era(0), |proof| proof.recovery.era)
     }
 
-    /// The recovery that began the era.
+    /// The recovery that began the era, even if its committee is not on the chain.
     pub fn recovery(&self) -> Option<&RecoveryProof> {
         self.recovery.as_ref()
     }
@@ -130,68 +116,52 @@ impl Roster {
         self.endings.last().map_or(self.first_committee(), Ending::next)
     }
 
+    /// Whether that committee is on the holder's chain. If not, nobody signs or delivers for the source.
+    pub fn is_on_chain(&self) -> bool {
+        self.chain.contains(self.epoch(), self.sitting().digest())
+    }
+
+    /// The holder's chain, with the changes that this source has shown.
+    pub fn committee_chain(&self) -> &CommitteeChain {
+        &self.chain
+    }
+
     /// The committee of `epoch`.
     pub fn committee(&self, epoch: Epoch) -> Option<&Committee> {
-        self.committees().nth(self.index_of(epoch)?)
+        self.committees().nth(epoch.0.checked_sub(self.epoch_at(0).0)?.try_into().ok()?)
     }
 
-    /// The members of that committee with their addresses, or nobody if it is not known.
+    /// The members of that committee with their addresses, or nobody if it is not on the chain.
+    /// The addresses are the chain's, so no ledger's governors choose whom the holder dials.
     pub fn validators(&self, epoch: Epoch) -> Vec<ValidatorInfo> {
-        let addresses = match self.index_of(epoch) {
-            Some(0) => {
-                Some(self.recovery().map_or(&self.genesis.addresses, |it| &it.recovery.addresses))
-            }
-            Some(_) => self.changes.get(&Epoch(epoch.0 - 1)).map(|it| &it.proposal.addresses),
-            None => None,
-        };
-        let known = self.committee(epoch).zip(addresses);
-        known.map_or_else(Vec::new, |(committee, addresses)| {
-            ValidatorInfo::join(committee, addresses)
-        })
-    }
-
-    /// Whom to dial for the votes of `epoch`, given the rosters of `all` sources.
-    ///
-    /// After a recovery, one ledger's governors may have chosen every member and address, and a
-    /// validator closes a caller's oldest connection when it has too many. So each identity is dialled
-    /// once, and a committee that no other ledger has gets twice as many connections as the founders.
-    pub fn contacts<'a>(
-        &self,
-        epoch: Epoch,
-        all: impl IntoIterator<Item = &'a Self>,
-    ) -> Vec<Contact> {
-        let contacts = self.validators(epoch).into_iter().map(|it| it.contact());
-        if self.recovery.is_none() {
-            return contacts.collect();
+        match self.committee(epoch) {
+            Some(it) if self.chain.contains(epoch, it.digest()) => self.chain.validators(epoch),
+            _ => Vec::new(),
         }
-        let mut others = all.into_iter().filter(|other| other.source != self.source);
-        let is_shared = others.any(|other| other.committee(epoch) == self.committee(epoch));
-        let limit = if is_shared { usize::MAX } else { 2 * self.genesis.committee.len() };
-        let mut identities = BTreeSet::new();
-        contacts.filter(|contact| identities.insert(contact.identity)).take(limit).collect()
     }
 
-    /// The epochs whose members to dial. After a recovery the governors can make any number of
-    /// handovers wait, so those are collected one at a time.
-    pub(crate) fn epochs_to_dial(&self) -> impl Iterator<Item = Epoch> {
-        let ends = [self.settled(), self.epoch()];
-        let serving = self.serving().map(|(epoch, _)| epoch);
-        serving.filter(move |epoch| self.recovery.is_none() || ends.contains(epoch))
+    /// The newest committee's members, to show to people. Off the chain, the addresses are those
+    /// that the era began with.
+    pub fn sitting_validators(&self) -> Vec<ValidatorInfo> {
+        let (founders, recovery) = (&self.chain.genesis().addresses, self.recovery());
+        match self.is_on_chain() || !self.endings.is_empty() {
+            true => self.validators(self.epoch()),
+            false => ValidatorInfo::join(
+                self.sitting(),
+                recovery.map_or(founders, |it| &it.recovery.addresses),
+            ),
+        }
     }
 
-    /// The verified decisions that the source has carried out, oldest first.
-    pub fn changes(&self) -> impl Iterator<Item = &CommitteeChange> {
-        self.changes.values()
+    /// The decided change that the source must carry out next.
+    pub fn change_due(&self) -> Option<&CommitteeChange> {
+        self.chain.change(self.epoch()).filter(|_| self.is_on_chain())
     }
 
-    /// The change on `chain` that the source must carry out next.
-    pub fn change_due<'a>(&self, chain: &'a CommitteeChain) -> Option<&'a CommitteeChange> {
-        chain.change(self.epoch()).filter(|it| it.proposal.sitting == self.sitting().digest())
-    }
-
-    /// The committees whose votes may still be needed, oldest first.
+    /// The committees on the chain whose votes may still be needed, oldest first.
     pub fn serving(&self) -> impl Iterator<Item = (Epoch, &Committee)> {
-        (self.epoch_at(0).0..).map(Epoch).zip(self.committees()).skip(self.complete())
+        let unsettled = self.terms().skip(self.complete());
+        unsettled.filter(|(epoch, it)| self.chain.contains(*epoch, it.digest()))
     }
 
     /// The complete handovers, oldest first.
@@ -212,6 +182,11 @@ impl Roster {
         })
     }
 
+    /// The epoch from which the source's handovers are wanted, unless none would be kept.
+    pub(crate) fn next_to_read(&self) -> Option<Epoch> {
+        self.may_keep(self.epoch(), self.sitting()).then(|| self.settled())
+    }
+
     /// Those awaited handovers that `key` may sign.
     pub(crate) fn owed_by(&self, key: &PublicKey) -> impl Iterator<Item = &Final> {
         self.awaited().map(|handover| &handover.finality).filter(|block| {
@@ -219,31 +194,57 @@ impl Roster {
         })
     }
 
-    /// Whether `checkpoint` names the committee that its epoch is known to have.
+    /// Whether `checkpoint` names the committee that its epoch is known to have, on the chain.
     pub(crate) fn knows(&self, checkpoint: &Checkpoint) -> bool {
-        checkpoint.era == self.era()
-            && self
-                .committee(checkpoint.epoch)
-                .is_some_and(|it| it.digest() == checkpoint.committee)
+        let Checkpoint { era, epoch, committee, .. } = *checkpoint;
+        era == self.era()
+            && self.committee(epoch).is_some_and(|it| it.digest() == committee)
+            && self.chain.contains(epoch, committee)
     }
 
-    /// A committee checks its proofs of possession on first use, once for all its clones.
-    pub(crate) fn share_committees_with(&mut self, other: &Self) {
-        for ending in &mut self.endings {
-            let (Ending::Complete(Handover { next, .. })
-            | Ending::Awaited(AwaitedHandover { next, .. })) = ending;
-            if let Some(theirs) = other.committees().find(|it| it.members() == next.members()) {
-                *next = theirs.clone();
-            }
-        }
+    /// Whether handovers from and to this committee are kept. Those below the trust anchor lead up
+    /// to it, and the operator who chose the anchor's epoch has bounded their number.
+    fn may_keep(&self, epoch: Epoch, committee: &Committee) -> bool {
+        epoch < self.chain.anchor().epoch || self.chain.contains(epoch, committee.digest())
     }
 
-    pub(crate) fn committees(&self) -> impl Iterator<Item = &Committee> {
+    /// `next`, if it may follow `epoch`. The chain's copy has had its proofs of possession checked.
+    fn successor(&self, epoch: Epoch, next: &Committee) -> Option<Committee> {
+        let is_kept =
+            self.may_keep(epoch, self.committee(epoch)?) && self.may_keep(epoch.next(), next);
+        is_kept.then(|| self.chain.committee(epoch.next()).unwrap_or(next).clone())
+    }
+
+    fn complete_ending(&self, epoch: Epoch, handover: &Handover) -> Option<Ending> {
+        let (certificate, network) = (&handover.certificate, self.chain.genesis().network);
+        let (last, next) = (&certificate.checkpoint, self.successor(epoch, &handover.next)?);
+        let ends = (network, self.source, self.era(), epoch, Some(next.digest()));
+        let is_valid = (last.network, last.source, last.era, last.epoch, last.next) == ends
+            && certificate.is_aggregate()
+            && certificate.verify(self.committee(epoch)?).is_ok();
+        is_valid.then(|| Ending::Complete(Handover::certified(certificate.clone(), next)))
+    }
+
+    fn awaited_ending(&self, epoch: Epoch, awaited: &AwaitedHandover) -> Option<Ending> {
+        let (header, next) = (awaited.finality.header(), self.successor(epoch, &awaited.next)?);
+        // With no certificate, only the chain shows that the committee decided on this successor.
+        let is_decided = self.chain.change(epoch).is_some()
+            && (header.ledger, header.era, header.epoch, header.next)
+                == (self.source, self.era(), epoch, Some(next.digest()));
+        let finality = awaited.finality.clone();
+        is_decided.then_some(Ending::Awaited(AwaitedHandover { finality, next }))
+    }
+
+    fn terms(&self) -> impl Iterator<Item = (Epoch, &Committee)> {
+        (self.epoch_at(0).0..).map(Epoch).zip(self.committees())
+    }
+
+    fn committees(&self) -> impl Iterator<Item = &Committee> {
         [self.first_committee()].into_iter().chain(self.endings.iter().map(Ending::next))
     }
 
     fn first_committee(&self) -> &Committee {
-        self.recovery().map_or(&self.genesis.committee, |proof| &proof.recovery.committee)
+        self.recovery().map_or(&self.chain.genesis().committee, |proof| &proof.recovery.committee)
     }
 
     /// The epoch that the ending with this index ends.
@@ -251,20 +252,9 @@ impl Roster {
         Epoch(self.recovery().map_or(0, |proof| proof.recovery.epoch.0) + index as u64)
     }
 
-    fn index_of(&self, epoch: Epoch) -> Option<usize> {
-        epoch.0.checked_sub(self.epoch_at(0).0)?.try_into().ok()
-    }
-
     /// How many endings come before the first that awaits its certificate.
     fn complete(&self) -> usize {
         self.endings.iter().take_while(|ending| ending.complete().is_some()).count()
-    }
-
-    fn is_ended_by(&self, epoch: Epoch, Handover { certificate, next }: &Handover) -> bool {
-        let last = &certificate.checkpoint;
-        let ends = (self.genesis.network, self.source, self.era(), epoch, Some(next.digest()));
-        (last.network, last.source, last.era, last.epoch, last.next) == ends
-            && self.committee(epoch).is_some_and(|it| certificate.verify(it).is_ok())
     }
 }
 

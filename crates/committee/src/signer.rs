@@ -66,8 +66,12 @@ impl Signer {
             return Err(Declined::EraOver(header.era));
         }
         // A later era counts only once its recovery has been verified, and a later epoch only once
-        // the handovers before it are known, since this validator may owe one of them its vote.
+        // the handovers before it are known, so that it remembers every epoch that may await its vote.
         if header.era > roster.era() || epoch > roster.epoch() {
+            return Err(Declined::UnknownCommittee(epoch));
+        }
+        // Whatever follows a recovery to a committee that is not on its own chain is not for it to sign.
+        if !roster.is_on_chain() {
             return Err(Declined::UnknownCommittee(epoch));
         }
         // A final header is not consent: its committee must be on this validator's own chain,
@@ -79,15 +83,6 @@ impl Signer {
             return Err(Declined::UnknownCommittee(epoch.next()));
         }
         let seat = committee.seat_of(&self.public).ok_or(Declined::NoSeat(epoch))?;
-        // A handover cannot be signed after a later epoch, so learn first which ones await a vote.
-        if epoch > roster.epoch() {
-            return Err(Declined::UnknownCommittee(epoch));
-        }
-        let signed = pledges.newest().map(|newest| newest.height);
-        let mut owed = roster.owed_by(&self.public).map(|handover| handover.header().height);
-        if let Some(handover) = owed.find(|&owed| Some(owed) > signed && owed < height) {
-            return Err(Declined::HandoverFirst(handover));
-        }
         let checkpoint = header.checkpoint();
         pledges.permit(&checkpoint, proofs)?;
 
@@ -105,8 +100,10 @@ impl Signer {
 
     /// Learns a source's changes of committee. Returns the handovers that await this validator's vote.
     pub fn on_roster(&mut self, mut newer: Roster) -> Vec<Final> {
-        self.chain.extend_with(newer.changes());
-        self.sources.values().for_each(|other| newer.share_committees_with(&other.roster));
+        if self.chain.merge(newer.committee_chain()) {
+            self.share_chain();
+        }
+        newer.on_chain(&self.chain);
         let Some(Watched { roster, pledges, ready }) = self.sources.get_mut(&newer.source()) else {
             return Vec::new();
         };
@@ -165,7 +162,12 @@ impl Signer {
     pub fn on_chain(&mut self, chain: &CommitteeChain) {
         if chain.anchor() != self.chain.anchor() || chain.epoch() > self.chain.epoch() {
             self.chain = chain.clone();
+            self.share_chain();
         }
+    }
+
+    fn share_chain(&mut self) {
+        self.sources.values_mut().for_each(|source| source.roster.on_chain(&self.chain));
     }
 
     /// Whether its chain has dropped it, and no source needs its votes any longer.

@@ -1,4 +1,5 @@
-//! Aggregates the votes on one source, with a [`Collector`] for each committee that still serves it.
+//! Aggregates the votes on one source, with a [`Collector`] for each committee that still serves it
+//! and is on the holder's own chain.
 //!
 //! A vote counts only for the seat whose identity sent it, and only in the source's newest known era.
 //! It has no I/O and no clock. The aggregation service and the simulation both run it.
@@ -54,7 +55,7 @@ impl SourceAggregator {
         }
         let (epoch, is_early) = (checkpoint.epoch, !self.roster.knows(checkpoint));
         let hints = is_early || epoch == self.roster.epoch() && checkpoint.next.is_some();
-        // A sender may be dialled only because another source's governors named it.
+        // A sender may be dialled only for another source, which is in another epoch.
         let sits = || self.roster.sitting().members().iter().any(|it| it.identity == from);
         if hints && sits() {
             self.hints.insert(from);
@@ -72,24 +73,22 @@ impl SourceAggregator {
         }
     }
 
-    /// Takes a newer reading of the source's committees, and ignores an older one.
+    /// Takes a newer reading of the source's committees.
     pub fn on_roster(&mut self, roster: Roster) {
-        let progress = |roster: &Roster| (roster.era(), roster.epoch(), roster.settled());
-        if progress(&roster) < progress(&self.roster) {
-            return;
-        }
         let known = std::mem::replace(&mut self.roster, roster);
-        if self.roster.era() != known.era() {
-            self.collectors.clear();
-            self.handovers.clear();
-        }
-        self.collectors = self.collectors.split_off(&self.roster.settled());
-        self.handovers = self.handovers.split_off(&self.roster.settled());
+        let is_needed = |epoch: &Epoch| {
+            let mut serving = self.roster.serving();
+            self.roster.era() == known.era()
+                && serving.any(|(of, it)| of == *epoch && known.committee(of) == Some(it))
+        };
+        self.collectors.retain(|epoch, _| is_needed(epoch));
+        self.handovers.retain(|epoch, _| is_needed(epoch));
         for (epoch, committee) in self.roster.serving() {
             let new = || Collector::new(&self.genesis, known.source(), epoch, committee.clone());
             self.collectors.entry(epoch).or_insert_with(new);
         }
-        if (self.roster.era(), self.roster.epoch()) > (known.era(), known.epoch()) {
+        let term = |it: &Roster| (it.era(), it.epoch(), it.is_on_chain());
+        if term(&self.roster) != term(&known) {
             self.hints.clear();
             for (from, vote) in std::mem::take(&mut self.early) {
                 self.on_vote(from, vote);
@@ -117,7 +116,7 @@ impl SourceAggregator {
 
     /// Whether more validators than may be faulty have voted as if the newest known epoch were over.
     pub fn expects_handover(&self) -> bool {
-        self.hints.len() > self.roster.sitting().faults()
+        self.roster.is_on_chain() && self.hints.len() > self.roster.sitting().faults()
     }
 
     /// The heights of the handovers that the source awaits and that have no certificate yet.

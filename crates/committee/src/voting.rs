@@ -40,7 +40,7 @@ pub enum VotingStep {
 }
 
 /// How a [`Voting`] ended.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum VotingOutcome {
     /// The signer accepted the checkpoint.
     Accepted,
@@ -53,13 +53,16 @@ pub enum VotingOutcome {
     /// The source no longer has the proofs from what was signed last. The validator abstains until a
     /// replica has them after all, or the next epoch or era begins.
     ProofsPruned,
+    /// The source's committee is not on this validator's chain. It abstains until the chain grows to
+    /// hold that committee, its operator adopts it, or the source begins another era.
+    OffChain,
 }
 
 /// One attempt to vote on a source.
 #[derive(Debug)]
 pub struct Voting {
     source: LedgerId,
-    /// The checkpoint, and above it the handovers that must be offered first.
+    /// The checkpoint, and above it the handovers that await a vote, which are offered first.
     offers: Vec<Offer>,
     /// Whether a checkpoint below the newest one signed is skipped.
     skips_older: bool,
@@ -142,16 +145,15 @@ impl Voting {
                     offer.has_asked_for_proofs = true;
                     return VotingStep::Ask(SourceQuery::Proofs(lanes));
                 }
-                Err(Declined::UnknownCommittee(_) | Declined::HandoverFirst(_))
-                    if !self.has_asked_for_handovers =>
-                {
+                Err(Declined::UnknownCommittee(_)) if !self.has_asked_for_handovers => {
                     return self.ask_for_handovers(signer);
                 }
-                Err(
-                    Declined::Unproven(_)
-                    | Declined::UnknownCommittee(_)
-                    | Declined::HandoverFirst(_),
-                ) => VotingOutcome::NotYet,
+                Err(Declined::UnknownCommittee(_))
+                    if signer.roster(self.source).is_some_and(|it| !it.is_on_chain()) =>
+                {
+                    VotingOutcome::OffChain
+                }
+                Err(Declined::Unproven(_) | Declined::UnknownCommittee(_)) => VotingOutcome::NotYet,
                 Err(Declined::Conflict(_)) => VotingOutcome::Forked,
                 Err(
                     Declined::NotACheckpoint(_)

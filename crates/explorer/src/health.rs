@@ -66,7 +66,7 @@ impl Observer {
             join_all(tips.map(|(id, it)| self.roster(id, it.as_ref().map(|it| &*it.tip)))).await;
         let roster = Roster::prevailing(&rosters).expect("a network has a ledger");
         let committee = roster.sitting();
-        let members = roster.validators(roster.epoch());
+        let members = roster.sitting_validators();
         let (Lanes { ledgers, lanes }, answers) =
             join(self.lanes_between(&standings), self.roll.call(&members, None)).await;
 

@@ -7,11 +7,12 @@ use std::{
 };
 
 use futures::future::{join_all, try_join};
+use parking_lot::Mutex;
 use tidewater_client::{Client, Error, stand_ins};
-use tidewater_committee::{Roster, read_roster};
+use tidewater_committee::{Roster, SharedChain};
 use tidewater_proof::{Header, Lane, LedgerId};
 use tidewater_wire::{Destination, Dialer, InboundLane, Network};
-use tokio::{sync::Mutex, time::timeout};
+use tokio::time::timeout;
 
 use crate::{
     Health, Limits, chain::Chain, conditions::Conditions, evidence::Record, history::History,
@@ -30,6 +31,7 @@ const EVIDENCE_LASTS: Duration = Duration::from_secs(2);
 pub struct Observer {
     pub(crate) network: Network,
     pub(crate) client: Client,
+    committees: SharedChain,
     pub(crate) ledgers: Vec<Ledger>,
     pub(crate) roll: Roll,
     pub(crate) conditions: Conditions,
@@ -45,6 +47,7 @@ pub struct Ledger {
     /// With the time at which it was asked for.
     tip: Recent<Result<(Arc<Header>, u64), Error>>,
     roster: Mutex<Roster>,
+    roster_read: Recent<()>,
 }
 
 /// Where a ledger stands.
@@ -75,10 +78,12 @@ impl Observer {
             destination,
             tip: Recent::lasting(TIP_LASTS),
             roster: Mutex::new(Roster::new(network.genesis().clone(), id)),
+            roster_read: Recent::lasting(TIP_LASTS),
         };
         Self {
             network: network.clone(),
             client: Client::new(network, &dialer),
+            committees: SharedChain::of(network),
             ledgers: sources
                 .into_iter()
                 .zip(destinations)
@@ -133,16 +138,22 @@ impl Observer {
         join_all(self.network.ledgers().map(|ledger| self.standing(ledger))).await
     }
 
-    /// A ledger's committees, read again only if its `tip` shows that they have changed.
+    /// A ledger's committees on the gateway's own chain. They are read again only if its `tip` shows
+    /// that they have changed, and then once for all who ask.
     pub(crate) async fn roster(&self, ledger: LedgerId, tip: Option<&Header>) -> Roster {
-        let ledger = &self.ledgers[ledger.index()];
-        let mut roster = ledger.roster.lock().await;
-        if tip.is_some_and(|tip| (tip.era, tip.epoch) != (roster.era(), roster.settled()))
-            && let Ok(newer) = read_roster(roster.clone(), &*ledger.chain.source).await
-        {
-            *roster = newer;
+        let Ledger { chain, roster, roster_read, .. } = &self.ledgers[ledger.index()];
+        let known = roster.lock().clone();
+        let term = (known.era(), known.settled());
+        if tip.is_some_and(|tip| (tip.era, tip.epoch) != term || !known.is_on_chain()) {
+            let read = async {
+                let known = roster.lock().clone();
+                if let Ok(newer) = self.committees.read_roster(known, &*chain.source).await {
+                    *roster.lock() = newer;
+                }
+            };
+            roster_read.or(read).await;
         }
-        roster.clone()
+        roster.lock().clone()
     }
 }
 

@@ -216,6 +216,7 @@ impl Observer {
         let mut signs =
             Signs { lane: self.lane(lane, from, to).await, block_age_ms, ..Signs::default() };
         if let Some(from) = from {
+            signs.is_off_chain = !self.roster(lane.source, Some(&from.tip)).await.is_on_chain();
             signs.shortfall = self.shortfall(block.unwrap_or(&from.tip), &from.tip).await;
         }
         let lead_ms =

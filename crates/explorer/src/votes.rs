@@ -40,7 +40,7 @@ impl Observer {
                 missing.push(validator.name.to_string());
             }
         }
-        let votes = committee.len() - missing.len();
+        let votes = validators.len() - missing.len();
         (votes < quorum).then_some(Shortfall { votes, quorum, missing })
     }
 }

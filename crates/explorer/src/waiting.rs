@@ -14,7 +14,8 @@ use crate::{LaneHealth, observer::STALE_MS, votes::Shortfall};
 pub enum Cause {
     /// Evidence has frozen its lane.
     Frozen,
-    /// Its source has begun an era that its destination's governors have yet to adopt.
+    /// Its source has begun an era that its destination's governors have yet to adopt, or has a
+    /// committee that this gateway's operator has not adopted.
     Adoption,
     /// Its destination has paused its lane.
     Paused,
@@ -71,6 +72,8 @@ pub struct Signs {
     pub block_age_ms: Option<u64>,
     /// How far the source's block time is ahead of the destination's, if by more than is allowed.
     pub clock_lead_ms: Option<u64>,
+    /// Whether the source's committee is not on this observer's chain of committees.
+    pub is_off_chain: bool,
     pub shortfall: Option<Shortfall>,
 }
 
@@ -92,6 +95,12 @@ impl Signs {
         if let Some(era) = self.lane.unadopted_era {
             let reason = format!(
                 "ledger {source} has begun era {era}, which ledger {destination}'s governors have yet to adopt"
+            );
+            return Some((Cause::Adoption, reason));
+        }
+        if self.is_off_chain {
+            let reason = format!(
+                "ledger {source} has a committee that has not been adopted here. Validators and relayers serve it only once their own operators adopt it"
             );
             return Some((Cause::Adoption, reason));
         }

@@ -47,6 +47,8 @@ pub use resume::{REOPEN, Resumed, resume};
 pub use serve::{
     Caller, CpuShare, Limits, MAX_MESSAGE, Ration, Runtimes, Tab, listen, serve, serve_on,
 };
-pub use source::{AwaitedHandover, Finalized, Handovers, Source, Unanswered, chosen_sources};
+pub use source::{
+    AwaitedHandover, EPOCHS_PER_READ, Finalized, Handovers, Source, Unanswered, chosen_sources,
+};
 pub use tonic;
 pub use turns::Turns;

@@ -266,6 +266,8 @@ pub enum NetworkError {
 pub struct Network {
     description: Arc<Description>,
     genesis: Arc<Genesis>,
+    /// The file that it was read from, if any.
+    path: Option<Arc<Path>>,
 }
 
 impl Network {
@@ -302,7 +304,7 @@ impl Network {
             handover_deadline_ms: description.parameters.handover_deadline_ms,
         };
         genesis.check().map_err(invalid)?;
-        Ok(Self { description: Arc::new(description), genesis: Arc::new(genesis) })
+        Ok(Self { description: Arc::new(description), genesis: Arc::new(genesis), path: None })
     }
 
     /// Reads and checks a `network.toml`, also against the id at [`pin_path`](Self::pin_path), if any.
@@ -319,8 +321,13 @@ impl Network {
             Ok(id) if id != network.id().to_string() => {
                 Err(NetworkError::Foreign(path.into(), id.into()))
             }
-            _ => Ok(network),
+            _ => Ok(Self { path: Some(path.into()), ..network }),
         }
+    }
+
+    /// Where the operator of the folder that this was loaded from keeps an adopted trust anchor.
+    pub fn anchor_path(&self) -> Option<PathBuf> {
+        Some(self.path.as_ref()?.with_file_name(format!("network-{:.16}.anchor", self.id())))
     }
 
     /// Where a host's folder names its network, so that even a node without data notices another's description.

@@ -47,7 +47,10 @@ pub struct AwaitedHandover {
     pub next: Committee,
 }
 
-/// A source's changes of committee.
+/// The most epochs in one answer of [`Source::handovers`].
+pub const EPOCHS_PER_READ: usize = 4;
+
+/// Some of a source's changes of committee.
 #[derive(Clone, Debug, Default)]
 pub struct Handovers {
     /// Those whose certificate is final on the source, oldest first. That is never one replica's word:
@@ -56,9 +59,9 @@ pub struct Handovers {
     pub certified: Vec<Handover>,
     /// Those that await their certificate, oldest first.
     pub awaited: Vec<AwaitedHandover>,
-    /// The validators' decisions that those handovers carry out. **Not verified**, as above.
+    /// The validators' decisions that the source has carried out, in any era, oldest first. **Not verified**.
     pub changes: Vec<CommitteeChange>,
-    /// What replicas say began the era. **Not verified**, as above.
+    /// What began the era, unless it is era 0.
     pub recoveries: Vec<RecoveryProof>,
 }
 
@@ -101,7 +104,7 @@ pub trait Source: Send + Sync {
         max_bytes: usize,
     ) -> Result<Excerpt, Unanswered>;
 
-    /// The handovers that end epoch `from` or a later one of the current era, and its recovery.
+    /// The current era's recovery, and its first [`EPOCHS_PER_READ`] handovers from epoch `from` on.
     async fn handovers(&self, from: Epoch) -> Result<Handovers, Unanswered>;
 }
 

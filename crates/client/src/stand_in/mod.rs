@@ -1,6 +1,7 @@
 //! The stand-in ledger behind the two interfaces that validators and relayers know ledgers by.
 
 mod destination;
+mod handovers;
 mod hearsay;
 pub mod inbound;
 mod source;
@@ -13,7 +14,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tidewater_proof::Digest;
+use tidewater_proof::{Digest, RecoveryProof};
 use tidewater_wire::{Destination, Dialer, Network, Source};
 
 use self::uplinks::Uplinks;
@@ -43,6 +44,8 @@ pub(crate) struct StandIn {
     sound: Arc<Mutex<HashSet<Digest>>>,
     /// Limits the time that this ledger's lists of handovers take to decode and verify.
     handover_limit: Arc<Mutex<RateLimit>>,
+    /// The newest recovery that has been verified, so that reading it again is cheap.
+    recovery: Arc<Mutex<Option<RecoveryProof>>>,
 }
 
 impl StandIn {
@@ -55,6 +58,7 @@ impl StandIn {
             leader: Arc::default(),
             sound: Arc::default(),
             handover_limit,
+            recovery: Arc::default(),
         }
     }
 }

@@ -5,7 +5,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::StreamExt;
-use tidewater_proof::{Attestation, Era, Genesis};
+use tidewater_proof::Attestation;
 use tidewater_wire::Source;
 use tokio::{
     sync::mpsc,
@@ -19,7 +19,7 @@ use super::{
     prosecutor::Prosecutor,
 };
 use crate::timing::TIMERS;
-use crate::{Outcome, SourceAggregator, read_roster};
+use crate::{Outcome, SharedChain, SourceAggregator};
 
 pub(super) struct Desk {
     source: Arc<dyn Source>,
@@ -39,8 +39,8 @@ impl Desk {
         Self { source, links, prosecutor, found, errands: JoinSet::new() }
     }
 
-    pub async fn run(mut self, genesis: Arc<Genesis>, mut inbox: mpsc::Receiver<Arrival>) {
-        let mut core = SourceAggregator::new(&genesis, self.source.ledger());
+    pub async fn run(mut self, chain: SharedChain, mut inbox: mpsc::Receiver<Arrival>) {
+        let mut core = SourceAggregator::new(chain.get().genesis(), self.source.ledger());
         let start = Instant::now();
         let (mut arrivals, mut poll_at) = (Vec::new(), None);
         let (mut reading, mut read_at) = (JoinSet::new(), start - TIMERS.handover_poll);
@@ -53,7 +53,8 @@ impl Desk {
                 () = sleep_until(poll_at.unwrap_or(start)), if poll_at.is_some() => {}
                 () = sleep_until(read_at + reading_interval(&core)), if reading.is_empty() => {
                     let (source, roster) = (self.source.clone(), core.roster().clone());
-                    reading.spawn(async move { read_roster(roster, &*source).await });
+                    let chain = chain.clone();
+                    reading.spawn(async move { chain.read_roster(roster, &*source).await });
                     read_at = Instant::now();
                 }
                 Some(read) = reading.join_next() => if let Ok(Ok(roster)) = read {
@@ -65,14 +66,7 @@ impl Desk {
                 },
             }
             let now = Instant::now();
-            // After a recovery the committee is of one source's choosing, so it may be costly.
-            let is_inline = core.roster().era() == Era(0);
-            let poll = move || (core.poll(now - start), core);
-            let polled =
-                if is_inline { Ok(poll()) } else { tokio::task::spawn_blocking(poll).await };
-            let Ok((outcomes, polled)) = polled else { return };
-            core = polled;
-            self.act_on(outcomes, &core).await;
+            self.act_on(core.poll(now - start), &core).await;
             poll_at = core.deadline().map(|deadline| start + deadline);
         }
     }

@@ -33,14 +33,10 @@ use crate::timing::TIMERS;
 /// A vote, and who sent it.
 pub(super) type Arrival = (VerifyingKey, Vote);
 
-/// A stream's rate limit, in thousandths of one source's share. Each source that needs the validator
-/// adds a whole share, or less if it needs more validators than twice the founders. So the members that
-/// one source's governors name cannot take the time of the other sources.
+/// A stream's rate limit: one share for each source that needs the validator.
 type Share = Arc<AtomicU32>;
 
 pub(super) struct Links {
-    /// How many validators of one source get a whole share each.
-    whole_shares: usize,
     dialer: Dialer,
     routes: Arc<Routes>,
     asks: broadcast::Sender<pb::SignRequest>,
@@ -49,7 +45,6 @@ pub(super) struct Links {
 
 #[derive(Default)]
 struct Open {
-    rosters: BTreeMap<LedgerId, Roster>,
     needed: BTreeMap<LedgerId, Vec<Contact>>,
     /// Each set holds one task, which ends when the set is dropped.
     tasks: Vec<(Contact, Share, JoinSet<()>)>,
@@ -71,16 +66,14 @@ impl Links {
         let inboxes = sources.iter().map(|source| source.ledger()).zip(senders).collect();
         let routes = Arc::new(Routes { inboxes, ledgers: genesis.ledgers.len() });
         let asks = broadcast::Sender::new(2 * genesis.ledgers.len().max(8));
-        let whole_shares = 2 * genesis.committee.len();
-        (Self { whole_shares, dialer, routes, asks, open: Mutex::default() }, receivers)
+        (Self { dialer, routes, asks, open: Mutex::default() }, receivers)
     }
 
     /// Says whom one source needs from now on.
     pub fn need(&self, roster: &Roster) {
-        let Open { rosters, needed, tasks } = &mut *self.open.lock();
-        rosters.insert(roster.source(), roster.clone());
-        let contacts = |epoch| roster.contacts(epoch, rosters.values());
-        let contacts = Vec::from_iter(roster.epochs_to_dial().flat_map(contacts));
+        let Open { needed, tasks } = &mut *self.open.lock();
+        let members = roster.serving().flat_map(|(epoch, _)| roster.validators(epoch));
+        let contacts = Vec::from_iter(members.map(|it| it.contact()));
         if needed.insert(roster.source(), contacts.clone()) == Some(contacts) {
             return;
         }
@@ -89,7 +82,7 @@ impl Links {
         for contact in wanted {
             if !tasks.iter().any(|(open, ..)| open == contact) {
                 let (dialer, asks) = (self.dialer.clone(), self.asks.subscribe());
-                let (mut task, share) = (JoinSet::new(), Arc::new(AtomicU32::new(1000)));
+                let (mut task, share) = (JoinSet::new(), Arc::new(AtomicU32::new(1)));
                 let routes = self.routes.clone();
                 task.spawn(listen(dialer, contact.clone(), share.clone(), routes, asks));
                 tasks.push((contact.clone(), share, task));
@@ -97,8 +90,7 @@ impl Links {
         }
         for (contact, share, _) in tasks {
             let sources = needed.values().filter(|members| members.contains(contact));
-            let parts = sources.map(|members| (1000 * self.whole_shares / members.len()).min(1000));
-            share.store(parts.sum::<usize>() as u32, Relaxed);
+            share.store(sources.count() as u32, Relaxed);
         }
     }
 
@@ -152,7 +144,7 @@ async fn listen(
             }
         }
         let now = Instant::now();
-        let cost = TIMERS.vote_stream_cost * units as u32 * 1000 / share.load(Relaxed).max(1);
+        let cost = TIMERS.vote_stream_cost * units as u32 / share.load(Relaxed).max(1);
         paid_until = paid_until.max(now) + cost;
         if paid_until > now + TIMERS.vote_stream_burst {
             sleep_until(paid_until - TIMERS.vote_stream_burst).await;

@@ -18,9 +18,11 @@ use futures::{
 };
 use links::Links;
 use prosecutor::Prosecutor;
-use tidewater_proof::{Certified, Evidence, Genesis, Handover};
+use tidewater_proof::{Certified, Evidence, Handover};
 use tidewater_wire::{Dialer, Source};
 use tokio::sync::mpsc;
+
+use crate::SharedChain;
 
 /// The most votes or certificates in one frame.
 pub(crate) const FRAME_ITEMS: usize = 128;
@@ -63,16 +65,22 @@ impl Follower {
     }
 }
 
-/// Starts following the committees of `sources`. Call it inside a runtime.
+/// Starts following the committees of `sources` that are on `chain`. Call it inside a runtime.
 /// Since the sources take turns, the first to meet a batch vote verifies it for all.
-pub fn follow(genesis: Arc<Genesis>, dialer: Dialer, sources: Vec<Arc<dyn Source>>) -> Follower {
+pub fn follow(
+    chain: impl Into<SharedChain>,
+    dialer: Dialer,
+    sources: Vec<Arc<dyn Source>>,
+) -> Follower {
+    let chain = chain.into();
+    let genesis = chain.get().genesis().clone();
     let (found, findings) = mpsc::channel(256);
     let (links, inboxes) = Links::new(&genesis, dialer, &sources);
     let (links, prosecutor) = (Arc::new(links), Prosecutor::new(genesis.clone(), found.clone()));
     let desks =
         FuturesUnordered::from_iter(sources.into_iter().zip(inboxes).map(|(source, inbox)| {
             let desk = Desk::new(source, links.clone(), prosecutor.clone(), found.clone());
-            desk.run(genesis.clone(), inbox)
+            desk.run(chain.clone(), inbox)
         }));
     Follower { findings, desks: desks.collect::<()>().boxed().fuse() }
 }

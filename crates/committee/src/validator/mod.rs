@@ -178,7 +178,7 @@ impl Node {
         );
         let abstentions = metrics.labelled::<tidewater_wire::Gauge>(
             "validator_abstaining",
-            "Whether it cannot sign for a source that has forked or has pruned the proofs",
+            "Whether it cannot sign for a source that has forked, has pruned the proofs or has a committee that is not on its chain",
         );
         let behind = Arc::new(Mutex::new(BTreeSet::from_iter(self.genesis.ledger_ids())));
         let watches = self.sources.iter().cloned().map(|source| {
@@ -222,6 +222,7 @@ fn report_abstention(
     let reason = match outcome {
         VotingOutcome::Forked => "its checkpoint conflicts with one that was signed",
         VotingOutcome::ProofsPruned => "it has pruned the proofs from the last checkpoint signed",
+        VotingOutcome::OffChain => "its committee is not on this validator's chain",
         VotingOutcome::Accepted if abstaining.set(0) == 1 => {
             return tracing::info!(%source, %height, "signing for this source again");
         }

@@ -156,12 +156,16 @@ impl Voter {
                 self.heard.lock().insert(header.ledger, Instant::now());
                 let outcome = self.vote(source, Voting::streamed(finality.clone(), proofs)).await;
                 let retry = match outcome {
-                    VotingOutcome::NotYet => Some(TIMERS.vote_retry),
+                    VotingOutcome::NotYet | VotingOutcome::OffChain => Some(TIMERS.vote_retry),
                     VotingOutcome::ProofsPruned => Some(TIMERS.pruned_retry),
                     _ => None,
                 };
                 if outcome != VotingOutcome::NotYet {
                     report(header.height, outcome);
+                }
+                if outcome == VotingOutcome::OffChain {
+                    // However fast such a source makes checkpoints, it is read at this pace.
+                    sleep(TIMERS.handover_poll).await;
                 }
                 if let Some(retry) = retry {
                     let again = Finalized { finality, growth: None, excerpts: Vec::new() };

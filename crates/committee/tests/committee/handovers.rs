@@ -1,8 +1,10 @@
 //! What a validator signs and declines while the committee changes, and when it retires.
 
+use std::sync::Arc;
+
 use tidewater_committee::*;
 use tidewater_proof::*;
-use tidewater_wire::Handovers;
+use tidewater_wire::{EPOCHS_PER_READ, Handovers};
 
 use crate::{disk::*, world::*};
 
@@ -33,7 +35,6 @@ fn an_empty_disk_signs_the_handover_that_it_owes_and_then_the_tip_from_its_new_s
     assert_eq!(core.signer.on_final(&tip, NO_PROOFS), Err(Declined::UnknownCommittee(Epoch(1))));
 
     let owed = core.signer.on_roster(history.roster());
-    assert_eq!(core.signer.on_final(&tip, NO_PROOFS), Err(Declined::HandoverFirst(Height(1))));
     core.signer.on_final(&owed[0], NO_PROOFS).unwrap();
     core.signer.on_final(&tip, NO_PROOFS).unwrap();
     let seats: Vec<_> = core.flush().iter().map(|vote| vote.seat).collect();
@@ -207,4 +208,124 @@ fn a_validator_that_knows_the_next_committee_still_does_not_skip_the_handover_to
     core.signer.on_chain(&history.chain());
     let declined = core.signer.on_final(&history.send("a"), NO_PROOFS);
     assert_eq!(declined, Err(Declined::UnknownCommittee(Epoch(1))));
+}
+
+#[test]
+fn a_handover_can_be_signed_long_after_the_next_epoch_began_and_after_a_power_cut() {
+    let (mut history, mut core, disk) = start();
+    core.record(&history.send("a"), &history).unwrap();
+    let mut fork = history.clone();
+    history.send("b");
+    let handover = history.hand_over(committee(1..5));
+    core.signer.on_roster(history.roster());
+    for _ in 0..500 {
+        core.record(&history.send("c"), &history).unwrap();
+    }
+    disk.lose_power(0);
+    let mut core = Core::start(&history.genesis, 1, &disk);
+    core.signer.on_roster(history.roster());
+
+    assert!(matches!(core.signer.on_final(&handover, NO_PROOFS), Err(Declined::Unproven(_))));
+    core.offer(&handover, &history).unwrap();
+    assert_eq!(heights(core.flush()), [3]);
+    let rival = fork.hand_over(committee(1..5));
+    assert_eq!(core.offer(&rival, &fork), Err(Declined::Conflict(Height(3))));
+}
+
+#[test]
+fn a_late_handover_is_not_signed_below_its_own_epoch_or_among_the_next() {
+    let (mut history, mut core, _) = start();
+    let mut forks = vec![history.clone()];
+    history.send("a");
+    core.offer(&history.send("a"), &history).unwrap();
+    forks.push(history.clone());
+    (0..2).for_each(|_| drop(forks[1].send("b")));
+    history.hand_over(committee(1..5));
+    core.signer.on_roster(history.roster());
+    core.offer(&history.send("a"), &history).unwrap();
+    history.send("a");
+    core.offer(&history.send("a"), &history).unwrap();
+
+    for mut fork in forks {
+        let handover = fork.hand_over(committee(1..5));
+        let declined = core.signer.on_final(&handover, NO_PROOFS);
+        assert!(matches!(declined, Err(Declined::Conflict(_))), "{declined:?}");
+    }
+}
+
+#[test]
+fn a_validator_stays_within_a_few_epochs_of_a_handover_that_is_not_final() {
+    let (mut history, mut core, _) = start();
+    let handovers = Vec::from_iter((0..20).map(|_| history.hand_over(committee(0..4))));
+    core.signer.on_chain(&history.chain());
+    core.signer.on_roster(history.roster());
+    let signed = handovers[1..].iter().filter(|it| core.offer(it, &history).is_ok()).count();
+    assert_eq!(signed, EPOCHS_PER_READ);
+    core.offer(&handovers[0], &history).unwrap();
+}
+
+/// A source that its governors recovered to puppets, who have handed over twenty times.
+fn puppet_history(genesis: &Arc<Genesis>) -> (TrustAnchor, Handovers) {
+    let (mut history, puppets) = (History::new(genesis, SOURCE), committee(4..8));
+    let addresses = testing::addresses(&puppets);
+    history.recover(puppets.clone(), addresses.clone());
+    let certified = Vec::from_iter((0..20).map(|_| {
+        let last = history.hand_over(puppets.clone()).header().checkpoint();
+        Handover::certified(testing::certify(&last, &puppets), puppets.clone())
+    }));
+    let anchor = TrustAnchor { epoch: Epoch(1), committee: puppets, addresses };
+    (anchor, Handovers { certified, ..history.handovers() })
+}
+
+#[test]
+fn a_roster_keeps_no_handover_of_a_committee_off_its_chain_until_that_is_adopted() {
+    let genesis = genesis(4);
+    let (anchor, handovers) = puppet_history(&genesis);
+    let mut roster = Roster::new(genesis.clone(), SOURCE);
+    roster.update(handovers.clone());
+    assert_eq!((roster.era(), roster.epoch(), roster.is_on_chain()), (Era(1), Epoch(1), false));
+    assert_eq!((roster.serving().count(), roster.validators(Epoch(1))), (0, Vec::new()));
+
+    roster.on_chain(&CommitteeChain::new(genesis.clone(), anchor));
+    (0..5).for_each(|_| roster.update(handovers.clone()));
+    assert_eq!((roster.settled(), roster.is_on_chain()), (Epoch(21), true));
+
+    roster.on_chain(&CommitteeChain::from_genesis(&genesis));
+    assert_eq!((roster.handovers(), roster.is_on_chain()), (Vec::new(), false));
+}
+
+#[test]
+fn a_source_that_was_recovered_to_a_later_committee_is_served_once_the_chain_reaches_it() {
+    let (mut history, mut core, _) = start();
+    let (mut other, next) = (History::new(&history.genesis, DESTINATION), committee(1..5));
+    let address = |number| Address { number, endpoint: "governors.example:1".into() };
+    history.recover(next.clone(), Addresses((0..4).map(address).collect()));
+    let tip = history.send("a");
+    core.signer.on_roster(history.roster());
+    assert_eq!(core.signer.on_final(&tip, NO_PROOFS), Err(Declined::UnknownCommittee(Epoch(1))));
+
+    other.hand_over(next);
+    core.signer.on_roster(other.roster());
+    core.signer.on_final(&tip, NO_PROOFS).unwrap();
+    let dialled = core.signer.roster(SOURCE).unwrap().validators(Epoch(1));
+    assert_eq!(dialled, other.chain().validators(Epoch(1)));
+}
+
+#[test]
+fn a_chain_from_an_anchor_reads_the_handovers_that_lead_to_it_and_serves_none_of_them() {
+    let (mut history, ..) = start();
+    let (mut sitting, mut certified) = (history.genesis.committee.clone(), Vec::new());
+    for next in [committee(1..5), committee(2..6)] {
+        let last = history.hand_over(next.clone()).header().checkpoint();
+        certified.push(Handover::certified(testing::certify(&last, &sitting), next.clone()));
+        sitting = next;
+    }
+    let addresses = testing::addresses(&sitting);
+    let anchor = TrustAnchor { epoch: Epoch(2), committee: sitting, addresses };
+    let mut roster = Roster::new(history.genesis.clone(), SOURCE);
+    roster.on_chain(&CommitteeChain::new(history.genesis.clone(), anchor));
+    roster.update(history.handovers());
+    assert_eq!((roster.epoch(), roster.serving().count()), (Epoch(0), 0));
+    roster.update(Handovers { certified, ..history.handovers() });
+    assert_eq!((roster.settled(), roster.is_on_chain()), (Epoch(2), true));
 }

@@ -15,8 +15,9 @@ use crate::timing::TIMERS;
 pub(super) async fn submit_to(context: Arc<Context>, ledger: LedgerId) {
     let roster = &context.progress[ledger.index()].roster;
     loop {
-        let due = roster.borrow().change_due(&context.chain.get()).cloned();
-        if let Some(change) = due {
+        let mut roster = roster.borrow().clone();
+        roster.on_chain(&context.chain.get());
+        if let Some(change) = roster.change_due().cloned() {
             context.destination(ledger).submit(Submission::CommitteeChange(change)).await;
             sleep(TIMERS.handover_retry).await;
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use tidewater_committee::{Finding, Roster, Sentry, follow, read_roster};
+use tidewater_committee::{Finding, Roster, Sentry, follow};
 use tidewater_proof::{Epoch, LedgerId, RecoveryProof, Submission};
 use tidewater_wire::{Destination, Relayed};
 use tidewater_wire::{Dialer, Inbound};
@@ -22,7 +22,7 @@ use crate::timing::TIMERS;
 
 pub(super) async fn to_committee(context: Arc<Context>, dialer: Dialer) {
     let sources = context.served.iter().map(|&it| context.source(it).clone()).collect();
-    let mut follower = follow(context.genesis.clone(), dialer, sources);
+    let mut follower = follow(context.chain.clone(), dialer, sources);
     let mut errands = FuturesUnordered::new();
     loop {
         let finding = tokio::select! {
@@ -66,7 +66,7 @@ pub(super) async fn to_source(context: Arc<Context>, ledger: LedgerId) {
     }
 }
 
-/// Fetches every handover up to the epoch that the source's headers show, and any recovery.
+/// Fetches the source's handovers along the relayer's own chain of committees, and any recovery.
 async fn follow_handovers(
     context: &Context,
     roster: &watch::Sender<Roster>,
@@ -77,14 +77,14 @@ async fn follow_handovers(
     loop {
         timeout(
             TIMERS.idle_handover_poll,
-            epochs.wait_for(|shown| *shown > roster.borrow().settled()),
+            epochs.wait_for(|shown| is_behind(&roster.borrow(), *shown)),
         )
         .await
         .ok();
         let known = roster.borrow().clone();
         let (source, told) = (context.source(known.source()), known.handovers());
         let era = known.era();
-        if let Ok(newer) = read_roster(known, &**source).await {
+        if let Ok(newer) = context.chain.read_roster(known, &**source).await {
             if let Some(proof) = newer.recovery().filter(|_| newer.era() > era) {
                 announcing.abort_all();
                 while announcing.try_join_next().is_some() {}
@@ -98,13 +98,15 @@ async fn follow_handovers(
             for handover in newer.handovers().into_iter().filter(|it| !told.contains(it)) {
                 tell_without_loss(context, News::Handover(Box::new(handover))).await;
             }
-            let mut chain = context.chain.get();
-            chain.extend_with(newer.changes());
-            context.chain.merge(&chain);
             roster.send_replace(newer);
         }
         sleep(TIMERS.handover_poll).await;
     }
+}
+
+/// A source whose committee is not on the chain is read at the idle pace, whatever its headers show.
+fn is_behind(roster: &Roster, shown: Epoch) -> bool {
+    roster.is_on_chain() && shown > roster.settled()
 }
 
 /// Tells the courier and the monitor of a served source, and waits if the monitor is behind.

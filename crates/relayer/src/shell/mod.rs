@@ -109,7 +109,8 @@ pub async fn run(
     sources: Vec<Arc<dyn Source>>,
     destinations: Vec<Arc<dyn Destination>>,
 ) -> Result<(), Error> {
-    let genesis = Network::load(&config.network)?.genesis().clone();
+    let network = Network::load(&config.network)?;
+    let genesis = network.genesis().clone();
     assert!(sources.iter().map(|source| source.ledger()).eq(genesis.ledger_ids()));
     assert!(destinations.iter().map(|destination| destination.ledger()).eq(genesis.ledger_ids()));
     let served = config.served(&genesis)?;
@@ -124,7 +125,7 @@ pub async fn run(
     // Senders take turns, so a ledger that shows much evidence delays a monitor's by a piece or two.
     let (evidence, for_filing) = mpsc::channel(1);
     let context = Context {
-        chain: genesis.clone().into(),
+        chain: SharedChain::of(&network),
         genesis,
         sources,
         served,

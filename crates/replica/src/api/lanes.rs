@@ -5,14 +5,13 @@ use std::sync::Arc;
 use tidewater_books::{Ending, EraStart};
 use tidewater_proof::{Encode, Height, LedgerId, RecoveryProof};
 use tidewater_store::Held;
-use tidewater_wire::pb;
 use tidewater_wire::tonic::Status;
+use tidewater_wire::{EPOCHS_PER_READ, pb};
 
 use super::desk::Desk;
 use super::{Answer, Parts, Visitor, here};
 
 const READ_BYTES: u32 = 8 << 20;
-const HANDOVERS: usize = 256;
 
 impl Parts {
     pub(super) async fn final_at(
@@ -91,13 +90,23 @@ impl Parts {
         }
         let asked = self.settled(Desk::Signers, visitor, move |books| {
             let start = books.trust().recoveries().iter().find(|it| it.header.era.0 == era);
-            let endings = books.trust().endings().iter().filter(|ending| {
-                ending.header.era.0 == era && ending.header.epoch.0 >= request.from_epoch
-            });
-            (start.cloned(), Vec::from_iter(endings.take(HANDOVERS).cloned()))
+            let first = start.map_or(0, |it| it.recovery.epoch.0);
+            let endings = books.trust().endings().iter();
+            let endings = endings.filter(|it| it.header.epoch.0 >= request.from_epoch);
+            let of_era = |it: &&Ending| it.header.era.0 == era;
+            // Earlier eras' decisions let a reader verify the committee that a recovery kept.
+            let leads_to_era = |it: &Ending| it.header.era.0 < era && it.header.epoch.0 < first;
+            let decided = endings.clone().filter(|it| of_era(it) || leads_to_era(it));
+            let changes = Vec::from_iter(decided.take(EPOCHS_PER_READ).map(|it| it.change.clone()));
+            let endings = Vec::from_iter(endings.filter(of_era).take(EPOCHS_PER_READ).cloned());
+            (start.cloned(), endings, changes)
         });
-        let (_, (start, endings)) = asked.await?;
-        self.at(Desk::Signers, visitor, |parts| parts.describe(start, endings)).await?
+        let (_, (start, endings, changes)) = asked.await?;
+        let describe = move |parts: &Self| {
+            let changes = changes.iter().map(Encode::to_bytes).collect();
+            Ok(pb::HandoversReply { changes, ..parts.describe(start, endings)? })
+        };
+        self.at(Desk::Signers, visitor, describe).await?
     }
 
     fn describe(
@@ -117,7 +126,6 @@ impl Parts {
             if ending.finality.is_none() {
                 ending.finality = self.stored(|store| store.finality(ending.header.height))?.here();
             }
-            reply.changes.push(ending.change.to_bytes());
             match (ending.handover(), &ending.finality) {
                 (Some(handover), _) => reply.certified.push(handover.to_bytes()),
                 (None, Some(finality)) => {

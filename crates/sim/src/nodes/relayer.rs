@@ -139,7 +139,7 @@ impl Relayer {
             Answer::Claim(lane, grant) => self.courier.on_claim(now, lane, grant),
             Answer::Roster(roster) => {
                 let roster = *roster;
-                self.chain.extend_with(roster.changes());
+                self.chain.merge(roster.committee_chain());
                 let followed = &mut self.ledgers[roster.source().index()];
                 if let Some(proof) =
                     roster.recovery().filter(|_| roster.era() > followed.aggregator.roster().era())
@@ -179,8 +179,9 @@ impl Relayer {
     /// Presses on with what is unfinished: a source's changes and handovers, and freezing its lane.
     fn repeat(&mut self, source: LedgerId) {
         let (Caller { world, me }, followed) = (self.caller.clone(), &self.ledgers[source.index()]);
-        let roster = followed.aggregator.roster().clone();
-        if let Some(change) = roster.change_due(&self.chain) {
+        let mut roster = followed.aggregator.roster().clone();
+        roster.on_chain(&self.chain);
+        if let Some(change) = roster.change_due() {
             world.submit(me, source, Submission::CommitteeChange(change.clone()));
         }
         if (roster.era(), roster.settled()) < followed.term {

@@ -74,10 +74,13 @@ pub fn run(Args { task, place }: Args, out: Output) -> Result<ExitCode> {
     with_client(&place, async |site, client| {
         let ledgers = &Ledgers::of(site.network());
         let genesis = &ledgers.genesis;
-        let chain = async { ledgers.chain(site, &ledgers.rosters().await).await };
+        let chain = async {
+            ledgers.rosters().await;
+            ledgers.chain().await
+        };
         match task {
             Task::Candidate(args) => candidate::make(args, site, out),
-            Task::Show { proposal: None } => show::sitting(site, ledgers, client, out).await,
+            Task::Show { proposal: None } => show::sitting(ledgers, client, out).await,
             Task::Show { proposal: Some(file) } => {
                 let (proposal, chain) = (ProposalFile::load(&file)?, chain.await?);
                 proposal.check(genesis.network, chain.epoch())?;

@@ -6,7 +6,6 @@ use serde::Serialize;
 use serde_json::json;
 use tidewater_client::Client;
 use tidewater_committee::Roster;
-use tidewater_deploy::Site;
 use tidewater_proof::{Committee, Digest, Epoch, LedgerId};
 use tidewater_wire::InboundLane;
 
@@ -57,12 +56,12 @@ impl Standing {
     }
 }
 
-pub async fn sitting(site: &Site, ledgers: &Ledgers, client: &Client, out: Output) -> Result<()> {
+pub async fn sitting(ledgers: &Ledgers, client: &Client, out: Output) -> Result<()> {
     let ids = || ledgers.genesis.ledger_ids();
     let inbound = ids().map(async |to| (to, client.inbound(to).await.unwrap_or_default()));
     let (rosters, inbound) = join(ledgers.rosters(), join_all(inbound)).await;
     ensure!(rosters.iter().any(Option::is_some), "no ledger answers. {IS_IT_UP}");
-    let chain = ledgers.chain(site, &rosters).await?;
+    let chain = ledgers.chain().await?;
     let (committee, epoch) = (chain.sitting(), chain.epoch());
     let standings = Vec::from_iter(ids().zip(&rosters).map(|(ledger, roster)| match roster {
         Some(roster) => Standing::of(roster, committee, &inbound),

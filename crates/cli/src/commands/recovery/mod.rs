@@ -17,7 +17,6 @@ use std::process::ExitCode;
 use anyhow::{Result, ensure};
 use serde_json::json;
 use tidewater_client::Client;
-use tidewater_deploy::Site;
 use tidewater_explorer::Observer;
 use tidewater_proof::{Genesis, LedgerId};
 use tidewater_wire::{Network, ValidatorInfo};
@@ -91,7 +90,7 @@ pub fn run(Args { task, place }: Args, out: Output) -> Result<ExitCode> {
                 check_ledger(site.network(), LedgerId(ledger))?;
                 examine(LedgerId(ledger), ledgers, client, out).await
             }
-            Task::Propose { plan, wish } => propose(&plan, &wish, site, ledgers, &place, out).await,
+            Task::Propose { plan, wish } => propose(&plan, &wish, ledgers, &place, out).await,
             Task::Trust(args) => trust::run(&args, site, out),
             Task::Order(signing) => order::run(&signing, ledgers, client, &place, out).await,
             Task::Adopt(signing) => adopt::all(&signing, ledgers, client, out).await,
@@ -116,13 +115,13 @@ async fn examine(
 async fn propose(
     file: &Path,
     wish: &Wish,
-    site: &Site,
     ledgers: &Ledgers,
     place: &Place,
     out: Output,
 ) -> Result<()> {
     ensure!(!file.exists(), "{} exists: name a new file", file.display());
-    let chain = ledgers.chain(site, &ledgers.rosters().await).await?;
+    ledgers.rosters().await;
+    let chain = ledgers.chain().await?;
     let sitting = chain.validators(chain.epoch());
     let next = wish.applied_to(&sitting)?;
     let (committee, _) = ValidatorInfo::split(&next)?;

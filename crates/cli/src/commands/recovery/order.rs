@@ -29,7 +29,7 @@ pub async fn run(
     // A ledger that has lost blocks shows nothing but the proof of that, which spares it the delay.
     let (current, scheduled, lost, mut text) = match ledgers.roster(source).await {
         Ok(roster) => {
-            let change = Change::between(&roster.validators(roster.epoch()), &plan.members);
+            let change = Change::between(&roster.sitting_validators(), &plan.members);
             (roster.era(), client.scheduled_recovery(source).await?, None, format!("{change}\n"))
         }
         Err(error) => {
