@@ -1,6 +1,7 @@
 //! What all of a run's tasks share: the clock, the dice, the network and the referee.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -84,6 +85,8 @@ pub struct World {
     pub contraband: Mutex<[Vec<Submission>; LEDGERS.len()]>,
     /// What each validator keeps beside its key, where a lost disk does not reach it.
     pub rotation_files: Mutex<BTreeMap<Name, bytes::Bytes>>,
+    /// Whether the corrupt validators keep their votes on handovers to themselves.
+    pub withholds_handovers: AtomicBool,
     pub referee: Mutex<Referee>,
     pub tally: Mutex<Tally>,
     broken: Mutex<Option<anyhow::Error>>,
@@ -102,6 +105,7 @@ impl World {
             signed: Mutex::default(),
             contraband: Mutex::default(),
             rotation_files: Mutex::default(),
+            withholds_handovers: AtomicBool::default(),
             tally: Mutex::default(),
             broken: Mutex::default(),
         }

@@ -14,6 +14,7 @@ use tidewater_replica::Replica;
 use tidewater_store::Held;
 use tidewater_wire::{AwaitedHandover, Handovers, Unanswered};
 
+use crate::attack::private_handover;
 use crate::net::Name;
 use crate::world::World;
 
@@ -35,6 +36,15 @@ impl Caller {
         ledger: LedgerId,
         question: impl Fn(&Replica, &Header) -> tidewater_store::Result<Held<T>>,
     ) -> Answer<T> {
+        Ok(self.ask_whom(ledger, question).await?.1)
+    }
+
+    /// The same, and who answered.
+    async fn ask_whom<T>(
+        &self,
+        ledger: LedgerId,
+        question: impl Fn(&Replica, &Header) -> tidewater_store::Result<Held<T>>,
+    ) -> Answer<(Name, T)> {
         let Self { world, me } = self;
         let replicas = Vec::from_iter(world.replicas.lock().keys().copied());
         let mut pruned = 0;
@@ -53,7 +63,7 @@ impl Caller {
             let answer = replica.zip(tip).map(|(it, tip)| question(&it, tip.finality.header()));
             world.sleep(back).await;
             match answer {
-                Some(Ok(Held::Here(answer))) => return Ok(answer),
+                Some(Ok(Held::Here(answer))) => return Ok((name, answer)),
                 Some(Ok(Held::Pruned)) => pruned += 1,
                 Some(Err(error)) if error.is_corruption() => world.judge(|_| Err(error.into())),
                 _ => {}
@@ -100,7 +110,8 @@ impl Caller {
         self.ask(lane.source, read).await.ok().filter(|excerpt| excerpt.verify(&head).is_ok())
     }
 
-    /// `roster`, continued by the handovers that its source has now.
+    /// `roster`, continued by the handovers that its source has now. This takes one replica's word, where
+    /// the product wants that of f + 1, so the signing rules alone must withstand a traitor.
     pub async fn read_roster(&self, mut roster: Roster) -> Answer<Roster> {
         let read = |replica: &Replica, tip: &Header| {
             let (mut handovers, books) = (Handovers::default(), replica.books());
@@ -131,7 +142,9 @@ impl Caller {
             }
             Ok(Held::Here(handovers))
         };
-        roster.update(self.ask(roster.source(), read).await?);
+        let (replica, mut handovers) = self.ask_whom(roster.source(), read).await?;
+        private_handover::reveal(&self.world, (replica, self.me), &mut handovers);
+        roster.update(handovers);
         Ok(roster)
     }
 }

@@ -15,6 +15,7 @@ use tidewater_store::{Disk, File};
 
 use super::rotation::RotationNode;
 use super::{Caller, REPEAT};
+use crate::attack::private_handover::public_votes;
 use crate::drive::Drive;
 use crate::net::{Letter, Mailbox, Name};
 use crate::world::LEDGERS;
@@ -69,14 +70,19 @@ pub async fn live(caller: Caller, number: u16, drive: Drive, mut mailbox: Mailbo
             world.judge(|referee| referee.on_vote(number, drive.id, vote));
             validator.posted.insert((vote.checkpoint.source, vote.checkpoint.height), vote.clone());
         }
-        world.post(me, Name::collects, Letter::Votes(votes));
+        validator.post(votes);
     }
 }
 
 impl Validator {
+    fn post(&self, votes: Vec<Vote>) {
+        let Caller { world, me } = &self.caller;
+        world.post(*me, Name::collects, Letter::Votes(public_votes(world, *me, votes)));
+    }
+
     /// A source that does not answer is asked once for all that has piled up: the rest is repeated.
     async fn on_letters(&mut self, letters: Vec<(Name, Arc<Letter>)>) {
-        let (Caller { world, me }, mut is_silent) = (self.caller.clone(), [false; 2]);
+        let (world, mut is_silent) = (self.caller.world.clone(), [false; 2]);
         for (from, letter) in letters {
             match &*letter {
                 Letter::Checkpoint(finality, _) => {
@@ -92,7 +98,7 @@ impl Validator {
                     }
                 }
                 &Letter::Sign(source, height) => match self.posted.get(&(source, height)) {
-                    Some(vote) => world.post(me, Name::collects, Letter::Votes(vec![vote.clone()])),
+                    Some(vote) => self.post(vec![vote.clone()]),
                     None if std::mem::replace(&mut is_silent[source.index()], true) => {}
                     None => {
                         if let Ok(block) = self.caller.final_at(source, height).await {
@@ -115,7 +121,7 @@ impl Validator {
             let repeated =
                 repeated.filter(|(age, vote)| *age == 0 || vote.checkpoint.next.is_some());
             let votes = repeated.map(|(_, vote)| vote.clone()).collect();
-            self.caller.world.post(self.caller.me, Name::collects, Letter::Votes(votes));
+            self.post(votes);
 
             let hands_over = self.signer.newest(source).filter(|newest| newest.next.is_some());
             let is_unsettled = self.signer.roster(source).is_some_and(|roster| {
@@ -141,7 +147,10 @@ impl Validator {
         if outcome == VotingOutcome::Forked || outcome == VotingOutcome::NotYet && has_proofs {
             self.caller.world.tally.lock().add("refusals to sign the other branch", 1);
         }
-        !matches!(outcome, VotingOutcome::NotYet | VotingOutcome::ProofsPruned)
+        !matches!(
+            outcome,
+            VotingOutcome::NotYet | VotingOutcome::ProofsPruned | VotingOutcome::OffChain
+        )
     }
 }
 

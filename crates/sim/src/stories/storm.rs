@@ -5,6 +5,7 @@
 //! lost disk at a time. Any number of nodes may be down or cut off.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
@@ -42,6 +43,7 @@ pub async fn play(context: Context, dice: Dice, recovers: bool) -> Result<Stage>
     let rotates = dice.percent(25) && !recovers;
     let mut stage = Stage::new(context, dice, rules);
     let world = stage.world.clone();
+    world.withholds_handovers.store(rotates, Relaxed);
     assemble(&mut stage, rotates);
     stage.add(Name::Forger);
     for &number in world.rules.corrupt.iter().take(3) {
