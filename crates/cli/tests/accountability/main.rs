@@ -6,6 +6,9 @@ mod far_handover;
 mod forked_ledger;
 mod framing;
 mod governors;
+mod keyholders;
+mod private_handover;
+mod puppets;
 mod recovery;
 #[path = "../rig/mod.rs"]
 mod rig;

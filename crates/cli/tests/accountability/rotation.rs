@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use tidewater_proof::{Checkpoint, Epoch, Height};
 use tidewater_wire::pb::{RotationMessage, SignRequest};
 use tidewater_wire::pb::{rotation_client::RotationClient, validator_client::ValidatorClient};
-use tidewater_wire::{Dialer, Relayed};
+use tidewater_wire::{Dialer, NodeName, Relayed};
 
 use crate::rig::{Desk, OPENING, PATIENTLY, eventually};
 use crate::traitors::Traitors;
@@ -92,11 +92,23 @@ fn one_of_two_rival_proposals_takes_effect_and_a_ledger_that_missed_three_handov
     assert_eq!(desk.run("balance 1/0")["balances"][0], OPENING);
 }
 
-/// The process that holds ledger 0's replica keys. Dropping it stops it.
-struct Usurper(Child);
+/// An attacker's process. Dropping it stops it.
+struct Attacker(Child);
 
-impl Usurper {
-    fn start(desk: &Desk) -> Self {
+impl Attacker {
+    /// Takes the place of a validator.
+    fn validator(desk: &Desk, number: u16, behaviour: &str) -> Self {
+        desk.run(&format!("nodes stop validator/{number}"));
+        let config = desk.host().config(NodeName::Validator(number));
+        let conspiracy = format!("conspiracy-{number}.toml");
+        std::fs::write(desk.path(&conspiracy), format!("validators = [{config:?}]")).unwrap();
+        let line = format!("attack validator --behaviour {behaviour} --conspiracy {conspiracy}");
+        let mut command = desk.command(&format!("{line} --tally tally-{number}.json --config"));
+        Self(command.arg(config).stderr(Stdio::null()).spawn().unwrap())
+    }
+
+    /// Holds ledger 0's replica keys, and announces a committee of its own.
+    fn usurper(desk: &Desk) -> Self {
         desk.run("nodes stop ledger/0/0..3");
         let replicas =
             [0, 1, 2, 3].map(|it| desk.host().config(format!("ledger/0/{it}").parse().unwrap()));
@@ -108,7 +120,7 @@ impl Usurper {
     }
 }
 
-impl Drop for Usurper {
+impl Drop for Attacker {
     fn drop(&mut self) {
         _ = self.0.kill();
         _ = self.0.wait();
@@ -120,7 +132,7 @@ fn a_ledger_that_announces_its_own_committee_gets_no_vote_erases_no_key_and_bloc
     let desk = &Desk::new();
     let _up = desk.up(THREE_LEDGERS);
     pay(desk, 0, 1, 1, "--wait");
-    let _usurper = Usurper::start(desk);
+    let _usurper = Attacker::usurper(desk);
 
     let (network, runtime) =
         (desk.site().network().clone(), tokio::runtime::Runtime::new().unwrap());
@@ -233,4 +245,32 @@ fn an_abandoned_proposal_expires_and_the_next_one_takes_effect() {
     std::thread::sleep(Duration::from_secs(3));
     assert_eq!(desk.run("committee show")["epoch"], 0);
     assert!(takes_effect(&desk.run(&approval("next.toml", &[1, 2, 3]))));
+}
+
+#[test]
+fn one_relayer_carries_a_change_past_two_byzantine_validators_and_a_dead_ledger() {
+    let desk = &Desk::new();
+    let _up =
+        desk.up("--ledgers 3 --validators 7 --relayers 1 --accounts 300 --handover-deadline 20");
+    let mut attackers =
+        [(0, "garbage"), (1, "equivocate")].map(|(it, how)| Attacker::validator(desk, it, how));
+    desk.run("nodes stop ledger/0/0..3");
+    desk.run("nodes stop relayer/0");
+    propose(desk, "next.toml", "2", &[7]);
+    assert!(takes_effect(&desk.run(&approval("next.toml", &[2, 3, 4, 5, 6]))));
+    pay(desk, 1, 2, 1, "");
+    std::thread::sleep(Duration::from_secs(2));
+    let shown = desk.run("committee show");
+    assert_eq!(each(&shown["ledgers"], "epoch")[1..], [0, 0], "validators submit nothing");
+
+    // The newcomer is needed for a quorum.
+    desk.run("nodes start relayer/0");
+    for ledger in [1, 2] {
+        desk.awaits("committee show", &format!("/ledgers/{ledger}/outstanding"), json!([]));
+    }
+    eventually(|| !desk.path(vote_key(2)).exists());
+    pay(desk, 1, 2, 10, "--wait");
+    assert_eq!(desk.run("balance 2/5")["balances"][0], OPENING + 11);
+    assert!((3..8).all(|member| desk.path(vote_key(member)).exists()));
+    assert!(attackers.iter_mut().all(|it| it.0.try_wait().unwrap().is_none()));
 }
