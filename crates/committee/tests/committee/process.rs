@@ -93,8 +93,12 @@ impl Site {
         numbers.map(|number| self.start_on(number, self.sources(None)))
     }
 
+    fn network(&self) -> Network {
+        Network::load(self.config(0).network).unwrap()
+    }
+
     fn follow(&self) -> Follower {
-        follow(self.genesis.clone(), Dialer::anonymous(), self.sources(None))
+        follow(SharedChain::of(&self.network()), Dialer::anonymous(), self.sources(None))
     }
 
     /// Does a relayer's part in a handover: it gives the source the certificate.
@@ -282,7 +286,8 @@ async fn a_recovery_follows_a_fork(goes_on: bool, ordered: std::ops::Range<usize
     chosen.recover(ordered.0.clone(), ordered.1.clone());
     let epoch = chosen.clone().send("").header().epoch;
     let anchor = TrustAnchor { epoch, committee: ordered.0, addresses: ordered.1 };
-    for path in (0..6).map(|number| TrustAnchor::path_beside(&site.config(number).vote_key)) {
+    let validators = (0..6).map(|number| TrustAnchor::path_beside(&site.config(number).vote_key));
+    for path in validators.chain(site.network().anchor_path()) {
         anchor.save(&path, site.genesis.network).unwrap();
     }
     let tip = chosen.send("recovered").header().checkpoint();
