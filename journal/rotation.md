@@ -3,6 +3,7 @@
 The rules are in `docs/protocol.md`. This is how a validator lives by them. The options below were reasoned about;
 what was run is said at the end.
 Who decides on the next committee has changed since, and the waits under "One branch" are gone: see [committee-agreement.md](committee-agreement.md).
+The handover no longer has to come first, and validators submit nothing: see [late-handovers.md](late-handovers.md).
 
 ## The problem
 
