@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use tidewater_proof::{Certified, Committee, Decode, Epoch, Genesis, Height, Seat, Vote};
+use tidewater_proof::{Certified, Committee, Decode, Epoch, Genesis, Header, Seat, Vote};
 use tidewater_wire::{
     Channel, Source, Unanswered,
     pb::{SignRequest, validator_client::ValidatorClient},
@@ -15,12 +15,12 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Collector, Outcome, follower::largest_frame, timing::TIMERS};
 
-/// A verified aggregate certificate of `source`, at height `least` or above, by the `committee` of
-/// `epoch`. `validators` reach its members, in the order of their seats, and none is trusted.
+/// A verified aggregate certificate by the `committee` of `epoch`, for a checkpoint of `source` that
+/// `is_wanted`. `validators` reach its members, in the order of their seats, and none is trusted.
 pub async fn request_aggregate(
     genesis: &Genesis,
     source: &dyn Source,
-    least: Height,
+    is_wanted: impl Fn(&Header) -> bool,
     (epoch, committee): (Epoch, &Committee),
     validators: &[Channel],
 ) -> Result<Certified, Unanswered> {
@@ -31,10 +31,10 @@ pub async fn request_aggregate(
         loop {
             tokio::select! {
                 Some(tip) = checkpoints.next() => {
-                    unasked = Some(tip.finality.header().height).filter(|it| *it >= least);
+                    unasked = Some(tip.finality.header()).filter(|it| is_wanted(it)).map(|it| it.height);
                 }
                 () = tokio::time::sleep_until(ask_at), if unasked.is_some() => {
-                    let height = unasked.take().unwrap_or(least).0;
+                    let height = unasked.take().unwrap_or_default().0;
                     let request = SignRequest { source: source.ledger().0.into(), height, bls: true };
                     let seats = committee.seats().zip(validators);
                     replies.extend(seats.map(|(seat, it)| bls_vote(genesis, seat, it, request)));

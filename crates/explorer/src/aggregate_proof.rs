@@ -4,10 +4,10 @@
 use tidewater_books::OutcomeProof;
 use tidewater_client::Error;
 use tidewater_committee::request_aggregate;
-use tidewater_proof::{Delivery, MessageId, MessageProof};
+use tidewater_proof::{Delivery, Header, MessageId, MessageProof};
 use tidewater_wire::Unanswered;
 
-use crate::Observer;
+use crate::{Observer, observer::sent};
 
 impl Observer {
     /// A verified proof that the source sent the message with this id, under an aggregate of votes that
@@ -22,10 +22,10 @@ impl Observer {
         let roster = self.roster(id.lane.source, Some(tip.header())).await;
         let validators = roster.validators(roster.epoch());
         let validators = Vec::from_iter(validators.iter().map(|it| self.roll.channel(it)));
-        let (source, least) =
-            (&self.ledgers[id.lane.source.index()].chain.source, tip.header().height);
+        let source = &*self.ledgers[id.lane.source.index()].chain.source;
+        let includes = |header: &Header| sent(header, to) > id.sequence.0;
         let sitting = (roster.epoch(), roster.sitting());
-        let certified = request_aggregate(genesis, &**source, least, sitting, &validators).await?;
+        let certified = request_aggregate(genesis, source, includes, sitting, &validators).await?;
 
         let head = certified.checkpoint().lane(to).ok_or_else(|| unusable("no such lane"))?;
         let excerpt = self.client.sent(id, *head).await?;

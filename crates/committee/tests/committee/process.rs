@@ -116,8 +116,9 @@ impl Site {
     async fn aggregate(&self, least: Height) -> Result<Certified, Unanswered> {
         let dial = |it: &ValidatorInfo| Dialer::anonymous().channel(&it.contact());
         let validators = Vec::from_iter(self.members[..4].iter().map(dial));
+        let is_wanted = |header: &Header| header.height >= least;
         let founders = (Epoch(0), &self.genesis.committee);
-        request_aggregate(&self.genesis, &self.ledgers[0], least, founders, &validators).await
+        request_aggregate(&self.genesis, &self.ledgers[0], is_wanted, founders, &validators).await
     }
 
     fn client(&self, number: usize) -> ValidatorClient<Channel> {
