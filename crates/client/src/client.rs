@@ -52,7 +52,6 @@ impl Client {
         account: AccountId,
         key: SigningKey,
     ) -> Result<Wallet, Error> {
-        self.ledger(ledger)?.newest().await?;
         let found = self.account(ledger, account).await?;
         if found.key != Some(key.verifying_key()) {
             return Err(Error::WrongKey(ledger, account));

@@ -1,4 +1,4 @@
-//! The one error of the SDK. It tells "failed" from "not yet", and both from "too old to know".
+//! The one error of the SDK. "Failed", "not yet", "too old to know" and "cannot tell" are all different.
 
 use tidewater_books::{AccountId, Rejection};
 use tidewater_proof::{LedgerId, Malformed, MessageId};

@@ -1,6 +1,6 @@
 //! The Rust SDK, and the stand-in ledger as a source and a destination.
-//! Nothing here believes a single replica: an answer is proven, or f + 1 replicas agree on it,
-//! and "not yet" is the word of a quorum.
+//! Nothing here believes a single replica: an answer is proven, or follows from the rules in
+//! `quorums.rs`, or is "cannot tell".
 //!
 //! - [`Client`] sends one transaction at a time, and reads. A [`Wallet`] signs for it.
 //! - [`Session`] sends a hundred thousand a second, and is what [`Client::send`] is made of.
@@ -38,6 +38,7 @@ mod lookup;
 mod miss;
 mod nonces;
 mod outcome;
+mod quorums;
 mod rate_limit;
 mod reads;
 mod replicas;

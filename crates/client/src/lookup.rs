@@ -1,20 +1,15 @@
 //! Finds the entry that records a transaction's or a message's outcome, with its proof.
-//!
-//! An entry that is found is certain. "Not yet" is the word of a quorum of replicas, and so never
-//! follows a receipt that anybody was given. "Pruned" is the word of f + 1, and denies nothing.
 
-use futures::{StreamExt, stream::FuturesUnordered};
 use tidewater_books::{AccountId, BoundReceipt, Entry, Receipt};
-use tidewater_proof::{Decode, Digest, Encode, Excerpt, Final, Finality, MessageId, quorum};
+use tidewater_proof::{Decode, Digest, Encode, Excerpt, MessageId};
 use tidewater_wire::{
     Unanswered,
     pb::{self, lookup_request::Subject},
 };
-use tokio::time::timeout;
 
 use crate::{
     miss::Miss,
-    replicas::{DEADLINE, Replicas, Route, Stub},
+    replicas::{Replicas, Route, Stub},
 };
 
 /// What a destination has done under one number of a lane.
@@ -40,21 +35,6 @@ impl<R> MessageStatus<R> {
 }
 
 impl Replicas {
-    /// A final header that is no older than any that anybody had been shown before this call.
-    pub async fn newest(&self) -> Result<Final, Unanswered> {
-        let question = async |replica| {
-            let reply = look_up(self.stub(replica), Subject::Newest(true)).await?;
-            self.verify(&Finality::from_bytes(reply.finality)?)
-        };
-        let asked = FuturesUnordered::from_iter((0..self.len()).map(question));
-        let needed = quorum(self.len());
-        let tips = asked.filter_map(|tip| std::future::ready(tip.ok())).take(needed);
-        let tips: Vec<_> = timeout(DEADLINE, tips.collect()).await.unwrap_or_default();
-        let is_enough = tips.len() == needed;
-        let newest = tips.into_iter().max_by_key(|tip| tip.header().height).filter(|_| is_enough);
-        newest.ok_or_else(|| Unanswered::Unavailable("too few replicas answer".into()))
-    }
-
     /// The verified receipt of whichever transaction used a nonce.
     pub async fn find_nonce(&self, account: AccountId, nonce: u64) -> Result<Receipt, Unanswered> {
         let question = |stub| async move {

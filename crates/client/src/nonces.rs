@@ -1,7 +1,7 @@
 //! Chooses nonces that leave no gaps, since each gap stays in the ledger's state.
 
 use futures::future::try_join_all;
-use tidewater_proof::{LedgerId, quorum};
+use tidewater_proof::LedgerId;
 use tidewater_wire::{Unanswered, pb};
 
 use crate::{Client, Error, Wallet, replicas::Stub};
@@ -53,12 +53,10 @@ impl Client {
         let question = |mut stub: Stub| async move {
             Ok(stub.balances(request).await?.into_inner().next_nonces)
         };
-        let is_enough = |pages: &[Vec<u64>]| pages.len() >= quorum(replicas.len());
+        let is_enough = |pages: &[Vec<u64>]| pages.len() >= replicas.quorums.quorum;
         let pages = replicas.gather(question, is_enough).await?;
         let nonces = Vec::from_iter((0..).map_while(|index| {
-            let mut said = Vec::from_iter(pages.iter().filter_map(|page| page.get(index)));
-            said.sort_unstable();
-            said.into_iter().rev().nth(replicas.witnesses() - 1).copied()
+            replicas.quorums.reached(pages.iter().filter_map(|page| page.get(index).copied()))
         }));
         if nonces.is_empty() {
             return Err(Unanswered::Unavailable("too few replicas list them".into()).into());

@@ -1,5 +1,5 @@
 //! Reads of a ledger's state. The header does not commit to the state, so these rest on f + 1
-//! replicas that agree. None is older than a block that the same client has already seen.
+//! replicas that agree. None is older than a block that anybody had been shown before the call.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -62,8 +62,15 @@ impl Notice {
     }
 }
 
+async fn read_account(mut stub: Stub, id: AccountId) -> Result<(Height, Option<Account>), Miss> {
+    let reply = stub.account(pb::AccountRequest { account: id.0 }).await?.into_inner();
+    let key = VerifyingKey::from_bytes(reply.key).ok();
+    let found = Account { key, balances: reply.balances, next_nonce: reply.next_nonce };
+    Ok((Height(reply.height), reply.exists.then_some(found)))
+}
+
 impl Client {
-    /// The newest final block that a quorum of replicas knows of.
+    /// The newest final block among the replicas that answer. The ledger may have come further.
     pub async fn tip(&self, ledger: LedgerId) -> Result<Final, Error> {
         Ok(self.ledger(ledger)?.tip().await?)
     }
@@ -96,7 +103,8 @@ impl Client {
         Ok(lanes.into_values().collect())
     }
 
-    /// The recovery that a ledger has accepted, and that waits for its delay to pass.
+    /// The recovery that a ledger has accepted, and that waits for its delay to pass. It is a
+    /// warning, so a ledger without a quorum is asked too, and the answer may be stale.
     pub async fn scheduled_recovery(
         &self,
         ledger: LedgerId,
@@ -106,18 +114,20 @@ impl Client {
             let scheduled = reply.scheduled_recovery.map(ScheduledRecovery::from_bytes);
             Ok((Finality::from_bytes(reply.finality)?.header.height, scheduled.transpose()?))
         };
-        Ok(self.ledger(ledger)?.agree(question).await?)
+        Ok(self.ledger(ledger)?.agree_since_seen(question).await?)
     }
 
     /// An account's key, balances and next nonce.
     pub async fn account(&self, ledger: LedgerId, account: AccountId) -> Result<Account, Error> {
-        let question = |mut stub: Stub| async move {
-            let reply = stub.account(pb::AccountRequest { account: account.0 }).await?.into_inner();
-            let key = VerifyingKey::from_bytes(reply.key).ok();
-            let found = Account { key, balances: reply.balances, next_nonce: reply.next_nonce };
-            Ok((Height(reply.height), reply.exists.then_some(found)))
-        };
-        self.existing(ledger, account, question).await
+        let found = self.ledger(ledger)?.agree(|stub| read_account(stub, account)).await?;
+        found.ok_or(Error::UnknownAccount(ledger, account))
+    }
+
+    /// A nonce above all of an account's that this client has seen used. Others may have used it
+    /// since. It needs no quorum, so a transaction can be signed for a ledger that has stalled.
+    pub async fn unseen_nonce(&self, ledger: LedgerId, account: AccountId) -> Result<u64, Error> {
+        let found = self.ledger(ledger)?.agree_since_seen(|stub| read_account(stub, account));
+        Ok(found.await?.map_or(0, |found| found.next_nonce))
     }
 
     /// What a contract has stored under `key`.
@@ -132,26 +142,7 @@ impl Client {
             let reply = stub.contract(request.clone()).await?.into_inner();
             Ok((Height(reply.height), reply.exists.then_some(reply.value)))
         };
-        self.existing(ledger, contract, question).await
-    }
-
-    /// An answer about an account. That there is no such account is believed only as of a quorum's
-    /// newest block, since f + 1 replicas may all be stale or lying.
-    async fn existing<T: PartialEq, F>(
-        &self,
-        ledger: LedgerId,
-        account: AccountId,
-        question: impl Fn(Stub) -> F + Copy,
-    ) -> Result<T, Error>
-    where
-        F: Future<Output = Result<(Height, Option<T>), Miss>>,
-    {
-        let replicas = self.ledger(ledger)?;
-        if let Some(found) = replicas.agree(question).await? {
-            return Ok(found);
-        }
-        replicas.newest().await?;
-        replicas.agree(question).await?.ok_or(Error::UnknownAccount(ledger, account))
+        self.ledger(ledger)?.agree(question).await?.ok_or(Error::UnknownAccount(ledger, contract))
     }
 
     /// One page of an account's notices, oldest first. An empty page ends them.

@@ -1,5 +1,5 @@
 //! One ledger's replicas, and the two ways to get a true answer from them: ask them in turn for one
-//! that proves itself, or ask them all until more agree than may lie.
+//! that proves itself, or ask them all until [`Quorums`] gives an answer.
 //! Assumes that at most f of them lie. Every question ends within [`DEADLINE`].
 
 use std::{
@@ -12,14 +12,14 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use tidewater_proof::{Decode, Final, Finality, Genesis, Height, LedgerId, faults, quorum};
+use tidewater_proof::{Decode, Final, Finality, Genesis, Height, LedgerId};
 use tidewater_wire::{
     Channel, Dialer, MAX_FRAME, Network, Unanswered,
-    pb::{self, ledger_client::LedgerClient},
+    pb::{self, ledger_client::LedgerClient, lookup_request::Subject},
 };
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::{distance::Distances, follow::Position, miss::Miss};
+use crate::{distance::Distances, follow::Position, lookup::look_up, miss::Miss, quorums::Quorums};
 
 pub const DEADLINE: Duration = Duration::from_secs(5);
 /// How long a replica that failed, lied or was overtaken goes to the back of the line.
@@ -48,6 +48,7 @@ pub struct Replicas {
     pub checkpoint_interval: Duration,
     pub salt: usize,
     pub distances: Distances,
+    pub quorums: Quorums,
     small: Vec<Stub>,
     bulk: Vec<Stub>,
     turn: AtomicUsize,
@@ -72,6 +73,7 @@ impl Replicas {
                 ),
                 salt: (salt % contacts.len() as u64) as usize,
                 distances: Distances::new(stubs().collect()),
+                quorums: Quorums::of(contacts.len()),
                 small: stubs().collect(),
                 bulk: stubs().collect(),
                 turn: AtomicUsize::new(0),
@@ -95,7 +97,7 @@ impl Replicas {
 
     /// The fewest replicas among which one is honest.
     pub fn witnesses(&self) -> usize {
-        faults(self.len()) + 1
+        self.quorums.witnesses
     }
 
     pub fn stub(&self, replica: usize) -> Stub {
@@ -115,14 +117,32 @@ impl Replicas {
         Ok(verified)
     }
 
-    /// The newest final block that a quorum of replicas knows of.
+    /// A final header that is no older than any that anybody had been shown before this call.
+    pub async fn newest(&self) -> Result<Final, Unanswered> {
+        let question = async |replica| {
+            let reply = look_up(self.stub(replica), Subject::Newest(true)).await?;
+            self.verify(&Finality::from_bytes(reply.finality)?)
+        };
+        let asked = FuturesUnordered::from_iter((0..self.len()).map(question));
+        let tips = asked.filter_map(|tip| std::future::ready(tip.ok())).take(self.quorums.quorum);
+        let tips: Vec<_> = timeout(DEADLINE, tips.collect()).await.unwrap_or_default();
+        let newest = tips.iter().max_by_key(|tip| tip.header().position()).cloned();
+        newest
+            .filter(|_| tips.len() == self.quorums.quorum)
+            .ok_or_else(|| self.quorums.absence(&[]))
+    }
+
+    /// The newest final block among the replicas that answer. They may all be stale, so it shows
+    /// what has happened, and never that something has not.
     pub async fn tip(&self) -> Result<Final, Unanswered> {
         let question = |mut stub: Stub| async move {
             let reply = stub.status(pb::StatusRequest {}).await?.into_inner();
             self.verify(&Finality::from_bytes(reply.finality)?)
         };
-        let tips = self.gather(question, |tips| tips.len() >= quorum(self.len())).await?;
-        tips.into_iter().max_by_key(|tip| tip.header().position()).ok_or(Unanswered::NotYet)
+        let tips = self.gather(question, |tips| tips.len() >= self.quorums.quorum).await?;
+        tips.into_iter()
+            .max_by_key(|tip| tip.header().position())
+            .ok_or_else(|| self.quorums.absence(&[]))
     }
 
     /// Takes the first reply that `question` can verify. It turns to the next replica as soon as one
@@ -149,7 +169,7 @@ impl Replicas {
             }
             // A silent replica may not hold up what a quorum of the others has said.
             let said = misses.iter().filter(|miss| !matches!(miss, Miss::Failed(_))).count();
-            let last = line.len() == 0 && said >= quorum(self.len());
+            let last = line.len() == 0 && said >= self.quorums.quorum;
             let until = if line.len() > 0 || last { Instant::now() + hedge } else { deadline };
             match timeout_at(until, asked.next()).await {
                 Ok(Some((replica, began, Ok(answer)))) => {
@@ -164,12 +184,14 @@ impl Replicas {
                         self.disgrace(replica);
                     }
                     misses.push(miss);
-                    if matches!(route, Route::Spread) && self.is_denied(&misses) {
+                    if matches!(route, Route::Spread)
+                        && self.quorums.absence(&misses) == Unanswered::NotYet
+                    {
                         return Err(Unanswered::NotYet);
                     }
                 }
                 Err(_) if line.len() > 0 => {}
-                Ok(None) | Err(_) => return Err(self.sum_up(&misses)),
+                Ok(None) | Err(_) => return Err(self.quorums.absence(&misses)),
             }
         }
     }
@@ -199,11 +221,24 @@ impl Replicas {
                 until = until.min(Instant::now() + began.elapsed() + LEAST_HEDGE);
             }
         }
-        if answers.is_empty() { Err(self.sum_up(&misses)) } else { Ok(answers) }
+        if answers.is_empty() { Err(self.quorums.absence(&misses)) } else { Ok(answers) }
     }
 
-    /// The answer that f + 1 replicas give, each at a height no lower than any verified before.
+    /// The state as f + 1 replicas give it, no older than any block that anybody had been shown.
     pub async fn agree<T, F>(&self, question: impl Fn(Stub) -> F) -> Result<T, Unanswered>
+    where
+        T: PartialEq,
+        F: Future<Output = Result<(Height, T), Miss>>,
+    {
+        self.newest().await?;
+        self.agree_since_seen(question).await
+    }
+
+    /// The same, but only no older than any block that this client has verified. It needs no quorum.
+    pub async fn agree_since_seen<T, F>(
+        &self,
+        question: impl Fn(Stub) -> F,
+    ) -> Result<T, Unanswered>
     where
         T: PartialEq,
         F: Future<Output = Result<(Height, T), Miss>>,
@@ -218,10 +253,7 @@ impl Replicas {
                 if height < floor { Err(Miss::NotYet) } else { Ok(answer) }
             }
         };
-        let agreed = |answers: &[T]| {
-            let votes = |answer| answers.iter().filter(|other| *other == answer).count();
-            answers.iter().position(|answer| votes(answer) >= self.witnesses())
-        };
+        let agreed = |answers: &[T]| self.quorums.agreed(answers);
         let rounds = async {
             loop {
                 match self.gather(fresh, |answers| agreed(answers).is_some()).await {
@@ -254,27 +286,5 @@ impl Replicas {
 
     fn disgrace(&self, replica: usize) {
         self.disgraced_until.lock()[replica] = Instant::now() + DISGRACE;
-    }
-
-    /// Whether a quorum has said "not yet". Any two quorums share an honest replica, so this cannot
-    /// happen once a quorum has signed the block in question. With f + 1 it could: f liars, and one
-    /// honest replica that is cut off.
-    fn is_denied(&self, misses: &[Miss]) -> bool {
-        misses.iter().filter(|miss| matches!(miss, Miss::NotYet)).count() >= quorum(self.len())
-    }
-
-    fn sum_up(&self, misses: &[Miss]) -> Unanswered {
-        let count = |kind: fn(&Miss) -> bool| misses.iter().filter(|miss| kind(miss)).count();
-        if count(|miss| matches!(miss, Miss::Pruned)) >= self.witnesses() {
-            return Unanswered::Pruned;
-        }
-        if self.is_denied(misses) {
-            return Unanswered::NotYet;
-        }
-        let failure = misses.iter().find_map(|miss| match miss {
-            Miss::Failed(why) => Some(why.clone()),
-            _ => None,
-        });
-        Unanswered::Unavailable(failure.unwrap_or_else(|| "too few replicas answer".into()))
     }
 }

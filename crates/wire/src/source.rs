@@ -21,8 +21,8 @@ pub enum Unanswered {
     /// More replicas said so than may lie, and none had it.
     #[error("too old to know: the ledger has pruned its records from that time")]
     Pruned,
-    /// Nobody answered, or nobody truthfully.
-    #[error("no replica gave a usable answer: {0}")]
+    /// Too few answered, or too few truthfully. It may have happened, or it may not.
+    #[error("cannot tell, because too few replicas gave a usable answer: {0}")]
     Unavailable(String),
 }
 

@@ -17,7 +17,11 @@ use futures::{
 use parking_lot::Mutex;
 use tidewater_books::Receipt;
 use tidewater_proof::{Digest, MessageId};
-use tidewater_wire::{Resumed, SendQueue, Unanswered, pb, resume};
+use tidewater_wire::{
+    Resumed, SendQueue,
+    pb::{self, Declined},
+    resume,
+};
 use tokio::{
     sync::mpsc,
     time::{MissedTickBehavior, interval, sleep, sleep_until},
@@ -30,7 +34,7 @@ use super::{
     receipts::Receipts,
     settle::Settle,
 };
-use crate::{FinalBlock, blocks::blocks, replicas::Replicas};
+use crate::{FinalBlock, blocks::blocks, quorums::UsedNonce, replicas::Replicas};
 
 const TICK: Duration = Duration::from_millis(25);
 /// Sending waits this long at most for the first block, so that no outcome passes unseen.
@@ -52,7 +56,7 @@ enum Sought {
 enum News {
     Block(FinalBlock),
     Declines(usize, Vec<pb::Decline>),
-    NonceFound(Digest, Box<Result<Receipt, Unanswered>>),
+    NonceFound(Digest, Box<Result<Receipt, Option<UsedNonce>>>),
     MessagesFound(MessageId, Vec<Finding>),
 }
 
@@ -176,8 +180,10 @@ impl Driver {
             && let Some(transaction) = self.dispatch.next_doubtful()
         {
             let (replicas, id) = (self.replicas.clone(), transaction.id());
+            let said_used = self.dispatch.get(&id).map_or(0, |it| it.declined(Declined::NonceUsed));
             self.seek(Sought::Transaction(id), async move {
                 let found = replicas.find_nonce(transaction.account(), transaction.nonce()).await;
+                let found = found.map_err(|absent| replicas.quorums.used_nonce(said_used, &absent));
                 News::NonceFound(id, found.into())
             });
         }

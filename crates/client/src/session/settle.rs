@@ -4,11 +4,8 @@
 use std::time::{Duration, Instant};
 
 use tidewater_books::{Applied, Entry, Receipt, Verdict};
-use tidewater_proof::{Digest, Header, Lane, quorum};
-use tidewater_wire::{
-    Unanswered,
-    pb::{self, Declined},
-};
+use tidewater_proof::{Digest, Header, Lane};
+use tidewater_wire::pb::{self, Declined};
 
 use super::{
     Event, Events,
@@ -16,7 +13,7 @@ use super::{
     dispatch::{Decline, Dispatch, PendingTransaction},
     receipts::{Anchored, Receipts},
 };
-use crate::{FinalBlock, replicas::Replicas};
+use crate::{FinalBlock, quorums::UsedNonce, replicas::Replicas};
 
 pub struct Settle<'a> {
     dispatch: &'a mut Dispatch,
@@ -77,21 +74,20 @@ impl<'a> Settle<'a> {
     }
 
     /// Learns who used the nonce of transaction `id`.
-    pub fn nonce_found(&mut self, id: Digest, found: Result<Receipt, Unanswered>) {
-        let said_used = self.dispatch.get(&id).map_or(0, |p| p.declined(Declined::NonceUsed));
+    pub fn nonce_found(&mut self, id: Digest, found: Result<Receipt, Option<UsedNonce>>) {
         let detail = match found {
             Ok(Receipt { finality, entry, .. }) => {
                 self.entry(&finality.header, entry);
                 "another transaction has used this nonce"
             }
-            Err(Unanswered::Pruned) if said_used >= quorum(self.replicas.len()) => {
+            Err(Some(UsedNonce::TooOld)) => {
                 let ledger = self.replicas.ledger;
                 let pending = self.dispatch.remove(&id);
                 let tags = pending.iter().flat_map(PendingTransaction::tags);
                 return self.events.extend(tags.map(|tag| Event::TooOld { tag, ledger }));
             }
-            Err(Unanswered::NotYet) if said_used == self.replicas.len() => "the nonce is retired",
-            Err(_) => return,
+            Err(Some(UsedNonce::Retired)) => "the nonce is retired",
+            Err(None) => return,
         };
         if let Some(pending) = self.dispatch.remove(&id) {
             self.turn_away(pending, Declined::NonceUsed, detail);

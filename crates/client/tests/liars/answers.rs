@@ -1,6 +1,6 @@
 //! A receipt is about the sender's own bytes, and "no" is never the word of too few replicas.
 
-use tidewater_books::Item;
+use tidewater_books::{AccountId, Item};
 use tidewater_client::{Client, Error, Event, MessageStatus, Session, SessionOptions};
 use tidewater_proof::{LedgerId, MessageId, Sequence};
 use tidewater_wire::{Dialer, Unanswered};
@@ -79,4 +79,23 @@ async fn a_payment_whose_record_is_pruned_is_too_old_to_know_and_has_not_failed(
     world.chains[0].finalize(vec![Item::Transaction(payment.clone())]);
     world.chains[0].finalize(Vec::new());
     assert_eq!(client(&world).send(payment).await, Err(Error::TooOld(7)));
+}
+
+#[tokio::test]
+async fn a_not_yet_that_was_asked_for_before_the_refusals_turns_no_payment_away() {
+    let world = World::start(Conduct::Early);
+    let payment = world.transfer(0, 7, 0, 1);
+    world.chains[0].finalize(vec![Item::Transaction(payment.clone())]);
+    world.chains[0].finalize(Vec::new());
+    let accepted = client(&world).send(payment).await.unwrap();
+    assert_eq!(accepted.messages[0].id, first_message());
+}
+
+#[tokio::test]
+async fn a_liar_and_a_stale_replica_cannot_show_the_balance_from_before_a_payment() {
+    let world = World::start(Conduct::Stale);
+    world.chains[0].finalize(vec![Item::Transaction(world.transfer(0, 0, 0, 5))]);
+    let truth = world.chains[0].books.lock().account(AccountId(0)).unwrap();
+    let told = client(&world).account(LedgerId(0), AccountId(0)).await.unwrap();
+    assert_eq!(told.balances, truth.balances);
 }

@@ -21,6 +21,8 @@ pub struct Chain {
     lane: Lane,
     /// The batches that were delivered to it.
     pub delivered: Mutex<Vec<Excerpt>>,
+    /// How many late replicas have said "not yet".
+    pub denials: watch::Sender<usize>,
 }
 
 impl Chain {
@@ -30,6 +32,7 @@ impl Chain {
             history: watch::Sender::default(),
             outbox: Mutex::default(),
             delivered: Mutex::default(),
+            denials: watch::Sender::default(),
             lane: Lane { source: ledger, destination: LedgerId(1 - ledger.0) },
         };
         chain.finalize(Vec::new());

@@ -1,10 +1,10 @@
 //! A replica's API over a [`Chain`], honest or not.
 
-use std::{future::pending, sync::Arc};
+use std::{future::pending, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{
-    StreamExt, TryStreamExt,
+    FutureExt, StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
 use tidewater_books::{AccountId, Entry, Item, Receipt, Transaction, TurnedAway, Verdict};
@@ -16,6 +16,7 @@ use tidewater_wire::{
     pb::{self, Declined, ledger_server::Ledger, lookup_request::Subject},
     tonic::{Request, Response, Status, Streaming},
 };
+use tokio::time::sleep;
 
 use crate::chain::{Chain, Record};
 
@@ -34,6 +35,16 @@ pub enum Conduct {
     Pruned,
     /// Has seen no block since the first. So many replicas have not, and the others are dead.
     CutOff(u16),
+    /// Lies by serving the first block, as does an honest replica that is cut off. The other two
+    /// are [`Slow`](Self::Slow).
+    Stale,
+    /// Honest, and answers late.
+    Slow,
+    /// Honest, and slow to answer lookups. The other three are [`Late`](Self::Late).
+    Early,
+    /// Honest, and executes the newest blocks only after all three of its kind have been asked about
+    /// them. Its "not yet" then arrives after what it says next.
+    Late,
 }
 
 #[derive(Clone)]
@@ -44,7 +55,16 @@ type Replies<T> = BoxStream<'static, Result<T, Status>>;
 
 impl Replica {
     async fn reply<T>(&self, reply: T) -> Reply<T> {
+        if self.1 == Conduct::Slow {
+            sleep(Duration::from_millis(300)).await;
+        }
         if self.1 == Conduct::Mute { pending().await } else { Ok(Response::new(reply)) }
+    }
+
+    async fn caught_up(self) {
+        if self.1 == Conduct::Late {
+            _ = self.0.denials.subscribe().wait_for(|count| *count == 3).await;
+        }
     }
 
     fn finality(&self, finality: &Finality) -> Bytes {
@@ -144,8 +164,9 @@ macro_rules! serving {
 
 serving! {{
     async fn submit(&self, batches: Request<Streaming<pb::Transactions>>) -> Reply<Self::SubmitStream> {
-        let this = self.clone();
-        self.reply(batches.into_inner().map_ok(move |batch| this.take(batch)).boxed()).await
+        let (this, late) = (self.clone(), self.clone());
+        let batches = batches.into_inner().and_then(move |batch| late.clone().caught_up().map(|()| Ok(batch)));
+        self.reply(batches.map_ok(move |batch| this.take(batch)).boxed()).await
     }
 
     async fn follow(&self, request: Request<pb::FollowRequest>) -> Reply<Self::FollowStream> {
@@ -189,6 +210,14 @@ serving! {{
     }
 
     async fn lookup(&self, request: Request<pb::LookupRequest>) -> Reply<pb::LookupReply> {
+        if self.1 == Conduct::Early {
+            sleep(Duration::from_secs(3)).await;
+        } else if self.1 == Conduct::Late && *self.0.denials.borrow() < 3 {
+            self.0.denials.send_modify(|count| *count += 1);
+            self.clone().caught_up().await;
+            sleep(Duration::from_millis(500)).await;
+            return self.reply(pb::LookupReply::default()).await;
+        }
         self.reply(self.find(request.get_ref().subject.as_ref().expect("a subject"))).await
     }
 

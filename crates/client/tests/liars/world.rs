@@ -69,12 +69,16 @@ impl World {
                 let replica = Replica(
                     match conduct {
                         Conduct::CutOff(_) => Chain::new(network.genesis(), ledger, keys.clone()),
+                        Conduct::Stale if index < 2 => {
+                            Chain::new(network.genesis(), ledger, keys.clone())
+                        }
                         _ => chain.clone(),
                     },
-                    if index == 0 || conduct == Conduct::Pruned {
-                        conduct
-                    } else {
-                        Conduct::Honest
+                    match (index, conduct) {
+                        (0, _) | (_, Conduct::Pruned) => conduct,
+                        (2.., Conduct::Stale) => Conduct::Slow,
+                        (_, Conduct::Early) => Conduct::Late,
+                        _ => Conduct::Honest,
                     },
                 );
                 servers.spawn(async move {

@@ -69,10 +69,8 @@ impl Gateway {
         let _place = self.budgets.take(Budget::Faucet(ledger), 1)?;
         let _turn = tap.turns[ledger.index()][account as usize % SIGNERS].lock().await;
         let (client, key) = (&self.observer.client, tap.faucet.key(ledger, account));
-        // This needs only f + 1 replicas, so a stalled ledger still gets the transaction. The nonce
-        // is above our own earlier ones, since the client reads nothing older than their receipts.
         let (network, account) = (network.id(), AccountId(account));
-        let nonce = client.account(ledger, account).await?.next_nonce;
+        let nonce = client.unseen_nonce(ledger, account).await?;
         let mut wallet = Wallet { network, ledger, account, key, nonce };
         let mut losses = 0;
         loop {
