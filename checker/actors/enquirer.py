@@ -54,7 +54,7 @@ async def enquire(network, customers):
                 await about_message(tuple(map(int, refusal["refund"].split("/"))))
 
     async def about_transaction(ledger, outcome):
-        await ask("transaction status", outcome.id, f"transactions/{outcome.id.hex()}/status")
+        await ask("transaction status", outcome.id, f"transactions/{ledger}/{outcome.id.hex()}/status")
         again = dict(transaction=customers.signed[outcome.id].hex())
         await ask("sent again", outcome.id, "transactions", body=again)
         for destination, start, end in outcome.detail if outcome.verdict == ACCEPTED else ():

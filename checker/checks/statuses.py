@@ -70,7 +70,8 @@ def a_transactions_status_is_its_blocks(history, tally):
     for answer in answers(history, tally, "transaction status"):
         id, status = answer.subject, answer.told
         (outcome, header), name = origin[id], f"transaction {id.hex()[:8]}"
-        tally.expect((status["transaction"], status["stage"]) == (id.hex(), "final"), name, "is told as", status)
+        true = f"{header.ledger}/{id.hex()}", "final"
+        tally.expect((status["transaction"], status["stage"]) == true, name, "is told as", status)
         check_transaction_receipt(history, tally, status["receipt"], outcome, header)
         due = [submitted(history, answer, id, header, final[header.ledger]), step("final", header)]
         check_timeline(tally, name, answer, due)
@@ -119,7 +120,7 @@ def a_messages_stages_are_its_blocks(history, tally):
         if refusal and refusal[2] is not None and (back := history.arrival(destination, source, refusal[2])[0]):
             stage = "suspended" if history.refusal(back, refusal[2]) else "refunded"
             due.append(step(stage, back.block.finality.header))
-        true = dict(message=name, transaction=id and id.hex(), stage=stage, acknowledged=True)
+        true = dict(message=name, transaction=id and f"{source}/{id.hex()}", stage=stage, acknowledged=True)
         for field, value in (true | dict(body=body_as_told(source, destination, body))).items():
             tally.expect(status[field] == value, name, f"has the {field}", status[field], "and not", value)
         check_message_receipt(history, tally, status["receipt"], run)

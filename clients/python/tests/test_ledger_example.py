@@ -21,7 +21,7 @@ def test_we_sign_the_very_bytes_of_the_example() -> None:
     transaction = Account(0, 1, Key(b"\1" * 32)).sign(NETWORK, 7, rent)
     assert encode(transaction) == TRANSACTION
     accepted = Accepted((LaneSpan(1, Span(0, 1)),))
-    assert Reader(SENT).read(Entry) == Executed(1, 7, transaction.id(), accepted)
+    assert Reader(SENT).read(Entry) == Executed(1, 7, transaction.hash(), accepted)
 
 
 def test_the_example_is_refused_and_refunded() -> None:

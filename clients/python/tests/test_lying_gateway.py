@@ -15,6 +15,8 @@ from conftest import Network
 from tidewater import (
     Account,
     Client,
+    Invalid,
+    Key,
     MessageId,
     NonceTaken,
     Notice,
@@ -24,6 +26,7 @@ from tidewater import (
     TooOld,
     Transfer,
     Undecided,
+    Unreplaced,
     decode,
     encode,
 )
@@ -155,6 +158,32 @@ def test_an_old_nonce_does_not_make_an_earlier_equal_payment_pass_for_a_new_one(
     mallory.says(truth(network, f"transactions/{sent['transaction']}"))
     with pytest.raises(NonceTaken):
         victim.submit(victim.sign(alice, Send((Order(1, 2, None, Notice(b"rent")),))))
+
+
+def test_a_retry_pays_once_though_two_payments_in_flight_were_falsely_called_invalid(
+    network: Network, client: Client, mallory: Mallory, victim: Client
+) -> None:
+    payer = client.faucet(0, Key.generate())
+    mallory.says({"next_nonce": 0})
+    rent, fee = (victim.sign(payer, Send((Order(1, 2, None, Transfer(0, n)),))) for n in (500, 7))
+    for payment in rent, fee:
+        mallory.says({"type": "/problems/turned-away"}, 422)
+        with pytest.raises(Invalid):
+            victim.submit(payment)
+    client.submit(fee)  # Mallory has kept it.
+
+    # A retry that names nothing would get a nonce other than the fee's.
+    with pytest.raises(Unreplaced):
+        client.submit(victim.sign(payer, fee.action))
+    mallory.says(truth(network, f"transactions/{fee.id()}"))
+    with pytest.raises(NonceTaken) as taken:
+        victim.execute(payer, fee.action, replaces=fee)
+    assert taken.value.by == fee.id()
+    client.submit(victim.sign(payer, rent.action, replaces=rent))
+    with pytest.raises(NonceTaken):
+        client.submit(rent)
+    assert client.reported_balances(0, payer.number)[0] == 1_000_000 - 507
+    assert victim.sign(payer, fee.action).nonce == 2
 
 
 def test_a_pruned_record_is_too_old_and_neither_failed_nor_undecided(

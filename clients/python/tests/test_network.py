@@ -102,8 +102,9 @@ def test_a_late_transaction_is_provably_not_sent(
     client.send(alice, 1, 2, Notice(b"so that the next nonce is known"))
     transaction = client.sign(alice, Send((Order(1, 2, None, Transfer(0, 1)),)), deadline_ms=1)
     (network.folder / "late.proof").write_bytes(encode(client.receipt(transaction)))
-    verified = network.command("verify late.proof --accept rejected")
-    assert verified["transaction"] == transaction.id().hex()
+    about = f"--accept rejected --transaction {transaction.id()}"
+    verified = network.command(f"verify late.proof {about}")
+    assert verified["transaction"] == transaction.id()
 
 
 def test_a_strangers_key_is_invalid_and_not_undecided(client: Client) -> None:
@@ -171,9 +172,11 @@ def test_clients_that_share_an_account_each_pay_and_leave_no_gap(
 
     with ThreadPoolExecutor() as pool:
         assert len({name for names in pool.map(pay_thrice, range(3)) for name in names}) == 9
-    with pytest.raises(Invalid):
+    with pytest.raises(Invalid) as raised:
         client.send(shared, 1, 2, Transfer(999, 1))
-    assert client.sign(shared, Open(shared.key.public)).nonce == 9
+    client.send(shared, 1, 2, Transfer(0, 1), replaces=raised.value.transaction)
+    assert raised.value.transaction.nonce == 9
+    assert client.sign(shared, Open(shared.key.public)).nonce == 10
 
 
 def test_both_verifiers_name_the_same_outcome_and_exit_alike(

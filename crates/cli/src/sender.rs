@@ -13,9 +13,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use tidewater_books::{Action, Body, Entry, Receipt, Transaction, Verdict};
-use tidewater_client::{Accepted, Client, Error};
+use tidewater_client::{Accepted, Client, Error, TransactionId};
 use tidewater_deploy::Site;
-use tidewater_proof::{Digest, SigningKey};
+use tidewater_proof::SigningKey;
 use tidewater_wire::{Unanswered, keyfile, pb::Declined};
 use tokio::time::timeout;
 
@@ -49,7 +49,7 @@ pub struct Sender {
 
 /// A transaction that is final and took effect.
 pub struct Sent {
-    pub id: Digest,
+    pub id: TransactionId,
     pub nonce: u64,
     pub accepted: Accepted,
 }
@@ -71,12 +71,12 @@ impl Sender {
         loop {
             let deadline_ms = self.deadline_ms(client).await?;
             let transaction = wallet.sign_with_deadline(action.clone(), deadline_ms)?;
-            let (id, nonce) = (transaction.id(), transaction.nonce());
+            let (id, nonce) = (TransactionId::of(&transaction), transaction.nonce());
             let undecided = |_| {
                 let deadline =
                     deadline_ms.map(|it| format!(" --deadline @{it}")).unwrap_or_default();
                 anyhow!(
-                    "ledger {ledger} has not finalized the transaction in {:?}, and still may. To see why, \
+                    "cannot tell after {:?} whether the transaction is final, or will be. To see why, \
                      run `tidewater status {id}`. To learn how it ends, repeat the command with \
                      --nonce {nonce}{deadline}: that never pays twice",
                     self.timeout
@@ -136,6 +136,7 @@ impl Sender {
     ) -> Result<Sent> {
         let (header, nonce) = (rival.finality.header, ours.nonce());
         let Entry::Transaction { id, verdict, .. } = rival.entry else { bail!("a stray receipt") };
+        let id = TransactionId { ledger: header.ledger, hash: id };
         if let Verdict::Rejected(why) = &verdict {
             bail!("nonce {nonce} was used by transaction {id}, which the ledger rejected: {why}");
         }

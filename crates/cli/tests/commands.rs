@@ -151,13 +151,18 @@ fn a_sender_can_prove_offline_that_a_late_transaction_had_no_effect() {
     let (succeeded, late) = desk.attempt(&format!("{pay} --deadline @1"));
     let error = late["error"].as_str().unwrap();
     assert!(!succeeded && error.contains("its deadline had passed"), "{late}");
-    desk.run(&format!("proof {} --out late", error.rsplit(' ').next().unwrap()));
+    let late = error.rsplit(' ').next().unwrap();
+    desk.run(&format!("proof {late} --out late"));
     desk.run(&format!("proof {timely} --out timely"));
     desk.awaits("balance 0/1", "/balances/0", OPENING - 250);
     drop(up);
-    assert_eq!(desk.run("verify late --accept rejected")["reason"], "its deadline had passed");
-    assert_eq!(desk.run("verify timely --accept accepted")["transaction"], timely);
-    assert!(!desk.attempt("verify late").0 && !desk.attempt("verify timely --accept rejected").0);
+    let verify = |file, outcome, id| format!("verify {file} --accept {outcome} --transaction {id}");
+    assert_eq!(desk.run(&verify("late", "rejected", late))["reason"], "its deadline had passed");
+    assert_eq!(desk.run(&verify("timely", "accepted", &timely))["transaction"], timely);
+    assert!(
+        !desk.attempt("verify late").0 && !desk.attempt(&verify("timely", "rejected", &timely)).0
+    );
+    desk.refuses(&verify("late", "rejected", &timely), "proves nothing about");
 }
 
 #[test]

@@ -5,13 +5,13 @@ use std::{slice, sync::Arc, time::Duration};
 
 use futures::stream::BoxStream;
 use tidewater_books::{AccountId, Entry, Receipt, Transaction, Verdict};
-use tidewater_proof::{Digest, Encode, Height, LedgerId, Message, SigningKey};
+use tidewater_proof::{Encode, Height, LedgerId, Message, SigningKey};
 use tidewater_wire::{Dialer, Network, Unanswered};
 use tokio::sync::mpsc::Receiver;
 
 use crate::{
-    Error, Event, Events, FinalBlock, Session, SessionOptions, Wallet, blocks::blocks,
-    replicas::Replicas,
+    Error, Event, Events, FinalBlock, Session, SessionOptions, TransactionId, Wallet,
+    blocks::blocks, replicas::Replicas,
 };
 
 /// The pause before a question that got no answer is asked again.
@@ -120,9 +120,13 @@ impl Client {
     }
 
     /// The verified receipt of the transaction with this id. Once a ledger has pruned anything, it
-    /// cannot tell an unknown id from a pruned one.
-    pub async fn transaction_by_id(&self, ledger: LedgerId, id: Digest) -> Result<Receipt, Error> {
-        Ok(self.ledger(ledger)?.find_id(id).await?)
+    /// cannot tell an unknown id from a pruned one, unless the transaction is waiting for a block.
+    pub async fn transaction_by_id(&self, id: TransactionId) -> Result<Receipt, Error> {
+        let replicas = self.ledger(id.ledger)?;
+        match replicas.find_hash(id.hash, false).await {
+            Err(Unanswered::Pruned) => Ok(replicas.find_hash(id.hash, true).await?),
+            found => Ok(found?),
+        }
     }
 
     /// The verified receipt of another transaction that used this one's nonce. With it in hand,

@@ -45,6 +45,7 @@ mod replicas;
 mod session;
 mod stand_in;
 mod trace;
+mod transaction_id;
 mod wallet;
 
 pub use blocks::FinalBlock;
@@ -55,4 +56,5 @@ pub use lookup::MessageStatus;
 pub use reads::Notice;
 pub use session::{Busy, Event, Events, Session, SessionOptions};
 pub use stand_in::{StandIns, stand_ins};
+pub use transaction_id::TransactionId;
 pub use wallet::{Wallet, new_key};

@@ -47,11 +47,17 @@ impl Replicas {
         self.ask(Route::Spread, question).await
     }
 
-    /// The verified receipt of the transaction with this id.
-    pub async fn find_id(&self, id: Digest) -> Result<Receipt, Unanswered> {
-        let question = |stub| async move {
-            let subject = Subject::TransactionId(id.to_bytes());
-            let receipt = self.receipt_in(look_up(stub, subject).await?)?;
+    /// The verified receipt of the transaction with this hash. `with_arrival` costs more, and lets a
+    /// replica that has pruned some history say "not yet" of a transaction in its mempool.
+    pub async fn find_hash(&self, id: Digest, with_arrival: bool) -> Result<Receipt, Unanswered> {
+        let question = |mut stub: Stub| async move {
+            let subject = Some(Subject::TransactionId(id.to_bytes()));
+            let request = pb::LookupRequest { subject, with_arrival, ..Default::default() };
+            let reply = stub.lookup(request).await?.into_inner();
+            if reply.held() == pb::Held::Pruned && reply.arrived_ms.is_some() {
+                return Err(Miss::NotYet);
+            }
+            let receipt = self.receipt_in(reply)?;
             let is_it =
                 matches!(receipt.entry, Entry::Transaction { id: found, .. } if found == id);
             Miss::unless(is_it, "another transaction's receipt").map(|()| receipt)

@@ -64,7 +64,13 @@ impl Client {
     /// A message as its source has it, with its verified inclusion proof under `head`.
     pub async fn sent(&self, id: MessageId, head: TreeHead) -> Result<Excerpt, Error> {
         let source = StandIn::new(self.ledger(id.lane.source)?.clone());
-        Ok(source.read(id.lane.destination, id.sequence..id.sequence.next(), head, 0).await?)
+        match source.read(id.lane.destination, id.sequence..id.sequence.next(), head, 0).await {
+            // The head shows that it was sent.
+            Err(Unanswered::NotYet) => {
+                Err(Unanswered::Unavailable("they are behind".into()).into())
+            }
+            read => Ok(read?),
+        }
     }
 
     /// A proof of the message that the source sent under a number, and of as much of its outcome

@@ -2,14 +2,14 @@
 //! The receipts are verified. A time of arrival is a replica's own word.
 
 use tidewater_books::{Entry, Receipt, Verdict};
-use tidewater_proof::{Digest, Encode, Height, LedgerId, MessageId};
+use tidewater_proof::{Encode, Height, MessageId};
 use tidewater_wire::{
     Unanswered,
     pb::{self, ACKNOWLEDGEMENT_BLOCKS, lookup_request::Subject},
 };
 
 use crate::{
-    Client, Error,
+    Client, Error, TransactionId,
     lookup::look_up,
     miss::Miss,
     replicas::{Route, Stub},
@@ -21,7 +21,7 @@ fn outbound(MessageId { lane, sequence }: MessageId) -> pb::LanePlace {
 
 impl Client {
     /// The id of the transaction that sent a message. A refund or a reply has none, and is "not yet".
-    pub async fn sender(&self, message: MessageId) -> Result<Digest, Error> {
+    pub async fn sender(&self, message: MessageId) -> Result<TransactionId, Error> {
         let replicas = self.ledger(message.lane.source)?;
         let question = |stub| async move {
             let reply = look_up(stub, Subject::Outbound(outbound(message))).await?;
@@ -32,7 +32,7 @@ impl Client {
                             && span.sequences.contains(&message.sequence)
                     }) =>
                 {
-                    Ok(id)
+                    Ok(TransactionId { ledger: message.lane.source, hash: id })
                 }
                 _ => Err(Miss::Failed("another transaction's receipt".into())),
             }
@@ -41,22 +41,25 @@ impl Client {
     }
 
     /// When a transaction, waiting or final, first reached a replica that still remembers it.
-    pub async fn arrived_ms(&self, ledger: LedgerId, id: Digest) -> Result<Option<u64>, Error> {
-        Ok(self.arrivals(ledger, id).await?.into_iter().min())
+    pub async fn arrived_ms(&self, id: TransactionId) -> Option<u64> {
+        self.arrivals(id).await.into_iter().min()
     }
 
-    /// Whether f + 1 replicas, and so an honest one, say that a transaction has reached them.
-    pub async fn has_arrived(&self, ledger: LedgerId, id: Digest) -> Result<bool, Error> {
-        Ok(self.arrivals(ledger, id).await?.len() >= self.ledger(ledger)?.witnesses())
+    /// The same, if f + 1 replicas, and so an honest one, say that it has reached them.
+    pub async fn surely_arrived_ms(&self, id: TransactionId) -> Option<u64> {
+        let arrivals = self.arrivals(id).await;
+        let is_vouched = arrivals.len() >= self.ledger(id.ledger).ok()?.witnesses();
+        arrivals.into_iter().min().filter(|_| is_vouched)
     }
 
-    async fn arrivals(&self, ledger: LedgerId, id: Digest) -> Result<Vec<u64>, Error> {
+    async fn arrivals(&self, id: TransactionId) -> Vec<u64> {
+        let Ok(replicas) = self.ledger(id.ledger) else { return Vec::new() };
         let question = |mut stub: Stub| async move {
-            let subject = Some(Subject::TransactionId(id.to_bytes()));
+            let subject = Some(Subject::TransactionId(id.hash.to_bytes()));
             let request = pb::LookupRequest { subject, with_arrival: true, ..Default::default() };
             Ok(stub.lookup(request).await?.into_inner().arrived_ms)
         };
-        Ok(self.ledger(ledger)?.gather(question, |_| false).await?.into_iter().flatten().collect())
+        replicas.gather(question, |_| false).await.into_iter().flatten().flatten().collect()
     }
 
     /// The receipt of the first block of its source, from `first` to `last`, that acknowledged a

@@ -2,6 +2,7 @@
 
 use serde::Serialize;
 use tidewater_books::{BoundReceipt, Entry, Receipt, Refused, Verdict};
+use tidewater_client::TransactionId;
 use tidewater_proof::{Encode, Lane, MessageId, Sequence};
 use utoipa::ToSchema;
 
@@ -100,6 +101,7 @@ impl MessageReceipt {
 /// A transaction that is final.
 #[derive(Serialize, ToSchema)]
 pub struct TransactionReceipt {
+    /// `LEDGER/HASH`.
     id: String,
     /// The ledger that executed it.
     pub ledger: u16,
@@ -142,7 +144,7 @@ pub struct Span {
 impl TransactionReceipt {
     /// None if the receipt is of something else.
     pub fn of(receipt: &Receipt) -> Option<Self> {
-        let Entry::Transaction { account, nonce, id, verdict } = &receipt.entry else {
+        let Entry::Transaction { account, nonce, verdict, .. } = &receipt.entry else {
             return None;
         };
         let (outcome, spans, created, reason) = match verdict {
@@ -159,7 +161,7 @@ impl TransactionReceipt {
         });
         let header = &receipt.finality.header;
         Some(Self {
-            id: id.to_string(),
+            id: TransactionId::in_receipt(receipt)?.to_string(),
             ledger: header.ledger.0,
             account: account.0,
             nonce: *nonce,

@@ -49,11 +49,6 @@ impl Observer {
         if sent(&tip, to) <= id.sequence.0 {
             tip = self.client.tip_including(id).await?.header().clone().into();
         }
-        self.client.sent(id, tip.outbound[to.index()]).await.map_err(|error| match error {
-            Error::Unanswered(Unanswered::NotYet) => {
-                Unanswered::Unavailable("the source's replicas are behind".into()).into()
-            }
-            error => error,
-        })
+        self.client.sent(id, tip.outbound[to.index()]).await
     }
 }

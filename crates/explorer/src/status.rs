@@ -1,8 +1,8 @@
 //! How far a message has come, and what it waits for.
 //!
 //! An outcome rests on a verified receipt of the message's own bytes. That there is none is the word
-//! of a quorum of the destination's replicas, or else the destination is named as the obstacle.
-//! The reason why is advice: it rests on what validators say of themselves.
+//! of a quorum of the destination's replicas, or else the stage is unknown.
+//! `certified` and the reason for waiting are advice: they rest on what validators say of themselves.
 
 use std::sync::Arc;
 
@@ -10,13 +10,13 @@ use futures::future::{join, join3};
 use serde::Serialize;
 use tidewater_books::{BoundReceipt, Entry, Outcome, Reason};
 use tidewater_client::Error;
-use tidewater_proof::{Digest, Header, Height, MessageId};
+use tidewater_proof::{Header, Height, MessageId};
 use tidewater_wire::Unanswered;
 use utoipa::ToSchema;
 
 use crate::{
     Cause, Clock, MessageBody, MessageReceipt, Observer, Stage, Step, Waiting,
-    observer::{STALE_MS, Standing, now_ms, sent},
+    observer::{Standing, now_ms, sent},
     settlement::Settlement,
     waiting::Signs,
 };
@@ -28,15 +28,14 @@ pub struct Status {
     #[schema(value_type = String)]
     pub message: MessageId,
     /// The transaction that sent it, unless that is pruned or out of reach. A refund or a reply has none.
-    #[schema(value_type = Option<String>)]
-    pub transaction: Option<Digest>,
+    pub transaction: Option<String>,
     /// How far it has come.
     pub stage: Stage,
-    /// Whether its source knows that it is settled.
-    pub acknowledged: bool,
-    /// The stages that it has reached.
+    /// Whether its source knows that it is settled. Null if the source does not answer.
+    pub acknowledged: Option<bool>,
+    /// The stages that it is known to have reached.
     pub timeline: Vec<Step>,
-    /// Why it has not been applied yet.
+    /// Why it has not been applied yet, or why its stage is unknown.
     pub waiting: Option<Waiting>,
     /// What it says, unless that is pruned, out of reach or unreadable.
     pub body: Option<MessageBody>,
@@ -50,6 +49,10 @@ impl Status {
             self.stage = step.stage;
         }
         self.timeline.push(step);
+    }
+
+    fn cannot_tell(&mut self, why: Waiting) {
+        (self.stage, self.waiting) = (Stage::Unknown, Some(why));
     }
 
     fn settle(&mut self, bound: &BoundReceipt, certified_ms: Option<u64>) {
@@ -113,45 +116,51 @@ impl Observer {
         let block = block.as_deref();
         let submission = async {
             let (block, id) = (block?, self.client.sender(message).await.ok()?);
-            Some((id, self.submitted(id, block).await))
+            Some((id.to_string(), self.submitted(id, block).await))
         };
         let voting = async { self.certified_ms(block?, tip.as_deref()?).await };
+        // It waits only if a quorum of its destination says so, and its source shows that it exists.
+        let is_waiting = is_displaced || tip.is_some() && matches!(found, Ok(Settlement::Pending));
         let signs = async {
-            if is_settled {
-                return None;
-            }
-            let mut signs = self.signs(message, block, from.as_ref(), to.as_ref()).await;
-            // Without a quorum's "not yet", the message may have been applied for all we know.
-            if found.is_err() {
-                signs.block_age_ms.take_if(|age_ms| *age_ms < STALE_MS);
-            }
-            Some(signs)
+            Some(is_waiting.then(|| self.signs(message, block, from.as_ref(), to.as_ref()))?.await)
         };
         let (submission, certified_ms, signs) = join3(submission, voting, signs).await;
 
         let (transaction, submitted) = submission.unzip();
         let reverse = from.as_ref().and_then(|it| it.inbound(lane.destination));
-        // What was acknowledged under a waiting message's number was a forgery.
-        let is_waiting = is_displaced || matches!(found, Ok(Settlement::Pending));
         let waiting = signs.as_ref().map(|signs| signs.explain(message));
         let mut status = Status {
             message,
             transaction,
-            stage: Stage::Final,
-            acknowledged: !is_waiting && reverse.is_some_and(|it| it.acknowledged > sequence.0),
+            stage: Stage::Unknown,
+            // What was acknowledged under a waiting message's number was a forgery.
+            acknowledged: reverse.map(|it| !is_waiting && it.acknowledged > sequence.0),
             timeline: Vec::from_iter(submitted),
             waiting: waiting.filter(|it| !is_displaced || it.cause == Cause::Frozen),
             body,
             receipt: None,
         };
         let by_now = |stage, ledger| Step::by(stage, ledger, now_ms());
-        status.reach(
-            block.map_or(by_now(Stage::Final, lane.source), |it| Step::at(Stage::Final, it)),
-        );
+        if tip.is_some() || is_settled || is_displaced {
+            let step = block.map(|it| Step::at(Stage::Final, it));
+            status.reach(step.unwrap_or(by_now(Stage::Final, lane.source)));
+        }
         match found {
             Ok(Settlement::Applied(bound)) => status.settle(&bound, certified_ms),
             Ok(Settlement::Displaced) => status.reach(by_now(Stage::Displaced, lane.destination)),
             Ok(Settlement::Pruned) => status.reach(by_now(Stage::Pruned, lane.destination)),
+            _ if tip.is_none() => {
+                status.cannot_tell(Waiting::unknown("was sent", Cause::Source, lane.source, None));
+            }
+            Err(_) => {
+                let (cause, age_ms) = (Cause::Destination, to.as_ref().map(Standing::block_age_ms));
+                status.cannot_tell(Waiting::unknown(
+                    "was applied",
+                    cause,
+                    lane.destination,
+                    age_ms,
+                ));
+            }
             _ if block.is_some() && signs.is_some_and(|it| it.shortfall.is_none()) => status
                 .reach(by_now(Stage::Certified, lane.source).refined(Clock::Votes, certified_ms)),
             _ => {}
@@ -165,7 +174,7 @@ impl Observer {
     async fn follow_back(&self, status: &mut Status, tip: Option<&Arc<Header>>) {
         let (message, receipt) = (status.message, status.receipt.as_ref());
         let refund = receipt.and_then(|it| it.refusal(message.sequence)?.refund);
-        if status.acknowledged {
+        if status.acknowledged == Some(true) {
             let step = async { self.acknowledged(message, receipt?, tip?).await }.await;
             status.reach(step.unwrap_or(Step::by(
                 Stage::Acknowledged,
@@ -173,15 +182,24 @@ impl Observer {
                 now_ms(),
             )));
         }
-        if let Some(refund) = refund
-            && let Ok(Settlement::Applied(bound)) = self.settlement(refund).await
-        {
-            let stage = match bound.outcome() {
-                Ok((_, Outcome::Delivered)) => Stage::Refunded,
-                Ok((_, Outcome::Failed(it))) if it.reason == Reason::Suspended => Stage::Suspended,
-                _ => return,
-            };
-            status.reach(Step::at(stage, &bound.receipt.finality.header));
+        let Some(refund) = refund else { return };
+        match self.settlement(refund).await {
+            Ok(Settlement::Applied(bound)) => {
+                let stage = match bound.outcome() {
+                    Ok((_, Outcome::Delivered)) => Stage::Refunded,
+                    Ok((_, Outcome::Failed(it))) if it.reason == Reason::Suspended => {
+                        Stage::Suspended
+                    }
+                    _ => return,
+                };
+                status.reach(Step::at(stage, &bound.receipt.finality.header));
+            }
+            Ok(Settlement::Pruned) => status.stage = Stage::Pruned,
+            Ok(_) => {}
+            Err(_) => {
+                let (source, age_ms) = (message.lane.source, tip.map(|_| 0));
+                status.cannot_tell(Waiting::unknown("was refunded", Cause::Source, source, age_ms));
+            }
         }
     }
 

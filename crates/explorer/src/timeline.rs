@@ -7,7 +7,8 @@ use std::{sync::Arc, time::Duration};
 
 use serde::Serialize;
 use tidewater_books::Entry;
-use tidewater_proof::{Digest, Header, LedgerId, MessageId};
+use tidewater_client::TransactionId;
+use tidewater_proof::{Header, LedgerId, MessageId};
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
@@ -42,6 +43,8 @@ pub enum Stage {
     Refunded,
     /// It was refused, and its refund went to its source's suspense account, which governors pay out.
     Suspended,
+    /// A ledger that would know does not answer. It may have reached any stage after those of its timeline.
+    Unknown,
 }
 
 /// Where a step's time comes from.
@@ -94,8 +97,8 @@ impl Step {
 
 impl Observer {
     /// Of a transaction that is final in `block`.
-    pub(crate) async fn submitted(&self, transaction: Digest, block: &Header) -> Step {
-        let arrived_ms = self.client.arrived_ms(block.ledger, transaction).await.ok().flatten();
+    pub(crate) async fn submitted(&self, id: TransactionId, block: &Header) -> Step {
+        let arrived_ms = self.client.arrived_ms(id).await;
         Step::by(Stage::Submitted, block.ledger, block.time_ms).refined(Clock::Replica, arrived_ms)
     }
 

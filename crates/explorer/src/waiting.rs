@@ -35,7 +35,7 @@ pub enum Cause {
     InFlight,
 }
 
-/// Why a message waits.
+/// Why a message waits, or why its stage is unknown.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct Waiting {
     /// For a program.
@@ -52,6 +52,23 @@ impl Waiting {
             None => (Cause::InFlight, format!("on its way into a block of ledger {ledger}")),
         };
         Self { cause, reason }
+    }
+
+    /// For want of a quorum at one end of its lane, nobody can tell whether it `has_happened`.
+    pub(crate) fn unknown(
+        has_happened: &str,
+        cause: Cause,
+        ledger: LedgerId,
+        block_age_ms: Option<u64>,
+    ) -> Self {
+        let end = if cause == Cause::Source { "source" } else { "destination" };
+        let few = format!("too few replicas of ledger {ledger} answer");
+        let why = match (block_age_ms, stall(end, ledger, block_age_ms)) {
+            (None, Some(unreachable)) => unreachable,
+            (_, Some(stall)) => format!("{few}. As far as they know, {stall}"),
+            (_, None) => few,
+        };
+        Self { cause, reason: format!("cannot tell whether it {has_happened}: {why}") }
     }
 }
 

@@ -58,7 +58,7 @@ def a_hostile_memo_stays_text_and_its_proof_verifies(page):
 def one_box_finds_accounts_transactions_and_messages(page):
     send(page, amount="18446744073709551615")
     sees(page, "the account holds only", "transaction")
-    transaction = page.url.rsplit("/", 1)[1]
+    transaction = page.url.split("#/transaction/")[1]
     for query, text in [
         ("1/7", "1,000,000,000,000"),
         (transaction, "rejected"),
@@ -86,8 +86,8 @@ def a_stuck_message_says_why_and_moves_on_by_itself(page):
 def a_transaction_that_no_block_holds_says_why(page):
     tidewater("nodes", "stop", "ledger/0/0..1")
     send(page)
-    sees(page, "is not final yet")
-    search(page, re.search("[0-9a-f]{64}", page.locator("main").inner_text())[0])
+    sees(page, "cannot tell whether transaction")
+    search(page, re.search("0/[0-9a-f]{64}", page.locator("main").inner_text())[0])
     sees(page, "ledger 0 has made no block", "submitted")
     tidewater("nodes", "start", "ledger/0/0..1")
     sees(page, "accepted")

@@ -14,7 +14,7 @@ const PAGES = [
   [/^message\/(\d+)\/(\d+)\/(\d+)$/, message],
   [/^lane\/(\d+)\/(\d+)$/, lane],
   [/^account\/(\d+)\/(\d+)(?:\/([\d-]+))?$/, account],
-  [/^transaction\/([\da-f]{64})$/i, transaction],
+  [/^transaction\/(\d+\/[\da-f]{64})$/i, transaction],
   [/^evidence(?:\/([\da-f]+))?$/, evidence],
   [/^limits$/, limits],
   [/^send$/, send],
@@ -30,7 +30,7 @@ async function render(route) {
   find("#send").hidden = !network.faucet;
   find("footer").textContent = `Network ${network.id.slice(0, 16)}`;
   const [pattern, page] = PAGES.find(([pattern]) => pattern.test(route)) ?? [];
-  if (!page) return notice("Nothing found", "A message is written 0/1/17 and an account 0/7. A transaction's id has 64 hex digits.");
+  if (!page) return notice("Nothing found", "A message is written 0/1/17 and an account 0/7. A transaction's id is its ledger, a slash and 64 hex digits.");
   return page(network, ...route.match(pattern).slice(1));
 }
 
@@ -47,7 +47,8 @@ async function refresh() {
 find("#search").addEventListener("submit", (event) => {
   event.preventDefault();
   const query = event.target.query.value.trim();
-  location.hash = `#/${["transaction", "account", "message"][query.split("/").length - 1]}/${query}`;
+  const kind = /[\da-f]{64}/i.test(query) ? "transaction" : query.split("/").length === 2 ? "account" : "message";
+  location.hash = `#/${kind}/${query}`;
   event.target.reset();
 });
 addEventListener("hashchange", () => {

@@ -17,11 +17,11 @@ const MEANINGS = {
 };
 const CLOCKS = { block: "block time", replica: "a replica's word", votes: "the validators' word", bound: "or earlier" };
 
-export const whyItWaits = ({ waiting }) =>
-  waiting && banner(waiting.cause === "in_flight" ? "good" : "warn", html("b", {}, "Why it waits: "), waiting.reason);
+export const whyItWaits = ({ stage, waiting }) =>
+  waiting && banner(waiting.cause === "in_flight" ? "good" : "warn", html("b", {}, stage === "unknown" ? "The gateway " : "Why it waits: "), waiting.reason);
 
 // While it waits, the `expected` stages that it has yet to reach are shown in grey.
-export function timeline({ timeline, waiting }, expected) {
+export function timeline({ stage, timeline, waiting }, expected) {
   const [began] = timeline;
   const reached = ({ stage, ledger, height, time_ms, clock }, index) =>
     html(
@@ -31,6 +31,6 @@ export function timeline({ timeline, waiting }, expected) {
       html("time", { title: moment(time_ms) }, index && began.clock !== "bound" ? `+${duration(Math.max(0, time_ms - began.time_ms))}` : moment(time_ms)),
       html("div", {}, quiet(`${MEANINGS[stage]} ${ledger}`, height != null && `, at height ${count(height)}`), html("small", {}, quiet(CLOCKS[clock]))),
     );
-  const ahead = waiting ? expected.filter((stage) => !timeline.some((step) => step.stage === stage)) : [];
+  const ahead = waiting && stage !== "unknown" ? expected.filter((stage) => !timeline.some((step) => step.stage === stage)) : [];
   return card("Timeline", "", html("ol", { class: "timeline" }, timeline.map(reached), ahead.map((it) => html("li", { class: "idle" }, quiet(it)))));
 }

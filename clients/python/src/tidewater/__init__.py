@@ -3,7 +3,7 @@
 from .client import Client, Outcome, reported_genesis
 from .delivery import Message, MessageId, MessageProof
 from .encoding import decode, encode
-from .errors import Displaced, Invalid, NonceTaken, NotSent, Undecided
+from .errors import Displaced, Invalid, NonceTaken, NotSent, Undecided, Unreplaced
 from .evidence import Conviction, Evidence
 from .finality import Finality
 from .gateway import NotYet, Problem, TooOld
@@ -46,6 +46,7 @@ __all__ = [
     "Transaction",
     "Transfer",
     "Undecided",
+    "Unreplaced",
     "decode",
     "encode",
     "reported_genesis",

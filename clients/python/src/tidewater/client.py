@@ -2,8 +2,8 @@
 
 Every outcome is read from a proof that was checked against the caller's genesis, never from the
 JSON beside it. A gateway can still withhold, and names that begin `reported_` return its bare word.
-A payment is signed anew only on proof that another transaction has used its nonce, so no lie and
-no retry can make it pay twice.
+A payment is signed anew only on proof that another transaction has used its nonce, and a retry
+takes the nonce of the transaction that it names. So no lie can make it pay twice.
 """
 
 import threading
@@ -16,7 +16,7 @@ from typing import Any, Self
 from .body import Body
 from .delivery import Message, MessageId
 from .encoding import decode, encode
-from .errors import Displaced, Invalid, NonceTaken, NotSent, Undecided
+from .errors import Displaced, Invalid, NonceTaken, NotSent, Undecided, Unreplaced
 from .evidence import Conviction, Evidence
 from .gateway import Gateway, Problem, TooOld, hexadecimal
 from .genesis import Genesis
@@ -63,8 +63,7 @@ class Client:
         self._gateway = Gateway(url, patience_s)
         self._nonce_lock = threading.Lock()
         self._next_nonce: dict[tuple[int, int], int] = {}
-        self._unused_nonces: dict[tuple[int, int], set[int]] = {}
-        self._called_invalid: set[bytes] = set()
+        self._called_invalid: dict[str, Transaction] = {}
 
     def __enter__(self) -> Self:
         return self
@@ -72,22 +71,39 @@ class Client:
     def __exit__(self, *_: object) -> None:
         self._gateway.close()
 
-    def sign(self, account: Account, action: Action, deadline_ms: int | None = None) -> Transaction:
-        """Takes the account's next nonce, so that none is left out.
+    def sign(
+        self,
+        account: Account,
+        action: Action,
+        deadline_ms: int | None = None,
+        replaces: Transaction | None = None,
+    ) -> Transaction:
+        """Takes the nonce of the transaction that it `replaces`, or else the account's next.
 
         The first is the gateway's word. The signature is randomised, so that an earlier or
         concurrent transaction with the same nonce and action cannot pass for this one.
         A block whose time is after `deadline_ms` can only reject it.
         """
         key = account.ledger, account.number
+        if replaces and (replaces.ledger, replaces.account) != key:
+            raise ValueError(f"transaction {replaces.id()} is another account's")
         with self._nonce_lock:
-            if unused := self._unused_nonces.get(key):
-                nonce = unused.pop()
+            if replaces:
+                nonce = replaces.nonce
+                self._called_invalid.pop(replaces.id(), None)
             else:
+                for invalid in self._called_invalid.values():
+                    if (invalid.ledger, invalid.account, invalid.key) == (*key, account.key.public):
+                        raise Unreplaced(invalid.id())
                 nonce = self._next_nonce.get(key) or self._reported_nonce(*key)
                 self._next_nonce[key] = nonce + 1
         network = self.genesis.network
         return account.sign(network, nonce, action, unique=True, deadline_ms=deadline_ms)
+
+    def abandon(self, invalid: Transaction) -> None:
+        """Promises that no retry of `invalid` follows. If the gateway lied, it may take effect."""
+        with self._nonce_lock:
+            self._called_invalid.pop(invalid.id(), None)
 
     def submit(self, transaction: Transaction) -> Verdict:
         """The final verdict. Safe to repeat.
@@ -111,24 +127,27 @@ class Client:
         except (Problem, Refusal, TimeoutError) as error:
             if not (isinstance(error, Problem) and error.kind in ("turned-away", "malformed")):
                 raise Undecided(transaction, error) from error
-            key = transaction.ledger, transaction.account
             with self._nonce_lock:
-                self._called_invalid.add(transaction.id())
-                self._unused_nonces.setdefault(key, set()).add(transaction.nonce)
+                self._called_invalid[transaction.id()] = transaction
             raise Invalid(transaction, error) from error
-        if entry.id != transaction.id():
-            raise NonceTaken(transaction.nonce, entry.id)
+        self.abandon(transaction)
+        if entry.hash != transaction.hash():
+            raise NonceTaken(transaction.nonce, f"{transaction.ledger}/{entry.hash.hex()}")
         return receipt, entry
 
-    def execute(self, account: Account, action: Action) -> Verdict:
-        """Signs and submits, and again under a later nonce if another signer took that one."""
+    def execute(
+        self, account: Account, action: Action, replaces: Transaction | None = None
+    ) -> Verdict:
+        """Signs and submits, and again under a later nonce if another signer took that one.
+
+        A replacement never moves to another nonce: what took it may be what it replaces.
+        """
         key = account.ledger, account.number
         while True:
             try:
-                return self.submit(self.sign(account, action, self._deadline_ms()))
-            except NonceTaken as taken:
-                # What was called invalid took effect after all, and this may be its correction.
-                if taken.by in self._called_invalid:
+                return self.submit(self.sign(account, action, self._deadline_ms(), replaces))
+            except NonceTaken:
+                if replaces:
                     raise
             reported = self._reported_nonce(*key)
             with self._nonce_lock:
@@ -141,10 +160,11 @@ class Client:
         to: int,
         payload: Transfer | Notice | Call,
         expires_ms: int | None = None,
+        replaces: Transaction | None = None,
     ) -> Message:
         """Returns once the message is final on its source. Raises `NotSent`, or as `submit`."""
         order = Order(destination, to, expires_ms, payload)
-        verdict = self.execute(account, Send((order,)))
+        verdict = self.execute(account, Send((order,)), replaces)
         if not isinstance(verdict, Accepted):
             raise NotSent(verdict)
         name = MessageId(account.ledger, destination, verdict.spans[0].sequences.start)
@@ -206,7 +226,7 @@ class Client:
     def reported_status(self, subject: Message | MessageId | Transaction) -> Status:
         """How far it has come, when it reached each stage, and what it waits for."""
         if isinstance(subject, Transaction):
-            return Status.of(self._gateway.ask(f"/v1/transactions/{subject.id().hex()}/status"))
+            return Status.of(self._gateway.ask(f"/v1/transactions/{subject.id()}/status"))
         return Status.of(self._gateway.ask(f"/v1/messages/{_name(subject)}"))
 
     def _deadline_ms(self) -> int | None:

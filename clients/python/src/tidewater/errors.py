@@ -9,27 +9,37 @@ class Undecided(Exception):
     """Nothing proves what became of `transaction`. Submit it again: a new one may pay twice."""
 
     def __init__(self, transaction: Transaction, cause: Exception) -> None:
-        super().__init__(f"transaction {transaction.id().hex()}: {cause}")
+        super().__init__(f"transaction {transaction.id()}: {cause}")
         self.transaction = transaction
 
 
 class Invalid(Exception):
     """The gateway says that no block will take `transaction`, so submitting it again is useless.
 
-    That has no proof. Give the corrected transaction the same nonce, as `Client.sign` does: then
-    at most one of the two takes effect.
+    That has no proof. Name it in the retry's `replaces`, which takes its nonce: then at most one
+    of the two takes effect. If there will be no retry, call `Client.abandon`.
     """
 
     def __init__(self, transaction: Transaction, cause: Exception) -> None:
-        super().__init__(f"transaction {transaction.id().hex()}: {cause}")
+        super().__init__(f"transaction {transaction.id()}: {cause}")
         self.transaction = transaction
 
 
-class NonceTaken(Exception):
-    """The transaction with id `by` has provably used the nonce. It is safe to sign again."""
+class Unreplaced(Exception):
+    """Nothing was signed, because this might be a retry that does not name what it replaces."""
 
-    def __init__(self, nonce: int, by: bytes) -> None:
-        super().__init__(f"transaction {by.hex()} has used nonce {nonce}")
+    def __init__(self, invalid: str) -> None:
+        super().__init__(f"transaction {invalid} was called invalid: replace or abandon it first")
+
+
+class NonceTaken(Exception):
+    """The transaction with id `by` has provably used the nonce.
+
+    It is safe to sign again, unless `by` is a transaction that this one was to replace.
+    """
+
+    def __init__(self, nonce: int, by: str) -> None:
+        super().__init__(f"transaction {by} has used nonce {nonce}")
         self.by = by
 
 

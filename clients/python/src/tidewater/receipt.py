@@ -108,7 +108,7 @@ class Executed:
 
     account: U64
     nonce: U64
-    id: Digest
+    hash: Digest
     verdict: Verdict
 
 

@@ -14,6 +14,7 @@ Stage = Literal[
     "acknowledged",
     "refunded",
     "suspended",
+    "unknown",
 ]
 
 
@@ -30,7 +31,7 @@ class Step:
 
 @dataclass(frozen=True)
 class Waiting:
-    """What holds it up: `cause` for a program, `reason` for a person."""
+    """Why it waits or is unknown: `cause` for a program, `reason` for a person."""
 
     cause: str
     reason: str

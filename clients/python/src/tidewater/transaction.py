@@ -87,8 +87,12 @@ class Transaction:
     action: Action
     signature: EdSignature
 
-    def id(self) -> bytes:
+    def hash(self) -> bytes:
         return sha256(encode(self))
+
+    def id(self) -> str:
+        """It names the ledger, since only that ledger can answer for it."""
+        return f"{self.ledger}/{self.hash().hex()}"
 
 
 @dataclass(frozen=True)

@@ -39,7 +39,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         let call = args
             .place
             .suggest(&format!("send call --from {caller}/0 --to {contract} --hex INPUT --wait"));
-        let result = json!({ "contract": contract, "transaction": sent.id, "nonce": sent.nonce, "height": sent.accepted.height });
+        let result = json!({ "contract": contract, "transaction": sent.id.to_string(), "nonce": sent.nonce, "height": sent.accepted.height });
         out.result(
             &result,
             format!("Contract {contract} is deployed. Call it from another ledger:\n  {call}"),

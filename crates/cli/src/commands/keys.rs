@@ -104,7 +104,7 @@ fn open(key: VerifyingKey, sender: &Sender, place: &Place, out: Output) -> Resul
         let text =
             format!("Account {account} is open. Send from it with --from {account} --key FILE.");
         out.result(
-            &json!({ "account": account, "transaction": sent.id, "nonce": sent.nonce }),
+            &json!({ "account": account, "transaction": sent.id.to_string(), "nonce": sent.nonce }),
             text,
         )
     })

@@ -6,20 +6,20 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::{Value, json};
-use tidewater_client::Error;
+use tidewater_client::{Error, TransactionId};
 use tidewater_explorer::Observer;
-use tidewater_proof::{Digest, Encode, MessageId};
+use tidewater_proof::{Encode, MessageId};
 use tidewater_wire::Unanswered;
 
 use super::verify::transaction_outcome;
-use crate::online::{with_client, with_observer};
+use crate::online::with_client;
 use crate::output::Output;
 use crate::place::{Place, check_message};
 use crate::subject::Subject;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A message, as SOURCE/DESTINATION/SEQUENCE, or a transaction's id
+    /// A message, as SOURCE/DESTINATION/SEQUENCE, or a transaction, as LEDGER/HASH
     #[arg(value_name = "MESSAGE|TRANSACTION", value_parser = Subject::parse)]
     subject: Subject,
 
@@ -42,18 +42,18 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     }
 }
 
-fn of_transaction(id: Digest, args: Args, out: Output) -> Result<ExitCode> {
+fn of_transaction(id: TransactionId, args: Args, out: Output) -> Result<ExitCode> {
     ensure!(!args.aggregate, "the committee signs for messages, not for transactions");
-    let path = args.out.unwrap_or_else(|| format!("{id:.16}.proof").into());
-    with_observer(&args.place, async |_, observer| {
-        let receipt = observer.transaction(id).await.map_err(|error| match error {
+    let path = args.out.unwrap_or_else(|| format!("{id:.16}.proof").replace('/', "-").into());
+    with_client(&args.place, async |_, client| {
+        let receipt = client.transaction_by_id(id).await.map_err(|error| match error {
             Error::Unanswered(Unanswered::NotYet) => anyhow!(
-                "no ledger has finalized transaction {id:.16} yet. Send it again: after its deadline, that has it rejected"
+                "transaction {id:.16} is not final yet. Send it again: after its deadline, that has it rejected"
             ),
             error => error.into(),
         })?;
-        let (_, outcome, _) = transaction_outcome(&receipt.entry).context("a stray receipt")?;
-        let (proof, result) = (receipt.to_bytes(), json!({ "transaction": id }));
+        let (_, outcome, _) = transaction_outcome(&receipt).context("a stray receipt")?;
+        let (proof, result) = (receipt.to_bytes(), json!({ "transaction": id.to_string() }));
         write(&path, &proof, outcome, result, &args.place, out)
     })
 }
@@ -87,7 +87,9 @@ fn write(
 ) -> Result<ExitCode> {
     let (file, bytes) = (path.display(), proof.len());
     std::fs::write(path, proof).with_context(|| format!("cannot write {file}"))?;
-    let verify = place.suggest(&format!("verify {file}"));
+    let about =
+        result["transaction"].as_str().map(|id| format!(" --accept {outcome} --transaction {id}"));
+    let verify = place.suggest(&format!("verify {file}{}", about.unwrap_or_default()));
     let text = format!(
         "Wrote {file}, {bytes} bytes: {outcome}. Anyone who has network.toml can check it offline:\n  {verify}"
     );

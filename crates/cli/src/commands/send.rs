@@ -157,7 +157,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
             let late = |_| {
                 let (timeout, status) = (sender.timeout, next("status"));
                 anyhow!(
-                    "message {message} is final, but not applied after {timeout:?}. Do not send it again: follow it with `{status}`"
+                    "message {message} is final, but no receipt has come in {timeout:?}. Do not send it again: follow it with `{status}`"
                 )
             };
             let receipt = tokio::time::timeout(sender.timeout, client.receipt(bytes)).await;
@@ -175,7 +175,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         let result = json!({
             "message": message,
             "stage": stage,
-            "transaction": sent.id,
+            "transaction": sent.id.to_string(),
             "nonce": sent.nonce,
             "height": height,
             "receipt": fate,

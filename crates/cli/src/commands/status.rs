@@ -17,7 +17,7 @@ use crate::table::{Table, listed};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A message, as SOURCE/DESTINATION/SEQUENCE, or a transaction's id
+    /// A message, as SOURCE/DESTINATION/SEQUENCE, or a transaction, as LEDGER/HASH
     #[arg(value_name = "MESSAGE|TRANSACTION", value_parser = Subject::parse)]
     subject: Subject,
 
@@ -36,8 +36,9 @@ pub fn run(Args { subject, place }: Args, out: Output) -> Result<ExitCode> {
         }
         Subject::Transaction(id) => {
             let status = observer.transaction_status(id).await;
-            let status =
-                status.map_err(not_yet(format!("no ledger has transaction {id:.16} yet")))?;
+            let status = status.map_err(not_yet(format!(
+                "transaction {id:.16} is not final yet, and is not seen waiting"
+            )))?;
             out.result(&status, of_transaction(&status))
         }
     })?;
@@ -52,7 +53,7 @@ fn not_yet(words: String) -> impl FnOnce(Error) -> anyhow::Error {
 }
 
 fn of_message(Status { message, stage, timeline, waiting, body, receipt, .. }: &Status) -> String {
-    let mut lines = vec![format!("Message {message} is {}.", word(*stage))];
+    let mut lines = vec![headline(&format!("message {message}"), *stage)];
     lines.extend(match stage {
         Stage::Displaced => Some(format!(
             "Ledger {} applied another message under its number, so it has had no effect.",
@@ -63,12 +64,12 @@ fn of_message(Status { message, stage, timeline, waiting, body, receipt, .. }: &
     });
     lines.extend(receipt.iter().map(|receipt| Fate::of(*message, receipt).to_string()));
     lines.extend(body.iter().map(|body| format!("It is {}", described(*message, Some(body)))));
-    page(lines, waiting.as_ref(), timeline)
+    page(lines, *stage, waiting.as_ref(), timeline)
 }
 
 fn of_transaction(status: &TransactionStatus) -> String {
     let TransactionStatus { transaction, stage, timeline, waiting, receipt } = status;
-    let mut lines = vec![format!("Transaction {transaction:.16} is {}.", word(*stage))];
+    let mut lines = vec![headline(&format!("transaction {transaction:.18}"), *stage)];
     if let Some(receipt) = receipt {
         let ledger = receipt.ledger;
         let names = |&Span { destination, start, end }| match end - start {
@@ -81,11 +82,19 @@ fn of_transaction(status: &TransactionStatus) -> String {
             _ => format!("It sent {}.", listed(receipt.spans.iter().map(names))),
         });
     }
-    page(lines, waiting.as_ref(), timeline)
+    page(lines, *stage, waiting.as_ref(), timeline)
 }
 
-fn page(mut lines: Vec<String>, waiting: Option<&Waiting>, timeline: &[Step]) -> String {
-    lines.extend(waiting.map(|it| format!("It waits: {}.", it.reason)));
+fn headline(subject: &str, stage: Stage) -> String {
+    match stage {
+        Stage::Unknown => format!("The stage of {subject} is unknown."),
+        _ => format!("{}{} is {}.", subject[..1].to_uppercase(), &subject[1..], word(stage)),
+    }
+}
+
+fn page(mut lines: Vec<String>, stage: Stage, why: Option<&Waiting>, timeline: &[Step]) -> String {
+    let lead = if stage == Stage::Unknown { "This command" } else { "It waits:" };
+    lines.extend(why.map(|it| format!("{lead} {}.", it.reason)));
     let mut steps = Table::new(["stage", "ledger", "height", "time (UTC)", ""]).left_aligned();
     for Step { stage, ledger, height, time_ms, clock } in timeline {
         let height = height.map(|height| height.to_string()).unwrap_or_default();

@@ -28,7 +28,7 @@ pub fn run(Args { contract, sender, place }: Args, out: Output) -> Result<ExitCo
     ensure!(contract.ledger == sender.from.ledger, "{contract} is not on the ledger of --from");
     with_client(&place, async |site, client| {
         let sent = sender.send(site, client, Action::Remove { contract: contract.account }).await?;
-        let result = json!({ "contract": contract, "transaction": sent.id, "nonce": sent.nonce, "height": sent.accepted.height });
+        let result = json!({ "contract": contract, "transaction": sent.id.to_string(), "nonce": sent.nonce, "height": sent.accepted.height });
         out.result(&result, format!("Contract {contract} and its storage are removed."))?;
         Ok(ExitCode::SUCCESS)
     })

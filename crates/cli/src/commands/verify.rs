@@ -1,19 +1,20 @@
 //! `tidewater verify`: checks a proof of a message and its outcome, with nothing but the network file.
 //!
 //! It succeeds only if the message was delivered, unless other outcomes are asked for.
-//! A transaction's receipt shows no delivery, so it never succeeds by default.
+//! A transaction's receipt shows no delivery, so it never succeeds by default. Any ledger can sign
+//! an entry about any hash, so it succeeds only for the transaction, and so the ledger, that is named.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tidewater_books::{
-    Attester, Confirmed, Entry, OutcomeProof, ProvenOutcome, Receipt, Rejection, Verdict,
-    VerifiedOutcome,
+    Attester, Entry, OutcomeProof, ProvenOutcome, Receipt, Rejection, Verdict, VerifiedOutcome,
 };
+use tidewater_client::TransactionId;
 use tidewater_explorer::Contents;
-use tidewater_proof::{Bytes, Decode, Digest, Era};
+use tidewater_proof::{Bytes, Decode, Era};
 
 use crate::contents::described;
 use crate::output::Output;
@@ -27,6 +28,10 @@ pub struct Args {
     /// The outcomes for which the exit code is 0. Any other gives 3, and an invalid proof gives 1
     #[arg(long, value_name = "OUTCOMES", value_delimiter = ',', default_value = "delivered")]
     accept: Vec<Accept>,
+
+    /// The transaction that the file must be about, as LEDGER/HASH
+    #[arg(long, value_name = "ID", required_if_eq_any = [("accept", "accepted"), ("accept", "rejected")])]
+    transaction: Option<TransactionId>,
 
     /// The description to trust [default: network.toml in --dir]
     #[arg(long, value_name = "FILE")]
@@ -73,10 +78,10 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let bytes = std::fs::read(&args.file).with_context(|| format!("cannot read {file}"))?;
     let bytes = Bytes::from(bytes);
     if let Ok(receipt) = Receipt::from_bytes(bytes.clone()) {
-        let confirmed = receipt.verify(network.genesis());
-        let confirmed = confirmed.with_context(|| format!("{file} proves nothing"))?;
-        return report_transaction(&confirmed, &args.accept, out);
+        receipt.verify(network.genesis()).with_context(|| format!("{file} proves nothing"))?;
+        return report_transaction(&receipt, &args, out);
     }
+    ensure!(args.transaction.is_none(), "{file} is not a transaction's receipt");
     let proof =
         OutcomeProof::from_bytes(bytes).with_context(|| format!("{file} is not a proof"))?;
     let VerifiedOutcome { message, outcome, attester } =
@@ -126,19 +131,20 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     Ok(if is_accepted { ExitCode::SUCCESS } else { ExitCode::from(OTHER_OUTCOME) })
 }
 
-/// If `entry` is a transaction's: its id, "accepted" or "rejected", and the reason for a rejection.
-pub fn transaction_outcome(entry: &Entry) -> Option<(Digest, &'static str, Option<&Rejection>)> {
-    let Entry::Transaction { id, verdict, .. } = entry else { return None };
-    Some(match verdict {
-        Verdict::Rejected(reason) => (*id, "rejected", Some(reason)),
-        _ => (*id, "accepted", None),
+/// If `receipt` is a transaction's: its id, "accepted" or "rejected", and the reason for a rejection.
+pub fn transaction_outcome(receipt: &Receipt) -> Option<(TransactionId, &str, Option<&Rejection>)> {
+    let id = TransactionId::in_receipt(receipt)?;
+    Some(match &receipt.entry {
+        Entry::Transaction { verdict: Verdict::Rejected(why), .. } => (id, "rejected", Some(why)),
+        _ => (id, "accepted", None),
     })
 }
 
-fn report_transaction(confirmed: &Confirmed, accept: &[Accept], out: Output) -> Result<ExitCode> {
+fn report_transaction(verified: &Receipt, args: &Args, out: Output) -> Result<ExitCode> {
     let (id, outcome, reason) =
-        transaction_outcome(confirmed.entry()).context("this receipt is not a transaction's")?;
-    let header = confirmed.finality().header();
+        transaction_outcome(verified).context("this receipt is not a transaction's")?;
+    let (asked, header) = (args.transaction.unwrap_or(id), &verified.finality.header);
+    ensure!(id == asked, "this receipt is about {id}, and proves nothing about {asked}");
     let text = format!(
         "Transaction {id}: {outcome}{}.\nFinal on ledger {} at height {}. Signed by a quorum of its replicas, on network {:.16}.",
         reason.map(|reason| format!(" ({reason})")).unwrap_or_default(),
@@ -147,7 +153,7 @@ fn report_transaction(confirmed: &Confirmed, accept: &[Accept], out: Output) -> 
         header.network,
     );
     let result = json!({
-        "transaction": id,
+        "transaction": id.to_string(),
         "outcome": outcome,
         "reason": reason.map(ToString::to_string),
         "network": header.network,
@@ -156,5 +162,5 @@ fn report_transaction(confirmed: &Confirmed, accept: &[Accept], out: Output) -> 
     });
     out.result(&result, text)?;
     let shown = if reason.is_some() { Accept::Rejected } else { Accept::Accepted };
-    Ok(if accept.contains(&shown) { ExitCode::SUCCESS } else { ExitCode::from(OTHER_OUTCOME) })
+    Ok(if args.accept.contains(&shown) { ExitCode::SUCCESS } else { ExitCode::from(OTHER_OUTCOME) })
 }

@@ -6,23 +6,31 @@ use std::fs;
 use std::net::Ipv4Addr;
 use std::process::Command;
 
-use serde_json::json;
+use futures::{StreamExt, stream};
+use serde_json::{Value, json};
 use tidewater_books::{AccountId, Action, Asset, MAX_ORDERS, Order, Payload, Transaction};
 use tidewater_deploy::{Shape, Topology};
 use tidewater_proof::LedgerId;
+use tidewater_wire::{Dialer, pb, pb::ledger_client::LedgerClient};
+use tokio::runtime::Runtime;
 
 use crate::client::Gateway;
 use crate::partition::Partition;
-use crate::rig::{Desk, OPENING, SMALL, eventually};
+use crate::rig::{Desk, OPENING, PATIENTLY, SMALL, eventually};
 
 fn reconfigure(desk: &Desk, node: &str, change: impl FnOnce(String) -> String) {
     let file = desk.host().config(node.parse().unwrap());
     fs::write(&file, change(fs::read_to_string(&file).unwrap())).unwrap();
 }
 
-fn restart(desk: &Desk, nodes: &str) {
-    desk.run(&format!("nodes stop {nodes}"));
-    desk.run(&format!("nodes start {nodes}"));
+fn route_replica_0_through(desk: &Desk, ledger: u16, partition: &Partition) {
+    for replica in 0..4 {
+        let only = if replica == 0 { "[]".into() } else { format!(r#"["ledger/{ledger}/0"]"#) };
+        let proxy = format!("\n[proxy]\naddress = \"{}\"\nonly = {only}\n", partition.address);
+        reconfigure(desk, &format!("ledger/{ledger}/{replica}"), |config| config + &proxy);
+    }
+    desk.run(&format!("nodes stop ledger/{ledger}/0..3"));
+    desk.run(&format!("nodes start ledger/{ledger}/0..3"));
 }
 
 #[test]
@@ -59,12 +67,7 @@ fn a_replica_that_is_cut_off_is_not_ready_and_denies_no_receipt() {
     let (desk, partition) = (Desk::new(), Partition::start());
     let up = desk.up(SMALL);
     let gateway = Gateway::of(&up);
-    for replica in 0..4 {
-        let only = if replica == 0 { "[]" } else { r#"["ledger/1/0"]"# };
-        let proxy = format!("\n[proxy]\naddress = \"{}\"\nonly = {only}\n", partition.address);
-        reconfigure(&desk, &format!("ledger/1/{replica}"), |config| config + &proxy);
-    }
-    restart(&desk, "ledger/1/0..3");
+    route_replica_0_through(&desk, 1, &partition);
     desk.send("transfer --from 0/1 --to 1/2 --amount 1");
     desk.awaits("health", "/ledgers/1/margin", 1);
     let nodes = desk.run("nodes");
@@ -93,6 +96,63 @@ fn a_replica_that_is_cut_off_is_not_ready_and_denies_no_receipt() {
 }
 
 #[test]
+fn a_settled_payment_is_unknown_and_does_not_wait_while_a_ledger_does_not_answer() {
+    let desk = Desk::new();
+    let up = desk.up(SMALL);
+    let gateway = Gateway::of(&up);
+    let status = |message: &str| gateway.get(&format!("/v1/messages/{message}")).ok();
+    desk.send("transfer --from 0/1 --to 1/2 --amount 1");
+    desk.run(&format!("send transfer --from 0/1 --to 1/999 --amount 1 {PATIENTLY}"));
+    desk.awaits("status 0/1/1", "/stage", "refunded");
+
+    desk.run("nodes stop ledger/1/0..3");
+    assert_eq!(status("0/1/0")["stage"], "unknown");
+    let said = String::from_utf8(desk.command("status 0/1/0").output().unwrap().stdout).unwrap();
+    assert!(said.contains("cannot tell") && !said.contains("It waits"), "{said}");
+    desk.run("nodes start ledger/1/0..3");
+    desk.awaits("status 0/1/1", "/stage", "refunded");
+
+    desk.run("nodes stop ledger/0/0..3");
+    let applied = status("0/1/0");
+    assert_eq!((&applied["stage"], &applied["acknowledged"]), (&json!("applied"), &Value::Null));
+    assert_eq!(status("0/1/1")["stage"], "unknown");
+    let never_sent = status("0/1/77");
+    assert_eq!((&never_sent["stage"], &never_sent["timeline"]), (&json!("unknown"), &json!([])));
+}
+
+#[test]
+fn a_final_transaction_is_never_told_as_waiting_by_a_replica_that_missed_its_block() {
+    let (desk, partition) = (Desk::new(), Partition::start());
+    let up = desk.up(SMALL);
+    let (gateway, site) = (Gateway::of(&up), desk.site());
+    route_replica_0_through(&desk, 0, &partition);
+    desk.awaits("health", "/ledgers/0/margin", 1);
+    partition.cut();
+
+    let payload = Payload::Notice { text: Default::default() };
+    let order = Order { destination: LedgerId(1), to: AccountId(2), expires_ms: None, payload };
+    let (ledger, key) = (LedgerId(0), site.faucet().unwrap().key(LedgerId(0), 1));
+    let action = Action::Send(vec![order]);
+    let sent =
+        Transaction::sign(site.network().id(), ledger, AccountId(1), 0, action, &key).unwrap();
+    Runtime::new().unwrap().block_on(async {
+        let stale = Dialer::anonymous().channel(&site.network().replica_contacts(ledger)[0]);
+        let mut batch = pb::Transactions::default();
+        batch.transactions.push(sent.bytes().clone());
+        let answers = LedgerClient::new(stale).submit(stream::iter([batch])).await.unwrap();
+        answers.into_inner().count().await;
+    });
+    let signed = json!({ "transaction": hex::encode(sent.bytes()) });
+    eventually(|| gateway.post("/v1/transactions", &signed).status == 200);
+    let id = gateway.post("/v1/transactions", &signed).ok()["id"].as_str().unwrap().to_owned();
+
+    desk.run("nodes stop ledger/0/1..3");
+    gateway.get(&format!("/v1/transactions/{id}/status")).refused(503, "unavailable");
+    let again = gateway.post("/v1/transactions", &signed).json();
+    assert!(again["detail"].as_str().unwrap().starts_with("cannot tell"), "{again}");
+}
+
+#[test]
 fn after_the_retention_a_payment_is_too_old_to_know_and_neither_failed_nor_pending() {
     let desk = Desk::new();
     let shape = Shape { ledgers: 2, replicas: 4, validators: 4, relayers: 1, accounts: 200 };
@@ -110,7 +170,7 @@ fn after_the_retention_a_payment_is_too_old_to_know_and_neither_failed_nor_pendi
             Transaction::sign(network, LedgerId(0), AccountId(1), nonce, action, &key).unwrap();
         let signed = json!({ "transaction": hex::encode(sent.bytes()) });
         eventually(|| gateway.post("/v1/transactions", &signed).status != 503);
-        (format!("/v1/transactions/{}", sent.id()), signed)
+        (format!("/v1/transactions/0/{}", sent.id()), signed)
     };
     let payment = Payload::Transfer { asset: Asset(0), amount: 5, memo: Default::default() };
     let (by_id, signed) = send(0, payment, 1);

@@ -2,6 +2,7 @@
 
 mod answers;
 mod budgets;
+mod captured;
 mod client;
 mod limits;
 mod partition;

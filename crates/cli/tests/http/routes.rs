@@ -41,7 +41,7 @@ fn every_outcome_can_be_checked_without_trusting_the_gateway() {
     assert!(matches!(proven.entry(), Entry::Transaction { id: found, .. } if *found == id));
     for again in [
         gateway.post("/v1/transactions", &signed),
-        gateway.get(&format!("/v1/transactions/{id}")),
+        gateway.get(&format!("/v1/transactions/0/{id}")),
         gateway.get(&format!("{own}/transactions/0")),
     ] {
         let again = again.ok();

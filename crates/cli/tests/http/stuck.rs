@@ -109,7 +109,7 @@ fn each_stage_has_the_time_at_which_it_was_reached_and_not_that_of_asking() {
     let desk = &Desk::new();
     let up = desk.up(SMALL);
     let (gateway, transaction) = (&Gateway::of(&up), &notices(desk, 1));
-    let id = &transaction.id().to_string();
+    let id = &format!("0/{}", transaction.id());
     gateway.get(&format!("/v1/transactions/{id}/status")).refused(404, "not-yet");
     desk.run("nodes stop validator/0..1 relayer/0 ledger/0/0..1");
 
@@ -122,10 +122,10 @@ fn each_stage_has_the_time_at_which_it_was_reached_and_not_that_of_asking() {
     std::thread::scope(|scope| {
         scope.spawn(|| submit(gateway, transaction));
         desk.awaits(&format!("status {id}"), "/waiting/cause", "source");
-        assert_eq!(
-            gateway.get(&format!("/v1/transactions/{id}/status")).ok()["stage"],
-            "submitted"
-        );
+        // Two replicas of four may be the stale ones, so they cannot say that it is not final.
+        let status = gateway.get(&format!("/v1/transactions/{id}/status")).ok();
+        assert_eq!(status["stage"], "unknown");
+        assert_eq!(steps(&status, "stage"), json!(["submitted"]));
         release("ledger/0/0..1");
     });
     awaits_steps(desk, id, "stage", json!(["submitted", "final"]));

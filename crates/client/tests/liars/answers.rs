@@ -1,7 +1,9 @@
 //! A receipt is about the sender's own bytes, and "no" is never the word of too few replicas.
 
 use tidewater_books::{AccountId, Item};
-use tidewater_client::{Client, Error, Event, MessageStatus, Session, SessionOptions};
+use tidewater_client::{
+    Client, Error, Event, MessageStatus, Session, SessionOptions, TransactionId,
+};
 use tidewater_proof::{LedgerId, MessageId, Sequence};
 use tidewater_wire::{Dialer, Unanswered};
 
@@ -55,9 +57,9 @@ async fn a_session_tells_its_own_messages_in_a_forged_tree_from_those_that_were_
 async fn not_yet_takes_a_quorum_of_replicas() {
     for cut_off in 1..=3 {
         let world = World::start(Conduct::CutOff(cut_off));
-        let (client, id) = (client(&world), world.transfer(0, 0, 0, 1).id());
+        let (client, id) = (client(&world), TransactionId::of(&world.transfer(0, 0, 0, 1)));
         let message = client.status(first_message()).await;
-        let transaction = client.transaction_by_id(LedgerId(0), id).await;
+        let transaction = client.transaction_by_id(id).await;
         let answers = (message.clone(), transaction.clone());
         if cut_off == 3 {
             assert_eq!(answers, (Ok(MessageStatus::Pending), Err(Unanswered::NotYet.into())));

@@ -20,8 +20,6 @@ pub enum Budget {
     Monitoring,
     /// Requests about the whole network.
     Network,
-    /// Searches for a transaction's id, which ask every ledger.
-    Search,
     /// Request bodies that are still arriving.
     Uploads,
     /// Ordinary requests about one ledger.
@@ -44,12 +42,9 @@ impl Budget {
     fn places(self) -> usize {
         match self {
             Self::Monitoring | Self::Wakeups(_) | Self::Confirmations(_) => 32,
-            Self::Network
-            | Self::Search
-            | Self::Uploads
-            | Self::Ledger(_)
-            | Self::Lane(_)
-            | Self::Faucet(_) => 256,
+            Self::Network | Self::Uploads | Self::Ledger(_) | Self::Lane(_) | Self::Faucet(_) => {
+                256
+            }
             Self::Waiting(_) | Self::Submissions(_) => 16_384,
         }
     }
@@ -63,8 +58,7 @@ impl Budget {
             ["metrics" | "readyz"] => Some(Self::Monitoring),
             ["v1", "messages", _, _, _, "receipt"] | ["v1", "network"] => return None,
             ["v1", "messages" | "lanes", from, to, ..] => lane(from, to).map(Self::Lane),
-            ["v1", "ledgers", number, ..] => ledger(number).map(Self::Ledger),
-            ["v1", "transactions", ..] => Some(Self::Search),
+            ["v1", "ledgers" | "transactions", number, ..] => ledger(number).map(Self::Ledger),
             ["v1", ..] => None,
             _ => return None,
         };
@@ -77,7 +71,6 @@ impl fmt::Display for Budget {
         match self {
             Self::Monitoring => write!(f, "monitoring requests"),
             Self::Network => write!(f, "requests about the network"),
-            Self::Search => write!(f, "searches for a transaction"),
             Self::Uploads => write!(f, "uploads"),
             Self::Ledger(id) | Self::Confirmations(id) => write!(f, "requests about ledger {id}"),
             Self::Lane(lane) | Self::Wakeups(lane) => write!(f, "requests about lane {lane}"),

@@ -3,6 +3,8 @@
 //! A stream's only state is its cursor, so it resumes on any gateway, and a slow reader holds nothing
 //! up. It does not go back if governors recover the lane to an earlier number.
 
+use std::iter;
+
 use axum::{
     Extension, Json,
     http::HeaderMap,
@@ -13,7 +15,9 @@ use axum::{
 };
 use futures::stream;
 use serde::Deserialize;
+use tidewater_client::Error;
 use tidewater_proof::{MessageId, Sequence};
+use tidewater_wire::Unanswered;
 use utoipa::IntoParams;
 
 use super::{
@@ -41,10 +45,10 @@ pub async fn messages(
 ) -> Answer<Json<Page<Contents>>> {
     let lane = path.on(&gateway.observer.network)?;
     let first = paging.after(|text| text.parse().ok())?.map_or(Sequence(0), Sequence::next);
-    let tip = gateway.observer.client.tip(lane.source).await?;
-    let head = tip.header().outbound.get(lane.destination.index()).copied();
-    let Some(head) = head.filter(|head| head.size > first.0) else {
-        return paging.page(std::iter::empty()).map(Json);
+    let tip = gateway.observer.client.tip_including(MessageId { lane, sequence: first }).await;
+    let head = match tip {
+        Err(Error::Unanswered(Unanswered::NotYet)) => return paging.page(iter::empty()).map(Json),
+        tip => tip?.header().outbound[lane.destination.index()],
     };
     let wanted = first..Sequence(first.0.saturating_add(paging.limit()? as u64).min(head.size));
     let source = &gateway.observer.ends(lane)?.0.source;

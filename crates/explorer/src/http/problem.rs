@@ -81,7 +81,8 @@ impl Problem {
     /// The ledger will take a transaction only later. The time is one replica's word, so it is capped.
     pub fn limited(detail: String, retry_after: Duration) -> Self {
         let retry_after_s = retry_after.as_millis().div_ceil(1000).clamp(1, 60) as u64;
-        let detail = format!("the transaction must wait, because {detail}");
+        let detail =
+            format!("cannot tell how the transaction ends: it must wait, because {detail}");
         Self { retry_after_s, ..Kind::Unavailable.because(detail) }
     }
 
@@ -132,7 +133,7 @@ impl IntoResponse for Problem {
 
 /// Says of every operation that it may fail, and in which shape.
 pub fn describe(description: &mut OpenApi) {
-    let failures = [("4XX", "See `type`"), ("503", "No answer, or no room: ask again")];
+    let failures = [("4XX", "See `type`"), ("503", "Cannot tell, or no room: ask again")];
     let paths = description.paths.paths.values_mut();
     for operation in paths.flat_map(|path| [&mut path.get, &mut path.post]).flatten() {
         for (status, meaning) in failures {

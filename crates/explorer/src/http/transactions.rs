@@ -5,6 +5,7 @@ use std::time::Duration;
 use axum::{Extension, Json};
 use serde::Deserialize;
 use tidewater_books::{AccountId, Receipt, Transaction};
+use tidewater_client::TransactionId;
 use tidewater_proof::{Decode, Digest, LedgerId};
 use tokio::time::{sleep, timeout};
 use utoipa::{IntoParams, ToSchema};
@@ -54,7 +55,7 @@ pub async fn submit(
 impl Gateway {
     pub async fn send(&self, transaction: Transaction) -> Answer<TransactionReceipt> {
         let client = &self.observer.client;
-        let (ledger, id) = (transaction.ledger(), transaction.id());
+        let (ledger, id) = (transaction.ledger(), TransactionId::of(&transaction));
         self.observer.ledger(ledger)?;
         let places = 1 + transaction.bytes().len() / BYTES_A_PLACE;
         let _places = self.budgets.take(Budget::Submissions(ledger), places)?;
@@ -62,11 +63,13 @@ impl Gateway {
             Some(_) => "send it again, which after its deadline gets a receipt either way",
             None => "send it again. It has no deadline, so it may take effect at any time",
         };
-        let undecided =
-            |_| Kind::Unavailable.because(format!("transaction {id} is not final yet: {advice}"));
+        let undecided = |_| {
+            Kind::Unavailable
+                .because(format!("cannot tell whether transaction {id} is final: {advice}"))
+        };
         timeout(PATIENCE, self.counter.hand_in(client, transaction)).await.map_err(undecided)??;
         loop {
-            let lookup = async { Box::pin(client.transaction_by_id(ledger, id)).await };
+            let lookup = async { Box::pin(client.transaction_by_id(id)).await };
             match self.budgets.queue(Budget::Confirmations(ledger), lookup).await {
                 Ok(receipt) => return shown(&receipt),
                 Err(_) => sleep(POLL).await,
@@ -82,39 +85,48 @@ fn shown(receipt: &Receipt) -> Answer<TransactionReceipt> {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
 pub struct IdPath {
+    #[param(maximum = 65535, example = 0)]
+    ledger: u16,
     /// The SHA-256 of the transaction's bytes.
     #[param(value_type = String, pattern = "^[0-9a-fA-F]{64}$")]
-    id: Digest,
+    hash: Digest,
 }
 
-/// A transaction's receipt, from whichever ledger has it.
+impl IdPath {
+    fn id(&self) -> TransactionId {
+        TransactionId { ledger: LedgerId(self.ledger), hash: self.hash }
+    }
+}
+
+/// A transaction's receipt, from the ledger that its id names.
 #[utoipa::path(
     get,
-    path = "/v1/transactions/{id}",
+    path = "/v1/transactions/{ledger}/{hash}",
     params(IdPath),
     responses((status = OK, body = TransactionReceipt))
 )]
 pub async fn transaction_by_id(
     Extension(gateway): Shared,
-    Path(IdPath { id }): Path<IdPath>,
+    Path(path): Path<IdPath>,
 ) -> Answer<Json<TransactionReceipt>> {
-    let absent = "no ledger has finalized this transaction yet";
-    shown(&gateway.observer.transaction(id).await.map_err(Problem::not_yet(absent))?).map(Json)
+    let absent = "its ledger has not finalized this transaction yet";
+    let found = gateway.observer.client.transaction_by_id(path.id()).await;
+    shown(&found.map_err(Problem::not_yet(absent))?).map(Json)
 }
 
 /// Whether a transaction is submitted or final, since when, and what it waits for.
 #[utoipa::path(
     get,
-    path = "/v1/transactions/{id}/status",
+    path = "/v1/transactions/{ledger}/{hash}/status",
     params(IdPath),
     responses((status = OK, body = TransactionStatus))
 )]
 pub async fn transaction_status(
     Extension(gateway): Shared,
-    Path(IdPath { id }): Path<IdPath>,
+    Path(path): Path<IdPath>,
 ) -> Answer<Json<TransactionStatus>> {
-    let absent = "no ledger has this transaction yet";
-    gateway.observer.transaction_status(id).await.map(Json).map_err(Problem::not_yet(absent))
+    let absent = "its ledger has not finalized this transaction yet, and it is not seen waiting";
+    gateway.observer.transaction_status(path.id()).await.map(Json).map_err(Problem::not_yet(absent))
 }
 
 #[derive(Deserialize, IntoParams)]
