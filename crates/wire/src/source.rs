@@ -22,7 +22,7 @@ pub enum Unanswered {
     #[error("too old to know: the ledger has pruned its records from that time")]
     Pruned,
     /// Too few answered, or too few truthfully. It may have happened, or it may not.
-    #[error("cannot tell, because too few replicas gave a usable answer: {0}")]
+    #[error("cannot tell, for want of a usable answer: {0}")]
     Unavailable(String),
 }
 
