@@ -117,6 +117,5 @@ fn a_ledger_that_missed_a_handover_returns_by_a_recovery() {
     pay(desk, 0, 1, 100, "--wait");
     assert_eq!(balance(desk), 111);
     pay(desk, 2, 0, 1, "--wait");
-    // Ledger 1 has applied messages under a committee that no handover of ledger 0 names.
     assert_eq!(desk.run("audit")["audit"]["messages"], 5);
 }

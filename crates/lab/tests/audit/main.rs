@@ -6,3 +6,4 @@ mod doctored_blocks;
 mod doctored_records;
 mod limits;
 mod miniature;
+mod recovery;

@@ -41,7 +41,7 @@ fn key(ledger: LedgerId, account: u64) -> SigningKey {
     SigningKey::from_seed(Digest::of(&(ledger, account).to_bytes()).0)
 }
 
-fn network() -> Network {
+pub fn network() -> Network {
     let genesis = Testnet::new(7, LEDGERS).genesis;
     let replica = |&identity| ReplicaInfo { identity, address: "127.0.0.1:1".into() };
     let ledgers = genesis.ledgers.iter().map(|keys| LedgerInfo {
@@ -61,7 +61,7 @@ fn network() -> Network {
     Network::new(description).unwrap()
 }
 
-fn books(network: &Network, ledger: LedgerId) -> Books {
+pub fn books(network: &Network, ledger: LedgerId) -> Books {
     let keys = (0..ACCOUNTS).flat_map(|account| key(ledger, account).verifying_key().0);
     let Parameters { assets, opening_balance, .. } = network.description().parameters;
     let charter = Charter::new((**network.genesis()).clone(), ledger, keys.collect());
