@@ -25,7 +25,7 @@ Recovery = namedtuple("Recovery", "source era epoch committee addresses approval
 RecoveryProof = namedtuple("RecoveryProof", "order finality")
 Chain = namedtuple("Chain", "recovery handovers")
 Adoption = namedtuple("Adoption", "destination proof resumption approvals")
-Evidence = namedtuple("Evidence", "first second clash details chain")
+Evidence = namedtuple("Evidence", "first second clash details committee")
 Order = namedtuple("Order", "destination to expires_ms kind asset amount data")
 Transaction = namedtuple("Transaction", "ledger account nonce key deadline_ms orders signature")
 Body = namedtuple("Body", "sender to expires_ms kind of asset amount data")
@@ -188,7 +188,7 @@ class Reader:
             lambda: ("epochs", None),
             lambda: ("applied", self.u16()),
         )
-        return Evidence(first, second, *clash, self.chain())
+        return Evidence(first, second, *clash, self.maybe(self.committee))
 
     def submission(self):
         return self.choice(
@@ -367,9 +367,13 @@ def delivery_id(certificate, e):
     return tagged("delivery", certificate_bytes(certificate) + span + listed(e.left) + listed(e.right))
 
 
-def same_height_submission(first, second):
-    """Evidence against the committee of genesis."""
-    return b"\3\1" + certificate_bytes(first) + b"\1" + certificate_bytes(second) + b"\0" + optional(None) + listed([])
+def committee_bytes(committee):
+    return listed(m.key + m.batch_key + m.possession + m.identity for m in committee)
+
+
+def same_height_submission(first, second, committee):
+    certificates = b"\1" + certificate_bytes(first) + b"\1" + certificate_bytes(second)
+    return b"\3" + certificates + b"\0" + optional(committee_bytes(committee))
 
 
 def addressed(order):

@@ -140,6 +140,11 @@ class History:
         later += [chain.recovery.order.committee for chain in chains if chain.recovery]
         return {committee_digest(committee): committee for committee in (self.genesis.committee, *later)}
 
+    def terms(self):
+        """The source, era, epoch and committee of every final header."""
+        headers = ((ledger, block.finality.header) for ledger, chain in self.chains.items() for block in chain)
+        return {(ledger, header.era, header.epoch, header.committee) for ledger, header in headers}
+
     def evidence(self):
         return [(a.ledger, read("evidence", data)) for a in self.at_rest("Evidence") for data in a.reply.evidence]
 

@@ -168,7 +168,7 @@ class Fork(Play):
                 certificate = forgery.certify(false, keys, len(keys), seats)
                 await offer(link.peer, self.network.record, "replaced committee", certificate, excerpt)
             twins = (forgery.certify(c, keys, len(keys), seats) for c in (past, past._replace(block=bytes(32))))
-            await link.ask("Relay", submission=same_height_submission(*twins))
+            await link.ask("Relay", submission=same_height_submission(*twins, self.network.genesis.committee))
 
     async def recover(self, traitors):
         net, plan = self.network, self.network.folder / "plan.toml"

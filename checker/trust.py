@@ -10,7 +10,19 @@ from blspy import G1Element, G2Element, PopSchemeMPL
 from nacl.exceptions import CryptoError
 from nacl.signing import VerifyKey
 
-from .formats import Certificate, Finality, Vote, blob, bodies, checkpoint_bytes, checkpoint_of, digest, listed, tagged
+from .formats import (
+    Certificate,
+    Finality,
+    Vote,
+    blob,
+    bodies,
+    checkpoint_bytes,
+    checkpoint_of,
+    committee_bytes,
+    digest,
+    listed,
+    tagged,
+)
 
 POSSESSION = b"BLS_POP_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_"
 FIELD = 0x1A0111EA397FE69A4B1BA7B6434BACD764774B84F38512BF6730D2A0F6B0F6241EABFFFEB153FFFFB9FEFFFFFFFFAAAB
@@ -110,8 +122,7 @@ def check_finality(finality, genesis):
 
 @cache
 def committee_digest(committee):
-    members = (m.key + m.batch_key + m.possession + m.identity for m in committee)
-    return tagged("committee", listed(members))
+    return tagged("committee", committee_bytes(committee))
 
 
 point = cache(G1Element.from_bytes)
@@ -231,8 +242,11 @@ def check_clash(evidence, a, b):
         check_prefix(size, root, checkpoint.outbound[lane], proof)
 
 
-def guilty(evidence, genesis):
-    """The keys that evidence convicts: validators' or, for two finality proofs, replicas'. A dispute has none."""
+def guilty(evidence, genesis, terms):
+    """The keys that evidence convicts: validators' or, for two finality proofs, replicas'. A dispute has none.
+
+    `terms` holds the source, era, epoch and committee of every final header.
+    """
     both = evidence.first, evidence.second
     a, b = map(checkpoint_of, both)
     require(a.network == b.network == genesis.network and (a.source, a.era) == (b.source, b.era), "no clash")
@@ -241,11 +255,12 @@ def guilty(evidence, genesis):
     check_clash(evidence, a, b)
     replicas = [check_finality(proof, genesis) for proof in both if isinstance(proof, Finality)]
     if len(replicas) == 2:
-        require(not any(evidence.chain), "a needless chain")
+        require(evidence.committee is None, "a needless committee")
         return {genesis.ledgers[a.source].replicas[index] for index in set.intersection(*replicas)}
-    era, epoch, committee = follow(evidence.chain, a.source, genesis)
+    committee = evidence.committee or ()
     signed = [proof for proof in both if not isinstance(proof, Finality)]
-    require(all(proof.checkpoint.epoch == epoch for proof in signed) and a.era == era, "another epoch than the chain's")
+    claimed = {(a.source, a.era, proof.checkpoint.epoch, committee_digest(committee)) for proof in signed}
+    require(len(claimed) == 1 and claimed <= terms, "a committee that did not sit in that epoch")
     seats = frozenset.intersection(*(check_signers(proof, committee) for proof in signed))
     if replicas:
         require(isinstance(signed[0], Certificate), "a vote against a finality proof")

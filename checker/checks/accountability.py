@@ -1,5 +1,7 @@
 """Who signed what, who is blamed for it, and what follows."""
 
+from functools import partial
+
 from .. import trust
 from ..formats import Adoption, Applied, Certificate, Frozen, checkpoint_of, read
 
@@ -8,21 +10,20 @@ def conflicting_certificates_name_the_guilty(history, tally):
     """The checker only hands in a delivery. The network has to find the conflict, and make the evidence."""
     seats = len(history.genesis.committee)
     needed, evidence = 2 * trust.quorum(seats) - seats, history.evidence()
+    guilty = partial(trust.guilty, genesis=history.genesis, terms=history.terms())
     for source in sorted({read("checkpoint", forged).source for forged in history.forged}):
         for ledger in history.ledgers:
             about = [e for held, e in evidence if held == ledger and checkpoint_of(e.first).source == source]
-            named = max(
-                (len(tally.verify("evidence", trust.guilty, e, history.genesis) or ()) for e in about), default=0
-            )
+            named = max((len(tally.verify("evidence", guilty, e) or ()) for e in about), default=0)
             tally.expect(named >= needed, f"ledger {ledger} names", named, "for the forgery of source", source)
         pairs = any(isinstance(e.first, Certificate) and isinstance(e.second, Certificate) for e in about)
         tally.figures += f"source {source}: {named} named, by {'two certificates' if pairs else 'a finality proof'}. "
 
 
 def evidence_is_valid_and_spares_the_honest(history, tally):
-    named = set()
+    named, terms = set(), history.terms()
     for ledger, evidence in history.evidence():
-        guilty = tally.verify(f"evidence on ledger {ledger}", trust.guilty, evidence, history.genesis) or set()
+        guilty = tally.verify(f"evidence on ledger {ledger}", trust.guilty, evidence, history.genesis, terms) or set()
         tally.expect(guilty <= history.stolen, "evidence on ledger", ledger, "names an honest key")
         named |= guilty
     # Of each four impostors, one equivocates. A small run may be too slow to hear them all.

@@ -16,6 +16,7 @@ from tidewater import (
     Message,
     MessageId,
     MessageProof,
+    OfflineEvidence,
     OutcomeProof,
     Refusal,
     decode,
@@ -156,7 +157,7 @@ def test_limit_orders_get_the_references_verdict(case: Any) -> None:
 @each_case_of("evidence")
 def test_evidence_names_whom_the_reference_names(case: Any) -> None:
     def verify(data: bytes) -> object:
-        found = decode(Evidence, data).verify(GENESIS)
+        found = decode(OfflineEvidence, data).verify(GENESIS)
         guilty = {key: list(getattr(found, key)) for key in ("seats", "names", "replicas")}
         return {"offence": found.offence, "freezes": found.freezes, **guilty}
 

@@ -47,6 +47,18 @@ fn a_forgery_that_was_accepted_while_no_relayer_watched_is_found_afterwards() {
     );
 }
 
+/// A power loss can leave any file that was not synced empty.
+#[test]
+fn a_relayer_that_holds_no_evidence_has_no_file_for_a_power_loss_to_damage() {
+    let desk = Desk::new();
+    let _up = desk.up("--ledgers 2 --validators 4 --relayers 1 --accounts 200");
+    desk.send("transfer --from 0/0 --to 1/0 --amount 1");
+    desk.awaits("status 0/1/0", "/acknowledged", true);
+    desk.run("nodes stop relayer/0");
+    let files = fs::read_dir(desk.host().data(NodeName::Relayer(0))).expect("its folder");
+    assert_eq!(Vec::from_iter(files.flatten().map(|it| it.file_name())), [""; 0]);
+}
+
 #[test]
 fn relayers_that_divide_the_sources_each_carry_only_their_own() {
     let desk = Desk::new();

@@ -14,7 +14,7 @@ use tidewater_proof::{
     ConsistencyProof, Era, Excerpt, Header, Height, Lane, LedgerId, MemoryTree, Resumption,
     Sequence, Submission, TreeHead,
 };
-use tidewater_wire::{Destination, Source, Unanswered};
+use tidewater_wire::{Source, Unanswered};
 
 use crate::{Client, Error, FinalBlock, stand_in::StandIn};
 

@@ -9,7 +9,7 @@
 //! - [`Roster`] knows how far one source has handed over.
 //!
 //! The shells act: [`run`] is a validator's process, and [`follow`] gives anybody the committee's
-//! certificates. [`request_aggregate`] makes one with BLS votes. A [`Sentry`] proves that a source has forked.
+//! certificates. [`request_aggregate`] makes one with BLS votes.
 //! A [`ProposalFile`] carries a change of members from one operator to the next, and a
 //! [`ProposalInbox`] from an operator to its validator.
 
@@ -26,7 +26,6 @@ mod roster;
 mod rotation;
 mod rotation_client;
 mod rotation_file;
-mod sentry;
 mod signer;
 mod source_aggregator;
 mod timing;
@@ -49,7 +48,6 @@ pub use rotation::{
     Rotation, Synced, TrustAnchor,
 };
 pub use rotation_client::{ask_for_change, largest_proposal};
-pub use sentry::Sentry;
 pub use signer::{Batch, Signer, Withheld};
 pub use source_aggregator::SourceAggregator;
 pub use timing::{TIMERS, Timers};

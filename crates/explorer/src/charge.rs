@@ -4,7 +4,7 @@ use serde::Serialize;
 use tidewater_committee::Roster;
 use tidewater_proof::{
     Attestation, Bytes, Conviction, Culprit, Digest, Encode, Evidence, Genesis, LedgerId, Offence,
-    Refusal,
+    OfflineEvidence, Refusal,
 };
 use tidewater_wire::NodeName;
 use utoipa::ToSchema;
@@ -40,7 +40,7 @@ pub struct Charge {
     /// The ledgers that have it on record.
     #[schema(value_type = Vec<u16>)]
     pub held_by: Vec<LedgerId>,
-    /// The `Evidence`, in hex.
+    /// The `OfflineEvidence`, in hex.
     #[serde(with = "hex")]
     #[schema(value_type = String)]
     pub evidence: Bytes,
@@ -58,8 +58,9 @@ pub struct Guilty {
 }
 
 impl Charge {
-    /// Verifies `evidence`.
-    pub fn new(evidence: &Evidence, genesis: &Genesis) -> Result<Self, Refusal> {
+    /// Verifies the evidence and its chain.
+    pub fn new(offline: &OfflineEvidence, genesis: &Genesis) -> Result<Self, Refusal> {
+        let evidence = &offline.follow(genesis)?;
         let conviction = evidence.verify(genesis)?;
         let source = conviction.source();
         let validator = |it: &Culprit| Guilty { name: it.name.clone(), key: it.key.to_string() };
@@ -80,7 +81,7 @@ impl Charge {
             replicas: replicas.collect(),
             freezes: conviction.freezes(),
             held_by: Vec::new(),
-            evidence: evidence.to_bytes(),
+            evidence: offline.to_bytes(),
             conviction,
         })
     }

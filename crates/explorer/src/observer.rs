@@ -15,8 +15,13 @@ use tidewater_wire::{Destination, Dialer, InboundLane, Network};
 use tokio::time::timeout;
 
 use crate::{
-    Health, Limits, chain::Chain, conditions::Conditions, evidence::Record, history::History,
-    recent::Recent, roll::Roll,
+    Health, Limits,
+    chain::Chain,
+    conditions::Conditions,
+    evidence::{Record, Verified},
+    history::History,
+    recent::Recent,
+    roll::Roll,
 };
 
 /// A ledger with no block for this long has stalled, and a validator this far behind is no help.
@@ -38,6 +43,7 @@ pub struct Observer {
     pub(crate) health: Recent<Arc<Health>>,
     pub(crate) limits: Recent<Arc<Limits>>,
     pub(crate) evidence: Recent<Result<Arc<Record>, Error>>,
+    pub(crate) verified: Verified,
     pub(crate) history: History,
 }
 
@@ -95,6 +101,7 @@ impl Observer {
             health: Recent::lasting(HEALTH_LASTS),
             limits: Recent::lasting(HEALTH_LASTS),
             evidence: Recent::lasting(EVIDENCE_LASTS),
+            verified: Verified::default(),
             history: History::default(),
         }
     }

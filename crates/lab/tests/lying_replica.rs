@@ -72,6 +72,7 @@ answering_only_checkpoints! {
     claim(pb::ClaimRequest) -> pb::ClaimReply;
     evidence(pb::EvidenceRequest) -> pb::EvidenceReply;
     trusted_certificates(pb::TrustedCertificatesRequest) -> pb::TrustedCertificatesReply;
+    chain_link(pb::ChainLinkRequest) -> pb::ChainLinkReply;
 }
 
 #[tokio::test]

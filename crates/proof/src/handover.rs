@@ -8,9 +8,6 @@ use crate::{
     canonical,
 };
 
-/// The most handovers that one proof or piece of evidence may carry.
-pub const MAX_HANDOVERS: usize = 4096;
-
 /// A claim that `next` answers for a source from the following height on.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Handover {
@@ -69,7 +66,7 @@ pub struct Chain {
     pub handovers: Vec<Handover>,
 }
 
-canonical!(struct Chain { recovery, handovers <= MAX_HANDOVERS });
+canonical!(struct Chain { recovery, handovers });
 
 impl Chain {
     /// The chain to the founding committee.
@@ -79,6 +76,19 @@ impl Chain {
     pub fn committees(&self) -> impl Iterator<Item = &Committee> {
         let recovered = self.recovery.iter().map(|proof| &proof.recovery.committee);
         recovered.chain(self.handovers.iter().map(|handover| &handover.next))
+    }
+
+    /// The era and epoch in which it begins.
+    pub fn start(&self) -> (Era, Epoch) {
+        self.recovery
+            .as_ref()
+            .map_or_else(Default::default, |it| (it.recovery.era, it.recovery.epoch))
+    }
+
+    /// The handover that ends `epoch` of `era`.
+    pub fn ending(&self, era: Era, epoch: Epoch) -> Option<&Handover> {
+        let index = epoch.0.checked_sub(self.start().1.0).filter(|_| era == self.start().0)?;
+        self.handovers.get(usize::try_from(index).ok()?)
     }
 
     /// The part of this chain that leads to the committee of `checkpoint`. Here the handovers may be

@@ -57,10 +57,12 @@ pub use committee_change::{ApprovedProposal, CommitteeChange, Proposal, QuorumSi
 pub use delivery::{Delivery, Excerpt, Proven};
 pub use digest::Digest;
 pub use ed25519::{Signature, SigningKey, VerifyingKey, verify_batch};
-pub use evidence::{Attestation, Clash, Conviction, Culprit, Evidence, Offence, Prefix};
+pub use evidence::{
+    Attestation, Clash, Conviction, Culprit, Evidence, Offence, OfflineEvidence, Prefix,
+};
 pub use finality::{Final, Finality, Header};
 pub use genesis::{Genesis, LedgerKeys, MAX_LEDGERS};
-pub use handover::{Chain, Handover, MAX_HANDOVERS};
+pub use handover::{Chain, Handover};
 pub use ids::{Epoch, Era, Height, Lane, LedgerId, MessageId, NetworkId, Seat, Sequence};
 pub use inclusion::InclusionProver;
 pub use light_client::{Admission, CertifiedPrefix, LightClient};

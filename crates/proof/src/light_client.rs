@@ -9,8 +9,8 @@ use core::ops::Range;
 
 use crate::{
     Adoption, Certificate, Certified, Chain, Checkpoint, Committee, ConsistencyProof, Conviction,
-    Digest, Epoch, Era, Genesis, Handover, Lane, MessageId, Proven, RecoveryProof, Refusal,
-    Sequence, Term, TreeHead, canonical,
+    Digest, Epoch, Era, Evidence, Genesis, Handover, Lane, MessageId, Offence, Proven,
+    RecoveryProof, Refusal, Sequence, Term, TreeHead, canonical,
 };
 
 /// Where a run of messages stands against the cursor.
@@ -48,7 +48,7 @@ pub struct LightClient {
     term: Term,
     /// The term before, whose handover's checkpoint is still good for deliveries.
     outgoing: Option<Term>,
-    chain: Chain,
+    chain: Arc<Chain>,
     /// The tree of the messages before the cursor.
     applied: TreeHead,
     last_applied: Option<Arc<CertifiedPrefix>>,
@@ -77,7 +77,7 @@ impl LightClient {
             lane,
             term: Term::first(genesis, lane.source),
             outgoing: None,
-            chain: Chain::EMPTY,
+            chain: Arc::default(),
             applied: TreeHead::empty(),
             last_applied: None,
             reopened: Arc::default(),
@@ -116,15 +116,16 @@ impl LightClient {
         self.last_acknowledgement.as_deref()
     }
 
-    /// The certificates that this state rests on, for a monitor: the two that it keeps, and those of
-    /// the `handovers` of this era, counted from the first.
+    /// The certificates that this state rests on, for a monitor: the two that it keeps, that of its
+    /// last handover, and then those of the `handovers` of this era, counted from the first.
     pub fn trusted_certificates(
         &self,
         handovers: Range<usize>,
     ) -> impl Iterator<Item = &Certificate> {
-        let followed = self.chain.handovers.iter().take(handovers.end).skip(handovers.start);
         let kept = [self.last_applied().map(|it| &it.certificate), self.last_acknowledgement()];
-        followed.map(|handover| &handover.certificate).chain(kept.into_iter().flatten())
+        let page = self.chain.handovers.iter().take(handovers.end).skip(handovers.start);
+        let followed = self.chain.handovers.last().into_iter().chain(page);
+        kept.into_iter().flatten().chain(followed.map(|handover| &handover.certificate))
     }
 
     /// Whether this very message was applied before an adoption moved the cursor back over it.
@@ -269,23 +270,43 @@ impl LightClient {
         self.check_thawed()?;
         let next = self.term.follow(handover)?;
         self.outgoing = Some(core::mem::replace(&mut self.term, next));
-        self.chain.handovers.push(handover.clone());
+        Arc::make_mut(&mut self.chain).handovers.push(handover.clone());
         Ok(())
     }
 
-    /// Whether [`freeze`](Self::freeze) would stop the lane now. Only evidence from the client's
-    /// own era can, so a replaced committee cannot, nor any successors that it makes up.
-    pub fn would_freeze(&self, conviction: &Conviction) -> bool {
-        !self.frozen
-            && conviction.freezes()
-            && conviction.network() == self.term.network()
-            && conviction.source() == self.lane.source
-            && conviction.era() == self.era()
+    /// Whether `evidence` is worth verifying. No cryptography.
+    ///
+    /// Anybody can invent a committee, so evidence against validators counts only if this client has
+    /// followed them in its own era. Against those of an earlier era it has no effect.
+    pub fn check_evidence(&self, evidence: &Evidence) -> Result<bool, Refusal> {
+        let Checkpoint { source, era, epoch, committee, .. } = evidence.subject();
+        if source != self.lane.source {
+            Err(Refusal::WrongLedger { found: source, expected: self.lane.source })
+        } else if evidence.is_fork() || self.has_followed(era, epoch, committee) {
+            Ok(true)
+        } else if era < self.era() {
+            Ok(false)
+        } else {
+            Err(Refusal::UnknownCommittee { era, epoch })
+        }
     }
 
-    /// Stops the lane if `conviction` calls for it, and says whether it did.
+    fn has_followed(&self, era: Era, epoch: Epoch, committee: Digest) -> bool {
+        let ending = self.chain.ending(era, epoch);
+        ending.is_some_and(|it| it.certificate.checkpoint.committee == committee)
+            || (era, epoch, committee) == (self.era(), self.epoch(), self.committee().digest())
+    }
+
+    /// Stops the lane if `conviction` calls for it, and says whether it did. Only a fork of the
+    /// client's own era can, or a committee that it has followed in that era.
     pub fn freeze(&mut self, conviction: &Conviction) -> bool {
-        let freezes = self.would_freeze(conviction);
+        let (era, epoch) = (conviction.era(), conviction.epoch());
+        let freezes = !self.frozen
+            && conviction.freezes()
+            && conviction.network() == self.term.network()
+            && (conviction.source(), era) == (self.lane.source, self.era())
+            && (conviction.offence() == Offence::Fork
+                || self.has_followed(era, epoch, conviction.committee()));
         self.frozen |= freezes;
         freezes
     }
@@ -326,7 +347,7 @@ impl LightClient {
         }
         (self.applied, self.listed) = (resumption.from, None);
         (self.last_applied, self.last_acknowledgement) = (None, None);
-        self.chain = adoption.proof.clone().into();
+        self.chain = Arc::new(adoption.proof.clone().into());
         (self.term, self.outgoing, self.frozen) = (term, None, false);
         Ok(())
     }

@@ -68,6 +68,8 @@ pub enum Refusal {
     EpochOver { found: Epoch, current: Epoch },
     #[error("not yet: epoch {found} needs the handover of epoch {current} first")]
     EpochAhead { found: Epoch, current: Epoch },
+    #[error("not yet: this ledger has not followed that committee, of era {era} and epoch {epoch}")]
+    UnknownCommittee { era: Era, epoch: Epoch },
     #[error("not yet: the certificate's time is {found_ms} ms, and this ledger's is {now_ms} ms")]
     TimeAhead { found_ms: u64, now_ms: u64 },
     #[error("height {found} is not above the handover at {handover}")]
@@ -120,6 +122,7 @@ impl Refusal {
             self,
             Self::EpochOver { .. }
                 | Self::EpochAhead { .. }
+                | Self::UnknownCommittee { .. }
                 | Self::TimeAhead { .. }
                 | Self::Frozen { .. }
                 | Self::AwaitsAdoption { .. }

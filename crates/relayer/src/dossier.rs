@@ -1,6 +1,7 @@
 //! The evidence that a relayer holds. It takes a piece only if that proves something new, so that
 //! a validator who lies at every height fills neither this disk nor the ledgers' blocks.
-//! Assumes that each conviction is the verdict on the evidence that comes with it.
+//! Assumes that each conviction is the verdict on the evidence that comes with it, and that the
+//! source has had the accused committee. Each source has budgets of its own.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,12 +28,10 @@ pub struct Dossier {
 impl Dossier {
     /// Takes `evidence` if it proves something new and fits. Says whether it did.
     pub fn file(&mut self, evidence: &Evidence, conviction: &Conviction) -> bool {
-        // No ledger would take a larger piece, so it must not make a smaller one look redundant.
-        let size = evidence.to_bytes().len();
-        let is_new = conviction.findings().any(|finding| !self.findings.contains(&finding));
-        if size >= MAX_SUBMISSION_BYTES || !is_new {
+        if conviction.findings().all(|finding| self.findings.contains(&finding)) {
             return false;
         }
+        let size = evidence.to_bytes().len();
         let kind = |it: &Conviction| (it.source(), it.offence(), it.era());
         let is_first = self.pieces.iter().all(|(_, it)| kind(it) != kind(conviction));
         let budget = (conviction.source(), conviction.offence(), is_first);

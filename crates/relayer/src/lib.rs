@@ -16,5 +16,5 @@ mod timing;
 
 pub use courier::{CHUNK_BYTES, Courier, Errand, Grant, Reading, TICK};
 pub use dossier::Dossier;
-pub use monitor::{EvidenceInputs, EvidenceRequest, Monitor};
+pub use monitor::{Detection, EvidenceInputs, EvidenceRequest, Monitor};
 pub use shell::{Config, Error, run};

@@ -58,12 +58,10 @@ pub struct Timers {
     pub idle_handover_poll: Duration,
     /// How often each monitor is polled.
     pub monitor_interval: Duration,
+    /// How often each source is asked for its newest header.
+    pub source_poll: Duration,
     /// How often each destination is asked what it relies on.
     pub destination_poll: Duration,
-    /// How often a scan of a destination's history writes down how far it has come.
-    pub scan_save_interval: Duration,
-    /// The pause after each block of such a scan, so that it does not compete with deliveries.
-    pub scan_pause: Duration,
 }
 
 /// Their values.
@@ -92,7 +90,6 @@ pub const TIMERS: Timers = Timers {
     handover_poll: Duration::from_millis(100),
     idle_handover_poll: Duration::from_secs(2),
     monitor_interval: Duration::from_millis(50),
+    source_poll: Duration::from_millis(500),
     destination_poll: Duration::from_secs(1),
-    scan_save_interval: Duration::from_secs(1),
-    scan_pause: Duration::from_millis(1),
 };

@@ -9,14 +9,13 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidewater_proof::{
-    Certified, Checkpoint, Clash, Committee, Digest, Encode, Epoch, Era, Evidence, Height,
-    LedgerId, Submission,
+    Certified, Checkpoint, Clash, Committee, Digest, Epoch, Era, Evidence, Height, LedgerId,
+    Submission,
 };
 use tokio::sync::Notify;
 
 use crate::candidate::Cached;
 use crate::node::Node;
-use crate::pool::limit;
 use crate::timing::TIMERS;
 
 const REMEMBERED: usize = 4096;
@@ -36,7 +35,7 @@ struct Memory {
     seen: BTreeMap<(Term, Height), (Certified, Committee)>,
     order: VecDeque<(Term, Height)>,
     /// The newest of each source that has not been made into evidence.
-    conflicts: BTreeMap<LedgerId, [Certified; 2]>,
+    conflicts: BTreeMap<LedgerId, ([Certified; 2], Committee)>,
 }
 
 impl Witness {
@@ -49,7 +48,7 @@ impl Witness {
         let (checkpoint, mut memory) = (certified.checkpoint(), self.memory.lock());
         if let Some((other, _)) = memory.contradicting(checkpoint) {
             let pair = [other.clone(), certified.clone()];
-            memory.conflicts.insert(checkpoint.source, pair);
+            memory.conflicts.insert(checkpoint.source, (pair, committee.clone()));
             return self.alarm.notify_one();
         }
         let place = (term(checkpoint), checkpoint.height);
@@ -63,8 +62,8 @@ impl Witness {
         }
     }
 
-    fn take_conflict(&self) -> Option<[Certified; 2]> {
-        self.memory.lock().conflicts.pop_first().map(|(_, pair)| pair)
+    fn take_conflict(&self) -> Option<([Certified; 2], Committee)> {
+        self.memory.lock().conflicts.pop_first().map(|(_, conflict)| conflict)
     }
 }
 
@@ -85,12 +84,13 @@ fn term(checkpoint: &Checkpoint) -> Term {
 /// Turns each conflict into evidence for a coming block.
 pub async fn testify(node: Arc<Node>) {
     loop {
-        let Some([a, b]) = node.certificates.witness.take_conflict() else {
+        let Some(([a, b], committee)) = node.certificates.witness.take_conflict() else {
             node.certificates.witness.alarm.notified().await;
             continue;
         };
         let its_node = node.clone();
-        let Some(evidence) = node.workers.run(move || accuse(&its_node, &a, &b)).await else {
+        let Some(evidence) = node.workers.run(move || accuse(&its_node, &a, &b, &committee)).await
+        else {
             continue;
         };
         tracing::warn!(id = %evidence.id(), source = %evidence.source(), "evidence: {}", evidence.clash);
@@ -103,12 +103,9 @@ pub async fn testify(node: Arc<Node>) {
 }
 
 /// The evidence, unless the books know as much already.
-fn accuse(node: &Node, a: &Certified, b: &Certified) -> Option<Evidence> {
+fn accuse(node: &Node, a: &Certified, b: &Certified, committee: &Committee) -> Option<Evidence> {
     let trust = node.books.read().trust().clone();
-    let chain = trust.light_client(a.checkpoint().source)?.chain();
-    let (evidence, _) = Evidence::find(node.genesis(), a, b, chain, &[])?;
+    let (evidence, _) = Evidence::find(node.genesis(), a, b, Some(committee), &[])?;
     let submission = Submission::Evidence(evidence.clone());
-    let fits = submission.to_bytes().len() <= limit::RARE_SIZE;
-    (fits && trust.wants(&submission, &mut Cached(&node.certificates)) == Ok(true))
-        .then_some(evidence)
+    (trust.wants(&submission, &mut Cached(&node.certificates)) == Ok(true)).then_some(evidence)
 }

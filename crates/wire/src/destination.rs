@@ -7,8 +7,7 @@ use std::ops::Range;
 use async_trait::async_trait;
 use futures::stream::BoxStream;
 use tidewater_proof::{
-    Certificate, Delivery, Epoch, Era, Evidence, Height, LedgerId, Pause, Sequence, Submission,
-    TreeHead,
+    Certificate, Chain, Delivery, Epoch, Era, Evidence, LedgerId, Pause, Sequence, Submission,
 };
 
 use crate::Unanswered;
@@ -57,44 +56,7 @@ pub enum Inbound {
     /// Bundles now go to another replica, which may lack those that are not yet applied.
     NewLeader,
     /// A certificate that some replica says it accepted. **Not verified**, and it may repeat.
-    Accepted {
-        /// The certificate.
-        certificate: Box<Certificate>,
-        /// The block that is said to hold it.
-        height: Height,
-    },
-    /// The certificates of the blocks up to this height have been told.
-    Reached {
-        /// A height that an honest replica has reached.
-        height: Height,
-        /// False if the destination was out of reach for some of the blocks since the last time.
-        unbroken: bool,
-    },
-}
-
-/// What a final block took on another ledger's committee's word.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Reliance {
-    /// It applied messages under this head of their lane.
-    Head {
-        /// The ledger that is said to have sent them.
-        source: LedgerId,
-        /// The height of its checkpoint.
-        certified: Height,
-        /// The lane's head in that checkpoint.
-        head: TreeHead,
-    },
-    /// It believed that so many of its own messages have been applied, and may prune them.
-    Count {
-        /// The ledger that is said to have applied them.
-        source: LedgerId,
-        /// The height of its checkpoint.
-        certified: Height,
-        /// The count in that checkpoint.
-        count: u64,
-    },
-    /// It followed a handover.
-    Handover,
+    Accepted(Box<Certificate>),
 }
 
 /// What became of a submission.
@@ -137,22 +99,25 @@ pub trait Destination: Send + Sync {
         size: u64,
     ) -> Result<Option<Range<Sequence>>, Unanswered>;
 
-    /// The evidence that the ledger has recorded, each piece verified.
+    /// The evidence that the ledger has recorded. **Not verified**: it is the ledger's word.
     async fn evidence(&self) -> Result<Vec<Evidence>, Unanswered>;
 
-    /// The certificates that the ledger relies on now. For each source these are the one under which
-    /// it last applied, that of its last acknowledgement, and one page of the handovers that it has
-    /// followed. `pages` says which, by source. **Not verified.**
-    async fn trusted_certificates(&self, pages: &[usize]) -> Result<Vec<Certificate>, Unanswered>;
+    /// The certificates that the ledger relies on now for the lane from `source`: the one under which
+    /// it last applied, that of its last acknowledgement, that of its last handover, and one `page`
+    /// of the handovers that it has followed. **Not verified**, and a few may be one replica's word.
+    async fn trusted_certificates(
+        &self,
+        source: LedgerId,
+        page: usize,
+    ) -> Result<Vec<Certificate>, Unanswered>;
 
-    /// What each block from a height on relied on, with no gap. It ends where the ledger has pruned:
-    /// at once, for a kind of ledger that keeps no history.
-    fn reliances(&self, _from: Height) -> BoxStream<'static, (Height, Vec<Reliance>)> {
-        Box::pin(futures::stream::empty())
-    }
-
-    /// The submissions in the final block at a height, whether or not they were valid.
-    async fn submissions(&self, _height: Height) -> Result<Vec<Submission>, Unanswered> {
-        Err(Unanswered::Pruned)
-    }
+    /// The one link by which the ledger came to know the committee of `epoch` in an `era` of `source`,
+    /// which may be itself. That is a handover, or what began the era if `epoch` is its first or an
+    /// earlier one. **Not verified**: it is the ledger's word.
+    async fn chain_link(
+        &self,
+        source: LedgerId,
+        era: Era,
+        epoch: Epoch,
+    ) -> Result<Option<Chain>, Unanswered>;
 }

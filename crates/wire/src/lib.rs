@@ -32,7 +32,6 @@ pub use codec::MAX_ITEMS;
 pub use credit::Credit;
 pub use destination::{
     Destination, HANDOVERS_PER_PAGE, Inbound, InboundLane, LARGE_DELIVERY, Recipients, Relayed,
-    Reliance,
 };
 pub use dialer::{Dialer, Proxy};
 pub use mesh::{Class, MAX_FRAME, Mesh, MeshInlet};

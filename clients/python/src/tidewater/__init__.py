@@ -4,7 +4,7 @@ from .client import Client, Outcome, reported_genesis
 from .delivery import Message, MessageId, MessageProof
 from .encoding import decode, encode
 from .errors import Displaced, Invalid, NonceTaken, NotSent, Undecided, Unreplaced
-from .evidence import Conviction, Evidence
+from .evidence import Conviction, Evidence, OfflineEvidence
 from .finality import Finality
 from .gateway import NotYet, Problem, TooOld
 from .genesis import Genesis
@@ -35,6 +35,7 @@ __all__ = [
     "NotSent",
     "NotYet",
     "Notice",
+    "OfflineEvidence",
     "Order",
     "Outcome",
     "OutcomeProof",

@@ -17,7 +17,7 @@ from .body import Body
 from .delivery import Message, MessageId
 from .encoding import decode, encode
 from .errors import Displaced, Invalid, NonceTaken, NotSent, Undecided, Unreplaced
-from .evidence import Conviction, Evidence
+from .evidence import Conviction, OfflineEvidence
 from .gateway import Gateway, Problem, TooOld, hexadecimal
 from .genesis import Genesis
 from .keys import Key
@@ -213,7 +213,7 @@ class Client:
 
     def convictions(self) -> Iterator[Conviction]:
         for item in self._gateway.pages("/v1/evidence"):
-            yield decode(Evidence, hexadecimal(item, "evidence")).verify(self.genesis)
+            yield decode(OfflineEvidence, hexadecimal(item, "evidence")).verify(self.genesis)
 
     def faucet(self, ledger: int, key: Key) -> Account:
         """A funded account on a local network. Its number is the gateway's word."""

@@ -1,6 +1,7 @@
 """Section 8: two attestations that cannot both be honest, and whom they name.
 
-Needs only genesis. Only a key's own two signatures name it.
+Only a key's own two signatures name it. `OfflineEvidence` needs only genesis. `Evidence` is for a
+light client, which knows whether it has followed the committee.
 """
 
 from dataclasses import dataclass
@@ -9,7 +10,7 @@ from typing import Literal
 from .checkpoint import Certificate, Checkpoint, Vote
 from .encoding import U16, U64, Digest
 from .finality import Finality
-from .genesis import Genesis, faulty
+from .genesis import Committee, Genesis, faulty
 from .handover import EMPTY, Chain, Term
 from .refusal import Refusal, require
 from .tree import Consistency, TreeHead, verify_consistency
@@ -106,7 +107,7 @@ class Conviction:
 
 
 @dataclass(frozen=True)
-class Evidence:
+class _Accusation:
     first: Vote | Certificate | Finality
     second: Vote | Certificate | Finality
     clash: (
@@ -118,9 +119,14 @@ class Evidence:
         | EpochsDisagree
         | AppliedFell
     )
-    chain: Chain
 
-    def verify(self, genesis: Genesis) -> Conviction:
+    @property
+    def subject(self) -> Checkpoint | None:
+        """The first checkpoint that validators signed. A fork has none."""
+        both = self.first, self.second
+        return next((it.checkpoint for it in both if not isinstance(it, Finality)), None)
+
+    def _verify_clash(self, genesis: Genesis) -> None:
         a, b = self.first.checkpoint, self.second.checkpoint
         genesis.verify_network(a.network)
         genesis.verify_lane_count(
@@ -129,22 +135,23 @@ class Evidence:
         require((a.network, a.source) == (b.network, b.source), "NoClash", "two sources")
         require(a.era == b.era, "NoClash", "two eras")
         require(self.clash.holds(a, b), "NoClash", type(self.clash).__name__)
-
-        if isinstance(self.first, Finality) and isinstance(self.second, Finality):
-            require(self.chain == EMPTY, "Malformed", "replicas have no handovers")
-            replicas = self.first.verify(genesis) & self.second.verify(genesis)
-            return Conviction(a.source, "fork", replicas=tuple(sorted(replicas)), era=a.era)
-
-        both = self.first, self.second
-        signed = [it for it in both if not isinstance(it, Finality)]
+        signed = [it for it in (self.first, self.second) if not isinstance(it, Finality)]
         terms = {(it.checkpoint.epoch, it.checkpoint.committee) for it in signed}
-        require(len(terms) == 1, "NoClash", "two committees")
+        require(len(terms) <= 1, "NoClash", "two committees")
         lone_vote = len(signed) == 1 and isinstance(signed[0], Vote)
         require(not lone_vote, "NoClash", "a vote against a finality proof")
-        term = Term.reached(genesis, a.source, self.chain)
-        require(term.era == a.era, "Malformed", f"a chain of era {term.era}")
-        require(term.epoch == signed[0].checkpoint.epoch, "Malformed", f"a chain to {term.epoch}")
-        seats = tuple(sorted(set.intersection(*(it.verify(term.committee) for it in signed))))
+
+    def _convict(self, genesis: Genesis, committee: Committee | None) -> Conviction:
+        a, both = self.first.checkpoint, (self.first, self.second)
+        if isinstance(self.first, Finality) and isinstance(self.second, Finality):
+            require(committee is None, "Malformed", "replicas have no committee")
+            replicas = self.first.verify(genesis) & self.second.verify(genesis)
+            return Conviction(a.source, "fork", replicas=tuple(sorted(replicas)), era=a.era)
+        if committee is None:
+            raise Refusal("Malformed", "no committee")
+
+        signed = [it for it in both if not isinstance(it, Finality)]
+        seats = tuple(sorted(set.intersection(*(it.verify(committee) for it in signed))))
         for finality in both:
             if isinstance(finality, Finality):
                 finality.verify(genesis)
@@ -153,8 +160,37 @@ class Evidence:
         require(len(seats) > 0, "NoCulprit", "nobody signed both")
         return Conviction(
             a.source,
-            "guilty-committee" if len(seats) > faulty(len(term.committee)) else "equivocation",
+            "guilty-committee" if len(seats) > faulty(len(committee)) else "equivocation",
             seats=seats,
-            names=tuple(genesis.name_of(term.committee.members[seat]) for seat in seats),
+            names=tuple(genesis.name_of(committee.members[seat]) for seat in seats),
             era=a.era,
         )
+
+
+@dataclass(frozen=True)
+class Evidence(_Accusation):
+    """What a ledger takes and keeps. Anybody can invent a committee: see `LightClient.hear`."""
+
+    committee: Committee | None
+
+    def verify_signatures(self, genesis: Genesis) -> Conviction:
+        """Does not show that the committee ever answered for the source."""
+        self._verify_clash(genesis)
+        return self._convict(genesis, self.committee)
+
+
+@dataclass(frozen=True)
+class OfflineEvidence(_Accusation):
+    """What `tidewater evidence export` writes, and the gateway lists."""
+
+    chain: Chain
+
+    def verify(self, genesis: Genesis) -> Conviction:
+        self._verify_clash(genesis)
+        if (subject := self.subject) is None:
+            require(self.chain == EMPTY, "Malformed", "replicas have no handovers")
+            return self._convict(genesis, None)
+        term = Term.reached(genesis, subject.source, self.chain)
+        require(term.era == subject.era, "Malformed", f"a chain of era {term.era}")
+        require(term.epoch == subject.epoch, "Malformed", f"a chain to {term.epoch}")
+        return self._convict(genesis, term.committee)

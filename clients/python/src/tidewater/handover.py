@@ -66,7 +66,7 @@ class Chain:
     """With a recovery, whatever the chain leads to rests on the word of the source's governors."""
 
     recovery: RecoveryProof | None = None
-    handovers: Annotated[tuple[Handover, ...], AtMost(4096)] = ()
+    handovers: Annotated[tuple[Handover, ...], AtMost()] = ()
 
 
 def verify_seatable(committee: Committee, genesis: Genesis) -> None:

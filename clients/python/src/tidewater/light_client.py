@@ -68,6 +68,7 @@ class LightClient:
         self.newest_era = 0
         self._listed: int | None = None
         self._reopened = set[bytes]()
+        self._ended = set[tuple[int, int, bytes]]()
         self._outgoing: tuple[Term, Handover] | None = None
 
     @property
@@ -108,11 +109,21 @@ class LightClient:
     def follow(self, handover: Handover) -> None:
         self._verify_open()
         self._outgoing, self.term = (self.term, handover), self.term.follow(handover)
+        last = handover.certificate.checkpoint
+        self._ended.add((last.era, last.epoch, last.committee))
 
     def hear(self, evidence: Evidence) -> None:
-        found = evidence.verify(self.term.genesis)
-        current = found.source == self.term.source and found.era == self.term.era
-        self.frozen |= current and found.freezes
+        """Judges evidence against validators only if this client has followed them in its era."""
+        source, subject = evidence.first.checkpoint.source, evidence.subject
+        require(source == self.term.source, "WrongLedger", source)
+        if subject and subject.era < self.term.era:
+            return
+        if subject:
+            current = self.term.era, self.term.epoch, self.term.committee.digest()
+            claimed = subject.era, subject.epoch, subject.committee
+            require(claimed in {current, *self._ended}, "UnknownCommittee", subject.epoch)
+        found = evidence.verify_signatures(self.term.genesis)
+        self.frozen |= found.era == self.term.era and found.freezes
 
     def end_era(self, proof: RecoveryProof) -> None:
         """The source has begun a later era, so no certificate counts until an adoption."""

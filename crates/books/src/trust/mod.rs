@@ -7,18 +7,15 @@ mod tenure;
 use std::sync::Arc;
 
 use tidewater_proof::{
-    Addresses, Admission, Adoption, Attestation, Certificate, Certified, Committee, Delivery,
-    Encode, Epoch, Era, Evidence, Handover, Header, Lane, LedgerId, LightClient, Malformed,
-    Offence, Proven, Reader, Refusal, Sequence, Submission,
+    Addresses, Admission, Adoption, Attestation, Certificate, Certified, Chain, Checkpoint,
+    Committee, Delivery, Encode, Epoch, Era, Evidence, Handover, Header, Lane, LedgerId,
+    LightClient, Malformed, Offence, Proven, Reader, Refusal, Sequence, Submission,
 };
 
 use crate::{Applied, Block, Charter, Entry, Verifier};
 use evidence_log::EvidenceLog;
 use tenure::Tenure;
 pub use tenure::{Ending, EraStart, ScheduledRecovery};
-
-/// Beyond the committees that a ledger knows, evidence may hold so many times the founders' keys.
-const UNKNOWN_COMMITTEES: usize = 4;
 
 /// The part of the books that judges submissions. Cloning is cheap.
 #[derive(Clone)]
@@ -141,10 +138,24 @@ impl Trust {
     pub fn would_freeze_if_valid(&self, evidence: &Evidence) -> bool {
         let Some(client) = self.light_client(evidence.source()) else { return false };
         let is_vote = |it: &Attestation| matches!(it, Attestation::Vote(_));
-        let mut known = client.chain().committees();
         !(client.is_frozen() || is_vote(&evidence.first) || is_vote(&evidence.second))
             && evidence.first.checkpoint().era == client.era()
-            && evidence.chain.committees().all(|claimed| known.next() == Some(claimed))
+            && client.check_evidence(evidence) == Ok(true)
+    }
+
+    /// The one link that seated the committee of `epoch` in an `era` of `source`: the handover before
+    /// it, or the era's recovery if it is the first epoch or an earlier one. Of another ledger, only
+    /// the era that this one has adopted is known.
+    pub fn chain_link(&self, source: LedgerId, era: Era, epoch: Epoch) -> Option<Chain> {
+        let before = Epoch(epoch.0.wrapping_sub(1));
+        let (recovery, handover) = match self.light_client(source).map(LightClient::chain) {
+            Some(chain) => (chain.recovery.clone(), chain.ending(era, before).cloned()),
+            None if source != self.charter.ledger => return None,
+            None => (self.tenure.recovery(era), self.tenure.handover(era, before)),
+        };
+        let start = Chain { recovery, handovers: Vec::new() };
+        let is_first = start.start().0 == era && epoch <= start.start().1;
+        handover.map(|it| vec![it].into()).or(is_first.then_some(start))
     }
 
     /// Acts on all but a delivery, which it only checks. Says whether there was anything to do.
@@ -257,17 +268,19 @@ impl Trust {
             return Ok(true);
         }
         entries.push(Entry::Followed { source, epoch: client.epoch() });
-        // Evidence about the new era may have come before its adoption.
+        // A fork of the new era may have come before its adoption.
         let (client, era) = (&mut self.clients[source.index()], adoption.proof.recovery.era);
         let mut recorded = (self.evidence_log.evidence.iter())
-            .filter(|it| it.source() == source && it.first.checkpoint().era == era)
+            .filter(|it| it.is_fork() && it.source() == source && it.first.checkpoint().era == era)
             .filter_map(|evidence| evidence.verify(&charter.genesis).ok());
         entries.extend(recorded.any(|it| client.freeze(&it)).then_some(Entry::Frozen { source }));
         Ok(true)
     }
 
     fn convict(&mut self, evidence: &Evidence, entries: &mut Vec<Entry>) -> Result<bool, Refusal> {
-        self.check_cost(evidence)?;
+        if !self.check_evidence(evidence)? {
+            return Ok(false);
+        }
         let conviction = evidence.verify(&self.charter.genesis)?;
         let source = conviction.source();
         let froze = self.client(source).is_ok_and(|client| client.freeze(&conviction));
@@ -286,24 +299,16 @@ impl Trust {
         Ok(filed || froze || disgraced)
     }
 
-    /// Refuses, with no cryptography, a chain that goes far beyond the one that this ledger knows.
-    /// Each key costs a pairing, and governors or a guilty quorum can invent any number of them.
-    fn check_cost(&self, evidence: &Evidence) -> Result<(), Refusal> {
-        let (known, era, epoch) = match self.light_client(evidence.source()) {
-            Some(it) => (Vec::from_iter(it.chain().committees()), it.era(), it.epoch()),
-            None => (Vec::from_iter(self.tenure.committees()), self.era(), self.epoch()),
-        };
-        let claimed = || evidence.chain.committees();
-        let shared = claimed().zip(known).take_while(|(claimed, known)| claimed == known).count();
-        let keys: usize = claimed().skip(shared).map(Committee::len).sum();
-        if keys <= UNKNOWN_COMMITTEES * self.charter.genesis.committee.len() {
-            return Ok(());
+    /// As [`LightClient::check_evidence`]. About itself, a ledger knows the committees of every era.
+    fn check_evidence(&self, evidence: &Evidence) -> Result<bool, Refusal> {
+        let subject @ Checkpoint { source, era, epoch, .. } = evidence.subject();
+        match self.light_client(source) {
+            Some(client) => client.check_evidence(evidence),
+            None if source != self.charter.ledger => Err(Refusal::UnknownLedger { ledger: source }),
+            None if evidence.is_fork() => Ok(true),
+            None if self.tenure.has_seated(&subject, &self.charter.genesis) => Ok(true),
+            None => Err(Refusal::UnknownCommittee { era, epoch }),
         }
-        let checkpoint = evidence.first.checkpoint();
-        Err(match checkpoint.era == era {
-            true => Refusal::EpochAhead { found: checkpoint.epoch, current: epoch },
-            false => Refusal::OtherEra { found: checkpoint.era, current: era },
-        })
     }
 
     fn client(&mut self, source: LedgerId) -> Result<&mut LightClient, Refusal> {

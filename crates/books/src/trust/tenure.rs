@@ -3,8 +3,8 @@
 //! since that cannot be made again.
 
 use tidewater_proof::{
-    Addresses, Certificate, Committee, CommitteeChange, Conviction, Digest, Epoch, Era, Finality,
-    Genesis, Handover, Header, Height, Recovery, Refusal, canonical,
+    Addresses, Certificate, Checkpoint, Committee, CommitteeChange, Conviction, Digest, Epoch, Era,
+    Finality, Genesis, Handover, Header, Height, Recovery, RecoveryProof, Refusal, canonical,
 };
 
 use crate::Verifier;
@@ -131,10 +131,28 @@ impl Tenure {
         begun_by.map_or(first, Ending::next)
     }
 
-    /// The committees that the current era's recovery and handovers have seated, in that order.
-    pub fn committees(&self) -> impl Iterator<Item = &Committee> {
-        let recovered = self.recoveries.last().map(|it| &it.recovery.committee);
-        recovered.into_iter().chain(self.current_endings().iter().map(Ending::next))
+    /// Whether the committee that `checkpoint` names has answered for this ledger in that era and epoch.
+    pub fn has_seated(&self, checkpoint: &Checkpoint, genesis: &Genesis) -> bool {
+        let recoveries = self.recoveries.iter().map(|it| &it.header);
+        let recovered = recoveries.map(|it| (it.era, it.epoch, it.committee));
+        let later = self
+            .endings
+            .iter()
+            .map(|it| (it.header.era, it.header.epoch.next(), it.next().digest()));
+        let mut terms =
+            recovered.chain(later).chain([(Era(0), Epoch(0), genesis.committee.digest())]);
+        terms.any(|term| term == (checkpoint.era, checkpoint.epoch, checkpoint.committee))
+    }
+
+    /// The recovery that began `era`, once its proof is complete.
+    pub fn recovery(&self, era: Era) -> Option<RecoveryProof> {
+        let start = self.recoveries.iter().find(|it| it.recovery.era == era)?;
+        Some(RecoveryProof { recovery: start.recovery.clone(), finality: start.finality.clone()? })
+    }
+
+    /// The handover that ended `epoch` of `era`, once it is complete.
+    pub fn handover(&self, era: Era, epoch: Epoch) -> Option<Handover> {
+        self.endings.iter().find(|it| (it.header.era, it.header.epoch) == (era, epoch))?.handover()
     }
 
     /// Where the members of the sitting committee listen.
@@ -237,7 +255,8 @@ impl Tenure {
         let ends = |it: &Ending| (it.header.era, it.header.epoch) == (checkpoint.era, found);
         let index = self.endings.iter().rposition(ends);
         let index = index.ok_or(Refusal::EpochAhead { found, current })?;
-        if self.endings[index].header.checkpoint() != *checkpoint {
+        // No light client follows a batch certificate, and the one that is kept is never replaced.
+        if self.endings[index].header.checkpoint() != *checkpoint || !certificate.is_aggregate() {
             return Err(Refusal::NotAHandover);
         }
         if !self.endings[index].awaits_certificate() {

@@ -9,7 +9,8 @@ use crate::rotation::rotate;
 
 pub fn accuse(first: impl Into<Attestation>, second: impl Into<Attestation>) -> Submission {
     let (first, second) = (first.into(), second.into());
-    Submission::Evidence(Evidence { first, second, clash: Clash::SameHeight, chain: Chain::EMPTY })
+    let committee = (!first.is_finality() || !second.is_finality()).then(|| committee(0..4));
+    Submission::Evidence(Evidence { first, second, clash: Clash::SameHeight, committee })
 }
 
 /// 500 from nowhere for Alice on B, as the first message from A.

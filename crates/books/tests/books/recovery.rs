@@ -62,8 +62,7 @@ fn evidence_of_a_fork_ends_the_delay_in_its_own_era_only() {
     let mut net = Network::new();
     let header = net.send(A, [transfer(B, BOB, 1)]).header;
     let twin = Header { time_ms: 5, ..header.clone() };
-    let fork =
-        Evidence::find(&net.keys.genesis, finalize(&header), finalize(&twin), &Chain::EMPTY, &[]);
+    let fork = Evidence::find(&net.keys.genesis, finalize(&header), finalize(&twin), None, &[]);
     let fork = Submission::Evidence(fork.expect("a fork").0);
     net.execute(A, order(&net, 1, 4..8));
     assert_eq!(net.execute(A, fork.clone()).header.era, Era(1));
@@ -110,40 +109,52 @@ fn a_count_from_before_an_adoption_acknowledges_nothing() {
     assert_eq!(net.wants(A, &acknowledgement), Ok(false));
 }
 
-/// Two certificates for the next height of `source`, after it has invented so many handovers.
-fn conflict_after(handovers: u16, mut source: TestSource, mut chain: Chain) -> Evidence {
+/// So many handovers that `source` invents, and two certificates for the height after them.
+fn conflict_after(handovers: u16, mut source: TestSource) -> (Vec<Handover>, Submission) {
     let invented = (1..=handovers).map(|number| committee(8 * number..8 * number + 8));
-    chain.handovers.extend(invented.map(|next| source.hand_over(&next)));
+    let handovers = invented.map(|next| source.hand_over(&next)).collect();
     let truth = source.cut().checkpoint();
     let lie = Checkpoint { block: Digest::default(), ..truth.clone() };
     let [first, second] = [truth, lie].map(|it| source.certify(&it).into());
-    Evidence { first, second, clash: Clash::SameHeight, chain }
+    let committee = Some(source.committee().clone());
+    (
+        handovers,
+        Submission::Evidence(Evidence { first, second, clash: Clash::SameHeight, committee }),
+    )
 }
 
 #[test]
-fn governors_cannot_make_another_ledger_check_the_keys_of_any_number_of_invented_committees() {
+fn governors_cannot_make_another_ledger_check_the_keys_of_any_invented_committee() {
     let net = Network::new();
     let mut source = net.keys.source(A);
-    let proof = source.recover(&committee(4..8));
-    let [small, large] = [0, 8].map(|handovers| {
-        Submission::Evidence(conflict_after(handovers, source.clone(), proof.clone().into()))
-    });
-    assert_eq!(net.wants(B, &small), Ok(true));
-    assert!(matches!(net.wants(B, &large), Err(Refusal::OtherEra { .. })));
+    source.recover(&committee(4..8));
+    for handovers in [0, 8] {
+        let (_, evidence) = conflict_after(handovers, source.clone());
+        assert!(matches!(net.wants(B, &evidence), Err(Refusal::UnknownCommittee { .. })));
+    }
 }
 
 #[test]
-fn a_long_chain_in_evidence_is_checked_only_by_a_ledger_that_has_followed_it() {
+fn evidence_against_a_committee_is_checked_only_by_a_ledger_that_has_followed_it() {
     let mut net = Network::new();
-    let evidence = conflict_after(8, net.keys.source(A), Chain::EMPTY);
-    let submission = Submission::Evidence(evidence.clone());
+    let (handovers, _) = conflict_after(8, net.keys.source(A));
+    let (_, evidence) = conflict_after(5, net.keys.source(A));
     for ledger in [A, B] {
-        assert!(matches!(net.wants(ledger, &submission), Err(Refusal::EpochAhead { .. })));
+        assert!(matches!(net.wants(ledger, &evidence), Err(Refusal::UnknownCommittee { .. })));
     }
-    for handover in evidence.chain.handovers {
+    for handover in handovers {
         net.execute(B, Submission::Handover(handover));
     }
-    assert_eq!(net.execute(B, submission).entries.last(), Some(&Entry::Frozen { source: A }));
+    assert_eq!(net.execute(B, evidence).entries.last(), Some(&Entry::Frozen { source: A }));
+}
+
+#[test]
+fn a_committee_that_was_followed_for_one_source_cannot_freeze_another() {
+    let mut net = Network::new();
+    let (handovers, _) = conflict_after(1, net.keys.source(C));
+    net.execute(B, Submission::Handover(handovers[0].clone()));
+    let (_, evidence) = conflict_after(1, net.keys.source(A));
+    assert!(matches!(net.wants(B, &evidence), Err(Refusal::UnknownCommittee { .. })));
 }
 
 /// No header of the old era could dispute it.

@@ -95,3 +95,17 @@ fn the_source_keeps_its_handovers_proofs_for_ever() {
     assert_eq!(ending.handover().map(Submission::Handover), Some(submission));
     assert_eq!(ending.finality, Some(finalize(&header)));
 }
+
+/// No light client follows one, so a source that kept it could never show its handover.
+#[test]
+fn the_source_keeps_no_batch_certificate_of_its_handover() {
+    let (mut net, next) = (Network::new(), committee(1..5));
+    let aggregate = rotate(&mut net, &next);
+    let last = net.of(A).header().checkpoint();
+    let batched = testing::certify_in_batches(&last, &committee(0..4), 0..3);
+    let batched = Submission::Handover(Handover::certified(batched, next));
+    assert_eq!(
+        [batched, aggregate].map(|it| net.wants(A, &it)),
+        [Err(Refusal::NotAHandover), Ok(true)]
+    );
+}

@@ -1,6 +1,7 @@
 //! Every block of every test here is also executed on a restored snapshot: see `Network`.
 
 use tidewater_books::*;
+use tidewater_proof::{Epoch, Submission};
 
 use crate::network::*;
 
@@ -46,4 +47,19 @@ fn a_foreign_or_torn_snapshot_is_refused() {
     for len in (0..snapshot.len()).step_by(97) {
         assert!(Books::restore(charter.clone(), snapshot.slice(..len)).is_err());
     }
+}
+
+#[test]
+fn a_snapshot_restores_after_any_number_of_followed_handovers() {
+    let net = Network::new();
+    let (mut source, mut books) = (net.keys.source(A), net.of(B).clone());
+    let next = net.keys.genesis.committee.clone();
+    let handovers =
+        Vec::from_iter((0..4097).map(|_| Submission::Handover(source.hand_over(&next))));
+    for some in handovers.chunks(32) {
+        let items = some.iter().cloned().map(Item::from).collect();
+        books.execute(&Block { items, ..Block::default() }, &mut net.verifier());
+    }
+    let restored = Books::restore(books.charter().clone(), books.snapshot()).expect("restores");
+    assert_eq!(restored.light_clients()[A.index()].epoch(), Epoch(4097));
 }

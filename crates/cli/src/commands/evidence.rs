@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail};
 use futures::future::{join, join_all};
 use serde_json::json;
 use tidewater_explorer::{Charge, Observer, Record};
-use tidewater_proof::{Decode, Evidence, Offence};
+use tidewater_proof::{Decode, Offence, OfflineEvidence};
 use tidewater_wire::Network;
 
 use crate::ledgers::Ledgers;
@@ -42,7 +42,7 @@ enum Task {
     },
     /// Check evidence offline, and name the guilty
     Verify {
-        /// What `export` wrote, or a relayer kept
+        /// What `export` wrote
         #[arg(required = true)]
         files: Vec<PathBuf>,
         /// The description to trust [default: network.toml in --dir]
@@ -140,7 +140,7 @@ fn verify(files: &[PathBuf], network: &Network, out: Output) -> Result<()> {
     let judge = |path: &Path| {
         let file = path.display();
         let bytes = std::fs::read(path).with_context(|| format!("cannot read {file}"))?;
-        let evidence = Evidence::from_bytes(bytes.into())
+        let evidence = OfflineEvidence::from_bytes(bytes.into())
             .with_context(|| format!("{file} is not evidence"))?;
         Charge::new(&evidence, network.genesis()).with_context(|| format!("{file} proves nothing"))
     };

@@ -2,7 +2,7 @@
 //! the validators.
 
 use serde_json::json;
-use tidewater_proof::{Chain, Evidence, Finality, Header, LedgerId, Submission};
+use tidewater_proof::{Evidence, Finality, Header, LedgerId, Submission};
 use tidewater_wire::keyfile;
 
 use crate::rig::Desk;
@@ -28,12 +28,13 @@ fn a_ledger_that_contradicts_a_true_certificate_freezes_itself_and_gets_no_valid
     };
     let second = Finality { signatures: (0..3).map(sign).collect(), header };
     let (dispute, _) =
-        Evidence::find(&genesis, certificate, second.clone(), &Chain::EMPTY, &[]).unwrap();
+        Evidence::find(&genesis, certificate, second.clone(), Some(&genesis.committee), &[])
+            .unwrap();
     attacker.show(&Submission::Evidence(dispute));
     start_relayer_on_an_empty_disk(desk);
     await_freeze(desk, "dispute", "0/1/1", "a dispute");
 
-    let (fork, _) = Evidence::find(&genesis, first, second, &Chain::EMPTY, &[]).unwrap();
+    let (fork, _) = Evidence::find(&genesis, first, second, None, &[]).unwrap();
     attacker.show(&Submission::Evidence(fork));
     await_freeze(desk, "fork", "0/1/1", "a fork of ledger 0");
     desk.awaits("evidence list", "/evidence/1/held_by", json!([0, 1, 2]));

@@ -14,6 +14,7 @@ mod recovery;
 mod rig;
 mod rotation;
 mod traitors;
+mod true_handovers;
 
 use rig::{Desk, PATIENTLY, eventually};
 use serde_json::Value;

@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 use tidewater_proof::{
-    Attestation, Checkpoint, Decode, Epoch, Era, Evidence, Height, Seat, Submission,
+    Attestation, Checkpoint, Decode, Epoch, Era, Height, OfflineEvidence, Seat, Submission,
 };
 use tidewater_wire::Relayed;
 
@@ -84,7 +84,7 @@ fn a_fork_freezes_its_source_and_governors_bring_every_true_message_home_once() 
     let verified = desk.run("evidence verify fork.evidence --network .tidewater/network.toml");
     let guilty = each(&verified["evidence"][0]["validators"], "name");
     let mut bytes = std::fs::read(desk.path("fork.evidence")).unwrap();
-    let evidence = Evidence::from_bytes(bytes.clone().into()).unwrap();
+    let evidence = OfflineEvidence::from_bytes(bytes.clone().into()).unwrap();
     // A traitor need not have signed the true certificate as well. Exactly those who did are named.
     let both =
         (0..3).filter(|&seat| [&evidence.first, &evidence.second].iter().all(|it| binds(it, seat)));
@@ -105,6 +105,7 @@ fn a_fork_freezes_its_source_and_governors_bring_every_true_message_home_once() 
     assert_eq!(sound["differences"], json!([]));
 
     recover(desk);
+    let evidence = evidence.follow(desk.site().network().genesis()).unwrap();
     assert_eq!(traitors.show(&Submission::Evidence(evidence)), Relayed::Redundant);
     assert_eq!(desk.run("evidence list")["evidence"][0]["effect"], "recovered");
     let relapse =
@@ -192,7 +193,7 @@ fn a_lane_that_was_led_away_by_forged_handovers_is_recovered_and_rotates_again()
 }
 
 /// It would let ledger 1 prune a message that was never delivered. By the time that the relayer
-/// returns, the replicas have restarted and forgotten it: it is only in an old block.
+/// returns, the replicas have restarted, and report it only when they are asked what they rely on.
 #[test]
 fn a_forged_acknowledgement_that_came_alone_while_no_relayer_watched_is_found() {
     let desk = &Desk::new();

@@ -22,11 +22,15 @@ pub struct Traitors {
 impl Traitors {
     pub fn of(desk: &Desk) -> Self {
         let network = desk.site().network().clone();
-        let keys = [0, 1, 2].map(|it| keyfile::read_vote_key(&desk.path(vote_key(it))).unwrap());
+        let keys = Self::keys(desk);
         let runtime = Runtime::new().unwrap();
         let (sources, destinations) =
             runtime.block_on(async { stand_ins(&network, &Dialer::anonymous(), 0) });
         Self { network, keys, sources, destinations, runtime }
+    }
+
+    pub fn keys(desk: &Desk) -> [VoteKey; 3] {
+        [0, 1, 2].map(|it| keyfile::read_vote_key(&desk.path(vote_key(it))).unwrap())
     }
 
     /// Ledger 0 as it stands.
@@ -41,7 +45,9 @@ impl Traitors {
 
     /// The certificates that ledger 1 relies on.
     pub fn trusted(&self) -> Vec<Certificate> {
-        self.runtime.block_on(self.destinations[1].trusted_certificates(&[])).unwrap_or_default()
+        self.runtime
+            .block_on(self.destinations[1].trusted_certificates(LedgerId(0), 0))
+            .unwrap_or_default()
     }
 
     /// The header that ledger 0 finalized at `height`.
@@ -86,7 +92,15 @@ impl Traitors {
         let [a, b] = [truth.clone(), forgery::checkpoint(truth)]
             .map(|checkpoint| Vote::sign(checkpoint, Seat(0), &self.keys[0]));
         Submission::Evidence(
-            Evidence::find(self.network.genesis(), a, b, &Chain::EMPTY, &[]).unwrap().0,
+            Evidence::find(
+                self.network.genesis(),
+                a,
+                b,
+                Some(&self.network.genesis().committee),
+                &[],
+            )
+            .unwrap()
+            .0,
         )
     }
 
@@ -110,12 +124,25 @@ impl Traitors {
 
     /// Hands `submission` to ledger 1 until that has the last word, and returns it.
     pub fn show(&self, submission: &Submission) -> Relayed {
+        self.show_to(1, submission)
+    }
+
+    /// The same, for any ledger.
+    pub fn show_to(&self, ledger: usize, submission: &Submission) -> Relayed {
         let mut verdict = Relayed::TryLater;
         eventually(|| {
-            verdict = self.runtime.block_on(self.destinations[1].submit(submission.clone()));
+            verdict = self.runtime.block_on(self.destinations[ledger].submit(submission.clone()));
             matches!(verdict, Relayed::Redundant | Relayed::Refused(_))
         });
         verdict
+    }
+
+    /// Uploads `submission` to a ledger until it `took_effect`.
+    pub fn upload(&self, ledger: usize, submission: Submission, took_effect: impl Fn() -> bool) {
+        eventually(|| {
+            self.runtime.block_on(self.destinations[ledger].submit(submission.clone()));
+            took_effect()
+        });
     }
 
     /// Hands `submission` to ledger 1 until that holds it. It is refused for as long as the

@@ -62,6 +62,7 @@ refusing! {
     limits(pb::LimitsRequest) -> pb::LimitsReply;
     evidence(pb::EvidenceRequest) -> pb::EvidenceReply;
     trusted_certificates(pb::TrustedCertificatesRequest) -> pb::TrustedCertificatesReply;
+    chain_link(pb::ChainLinkRequest) -> pb::ChainLinkReply;
 }
 
 fn rejection(hash: Digest, header: Header, keys: &[SigningKey]) -> Receipt {

@@ -1,24 +1,24 @@
 //! The stand-in as a [`Destination`].
 
-use std::{collections::HashSet, ops::Range};
+use std::{
+    collections::{HashMap, HashSet},
+    ops::Range,
+};
 
 use bytes::Bytes;
-use futures::{StreamExt, stream::BoxStream};
-use parking_lot::Mutex;
-use tidewater_books::{Applied, Block, Entry, Item};
+use futures::stream::BoxStream;
+use tidewater_books::{Block, Item};
 use tidewater_proof::{
-    Certificate, Decode, Delivery, Digest, Encode, Evidence, Finality, Genesis, Height, LedgerId,
-    Sequence, Submission, quorum,
+    Certificate, Chain, Decode, Delivery, Encode, Epoch, Era, Evidence, Finality, Height, LedgerId,
+    MAX_MEMBERS, Sequence, Submission, quorum,
 };
 use tidewater_wire::{
-    Destination, HANDOVERS_PER_PAGE, Inbound, Recipients, Relayed, Reliance, Unanswered,
-    async_trait, pb,
+    Destination, HANDOVERS_PER_PAGE, Inbound, Recipients, Relayed, Unanswered, async_trait, pb,
 };
 use tokio::task::spawn_blocking;
 
-use super::{StandIn, inbound::inbound, testimony::Testimony, uplinks::Uplinks};
+use super::{StandIn, inbound::inbound, uplinks::Uplinks};
 use crate::{
-    blocks::{FinalBlock, blocks},
     miss::Miss,
     replicas::{Replicas, Route, Stub},
 };
@@ -26,6 +26,8 @@ use crate::{
 /// The most evidence that is taken from one replica, in pieces and in bytes.
 const MAX_PIECES: usize = 4096;
 const MAX_BYTES: usize = 64 << 20;
+/// How many of a replica's trusted certificates come before its page of handovers.
+const NEWEST_CERTIFICATES: usize = 3;
 /// More BLS keys than a block can hold. Decoding them takes about a second, so it gets a thread.
 const MAX_KEYS: usize = 1 << 14;
 
@@ -72,51 +74,51 @@ impl Destination for StandIn {
     async fn evidence(&self) -> Result<Vec<Evidence>, Unanswered> {
         let enough = |lists: &[_]| lists.len() >= quorum(self.replicas.len());
         let lists = self.replicas.gather(all_evidence, enough).await?;
-        let (genesis, sound) = (self.replicas.genesis.clone(), self.sound.clone());
-        let verify_all = move || {
-            let (mut seen, mut evidence) = (HashSet::new(), Vec::new());
-            for list in lists {
-                let fresh = list.into_iter().filter(|bytes| seen.insert(bytes.clone()));
-                evidence.extend(fresh.map_while(|bytes| verify_evidence(&genesis, &sound, bytes)));
-            }
-            evidence
-        };
-        spawn_blocking(verify_all).await.map_err(|error| Unanswered::Unavailable(error.to_string()))
+        let pieces = distinct(&lists, self.replicas.witnesses(), 0);
+        decode(move || {
+            let decode = |piece| Evidence::with_keys_up_to(MAX_MEMBERS, piece).ok();
+            pieces.into_iter().map_while(decode).collect()
+        })
+        .await
     }
 
-    async fn trusted_certificates(&self, pages: &[usize]) -> Result<Vec<Certificate>, Unanswered> {
-        let limit = self.replicas.genesis.ledgers.len() * (HANDOVERS_PER_PAGE + 2);
+    async fn trusted_certificates(
+        &self,
+        source: LedgerId,
+        page: usize,
+    ) -> Result<Vec<Certificate>, Unanswered> {
+        let request = pb::TrustedCertificatesRequest { source: source.0.into(), page: page as u64 };
         let question = |mut stub: Stub| async move {
-            let pages = pages.iter().map(|&page| page as u64).collect();
-            let reply = stub.trusted_certificates(pb::TrustedCertificatesRequest { pages }).await?;
-            let certificates = reply.into_inner().certificates;
-            Miss::unless(certificates.len() <= limit, "too many certificates")
-                .map(|()| certificates)
+            let certificates = stub.trusted_certificates(request).await?.into_inner().certificates;
+            let fits = certificates.len() <= NEWEST_CERTIFICATES + HANDOVERS_PER_PAGE;
+            Miss::unless(fits, "too many certificates").map(|()| certificates)
         };
         let enough = |lists: &[_]| lists.len() >= quorum(self.replicas.len());
         let lists = self.replicas.gather(question, enough).await?;
-        // A lane that took a forgery takes nothing true after it, so honest replicas soon agree.
-        Ok(Testimony::of(&self.replicas).sift(lists, |_| false))
+        // A forger can replace the newest in every block, so that no two replicas report the same.
+        let certificates = distinct(&lists, self.replicas.witnesses(), NEWEST_CERTIFICATES);
+        decode(|| certificates.into_iter().flat_map(Certificate::from_bytes).collect()).await
     }
 
-    fn reliances(&self, from: Height) -> BoxStream<'static, (Height, Vec<Reliance>)> {
-        let reliance = |entry| match entry {
-            Entry::Applied(Applied { source, certified, head, .. }) => {
-                Some(Reliance::Head { source, certified, head })
-            }
-            Entry::Acknowledged { source, certified, count } => {
-                Some(Reliance::Count { source, certified, count })
-            }
-            Entry::Followed { .. } => Some(Reliance::Handover),
-            _ => None,
+    async fn chain_link(
+        &self,
+        source: LedgerId,
+        era: Era,
+        epoch: Epoch,
+    ) -> Result<Option<Chain>, Unanswered> {
+        let request = pb::ChainLinkRequest { source: source.0.into(), era: era.0, epoch: epoch.0 };
+        let question = |mut stub: Stub| async move {
+            let reply = stub.chain_link(request).await?.into_inner();
+            Ok((Height(reply.height), reply.link))
         };
-        let of_block = move |FinalBlock { finality, entries }| {
-            (finality.header().height, entries.into_iter().filter_map(reliance).collect())
-        };
-        blocks(self.replicas.clone(), Some(from)).map(of_block).boxed()
+        let link = self.replicas.agree(question).await?;
+        decode(|| Chain::with_keys_up_to(MAX_MEMBERS, link?).ok()).await
     }
+}
 
-    async fn submissions(&self, height: Height) -> Result<Vec<Submission>, Unanswered> {
+impl StandIn {
+    /// The submissions in the final block at a height, whether or not they were valid.
+    pub(crate) async fn submissions(&self, height: Height) -> Result<Vec<Submission>, Unanswered> {
         let question = |mut stub: Stub| async move {
             let request = pb::FollowRequest { from_height: height.0, with_blocks: true };
             let reply = stub.follow(request).await?.into_inner().message().await?;
@@ -142,21 +144,23 @@ impl Destination for StandIn {
     }
 }
 
-fn verify_evidence(
-    genesis: &Genesis,
-    sound: &Mutex<HashSet<Digest>>,
-    bytes: Bytes,
-) -> Option<Evidence> {
-    let digest = Digest::of(&bytes);
-    let evidence = Evidence::with_keys_up_to(MAX_KEYS, bytes).ok()?;
-    if !sound.lock().contains(&digest) {
-        evidence.verify(genesis).ok()?;
-        let mut sound = sound.lock();
-        if sound.len() < MAX_PIECES {
-            sound.insert(digest);
-        }
+/// In order and once each, the items that are in `witnesses` lists, or among the `lone` first of one.
+fn distinct(lists: &[Vec<Bytes>], witnesses: usize, lone: usize) -> Vec<Bytes> {
+    let mut counts = HashMap::<&Bytes, usize>::new();
+    for item in lists.iter().flat_map(HashSet::<&Bytes>::from_iter) {
+        *counts.entry(item).or_default() += 1;
     }
-    Some(evidence)
+    let mut items = Vec::from_iter(lists.iter().flat_map(|list| list.iter().enumerate()));
+    items.retain(|(place, item)| *place < lone || counts[item] >= witnesses);
+    items.sort_by_key(|(place, _)| *place);
+    items.into_iter().filter_map(|(_, item)| counts.remove(item).map(|_| item.clone())).collect()
+}
+
+/// Keys are slow to decode, and the caller's thread serves other ledgers too.
+async fn decode<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, Unanswered> {
+    spawn_blocking(work).await.map_err(|error| Unanswered::Unavailable(error.to_string()))
 }
 
 async fn all_evidence(mut stub: Stub) -> Result<Vec<Bytes>, Miss> {

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use tidewater_proof::{
     Chain, Checkpoint, Committee, CommitteeChange, Decode, Encode, Epoch, Era, Finality, Handover,
-    MAX_HANDOVERS, RecoveryProof, quorum,
+    RecoveryProof, quorum,
 };
 use tidewater_wire::{AwaitedHandover, EPOCHS_PER_READ, Handovers, Unanswered, pb};
 use tokio::time::Instant;
@@ -21,6 +21,8 @@ use crate::{
 
 /// Enough for a recovery and [`EPOCHS_PER_READ`] epochs with the largest committees.
 const LARGEST_REPLY: usize = 4 << 20;
+/// The most handovers that are read for one proof. They are not verified yet.
+const MAX_HANDOVERS: usize = 4096;
 /// About how long the caller takes to verify one handover.
 const SIGNATURE_CHECK: Duration = Duration::from_millis(2);
 /// One ledger's handovers may take a quarter of a core, over time.

@@ -92,7 +92,7 @@ impl Tally {
         let mut news: Vec<_> = lanes.map(Inbound::Lane).collect();
         let (height, certificates) = (Height(update.height), update.certificates.into_iter());
         news.extend(certificates.filter_map(|bytes| self.on_certificate(replica, bytes, height)));
-        news.extend(self.on_height(replica, height));
+        self.on_height(replica, height);
         news.extend(self.on_hint(replica, update.leader as usize));
         news
     }
@@ -106,14 +106,15 @@ impl Tally {
             .then_some(Inbound::NewLeader)
     }
 
-    fn on_height(&mut self, replica: usize, height: Height) -> Option<Inbound> {
+    fn on_height(&mut self, replica: usize, height: Height) {
         self.heights.insert(replica, height);
         let mut heights: Vec<_> = self.heights.values().copied().collect();
         heights.sort_unstable();
         let vouched = heights.into_iter().nth_back(self.witnesses - 1);
-        let height = vouched.filter(|_| vouched > self.reached)?;
-        self.certificates.on_height(height);
-        Some(Inbound::Reached { height, unbroken: self.reached.replace(height).is_some() })
+        if let Some(height) = vouched.filter(|_| vouched > self.reached) {
+            self.certificates.on_height(height);
+            self.reached = vouched;
+        }
     }
 
     fn on_lane(&mut self, replica: usize, report: pb::InboundLane) -> Option<InboundLane> {
@@ -150,10 +151,7 @@ impl Tally {
 
     fn on_certificate(&mut self, replica: usize, bytes: Bytes, height: Height) -> Option<Inbound> {
         self.certificates.is_news(replica, (Digest::of(&bytes), height)).then_some(())?;
-        Some(Inbound::Accepted {
-            certificate: Box::new(Certificate::from_bytes(bytes).ok()?),
-            height,
-        })
+        Some(Inbound::Accepted(Box::new(Certificate::from_bytes(bytes).ok()?)))
     }
 }
 

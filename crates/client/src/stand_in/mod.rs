@@ -8,13 +8,10 @@ mod source;
 mod testimony;
 mod uplinks;
 
-use std::{
-    collections::HashSet,
-    sync::{Arc, OnceLock},
-};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use tidewater_proof::{Digest, RecoveryProof};
+use tidewater_proof::RecoveryProof;
 use tidewater_wire::{Destination, Dialer, Network, Source};
 
 use self::uplinks::Uplinks;
@@ -40,8 +37,6 @@ pub(crate) struct StandIn {
     bundle_links: OnceLock<Uplinks>,
     /// The replica that leads, as the inbound stream last told.
     leader: Arc<Mutex<Option<usize>>>,
-    /// The digests of evidence that has been verified, so that asking again is cheap.
-    sound: Arc<Mutex<HashSet<Digest>>>,
     /// Limits the time that this ledger's lists of handovers take to decode and verify.
     handover_limit: Arc<Mutex<RateLimit>>,
     /// The newest recovery that has been verified, so that reading it again is cheap.
@@ -56,7 +51,6 @@ impl StandIn {
             uplinks: OnceLock::new(),
             bundle_links: OnceLock::new(),
             leader: Arc::default(),
-            sound: Arc::default(),
             handover_limit,
             recovery: Arc::default(),
         }

@@ -240,4 +240,5 @@ serving! {{
     limits(pb::LimitsRequest) -> pb::LimitsReply;
     evidence(pb::EvidenceRequest) -> pb::EvidenceReply;
     trusted_certificates(pb::TrustedCertificatesRequest) -> pb::TrustedCertificatesReply;
+    chain_link(pb::ChainLinkRequest) -> pb::ChainLinkReply;
 }

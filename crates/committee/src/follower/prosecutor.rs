@@ -24,8 +24,8 @@ impl Prosecutor {
 
     /// Looks for evidence between `one` and `other`.
     pub async fn accuse(self: Arc<Self>, roster: Roster, one: Attestation, other: Attestation) {
-        let checkpoint = one.checkpoint();
-        let voter = match (&one, roster.committee(checkpoint.epoch)) {
+        let committee = roster.committee(one.checkpoint().epoch).cloned();
+        let voter = match (&one, &committee) {
             (Attestation::Vote(vote), Some(committee)) => {
                 committee.member(vote.seat).map(|it| it.key)
             }
@@ -36,7 +36,7 @@ impl Prosecutor {
             return;
         }
         let genesis = self.genesis.clone();
-        let find = move || Evidence::find(&genesis, one, other, &roster.chain(), &[]);
+        let find = move || Evidence::find(&genesis, one, other, committee.as_ref(), &[]);
         match tokio::task::spawn_blocking(find).await.ok().flatten() {
             Some((evidence, _)) => drop(self.found.send(Finding::Evidence(evidence)).await),
             None => self.accused.lock().retain(|key| Some(*key) != voter),

@@ -133,7 +133,15 @@ impl Destination for Ledger {
         Ok(None)
     }
 
-    async fn trusted_certificates(&self, _: &[usize]) -> Result<Vec<Certificate>, Unanswered> {
+    async fn chain_link(&self, _: LedgerId, _: Era, _: Epoch) -> Result<Option<Chain>, Unanswered> {
+        Ok(None)
+    }
+
+    async fn trusted_certificates(
+        &self,
+        _: LedgerId,
+        _: usize,
+    ) -> Result<Vec<Certificate>, Unanswered> {
         Ok(Vec::new())
     }
 

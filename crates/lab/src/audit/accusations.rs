@@ -1,4 +1,4 @@
-//! Evidence: each piece verifies from genesis and names nobody honest, a conflict between two
+//! Evidence: each piece is valid, accuses a real committee and names nobody honest, a conflict between two
 //! certificates names all who must have signed both, and nothing else freezes a lane.
 
 use std::collections::BTreeSet;
@@ -14,6 +14,9 @@ pub(super) fn check(case: Case, findings: &mut Findings) -> (usize, BTreeSet<Str
     let overlap = 2 * genesis.committee.quorum() - genesis.committee.len();
     let guilty: BTreeSet<_> =
         case.circumstances.byzantine.iter().map(ToString::to_string).collect();
+    let liars =
+        case.circumstances.byzantine.iter().filter(|it| matches!(it, NodeName::Validator(_)));
+    let can_forge_a_handover = liars.count() >= genesis.committee.quorum();
     let (mut conflicts, mut convicted, mut freezable) = (0, BTreeSet::new(), BTreeSet::new());
     for (id, evidence) in &case.holdings.evidence {
         let mut fail = |why: String| findings.add(Promise::Accountable, || format!("{id} {why}"));
@@ -25,6 +28,12 @@ pub(super) fn check(case: Case, findings: &mut Findings) -> (usize, BTreeSet<Str
             }
         };
         let source = conviction.source();
+        let claimed = (conviction.era(), conviction.epoch(), conviction.committee());
+        let mut headers = case.holdings.ledgers[source.index()].headers.iter();
+        let has_sat = headers.any(|it| (it.era, it.epoch, it.committee) == claimed);
+        if !(evidence.is_fork() || has_sat || can_forge_a_handover) {
+            fail("accuses a committee that never sat".into());
+        }
         let validators = conviction.guilty().iter().map(|culprit| {
             let later =
                 case.circumstances.later_members.iter().find(|it| it.member.key == culprit.key);

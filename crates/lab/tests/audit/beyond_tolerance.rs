@@ -1,7 +1,7 @@
 //! What is excused when more validators lie than the committee tolerates, and what never is.
 
 use tidewater_lab::audit::{Holdings, Kind, Promise::*};
-use tidewater_proof::{Chain, Checkpoint, Digest, Evidence, testing::certify_by};
+use tidewater_proof::{Checkpoint, Digest, Evidence, testing, testing::certify_by};
 use tidewater_wire::NodeName;
 
 use crate::miniature::Miniature;
@@ -13,7 +13,7 @@ fn convict(run: &Miniature, holdings: &mut Holdings) {
     let other = Checkpoint { block: Digest::default(), ..own.clone() };
     let [own, other] =
         [(own, 0..5), (other, 2..7)].map(|(it, by)| certify_by(&it, &genesis.committee, by));
-    let (evidence, _) = Evidence::find(genesis, own, other, &Chain::EMPTY, &[]).unwrap();
+    let (evidence, _) = Evidence::find(genesis, own, other, Some(&genesis.committee), &[]).unwrap();
     holdings.evidence.insert(evidence.id(), evidence);
 }
 
@@ -32,6 +32,19 @@ fn evidence_is_counted_and_may_name_only_the_guilty() {
 
     let run = with_liars(run, 3..7);
     assert_eq!(run.broken(|_, held| convict(&run, held)), [Accountable]);
+}
+
+#[test]
+fn a_dispute_against_a_committee_that_never_sat_is_caught() {
+    let (run, invented) = (Miniature::played(), testing::committee(100..104));
+    let broken = run.broken(|_, held| {
+        let header = &held.ledgers[0].headers[0];
+        let lie = Checkpoint { committee: invented.digest(), ..header.checkpoint() };
+        let (lie, truth) = (testing::certify(&lie, &invented), testing::finalize(header));
+        let found = Evidence::find(run.network.genesis(), lie, truth, Some(&invented), &[]);
+        held.evidence.insert(Digest::default(), found.unwrap().0);
+    });
+    assert_eq!(broken, [Accountable]);
 }
 
 #[test]

@@ -6,8 +6,8 @@ use core::fmt;
 
 use super::{Clash, Evidence};
 use crate::{
-    Checkpoint, Digest, Encode, Epoch, Era, Final, Genesis, Height, LedgerId, Member, NetworkId,
-    PublicKey, Refusal, Seat, Term, VerifyingKey,
+    Checkpoint, Committee, Digest, Encode, Epoch, Era, Final, Genesis, Height, LedgerId, Member,
+    NetworkId, PublicKey, Refusal, Seat, VerifyingKey,
 };
 
 /// A guilty validator.
@@ -62,11 +62,10 @@ pub struct Conviction {
 impl Conviction {
     pub(super) fn of_validators(
         evidence: &Evidence,
-        term: &Term,
+        committee: &Committee,
         genesis: &Genesis,
     ) -> Result<Self, Refusal> {
         let Evidence { first, second, .. } = evidence;
-        let committee = term.committee();
         let guilty: Vec<_> = (committee.seats().zip(committee.members()))
             .filter(|&(seat, _)| first.is_signed_by(seat) && second.is_signed_by(seat))
             .map(|(seat, &Member { key, .. })| Culprit { seat, name: genesis.name_of(&key), key })

@@ -1,20 +1,26 @@
-//! Evidence: two attestations that no honest signer would both have made, checkable from genesis.
+//! Evidence: two attestations that no honest signer would both have made (protocol.md, section 8).
 //!
 //! Only a key's own two signatures name it, and a validator's only within one source, era, epoch and
 //! committee, by rules that it can keep from its own journal. So no evidence names an honest
 //! validator, whatever a source signs. [`Offence`] lists what evidence can show.
+//!
+//! [`Evidence`] carries the committee that signed, so its size is bounded. Anybody can invent a
+//! committee, so a ledger acts only on those that it has followed. [`OfflineEvidence`] carries the
+//! chain from genesis instead.
 
 mod attestation;
 mod clash;
 mod conviction;
+mod offline;
 mod search;
 
 pub use attestation::Attestation;
 pub use clash::{Clash, Prefix};
 pub use conviction::{Conviction, Culprit, Offence};
+pub use offline::OfflineEvidence;
 
 use crate::{
-    Chain, Checkpoint, Digest, Encode, Genesis, LedgerId, Malformed, Refusal, Term, canonical,
+    Checkpoint, Committee, Digest, Encode, Genesis, LedgerId, Malformed, Refusal, canonical,
 };
 
 /// An accusation. [`Evidence::find`] makes one.
@@ -26,11 +32,11 @@ pub struct Evidence {
     pub second: Attestation,
     /// Why they cannot both be true.
     pub clash: Clash,
-    /// What leads to the committee that signed. Empty for two finality proofs.
-    pub chain: Chain,
+    /// The committee that signed. Two finality proofs have none.
+    pub committee: Option<Committee>,
 }
 
-canonical!(struct Evidence { first, second, clash, chain });
+canonical!(struct Evidence { first, second, clash, committee });
 
 impl Evidence {
     /// A digest of every byte.
@@ -43,38 +49,45 @@ impl Evidence {
         self.first.checkpoint().source
     }
 
-    /// The first checkpoint that validators signed, or else the first header's.
-    fn subject(&self) -> Checkpoint {
+    /// Whether it is against the source's replicas, and so needs no committee.
+    pub fn is_fork(&self) -> bool {
+        self.first.is_finality() && self.second.is_finality()
+    }
+
+    /// The first checkpoint that validators signed, which names their era, epoch and committee.
+    /// At a fork, the first header's.
+    pub fn subject(&self) -> Checkpoint {
         let only_second = self.first.is_finality() && !self.second.is_finality();
         if only_second { &self.second } else { &self.first }.checkpoint()
     }
 
     /// Checks the accusation, and names those who are guilty.
+    ///
+    /// It does **not** show that the committee ever answered for the source. For that, see
+    /// [`LightClient::check_evidence`](crate::LightClient::check_evidence) and [`OfflineEvidence`].
     pub fn verify(&self, genesis: &Genesis) -> Result<Conviction, Refusal> {
+        self.check_clash(genesis)?;
+        match (&self.first, &self.second, &self.committee) {
+            (Attestation::Finality(a), Attestation::Finality(b), None) => {
+                Conviction::of_replicas(self, &a.verify(genesis)?, &b.verify(genesis)?, genesis)
+            }
+            (first, second, Some(committee)) if !self.is_fork() => {
+                first.verify(genesis, committee)?;
+                second.verify(genesis, committee)?;
+                Conviction::of_validators(self, committee, genesis)
+            }
+            _ => Err(Malformed::Invalid("committee in evidence").into()),
+        }
+    }
+
+    /// Checks that the two statements conflict, whoever signed them.
+    fn check_clash(&self, genesis: &Genesis) -> Result<(), Refusal> {
         let (first, second) = (self.first.checkpoint(), self.second.checkpoint());
         genesis.check_network(first.network)?;
+        genesis.ledger(first.source)?;
         first.check_lane_count(genesis.ledgers.len())?;
         second.check_lane_count(genesis.ledgers.len())?;
-        if !self.first.is_comparable(&self.second) || !self.clash.holds(&first, &second) {
-            return Err(Refusal::NoClash);
-        }
-        if let (Attestation::Finality(a), Attestation::Finality(b)) = (&self.first, &self.second) {
-            if self.chain != Chain::EMPTY {
-                return Err(Malformed::Invalid("handovers in evidence against replicas").into());
-            }
-            return Conviction::of_replicas(
-                self,
-                &a.verify(genesis)?,
-                &b.verify(genesis)?,
-                genesis,
-            );
-        }
-        let term = Term::reached(genesis, first.source, &self.chain)?;
-        if (term.era(), term.epoch()) != (first.era, self.subject().epoch) {
-            return Err(Malformed::Invalid("handovers that end in another era or epoch").into());
-        }
-        self.first.verify(genesis, term.committee())?;
-        self.second.verify(genesis, term.committee())?;
-        Conviction::of_validators(self, &term, genesis)
+        let holds = self.first.is_comparable(&self.second) && self.clash.holds(&first, &second);
+        holds.then_some(()).ok_or(Refusal::NoClash)
     }
 }

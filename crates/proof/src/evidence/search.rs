@@ -1,4 +1,4 @@
-//! Turns two attestations into evidence, if they or the handovers behind them clash.
+//! Turns two attestations into evidence, if they clash.
 //! Trusts none of its input: whatever it returns has been verified. Fetches nothing.
 
 use alloc::vec::Vec;
@@ -6,14 +6,13 @@ use core::ops::RangeInclusive;
 
 use super::{Attestation, Clash, Conviction, Evidence, Prefix};
 use crate::tree::Revealed;
-use crate::{Chain, Checkpoint, Digest, Excerpt, Genesis, Handover, LedgerId, TreeHead};
+use crate::{Checkpoint, Committee, Digest, Excerpt, Genesis, LedgerId, TreeHead};
 
 impl Evidence {
     /// Looks for evidence in two attestations about one source, in either order.
     /// When nothing clashes, no signature is checked.
     ///
-    /// `known` should hold the handovers, in any order, that lead to each attestation's committee, forged
-    /// or not. Attestations of different committees are reduced through them to two of one.
+    /// `committee` is the one that signed, unless both are finality proofs.
     ///
     /// `excerpts` are needed only to show that lanes of different sizes diverge. Give the shorter
     /// lane's last message under the longer's head, or else one differing message under each head.
@@ -21,33 +20,16 @@ impl Evidence {
         genesis: &Genesis,
         a: impl Into<Attestation>,
         b: impl Into<Attestation>,
-        known: &Chain,
+        committee: Option<&Committee>,
         excerpts: &[Excerpt],
     ) -> Option<(Self, Conviction)> {
-        let (a, b) = (a.into(), b.into());
-        let judge = |a: &Attestation, b: &Attestation| {
-            let evidence = Self::accuse(a, b, known, excerpts)?;
-            evidence.verify(genesis).ok().map(|conviction| (evidence, conviction))
-        };
-        let ancestors = |attestation: &Attestation| -> Vec<_> {
-            let chain = known.leading_to(&attestation.checkpoint());
-            chain.iter().flat_map(|chain| &chain.handovers).map(Handover::attestation).collect()
-        };
-        judge(&a, &b).or_else(|| {
-            let known: Vec<_> = known.handovers.iter().map(Handover::attestation).collect();
-            let (before_a, before_b) = (ancestors(&a), ancestors(&b));
-            let direct = known.iter().flat_map(|handover| [(&a, handover), (&b, handover)]);
-            let parted = before_a.iter().flat_map(|a| before_b.iter().map(move |b| (a, b)));
-            direct.chain(parted).find_map(|(a, b)| judge(a, b))
-        })
+        let evidence = Self::accuse(&a.into(), &b.into(), excerpts)?;
+        let evidence = Self { committee: committee.cloned(), ..evidence };
+        evidence.verify(genesis).ok().map(|conviction| (evidence, conviction))
     }
 
-    fn accuse(
-        a: &Attestation,
-        b: &Attestation,
-        known: &Chain,
-        excerpts: &[Excerpt],
-    ) -> Option<Self> {
+    /// The unverified accusation, with no committee.
+    pub(super) fn accuse(a: &Attestation, b: &Attestation, excerpts: &[Excerpt]) -> Option<Self> {
         let in_order = a.checkpoint().height <= b.checkpoint().height;
         let (first, second) =
             a.is_comparable(b).then_some(if in_order { (a, b) } else { (b, a) })?;
@@ -55,12 +37,7 @@ impl Evidence {
         let clash = Clash::between(&old, &new).or_else(|| {
             excerpts.iter().find_map(|e| divergence(&old, &new, e.run.lane().destination, excerpts))
         })?;
-        let (first, second) = (first.clone(), second.clone());
-        let mut evidence = Self { first, second, clash, chain: Chain::EMPTY };
-        if !(a.is_finality() && b.is_finality()) {
-            evidence.chain = known.leading_to(&evidence.subject())?;
-        }
-        Some(evidence)
+        Some(Self { first: first.clone(), second: second.clone(), clash, committee: None })
     }
 }
 

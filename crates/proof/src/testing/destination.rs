@@ -37,7 +37,11 @@ pub fn submit(
             client.acknowledge(&certified(client, &certificate)?, Era(0), sent)?;
         }
         Submission::Handover(handover) => client.follow(&handover)?,
-        Submission::Evidence(evidence) => _ = client.freeze(&evidence.verify(genesis)?),
+        Submission::Evidence(evidence) => {
+            if client.check_evidence(&evidence)? {
+                client.freeze(&evidence.verify(genesis)?);
+            }
+        }
         Submission::EraEnded(proof) => drop(client.end_era(&proof, genesis)?),
         Submission::Adoption(adoption) => client.adopt(&adoption, genesis)?,
         Submission::CommitteeChange(_)

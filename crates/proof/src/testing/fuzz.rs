@@ -45,6 +45,7 @@ pub fn decoders(data: &[u8]) {
         Recovery,
         Adoption,
         Evidence,
+        OfflineEvidence,
         Submission,
         Term,
         LightClient
@@ -96,10 +97,10 @@ pub fn offline(genesis: &Genesis, data: &[u8]) {
     {
         assert!(message.body == body(message.id.sequence.0) || message.body == FORGED);
     }
-    let Ok(evidence) = Evidence::from_bytes(bytes) else { return };
+    let Ok(evidence) = OfflineEvidence::from_bytes(bytes) else { return };
     let verdict = evidence.verify(genesis);
-    let Evidence { first, second, clash, chain } = evidence;
-    let found = Evidence::find(genesis, second, first, &chain, &[]);
+    let OfflineEvidence { first, second, clash, chain } = evidence;
+    let found = OfflineEvidence::find(genesis, second, first, &chain, &[]);
     if let Ok(conviction) = verdict {
         let named = (!conviction.guilty().is_empty(), !conviction.replicas().is_empty());
         let expected = match conviction.offence() {

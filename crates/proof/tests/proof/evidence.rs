@@ -22,10 +22,13 @@ fn convict(
 ) -> Option<Conviction> {
     let (a, b) = (a.into(), b.into());
     let handovers = &handovers.to_vec().into();
-    let found = Evidence::find(&NET.genesis, a.clone(), b.clone(), handovers, excerpts);
-    assert_eq!(found.is_some(), Evidence::find(&NET.genesis, b, a, handovers, excerpts).is_some());
+    let found = OfflineEvidence::find(&NET.genesis, a.clone(), b.clone(), handovers, excerpts);
+    assert_eq!(
+        found.is_some(),
+        OfflineEvidence::find(&NET.genesis, b, a, handovers, excerpts).is_some()
+    );
     found.map(|(evidence, _)| {
-        Evidence::from_bytes(evidence.to_bytes()).unwrap().verify(&NET.genesis).unwrap()
+        OfflineEvidence::from_bytes(evidence.to_bytes()).unwrap().verify(&NET.genesis).unwrap()
     })
 }
 
@@ -164,7 +167,7 @@ fn a_validator_who_signed_an_abandoned_branch_may_serve_on_the_recovered_one() {
     assert_eq!(before.height, after.height);
 
     let (before, after) = (vote(&before, founders, 0), vote(&after, founders, 0));
-    let evidence = Evidence {
+    let evidence = OfflineEvidence {
         first: before.into(),
         second: after.into(),
         clash: Clash::SameHeight,
@@ -206,7 +209,7 @@ fn exactly_f_culprits_freeze_nothing() {
     let one = source(&net, 1).cut().checkpoint();
     let other = changed(&one, |checkpoint| checkpoint.block = Digest::default());
     let [a, b] = [one, other].map(|checkpoint| vote(&checkpoint, &net.genesis.committee, 0));
-    let (_, conviction) = Evidence::find(&net.genesis, a, b, &Chain::EMPTY, &[]).unwrap();
+    let (_, conviction) = OfflineEvidence::find(&net.genesis, a, b, &Chain::EMPTY, &[]).unwrap();
     assert_eq!((conviction.guilty().len(), conviction.freezes()), (faults(4), false));
 }
 

@@ -37,7 +37,7 @@ fn fourteen_twins_fork_a_lane_and_exactly_they_are_named() {
     for seed in 0..20 {
         let ([left, right], twins) = play(&net, 14, seed);
         let (_, conviction) =
-            Evidence::find(&net.genesis, left.unwrap(), right.unwrap(), &Chain::EMPTY, &[])
+            OfflineEvidence::find(&net.genesis, left.unwrap(), right.unwrap(), &Chain::EMPTY, &[])
                 .unwrap();
         assert_eq!((seats(&conviction), conviction.freezes()), (twins, true), "seed {seed}");
     }

@@ -6,7 +6,8 @@
 //! dispute from a finality proof, and goes on looking. True certificates cost no cryptography.
 //!
 //! Nothing here needs to survive a restart, and every collection is bounded. That is safe because
-//! the caller shows it again, periodically, whatever the destinations rely on.
+//! the caller shows it again, periodically, whatever each destination relies on, together with the
+//! committee that the destination has followed. So it needs no chain, and no handover can hide a forgery.
 
 mod record;
 mod request;
@@ -21,15 +22,18 @@ use std::{
 use crate::timing::TIMERS;
 use record::Record;
 pub use request::{EvidenceInputs, EvidenceRequest};
+use tidewater_committee::Roster;
 use tidewater_proof::{
-    Attestation, Certificate, Certified, Chain, Checkpoint, Conviction, Digest, Epoch, Era,
-    Evidence, Excerpt, Genesis, Handover, Offence, RecoveryProof,
+    Attestation, Certificate, Certified, Checkpoint, Committee, Conviction, Digest, Epoch, Era,
+    Evidence, Excerpt, Final, Genesis, Handover, LedgerId, Offence,
 };
 use tidewater_wire::Finalized;
 
 const MAX_UNMATCHED: usize = 1024;
-/// Verifying and requesting are slow, and one forgery is enough to freeze a source.
+/// In each queue. Requesting is slow, and one forgery is enough to freeze a lane.
 const MAX_SUSPECTS: usize = 16;
+/// Invalid certificates checked in one poll. Any ledger can send any number of them.
+const FAILURES_PER_POLL: usize = 4;
 const MAX_CLEARED: usize = 4096;
 
 /// A certificate's rank, and a digest. The rank is its checkpoint's time, or the source's time when it
@@ -38,85 +42,116 @@ const MAX_CLEARED: usize = 4096;
 /// that a ledger has accepted.
 type ByTime = (u64, Digest);
 
+/// Verified evidence that the monitor has made.
+#[derive(Clone, Debug)]
+pub struct Detection {
+    /// The evidence.
+    pub evidence: Evidence,
+    /// What it proves.
+    pub conviction: Conviction,
+    /// The destination that relies on the false certificate, if one does. It has followed the accused
+    /// committee, by its own word. Other ledgers may never have.
+    pub destination: Option<LedgerId>,
+}
+
 #[derive(Debug)]
 struct Suspect {
     certified: Certified,
+    committee: Committee,
     /// `None` while a request is open.
     due: Option<Duration>,
     pause: Duration,
     is_disputed: bool,
 }
 
+#[derive(Debug, Default)]
+struct Queue {
+    suspects: BTreeMap<ByTime, Suspect>,
+    /// The committees that two certificates have convicted.
+    convicted: BTreeSet<(Era, Epoch, Digest)>,
+}
+
 /// The monitor of one source. Tell it what happens, then [`poll`](Self::poll) it.
 #[derive(Debug)]
 pub struct Monitor {
     genesis: Arc<Genesis>,
-    /// The source's true committees in its newest era.
-    chain: Chain,
+    roster: Roster,
+    /// The certificate of each true handover in the roster, or else its finality proof.
+    endings: Vec<Attestation>,
     record: Record,
-    /// The last checkpoint of an era whose recovery is not known yet.
-    ahead: Option<Finalized>,
-    /// The time of the source's newest header that it has seen, checkpoint or not.
-    source_ms: u64,
+    /// The source's newest header, checkpoint or not.
+    newest: Option<Final>,
     /// Unverified certificates that the record does not confirm, and when to take them up.
     unmatched: BTreeMap<ByTime, (Certificate, Duration)>,
     /// The committee's certificates that came before their checkpoints did.
     early: Vec<Certified>,
-    suspects: BTreeMap<ByTime, Suspect>,
-    /// The digests of former suspects that are true, or that nothing can refute any more.
+    /// One for what each destination relies on, since a captured one can invent any number of
+    /// suspects, and one for all other certificates.
+    queues: BTreeMap<Option<LedgerId>, Queue>,
+    /// The digests of former suspects that are true, or that nothing known can refute.
     cleared: BTreeSet<Digest>,
-    /// The committees that two certificates have convicted.
-    convicted: BTreeSet<(Era, Epoch, Digest)>,
-    found: Vec<(Evidence, Conviction)>,
+    /// The last era in which the source's replicas were convicted.
+    forked: Option<Era>,
+    found: Vec<Detection>,
 }
 
 impl Monitor {
     /// A monitor that has seen nothing.
-    pub fn new(genesis: Arc<Genesis>) -> Self {
+    pub fn new(genesis: Arc<Genesis>, source: LedgerId) -> Self {
         Self {
+            roster: Roster::new(genesis.clone(), source),
             genesis,
-            chain: Chain::EMPTY,
+            endings: Vec::new(),
             record: Record::default(),
-            ahead: None,
-            source_ms: 0,
+            newest: None,
             unmatched: BTreeMap::new(),
             early: Vec::new(),
-            suspects: BTreeMap::new(),
+            queues: BTreeMap::new(),
             cleared: BTreeSet::new(),
-            convicted: BTreeSet::new(),
+            forked: None,
             found: Vec::new(),
         }
+    }
+
+    /// The source's recovery and true handovers, as far as the caller has read them.
+    pub fn on_roster(&mut self, roster: Roster) {
+        let awaited = roster.awaited().map(|it| Attestation::from(&it.finality));
+        let endings = roster.handovers().iter().map(Handover::attestation).chain(awaited).collect();
+        if self.endings != endings {
+            // A true handover may refute a certificate for a height that the source has pruned.
+            self.cleared.clear();
+        }
+        (self.roster, self.endings) = (roster, endings);
     }
 
     /// The source finalized a checkpoint.
     pub fn on_finalized(&mut self, finalized: &Finalized) {
         let Finalized { finality, excerpts, .. } = finalized;
-        // Replicas alone can name any era, and the record would then ignore the true one.
-        let era = self.chain.recovery.as_ref().map(|it| it.recovery.era).unwrap_or_default();
-        if finality.header().era > era {
-            self.ahead = Some(finalized.clone());
+        if !self.on_newest(finality) {
             return;
         }
-        if let Some(tip) = self.record.contradicted_by(finalized) {
-            self.found.extend(self.accuse(tip, finality, excerpts));
+        if let Some(tip) = self.record.rewritten_by(finalized).cloned() {
+            self.accuse_replicas(&tip, finality, excerpts);
         }
         self.record.keep(finality);
-        self.source_ms = finality.header().time_ms;
         let arrived = |it: &mut Certified| it.checkpoint().height <= finality.header().height;
         self.early.extract_if(.., arrived).for_each(|certified| self.record.attach(certified));
     }
 
-    /// The source handed over. Assumes that this was verified.
-    pub fn on_handover(&mut self, handover: Handover) {
-        if !self.chain.handovers.contains(&handover) {
-            self.chain.handovers.push(handover);
+    /// The source finalized a header. Call this at a fixed rate, since an idle source cuts no checkpoint.
+    /// Says whether the header's era is known.
+    pub fn on_newest(&mut self, finality: &Final) -> bool {
+        // Replicas alone can name any era, and the monitor would then ignore the true one.
+        if finality.header().era > self.roster.era() {
+            return false;
         }
-    }
-
-    /// The source began a new era. Assumes that this was verified.
-    pub fn on_recovery(&mut self, proof: RecoveryProof) {
-        self.chain = proof.into();
-        self.ahead.take().inspect(|finalized| self.on_finalized(finalized));
+        if let Some(known) = self.newest.replace(finality.clone()) {
+            self.accuse_replicas(&known, finality, &[]);
+            if known.header().position() > finality.header().position() {
+                self.newest = Some(known);
+            }
+        }
+        true
     }
 
     /// The committee certified a checkpoint.
@@ -128,14 +163,15 @@ impl Monitor {
         }
     }
 
-    /// Somebody says that a destination accepted `certificate`, now or long ago.
+    /// Somebody says that a destination has just accepted `certificate`. It is judged only if its
+    /// committee is in the roster.
     pub fn on_accepted(&mut self, now: Duration, certificate: Certificate) {
         let due = match self.record.confirms(&certificate.checkpoint) {
             Some(true) => return,
             Some(false) => now,
             None => now + TIMERS.suspect_grace,
         };
-        let key = (certificate.checkpoint.time_ms.max(self.source_ms), certificate.id());
+        let key = (self.rank(&certificate.checkpoint), certificate.id());
         if key_of(&self.unmatched, key.1).is_none() {
             self.unmatched.insert(key, (certificate, due));
         }
@@ -144,112 +180,154 @@ impl Monitor {
         }
     }
 
+    /// Whether a certificate of `checkpoint`, on which `destination` relies, is worth verifying and
+    /// passing to [`on_trusted`](Self::on_trusted). No cryptography.
+    pub fn wants(&self, destination: Option<LedgerId>, checkpoint: &Checkpoint) -> bool {
+        let digest = checkpoint.digest();
+        let is_handled = |queue: &Queue| {
+            key_of(&queue.suspects, digest).is_some() || queue.convicted.contains(&term(checkpoint))
+        };
+        (checkpoint.network, checkpoint.source) == (self.genesis.network, self.roster.source())
+            && checkpoint.check_lane_count(self.genesis.ledgers.len()).is_ok()
+            && self.record.confirms(checkpoint) != Some(true)
+            && !self.cleared.contains(&digest)
+            && !self.queues.get(&destination).is_some_and(is_handled)
+            && self.ending(checkpoint).is_none_or(|it| it.checkpoint() != *checkpoint)
+    }
+
+    /// `destination` relies on a certificate of `committee`, which it says that it has followed.
+    /// With no destination, the committee is the roster's.
+    pub fn on_trusted(
+        &mut self,
+        destination: Option<LedgerId>,
+        certified: Certified,
+        committee: Committee,
+    ) {
+        if self.wants(destination, certified.checkpoint()) {
+            let key = (self.rank(certified.checkpoint()), certified.checkpoint().digest());
+            let (due, pause) = (Some(Duration::ZERO), TIMERS.first_suspect_pause);
+            let suspects = &mut self.queues.entry(destination).or_default().suspects;
+            suspects.insert(key, Suspect { certified, committee, due, pause, is_disputed: false });
+            if suspects.len() > MAX_SUSPECTS {
+                suspects.pop_last();
+            }
+        }
+    }
+
     /// What is to be asked now. Answer each with [`on_inputs`](Self::on_inputs), even if empty.
     pub fn poll(&mut self, now: Duration) -> Vec<EvidenceRequest> {
         // The reads are planned from the source's tip.
-        let Some(tip) = self.record.tip().cloned() else { return Vec::new() };
+        let Some(tip) = self.newest.clone() else { return Vec::new() };
         self.take_up_unmatched(now);
-        let due = self.suspects.values_mut().filter(|it| it.due.is_some_and(|due| due <= now));
-        let request = |suspect: &mut Suspect| {
-            suspect.due = None;
-            let claimed = suspect.certified.checkpoint();
-            let (rival, tip) = (self.record.rivals(claimed).last().cloned(), tip.clone());
-            let truths = rival.iter().map(|it| it.checkpoint().clone());
-            let truths: BTreeSet<_> = truths.chain([tip.header().checkpoint()]).collect();
-            let reads = truths.iter().flat_map(|truth| request::reads(claimed, truth)).collect();
-            EvidenceRequest { suspect: suspect.certified.clone(), reads, rival, tip }
-        };
-        due.map(request).collect()
+        let mut requests = Vec::new();
+        for (&destination, queue) in &mut self.queues {
+            for suspect in queue.suspects.values_mut() {
+                if suspect.due.take_if(|due| *due <= now).is_some() {
+                    let (suspect, tip) = (suspect.certified.clone(), tip.clone());
+                    let rival = self.record.rivals(suspect.checkpoint()).last().cloned();
+                    requests.push(EvidenceRequest::new(destination, suspect, rival, tip));
+                }
+            }
+        }
+        requests
     }
 
     /// What the source answered to `request`.
     pub fn on_inputs(&mut self, now: Duration, request: &EvidenceRequest, inputs: EvidenceInputs) {
-        let claimed = request.suspect.checkpoint();
-        let key = key_of(&self.suspects, claimed.digest());
-        let Some((key, mut suspect)) = key.and_then(|key| self.suspects.remove_entry(&key)) else {
+        let (claimed, destination) = (request.suspect.checkpoint(), request.destination);
+        let suspects = &mut self.queues.entry(destination).or_default().suspects;
+        let key = key_of(suspects, claimed.digest());
+        let Some((mut key, mut suspect)) = key.and_then(|key| suspects.remove_entry(&key)) else {
             return;
         };
-        let newest_ms = inputs.newest.as_ref().map(|newest| newest.header().time_ms);
-        self.source_ms = self.source_ms.max(newest_ms.unwrap_or(0));
-        let streamed = self.record.final_at(claimed.height);
-        if let Some((streamed, fetched)) = streamed.zip(inputs.finality.as_ref()) {
-            self.found.extend(self.accuse(streamed, fetched, &[]));
+        let streamed = self.record.final_at(claimed.height).cloned();
+        if let Some((streamed, fetched)) = streamed.as_ref().zip(inputs.finality.as_ref()) {
+            self.accuse_replicas(streamed, fetched, &[]);
         }
-        let truth = streamed.or(inputs.finality.as_ref()).cloned();
+        let truth = streamed.or(inputs.finality.clone());
         if let Some(truth) = truth.filter(|truth| truth.header().checkpoint() == *claimed) {
-            self.record.keep(&truth);
+            if truth.header().era <= self.roster.era() {
+                self.record.keep(&truth);
+            }
             self.record.attach(suspect.certified);
             return self.clear(key.1);
         }
-        if let Some(found) = self.refute(&suspect, request, &inputs) {
-            let offence = found.1.offence();
-            self.found.push(found);
-            suspect.is_disputed = true;
-            if offence != Offence::Dispute {
-                self.convicted.insert(term(claimed));
-                return self
+        if let Some((evidence, conviction)) = self.refute(&suspect, request, &inputs) {
+            let is_named = conviction.offence() != Offence::Dispute;
+            self.found.push(Detection { evidence, conviction, destination });
+            if is_named {
+                let queue = self.queues.entry(destination).or_default();
+                queue.convicted.insert(term(claimed));
+                return queue
                     .suspects
                     .retain(|_, it| term(it.certified.checkpoint()) != term(claimed));
             }
+            // It has done what is urgent, so it gives way to any other.
+            (suspect.is_disputed, key.0) = (true, u64::MAX);
         }
-        // The reads cover all its lanes only if they were planned from a later checkpoint of its era.
+        // The reads cover all its lanes only if they were planned from a later header of its era.
         let planned_from = request.tip.header();
         let was_compared = planned_from.era == claimed.era && planned_from.height > claimed.height;
         // A dispute stays open for its whole era, since a true certificate may yet name the signers.
-        match self.record.tip().map(|tip| tip.header().era.cmp(&claimed.era)) {
-            Some(Ordering::Less) => return,
-            Some(Ordering::Greater) => return self.clear(key.1),
+        match planned_from.era.cmp(&claimed.era) {
+            Ordering::Less => return,
+            Ordering::Greater => return self.clear(key.1),
             _ if inputs.pruned && was_compared && !suspect.is_disputed => return self.clear(key.1),
             _ => {}
         }
         suspect.due = Some(now + suspect.pause);
         suspect.pause = TIMERS.longest_suspect_pause.min(suspect.pause * 2);
-        self.suspects.insert(key, suspect);
+        self.queues.entry(destination).or_default().suspects.insert(key, suspect);
     }
 
     /// The evidence that it has made since the last call.
-    pub fn take_evidence(&mut self) -> Vec<(Evidence, Conviction)> {
+    pub fn take_evidence(&mut self) -> Vec<Detection> {
         std::mem::take(&mut self.found)
+    }
+
+    /// Whether the source itself is known to have had the committee that `evidence` accuses.
+    /// Any other is known only by one destination's word.
+    pub fn vouches_for(&self, evidence: &Evidence) -> bool {
+        let subject = evidence.subject();
+        let newest = self.newest.as_ref().map(|it| term(&it.header().checkpoint()));
+        evidence.is_fork() || self.committee(&subject).is_some() || newest == Some(term(&subject))
     }
 
     /// Makes suspects of the certificates that the source's stream has not confirmed in time.
     fn take_up_unmatched(&mut self, now: Duration) {
-        for (id, (certificate, due)) in std::mem::take(&mut self.unmatched) {
+        let mut failures = 0;
+        for (key, (certificate, due)) in std::mem::take(&mut self.unmatched) {
             let checkpoint = &certificate.checkpoint;
-            let key = (id.0, checkpoint.digest());
-            let confirmed = self.record.confirms(checkpoint);
-            if confirmed == Some(true)
-                || self.cleared.contains(&key.1)
-                || key_of(&self.suspects, key.1).is_some()
-                || self.convicted.contains(&term(checkpoint))
-            {
+            let ahead = self.queues.get(&None).map_or(0, |it| it.suspects.range(..key).count());
+            let is_early = self.record.confirms(checkpoint).is_none() && now < due;
+            if !self.wants(None, checkpoint) {
                 continue;
-            }
-            let has_room = self.suspects.range(..key).count() < MAX_SUSPECTS;
-            if !has_room || (confirmed.is_none() && now < due) {
-                self.unmatched.insert(id, (certificate, due));
-            } else if let Some(certified) = self.verify(&certificate) {
-                let (due, pause) = (Some(now), TIMERS.first_suspect_pause);
-                self.suspects.insert(key, Suspect { certified, due, pause, is_disputed: false });
-                if self.suspects.len() > MAX_SUSPECTS {
-                    self.suspects.pop_last();
+            } else if is_early || ahead >= MAX_SUSPECTS || failures == FAILURES_PER_POLL {
+                self.unmatched.insert(key, (certificate, due));
+            } else if let Some(committee) = self.committee(checkpoint).cloned() {
+                match certificate.verify(&committee) {
+                    Ok(certified) => self.on_trusted(None, certified, committee),
+                    Err(_) => failures += 1,
                 }
             }
         }
     }
 
-    /// Verifies against the source's true terms, since evidence can be made in no other. Whatever was
-    /// accepted in a false term follows a forged handover, which is of a true one.
-    fn verify(&self, certificate: &Certificate) -> Option<Certified> {
-        let (checkpoint, genesis) = (&certificate.checkpoint, &self.genesis);
-        let recovered = self.chain.recovery.iter().map(|it| &it.recovery);
-        let recovered = recovered.map(|it| (it.era, it.epoch, &it.committee));
-        let later = self.chain.handovers.iter().map(|it| (it.era(), it.epoch().next(), &it.next));
-        let mut terms = recovered.chain(later).chain([(Era(0), Epoch(0), &genesis.committee)]);
-        let (.., signers) =
-            terms.find(|&(era, epoch, known)| (era, epoch, known.digest()) == term(checkpoint))?;
-        checkpoint.check_lane_count(genesis.ledgers.len()).ok()?;
-        certificate.verify(signers).ok().filter(|_| checkpoint.network == genesis.network)
+    /// The committee that `checkpoint` names, if the roster has it for that epoch.
+    fn committee(&self, checkpoint: &Checkpoint) -> Option<&Committee> {
+        let committee = self.roster.committee(checkpoint.epoch)?;
+        (term(checkpoint) == (self.roster.era(), checkpoint.epoch, committee.digest()))
+            .then_some(committee)
+    }
+
+    /// The true end of the epoch of `checkpoint`, if it is known.
+    fn ending(&self, checkpoint: &Checkpoint) -> Option<&Attestation> {
+        let first = self.roster.recovery().map_or(0, |it| it.recovery.epoch.0);
+        self.endings.get(usize::try_from(checkpoint.epoch.0.checked_sub(first)?).ok()?)
+    }
+
+    fn rank(&self, checkpoint: &Checkpoint) -> u64 {
+        checkpoint.time_ms.max(self.newest.as_ref().map_or(0, |it| it.header().time_ms))
     }
 
     /// The gravest new evidence against `suspect`: true certificates first, then finality proofs.
@@ -260,15 +338,15 @@ impl Monitor {
         inputs: &EvidenceInputs,
     ) -> Option<(Evidence, Conviction)> {
         let claimed = suspect.certified.checkpoint();
-        let handovers = self.chain.handovers.iter().map(|handover| &handover.certificate);
-        let handover = handovers.filter(|it| term(&it.checkpoint) == term(claimed)).cloned();
         let rivals = self.record.rivals(claimed).chain(&request.rival).map(Attestation::from);
-        let rivals = rivals.chain(handover.map(Attestation::from));
-        let streamed =
-            [self.record.final_at(claimed.height), self.record.tip(), Some(&request.tip)];
-        let finals = streamed.into_iter().flatten().chain(&inputs.finality).chain(&inputs.newest);
-        let finals = finals.filter(|_| !suspect.is_disputed).map(Attestation::from);
-        rivals.chain(finals).find_map(|truth| self.accuse(&suspect.certified, truth, &inputs.read))
+        let finals = [self.record.final_at(claimed.height), inputs.finality.as_ref()];
+        let finals = finals.into_iter().flatten().chain(&self.newest).chain([&request.tip]);
+        let truths =
+            rivals.chain(self.ending(claimed).cloned()).chain(finals.map(Attestation::from));
+        truths.filter(|it| !(it.is_finality() && suspect.is_disputed)).find_map(|truth| {
+            let committee = Some(&suspect.committee);
+            Evidence::find(&self.genesis, &suspect.certified, truth, committee, &inputs.read)
+        })
     }
 
     fn clear(&mut self, checkpoint: Digest) {
@@ -278,13 +356,14 @@ impl Monitor {
         self.cleared.insert(checkpoint);
     }
 
-    fn accuse(
-        &self,
-        a: impl Into<Attestation>,
-        b: impl Into<Attestation>,
-        excerpts: &[Excerpt],
-    ) -> Option<(Evidence, Conviction)> {
-        Evidence::find(&self.genesis, a, b, &self.chain, excerpts)
+    fn accuse_replicas(&mut self, a: &Final, b: &Final, excerpts: &[Excerpt]) {
+        if self.forked != Some(a.header().era)
+            && let Some((evidence, conviction)) =
+                Evidence::find(&self.genesis, a, b, None, excerpts)
+        {
+            self.forked = Some(conviction.era());
+            self.found.push(Detection { evidence, conviction, destination: None });
+        }
     }
 }
 

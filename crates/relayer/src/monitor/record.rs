@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_proof::{Certified, Checkpoint, Clash, Final, Height};
+use tidewater_proof::{Certified, Checkpoint, Final, Height};
 use tidewater_wire::Finalized;
 
 use super::term;
@@ -52,7 +52,7 @@ impl Record {
         self.0.get(&height).map(|entry| &entry.finality)
     }
 
-    pub fn tip(&self) -> Option<&Final> {
+    fn tip(&self) -> Option<&Final> {
         self.0.values().next_back().map(|entry| &entry.finality)
     }
 
@@ -64,8 +64,8 @@ impl Record {
         same_height.into_iter().chain(certificates.find(of_its_term))
     }
 
-    /// The tip, if `next` cannot follow it. Costs a few hashes for each lane.
-    pub fn contradicted_by(&self, next: &Finalized) -> Option<&Final> {
+    /// The tip, if the messages that come with `next` do not continue its lanes. Costs a few hashes for each lane.
+    pub fn rewritten_by(&self, next: &Finalized) -> Option<&Final> {
         let tip = self.0.values().next_back()?;
         let rewrites = next.excerpts.iter().any(|excerpt| {
             let first = excerpt.run.first().0;
@@ -74,7 +74,6 @@ impl Record {
                 excerpt.proof.frontier(first).is_none_or(|it| it.head() != *head)
             })
         });
-        let clashes = Clash::between(&tip.checkpoint, &next.finality.header().checkpoint());
-        (rewrites || clashes.is_some()).then_some(&tip.finality)
+        rewrites.then_some(&tip.finality)
     }
 }

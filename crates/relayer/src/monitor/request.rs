@@ -1,13 +1,13 @@
 //! What the monitor needs from a source to judge a certificate, and what it got.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use tidewater_proof::{Certified, Checkpoint, Excerpt, Final, LedgerId, Sequence, TreeHead};
 
 /// A request for what could refute a valid certificate that is not known to be true.
 #[derive(Clone, Debug)]
 pub struct EvidenceRequest {
-    /// The suspect. Ask its source for the header at its height, and for the newest header.
+    /// The suspect. Ask its source for the header at its height.
     pub suspect: Certified,
     /// Messages to read from the source: the lane's destination, their numbers, and a true head.
     pub reads: Vec<(LedgerId, Range<Sequence>, TreeHead)>,
@@ -15,6 +15,22 @@ pub struct EvidenceRequest {
     /// and the answers prove nothing about its later checkpoints.
     pub(super) rival: Option<Certified>,
     pub(super) tip: Final,
+    /// Whose queue the suspect is in.
+    pub(super) destination: Option<LedgerId>,
+}
+
+impl EvidenceRequest {
+    pub(super) fn new(
+        destination: Option<LedgerId>,
+        suspect: Certified,
+        rival: Option<Certified>,
+        tip: Final,
+    ) -> Self {
+        let truths = rival.iter().map(|it| it.checkpoint().clone());
+        let truths: BTreeSet<_> = truths.chain([tip.header().checkpoint()]).collect();
+        let reads = truths.iter().flat_map(|truth| reads(suspect.checkpoint(), truth)).collect();
+        Self { suspect, reads, rival, tip, destination }
+    }
 }
 
 /// The source's answers to an [`EvidenceRequest`]. Any may be missing.
@@ -22,8 +38,6 @@ pub struct EvidenceRequest {
 pub struct EvidenceInputs {
     /// The header that is final at the suspect's height.
     pub finality: Option<Final>,
-    /// The newest final header, which need not be a checkpoint.
-    pub newest: Option<Final>,
     /// The answers to the reads.
     pub read: Vec<Excerpt>,
     /// Whether the source has pruned that height, and answered or pruned every read.
@@ -34,10 +48,7 @@ pub struct EvidenceInputs {
 ///
 /// Its proof gives the true root at the suspect's size. A destination that took a forgery never
 /// acknowledges that message, so the source keeps it however long the monitor was away.
-pub(super) fn reads(
-    suspect: &Checkpoint,
-    truth: &Checkpoint,
-) -> Vec<(LedgerId, Range<Sequence>, TreeHead)> {
+fn reads(suspect: &Checkpoint, truth: &Checkpoint) -> Vec<(LedgerId, Range<Sequence>, TreeHead)> {
     let lanes = (0..=u16::MAX).map(LedgerId).zip(suspect.outbound.iter().zip(&truth.outbound));
     let longer = lanes.filter(|(_, (claimed, head))| claimed.size < head.size);
     let read = |(destination, (claimed, head)): (LedgerId, (&TreeHead, &TreeHead))| {

@@ -17,7 +17,7 @@ use tidewater_wire::{Dialer, NetworkError, Proxy, keyfile, versioned_toml};
 pub struct Config {
     /// The network's public description.
     pub network: PathBuf,
-    /// The folder for the evidence that it finds. Losing it costs only a longer look back.
+    /// The folder for the evidence that it finds. The ledgers hold that evidence too.
     #[serde(default = "Config::default_data")]
     pub data: PathBuf,
     /// A key by which nodes that list it can tell this relayer from the public. It signs nothing else.

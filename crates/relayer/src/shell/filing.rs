@@ -4,21 +4,22 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use tidewater_committee::Roster;
-use tidewater_proof::{Conviction, Era, Evidence, LedgerId, Submission};
-use tidewater_wire::{Destination, Relayed};
+use tidewater_proof::{Conviction, Evidence, LedgerId, Submission};
+use tidewater_wire::Relayed;
 use tokio::{
-    sync::{Notify, mpsc, watch},
+    sync::{Notify, mpsc},
     task::{JoinSet, spawn_blocking},
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
-use super::{Context, Error};
+use super::{Context, Error, monitor};
 use crate::Dossier;
 use crate::timing::TIMERS;
 
 /// How many ids of pieces already judged are remembered.
 const REMEMBERED: usize = 16_384;
+/// One ledger's evidence may take this fraction of the time. A captured one can list any amount.
+const TIME_SHARE: u32 = 8;
 
 pub(super) async fn file(
     context: Arc<Context>,
@@ -44,10 +45,8 @@ pub(super) async fn file(
             && let Some(conviction) = judge(&context, evidence.clone()).await
             && dossier.file(&evidence, &conviction)
         {
-            let freezes = conviction.freezes().then_some(conviction.era());
-            for destination in &context.destinations {
-                let roster = context.progress[conviction.source().index()].roster.subscribe();
-                offers.spawn(offer(destination.clone(), evidence.clone(), freezes, roster));
+            for ledger in context.genesis.ledger_ids() {
+                offers.spawn(offer(&context, ledger, &evidence, &conviction));
             }
             writes.push(keep(&context, evidence, conviction));
         }
@@ -67,26 +66,29 @@ async fn keep(context: &Context, evidence: Evidence, conviction: Conviction) -> 
     Ok(())
 }
 
-/// Offers a piece until the ledger has or refuses it. One that `freezes` an era is offered again now
-/// and then, but only while that is the source's era.
-async fn offer(
-    destination: Arc<dyn Destination>,
-    evidence: Evidence,
-    freezes: Option<Era>,
-    mut roster: watch::Receiver<Roster>,
-) {
-    loop {
-        match destination.submit(Submission::Evidence(evidence.clone())).await {
-            Relayed::Redundant | Relayed::Refused(_) => {
-                let Some(era) = freezes else { return };
-                sleep(TIMERS.evidence_reminder).await;
-                if roster.wait_for(|roster| roster.era() == era).await.is_err() {
-                    return;
-                }
-            }
-            Relayed::Taken | Relayed::NotYet | Relayed::TryLater => {
-                sleep(TIMERS.evidence_retry).await
-            }
+/// Offers a piece until the ledger has it. A ledger refuses it until it has followed the accused
+/// committee. One that freezes is offered again now and then. Both end with the source's era.
+pub(super) fn offer(
+    context: &Context,
+    ledger: LedgerId,
+    evidence: &Evidence,
+    conviction: &Conviction,
+) -> impl Future<Output = ()> + use<> {
+    let (destination, submission) =
+        (context.destination(ledger).clone(), Submission::Evidence(evidence.clone()));
+    let roster = context.progress[conviction.source().index()].roster.subscribe();
+    let (era, freezes, mut pause) = (conviction.era(), conviction.freezes(), TIMERS.evidence_retry);
+    async move {
+        loop {
+            let verdict = destination.submit(submission.clone()).await;
+            pause = match verdict {
+                Relayed::Redundant | Relayed::Refused(_) if roster.borrow().era() > era => return,
+                Relayed::Redundant if !freezes => return,
+                Relayed::Redundant => TIMERS.evidence_reminder,
+                Relayed::Refused(_) => TIMERS.evidence_reminder.min(pause * 2),
+                Relayed::Taken | Relayed::NotYet | Relayed::TryLater => TIMERS.evidence_retry,
+            };
+            sleep(pause).await;
         }
     }
 }
@@ -94,8 +96,12 @@ async fn offer(
 /// Fetches a ledger's evidence now and then, and at once when it has frozen a lane.
 pub(super) async fn visit_ledger(context: &Context, ledger: LedgerId, froze: &Notify) {
     loop {
-        for evidence in context.destination(ledger).evidence().await.unwrap_or_default() {
-            context.evidence.send(evidence).await.ok();
+        let began = Instant::now();
+        if let Ok(pieces) = context.destination(ledger).evidence().await {
+            for evidence in pieces {
+                monitor::file(context, evidence).await;
+            }
+            sleep(began.elapsed() * TIME_SHARE).await;
         }
         timeout(TIMERS.ledger_evidence_poll, froze.notified()).await.ok();
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use tidewater_committee::{Finding, Roster, Sentry, follow};
+use tidewater_committee::{Finding, Roster, follow};
 use tidewater_proof::{Epoch, LedgerId, RecoveryProof, Submission};
 use tidewater_wire::{Destination, Relayed};
 use tidewater_wire::{Dialer, Inbound};
@@ -14,10 +14,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{
-    Context, Error, News, filing,
-    reviewing::{self, Coverage},
-};
+use super::{Context, News, filing, fork_detector::ForkDetector};
 use crate::timing::TIMERS;
 
 pub(super) async fn to_committee(context: Arc<Context>, dialer: Dialer) {
@@ -32,7 +29,7 @@ pub(super) async fn to_committee(context: Arc<Context>, dialer: Dialer) {
         match finding {
             Some(Finding::Certified(it)) => context.tell_both(News::Certified(it)).await,
             Some(Finding::Handover(handover)) => {
-                context.tell_both(News::Handover(Box::new(handover.clone()))).await;
+                context.tell_courier(News::Handover(Box::new(handover.clone()))).await;
                 let source = context.destination(handover.source());
                 errands.push(source.submit(Submission::Handover(handover)).map(drop).boxed());
             }
@@ -49,11 +46,11 @@ pub(super) async fn to_source(context: Arc<Context>, ledger: LedgerId) {
     let progress = &context.progress[ledger.index()];
     let checkpoints = async {
         let source = context.source(ledger);
-        let mut sentry =
-            Sentry::new(context.genesis.clone(), source.clone(), context.evidence.clone());
+        let mut forks =
+            ForkDetector::new(context.genesis.clone(), source.clone(), context.evidence.clone());
         let mut checkpoints = source.checkpoints(true);
         while let Some(finalized) = checkpoints.next().await {
-            sentry.see(&finalized);
+            forks.see(&finalized);
             let header = finalized.finality.header();
             let epoch = header.next_epoch();
             shown.send_if_modified(|known| std::mem::replace(known, epoch) != epoch);
@@ -93,10 +90,10 @@ async fn follow_handovers(
                 announcing.spawn(join_all(Vec::from_iter(
                     destinations.map(|it| announce_recovery(it, proof.clone())),
                 )));
-                tell_without_loss(context, News::Recovery(Box::new(proof.clone()))).await;
+                context.tell_courier(News::Recovery(Box::new(proof.clone()))).await;
             }
             for handover in newer.handovers().into_iter().filter(|it| !told.contains(it)) {
-                tell_without_loss(context, News::Handover(Box::new(handover))).await;
+                context.tell_courier(News::Handover(Box::new(handover))).await;
             }
             roster.send_replace(newer);
         }
@@ -109,14 +106,6 @@ fn is_behind(roster: &Roster, shown: Epoch) -> bool {
     roster.is_on_chain() && shown > roster.settled()
 }
 
-/// Tells the courier and the monitor of a served source, and waits if the monitor is behind.
-async fn tell_without_loss(context: &Context, news: News) {
-    if let Some(monitor) = context.monitors.get(&news.source()) {
-        context.courier.send(news.clone()).await.ok();
-        monitor.send(news).await.ok();
-    }
-}
-
 /// Tells `destination` that a source has left its era, until it knows that or has adopted the new one.
 async fn announce_recovery(destination: Arc<dyn Destination>, proof: RecoveryProof) {
     while destination.submit(Submission::EraEnded(proof.clone())).await != Relayed::Redundant {
@@ -124,11 +113,8 @@ async fn announce_recovery(destination: Arc<dyn Destination>, proof: RecoveryPro
     }
 }
 
-pub(super) async fn to_destination(
-    context: Arc<Context>,
-    destination: LedgerId,
-) -> Result<(), Error> {
-    let (coverage, froze) = (watch::Sender::new(Coverage::default()), Notify::new());
+pub(super) async fn to_destination(context: Arc<Context>, destination: LedgerId) {
+    let froze = Notify::new();
     let inbound = async {
         let mut inbound = context.destination(destination).inbound(&context.served);
         while let Some(news) = inbound.next().await {
@@ -140,20 +126,12 @@ pub(super) async fn to_destination(
                     context.courier.send(News::Lane(destination, standing)).await.ok();
                 }
                 Inbound::NewLeader => _ = context.courier.send(News::NewLeader(destination)).await,
-                Inbound::Accepted { certificate, .. } => {
-                    if !context.tell_monitor(News::Accepted(certificate)) {
-                        coverage.send_modify(|coverage| coverage.broken = true);
-                    }
-                }
-                Inbound::Reached { height, unbroken } => {
-                    coverage.send_modify(|coverage| coverage.reach(height, unbroken));
-                }
+                Inbound::Accepted(certificate) => context.tell_monitor(News::Accepted(certificate)),
             }
         }
     };
     tokio::select! {
-        () = inbound => Ok(()),
-        () = filing::visit_ledger(&context, destination, &froze) => Ok(()),
-        result = reviewing::review(&context, destination, coverage.subscribe()) => result,
+        () = inbound => {}
+        () = filing::visit_ledger(&context, destination, &froze) => {}
     }
 }

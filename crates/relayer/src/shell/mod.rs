@@ -7,10 +7,10 @@ mod committee_changes;
 mod config;
 mod filing;
 mod folder;
+mod fork_detector;
 mod listening;
 mod meters;
 mod monitor;
-mod reviewing;
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -18,6 +18,7 @@ pub use config::{Config, Error};
 use folder::Folder;
 use futures::FutureExt;
 use meters::Meters;
+use parking_lot::Mutex;
 use tidewater_committee::{Roster, SharedChain};
 use tidewater_proof::{
     Certificate, Certified, Evidence, Genesis, Handover, LedgerId, RecoveryProof,
@@ -27,6 +28,8 @@ use tokio::{
     sync::{mpsc, watch},
     task::JoinSet,
 };
+
+use crate::Monitor;
 
 /// Something that the courier or a monitor should know.
 #[derive(Clone)]
@@ -58,6 +61,8 @@ impl News {
 /// How far one source has come.
 struct Progress {
     roster: watch::Sender<Roster>,
+    /// Locked only briefly. It is told nothing unless the source is served.
+    monitor: Mutex<Monitor>,
 }
 
 /// What all tasks share.
@@ -87,16 +92,20 @@ impl Context {
         &self.destinations[ledger.index()]
     }
 
-    /// Says whether the monitor took it. One that has fallen behind asks later for what it missed.
-    fn tell_monitor(&self, news: News) -> bool {
-        self.monitors.get(&news.source()).is_none_or(|it| it.try_send(news).is_ok())
+    /// A monitor that has fallen behind misses it, and finds what matters by polling.
+    fn tell_monitor(&self, news: News) {
+        self.monitors.get(&news.source()).inspect(|it| _ = it.try_send(news));
+    }
+
+    async fn tell_courier(&self, news: News) {
+        if self.served.contains(&news.source()) {
+            self.courier.send(news).await.ok();
+        }
     }
 
     async fn tell_both(&self, news: News) {
-        if self.served.contains(&news.source()) {
-            self.tell_monitor(news.clone());
-            self.courier.send(news).await.ok();
-        }
+        self.tell_monitor(news.clone());
+        self.tell_courier(news).await;
     }
 }
 
@@ -115,8 +124,10 @@ pub async fn run(
     assert!(destinations.iter().map(|destination| destination.ledger()).eq(genesis.ledger_ids()));
     let served = config.served(&genesis)?;
     let (folder, meters) = (Folder::open(&config.data)?, Meters::new());
-    let progress =
-        |source| Progress { roster: watch::Sender::new(Roster::new(genesis.clone(), source)) };
+    let progress = |source| Progress {
+        roster: watch::Sender::new(Roster::new(genesis.clone(), source)),
+        monitor: Mutex::new(Monitor::new(genesis.clone(), source)),
+    };
     let progress = genesis.ledger_ids().map(progress).collect();
     let (courier, for_courier) = mpsc::channel(1024);
     let (monitors, for_monitors): (Vec<_>, Vec<_>) =
@@ -160,10 +171,9 @@ pub async fn run(
         tasks.spawn(monitor::run(context.clone(), source, news).map(Ok));
     }
     for ledger in context.genesis.ledger_ids() {
-        tasks.spawn(monitor::poll_destination(context.clone(), ledger).map(Ok));
         tasks.spawn(committee_changes::submit_to(context.clone(), ledger).map(Ok));
         tasks.spawn(listening::to_source(context.clone(), ledger).map(Ok));
-        tasks.spawn(listening::to_destination(context.clone(), ledger));
+        tasks.spawn(listening::to_destination(context.clone(), ledger).map(Ok));
     }
     tracing::info!(network = %context.genesis.network, "relaying");
     match tasks.join_next().await {

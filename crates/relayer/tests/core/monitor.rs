@@ -2,13 +2,13 @@
 
 use std::{sync::Arc, time::Duration};
 
+use tidewater_committee::Roster;
 use tidewater_proof::{
-    Chain,
     testing::{TestSource, Testnet, certify_by, committee, finalize, finalize_by, vote},
     *,
 };
-use tidewater_relayer::{Dossier, EvidenceInputs, Monitor};
-use tidewater_wire::Finalized;
+use tidewater_relayer::{Detection, Dossier, EvidenceInputs, Monitor};
+use tidewater_wire::{AwaitedHandover, Finalized, Handovers};
 
 const TO: LedgerId = LedgerId(1);
 
@@ -30,7 +30,7 @@ impl Post {
     fn new() -> Self {
         let net = Testnet::new(7, 2);
         let (source, monitor) =
-            (net.source(LedgerId(0)), Monitor::new(Arc::new(net.genesis.clone())));
+            (net.source(LedgerId(0)), Monitor::new(Arc::new(net.genesis.clone()), LedgerId(0)));
         let (headers, pruned) = (Vec::new(), Height(0));
         let (now, meanwhile) = (Duration::ZERO, |_: &mut Self| {});
         Self { net, source, headers, monitor, now, pruned, requests: 0, meanwhile }
@@ -70,10 +70,28 @@ impl Post {
         self.monitor.on_accepted(self.now, certificate);
     }
 
-    /// What two seconds of answering its requests bring, each piece verified from genesis.
+    /// `destination` says that it relies on `certificate`, and has followed `committee`.
+    fn rely(&mut self, destination: LedgerId, certificate: &Certificate, committee: &Committee) {
+        let certified = certificate.verify(committee).unwrap();
+        self.monitor.on_trusted(Some(destination), certified, committee.clone());
+    }
+
+    fn proven(&self, header: &Header) -> Final {
+        finalize(header).verify(&self.net.genesis).unwrap()
+    }
+
+    /// What two seconds of answering its requests bring, each piece verified.
     fn evidence(&mut self) -> Vec<Conviction> {
+        let found = self.detections();
+        found.iter().map(|it| it.evidence.verify(&self.net.genesis).unwrap()).collect()
+    }
+
+    fn detections(&mut self) -> Vec<Detection> {
         for _ in 0..40 {
             self.now += Duration::from_millis(50);
+            if let Some(newest) = self.headers.last() {
+                self.monitor.on_newest(&self.proven(newest));
+            }
             let requests = self.monitor.poll(self.now);
             (self.meanwhile)(self);
             for request in requests {
@@ -84,18 +102,15 @@ impl Post {
                 let read = request.reads.iter().map(|(to, range, head)| {
                     self.source.excerpt(*to, range.start.0..range.end.0, head.size)
                 });
-                let proven = |it: &Header| finalize(it).verify(&self.net.genesis).unwrap();
                 let inputs = EvidenceInputs {
-                    finality: header.map(proven),
-                    newest: self.headers.last().map(proven),
+                    finality: header.map(|it| self.proven(it)),
                     read: read.collect(),
                     pruned,
                 };
                 self.monitor.on_inputs(self.now, &request, inputs);
             }
         }
-        let found = self.monitor.take_evidence();
-        found.iter().map(|(evidence, _)| evidence.verify(&self.net.genesis).unwrap()).collect()
+        self.monitor.take_evidence()
     }
 
     /// The seats that the one new piece of evidence names.
@@ -268,6 +283,59 @@ fn a_stream_of_harmless_certificates_with_early_times_does_not_starve_a_forgery(
 }
 
 #[test]
+fn a_forgery_by_a_committee_that_only_its_destination_knows_freezes_that_lane() {
+    let (mut post, puppets) = (Post::new(), committee(100..104));
+    post.certify(3);
+    let mut fork = post.source.clone();
+    let mut client =
+        LightClient::new(&post.net.genesis, Lane { source: LedgerId(0), destination: TO });
+    (0..3).for_each(|_| client.follow(&fork.hand_over(&puppets)).unwrap());
+    fork.send(TO, b"forged");
+    let forged = fork.cut().checkpoint();
+    post.rely(TO, &fork.certify(&forged), &puppets);
+    post.cut(0);
+    let [found] = &post.detections()[..] else { panic!("not exactly one piece") };
+    assert!(found.destination == Some(TO) && client.freeze(&found.conviction));
+    assert!(!post.monitor.vouches_for(&found.evidence), "it would take room in the store");
+}
+
+#[test]
+fn a_captured_destination_that_invents_suspects_cannot_crowd_out_anothers_forgery() {
+    let (mut post, puppets) = (Post::new(), committee(100..104));
+    post.certify(3);
+    let forged = post.forge(1, 1 << 60);
+    for time_ms in 0..40 {
+        let decoy =
+            Checkpoint { time_ms, committee: puppets.digest(), ..forged.checkpoint.clone() };
+        post.rely(LedgerId(2), &testing::certify(&decoy, &puppets), &puppets);
+    }
+    post.rely(TO, &forged, &post.source.committee().clone());
+    post.cut(0);
+    assert!(post.detections().iter().any(|it| it.destination == Some(TO)));
+}
+
+#[test]
+fn a_forged_handover_at_a_pruned_height_is_disputed_by_the_true_one_that_has_no_certificate() {
+    let (mut post, next) = (Post::new(), committee(1..8));
+    let founders = post.source.committee().clone();
+    let forged = post.source.clone().hand_over(&committee(100..104));
+    post.cut(0);
+    post.source.hand_over(&next);
+    let finality = post.proven(&post.source.header);
+    post.pruned = post.cut(0).height;
+    post.rely(TO, &forged.certificate, &founders);
+    assert!(post.evidence().is_empty(), "no header of the next epoch conflicts with it");
+
+    let mut roster = Roster::new(Arc::new(post.net.genesis.clone()), LedgerId(0));
+    let changes = vec![post.net.change(Epoch(0), &founders, &next)];
+    let awaited = vec![AwaitedHandover { finality, next }];
+    roster.update(Handovers { changes, awaited, ..Handovers::default() });
+    post.monitor.on_roster(roster);
+    post.rely(TO, &forged.certificate, &founders);
+    assert!(post.guilty().is_empty());
+}
+
+#[test]
 fn a_forked_source_convicts_its_replicas_and_no_validator() {
     let mut post = Post::new();
     let mut fork = post.source.clone();
@@ -288,26 +356,22 @@ fn a_dossier_takes_one_piece_for_a_validator_who_lies_at_every_height() {
         let (forged, truth) = (post.forge(1, 0).checkpoint, post.cut(1).checkpoint());
         let [a, b] = [forged, truth].map(|it| vote(&it, post.source.committee(), seat));
         let (evidence, conviction) =
-            Evidence::find(&post.net.genesis, a, b, &Chain::EMPTY, &[]).unwrap();
+            Evidence::find(&post.net.genesis, a, b, Some(post.source.committee()), &[]).unwrap();
         dossier.file(&evidence, &conviction);
     }
     assert_eq!(dossier.pieces().len(), 2);
 }
 
-/// Two attestations for the next height of `source`, whose committee `chain` leads to.
-fn conflict(
-    net: &Testnet,
-    source: &TestSource,
-    chain: Chain,
-    offence: Offence,
-) -> (Evidence, Conviction) {
+/// Two attestations for the next height of `source`.
+fn conflict(net: &Testnet, source: &TestSource, offence: Offence) -> (Evidence, Conviction) {
     let header = source.clone().cut();
     let lie = source.certify(&Checkpoint { block: Digest::default(), ..header.checkpoint() });
     let first = match offence {
         Offence::Dispute => finalize(&header).into(),
         _ => source.certify(&header.checkpoint()).into(),
     };
-    let evidence = Evidence { first, second: lie.into(), clash: Clash::SameHeight, chain };
+    let committee = Some(source.committee().clone());
+    let evidence = Evidence { first, second: lie.into(), clash: Clash::SameHeight, committee };
     let conviction = evidence.verify(&net.genesis).unwrap();
     assert_eq!(conviction.offence(), offence);
     (evidence, conviction)
@@ -324,42 +388,47 @@ fn a_replaced_committee_cannot_use_up_the_room_for_evidence_of_the_next_era() {
         let changed = [Member { identity, ..members[0].clone() }];
         let next = Committee::new([&changed, &members[1..]].concat()).unwrap();
         let mut invented = source.clone();
-        let chain = vec![invented.hand_over(&next)].into();
-        let (evidence, conviction) = conflict(&net, &invented, chain, Offence::GuiltyCommittee);
+        invented.hand_over(&next);
+        let (evidence, conviction) = conflict(&net, &invented, Offence::GuiltyCommittee);
         dossier.file(&evidence, &conviction);
     }
     assert!(dossier.pieces().len() < 260);
-    let chain = source.recover(&committee(4..8)).into();
-    let (evidence, conviction) = conflict(&net, &source, chain, Offence::GuiltyCommittee);
+    source.recover(&committee(4..8));
+    let (evidence, conviction) = conflict(&net, &source, Offence::GuiltyCommittee);
     assert!(dossier.file(&evidence, &conviction));
 }
 
 #[test]
-fn evidence_that_is_too_large_for_a_ledger_does_not_take_the_place_of_evidence_that_fits() {
-    let (net, mut dossier) = (Testnet::new(4, 2), Dossier::default());
-    let source = net.source(LedgerId(0));
-    let (mut invented, next) = (source.clone(), committee(0..64));
-    let chain = Vec::from_iter((0..175).map(|_| invented.hand_over(&next)));
-    let (huge, conviction) = conflict(&net, &invented, chain.into(), Offence::Dispute);
-    assert!(huge.to_bytes().len() > 2 << 20);
-    dossier.file(&huge, &conviction);
-    let (evidence, conviction) = conflict(&net, &source, Chain::EMPTY, Offence::Dispute);
-    assert!(dossier.file(&evidence, &conviction));
+fn the_largest_evidence_fits_in_a_submission() {
+    let net = Testnet::new(4, 2);
+    let largest = committee(0..MAX_MEMBERS as u16);
+    let header = Header { committee: largest.digest(), ..net.source(LedgerId(0)).cut() };
+    // Each signer has a longest path of its own.
+    let [first, second] = [1, 2].map(|time_ms| {
+        let checkpoint = Checkpoint { time_ms, ..header.checkpoint() };
+        let votes = Vec::from_iter(largest.seats().map(|seat| {
+            let other = Checkpoint { height: Height(seat.0.into()), ..header.checkpoint() };
+            let batch = [checkpoint.clone()].into_iter().chain(vec![other; MAX_BATCH - 1]);
+            let batch = Vec::from_iter(batch.map(|it| (it, seat)));
+            Vote::sign_batch(&batch, &testing::vote_key(seat.0)).swap_remove(0)
+        }));
+        let votes = votes.iter().map(|vote| (vote.seat, &vote.signature));
+        Certificate::from_votes(checkpoint, &largest, votes).unwrap()
+    });
+    let (evidence, _) = Evidence::find(&net.genesis, first, second, Some(&largest), &[]).unwrap();
+    assert!((1 << 19..MAX_SUBMISSION_BYTES / 2).contains(&evidence.to_bytes().len()));
 }
 
 #[test]
 fn a_captured_source_and_its_governors_get_a_bounded_number_of_bytes_in_a_dossier() {
     let (net, mut dossier) = (Testnet::new(4, 2), Dossier::default());
     let mut source = net.source(LedgerId(0));
-    let (founders, large) = (committee(0..4), committee(0..64));
-    // Only the conviction is verified here, since a chain this long is slow to make.
-    let handover = source.clone().hand_over(&large);
-    let padding = vec![handover.clone(); (3 << 19) / handover.to_bytes().len()];
-    for _ in 0..40 {
-        let chain = source.recover(&founders).into();
-        let (mut evidence, conviction) = conflict(&net, &source, chain, Offence::Dispute);
-        evidence.chain.handovers = padding.clone();
-        dossier.file(&evidence, &conviction);
+    let (founders, large) = (committee(0..4), committee(0..MAX_MEMBERS as u16));
+    for _ in 0..400 {
+        source.recover(&founders);
+        // Only the conviction is verified here, since a large committee is slow to sign.
+        let (evidence, conviction) = conflict(&net, &source, Offence::Dispute);
+        dossier.file(&Evidence { committee: Some(large.clone()), ..evidence }, &conviction);
     }
     let bytes: usize = dossier.pieces().iter().map(|(it, _)| it.to_bytes().len()).sum();
     assert!((1..=16 << 20).contains(&bytes), "{bytes}");

@@ -241,6 +241,14 @@ impl Ledger for Api {
         self.0.trusted_certificates(&visitor, request).await.map(Response::new)
     }
 
+    async fn chain_link(
+        &self,
+        request: Request<pb::ChainLinkRequest>,
+    ) -> Reply<pb::ChainLinkReply> {
+        let (visitor, request) = self.greet(request)?;
+        self.0.chain_link(&visitor, request).await.map(Response::new)
+    }
+
     async fn evidence(&self, request: Request<pb::EvidenceRequest>) -> Reply<pb::EvidenceReply> {
         let (visitor, request) = self.greet(request)?;
         self.0.evidence(&visitor, request).await.map(Response::new)

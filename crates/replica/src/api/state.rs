@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use tidewater_books::AccountId;
-use tidewater_proof::Encode;
+use tidewater_proof::{Encode, Epoch, Era, LedgerId};
 use tidewater_wire::{HANDOVERS_PER_PAGE, pb};
 
 use super::desk::Desk;
@@ -87,16 +87,27 @@ impl Parts {
         visitor: &Visitor,
         request: pb::TrustedCertificatesRequest,
     ) -> Answer<pb::TrustedCertificatesReply> {
+        let source = self.other_ledger(request.source)?;
         let asked = self.settled(Desk::Enquiries, visitor, move |books| {
-            let pages = request.pages.iter().chain(std::iter::repeat(&0));
-            let certificates =
-                books.light_clients().iter().zip(pages).flat_map(|(client, &page)| {
-                    let first = (page as usize).saturating_mul(HANDOVERS_PER_PAGE);
-                    client.trusted_certificates(first..first.saturating_add(HANDOVERS_PER_PAGE))
-                });
-            certificates.map(Encode::to_bytes).collect()
+            let first = (request.page as usize).saturating_mul(HANDOVERS_PER_PAGE);
+            let page = first..first.saturating_add(HANDOVERS_PER_PAGE);
+            let client = &books.light_clients()[source.index()];
+            client.trusted_certificates(page).map(Encode::to_bytes).collect()
         });
         Ok(pb::TrustedCertificatesReply { certificates: asked.await?.1 })
+    }
+
+    pub(super) async fn chain_link(
+        self: &Arc<Self>,
+        visitor: &Visitor,
+        request: pb::ChainLinkRequest,
+    ) -> Answer<pb::ChainLinkReply> {
+        let asked = self.settled(Desk::Enquiries, visitor, move |books| {
+            let source = LedgerId(request.source.try_into().ok()?);
+            books.trust().chain_link(source, Era(request.era), Epoch(request.epoch))
+        });
+        let (height, link) = asked.await?;
+        Ok(pb::ChainLinkReply { height: height.0, link: link.map(|it| it.to_bytes()) })
     }
 
     pub(super) async fn evidence(

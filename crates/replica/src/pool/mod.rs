@@ -274,7 +274,7 @@ fn ending_in(item: &Item) -> Option<Checkpoint> {
 mod tests {
     use tidewater_books::Charter;
     use tidewater_proof::testing::{Testnet, finalize};
-    use tidewater_proof::{Bytes, Chain, Clash, Evidence};
+    use tidewater_proof::{Bytes, Clash, Evidence};
 
     use super::*;
 
@@ -287,7 +287,7 @@ mod tests {
         let header = net.source(LedgerId(source)).cut();
         let (first, second) = (finalize(&header), finalize(&Header { time_ms, ..header }));
         let (first, second, clash) = (first.into(), second.into(), Clash::SameHeight);
-        Submission::Evidence(Evidence { first, second, clash, chain: Chain::EMPTY })
+        Submission::Evidence(Evidence { first, second, clash, committee: None })
     }
 
     fn handover(net: &Testnet, source: u16, time_ms: u64) -> Submission {

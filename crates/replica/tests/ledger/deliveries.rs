@@ -104,15 +104,15 @@ fn a_delivery_is_taken_even_if_no_block_is_ever_made() {
 #[test]
 fn evidence_that_freezes_a_lane_does_not_wait_behind_replays_of_other_evidence() {
     use tidewater_proof::testing::vote;
-    use tidewater_proof::{Attestation, Chain, Checkpoint, Clash, Evidence};
+    use tidewater_proof::{Attestation, Checkpoint, Clash, Evidence};
 
     play(async |rig| {
         let mut source = rig.network.source(THERE);
         let truth = source.cut().checkpoint();
         let pair = [Checkpoint { time_ms: 1, ..truth.clone() }, truth];
         let accuse = |[first, second]: [Attestation; 2]| {
-            let clash = Clash::SameHeight;
-            Submission::Evidence(Evidence { first, second, clash, chain: Chain::EMPTY })
+            let (clash, committee) = (Clash::SameHeight, Some(source.committee().clone()));
+            Submission::Evidence(Evidence { first, second, clash, committee })
         };
         let replayed = accuse(pair.each_ref().map(|it| vote(it, source.committee(), 3).into()));
         let freezing = accuse(pair.each_ref().map(|it| source.certify(it).into()));

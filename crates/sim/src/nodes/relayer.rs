@@ -9,8 +9,8 @@ use futures::{FutureExt, StreamExt};
 use tidewater_committee::{CommitteeChain, Outcome, Reply, Request, Roster, SourceAggregator};
 use tidewater_proof::testing::identity_key;
 use tidewater_proof::{
-    Attestation, Certificate, Conviction, Epoch, Era, Evidence, Excerpt, Handover, Height, Lane,
-    LedgerId, Offence, Submission,
+    Attestation, Certificate, Committee, Conviction, Epoch, Era, Evidence, Excerpt, Final,
+    Handover, Height, Lane, LedgerId, Offence, Submission,
 };
 use tidewater_relayer::{
     Courier, Dossier, Errand, EvidenceInputs, EvidenceRequest, Grant, Monitor, Reading, TICK,
@@ -27,7 +27,8 @@ enum Answer {
     Claim(Lane, Grant),
     Roster(Box<Roster>),
     Inputs(Box<EvidenceRequest>, EvidenceInputs),
-    Trusted(Vec<Certificate>),
+    /// What the other ledger relies on from this source, and that ledger's own newest header.
+    Trusted(LedgerId, Vec<(Certificate, Committee)>, Option<Final>),
 }
 
 /// What a relayer knows of one ledger.
@@ -56,7 +57,7 @@ pub async fn live(caller: Caller, mut mailbox: Mailbox) -> Result<()> {
     let (world, genesis) = (caller.world.clone(), caller.world.genesis.clone());
     let ledgers = LEDGERS.map(|ledger| Followed {
         aggregator: SourceAggregator::new(&genesis, ledger),
-        monitor: Monitor::new(genesis.clone()),
+        monitor: Monitor::new(genesis.clone(), ledger),
         checkpoint: Height(0),
         term: Default::default(),
         inbound: Height(0),
@@ -141,12 +142,10 @@ impl Relayer {
                 let roster = *roster;
                 self.chain.merge(roster.committee_chain());
                 let followed = &mut self.ledgers[roster.source().index()];
-                if let Some(proof) =
-                    roster.recovery().filter(|_| roster.era() > followed.aggregator.roster().era())
-                {
-                    followed.monitor.on_recovery(proof.clone());
+                if roster.era() > followed.aggregator.roster().era() {
                     self.courier.on_recovery(roster.source(), roster.era());
                 }
+                followed.monitor.on_roster(roster.clone());
                 let (aggregator, handovers) =
                     (&mut self.ledgers[roster.source().index()].aggregator, roster.handovers());
                 let progress = |roster: &Roster| (roster.era(), roster.epoch(), roster.settled());
@@ -159,14 +158,22 @@ impl Relayer {
                 let source = request.suspect.checkpoint().source;
                 self.ledgers[source.index()].monitor.on_inputs(now, &request, inputs);
             }
-            Answer::Trusted(certificates) => certificates.into_iter().for_each(|it| {
-                self.ledgers[it.checkpoint.source.index()].monitor.on_accepted(now, it);
-            }),
+            Answer::Trusted(source, trusted, newest) => {
+                newest.inspect(|it| _ = self.ledgers[other(source).index()].monitor.on_newest(it));
+                let (monitor, by) =
+                    (&mut self.ledgers[source.index()].monitor, Some(other(source)));
+                for (certificate, committee) in trusted {
+                    if monitor.wants(by, &certificate.checkpoint)
+                        && let Ok(certified) = certificate.verify(&committee)
+                    {
+                        monitor.on_trusted(by, certified, committee);
+                    }
+                }
+            }
         }
     }
 
     fn on_handover(&mut self, handover: Handover) {
-        self.ledgers[handover.source().index()].monitor.on_handover(handover.clone());
         self.courier.on_handover(handover);
     }
 
@@ -200,9 +207,21 @@ impl Relayer {
             let trusted = caller.ask(other(source), |replica, _| {
                 let books = replica.books();
                 let client = &books.light_clients()[source.index()];
-                Ok(Held::Here(client.trusted_certificates(0..usize::MAX).cloned().collect()))
+                let with_committee = |certificate: &Certificate| {
+                    let claimed = &certificate.checkpoint;
+                    let link = books.trust().chain_link(source, claimed.era, claimed.epoch)?;
+                    let founders = &books.charter().genesis.committee;
+                    Some((
+                        certificate.clone(),
+                        link.committees().next().unwrap_or(founders).clone(),
+                    ))
+                };
+                let trusted = client.trusted_certificates(0..usize::MAX);
+                let newest = replica.tip().borrow().as_ref().map(|tip| tip.finality.clone());
+                Ok(Held::Here((trusted.filter_map(with_committee).collect(), newest)))
             });
-            trusted.await.ok().map(Answer::Trusted)
+            let (trusted, newest) = trusted.await.ok()?;
+            Some(Answer::Trusted(source, trusted, newest))
         });
         let followed = &self.ledgers[other(source).index()];
         let mut pieces = self.dossier.pieces().iter();
@@ -237,7 +256,7 @@ impl Relayer {
             self.call(async |caller| Some(fetch(caller, request).await));
         }
         for found in self.ledgers[source.index()].monitor.take_evidence() {
-            self.file(found);
+            self.file((found.evidence, found.conviction));
         }
     }
 
@@ -270,8 +289,10 @@ impl Relayer {
     }
 
     fn accuse(&mut self, one: Attestation, other: Attestation) {
-        let handovers = self.ledgers[one.checkpoint().source.index()].aggregator.roster().chain();
-        if let Some(found) = Evidence::find(&self.caller.world.genesis, one, other, &handovers, &[])
+        let claimed = one.checkpoint();
+        let committee =
+            self.ledgers[claimed.source.index()].aggregator.roster().committee(claimed.epoch);
+        if let Some(found) = Evidence::find(&self.caller.world.genesis, one, other, committee, &[])
         {
             self.file(found);
         }
@@ -298,9 +319,7 @@ async fn fetch(caller: Caller, request: EvidenceRequest) -> Answer {
     let claimed = request.suspect.checkpoint();
     let finality = caller.final_at(claimed.source, claimed.height).await;
     let pruned = finality == Err(Unanswered::Pruned);
-    let tip = caller.ask(claimed.source, |_, tip| Ok(Held::Here(tip.height))).await;
-    let newest = async { caller.final_at(claimed.source, tip.ok()?).await.ok() }.await;
-    let mut inputs = EvidenceInputs { pruned, finality: finality.ok(), newest, read: Vec::new() };
+    let mut inputs = EvidenceInputs { pruned, finality: finality.ok(), read: Vec::new() };
     for (destination, sequences, head) in request.reads.clone() {
         let lane = Lane { source: claimed.source, destination };
         inputs.read.extend(caller.read(lane, sequences, head).await);

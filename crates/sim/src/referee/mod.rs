@@ -152,6 +152,12 @@ impl Referee {
             return Ok(());
         }
         let conviction = evidence.verify(&NETWORK.genesis)?;
+        // Only a guilty quorum can make a ledger follow a committee that never sat.
+        let has_sat = committee_of(&evidence.subject()).digest() == conviction.committee();
+        ensure!(
+            evidence.is_fork() || has_sat || self.corrupt.len() >= QUORUM,
+            "evidence accuses a committee that never sat"
+        );
         let innocent = conviction.guilty().iter().find(|it| !self.corrupt.contains(&it.name));
         ensure!(innocent.is_none(), "evidence names an honest validator: {innocent:?}");
         self.convictions.push(conviction);

@@ -9,8 +9,8 @@ use parking_lot::Mutex;
 use tidewater_books::{AccountId, Asset, Body, Content};
 use tidewater_committee::{Finding, Follower, follow};
 use tidewater_proof::{
-    Certificate, Chain, Clash, Committee, Encode, Evidence, Handover, MAX_LEDGERS, Member, Seat,
-    Sequence, SigningKey, Submission, TreeHead, VoteKey,
+    Certificate, Clash, Committee, Encode, Evidence, Handover, MAX_LEDGERS, Member, Seat, Sequence,
+    SigningKey, Submission, TreeHead, VoteKey,
 };
 use tidewater_wire::pb;
 use tidewater_wire::{Destination, Dialer, Network, Relayed};
@@ -142,7 +142,8 @@ impl Attacker {
             branch.finalize(header)
         };
         let (first, second) = (certificate.into(), finality.into());
-        let evidence = Evidence { first, second, clash: Clash::SameHeight, chain: Chain::EMPTY };
+        let committee = Some(self.network.genesis().committee.clone());
+        let evidence = Evidence { first, second, clash: Clash::SameHeight, committee };
         self.submit(Submission::Evidence(evidence), tally).await;
         Some(())
     }

@@ -105,5 +105,6 @@ service! {
         limits(pb::LimitsRequest) -> pb::LimitsReply;
         evidence(pb::EvidenceRequest) -> pb::EvidenceReply;
         trusted_certificates(pb::TrustedCertificatesRequest) -> pb::TrustedCertificatesReply;
+        chain_link(pb::ChainLinkRequest) -> pb::ChainLinkReply;
     }
 }

@@ -102,6 +102,7 @@ retold! {
         limits(pb::LimitsRequest) -> pb::LimitsReply;
         evidence(pb::EvidenceRequest) -> pb::EvidenceReply;
         trusted_certificates(pb::TrustedCertificatesRequest) -> pb::TrustedCertificatesReply;
+        chain_link(pb::ChainLinkRequest) -> pb::ChainLinkReply;
     }
     streams {
         follow(pb::FollowRequest) -> pb::FinalBlock;

@@ -8,8 +8,12 @@ use tidewater_proof::*;
 use super::{Cases, pin};
 use crate::world::{TO, changed, forge, seats, send, source};
 
-fn accuse(first: impl Into<Attestation>, second: impl Into<Attestation>, clash: Clash) -> Evidence {
-    Evidence { first: first.into(), second: second.into(), clash, chain: Chain::EMPTY }
+fn accuse(
+    first: impl Into<Attestation>,
+    second: impl Into<Attestation>,
+    clash: Clash,
+) -> OfflineEvidence {
+    OfflineEvidence { first: first.into(), second: second.into(), clash, chain: Chain::EMPTY }
 }
 
 #[test]
@@ -18,7 +22,7 @@ fn evidence_keeps_its_bytes_and_verdicts() {
     let net = network();
     let founders = &net.genesis.committee;
     let mut cases = Cases::new(|bytes| {
-        let conviction = Evidence::from_bytes(bytes)?.verify(&net.genesis)?;
+        let conviction = OfflineEvidence::from_bytes(bytes)?.verify(&net.genesis)?;
         let replicas: Vec<_> = conviction.replicas().iter().map(|(index, _)| index).collect();
         Ok(json!({
             "seats": seats(&conviction),
@@ -42,10 +46,10 @@ fn evidence_keeps_its_bytes_and_verdicts() {
     let shrank = LaneShrank { destination: TO };
     let excerpts = [honest.excerpt(TO, 5..6, 11)];
     let (diverge, _) =
-        Evidence::find(&net.genesis, low(&false_1), high(&true_2), &Chain::EMPTY, &excerpts)
+        OfflineEvidence::find(&net.genesis, low(&false_1), high(&true_2), &Chain::EMPTY, &excerpts)
             .unwrap();
 
-    let mut convicts = |about, seats: &[u16], evidence: &Evidence| {
+    let mut convicts = |about, seats: &[u16], evidence: &OfflineEvidence| {
         let verdict = cases.valid(about, evidence);
         assert_eq!(
             (&verdict["seats"], &verdict["freezes"]),
@@ -106,7 +110,7 @@ fn evidence_keeps_its_bytes_and_verdicts() {
         &changed(&bare, |e| e.chain.handovers.push(handover.clone())),
     );
 
-    let mut freezes = |about, offence, replicas: &[u16], evidence: &Evidence| {
+    let mut freezes = |about, offence, replicas: &[u16], evidence: &OfflineEvidence| {
         let named = json!({ "seats": [], "names": [], "replicas": replicas, "offence": offence, "freezes": true });
         assert_eq!(cases.valid(about, evidence), named);
     };

@@ -154,13 +154,21 @@ fn recovery(net: &Testnet) -> Vec<Value> {
     let forged = fork.cut().checkpoint();
     send(&mut source, 3);
     let truth = source.cut();
-    let find = |a: Certificate, b: Attestation| {
-        Submission::Evidence(
-            Evidence::find(&net.genesis, a, b, &usurpations.to_vec().into(), &[]).unwrap().0,
-        )
+    let find = |a: Certificate, b: Attestation, committee| {
+        Submission::Evidence(Evidence::find(&net.genesis, a, b, Some(committee), &[]).unwrap().0)
     };
-    let evidence = find(fork.certify(&forged), source.certify(&truth.checkpoint()).into());
+    let founders = &net.genesis.committee;
+    let first = usurpations[0].certificate.clone();
+    let past = changed(&truth, |header| header.height = Height(u64::MAX)).checkpoint();
+    let evidence = find(first, source.certify(&past).into(), founders);
+    let again = changed(&forged, |c| c.block = Digest::default());
+    let staged = find(fork.certify(&forged), certify(&again, &puppets).into(), &puppets);
 
+    story.refused("evidence against a committee not yet followed", "UnknownCommittee", &staged);
+    let invented = changed(&truth, |header| header.committee = puppets.digest()).checkpoint();
+    let other = changed(&invented, |c| c.block = Digest::default());
+    let framed = find(certify(&invented, &puppets), certify(&other, &puppets).into(), &puppets);
+    story.refused("evidence against an invented committee", "UnknownCommittee", &framed);
     story.valid("a forged handover at a far height", &Submission::Handover(usurpations[0].clone()));
     story.valid("and another", &Submission::Handover(usurpations[1].clone()));
     assert_eq!(
@@ -174,6 +182,7 @@ fn recovery(net: &Testnet) -> Vec<Value> {
         let delivery = Delivery { certificate: fork.certify(&honest), excerpt };
         story.refused(about, "Diverges", &Submission::Delivery(delivery));
     }
+    story.refused("the invented committee, in an epoch that is over", "UnknownCommittee", &framed);
     assert_eq!(story.valid("evidence", &evidence)["frozen"], true);
     story.refused("a frozen lane", "Frozen", &Submission::Acknowledgement(fork.certify(&forged)));
 
@@ -246,15 +255,13 @@ fn recovery(net: &Testnet) -> Vec<Value> {
     story.refused("the adoption replayed", "EraReached", &adopt(good));
     story.refused("the usurpers", "OtherEra", &Submission::Handover(usurpations[1].clone()));
     assert_eq!(story.valid("the old evidence", &evidence)["frozen"], false);
-    let again = changed(&forged, |c| c.block = Digest::default());
-    let staged = find(fork.certify(&forged), certify(&again, &puppets).into());
     assert_eq!(story.valid("evidence staged in an invented later epoch", &staged)["frozen"], false);
     let lie = changed(&resumed, |c| c.block = Digest::default());
     let relapse = Evidence::find(
         &net.genesis,
         source.certify(&resumed),
         source.certify(&lie),
-        &recovery.into(),
+        Some(source.committee()),
         &[],
     );
     assert_eq!(

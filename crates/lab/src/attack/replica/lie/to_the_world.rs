@@ -152,6 +152,12 @@ impl Falsify for pb::LimitsReply {
     }
 }
 
+impl Falsify for pb::ChainLinkReply {
+    fn falsify(&mut self, liar: &Liar) {
+        self.link.iter_mut().for_each(|link| link.falsify(liar));
+    }
+}
+
 impl Falsify for pb::EvidenceReply {
     fn falsify(&mut self, liar: &Liar) {
         self.evidence.falsify(liar);

@@ -7,15 +7,15 @@
 use std::sync::Arc;
 
 use crate::timing::TIMERS;
-use tidewater_proof::{Chain, Evidence, Final, Genesis, Sequence};
+use tidewater_proof::{Evidence, Final, Genesis, Sequence};
 use tidewater_wire::{Finalized, Source, Unanswered};
 use tokio::{sync::mpsc, task::JoinSet, time::sleep};
 
 const AT_ONCE: usize = 16;
 const ATTEMPTS: usize = 20;
 
-/// Looks over the shoulder of whoever reads one stream of a source's checkpoints.
-pub struct Sentry {
+/// Compares each item of one stream of a source's checkpoints with the item before.
+pub(super) struct ForkDetector {
     genesis: Arc<Genesis>,
     source: Arc<dyn Source>,
     found: mpsc::Sender<Evidence>,
@@ -23,8 +23,8 @@ pub struct Sentry {
     inquiries: JoinSet<()>,
 }
 
-impl Sentry {
-    /// A sentry that sends its evidence to `found`.
+impl ForkDetector {
+    /// A detector that sends its evidence to `found`.
     pub fn new(
         genesis: Arc<Genesis>,
         source: Arc<dyn Source>,
@@ -57,8 +57,7 @@ async fn fork(
     old: Final,
     new: Final,
 ) -> Option<Evidence> {
-    let find =
-        |excerpts: &[_]| Some(Evidence::find(&genesis, &old, &new, &Chain::EMPTY, excerpts)?.0);
+    let find = |excerpts: &[_]| Some(Evidence::find(&genesis, &old, &new, None, excerpts)?.0);
     if let Some(evidence) = find(&[]) {
         return Some(evidence);
     }
@@ -70,7 +69,7 @@ async fn fork(
         match source.read(ledger, last.clone(), head, 0).await {
             Ok(excerpt) => return find(&[excerpt]),
             Err(Unanswered::Pruned) => break,
-            Err(_) => sleep(TIMERS.certificate_timeout).await,
+            Err(_) => sleep(TIMERS.longest_suspect_pause).await,
         }
     }
     None

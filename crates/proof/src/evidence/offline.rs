@@ -1,0 +1,86 @@
+//! Evidence for a verifier who has only genesis. It carries the chain of handovers that leads to the
+//! accused committee. A guilty quorum can make that chain as long as it likes, so no ledger takes one.
+
+use alloc::vec::Vec;
+
+use super::{Attestation, Clash, Conviction, Evidence};
+use crate::{Chain, Excerpt, Genesis, Handover, Malformed, Refusal, Term, canonical};
+
+/// [`Evidence`], with a chain in place of its committee.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OfflineEvidence {
+    /// The attestation at the lower height, or either.
+    pub first: Attestation,
+    /// The other.
+    pub second: Attestation,
+    /// Why they cannot both be true.
+    pub clash: Clash,
+    /// What leads to the committee that signed. Empty for two finality proofs.
+    pub chain: Chain,
+}
+
+canonical!(struct OfflineEvidence { first, second, clash, chain });
+
+impl OfflineEvidence {
+    /// Adds to `evidence` the chain that leads to its committee. Verifies nothing.
+    pub fn new(Evidence { first, second, clash, .. }: Evidence, chain: Chain) -> Self {
+        Self { first, second, clash, chain }
+    }
+
+    /// Checks the chain and the accusation, and names those who are guilty.
+    pub fn verify(&self, genesis: &Genesis) -> Result<Conviction, Refusal> {
+        self.follow(genesis)?.verify(genesis)
+    }
+
+    /// Checks the chain, and returns the evidence against the committee that it leads to.
+    pub fn follow(&self, genesis: &Genesis) -> Result<Evidence, Refusal> {
+        let (first, second, clash) = (self.first.clone(), self.second.clone(), self.clash.clone());
+        let mut evidence = Evidence { first, second, clash, committee: None };
+        evidence.check_clash(genesis)?;
+        if evidence.is_fork() {
+            let needless = Malformed::Invalid("handovers in evidence against replicas");
+            return (self.chain == Chain::EMPTY).then_some(evidence).ok_or(needless.into());
+        }
+        let subject = evidence.subject();
+        let term = Term::reached(genesis, subject.source, &self.chain)?;
+        if (term.era(), term.epoch()) != (subject.era, subject.epoch) {
+            return Err(Malformed::Invalid("handovers that end in another era or epoch").into());
+        }
+        evidence.committee = Some(term.committee().clone());
+        Ok(evidence)
+    }
+
+    /// As [`Evidence::find`], for attestations of any committees. Those of different committees are
+    /// reduced to two of one (protocol.md, section 9, promise 5).
+    ///
+    /// `known` should hold the handovers, in any order, that lead to each committee, forged or not.
+    pub fn find(
+        genesis: &Genesis,
+        a: impl Into<Attestation>,
+        b: impl Into<Attestation>,
+        known: &Chain,
+        excerpts: &[Excerpt],
+    ) -> Option<(Self, Conviction)> {
+        let (a, b) = (a.into(), b.into());
+        let judge = |a: &Attestation, b: &Attestation| {
+            let evidence = Evidence::accuse(a, b, excerpts)?;
+            let chain = match evidence.is_fork() {
+                true => Chain::EMPTY,
+                false => known.leading_to(&evidence.subject())?,
+            };
+            let evidence = Self::new(evidence, chain);
+            evidence.verify(genesis).ok().map(|conviction| (evidence, conviction))
+        };
+        let ancestors = |attestation: &Attestation| -> Vec<_> {
+            let chain = known.leading_to(&attestation.checkpoint());
+            chain.iter().flat_map(|chain| &chain.handovers).map(Handover::attestation).collect()
+        };
+        judge(&a, &b).or_else(|| {
+            let known: Vec<_> = known.handovers.iter().map(Handover::attestation).collect();
+            let (before_a, before_b) = (ancestors(&a), ancestors(&b));
+            let direct = known.iter().flat_map(|handover| [(&a, handover), (&b, handover)]);
+            let parted = before_a.iter().flat_map(|a| before_b.iter().map(move |b| (a, b)));
+            direct.chain(parted).find_map(|(a, b)| judge(a, b))
+        })
+    }
+}
