@@ -54,12 +54,15 @@ fn an_older_height_is_signed_only_if_it_fits_between_its_neighbours() {
 fn a_height_that_has_left_the_window_is_never_signed_again() {
     let (mut history, mut core, _) = start();
     let forked = history.clone().send("b");
-    for _ in 0..100 {
-        core.offer(&history.send("a"), &history).unwrap();
-    }
+    let mut blocks = Vec::from_iter((0..100).map(|_| history.send("a")));
+    blocks.iter().for_each(|block| core.offer(block, &history).unwrap());
     assert_eq!(core.offer(&forked, &history), Err(Declined::TooOld(Height(1))));
-    let signed = heights(core.flush());
-    assert!(signed.len() == 8 && signed.ends_with(&[97, 98, 99, 100]), "{signed:?}");
+    // It signs exactly the four newest, and of the others the four with the lowest digests.
+    blocks[..96].sort_by_key(|block| block.header().checkpoint().digest());
+    let mut due =
+        Vec::from_iter(blocks[..4].iter().chain(&blocks[96..]).map(|it| it.header().height.0));
+    due.sort_unstable();
+    assert_eq!(heights(core.flush()), due);
 }
 
 #[test]
