@@ -42,8 +42,10 @@ def count(nodes, prefix):
 
 
 def without_relayers(history):
+    """The spans in which no honest relayer ran. One that never ends excuses nothing."""
     relayers = {name for _, _, names in history.notes["fault"] for name in names if name.startswith("relayer/")}
-    return merged((time, until) for time, until, out in absences(history) if relayers and relayers <= out)
+    spans = merged((time, until) for time, until, out in absences(history) if relayers and relayers <= out)
+    return [(start, end) for start, end in spans if end < inf]
 
 
 def adopted(history, source, destination):

@@ -51,6 +51,12 @@ def one_ledger_freezes_a_minute_late(history):
     history.announced = [(time + 60 * (f.header.ledger == 2), node, f) for time, node, f in history.announced]
 
 
+@caught_by(liveness.a_freeze_reaches_every_ledger_within_two_seconds, "fork")
+def a_late_freeze_hides_in_an_absence_of_relayers_that_never_ends(history):
+    one_ledger_freezes_a_minute_late(history)
+    history.notes["fault"] = [(0, "kill", ["relayer/0"])]
+
+
 @caught_by(liveness.nothing_is_left_behind)
 def a_lane_is_never_acknowledged(history):
     for block in history.chains[0]:

@@ -10,7 +10,7 @@ DOCTORS = []
 
 
 def caught_by(check, play="liars"):
-    return lambda doctor: DOCTORS.append((check, play, doctor))
+    return lambda doctor: DOCTORS.append((check, play, doctor)) or doctor
 
 
 def unnoticed(history, play):
