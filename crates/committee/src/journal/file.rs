@@ -90,3 +90,16 @@ impl Medium for JournalFile {
         self.0.sync_data()
     }
 }
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    /// The kernel refuses to sync `/dev/null`, so an error shows that it was asked to.
+    #[test]
+    fn a_sync_reaches_the_kernel_and_its_failure_is_reported() {
+        let mut file = JournalFile(File::options().write(true).open("/dev/null").unwrap());
+        file.write(0, b"a vote").unwrap();
+        assert_eq!(file.sync().unwrap_err().kind(), io::ErrorKind::InvalidInput);
+    }
+}
