@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 use tidewater_books::*;
-use tidewater_proof::testing::{finalize, fuzz};
+use tidewater_proof::testing::{certify_by, finalize, finalize_by, fuzz};
 use tidewater_proof::*;
 
 use crate::network::*;
@@ -11,6 +11,15 @@ const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/outcome_p
 
 fn receipt(executed: &Executed, index: usize) -> Receipt {
     Receipt::build(&finalize(&executed.header), &executed.entries, index).expect("an entry")
+}
+
+/// A receipt that a quorum of replicas signed, though their books never made it.
+fn fabricated(model: &Receipt, change: impl FnOnce(&mut Header, &mut Applied)) -> Receipt {
+    let (mut header, mut entry) = (model.finality.header.clone(), model.entry.clone());
+    let Entry::Applied(applied) = &mut entry else { unreachable!() };
+    change(&mut header, applied);
+    header.entries = MemoryTree::from_iter([leaf_hash(&entry.to_bytes())]).head();
+    Receipt::build(&finalize(&header), &[entry], 0).expect("an entry")
 }
 
 fn delivery(net: &Network, source: LedgerId, destination: LedgerId, number: u64) -> Delivery {
@@ -94,6 +103,31 @@ fn outcome_proofs_keep_their_bytes_and_verdicts() {
     let mut altered = applied.clone();
     let Entry::Applied(entry) = &mut altered.entry else { unreachable!() };
     entry.refusals.clear();
+    let certified = |it: &Delivery| {
+        OutcomeProof::Certified(MessageProof { chain: Chain::EMPTY, delivery: it.clone() })
+    };
+    let mut uncertified = paid.clone();
+    uncertified.certificate =
+        certify_by(&paid.certificate.checkpoint, &net.keys.genesis.committee, 0..2);
+    let unfinal = OutcomeProof::Sent {
+        finality: finalize_by(&finality.header, 0..2),
+        excerpt: paid.excerpt.clone(),
+    };
+    let mut unsigned_refund = refund.clone();
+    unsigned_refund.receipt.finality.signatures.pop();
+    let renumbered = |to| fabricated(applied, |_, it| it.refusals[0].refund = Some(Sequence(to)));
+    let dropped = BoundReceipt {
+        receipt: fabricated(&arrival, |_, it| it.refusals[0].reason = Reason::Malformed),
+        ..suspended.clone()
+    };
+    let (mut elsewhere, body) = (net.keys.source(B), refund.excerpt.only_message().unwrap().body);
+    (0..2).for_each(|_| _ = elsewhere.send(C, &body));
+    let misdirected = BoundReceipt {
+        excerpt: elsewhere.excerpt(C, 1..2, 2),
+        receipt: fabricated(returned, |header, it| {
+            (header.ledger, it.head) = (C, elsewhere.tree(C).head());
+        }),
+    };
     let proofs = [
         ("a final message", sent(&paid), "sent, outcome not shown"),
         ("a credited transfer", settled(&paid, applied, None), "delivered"),
@@ -130,6 +164,50 @@ fn outcome_proofs_keep_their_bytes_and_verdicts() {
         ),
         ("another transfer's refund", settled(&astray, applied, Some(anothers)), "WrongRefund"),
         ("a refund of what was delivered", settled(&paid, applied, Some(refund)), "WrongRefund"),
+        ("a certified message", certified(&paid), "sent, outcome not shown"),
+        ("a message that two validators signed", certified(&uncertified), "TooFewSigners"),
+        ("the same with a true receipt", settled(&uncertified, applied, None), "TooFewSigners"),
+        ("a header that two replicas signed", unfinal, "TooFewSigners"),
+        (
+            "a refund's receipt that two replicas signed",
+            settled(&astray, applied, Some(&unsigned_refund)),
+            "TooFewSigners",
+        ),
+        (
+            "a receipt for later numbers",
+            settled(&paid, &fabricated(applied, |_, it| it.sequences.start.0 = 1), None),
+            "WrongEntry",
+        ),
+        (
+            "a receipt for another source",
+            settled(&paid, &fabricated(applied, |_, it| it.source = C), None),
+            "WrongEntry",
+        ),
+        (
+            "a third ledger's receipt",
+            settled(&paid, &fabricated(applied, |it, _| it.ledger = C), None),
+            "WrongEntry",
+        ),
+        (
+            "a refund's bytes under another number",
+            settled(&astray, &renumbered(2), Some(refund)),
+            "WrongRefund",
+        ),
+        (
+            "other bytes under a refund's number",
+            settled(&astray, &renumbered(2), Some(anothers)),
+            "WrongRefund",
+        ),
+        (
+            "a refund that its ledger dropped",
+            settled(&returning, turned_back, Some(&dropped)),
+            "WrongRefund",
+        ),
+        (
+            "a refund that went to a third ledger",
+            settled(&astray, applied, Some(&misdirected)),
+            "WrongRefund",
+        ),
     ];
     let newer = [&[3], &sent(&paid).to_bytes()[1..]].concat();
     let inputs = proofs.map(|(about, proof, verdict)| (about, proof.to_bytes(), verdict));
