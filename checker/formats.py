@@ -39,7 +39,7 @@ LimitsChanged = namedtuple("LimitsChanged", "source number kind detail")
 
 TRANSFER, NOTICE, CALL, REFUND = range(4)
 ACCEPTED, DEPLOYED, OPENED, REJECTED = range(4)
-SET, PAUSE, RESUME, PAY_OUT = range(4)
+SET, PAUSE, RESUME, PAY_OUT, SET_BUDGET, SET_SHARES = range(6)
 OVER_CAP, SUSPENDED = 8, 9
 
 
@@ -211,9 +211,10 @@ class Reader:
         return head.size, len(leaves)
 
     def limit_change(self):
-        """Its kind, and its details: an asset and its cap, or a pay-out's asset, account and amount."""
+        """Its kind, and its details: an asset and its cap; a pay-out's asset, account and amount; two rates; or shares."""
         cap, pay_out = lambda: (self.u16(), self.number(16)), lambda: (self.u16(), self.u64(), self.u64())
-        start, detail = self.at, self.choice(cap, tuple, tuple, pay_out)
+        budget, share = lambda: (self.u64(), self.u64()), lambda: (self.u64(), self.u16(), self.u64())
+        start, detail = self.at, self.choice(cap, tuple, tuple, pay_out, budget, lambda: self.many(share))
         return self.data[start], detail
 
     def span(self):
@@ -282,7 +283,7 @@ class Reader:
     def rejection(self):
         """Its bytes, with its tag."""
         start = self.at
-        sizes = 2 + 8, 2, 0, 0, 2 + 2 + 8, 8 + 8, 0, 0
+        sizes = 2 + 8, 2, 0, 2 + 2 + 8, 8 + 8, 0, 0
         self.choice(*(lambda size=size: self.take(size) for size in sizes))
         return bytes(self.data[start : self.at])
 

@@ -28,8 +28,8 @@ def load(path):
     named = pack(">HQH", minimum, rules["handover_deadline_ms"], rules["assets"])
     numbers = ("opening_balance", "lane_limit", "snapshot_ms", "max_clock_skew_ms", "recovery_delay_ms")
     named += listed(pack(">Q", rules[name]) for name in numbers)
-    named += pack(">QI", rules["limits"]["cap"], rules["limits"]["bytes_per_s"])
-    named += pack(">QQQ", rules["shared_bytes_per_s"], rules["shared_fuel_per_s"], rules["state_quota"])
+    named += pack(">QQQ", *(rules["limits"][name] for name in ("cap", "bytes_per_s", "fuel_per_s")))
+    named += pack(">QQ", rules["state_bytes"], rules["state_quota"])
     named += pack(">Q", len(ledgers))
     for ledger, described in zip(ledgers, file["ledgers"]):
         named += pack(">Q", ledger.accounts) + unhex(described["keys_digest"]) + pack(">I", described["max_payload"])

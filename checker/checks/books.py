@@ -22,7 +22,7 @@ from ..formats import (
 )
 
 EXPIRED, UNKNOWN_RECIPIENT, WRONG_RECIPIENT, TRAPPED, OUT_OF_FUEL = 1, 2, 3, 6, 7
-BEYOND_ROOM = b"\4"  # the tag of the rejection `OverCap`
+BEYOND_ROOM = b"\3"  # the tag of the rejection `OverCap`
 
 
 def transactions_count_once_and_only_if_signed(history, tally):

@@ -6,6 +6,7 @@ from ..api import REFUSED, TAKEN
 from ..formats import (
     ACCEPTED,
     SET,
+    SET_BUDGET,
     Applied,
     Frozen,
     LimitsChanged,
@@ -74,7 +75,7 @@ def numbers_are_dealt_in_order(history, tally, source):
             elif isinstance(entry, Applied):
                 spans += [(entry.source, refund, refund + 1) for *_, refund in entry.refusals if refund is not None]
                 spans += [(destination, number, number + 1) for *_, destination, number in entry.replies]
-            elif isinstance(entry, LimitsChanged) and entry.kind == SET:
+            elif isinstance(entry, LimitsChanged) and entry.kind in (SET, SET_BUDGET) and entry.source != source:
                 number = max([sizes[entry.source], *(end for to, _, end in spans if to == entry.source)])
                 spans.append((entry.source, number, number + 1))
         for destination, start, end in sorted(spans):

@@ -129,7 +129,7 @@ fn main() -> ExitCode {
     let (net, key) = (Testnet::new(4, 2), SigningKey::from_seed([1; 32]));
     let mut charter =
         Charter::new(net.genesis.clone(), HERE, key.verifying_key().0.to_vec().into());
-    charter.state_quota = u64::MAX;
+    (charter.state_quota, charter.state_bytes) = (u64::MAX, u64::MAX);
     let bench = Bench { net, key, genesis: Books::new(charter) };
     if let Ok(Ok(index)) = std::env::var(WEIGH).map(|it| it.parse::<usize>()) {
         let module = &costly_modules::costly_to_deploy()[index];

@@ -5,10 +5,8 @@ use std::ops::Range;
 
 use tidewater_proof::{Encode, Malformed, Reader, VerifyingKey};
 
+use crate::quotas::ACCOUNT_BYTES;
 use crate::{AccountId, Asset, Charter, MAX_GAPS, nonces::Nonces, paged::Paged};
-
-/// Accounts and contracts that may be created after genesis.
-const MAX_CREATED: usize = 4 << 20;
 
 /// Where all of one asset on one ledger came from and went.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,13 +54,13 @@ impl Accounts {
         self.nonces.len()
     }
 
-    /// Creates an account with `key`, or a contract's without. `None` if there is no room.
-    pub fn create(&mut self, key: Option<VerifyingKey>) -> Option<AccountId> {
-        let account = (self.created.len() < MAX_CREATED).then_some(AccountId(self.len() as u64))?;
+    /// Creates an account with `key`, or a contract's without. The quotas bound their number.
+    pub fn create(&mut self, key: Option<VerifyingKey>) -> AccountId {
+        let account = AccountId(self.len() as u64);
         self.created.push(key);
         self.nonces.push(Nonces::default());
         self.assets.iter_mut().for_each(|holdings| holdings.balances.push(0));
-        Some(account)
+        account
     }
 
     pub fn key(&self, charter: &Charter, account: AccountId) -> Option<VerifyingKey> {
@@ -142,8 +140,10 @@ impl Accounts {
     pub fn load(charter: &Charter, reader: &mut Reader) -> Result<Self, Malformed> {
         const INVALID: Malformed = Malformed::Invalid("account");
         let mut accounts = Self::new(charter);
-        for key in reader.list(MAX_CREATED)? {
-            accounts.create(key).ok_or(INVALID)?;
+        for key in
+            reader.list(charter.contracts.len() + (charter.state_bytes / ACCOUNT_BYTES) as usize)?
+        {
+            accounts.create(key);
         }
         for (account, used) in reader.read::<Vec<(AccountId, Range<u64>)>>()? {
             let nonces = accounts.nonces.get_mut(account.index());

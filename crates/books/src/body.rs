@@ -1,9 +1,10 @@
 //! What a message says. A body is read in place, without allocating, and any bytes at all may
 //! arrive as one: a committee that has been bought can certify anything.
 
-use tidewater_proof::{Announcement, Encode, MAX_BODY, Sequence};
+use tidewater_proof::{Announcement, Budget, Encode, MAX_BODY, Sequence};
 
-use crate::{AccountId, Asset};
+use crate::budget::{Answer, MessageCost};
+use crate::{AccountId, Asset, MAX_FUEL};
 
 /// The longest memo, notice or call input that any ledger may take: 1 MiB. With its fields, such a body is deliverable.
 pub const MAX_DATA: usize = MAX_BODY - 64;
@@ -77,6 +78,26 @@ impl<'a> Content<'a> {
         matches!(self, Self::Notice { .. } | Self::Reply { .. })
     }
 
+    /// What it counts for against its lane's budget, at both ends.
+    #[inline]
+    pub fn cost(&self) -> MessageCost {
+        let answer = match self {
+            Self::Transfer { .. } => Answer::Refund,
+            Self::Call { .. } => Answer::Reply,
+            _ => Answer::None,
+        };
+        MessageCost::new(self.data().len() as u64, self.fuel().into(), answer)
+    }
+
+    /// The most fuel that it can burn.
+    #[inline]
+    pub fn fuel(&self) -> u32 {
+        match *self {
+            Self::Call { fuel, .. } | Self::Reply { fuel, .. } => fuel.min(MAX_FUEL),
+            _ => 0,
+        }
+    }
+
     /// The memo, text, input or reply: the rest of the body, after the fixed fields.
     pub fn data(&self) -> &'a [u8] {
         match *self {
@@ -119,6 +140,7 @@ impl<'a> Fields<'a> {
             0 => {
                 Announcement::Cap { asset: self.asset()?.0, cap: u128::from_be_bytes(self.take()?) }
             }
+            1 => Announcement::Budget(Budget { bytes_per_s: self.u64()?, fuel_per_s: self.u64()? }),
             _ => return None,
         })
     }

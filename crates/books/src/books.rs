@@ -10,7 +10,7 @@ use tidewater_proof::{
 
 use crate::accounts::Accounts;
 use crate::contracts::{Contracts, Program};
-use crate::execution::{self, Effects, FuelBudget};
+use crate::execution::{self, Effects};
 use crate::limits::{LaneSummary, Limits};
 use crate::quotas::Quotas;
 use crate::snapshot::SinceSnapshot;
@@ -36,7 +36,6 @@ pub struct Books {
     pub(crate) contracts: Contracts,
     pub(crate) rate_limiter: RateLimiter,
     pub(crate) quotas: Quotas,
-    pub(crate) fuel_budget: FuelBudget,
 }
 
 /// All that executing one block produced.
@@ -79,7 +78,7 @@ impl Books {
         let (mut accounts, mut contracts) = (Accounts::new(&charter), Contracts::default());
         let mut sponsors = Sponsors::new(accounts.len());
         for code in &charter.contracts {
-            let account = accounts.create(None).expect("there is room at genesis");
+            let account = accounts.create(None);
             sponsors.push(account);
             contracts.install(
                 account,
@@ -114,9 +113,8 @@ impl Books {
             limits: Limits::new(charter.limits, charter.ledger, ledgers, charter.assets),
             accounts,
             contracts,
-            rate_limiter: RateLimiter::new(charter.shared_rates, sponsors),
-            quotas: Quotas::new(charter.state_quota),
-            fuel_budget: FuelBudget::new(ledgers),
+            rate_limiter: RateLimiter::new(&charter, sponsors),
+            quotas: Quotas::new(&charter),
             charter,
         }
     }
@@ -184,17 +182,11 @@ impl Books {
     /// This is cheap, and is meant to be asked before the signature is checked.
     pub fn admits(&self, transaction: &Transaction) -> Result<(), TurnedAway> {
         execution::admit(&self.charter, &self.accounts, transaction)?;
-        let sent = |destination: LedgerId| self.frontiers[destination.index()].size();
-        Ok(execution::check_limits(
-            &self.charter,
-            &self.trust,
-            &self.rate_limiter,
-            sent,
-            transaction,
-        )?)
+        execution::check_backlogs(&self.limits, transaction)?;
+        Ok(self.rate_limiter.check(transaction)?)
     }
 
-    /// The rate limits, as the last block left them.
+    /// The budgets under which this ledger sends, as the last block left them.
     pub fn rate_limiter(&self) -> &RateLimiter {
         &self.rate_limiter
     }
@@ -226,7 +218,13 @@ impl Books {
 
     /// Whether the next block would execute `order`. False if it is the one last executed.
     pub fn check_limit_order(&self, order: &LimitOrder) -> Result<bool, Refusal> {
-        execution::check_limit_order(&self.limits, &self.accounts, order, &self.charter.genesis)
+        execution::check_limit_order(
+            &self.charter,
+            &self.limits,
+            &self.accounts,
+            &self.quotas,
+            order,
+        )
     }
 
     /// Why the lane from `source` is paused, if it is.
@@ -235,17 +233,11 @@ impl Books {
         execution::pause(&self.charter, &self.limits, self.light_client(source)?, sent)
     }
 
-    /// The state of the limits on each inbound lane.
+    /// The state of the limits on each inbound lane, and last of those on the ledger's own users.
     pub fn limit_summaries(&self) -> Vec<LaneSummary> {
-        let summary = |source| {
-            self.limits.inbound(source).map(|lane| LaneSummary {
-                source,
-                pause: self.pause(source),
-                next_order: lane.next_order(),
-                assets: lane.assets().to_vec(),
-            })
-        };
-        self.charter.genesis.ledger_ids().filter_map(summary).collect()
+        let own = self.charter.ledger;
+        let sources = self.charter.genesis.ledger_ids().filter(|source| *source != own);
+        sources.chain([own]).map(|source| self.limits.summary(source, self.pause(source))).collect()
     }
 
     /// As [`Trust::light_client`].

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tidewater_proof::{Genesis, LedgerId, VerifyingKey};
 
-use crate::{AccountId, MAX_DATA, SharedRates, limits::LimitsConfig, netting};
+use crate::{AccountId, MAX_DATA, limits::LimitsConfig, netting};
 
 /// One ledger's genesis and its rules.
 #[derive(Clone, Debug)]
@@ -26,9 +26,9 @@ pub struct Charter {
     pub limits: LimitsConfig,
     /// The longest memo, text or input that each ledger takes, by destination.
     pub max_payloads: Vec<usize>,
-    /// The rates of bytes and fuel that accounts share beyond their own allowances.
-    pub shared_rates: SharedRates,
-    /// The bytes of lasting state that a genesis account and all that it creates may hold.
+    /// The bytes of lasting state that the ledger holds beyond its genesis.
+    pub state_bytes: u64,
+    /// The most of them that a genesis account and all that it creates may hold without a grant.
     pub state_quota: u64,
     /// The time between checkpoints that leaders aim at. Execution does not depend on it.
     pub checkpoint_ms: u64,
@@ -67,7 +67,7 @@ impl Charter {
             opening_balance: 1_000_000_000_000,
             lane_limit: 16_000_000,
             limits: LimitsConfig::default(),
-            shared_rates: SharedRates::default(),
+            state_bytes: 2 << 30,
             state_quota: 4 << 20,
             checkpoint_ms: 40,
             snapshots: SnapshotPace::default(),

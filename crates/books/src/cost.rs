@@ -1,52 +1,42 @@
-//! What a transaction counts for against the rate limits. It follows from the transaction alone.
+//! What a transaction costs: on each lane the sum of its messages' costs, and on its own ledger
+//! its length and the fuel of a deployment. It follows from the transaction alone.
 
-use crate::contracts::{SENT_BYTE, deploy_fuel};
-use crate::{Action, Payload};
+use smallvec::{SmallVec, smallvec};
+use tidewater_proof::LedgerId;
+
+use crate::budget::Cost;
+use crate::contracts::deploy_fuel;
+use crate::{AccountId, Action, MAX_TRANSACTION};
 
 /// The most fuel that one transaction's calls may have together.
-pub const MAX_TRANSACTION_FUEL: u64 = 16_000_000;
-/// What a message counts for beside its memo, text or input.
-const MESSAGE_BYTES: u64 = 48;
-/// What any other action counts for beside its code.
-const ACTION_BYTES: u64 = 256;
+pub const MAX_TRANSACTION_FUEL: u64 = Cost::LARGEST.fuel;
+/// What a transaction's receipt counts for.
+const RECEIPT_BYTES: u64 = 64;
+/// The most that one transaction costs its own ledger.
+pub(crate) const LARGEST_AT_HOME: Cost =
+    Cost { bytes: MAX_TRANSACTION as u64 + RECEIPT_BYTES, fuel: MAX_TRANSACTION_FUEL };
 
-/// The most work that a transaction can cause, here and on its destinations.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Cost {
-    /// The bytes that it sends, and the most that contracts can send in answer.
-    pub bytes: u64,
-    /// The fuel that it burns or grants.
-    pub fuel: u64,
+/// A cost for each ledger that has one, in ascending order. Most transactions have two.
+pub(crate) type Costs = SmallVec<[(LedgerId, Cost); 2]>;
+
+/// What a transaction of so many bytes costs its own ledger, unless it deploys a contract.
+pub fn home_cost(length: u64) -> Cost {
+    Cost { bytes: length + RECEIPT_BYTES, fuel: 0 }
 }
 
-impl Cost {
-    /// What a transaction that sends messages counts for beside them: its key, signature and receipt.
-    pub const ENVELOPE_BYTES: u64 = 128;
-
-    /// The cost of `action`.
-    pub fn of(action: &Action) -> Self {
-        match action {
-            Action::Send(orders) => {
-                let (mut bytes, mut fuel) = (Self::ENVELOPE_BYTES, 0);
-                for order in orders {
-                    let granted = match order.payload {
-                        Payload::Call { fuel, .. } => u64::from(fuel),
-                        Payload::Transfer { .. } | Payload::Notice { .. } => 0,
-                    };
-                    bytes += Self::message_bytes(order.payload.data().len() as u64, granted);
-                    fuel += granted;
-                }
-                Self { bytes, fuel }
-            }
-            Action::Deploy { code } => {
-                Self { bytes: ACTION_BYTES + code.len() as u64, fuel: deploy_fuel(code.len()) }
-            }
-            Action::Open { .. } | Action::Remove { .. } => Self { bytes: ACTION_BYTES, fuel: 0 },
+/// The costs of a transaction on `ledger`, which is `length` bytes long.
+pub(crate) fn costs(ledger: LedgerId, length: usize, action: &Action) -> Costs {
+    let mut costs: Costs = smallvec![(ledger, home_cost(length as u64))];
+    match action {
+        Action::Send(orders) => {
+            let cost = |order: &crate::Order| order.body(AccountId(0)).content.cost().total;
+            costs.extend(orders.iter().map(|order| (order.destination, cost(order))));
+            costs.sort_unstable_by_key(|(ledger, _)| *ledger);
+            costs.dedup_by(|later, kept| (later.0 == kept.0).then(|| kept.1 += later.1).is_some());
+            costs.shrink_to_fit();
         }
+        Action::Deploy { code } => costs[0].1.fuel = deploy_fuel(code.len()),
+        Action::Open { .. } | Action::Remove { .. } => {}
     }
-
-    /// What a message with so many bytes of data and so much fuel counts for.
-    pub fn message_bytes(data: u64, fuel: u64) -> u64 {
-        MESSAGE_BYTES + data + fuel / SENT_BYTE
-    }
+    costs
 }

@@ -7,6 +7,7 @@ mod accounts;
 mod block;
 mod body;
 mod books;
+pub mod budget;
 mod charter;
 mod contracts;
 mod cost;
@@ -39,16 +40,16 @@ pub use body::{Body, Content, MAX_DATA};
 pub use books::{Account, Books, Executed};
 pub use charter::{Charter, SnapshotPace};
 pub use contracts::{Contract, InvalidContract, MAX_CODE, MAX_FUEL, assemble, deploy_fuel};
-pub use cost::{Cost, MAX_TRANSACTION_FUEL};
+pub use cost::{MAX_TRANSACTION_FUEL, home_cost};
 pub use entry::{Applied, Entry, Outcome, Refused, Span, Verdict};
-pub use execution::MAX_SUBMISSIONS;
+pub use execution::{BlockFuel, MAX_SUBMISSIONS};
 pub use ids::{AccountId, Asset};
 pub use nonces::MAX_GAPS;
 pub use order::{MAX_HOPS, Order, Payload};
 pub use outcome_proof::{
     Attester, BoundReceipt, OutcomeError, OutcomeProof, ProvenOutcome, VerifiedOutcome,
 };
-pub use rate_limit::{Limit, OverLimit, RateLimiter, SharedRates};
+pub use rate_limit::RateLimiter;
 pub use reasons::{Reason, Rejection, TurnedAway};
 pub use receipt::{Confirmed, Receipt, entries_head, entry_leaves};
 pub use signatures::{AccountKey, QuickKey};

@@ -2,7 +2,7 @@
 
 use tidewater_proof::{LedgerId, canonical};
 
-use crate::{AccountId, Asset, OverLimit};
+use crate::{AccountId, Asset, budget::OverLimit};
 
 /// Why a transaction cannot enter a block. Its nonce stays as it was, and no entry is made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -43,10 +43,8 @@ pub enum Rejection {
     LaneFull { destination: LedgerId },
     #[error("the code is not a valid contract")]
     InvalidContract,
-    #[error("the ledger has no room for another account or contract")]
-    NoRoom,
     #[error(
-        "it needs {needed} bytes of state, and {free} are left of the quota: remove a contract, or use another genesis account"
+        "it needs {needed} bytes of state, and {free} are left of the quota: remove a contract, or ask the ledger's governors for more"
     )]
     OverQuota { needed: u64, free: u64 },
     #[error("this account has deployed no such contract")]
@@ -61,9 +59,9 @@ pub enum Rejection {
 }
 
 canonical!(enum Rejection {
-    0 => Overdraft { asset, balance }, 1 => LaneFull { destination }, 2 => InvalidContract, 3 => NoRoom,
-    4 => OverCap { destination, asset, room }, 5 => OverQuota { needed, free }, 6 => NotOwner,
-    7 => DeadlinePassed,
+    0 => Overdraft { asset, balance }, 1 => LaneFull { destination }, 2 => InvalidContract,
+    3 => OverCap { destination, asset, room }, 4 => OverQuota { needed, free }, 5 => NotOwner,
+    6 => DeadlinePassed,
 });
 
 /// Why a destination refused a message.

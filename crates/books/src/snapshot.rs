@@ -7,10 +7,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewater_proof::{Encode, Frontier, Header, Malformed, Reader, canonical};
 
-use crate::execution::FuelBudget;
 use crate::limits::Limits;
 use crate::quotas::Quotas;
-use crate::sponsors::Sponsors;
 use crate::{
     Block, Books, Charter, Item, RateLimiter, SnapshotPace, Trust, accounts::Accounts,
     contracts::Contracts,
@@ -73,7 +71,6 @@ impl Books {
         self.contracts.save(&mut out);
         self.rate_limiter.save(&mut out);
         self.quotas.save(&mut out);
-        self.fuel_budget.encode(&mut out);
         out.into()
     }
 
@@ -99,13 +96,8 @@ impl Books {
         }
         let accounts = Accounts::load(&charter, &mut reader)?;
         let contracts = Contracts::load(&mut reader)?;
-        let sponsors = Sponsors::new(charter.accounts() as usize);
-        let rate_limiter = RateLimiter::new(charter.shared_rates, sponsors).load(&mut reader)?;
-        let quotas = Quotas::load(charter.state_quota, &mut reader)?;
-        let fuel_budget: FuelBudget = reader.read()?;
-        if !fuel_budget.is_for(frontiers.len()) {
-            return Err(Malformed::Invalid("fuel budget"));
-        }
+        let rate_limiter = RateLimiter::load(&charter, &mut reader)?;
+        let quotas = Quotas::load(&charter, &mut reader)?;
         reader.finish()?;
         Ok(Self {
             charter,
@@ -119,7 +111,6 @@ impl Books {
             contracts,
             rate_limiter,
             quotas,
-            fuel_budget,
         })
     }
 }

@@ -1,6 +1,6 @@
 //! Which genesis account each account and contract descends from.
 //!
-//! Rate allowances and state quotas belong to that sponsor, so opening accounts gains none of either.
+//! Shares of the budgets and quotas of state belong to that sponsor, so opening accounts gains none of either.
 
 use crate::{AccountId, paged::Paged};
 

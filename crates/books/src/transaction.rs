@@ -9,7 +9,8 @@ use tidewater_proof::{
     VerifyingKey,
 };
 
-use crate::{AccountId, AccountKey, Cost, Order};
+use crate::cost::{Costs, costs};
+use crate::{AccountId, AccountKey, Order, budget::Cost};
 
 /// The size of the largest transaction. It has room for the largest message and little more, since
 /// a transaction is not split and the payments behind it on its lanes wait for it.
@@ -75,8 +76,8 @@ struct Fields {
     id: Digest,
     account: AccountId,
     nonce: u64,
-    cost: Cost,
     bytes: Bytes,
+    costs: Costs,
     action: Action,
     deadline_ms: Option<u64>,
     key: VerifyingKey,
@@ -168,9 +169,9 @@ impl Transaction {
         }
     }
 
-    /// What it counts for against the rate limits.
-    pub fn cost(&self) -> &Cost {
-        &self.0.cost
+    /// What it counts for against the budget of each destination, and of its own ledger.
+    pub fn costs(&self) -> &[(LedgerId, Cost)] {
+        &self.0.costs
     }
 
     /// Its canonical bytes.
@@ -218,7 +219,7 @@ impl Decode for Transaction {
         if bytes.len() > MAX_TRANSACTION {
             return Err(Malformed::TooLong { found: bytes.len(), limit: MAX_TRANSACTION });
         }
-        let (id, cost) = (Digest::of(&bytes), Cost::of(&action));
+        let (id, costs) = (Digest::of(&bytes), costs(ledger, bytes.len(), &action));
         Ok(Self(Arc::new(Fields {
             ledger,
             account,
@@ -228,7 +229,7 @@ impl Decode for Transaction {
             action,
             bytes,
             id,
-            cost,
+            costs,
         })))
     }
 }

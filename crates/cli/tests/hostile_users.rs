@@ -44,7 +44,7 @@ fn a_load_of_messages_up_to_a_mebibyte_passes_the_audit() {
 }
 
 #[test]
-fn a_contract_beyond_the_quota_is_rejected_until_another_is_removed() {
+fn a_contract_beyond_the_quota_is_rejected_until_another_is_removed_or_governors_grant_more() {
     let desk = Desk::new();
     let _up = desk.up(SMALL);
     let large = format!(
@@ -57,6 +57,18 @@ fn a_contract_beyond_the_quota_is_rejected_until_another_is_removed() {
     desk.refuses(&deploy, "quota");
     desk.run(&format!("undeploy {} --from 0/1 {PATIENTLY}", first["contract"].as_str().unwrap()));
     desk.run(&deploy);
+    desk.refuses(&deploy, "quota");
+    let grant =
+        |quota: u64| format!("limits share 0/1 --weight 2 --quota {quota} {}", governors(0));
+    desk.refuses(&grant(1 << 40), "more than the ledger can hold");
+    desk.run(&grant(16 << 20));
+    desk.run(&deploy);
+}
+
+/// The options that sign an order as a quorum of a ledger's governors.
+fn governors(ledger: u16) -> String {
+    let key = |index| format!("--key .tidewater/faucet/governor-{ledger}-{index}.key");
+    format!("{} {} {PATIENTLY}", key(0), key(1))
 }
 
 /// The only claim about time is a lower bound, which a slow machine cannot break.
@@ -66,6 +78,13 @@ fn a_sender_over_its_rate_is_slowed_and_loses_nothing_while_others_pay() {
     let _up = desk.up(SMALL);
     fs::write(desk.path("loop.wasm"), costly_modules::plain_loop().code).unwrap();
     desk.run(&format!("deploy loop.wasm --from 1/1 {PATIENTLY}"));
+    desk.run(&format!(
+        "limits budget 0/1 --bytes-per-s 5000000 --fuel-per-s 16000000 {}",
+        governors(1)
+    ));
+    assert_eq!(desk.run("limits show 1")["lanes"][0]["fuel_per_s"], 16_000_000);
+    // This follows the announcement on its lane.
+    desk.send("transfer --from 1/1 --to 0/2 --amount 1");
     let (site, ledger) = (desk.site(), LedgerId(0));
     let key = site.faucet().unwrap().key(ledger, 7);
     let mut wallet =
@@ -83,9 +102,9 @@ fn a_sender_over_its_rate_is_slowed_and_loses_nothing_while_others_pay() {
     }));
     desk.send("transfer --from 0/1 --to 1/2 --amount 1");
     sendings.into_iter().for_each(|sending| runtime.block_on(sending).unwrap().unwrap());
-    // The ledger's rate lets one such transaction out in each half of a second, after the first two.
-    assert!(start.elapsed() > Duration::from_millis(3500), "{:?}", start.elapsed());
-    // This is behind all the calls, each transaction of which takes the destination several blocks.
+    // The budget that was announced lets out one such transaction a second, after the first two.
+    assert!(start.elapsed() > Duration::from_millis(7500), "{:?}", start.elapsed());
+    // This is behind all the calls.
     desk.send("transfer --from 0/1 --to 1/2 --amount 1");
 }
 

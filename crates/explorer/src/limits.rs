@@ -1,4 +1,4 @@
-//! Positions, caps and suspense accounts, as JSON. They are the word of f + 1 replicas.
+//! Budgets, positions, caps and suspense accounts, as JSON. They are the word of f + 1 replicas.
 
 use std::sync::Arc;
 
@@ -17,6 +17,8 @@ use crate::observer::PATIENCE;
 pub struct Limits {
     /// By destination, and then by source.
     pub lanes: Vec<LaneLimits>,
+    /// By ledger, the limits on its own users, as a lane from itself that has no assets.
+    pub users: Vec<LaneLimits>,
     /// The ledgers that did not answer, whose inbound lanes are left out.
     pub silent: Vec<u16>,
 }
@@ -32,6 +34,10 @@ pub struct LaneLimits {
     pub paused: Option<Paused>,
     /// The number that the governors' next order must have.
     pub next_order: u64,
+    /// The bytes that the destination takes from the source each second, as messages cost them.
+    pub bytes_per_s: u64,
+    /// The fuel that it takes each second.
+    pub fuel_per_s: u64,
     /// By asset.
     pub assets: Vec<AssetLimits>,
 }
@@ -52,7 +58,7 @@ pub struct AssetLimits {
 /// Why a lane is paused.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct Paused {
-    /// For a program: `governors`, `unacknowledged_refunds` or `traffic_limit`.
+    /// For a program: `governors`, `unacknowledged_refunds` or `over_budget`.
     pub cause: &'static str,
     /// For a person.
     pub reason: String,
@@ -63,7 +69,7 @@ impl From<Pause> for Paused {
         let cause = match pause {
             Pause::Governors => "governors",
             Pause::UnacknowledgedRefunds => "unacknowledged_refunds",
-            Pause::TrafficLimit => "traffic_limit",
+            Pause::OverBudget => "over_budget",
         };
         Self { cause, reason: pause.to_string() }
     }
@@ -82,6 +88,8 @@ impl LaneLimits {
             destination: destination.0,
             paused: lane.pause.map(Paused::from),
             next_order: lane.next_order,
+            bytes_per_s: lane.budget.bytes_per_s,
+            fuel_per_s: lane.budget.fuel_per_s,
             assets: lane.assets.into_iter().map(asset).collect(),
         }
     }
@@ -97,7 +105,11 @@ impl Observer {
             for (ledger, answer) in self.network.ledgers().zip(answers) {
                 match answer {
                     Ok(Ok(lanes)) => {
-                        limits.lanes.extend(lanes.into_iter().map(|it| LaneLimits::of(ledger, it)));
+                        for lane in lanes {
+                            let is_own = lane.source == ledger;
+                            let list = if is_own { &mut limits.users } else { &mut limits.lanes };
+                            list.push(LaneLimits::of(ledger, lane));
+                        }
                     }
                     _ => limits.silent.push(ledger.0),
                 }

@@ -4,9 +4,9 @@
 use std::{fs, path::Path, sync::Arc, thread, time::Duration};
 
 use tidewater_books::*;
-use tidewater_lab::load::{Composer, Options, Schedule, shared_rates};
+use tidewater_lab::load::{Composer, Options, Provisions, Schedule};
 use tidewater_lab::{scenario::Scenario, seed::Seed};
-use tidewater_proof::{Digest, LedgerId, SigningKey, testing::Testnet};
+use tidewater_proof::{Budget, Digest, LedgerId, SigningKey, testing::Testnet};
 use tidewater_wire::{Description, LedgerInfo, Network, Parameters, ReplicaInfo, ValidatorInfo};
 
 /// The longest time between two blocks that take transactions, on a busy ledger.
@@ -34,38 +34,67 @@ fn network(ledgers: u16) -> Network {
     Network::new(description).unwrap()
 }
 
-/// Plays a scenario's load, with `attacks` offered to every ledger ahead of it in every block.
-/// Returns how many honest transactions met a limit, and the bytes a second that attackers got on a ledger.
-fn play(mut scenario: Scenario, rates: SharedRates, attacks: &[Transaction]) -> (usize, u64) {
+/// Plays a scenario's load, with `attacks` offered to every ledger ahead of it in every block, each by another account.
+/// Returns how many honest transactions met a limit, and the bytes a second that attackers got on a ledger's own budget.
+fn play(mut scenario: Scenario, given: &Provisions, attacks: &[Action]) -> (usize, u64) {
     for phase in &mut scenario.phases {
         let for_messages = LONGEST_PHASE.1 / phase.rate.max(phase.ramp_to).max(1.0);
         phase.length = phase.length.min(LONGEST_PHASE.0).min(Duration::from_secs_f64(for_messages));
     }
     let (network, options) = (network(scenario.network.ledgers), Options::new(Seed(1)));
     let composer = Composer::new(&network, Arc::new(|_, _| [1; 32]), &scenario, &options);
-    let mut charter = Charter::new((**network.genesis()).clone(), LedgerId(0), Default::default());
-    charter.shared_rates = rates;
-    let mut limiters = vec![Books::new(charter).rate_limiter().clone(); network.ledgers().len()];
+    let limiter = |ledger| {
+        let mut charter = Charter::new((**network.genesis()).clone(), ledger, Default::default());
+        charter.limits.budget = given.budget;
+        let mut limiter = Books::new(charter).rate_limiter().budgets().clone();
+        given.shares.iter().for_each(|share| limiter.set_weight(share.sponsor, share.weight));
+        let sign = |(account, action): (u64, &Action)| {
+            let (account, key) = (AccountId(account), SigningKey::from_seed([1; 32]));
+            Transaction::sign(network.id(), ledger, account, 0, action.clone(), &key).unwrap()
+        };
+        (limiter, Vec::from_iter((10_000_000..).zip(attacks).map(sign)))
+    };
+    let mut limiters = Vec::from_iter(network.ledgers().map(limiter));
+    let admits = |limiter: &mut budget::Limiter, it: &Transaction| {
+        limiter.admit(it.account().0, it.costs()).is_ok()
+    };
     let (mut time_ms, mut refused, mut hostile_bytes) = (0, 0, 0);
     for draft in Schedule::new(&scenario, &options) {
         while time_ms < draft.due.as_millis() as u64 {
             time_ms += BLOCK_MS;
-            for limiter in &mut limiters {
+            for (limiter, attacks) in &mut limiters {
                 limiter.advance(BLOCK_MS);
-                let admitted = attacks.iter().filter(|it| limiter.admit(it).is_ok());
-                hostile_bytes += admitted.map(|it| it.cost().bytes).sum::<u64>();
+                let admitted = attacks.iter().filter(|it| admits(limiter, it));
+                hostile_bytes += admitted.map(|it| it.bytes().len() as u64).sum::<u64>();
             }
         }
         if let Ok(transaction) = composer.compose(draft).content {
             refused +=
-                usize::from(limiters[usize::from(draft.source)].admit(&transaction).is_err());
+                usize::from(!admits(&mut limiters[usize::from(draft.source)].0, &transaction));
         }
     }
     (refused, hostile_bytes * 1000 / time_ms.max(1) / limiters.len() as u64)
 }
 
-fn phase(keys: &str) -> Scenario {
-    format!("[[phase]]\nseconds = 60\n{keys}").parse().unwrap()
+fn provisions(scenario: &Scenario) -> Provisions {
+    Provisions::of(scenario, &Options::new(Seed(1)))
+}
+
+fn main_job_under_abuse() -> Scenario {
+    "phase = [{ seconds = 60, rate = 20_000 }]
+    fault = [{ at = 0, do = 'abuse', who = ['ledger/0'], behaviour = ['bulk'], rate = 1 }]"
+        .parse()
+        .unwrap()
+}
+
+fn to_ledgers(destinations: impl Iterator<Item = u16>, payload: Payload) -> Action {
+    let order = |destination| Order {
+        destination: LedgerId(destination),
+        to: AccountId(0),
+        expires_ms: None,
+        payload: payload.clone(),
+    };
+    Action::Send(destinations.map(order).collect())
 }
 
 #[test]
@@ -75,42 +104,54 @@ fn no_shipped_scenarios_honest_load_meets_a_rate_limit() {
     thread::scope(|scope| {
         for path in paths.filter(|path| path.extension().is_some_and(|it| it == "toml")) {
             let scenario: Scenario = fs::read_to_string(&path).unwrap().parse().unwrap();
-            let rates = shared_rates(&scenario);
-            scope.spawn(move || assert_eq!(play(scenario, rates, &[]).0, 0, "{}", path.display()));
+            let given = provisions(&scenario);
+            let (Budget { bytes_per_s, fuel_per_s }, usual) = (given.budget, Budget::default());
+            assert!(bytes_per_s >= usual.bytes_per_s && fuel_per_s >= usual.fuel_per_s);
+            scope.spawn(move || assert_eq!(play(scenario, &given, &[]).0, 0, "{}", path.display()));
         }
     });
 }
 
 #[test]
-fn the_default_rates_carry_300_000_messages_a_second_on_one_lane() {
-    let scenario = phase("rate = 300_000\nfrom = [0]\nto = [1]");
-    assert_eq!(play(scenario, SharedRates::default(), &[]).0, 0);
+fn the_default_budgets_carry_the_main_job() {
+    let given = Provisions { budget: Budget::default(), shares: Vec::new() };
+    assert_eq!(play(main_job_under_abuse(), &given, &[]).0, 0);
 }
 
 #[test]
 fn fifty_hostile_accounts_get_no_honest_transaction_refused() {
-    let (key, network) = (SigningKey::from_seed([1; 32]), network(6).id());
-    let to_all = |payload: Payload, count| {
-        let order = |n: u16| Order {
-            destination: LedgerId(n % 6),
-            to: AccountId(0),
-            expires_ms: None,
-            payload: payload.clone(),
-        };
-        Action::Send((0..count).map(order).collect())
-    };
     let actions = [
-        to_all(Payload::Notice { text: vec![0; 320_000].into() }, 4),
-        to_all(Payload::Call { fuel: MAX_FUEL, input: Default::default() }, 16),
+        to_ledgers(0..4, Payload::Notice { text: vec![0; 320_000].into() }),
+        to_ledgers(
+            (0..16).map(|n| n % 6),
+            Payload::Call { fuel: MAX_FUEL, input: Default::default() },
+        ),
         Action::Deploy { code: vec![0; MAX_CODE].into() },
     ];
-    let attack = |n: u64| {
-        let (account, action) = (AccountId(1_000_000 + n % 50), actions[n as usize % 3].clone());
-        Transaction::sign(network, LedgerId(0), account, n, action, &key).unwrap()
-    };
-    let scenario = phase("rate = 20_000");
-    let rates = shared_rates(&scenario);
-    let (refused, hostile_bytes) = play(scenario, rates, &Vec::from_iter((0..150).map(attack)));
+    let (scenario, attacks) = (main_job_under_abuse(), actions.iter().cycle().take(50).cloned());
+    let given = provisions(&scenario);
+    let (refused, hostile_bytes) = play(scenario, &given, &Vec::from_iter(attacks));
     assert_eq!(refused, 0);
-    assert!(hostile_bytes < 2 * rates.bytes_per_s, "{hostile_bytes} against {rates:?}");
+    assert!(
+        hostile_bytes < 2 * given.budget.bytes_per_s,
+        "{hostile_bytes} against {:?}",
+        given.budget
+    );
+}
+
+/// The honest senders who wait are those without a weight whose one message is large for their share.
+#[test]
+fn three_thousand_hostile_accounts_get_few_honest_transactions_refused() {
+    let attack = |n: u16| {
+        let size = 1 << (n % 5);
+        let payload = match n % 2 {
+            0 => Payload::Call { fuel: 16_000 * size, input: Default::default() },
+            _ => Payload::Notice { text: vec![0; 2000 * size as usize].into() },
+        };
+        to_ledgers(0..6, payload)
+    };
+    let (scenario, attacks) = (main_job_under_abuse(), Vec::from_iter((0..3000).map(attack)));
+    let given = provisions(&scenario);
+    let (refused, _) = play(scenario, &given, &attacks);
+    assert!(refused < 300, "{refused} of 60,000");
 }

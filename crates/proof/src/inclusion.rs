@@ -1,7 +1,8 @@
-//! Merkle inclusion proofs of single messages, derived from the range proof of a batch.
+//! Merkle inclusion proofs of a batch's parts, derived from the range proof of the whole batch.
 //! With these a destination, which does not hold the lane's tree, can show what it applied.
 
 use alloc::vec::Vec;
+use core::ops::Range;
 
 use crate::{Excerpt, Malformed, Message, MessageId, Run, Sequence, TreeHead, tree::Revealed};
 
@@ -21,8 +22,14 @@ impl InclusionProver {
 
     /// One message of the batch, with its proof under the same head.
     pub fn prove(&self, sequence: Sequence) -> Option<Excerpt> {
-        let rest = self.run.range().contains(&sequence).then(|| self.run.skip_to(sequence))?;
-        Some(Excerpt { run: rest.split_at(sequence.next()).0, proof: self.tree.leaf(sequence.0)? })
+        self.run.range().contains(&sequence).then(|| self.prove_part(sequence..sequence.next()))?
+    }
+
+    /// Consecutive messages of the batch, with their proof under the same head.
+    pub fn prove_part(&self, part: Range<Sequence>) -> Option<Excerpt> {
+        let is_within = self.run.first() <= part.start && part.end <= self.run.end();
+        let proof = is_within.then(|| self.tree.part(part.start.0..part.end.0))??;
+        Some(Excerpt { run: self.run.skip_to(part.start).split_at(part.end).0, proof })
     }
 }
 
@@ -42,7 +49,7 @@ mod tests {
     use crate::{Lane, LedgerId, MemoryTree, RunBuilder};
 
     #[test]
-    fn every_message_of_every_batch_gets_the_proof_that_the_whole_tree_gives() {
+    fn every_part_of_every_batch_gets_the_proof_that_the_whole_tree_gives() {
         let lane = Lane { source: LedgerId(0), destination: LedgerId(1) };
         let run = |start: u64, end: u64| {
             let mut run = RunBuilder::new(lane, Sequence(start));
@@ -58,6 +65,11 @@ mod tests {
                 for at in 0..size {
                     let expected = (start..end).contains(&at).then(|| excerpt(at, at + 1));
                     assert_eq!(prover.prove(Sequence(at)), expected);
+                    for to in 0..=size {
+                        let expected =
+                            (start <= at && at < to && to <= end).then(|| excerpt(at, to));
+                        assert_eq!(prover.prove_part(Sequence(at)..Sequence(to)), expected);
+                    }
                 }
             }
         }

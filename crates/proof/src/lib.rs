@@ -66,7 +66,9 @@ pub use handover::{Chain, Handover};
 pub use ids::{Epoch, Era, Height, Lane, LedgerId, MessageId, NetworkId, Seat, Sequence};
 pub use inclusion::InclusionProver;
 pub use light_client::{Admission, CertifiedPrefix, LightClient};
-pub use limit_order::{Announcement, LimitChange, LimitOrder, MAX_CAP, Pause};
+pub use limit_order::{
+    Announcement, Budget, LimitChange, LimitOrder, MAX_CAP, MAX_SHARES, Pause, Share,
+};
 pub use message::{Bodies, MAX_BODY, Message, Run, RunBuilder};
 pub use message_proof::MessageProof;
 pub use recovery::{Adoption, Recovery, RecoveryProof};

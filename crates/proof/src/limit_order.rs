@@ -12,6 +12,50 @@ use crate::{
 /// The largest cap. Sums of caps and positions stay far within 128 bits.
 pub const MAX_CAP: u128 = (1 << 96) - 1;
 
+/// The most sponsors that one order may name.
+pub const MAX_SHARES: usize = 1024;
+
+/// What a ledger takes from one source each second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Budget {
+    /// Bytes, as messages cost them.
+    pub bytes_per_s: u64,
+    /// Fuel.
+    pub fuel_per_s: u64,
+}
+
+canonical!(struct Budget { bytes_per_s, fuel_per_s });
+
+impl Default for Budget {
+    /// Twelve such budgets together are less than half of what the reference ledger can apply.
+    fn default() -> Self {
+        Self { bytes_per_s: 4 << 20, fuel_per_s: 8_000_000 }
+    }
+}
+
+impl Budget {
+    /// The largest rate.
+    pub const MAX_PER_S: u64 = 1 << 36;
+
+    /// Whether both rates are from 1 to [`MAX_PER_S`](Self::MAX_PER_S).
+    pub fn is_valid(&self) -> bool {
+        [self.bytes_per_s, self.fuel_per_s].iter().all(|rate| (1..=Self::MAX_PER_S).contains(rate))
+    }
+}
+
+/// What a ledger's governors give one of its sponsors.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Share {
+    /// The sponsor's number.
+    pub sponsor: u64,
+    /// How many parts it gets of a budget that is contended. Every sponsor starts with 1.
+    pub weight: u16,
+    /// The bytes of lasting state that it is promised, if that is more than every sponsor is.
+    pub quota: u64,
+}
+
+canonical!(struct Share { sponsor, weight, quota });
+
 /// Why a lane takes no messages for now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "each variant's message is its documentation")]
@@ -20,15 +64,15 @@ pub enum Pause {
     Governors,
     #[error("its source has not acknowledged the refunds that it caused")]
     UnacknowledgedRefunds,
-    #[error("its source has sent more bytes than its rate allows")]
-    TrafficLimit,
+    #[error("its source has sent more than its budget allows")]
+    OverBudget,
 }
 
-canonical!(enum Pause { 0 => Governors, 1 => UnacknowledgedRefunds, 2 => TrafficLimit });
+canonical!(enum Pause { 0 => Governors, 1 => UnacknowledgedRefunds, 2 => OverBudget });
 
 impl Pause {
     /// Every cause, by its tag.
-    pub const ALL: [Self; 3] = [Self::Governors, Self::UnacknowledgedRefunds, Self::TrafficLimit];
+    pub const ALL: [Self; 3] = [Self::Governors, Self::UnacknowledgedRefunds, Self::OverBudget];
 }
 
 /// What a [`LimitOrder`] does.
@@ -54,10 +98,18 @@ pub enum LimitChange {
         /// How much.
         amount: u64,
     },
+    /// Sets the lane's budget. On a ledger's lane to itself, it is that of the ledger's own users.
+    SetBudget(Budget),
+    /// Sets some sponsors' weights and quotas. Only for a ledger's lane to itself.
+    SetShares {
+        /// At most [`MAX_SHARES`].
+        shares: Vec<Share>,
+    },
 }
 
 canonical!(enum LimitChange {
     0 => SetCap { asset, cap }, 1 => Pause, 2 => Resume, 3 => PayOut { asset, to, amount },
+    4 => SetBudget(budget), 5 => SetShares { shares },
 });
 
 impl LimitChange {
@@ -65,7 +117,8 @@ impl LimitChange {
     pub fn announcement(&self) -> Option<Announcement> {
         match *self {
             Self::SetCap { asset, cap } => Some(Announcement::Cap { asset, cap }),
-            Self::Pause | Self::Resume | Self::PayOut { .. } => None,
+            Self::SetBudget(budget) => Some(Announcement::Budget(budget)),
+            Self::Pause | Self::Resume | Self::PayOut { .. } | Self::SetShares { .. } => None,
         }
     }
 }
@@ -81,9 +134,11 @@ pub enum Announcement {
         /// The highest position that a credit may lead to.
         cap: u128,
     },
+    /// The lane's new budget.
+    Budget(Budget),
 }
 
-canonical!(enum Announcement { 0 => Cap { asset, cap } });
+canonical!(enum Announcement { 0 => Cap { asset, cap }, 1 => Budget(budget) });
 
 /// An order of the governors of `lane.destination`. The lane's source has no say in it.
 #[derive(Clone, Debug, PartialEq, Eq)]

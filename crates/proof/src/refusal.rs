@@ -101,8 +101,14 @@ pub enum Refusal {
     Paused { ledger: LedgerId },
     #[error("it is order {found} for its lane, and the next is order {expected}")]
     OrderNumber { found: u64, expected: u64 },
-    #[error("a limit needs a known asset, and a cap below 2^96")]
+    #[error(
+        "a limit needs a known asset, a cap below 2^96, rates from 1 to 2^36, and at most 1,024 shares"
+    )]
     InvalidLimit,
+    #[error("account {account} is no genesis account, or is given a weight of 0")]
+    InvalidShare { account: u64 },
+    #[error("the quotas would come to {excess} bytes more than the ledger can hold")]
+    QuotasTooLarge { excess: u64 },
     #[error("the order pays out {amount}, and the suspense account holds {suspense}")]
     SuspenseTooLow { amount: u64, suspense: u128 },
     #[error("account {account} does not exist, is a contract, or cannot hold so much")]

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_books::{Limit, OverLimit, Transaction, TurnedAway};
+use tidewater_books::{Transaction, TurnedAway, budget::OverLimit};
 use tidewater_wire::CpuShare;
 
 use crate::Replica;
@@ -86,18 +86,8 @@ impl Replica {
             batch.retain(|(at, it)| passes(*at, books.admits(it).map_err(Declined::TurnedAway)));
         }
         let over_limit = |over: OverLimit| Declined::TurnedAway(over.into());
-        let is_congested = node.pacemaker.lock().is_congested();
-        let no_spare_capacity = OverLimit {
-            limit: Limit::SpareCapacity,
-            retry_after_ms: node.timing.congestion_wait_ms,
-        };
         {
             let Pool { transactions: held, rates, .. } = &mut *node.pool.lock();
-            batch.retain(|(at, it)| {
-                let must_wait =
-                    is_congested && rates.crowds_out_others(it) && !held.contains(&it.id());
-                passes(*at, if must_wait { Err(over_limit(no_spare_capacity)) } else { Ok(()) })
-            });
             let (limiter, mut room) = (rates.admission(clock_ms), 0..held.room(Origin::Client));
             batch.retain(|(at, it)| {
                 !held.contains(&it.id())

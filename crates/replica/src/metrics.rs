@@ -63,7 +63,7 @@ async fn limits(replica: &Replica, metrics: &Metrics) {
         tokio::time::sleep(TIMERS.metrics_interval).await;
         // A block that is executing has the books, and this thread must not wait for it.
         let lanes = replica.node.books.try_read().map(|books| books.limit_summaries());
-        for lane in lanes.unwrap_or_default() {
+        for lane in lanes.into_iter().flatten().filter(|it| it.source != replica.node.ledger) {
             let source = ("source", lane.source.to_string());
             paused.get_or_create(&vec![source.clone()]).set(lane.pause.is_some().into());
             for (asset, summary) in lane.assets.iter().enumerate() {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_books::{Charter, SharedRates};
+use tidewater_books::Charter;
 use tidewater_proof::{LedgerId, Member, SigningKey};
 use tidewater_store::{Disk, Folder, Options, Store};
 use tidewater_wire::pb::diagnostics_server::DiagnosticsServer;
@@ -130,12 +130,9 @@ impl<'a> Process<'a> {
         charter.opening_balance = rules.opening_balance;
         charter.lane_limit = rules.lane_limit;
         charter.limits.cap = rules.limits.cap.into();
-        charter.limits.bytes_per_s = rules.limits.bytes_per_s.get().into();
+        charter.limits.budget = rules.limits.budget();
+        charter.state_bytes = rules.state_bytes;
         charter.state_quota = rules.state_quota;
-        charter.shared_rates = SharedRates {
-            bytes_per_s: rules.shared_bytes_per_s,
-            fuel_per_s: rules.shared_fuel_per_s,
-        };
         charter.max_payloads =
             network.description().ledgers.iter().map(|it| it.max_payload as usize).collect();
         charter.checkpoint_ms = rules.checkpoint_ms.get();

@@ -4,7 +4,6 @@
 
 use std::{
     fs, io,
-    num::NonZeroU32,
     num::NonZeroU64,
     ops::RangeInclusive,
     path::{Path, PathBuf},
@@ -14,7 +13,7 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_proof::{
-    Address, Addresses, Committee, Digest, Encode, Genesis, LedgerId, LedgerKeys, Member,
+    Address, Addresses, Budget, Committee, Digest, Encode, Genesis, LedgerId, LedgerKeys, Member,
     NetworkId, Refusal, VerifyingKey, faults,
 };
 
@@ -38,11 +37,9 @@ pub struct Parameters {
     pub checkpoint_ms: NonZeroU64,
     /// The least block time from one snapshot to the next.
     pub snapshot_ms: u64,
-    /// The bytes a second that a ledger's accounts share beyond their own allowances.
-    pub shared_bytes_per_s: u64,
-    /// The fuel a second that they share likewise, on all lanes together.
-    pub shared_fuel_per_s: u64,
-    /// The bytes of lasting state that a genesis account and all that it creates may hold.
+    /// The bytes of lasting state that each ledger holds beyond its genesis.
+    pub state_bytes: u64,
+    /// The most of them that a genesis account and all that it creates may hold without a grant.
     pub state_quota: u64,
     /// How far a source's clock may be ahead of a destination's before deliveries have to wait.
     pub max_clock_skew_ms: u64,
@@ -56,19 +53,29 @@ pub struct Parameters {
     pub handover_deadline_ms: u64,
 }
 
-/// The limits on value with which every lane and asset starts (docs/limits.md).
+/// The limits with which every lane and asset starts (docs/limits.md).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct InitialLimits {
     /// The highest position with one source that a credit may lead to.
     pub cap: u64,
-    /// How many bytes of messages a second one source may have applied, in the long run.
-    pub bytes_per_s: NonZeroU32,
+    /// The bytes a second that a ledger takes from each source, and from its own users.
+    pub bytes_per_s: u64,
+    /// The fuel a second that it takes likewise.
+    pub fuel_per_s: u64,
 }
 
 impl Default for InitialLimits {
     fn default() -> Self {
-        Self { cap: 1_000_000_000_000, bytes_per_s: const { NonZeroU32::new(32 << 20).unwrap() } }
+        let Budget { bytes_per_s, fuel_per_s } = Budget::default();
+        Self { cap: 1_000_000_000_000, bytes_per_s, fuel_per_s }
+    }
+}
+
+impl InitialLimits {
+    /// The two rates.
+    pub fn budget(&self) -> Budget {
+        Budget { bytes_per_s: self.bytes_per_s, fuel_per_s: self.fuel_per_s }
     }
 }
 
@@ -80,8 +87,7 @@ impl Default for Parameters {
             lane_limit: 16_000_000,
             checkpoint_ms: NonZeroU64::new(40).expect("it is not zero"),
             snapshot_ms: 20_000,
-            shared_bytes_per_s: 16 << 20,
-            shared_fuel_per_s: 16_000_000,
+            state_bytes: 2 << 30,
             state_quota: 4 << 20,
             max_clock_skew_ms: 2000,
             recovery_delay_ms: 24 * 3_600_000,
@@ -199,8 +205,7 @@ impl Description {
             max_clock_skew_ms,
             recovery_delay_ms,
             limits,
-            shared_bytes_per_s,
-            shared_fuel_per_s,
+            state_bytes,
             state_quota,
             ..
         } = self.parameters;
@@ -209,8 +214,7 @@ impl Description {
         [opening_balance, lane_limit, snapshot_ms, max_clock_skew_ms, recovery_delay_ms]
             .to_vec()
             .encode(&mut bytes);
-        (limits.cap, limits.bytes_per_s.get()).encode(&mut bytes);
-        (shared_bytes_per_s, shared_fuel_per_s, state_quota).encode(&mut bytes);
+        (limits.cap, limits.budget(), state_bytes, state_quota).encode(&mut bytes);
         (self.ledgers.len() as u64).encode(&mut bytes);
         for ledger in &self.ledgers {
             (ledger.accounts, ledger.keys_digest, ledger.max_payload, ledger.keys())
@@ -276,9 +280,8 @@ impl Network {
         if description.parameters.assets == 0 {
             return Err(NetworkError::Invalid("there must be an asset".into()));
         }
-        let Parameters { shared_bytes_per_s, shared_fuel_per_s, .. } = description.parameters;
-        if shared_bytes_per_s == 0 || shared_fuel_per_s == 0 {
-            return Err(NetworkError::Invalid("a shared rate must be above zero".into()));
+        if !description.parameters.limits.budget().is_valid() {
+            return Err(NetworkError::Invalid("a budget's rates must be from 1 to 2^36".into()));
         }
         if description.ledgers.iter().any(|it| !LedgerInfo::PAYLOADS.contains(&it.max_payload)) {
             let range = LedgerInfo::PAYLOADS;

@@ -6,7 +6,6 @@ Its memo, text or input is a stranger's bytes.
 from dataclasses import dataclass
 
 from .encoding import U8, U16, U32, U64, U128, Rest
-from .refusal import require
 
 
 @dataclass(frozen=True)
@@ -44,15 +43,22 @@ class Reply:
 
 
 @dataclass(frozen=True)
-class Announcement:
-    """A destination's new cap on one asset, which it tells the source."""
-
-    kind: U8
+class Cap:
     asset: U16
     cap: U128
 
-    def __post_init__(self) -> None:
-        require(self.kind == 0, "Malformed", f"an announcement of kind {self.kind}")
+
+@dataclass(frozen=True)
+class Budget:
+    bytes_per_s: U64
+    fuel_per_s: U64
+
+
+@dataclass(frozen=True)
+class Announcement:
+    """A destination's new limit, which it tells the source."""
+
+    limit: Cap | Budget
 
 
 @dataclass(frozen=True)

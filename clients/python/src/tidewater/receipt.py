@@ -32,11 +32,6 @@ class InvalidContract:
 
 
 @dataclass(frozen=True)
-class NoRoom:
-    pass
-
-
-@dataclass(frozen=True)
 class OverCap:
     destination: U16
     asset: U16
@@ -82,16 +77,7 @@ class Opened:
 
 @dataclass(frozen=True)
 class Rejected:
-    why: (
-        Overdraft
-        | LaneFull
-        | InvalidContract
-        | NoRoom
-        | OverCap
-        | OverQuota
-        | NotOwner
-        | DeadlinePassed
-    )
+    why: Overdraft | LaneFull | InvalidContract | OverCap | OverQuota | NotOwner | DeadlinePassed
 
 
 @dataclass(frozen=True)
@@ -205,7 +191,25 @@ class PayOut:
     amount: U64
 
 
-LimitChange = SetCap | Pause | Resume | PayOut
+@dataclass(frozen=True)
+class SetBudget:
+    bytes_per_s: U64
+    fuel_per_s: U64
+
+
+@dataclass(frozen=True)
+class Share:
+    sponsor: U64
+    weight: U16
+    quota: U64
+
+
+@dataclass(frozen=True)
+class SetShares:
+    shares: Annotated[tuple[Share, ...], AtMost()]
+
+
+LimitChange = SetCap | Pause | Resume | PayOut | SetBudget | SetShares
 
 
 @dataclass(frozen=True)

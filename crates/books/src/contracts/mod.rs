@@ -15,7 +15,6 @@ use bytes::Bytes;
 use tidewater_proof::{Encode, Malformed, Reader};
 
 pub(crate) use host::{Host, Outgoing};
-pub(crate) use prices::SENT_BYTE;
 pub use prices::deploy_fuel;
 pub(crate) use program::Program;
 pub use program::{InvalidContract, MAX_CODE, assemble};

@@ -28,7 +28,7 @@ pub(super) const SET: u64 = 400;
 pub(super) const KEY_BYTE: u64 = 1;
 /// Each byte of a message that a contract sends. The price is far above the time that it takes, so
 /// that a source can bound the bytes of the replies by the fuel that it lets out.
-pub(crate) const SENT_BYTE: u64 = 16;
+pub(super) const SENT_BYTE: u64 = crate::budget::REPLY_BYTE_FUEL;
 /// The fields of such a message, and hashing it into its lane.
 pub(super) const SEND: u64 = 48 * SENT_BYTE;
 

@@ -1,21 +1,37 @@
 //! Credits under the caps, the suspense account, and the governors' orders (docs/limits.md).
 //! Every balance that another ledger raises is raised here.
 
-use tidewater_proof::{Genesis, LedgerId, LimitChange, LimitOrder, Refusal};
+use tidewater_proof::{LedgerId, LimitChange, LimitOrder, Refusal};
 
 use super::Execution;
 use crate::accounts::Accounts;
 use crate::limits::Limits;
-use crate::{AccountId, Asset, Body, Content, Entry, Reason};
+use crate::quotas::Quotas;
+use crate::{AccountId, Asset, Body, Charter, Content, Entry, Reason};
 
-/// As [`Limits::check_order`], and a pay-out's account must be able to take it.
+/// As [`Limits::check_order`]. Besides, a pay-out's account must be able to take it, and the ledger
+/// must be able to hold all quotas.
 pub(crate) fn check_limit_order(
+    charter: &Charter,
     limits: &Limits,
     accounts: &Accounts,
+    quotas: &Quotas,
     order: &LimitOrder,
-    genesis: &Genesis,
 ) -> Result<bool, Refusal> {
-    let is_new = limits.check_order(order, genesis)?;
+    let is_new = limits.check_order(order, &charter.genesis)?;
+    if is_new && let LimitChange::SetShares { shares } = &order.change {
+        let (sponsors, mut quotas) =
+            (charter.accounts() + charter.contracts.len() as u64, quotas.clone());
+        for share in shares {
+            if share.sponsor >= sponsors || share.weight == 0 {
+                return Err(Refusal::InvalidShare { account: share.sponsor });
+            }
+            quotas.grant(AccountId(share.sponsor), share.quota);
+        }
+        if let excess @ 1.. = quotas.excess() {
+            return Err(Refusal::QuotasTooLarge { excess });
+        }
+    }
     if is_new && let LimitChange::PayOut { asset, to, amount } = order.change {
         let balance = accounts.balance(AccountId(to), Asset(asset));
         let fits = balance.is_some_and(|balance| balance.checked_add(amount).is_some());
@@ -63,16 +79,27 @@ impl Execution<'_> {
     }
 
     pub(super) fn execute_limit_order(&mut self, order: &LimitOrder) {
-        let genesis = &self.charter.genesis;
-        if check_limit_order(self.limits, self.accounts, order, genesis) != Ok(true) {
+        if check_limit_order(self.charter, self.limits, self.accounts, self.quotas, order)
+            != Ok(true)
+        {
             return;
         }
-        self.limits.execute_order(order, genesis);
-        if let LimitChange::PayOut { asset, to, amount } = order.change {
+        self.limits.execute_order(order, &self.charter.genesis);
+        let (source, number, change) = (order.lane.source, order.number, order.change.clone());
+        if let LimitChange::PayOut { asset, to, amount } = change {
             self.accounts.mint(AccountId(to), Asset(asset), amount).expect("the payee was checked");
         }
-        let (source, number, change) = (order.lane.source, order.number, order.change.clone());
-        if let Some(content) = change.announcement().map(Content::Announcement) {
+        if let LimitChange::SetShares { shares } = &change {
+            for share in shares {
+                self.rate_limiter.budgets.set_weight(share.sponsor, share.weight);
+                self.quotas.grant(AccountId(share.sponsor), share.quota);
+            }
+        }
+        if let LimitChange::SetBudget(budget) = change
+            && source == self.charter.ledger
+        {
+            self.rate_limiter.budgets.set_budget(source, budget).expect("the budget was checked");
+        } else if let Some(content) = change.announcement().map(Content::Announcement) {
             let nobody = AccountId(u64::MAX);
             self.outbox.send(source, &Body { from: nobody, to: nobody, expires_ms: None, content });
         }

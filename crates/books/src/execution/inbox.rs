@@ -5,6 +5,7 @@
 use tidewater_proof::{Bodies, Delivery, MessageId, Run, Sequence};
 
 use super::{Execution, LOOK_AHEAD};
+use crate::budget::{Answer, Cost, MessageCost};
 use crate::{AccountId, Applied, Asset, Body, Content, Entry, Reason, Refused, Verifier};
 
 /// About what [`LOOK_AHEAD`] transfers take.
@@ -29,7 +30,8 @@ impl Execution<'_> {
             replies: Vec::new(),
         };
         let fresh = run.skip_to(first);
-        let (mut ahead, mut body_bytes) = (fresh.iter(), 0);
+        let (mut ahead, mut cost_bytes) = (fresh.iter(), 0);
+        let burned_before = self.burned.of(lane.source);
         for (count, (sequence, bytes)) in fresh.iter().enumerate() {
             if count % LOOK_AHEAD == 0 {
                 self.fetch_balances(&mut ahead);
@@ -38,15 +40,14 @@ impl Execution<'_> {
                 self.pass_over(&mut applied);
                 continue;
             }
-            let usage = &mut self.usage[lane.source.index()];
-            if !self.fuel_budget.allows(lane.source, usage) {
+            if self.burned.room(lane.source).is_none() {
                 break;
             }
-            usage.messages += 1;
             let (id, body) = (MessageId { lane, sequence }, Body::parse(bytes));
             let readable = body.as_ref().ok_or(Reason::Malformed);
             applied.sequences.end = sequence.next();
-            body_bytes += bytes.len() as u64;
+            let malformed = || MessageCost::new(bytes.len() as u64, 0, Answer::None);
+            cost_bytes += body.map_or_else(malformed, |body| body.content.cost()).total.bytes;
             match readable.and_then(|body| Ok((body, self.receive(id, body, run)?))) {
                 Ok((body, reply)) => {
                     applied.replies.extend(reply.map(|reply| (sequence, reply)));
@@ -64,9 +65,9 @@ impl Execution<'_> {
             }
         }
         if applied.sequences.end > first {
-            // Only what is new counts, or a relayer could use the limit up with overlapping deliveries.
-            let messages = applied.sequences.end.0 - first.0;
-            self.limits.inbound_mut(lane.source).record_traffic(messages, body_bytes);
+            // Only what is new counts, or a relayer could use the budget up with overlapping deliveries.
+            let fuel = self.burned.of(lane.source) - burned_before;
+            self.limits.inbound_mut(lane.source).meter.record(Cost { bytes: cost_bytes, fuel });
             let acknowledged = self.trust.advance(applied.sequences.end, &proven, &certified);
             self.record(applied);
             self.effects.entries.extend(acknowledged);
@@ -120,7 +121,10 @@ impl Execution<'_> {
                 self.credit_refund(source, body.to, asset, amount)?;
             }
             Content::Announcement(announcement) => {
-                self.limits.on_announcement(source, announcement).ok_or(Reason::Malformed)?;
+                let limiter = &mut self.rate_limiter.budgets;
+                self.limits
+                    .on_announcement(source, announcement, limiter)
+                    .ok_or(Reason::Malformed)?;
             }
             _ if expired => return Err(Reason::Expired),
             _ if body.to.index() >= self.accounts.len() => return Err(Reason::UnknownRecipient),
@@ -131,10 +135,9 @@ impl Execution<'_> {
                 self.credit(source, body.to, asset, amount)?;
             }
             Content::Notice { .. } | Content::Reply { .. } if to_key => {}
-            Content::Call { fuel, hops, input }
-            | Content::Reply { fuel, hops, data: input, .. } => {
+            Content::Call { hops, input, .. } | Content::Reply { hops, data: input, .. } => {
                 let input = run.packed().slice_ref(input);
-                return self.call(id, body, input, fuel, hops);
+                return self.call(id, body, input, hops);
             }
             Content::Transfer { .. } | Content::Notice { .. } => {
                 return Err(Reason::WrongRecipient);

@@ -30,7 +30,7 @@ impl Execution<'_> {
     ) -> Result<AccountId, Rejection> {
         let (sponsor, bytes) = (self.sponsor(creator), ACCOUNT_BYTES + code_bytes);
         self.quotas.check(sponsor, bytes)?;
-        let account = self.accounts.create(key).ok_or(Rejection::NoRoom)?;
+        let account = self.accounts.create(key);
         self.rate_limiter.sponsors.push(creator);
         self.quotas.resize(sponsor, 0, bytes);
         Ok(account)

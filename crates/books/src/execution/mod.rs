@@ -1,9 +1,9 @@
 //! One block's items, executed in order. Nothing in a block can make execution fail: what is
 //! invalid is skipped. The work is bounded by the block's size, [`MAX_SUBMISSIONS`] and fuel.
 
+mod block_fuel;
 mod calls;
 mod credits;
-mod fuel_budget;
 mod inbox;
 mod lasting_state;
 mod outbox;
@@ -11,16 +11,16 @@ mod transactions;
 
 use tidewater_proof::{LedgerId, LightClient, MessageId, Pause, Run, Submission};
 
+use crate::budget::Cost;
 use crate::limits::Limits;
 use crate::{
     AccountId, Books, Charter, Entry, Item, RateLimiter, Trust, Verifier, accounts::Accounts,
     contracts::Contracts, quotas::Quotas,
 };
+pub use block_fuel::BlockFuel;
 pub(crate) use credits::check_limit_order;
-pub(crate) use fuel_budget::FuelBudget;
-use fuel_budget::SourceUsage;
 use outbox::Outbox;
-pub(crate) use transactions::{admit, check_limits};
+pub(crate) use transactions::{admit, check_backlogs};
 
 /// How many of a block's submissions are looked at. Each may cost a signature check.
 pub const MAX_SUBMISSIONS: usize = 256;
@@ -43,12 +43,10 @@ struct Execution<'a> {
     trust: &'a mut Trust,
     rate_limiter: &'a mut RateLimiter,
     quotas: &'a mut Quotas,
-    fuel_budget: &'a mut FuelBudget,
     limits: &'a mut Limits,
     outbox: Outbox<'a>,
     time_ms: u64,
-    /// By source.
-    usage: Vec<SourceUsage>,
+    burned: BlockFuel,
     effects: Effects,
 }
 
@@ -59,12 +57,14 @@ pub(crate) fn execute(
     verifier: &mut impl Verifier,
 ) -> Effects {
     let Books { charter, accounts, contracts, trust, limits, frontiers, .. } = books;
-    limits.advance(time_ms);
-    let Books { rate_limiter, quotas, fuel_budget, .. } = books;
+    let Books { rate_limiter, quotas, .. } = books;
     let elapsed_ms = RateLimiter::block_duration_ms(books.header.time_ms, time_ms);
     rate_limiter.advance(elapsed_ms);
-    fuel_budget.refill(elapsed_ms, charter.shared_rates.forwarded_fuel_per_s());
-    let usage = vec![SourceUsage::default(); frontiers.len()];
+    for source in charter.genesis.ledger_ids() {
+        let reverse = rate_limiter.budgets.budget(source);
+        limits.inbound_mut(source).meter.refill(elapsed_ms, Cost::default(), reverse);
+    }
+    let burned = BlockFuel::new(frontiers.len());
     let outbox = Outbox::open(charter.ledger, frontiers);
     let effects = Effects { entries: Vec::with_capacity(items.len()), ..Effects::default() };
     let mut execution = Execution {
@@ -75,10 +75,9 @@ pub(crate) fn execute(
         limits,
         rate_limiter,
         quotas,
-        fuel_budget,
         outbox,
         time_ms,
-        usage,
+        burned,
         effects,
     };
     let mut submissions = 0;
@@ -95,6 +94,7 @@ pub(crate) fn execute(
             Item::Submission(_) => {}
         }
     }
+    execution.count_sent();
     Effects { sent: execution.outbox.close(), ..execution.effects }
 }
 
@@ -122,6 +122,19 @@ impl Execution<'_> {
             Submission::Delivery(delivery) => self.deliver(delivery, verifier),
             Submission::LimitOrder(order) => self.execute_limit_order(order),
             other => _ = self.trust.apply(other, verifier, &mut self.effects.entries),
+        }
+    }
+
+    /// Adds what the block has sent to each lane's backlog, and allows the answers that it paid for.
+    fn count_sent(&mut self) {
+        for (client, ledger) in
+            self.trust.light_clients().iter().zip(self.charter.genesis.ledger_ids())
+        {
+            let (sent, budget) =
+                (self.outbox.cost(ledger), self.rate_limiter.budgets.budget(ledger));
+            let (size, acknowledged) = (self.outbox.next(ledger).0, client.acknowledged());
+            self.limits.backlogs[ledger.index()].update(sent.total, size, acknowledged, budget);
+            self.limits.inbound_mut(ledger).meter.refill(0, sent.answer, budget);
         }
     }
 

@@ -3,12 +3,13 @@
 
 use tidewater_proof::{Encode, Frontier, Lane, LedgerId, MessageId, Run, RunBuilder, Sequence};
 
-use crate::Body;
+use crate::{Body, budget::MessageCost};
 
 pub(crate) struct Outbox<'a> {
     source: LedgerId,
     frontiers: &'a mut [Frontier],
     runs: Vec<RunBuilder>,
+    costs: Vec<MessageCost>,
 }
 
 impl<'a> Outbox<'a> {
@@ -17,7 +18,8 @@ impl<'a> Outbox<'a> {
             let lane = Lane { source, destination: LedgerId(destination) };
             RunBuilder::new(lane, Sequence(frontier.size()))
         });
-        Self { source, runs: runs.collect(), frontiers }
+        let costs = vec![MessageCost::default(); frontiers.len()];
+        Self { source, runs: runs.collect(), costs, frontiers }
     }
 
     /// The number that the next message to `destination` will get.
@@ -25,11 +27,17 @@ impl<'a> Outbox<'a> {
         self.runs[destination.index()].end()
     }
 
+    /// What this block's messages to `destination` cost.
+    pub fn cost(&self, destination: LedgerId) -> MessageCost {
+        self.costs[destination.index()]
+    }
+
     /// Assumes that there is a lane to `destination`, and that the body is short enough.
     pub fn send(&mut self, destination: LedgerId, body: &Body) -> MessageId {
         let (sequence, bytes) = self.runs[destination.index()].push_with(|out| body.encode(out));
         let id = MessageId { lane: Lane { source: self.source, destination }, sequence };
         self.frontiers[destination.index()].append(id.leaf_hash(bytes));
+        self.costs[destination.index()] += body.content.cost();
         id
     }
 

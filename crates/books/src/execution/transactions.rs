@@ -1,13 +1,12 @@
 //! A transaction's effects: all of them, or none but the use of its nonce.
 //! Whatever is accepted here can be delivered, since sizes are enforced here and not there.
 
-use tidewater_proof::LedgerId;
-
 use super::Execution;
+use crate::budget::{Limit, OverLimit};
 use crate::{
-    AccountId, Action, Charter, Entry, Item, Limit, MAX_CODE, MAX_FUEL, MAX_TRANSACTION_FUEL,
-    Order, OverLimit, Payload, RateLimiter, Rejection, Span, Transaction, Trust, TurnedAway,
-    Verdict, Verifier, accounts::Accounts,
+    AccountId, Action, Charter, Entry, Item, MAX_CODE, MAX_FUEL, MAX_TRANSACTION_FUEL, Order,
+    Payload, Rejection, Span, Transaction, TurnedAway, Verdict, Verifier, accounts::Accounts,
+    limits::Limits,
 };
 
 /// How long to wait for a lane's backlog to shrink. Nothing here can tell when it will.
@@ -33,40 +32,25 @@ pub(crate) fn admit(
     if nonces.is_used(nonce) {
         return Err(TurnedAway::NonceUsed { nonce });
     }
-    let fuel = transaction.cost().fuel;
+    let fuel = transaction.costs().iter().map(|(_, cost)| cost.fuel).sum();
     match transaction.action() {
         Action::Send(orders) if orders.is_empty() => Err(TurnedAway::Empty),
-        Action::Send(_) if fuel > MAX_TRANSACTION_FUEL => {
-            Err(TurnedAway::TooMuchTotalFuel { found: fuel, limit: MAX_TRANSACTION_FUEL })
+        Action::Send(orders) => {
+            orders.iter().try_for_each(|order| admit_order(charter, order))?;
+            let limit = MAX_TRANSACTION_FUEL;
+            (fuel <= limit).then_some(()).ok_or(TurnedAway::TooMuchTotalFuel { found: fuel, limit })
         }
-        Action::Send(orders) => orders.iter().try_for_each(|order| admit_order(charter, order)),
         Action::Deploy { code } => admit_size(code, MAX_CODE),
         Action::Open { .. } | Action::Remove { .. } => Ok(()),
     }
 }
 
-/// The limits that pass with time. `sent` gives a lane's size. Assumes that [`admit`] has passed.
-pub(crate) fn check_limits(
-    charter: &Charter,
-    trust: &Trust,
-    rate_limiter: &RateLimiter,
-    sent: impl Fn(LedgerId) -> u64,
-    transaction: &Transaction,
-) -> Result<(), OverLimit> {
-    rate_limiter.check(transaction)?;
-    // The last quarter of a lane is kept for what fits in its sender's own allowance, so that a bulk
-    // sender cannot fill the lane while its destination is down.
-    let is_crowded = |&destination: &LedgerId| {
-        let acknowledged = trust.light_clients()[destination.index()].acknowledged();
-        sent(destination).saturating_sub(acknowledged) > charter.lane_limit - charter.lane_limit / 4
-    };
-    match transaction.orders().iter().map(|order| order.destination).find(is_crowded) {
-        Some(destination) if !rate_limiter.is_within_allowance(transaction) => {
-            let limit = Limit::Backlog { destination };
-            Err(OverLimit { limit, retry_after_ms: BACKLOG_RETRY_MS })
-        }
-        _ => Ok(()),
-    }
+/// Whether each of the transaction's lanes may queue more. Assumes that [`admit`] has passed.
+pub(crate) fn check_backlogs(limits: &Limits, transaction: &Transaction) -> Result<(), OverLimit> {
+    let mut ledgers = transaction.costs().iter().map(|(ledger, _)| *ledger);
+    ledgers.find(|ledger| limits.backlogs[ledger.index()].is_full()).map_or(Ok(()), |ledger| {
+        Err(OverLimit { limit: Limit::Backlog { ledger }, retry_after_ms: BACKLOG_RETRY_MS })
+    })
 }
 
 fn admit_order(
@@ -112,16 +96,15 @@ impl Execution<'_> {
     }
 
     pub(super) fn transact(&mut self, transaction: &Transaction, verifier: &mut impl Verifier) {
-        let sent = |destination| self.outbox.next(destination).0;
+        // A transaction that is then rejected has taken its place in a block, so it pays too.
         if admit(self.charter, self.accounts, transaction).is_err()
-            || check_limits(self.charter, self.trust, self.rate_limiter, sent, transaction).is_err()
+            || check_backlogs(self.limits, transaction).is_err()
             || !verifier.signed(transaction)
+            || self.rate_limiter.admit(transaction).is_err()
         {
             return;
         }
         let (account, nonce) = (transaction.account(), transaction.nonce());
-        // A rejected transaction has taken its place in a block all the same, so it pays too.
-        self.rate_limiter.charge(account, transaction.cost());
         self.use_nonce(account, nonce);
         let is_late = transaction.deadline_ms().is_some_and(|deadline| self.time_ms > deadline);
         let verdict = match transaction.action() {

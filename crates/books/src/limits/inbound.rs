@@ -1,9 +1,9 @@
-//! The limits on one inbound lane: each asset's cap, the traffic limit and the governors' pause.
+//! The limits on one inbound lane: each asset's cap, the budget and the governors' pause.
 
 use tidewater_proof::{Digest, LimitChange, Pause, canonical};
 
-use super::traffic::TrafficLimit;
 use super::{AssetLimits, LimitsConfig};
+use crate::budget::Meter;
 
 /// The limits on the lane from one source.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -11,19 +11,19 @@ pub struct InboundLimits {
     pub(super) assets: Vec<AssetLimits>,
     /// Whether the governors have paused the lane.
     is_paused: bool,
-    traffic: TrafficLimit,
+    pub(crate) meter: Meter,
     next_order: u64,
     last_order: Digest,
 }
 
-canonical!(struct InboundLimits { assets, is_paused, traffic, next_order, last_order });
+canonical!(struct InboundLimits { assets, is_paused, meter, next_order, last_order });
 
 impl InboundLimits {
     pub(super) fn new(config: LimitsConfig, assets: u16) -> Self {
         Self {
             assets: vec![AssetLimits::new(config.cap); assets.into()],
             is_paused: false,
-            traffic: TrafficLimit::new(config.bytes_per_s),
+            meter: Meter::new(config.budget),
             next_order: 0,
             last_order: Digest::default(),
         }
@@ -36,7 +36,7 @@ impl InboundLimits {
 
     /// Why the lane is paused, if it is. The ledger applies none of its messages meanwhile.
     pub fn pause(&self) -> Option<Pause> {
-        let is_flooded = self.traffic.is_exceeded().then_some(Pause::TrafficLimit);
+        let is_flooded = self.meter.is_overdrawn().then_some(Pause::OverBudget);
         self.is_paused.then_some(Pause::Governors).or(is_flooded)
     }
 
@@ -50,20 +50,13 @@ impl InboundLimits {
         self.last_order
     }
 
-    /// Records that so many new messages were applied, with so many bytes in their bodies.
-    pub fn record_traffic(&mut self, messages: u64, bytes: u64) {
-        self.traffic.record(messages, bytes);
-    }
-
-    pub(super) fn replenish(&mut self, elapsed_ms: u64) {
-        self.traffic.replenish(elapsed_ms);
-    }
-
     /// Executes an order that has been checked.
     pub(super) fn execute(&mut self, change: &LimitChange, order: Digest) {
         (self.next_order, self.last_order) = (self.next_order + 1, order);
         match *change {
             LimitChange::SetCap { asset, cap } => self.assets[usize::from(asset)].cap = cap,
+            LimitChange::SetBudget(budget) => self.meter.set_budget(budget),
+            LimitChange::SetShares { .. } => {}
             LimitChange::Pause => self.is_paused = true,
             LimitChange::Resume => self.is_paused = false,
             // It is a credit like any other. Left out of the position, it would let the source

@@ -7,30 +7,30 @@
 mod asset;
 mod inbound;
 mod summary;
-mod traffic;
-mod unacknowledged;
 
 use tidewater_proof::{
-    Announcement, Genesis, Lane, LedgerId, LimitChange, LimitOrder, MAX_CAP, Refusal, canonical,
+    Announcement, Budget, Genesis, Lane, LedgerId, LimitChange, LimitOrder, MAX_CAP, MAX_SHARES,
+    Pause, Refusal, canonical,
 };
 
 pub use asset::AssetLimits;
 pub use inbound::InboundLimits;
 pub use summary::LaneSummary;
-pub(crate) use unacknowledged::UnacknowledgedBytes;
+
+use crate::budget::{Backlog, Limiter};
 
 /// The limits with which every lane and asset starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LimitsConfig {
     /// The highest position that a credit may lead to.
     pub cap: u128,
-    /// How many bytes of messages a second one source may have applied, in the long run.
-    pub bytes_per_s: u64,
+    /// What a ledger takes from each source, and from its own users.
+    pub budget: Budget,
 }
 
 impl Default for LimitsConfig {
     fn default() -> Self {
-        Self { cap: 1_000_000_000_000, bytes_per_s: 32 << 20 }
+        Self { cap: 1_000_000_000_000, budget: Budget::default() }
     }
 }
 
@@ -38,32 +38,32 @@ impl Default for LimitsConfig {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Limits {
     ledger: LedgerId,
-    time_ms: u64,
-    /// By source. The ledger's own place is never used.
+    /// By source. In the ledger's own place, only the budget and the count of orders are used.
     inbound: Vec<InboundLimits>,
-    /// What contracts have sent, by destination.
-    pub(crate) unacknowledged: Vec<UnacknowledgedBytes>,
+    /// By destination.
+    pub(crate) backlogs: Vec<Backlog>,
 }
 
-canonical!(struct Limits { ledger, time_ms, inbound, unacknowledged });
+canonical!(struct Limits { ledger, inbound, backlogs });
 
 impl Limits {
     /// The limits at genesis of `ledger`, one of `ledgers`.
     pub fn new(config: LimitsConfig, ledger: LedgerId, ledgers: usize, assets: u16) -> Self {
         Self {
             ledger,
-            time_ms: 0,
             inbound: vec![InboundLimits::new(config, assets); ledgers],
-            unacknowledged: vec![UnacknowledgedBytes::default(); ledgers],
+            backlogs: vec![Backlog::default(); ledgers],
         }
     }
 
-    /// Whether decoded limits are for so many ledgers and assets, with caps that are valid.
+    /// Whether decoded limits are for so many ledgers and assets, with caps and budgets that are valid.
     pub fn is_well_formed(&self, ledgers: usize, assets: u16) -> bool {
         let inbound = |lane: &InboundLimits| {
-            lane.assets().len() == assets.into() && lane.assets().iter().all(AssetLimits::is_valid)
+            lane.assets().len() == assets.into()
+                && lane.assets().iter().all(AssetLimits::is_valid)
+                && lane.meter.budget().is_valid()
         };
-        [self.inbound.len(), self.unacknowledged.len()] == [ledgers; 2]
+        [self.inbound.len(), self.backlogs.len()] == [ledgers; 2]
             && self.inbound.iter().all(inbound)
     }
 
@@ -95,26 +95,35 @@ impl Limits {
         &mut self,
         destination: LedgerId,
         announcement: Announcement,
+        limiter: &mut Limiter,
     ) -> Option<()> {
         match announcement {
             Announcement::Cap { asset, cap } => {
                 let limits = self.inbound_mut(destination).assets.get_mut(usize::from(asset))?;
                 (cap <= MAX_CAP).then(|| limits.announced_cap = cap)
             }
+            Announcement::Budget(budget) => limiter.set_budget(destination, budget),
         }
     }
 
-    /// Moves to the time of a new block, which replenishes the traffic limits.
-    pub fn advance(&mut self, time_ms: u64) {
-        let elapsed_ms = time_ms.saturating_sub(self.time_ms);
-        self.time_ms += elapsed_ms;
-        self.inbound.iter_mut().for_each(|lane| lane.replenish(elapsed_ms));
+    /// The limits on `source`, which may be the ledger itself, as it reports them.
+    pub(crate) fn summary(&self, source: LedgerId, pause: Option<Pause>) -> LaneSummary {
+        let lane = &self.inbound[source.index()];
+        let assets = self.inbound(source).map_or_else(Vec::new, |lane| lane.assets().to_vec());
+        let (next_order, budget) = (lane.next_order(), lane.meter.budget());
+        LaneSummary { source, pause, next_order, budget, assets }
     }
 
     /// Whether `order` is the next for its lane, and valid. False if it is the one last executed.
     pub fn check_order(&self, order: &LimitOrder, genesis: &Genesis) -> Result<bool, Refusal> {
         let Lane { source, destination } = order.lane;
-        let lane = self.inbound(source).filter(|_| destination == self.ledger);
+        let suits_lane = match order.change {
+            LimitChange::SetBudget(_) => true,
+            LimitChange::SetShares { .. } => source == destination,
+            _ => source != destination,
+        };
+        let lane = self.inbound.get(source.index());
+        let lane = lane.filter(|_| destination == self.ledger && suits_lane);
         let lane = lane.ok_or(Refusal::WrongLane { found: order.lane })?;
         if lane.last_order() == order.digest(genesis.network) {
             return Ok(false);
@@ -137,13 +146,19 @@ impl Limits {
                     return Err(Refusal::SuspenseTooLow { amount, suspense });
                 }
             }
+            LimitChange::SetBudget(budget) => {
+                budget.is_valid().then_some(()).ok_or(Refusal::InvalidLimit)?;
+            }
+            LimitChange::SetShares { ref shares } => {
+                (shares.len() <= MAX_SHARES).then_some(()).ok_or(Refusal::InvalidLimit)?;
+            }
             LimitChange::Pause | LimitChange::Resume => {}
         }
         order.verify(genesis).map(|()| true)
     }
 
     /// Executes an order that [`check_order`](Self::check_order) has just allowed. The ledger
-    /// credits a pay-out's account, and sends the change's announcement.
+    /// credits a pay-out's account, gives sponsors their shares, and sends the change's announcement.
     pub fn execute_order(&mut self, order: &LimitOrder, genesis: &Genesis) {
         self.inbound_mut(order.lane.source).execute(&order.change, order.digest(genesis.network));
     }

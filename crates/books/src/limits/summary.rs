@@ -1,6 +1,6 @@
 //! One lane's limits as a ledger reports them.
 
-use tidewater_proof::{LedgerId, Pause, canonical};
+use tidewater_proof::{Budget, LedgerId, Pause, canonical};
 
 use super::AssetLimits;
 
@@ -13,8 +13,10 @@ pub struct LaneSummary {
     pub pause: Option<Pause>,
     /// The number that the governors' next order must have.
     pub next_order: u64,
-    /// By asset.
+    /// What the ledger takes from that source.
+    pub budget: Budget,
+    /// By asset. There are none if the source is the ledger itself.
     pub assets: Vec<AssetLimits>,
 }
 
-canonical!(struct LaneSummary { source, pause, next_order, assets });
+canonical!(struct LaneSummary { source, pause, next_order, budget, assets });

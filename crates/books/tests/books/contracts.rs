@@ -1,7 +1,5 @@
 //! What a contract can do, and what no contract or caller can.
 
-use std::ops::Range;
-
 use tidewater_books::*;
 use tidewater_proof::*;
 
@@ -132,28 +130,20 @@ fn two_contracts_cannot_answer_each_other_for_ever() {
 }
 
 #[test]
-fn a_costly_lane_gets_fuel_by_block_time_and_leaves_other_lanes_their_share() {
+fn a_block_burns_bounded_fuel_whatever_its_leader_puts_in_and_leaves_other_lanes_their_share() {
     let mut net = Network::new();
     let fill = "(loop (memory.fill (i32.const 0) (i32.const 0) (i32.const 4096)) (br 0))";
     let burners = ["(loop (br 0))", fill].map(|code| deploy(&mut net, B, code));
     for burner in burners.repeat(2) {
-        net.time_ms += 1000;
+        net.time_ms += 2000;
         net.send(A, vec![call(B, burner, MAX_FUEL, ""); 16]);
     }
     net.send(C, vec![call(B, NETTING, netting::FUEL, netting::declare(1, b"")); 300]);
     let both = vec![net.delivery(A, B, 0..64).into(), net.delivery(C, B, 0..300).into()];
     net.execute_block(B, true, both);
-    assert_eq!((net.cursor(A, B), net.cursor(C, B)), (8, 300));
-    for (ms, calls) in [(1, 1), (20, 4), (1000, 8)] {
-        net.time_ms += ms;
-        let Range { start, end } = applied(&net.carry(A, B)).sequences;
-        assert_eq!(end.0 - start.0, calls, "after {ms} ms");
-    }
-    for _ in 0..6 {
-        net.time_ms += 1000;
-        net.carry(A, B);
-    }
-    assert_eq!(net.cursor(A, B), 64);
+    assert_eq!((net.cursor(A, B), net.cursor(C, B)), (49, 300));
+    net.carry(A, B);
+    assert_eq!(net.cursor(A, B), 64, "the rest waits for no rate");
 }
 
 #[test]
@@ -161,31 +151,32 @@ fn a_captured_ledger_cannot_flood_the_lane_between_two_others_through_a_contract
     let mut net = Network::new();
     let forward_to_c = "(call $call (i32.const 2) (i64.const 0) (i32.const 0) (i32.const 0))";
     let forwarder = deploy(&mut net, B, forward_to_c);
-    // An honest source would have let these out over half a minute.
+    // An honest source would have let these out over two minutes.
     let body = call(B, forwarder, MAX_FUEL, "").body(ALICE).to_bytes();
     let flood = Submission::Delivery(net.forge(&vec![body; 1000]));
-    for _ in 0..100 {
-        net.time_ms += 10;
-        net.execute(B, flood.clone());
-    }
-    // One second at three times the shared rate, and twice the burst.
-    let calls_per_s = 3 * SharedRates::default().fuel_per_s / u64::from(MAX_FUEL);
+    let trapped = reasons(&net.execute(B, flood));
+    // One sponsor's burst. The others trap, so the lane goes on.
     let forwarded = net.sent(B, C);
-    assert!((calls_per_s..=calls_per_s + 33).contains(&forwarded), "{forwarded}");
-    assert_eq!(net.cursor(A, B), forwarded, "the rest wait, and none is refused");
+    assert!((8..=33).contains(&forwarded), "{forwarded}");
+    assert_eq!(
+        (net.cursor(A, B), trapped),
+        (1000, vec![Reason::Trapped; 1000 - forwarded as usize])
+    );
 }
 
 #[test]
 fn a_captured_ledger_cannot_fill_anothers_disk_with_replies_that_it_never_acknowledges() {
-    let mut net = Network::with(|charter| charter.lane_limit = 1000);
+    let mut net = Network::new();
     let contract = deploy(&mut net, B, "(call $reply (i32.const 0) (i32.const 50000))");
+    net.set_budget(B, A, Budget { bytes_per_s: 125, ..Budget::default() });
+    net.carry(A, B);
     let ask = |net: &mut Network| {
         net.time_ms += 1000;
         net.send(A, [call(B, contract, MAX_FUEL, "")]);
         reasons(&net.carry(A, B))
     };
     (0..20).for_each(|_| drop(ask(&mut net)));
-    assert_eq!(net.sent(B, A), 6, "256 bytes for each message of the lane's limit");
+    assert_eq!(net.sent(B, A), 6, "a full backlog, which is 256,000 bytes at that rate");
     assert_eq!(ask(&mut net), [Reason::Trapped]);
 
     net.carry(B, A);
@@ -199,7 +190,7 @@ fn a_backlog_of_ordinary_traffic_does_not_wait_for_fuel() {
     let mut twenty = vec![order(B, BOB, Payload::Notice { text: Bytes::new() }); 19];
     twenty.push(call(B, NETTING, netting::FUEL, netting::declare(1, b"")));
     for _ in 0..16 {
-        net.time_ms += 250;
+        net.time_ms += 500;
         net.send(A, twenty.iter().cycle().take(5000).cloned());
     }
     net.carry(A, B);

@@ -1,5 +1,6 @@
 //! No account, and no group of accounts, can take a lane or the ledger's state from the others.
 
+use tidewater_books::budget::{Limit, OverLimit};
 use tidewater_books::*;
 use tidewater_proof::*;
 
@@ -7,38 +8,25 @@ use crate::contracts::deploy;
 use crate::network::*;
 
 const HOSTILE: std::ops::Range<u64> = 10..60;
-const RATES: SharedRates = SharedRates { bytes_per_s: 4 << 20, fuel_per_s: 16_000_000 };
 
 /// Ledgers with 60 funded accounts.
 fn crowded() -> Network {
-    crowded_at(RATES.bytes_per_s)
+    Network::with(|charter| charter.keys = keys(60))
 }
 
-/// The same, where one message of the largest size uses up the shared rate for three quarters of a second.
-fn crowded_and_slow() -> Network {
-    crowded_at(RATES.bytes_per_s / 3)
-}
-
-fn crowded_at(bytes_per_s: u64) -> Network {
-    Network::with(|charter| {
-        charter.keys = (0..60).flat_map(|n| key(AccountId(n)).verifying_key().0).collect();
-        charter.shared_rates = SharedRates { bytes_per_s, ..RATES };
-    })
-}
-
-fn notice(bytes: usize) -> Order {
+pub fn notice(bytes: usize) -> Order {
     order(B, BOB, Payload::Notice { text: vec![0; bytes].into() })
 }
 
-fn next(net: &Network, account: AccountId, action: Action) -> Transaction {
+pub fn next(net: &Network, account: AccountId, action: Action) -> Transaction {
     net.sign(A, account, net.of(A).account(account).expect("it exists").next_nonce, action)
 }
 
-fn act(net: &mut Network, account: AccountId, action: Action) -> Verdict {
+pub fn act(net: &mut Network, account: AccountId, action: Action) -> Verdict {
     verdict(&net.execute(A, next(net, account, action))).clone()
 }
 
-fn open(net: &mut Network, creator: AccountId) -> Verdict {
+pub fn open(net: &mut Network, creator: AccountId) -> Verdict {
     let number = (0..).map(AccountId).find(|it| net.of(A).account(*it).is_none());
     act(net, creator, Action::Open { key: key(number.expect("endless")).verifying_key() })
 }
@@ -61,39 +49,48 @@ fn contend(attack: &[Order], payment: &[Order]) -> u64 {
 #[test]
 fn fifty_funded_accounts_share_the_byte_rate_and_refuse_no_payer() {
     let taken = contend(&[notice(1 << 20), notice(200 << 10)], &vec![transfer(B, BOB, 1); 50]);
-    assert!((17..=20).contains(&taken), "{taken} times 1.2 MiB");
+    assert!((16..=19).contains(&taken), "{taken} times 1.2 MiB");
 }
 
 #[test]
 fn fifty_funded_accounts_share_a_lanes_fuel_and_refuse_no_caller() {
     let honest = call(B, NETTING, netting::FUEL, "");
     let taken = contend(&vec![call(B, NETTING, MAX_FUEL, ""); 8], &[honest.clone(), honest]);
-    assert!((10..=12).contains(&taken), "{taken} times 8 million");
+    assert!((6..=8).contains(&taken), "{taken} times 8 million");
+}
+
+/// `account` sends `action` in one block until it is told to wait. Returns the one that must.
+fn exhaust(net: &mut Network, account: AccountId, action: &Action) -> Transaction {
+    let first = net.of(A).account(account).expect("it exists").next_nonce;
+    let all = (first..first + 40).map(|nonce| net.sign(A, account, nonce, action.clone()));
+    net.execute_block(A, true, all.map(Item::from).collect());
+    next(net, account, action.clone())
 }
 
 #[test]
-fn an_occasional_large_message_gets_through_while_others_use_up_the_shared_rate() {
-    let mut net = crowded_and_slow();
-    let large = |net: &Network, account, count| {
-        let orders = [notice(MAX_DATA), notice(200 << 10)];
-        next(net, AccountId(account), Action::Send(orders[..count].to_vec()))
+fn an_occasional_large_message_gets_through_while_others_use_up_the_budget() {
+    let (net, large) = (crowded(), Action::Send(vec![notice(MAX_DATA)]));
+    let mut limiter = net.of(A).rate_limiter().clone();
+    let attacks = Vec::from_iter(HOSTILE.map(|it| next(&net, AccountId(it), large.clone())));
+    let occasional = next(&net, ALICE, large);
+    let mut fits_after_a_block = || {
+        limiter.advance(20);
+        attacks.iter().for_each(|it| _ = limiter.admit(it));
+        limiter.check(&occasional).is_ok()
     };
-    net.execute(A, large(&net, 10, 2));
-    assert!(net.of(A).admits(&large(&net, 11, 2)).is_err());
-    assert!(net.of(A).admits(&large(&net, 10, 1)).is_err());
-    net.execute(A, large(&net, ALICE.0, 1));
-    assert_eq!(applied(&net.carry(A, B)).sequences.end, Sequence(3));
+    (0..1500).for_each(|_| _ = fits_after_a_block());
+    assert!((0..15).any(|_| fits_after_a_block()), "it goes before the next of theirs");
 }
 
 #[test]
-fn a_transaction_over_a_rate_keeps_its_nonce_and_is_told_the_limit_and_the_time() {
+fn a_transaction_over_a_budget_keeps_its_nonce_and_is_told_the_limit_and_the_time() {
     let mut net = crowded();
     let burn = |destination| Action::Send(vec![call(destination, NETTING, MAX_FUEL, ""); 16]);
     act(&mut net, ALICE, burn(B));
     let second = next(&net, ALICE, burn(B));
-    let limit = Limit::Fuel { per_s: RATES.fuel_per_s };
+    let limit = Limit::Fuel { ledger: B, per_s: 8_000_000 };
     assert_eq!(net.of(A).admits(&second), Err(OverLimit { limit, retry_after_ms: 500 }.into()));
-    assert_eq!(net.of(A).admits(&next(&net, ALICE, burn(C))), net.of(A).admits(&second));
+    assert_eq!(net.of(A).admits(&next(&net, ALICE, burn(C))), Ok(()));
     net.time_ms += 499;
     assert_eq!(net.execute(A, second.clone()).entries, []);
     net.time_ms += 1;
@@ -108,37 +105,26 @@ fn one_transaction_has_bounded_fuel() {
 }
 
 #[test]
-fn rejected_transactions_and_deployments_count_against_the_rates() {
+fn rejected_transactions_and_deployments_count_against_the_budgets() {
     let overdraft = vec![notice(MAX_DATA), notice(200 << 10), transfer(B, BOB, u64::MAX)];
     for action in [Action::Send(overdraft), Action::Deploy { code: vec![0; MAX_CODE].into() }] {
-        let mut net = crowded_and_slow();
+        let mut net = crowded();
         assert!(matches!(act(&mut net, ALICE, action.clone()), Verdict::Rejected(_)));
-        let again = net.of(A).admits(&next(&net, BOB, action));
+        exhaust(&mut net, ALICE, &action);
+        let again = net.of(A).admits(&next(&net, ALICE, action));
         assert!(matches!(again, Err(TurnedAway::OverLimit(_))), "{again:?}");
     }
 }
 
 #[test]
-fn fresh_accounts_share_their_sponsors_allowance() {
-    let mut net = crowded_and_slow();
+fn fresh_accounts_have_only_their_sponsors_share() {
+    let mut net = crowded();
     let Verdict::Opened(child) = open(&mut net, ALICE) else { panic!() };
     let Verdict::Opened(grandchild) = open(&mut net, child) else { panic!() };
-    act(&mut net, ALICE, Action::Send(vec![notice(MAX_DATA)]));
     let large = || Action::Send(vec![notice(100 << 10)]);
-    act(&mut net, child, large());
+    exhaust(&mut net, child, &large());
     assert!(net.of(A).admits(&next(&net, grandchild, large())).is_err());
     assert_eq!(net.of(A).admits(&next(&net, BOB, large())), Ok(()));
-}
-
-#[test]
-fn a_bulk_sender_cannot_fill_a_lane_whose_destination_is_down() {
-    let mut net = Network::with(|charter| charter.lane_limit = 16_000);
-    let bulk = || Action::Send(vec![notice(0); 3001]);
-    (0..4).for_each(|_| _ = act(&mut net, BOB, bulk()));
-    let refused = net.of(A).admits(&next(&net, BOB, bulk()));
-    let limit = Limit::Backlog { destination: B };
-    assert_eq!(refused, Err(OverLimit { limit, retry_after_ms: 1000 }.into()));
-    assert!(matches!(verdict(&net.send(A, [transfer(B, BOB, 1)])), Verdict::Accepted(_)));
 }
 
 #[test]
@@ -212,7 +198,7 @@ fn accounts_and_nonce_gaps_count_against_the_quota_and_a_filled_gap_is_given_bac
 /// One account on each ledger sends all the fuel that it may on every lane, to contracts that pass it on to the lane from B to C.
 #[test]
 fn calls_that_contracts_pass_on_pile_up_on_no_lane() {
-    let mut net = Network::with(|charter| charter.shared_rates.fuel_per_s = 50_000_000);
+    let mut net = Network::with(|charter| charter.limits.budget.fuel_per_s = 50_000_000);
     let pass_to = |ledger: LedgerId, contract: AccountId| {
         format!(
             "(call $call (i32.const {}) (i64.const {contract}) (i32.const 0) (i32.const 0))",
@@ -246,7 +232,7 @@ fn calls_that_contracts_pass_on_pile_up_on_no_lane() {
 }
 
 #[test]
-fn the_allowances_of_many_accounts_do_not_add_up_to_unbounded_fuel() {
+fn the_shares_of_many_accounts_do_not_add_up_to_unbounded_fuel() {
     let net = crowded();
     let mut limiter = net.of(A).rate_limiter().clone();
     let sign =
@@ -262,11 +248,11 @@ fn the_allowances_of_many_accounts_do_not_add_up_to_unbounded_fuel() {
         fuel
     };
     let [_, fuel] = [fuel_in_20_s(), fuel_in_20_s()];
-    assert!(fuel < 20 * 2 * RATES.fuel_per_s, "{fuel}");
+    assert!(fuel < 21 * Budget::default().fuel_per_s, "{fuel}");
 }
 
 #[test]
-fn the_allowances_of_many_accounts_do_not_add_up_to_unbounded_bytes() {
+fn the_shares_of_many_accounts_do_not_add_up_to_unbounded_bytes() {
     let net = crowded();
     let mut limiter = net.of(A).rate_limiter().clone();
     let sign = |account, bytes| net.sign(A, account, 0, Action::Send(vec![notice(bytes)]));
@@ -282,48 +268,11 @@ fn the_allowances_of_many_accounts_do_not_add_up_to_unbounded_bytes() {
         blocks.sum::<u64>()
     };
     let [_, bytes] = [bytes_in_20_s(), bytes_in_20_s()];
-    assert!(bytes < 21 * 2 * RATES.bytes_per_s, "{bytes}");
+    assert!(bytes < 21 * Budget::default().bytes_per_s, "{bytes}");
 }
 
 #[test]
 fn the_smallest_transaction_counts_for_no_less_than_its_size() {
     let smallest = next(&crowded(), ALICE, Action::Send(vec![notice(0)]));
-    assert!(smallest.cost().bytes >= smallest.bytes().len() as u64);
-}
-
-/// Fifty accounts use their allowances and the shared rate on calls that a contract passes on.
-#[test]
-fn all_that_a_source_lets_out_can_be_passed_on_without_holding_up_its_lane() {
-    let mut net = crowded();
-    let code = assemble(
-        br#"(module (import "tidewater" "call" (func $call (param i32 i64 i32 i32)))
-            (memory (export "memory") 0) (func (export "handle")
-            (call $call (i32.const 2) (i64.const 0) (i32.const 0) (i32.const 0))))"#,
-    );
-    let deployment = net.sign(B, ALICE, 0, Action::Deploy { code: code.unwrap() });
-    let Verdict::Deployed(contract) = *verdict(&net.execute(B, deployment)) else { panic!() };
-    for _ in 0..160 {
-        net.time_ms += 50;
-        let calls = Action::Send(vec![call(B, contract, 250_000, "")]);
-        let items = HOSTILE.map(|account| next(&net, AccountId(account), calls.clone()).into());
-        net.execute_block(A, true, Vec::from_iter(items));
-        if net.cursor(A, B) < net.sent(A, B) {
-            net.carry(A, B);
-        }
-    }
-    assert!(net.sent(B, C) > 900, "{}", net.sent(B, C));
-    assert_eq!(net.cursor(A, B), net.sent(A, B));
-}
-
-#[test]
-fn only_a_large_batch_or_a_repeated_large_message_is_bulk() {
-    let mut net = crowded();
-    let is_bulk = |net: &Network, orders: Vec<Order>| {
-        net.of(A).rate_limiter().is_bulk(&next(net, ALICE, Action::Send(orders)))
-    };
-    assert!(!is_bulk(&net, vec![transfer(B, BOB, 1); 500]));
-    assert!(is_bulk(&net, vec![transfer(B, BOB, 1); 5000]));
-    assert!(!is_bulk(&net, vec![notice(MAX_DATA)]));
-    act(&mut net, ALICE, Action::Send(vec![notice(MAX_DATA)]));
-    assert!(is_bulk(&net, vec![notice(MAX_DATA)]));
+    assert!(smallest.costs()[0].1.bytes >= smallest.bytes().len() as u64);
 }

@@ -34,7 +34,7 @@ fn pay_out(to: AccountId, amount: u64) -> LimitChange {
     LimitChange::PayOut { asset: 0, to: to.0, amount }
 }
 
-fn signed(net: &Network, by: LedgerId, governors: u16, mut order: LimitOrder) -> Submission {
+pub fn signed(net: &Network, by: LedgerId, governors: u16, mut order: LimitOrder) -> Submission {
     for index in 0..governors {
         order.approve(net.keys.genesis.network, index, &testing::governor_key(by, index));
     }
@@ -248,21 +248,6 @@ fn a_source_that_never_acknowledges_cannot_fill_the_reverse_lane_with_refunds() 
     let mut net = Network::with(|charter| charter.lane_limit = 5);
     net.mint(&vec![pay(NOBODY, 1); 100]);
     assert_eq!((net.sent(B, A), net.of(B).pause(A)), (11, Some(Pause::UnacknowledgedRefunds)));
-}
-
-#[test]
-fn a_source_that_floods_its_lane_with_notices_is_held_to_its_rate_of_bytes() {
-    let mut net = Network::with(|charter| charter.limits.bytes_per_s = 1000);
-    let notice = order(B, BOB, Payload::Notice { text: vec![0; 10_000 - 64 - 18].into() });
-    let mut cursors = Vec::new();
-    for (pause_ms, count) in [(0, 25), (0, 1), (0, 1), (5999, 0), (1, 0)] {
-        net.time_ms += pause_ms;
-        net.send(A, vec![notice.clone(); count]);
-        net.carry(A, B);
-        cursors.push(net.cursor(A, B));
-    }
-    assert_eq!(cursors, [25, 26, 26, 26, 27]);
-    assert_eq!(net.of(B).pause(A), Some(Pause::TrafficLimit));
 }
 
 #[test]

@@ -1,7 +1,9 @@
 //! The books of three ledgers, with real signatures, certificates and proofs between them.
 
 mod accountability;
+mod budgets;
 mod contracts;
+mod crowds;
 mod fair_shares;
 mod formats;
 mod golden;

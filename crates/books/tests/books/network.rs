@@ -20,6 +20,13 @@ pub fn key(account: AccountId) -> SigningKey {
     SigningKey::from_seed([account.0 as u8; 32])
 }
 
+/// The keys of so many genesis accounts.
+pub fn keys(accounts: u64) -> Bytes {
+    let distinct =
+        Vec::from_iter((0..accounts.min(256)).map(|n| key(AccountId(n)).verifying_key().0));
+    distinct.iter().cycle().take(accounts as usize).flatten().copied().collect()
+}
+
 pub fn order(destination: LedgerId, to: AccountId, payload: Payload) -> Order {
     Order { destination, to, expires_ms: None, payload }
 }
@@ -70,7 +77,7 @@ impl Network {
     }
 
     pub fn under(keys: Testnet, amend: impl Fn(&mut Charter)) -> Self {
-        let accounts = Bytes::from_iter((0..4).flat_map(|n| key(AccountId(n)).verifying_key().0));
+        let accounts = self::keys(4);
         let books = [A, B, C].map(|ledger| {
             let usual = Charter::new(keys.genesis.clone(), ledger, accounts.clone());
             let mut charter = Charter { opening_balance: OPENING, ..usual };

@@ -61,7 +61,7 @@ fn a_transaction_over_a_rate_is_told_the_limit_and_when_to_try_again() {
         Wallet { network: site.network().id(), ledger, account: AccountId(7), key, nonce: 0 };
     let payload = Payload::Call { fuel: MAX_FUEL, input: Default::default() };
     let call = Order { destination: LedgerId(1), to: AccountId(1), expires_ms: None, payload };
-    // Each takes a second of the shared rate.
+    // Each takes two seconds of the budget.
     let requests = Vec::from_iter((0..20).map(|_| {
         let signed = wallet.sign(Action::Send(vec![call.clone(); 16])).unwrap();
         let body = json!({ "transaction": hex::encode(signed.bytes()) }).to_string();
@@ -70,5 +70,5 @@ fn a_transaction_over_a_rate_is_told_the_limit_and_when_to_try_again() {
     let refused = requests.into_iter().map(Response::read).find(|it| it.status == 503).unwrap();
     assert!(refused.head.contains("retry-after: "));
     let text = refused.text();
-    assert!(text.contains("fuel a second is used up: try again in"), "{text}");
+    assert!(text.contains("fuel a second that ledger 1 takes: try again in"), "{text}");
 }

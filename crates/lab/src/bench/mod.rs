@@ -17,11 +17,16 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result};
-use tidewater_deploy::{Host, Shape, Site, Topology};
-use tidewater_proof::{LedgerId, SigningKey};
-use tidewater_wire::{Dialer, NodeName};
+use anyhow::{Context, Result, bail};
+use futures::future::try_join_all;
+use tidewater_client::stand_ins;
+use tidewater_deploy::{Faucet, Host, Shape, Site, Topology};
+use tidewater_proof::{
+    Budget, Lane, LedgerId, LimitChange, LimitOrder, Share, SigningKey, Submission,
+};
+use tidewater_wire::{Dialer, NodeName, Relayed};
 use tokio::task::{JoinSet, block_in_place};
+use tokio::time::{sleep, timeout};
 
 pub use page::Page;
 pub use report::{Judged, Pulse, Report};
@@ -30,13 +35,16 @@ use crate::{
     audit::{self, Archive, Circumstances},
     faults::Player,
     figures::{Calendar, Latency, Skew, Timings},
-    load::{Load, Options, shared_rates},
+    load::{Load, Options, Provisions},
     scenario::{Action, Episode, Scenario, Size},
     seed::Seed,
 };
 
 /// Time for the load to connect and to sign its first transactions.
 const RUN_UP: Duration = Duration::from_secs(1);
+/// How often the governors' order is handed in, and for how long.
+const ORDER_REPEAT: Duration = Duration::from_millis(100);
+const ORDER_TIMEOUT: Duration = Duration::from_secs(60);
 /// Unless a scenario sets the retention, the audit reads everything after the run, and has this long.
 const AUDIT_TIME: Duration = Duration::from_secs(3600);
 
@@ -51,7 +59,8 @@ pub async fn play(
 ) -> Result<Report> {
     say(&format!("seed {seed}: making keys for {} accounts", scenario.accounts));
     let auditor = SigningKey::from_seed(rand::random());
-    let site = block_in_place(|| found(scenario, folder, &auditor))?;
+    let provisions = Provisions::of(scenario, &Options::new(seed));
+    let site = block_in_place(|| found(scenario, folder, &auditor, provisions.budget))?;
     let (network, host) = (site.network(), site.local()?);
     let episodes = scenario.episodes(seed);
     let is_lasting_cut =
@@ -60,6 +69,7 @@ pub async fn play(
     let player = block_in_place(|| Player::prepare(&site, binary, scenario, seed))?;
     say(&format!("starting {} processes", player.supervisor().pids().len()));
     watch::readiness(network, &player).await?;
+    set_shares(&site, &provisions.shares).await?;
 
     let start = Instant::now() + RUN_UP;
     let faucet = site.faucet()?;
@@ -118,6 +128,7 @@ pub async fn play(
     });
     let report = Report {
         seed,
+        changed_limits: provisions.changes(),
         latency: block_in_place(|| Latency::of(journeys, &calendar)),
         pulse: Pulse::of(&holdings, &calendar, uploaded_bytes),
         usage: watched.network.by_role(),
@@ -138,7 +149,7 @@ pub async fn play(
     Ok(report.judged(&scenario.expect, watched.network.total(), disk_bytes))
 }
 
-fn found(scenario: &Scenario, folder: &Path, auditor: &SigningKey) -> Result<Site> {
+fn found(scenario: &Scenario, folder: &Path, auditor: &SigningKey, budget: Budget) -> Result<Site> {
     let Size { ledgers, replicas, validators, relayers } = scenario.network;
     let accounts = scenario.hostile_accounts().end * u64::from(ledgers);
     let shape = Shape { ledgers, replicas, validators, relayers, accounts };
@@ -150,10 +161,34 @@ fn found(scenario: &Scenario, folder: &Path, auditor: &SigningKey) -> Result<Sit
     let whole_run = scenario.length() + scenario.drain_timeout + AUDIT_TIME;
     topology.retention_s = scenario.retention_s.or(Some(whole_run.as_secs()));
     topology.proof_retention_s = scenario.proof_retention_s;
-    let rates = shared_rates(scenario);
-    topology.parameters.shared_bytes_per_s = rates.bytes_per_s;
-    topology.parameters.shared_fuel_per_s = rates.fuel_per_s;
+    topology.parameters.limits.bytes_per_s = budget.bytes_per_s;
+    topology.parameters.limits.fuel_per_s = budget.fuel_per_s;
     Ok(tidewater_deploy::init(&topology, folder)?)
+}
+
+/// Has each ledger's governors order `shares`, and waits until that is executed.
+async fn set_shares(site: &Site, shares: &[Share]) -> Result<()> {
+    if shares.is_empty() {
+        return Ok(());
+    }
+    let (network, faucet) = (site.network(), site.faucet()?);
+    let (_, destinations) = stand_ins(network, &Dialer::anonymous(), rand::random());
+    let orders = network.ledgers().zip(destinations).map(async |(ledger, destination)| {
+        let lane = Lane { source: ledger, destination: ledger };
+        let mut order = LimitOrder::new(lane, 0, LimitChange::SetShares { shares: shares.into() });
+        for index in 0..Faucet::GOVERNORS {
+            order.approve(network.id(), index, &faucet.governor(ledger, index));
+        }
+        loop {
+            match destination.submit(Submission::LimitOrder(order.clone())).await {
+                Relayed::Redundant => return Ok(()),
+                Relayed::Refused(why) => bail!("ledger {ledger} refused the shares: {why}"),
+                _ => sleep(ORDER_REPEAT).await,
+            }
+        }
+    });
+    let executed = timeout(ORDER_TIMEOUT, try_join_all(orders)).await;
+    executed.context("a ledger did not execute its governors' order")?.map(drop)
 }
 
 /// By ledger, what its honest replicas noted.

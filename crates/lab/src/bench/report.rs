@@ -30,6 +30,8 @@ pub struct Report {
     pub figures: BTreeMap<&'static str, Option<serde_json::Number>>,
     /// Whether the promises were kept, whatever the speed.
     pub audit_clean: bool,
+    /// How the network's limits differed from the product's defaults, in words.
+    pub changed_limits: Vec<String>,
     /// The file's expectations.
     pub expectations: Vec<Judged>,
     /// Latencies by stage, recoveries, and the timeline.

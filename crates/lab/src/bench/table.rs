@@ -84,6 +84,7 @@ impl Report {
             shown(self.load_lateness.map(|it| it.max_ms), 1),
             self.drain_s,
         )?;
+        self.changed_limits.iter().try_for_each(|change| writeln!(f, "{change}"))?;
         if load.polls > 0 {
             writeln!(f, "{} of {} status queries were answered.", load.polls_answered, load.polls)?;
         }

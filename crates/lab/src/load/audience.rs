@@ -44,6 +44,13 @@ impl Audience {
         scenario.phases.iter().map(|phase| audience(&phase.traffic)).collect()
     }
 
+    /// The parts of the traffic that the busiest source and the busiest lane have.
+    pub(super) fn busiest(&self) -> (f64, f64) {
+        let all = self.sources.total().max(f64::MIN_POSITIVE);
+        let lane = self.destinations.iter().map(Weighted::heaviest).fold(0.0, f64::max);
+        (self.sources.heaviest() / all, lane / all)
+    }
+
     pub(super) fn source(&self, draws: &mut Stream) -> u16 {
         self.sources.draw(draws)
     }
@@ -68,6 +75,14 @@ struct Weighted(Vec<(u16, f64)>);
 impl Weighted {
     fn total(&self) -> f64 {
         self.0.last().map_or(0.0, |&(_, sum)| sum)
+    }
+
+    fn heaviest(&self) -> f64 {
+        let sums = || self.0.iter().map(|&(_, sum)| sum);
+        sums()
+            .zip([0.0].into_iter().chain(sums()))
+            .map(|(sum, before)| sum - before)
+            .fold(0.0, f64::max)
     }
 
     fn add(&mut self, ledger: u16, weight: f64) {

@@ -6,11 +6,11 @@ use bytes::Bytes;
 use rand::{Rng, RngCore, SeedableRng};
 use rand_distr::StandardNormal;
 use tidewater_books::{
-    AccountId, Action, Asset, Cost, MAX_ORDERS, MAX_TRANSACTION, MAX_TRANSACTION_FUEL, Order,
-    Payload, QuickKey, Reason, SharedRates, Transaction, netting,
+    AccountId, Action, Asset, MAX_ORDERS, MAX_TRANSACTION, MAX_TRANSACTION_FUEL, Order, Payload,
+    QuickKey, Reason, Transaction, netting,
 };
 use tidewater_proof::{Decode, Encode, LedgerId, NetworkId, Sequence};
-use tidewater_wire::{Network, Parameters};
+use tidewater_wire::Network;
 
 use super::{Draft, Options, audience::Audience};
 use crate::{
@@ -24,7 +24,7 @@ const KEPT_KEYS: usize = 1 << 16;
 /// An account that no ledger has.
 const NOBODY: AccountId = AccountId(1 << 48);
 /// No less than an order takes besides its payload.
-const ORDER_OVERHEAD: usize = 48;
+pub(super) const ORDER_OVERHEAD: usize = 48;
 /// The standard normal distribution's 99th percentile.
 const Z_99: f64 = 2.326_347_874;
 
@@ -62,30 +62,11 @@ pub(super) fn batch(traffic: &Traffic) -> u32 {
     traffic.batch.min(by_size as u32).min(by_fuel as u32)
 }
 
-/// The shared rates that an operator who expects this scenario's load would set: a quarter more than
-/// its peak, as if all of it went down one lane, and never less than the product's defaults.
-pub fn shared_rates(scenario: &Scenario) -> SharedRates {
-    let peak = |least: u64, each: fn(&Traffic) -> f64| {
-        let phases = scenario.phases.iter();
-        let needed = phases.map(|phase| phase.rate.max(phase.ramp_to) * each(&phase.traffic));
-        least.max((needed.fold(0.0, f64::max) * 1.25) as u64)
-    };
-    let bytes = |it: &Traffic| {
-        let message = Cost::message_bytes(mean_size(it.payload) as u64, mean_fuel(it) as u64);
-        (message + Cost::ENVELOPE_BYTES / u64::from(batch(it).max(1))) as f64
-    };
-    let Parameters { shared_bytes_per_s, shared_fuel_per_s, .. } = Parameters::default();
-    SharedRates {
-        bytes_per_s: peak(shared_bytes_per_s, bytes),
-        fuel_per_s: peak(shared_fuel_per_s, mean_fuel),
-    }
-}
-
-fn mean_size(sizes: scenario::Payload) -> f64 {
+pub(super) fn mean_size(sizes: scenario::Payload) -> f64 {
     (f64::from(sizes.median) * (sigma(sizes).powi(2) / 2.0).exp()).min(sizes.max.into())
 }
 
-fn mean_fuel(traffic: &Traffic) -> f64 {
+pub(super) fn mean_fuel(traffic: &Traffic) -> f64 {
     traffic.mix.call * f64::from(netting::FUEL)
 }
 

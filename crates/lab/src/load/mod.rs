@@ -5,6 +5,7 @@
 //! proofs. Assumes that nobody else uses the same accounts and nonces meanwhile.
 
 mod audience;
+mod budget;
 mod compose;
 mod drain;
 mod pace;
@@ -27,7 +28,8 @@ use tidewater_proof::{Lane, LedgerId};
 use tidewater_wire::{Dialer, Network};
 use tokio::task::JoinHandle;
 
-pub use compose::{Composed, Composer, Keyring, shared_rates};
+pub use budget::Provisions;
+pub use compose::{Composed, Composer, Keyring};
 pub use drain::drained;
 pub use recorder::Recorder;
 pub use schedule::{Draft, Schedule};

@@ -44,10 +44,10 @@ impl Revealed {
         Some((self.known.head_at(size)?.root, proof))
     }
 
-    /// The proof of one of the range's leaves.
-    pub(crate) fn leaf(&self, index: u64) -> Option<RangeProof> {
-        let left = RangeProof::build(&self.known, index..index + 1, index + 1)?.left;
-        let right = spans_after(index + 1, self.head.size).map(|leaves| self.root(leaves));
+    /// The proof of a part of the range.
+    pub(crate) fn part(&self, part: Range<u64>) -> Option<RangeProof> {
+        let left = RangeProof::build(&self.known, part.clone(), part.end)?.left;
+        let right = spans_after(part.end, self.head.size).map(|leaves| self.root(leaves));
         Some(RangeProof { left, right: right.collect::<Option<_>>()? })
     }
 

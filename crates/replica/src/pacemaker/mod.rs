@@ -126,11 +126,6 @@ impl Pacemaker {
         Term::of(self.view).leader(self.complaints.len())
     }
 
-    /// Whether blocks have lately been slow to get their finality proofs.
-    pub fn is_congested(&self) -> bool {
-        !self.lateness.congestion_allowance().is_zero()
-    }
-
     /// Why this replica itself complains of the leader, if it does.
     pub fn cause(&self, now: Duration) -> Option<Cause> {
         let causes = [

@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use tidewater_proof::{Digest, Proven, Sequence, VerifyingKey};
+use tidewater_books::Body;
+use tidewater_proof::{Delivery, Digest, InclusionProver, Proven, Sequence, VerifyingKey};
 
 use super::claims::{CHUNK, Claims};
 
@@ -37,7 +38,13 @@ pub enum Room {
 struct Held {
     id: Digest,
     end: Sequence,
+    /// What its messages grant together.
+    fuel: u64,
     proven: Proven,
+}
+
+fn granted_fuel(body: &[u8]) -> u64 {
+    Body::parse(body).map_or(0, |body| body.content.fuel().into())
 }
 
 pub struct Lane {
@@ -46,19 +53,11 @@ pub struct Lane {
     held: BTreeMap<Sequence, Held>,
     claims: Claims,
     is_paused: bool,
-    /// Whether the lane last stopped in the middle of a delivery, for want of fuel.
-    is_throttled: bool,
 }
 
 impl Lane {
     pub fn new(cursor: Sequence) -> Self {
-        Self {
-            cursor,
-            held: BTreeMap::new(),
-            claims: Default::default(),
-            is_paused: false,
-            is_throttled: false,
-        }
+        Self { cursor, held: BTreeMap::new(), claims: Default::default(), is_paused: false }
     }
 
     /// A paused lane keeps no deliveries, takes none and grants no claims.
@@ -87,10 +86,24 @@ impl Lane {
         self.reaching(cursor).map(|held| &held.proven)
     }
 
-    /// The same, for a block. While the lane is short of fuel, only the delivery at its own cursor:
-    /// later ones would be sent and stored with block after block, and not be reached.
-    pub fn next_to_propose(&self, cursor: Sequence) -> Option<&Proven> {
-        self.next(cursor).filter(|_| !self.is_throttled || cursor == self.cursor)
+    /// The same, for a block that has `room` for so much fuel, with the fuel that it grants.
+    /// A delivery that grants more is cut to the part that fits, so that no block stores messages
+    /// which it does not apply.
+    pub fn next_to_propose(&self, cursor: Sequence, room: u64) -> Option<(Delivery, u64)> {
+        let held = self.reaching(cursor)?;
+        let Delivery { certificate, excerpt } = held.proven.delivery();
+        if held.fuel <= room {
+            return Some((held.proven.delivery().clone(), held.fuel));
+        }
+        let rest = excerpt.run.skip_to(cursor);
+        let sums = rest.iter().scan(0, |sum, (sequence, body)| {
+            *sum += granted_fuel(body);
+            Some((sequence.next(), *sum))
+        });
+        let (end, fuel) = sums.take_while(|(_, sum)| *sum <= room).last()?;
+        let head = *certificate.checkpoint.lane(rest.lane().destination)?;
+        let excerpt = InclusionProver::new(excerpt, head)?.prove_part(cursor..end)?;
+        Some((Delivery { certificate: certificate.clone(), excerpt }, fuel))
     }
 
     fn reaching(&self, from: Sequence) -> Option<&Held> {
@@ -131,7 +144,8 @@ impl Lane {
         }
         let cursor = self.cursor;
         self.held.retain(|&start, held| start.max(cursor) < first || held.end > end);
-        self.held.insert(first, Held { id: proven.delivery().id(), end, proven });
+        let fuel = run.iter().map(|(_, body)| granted_fuel(body)).sum();
+        self.held.insert(first, Held { id: proven.delivery().id(), end, fuel, proven });
         while self.held.len() > MAX_HELD || self.bytes() > MAX_BYTES {
             self.held.pop_last();
         }
@@ -147,16 +161,13 @@ impl Lane {
     }
 
     /// Follows an executed block. A delivery that was next, was tried and moved nothing has been
-    /// refused. One that was applied only in part stays.
-    pub fn advance(&mut self, cursor: Sequence, was_tried: impl Fn(&Digest) -> bool) {
+    /// refused. One of which only a part was proposed stays.
+    pub fn advance(&mut self, cursor: Sequence, was_tried: impl Fn(&Delivery) -> bool) {
         let is_stuck = std::mem::replace(&mut self.cursor, cursor) == cursor;
         self.held.retain(|&first, held| {
-            held.end > cursor && !(is_stuck && first <= cursor && was_tried(&held.id))
+            held.end > cursor && !(is_stuck && first <= cursor && was_tried(held.proven.delivery()))
         });
         self.claims.advance(cursor);
-        if !is_stuck {
-            self.is_throttled = self.held.range(..cursor).any(|(_, held)| was_tried(&held.id));
-        }
     }
 
     /// What a relayer that can prove the lane up to `size` should deliver next.
@@ -201,22 +212,6 @@ mod tests {
     fn granted(lane: &mut Lane, now_ms: u64, size: u64) -> Option<Range<u64>> {
         let range = lane.claim(Duration::from_millis(now_ms), Sequence(size), LISTED, 0)?;
         Some(range.start.0..range.end.0)
-    }
-
-    #[test]
-    fn a_lane_that_is_short_of_fuel_puts_one_delivery_in_a_block() {
-        use tidewater_proof::{LedgerId, testing::Testnet};
-        let mut source = Testnet::new(4, 2).source(LedgerId(1));
-        (0..30).for_each(|_| _ = source.send(LedgerId(0), b""));
-        let (checkpoint, mut lane) = (source.cut().checkpoint(), Lane::new(Sequence(0)));
-        for range in [0..10, 10..20, 20..30] {
-            lane.hold(source.delivery(&checkpoint, LedgerId(0), range).prove().unwrap());
-        }
-        let offers = |lane: &Lane, cursor| lane.next_to_propose(Sequence(cursor)).is_some();
-        lane.advance(Sequence(4), |_| true);
-        assert!(offers(&lane, 4) && !offers(&lane, 10));
-        lane.advance(Sequence(10), |_| true);
-        assert!(offers(&lane, 10) && offers(&lane, 20));
     }
 
     #[test]

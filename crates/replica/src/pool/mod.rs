@@ -15,9 +15,9 @@ use std::mem::{Discriminant, discriminant};
 use std::ops::Range;
 use std::sync::Arc;
 
-use tidewater_books::{Block, Books, Item, RateLimiter};
+use tidewater_books::{Block, BlockFuel, Books, Item, RateLimiter};
 use tidewater_proof::{
-    Checkpoint, Digest, Header, Height, LedgerId, Proven, Run, Sequence, Submission,
+    Checkpoint, Delivery, Digest, Header, Height, LedgerId, Proven, Run, Sequence, Submission,
 };
 use tidewater_wire::InboundLane;
 
@@ -191,19 +191,24 @@ impl Pool {
     /// Lanes take turns, so that one lane's backlog does not hold up another's live traffic.
     /// A lane's first delivery may exceed `room` if it is live, or if the lane has none pending.
     fn select_deliveries(&self, mut cursors: Vec<Sequence>, room: usize, items: &mut Vec<Item>) {
-        let mut bytes = 0;
+        let (mut bytes, mut fuel) = (0, BlockFuel::new(self.lanes.len()));
         for turn in 0.. {
             let before = items.len();
             for (lane, cursor) in self.lanes.iter().zip(&mut cursors) {
-                let Some(proven) = lane.next_to_propose(*cursor) else { continue };
-                let run = &proven.delivery().excerpt.run;
+                let Some(proven) = lane.next(*cursor) else { continue };
+                let (run, source) = (proven.run(), proven.run().lane().source);
                 let is_exempt = proven.delivery().is_complete() || *cursor == lane.cursor();
                 let fits = bytes + run.packed().len() <= room
                     || (turn == 0 && is_exempt && bytes <= 2 * limit::DELIVERY_BYTES);
-                if fits && items.len() < limit::SUBMISSIONS {
-                    bytes += run.packed().len();
-                    *cursor = run.end();
-                    items.push(Submission::Delivery(proven.delivery().clone()).into());
+                if fits
+                    && items.len() < limit::SUBMISSIONS
+                    && let Some(fuel_room) = fuel.room(source)
+                    && let Some((delivery, granted)) = lane.next_to_propose(*cursor, fuel_room)
+                {
+                    bytes += delivery.excerpt.run.packed().len();
+                    fuel.add(source, granted);
+                    *cursor = delivery.range().end;
+                    items.push(Submission::Delivery(delivery).into());
                 }
             }
             if items.len() == before {
@@ -225,7 +230,6 @@ impl Pool {
             self.cut_ms = header.time_ms;
         }
         self.transactions.on_executed(block);
-        self.rates.on_block(block);
         let removed = self.transactions.remove(ids);
         let wait_ms =
             |arrived_ms: Option<u64>| header.time_ms.checked_sub(arrived_ms?)?.try_into().ok();
@@ -241,7 +245,12 @@ impl Pool {
         }
         self.acknowledgements.retain(|_, (_, item)| !submissions.contains(&item.id()));
         for (lane, &cursor) in self.lanes.iter_mut().zip(&header.applied) {
-            lane.advance(Sequence(cursor), |id| submissions.contains(id));
+            let was_tried = |held: &Delivery| {
+                block.deliveries().any(|it| {
+                    it.range().contains(&Sequence(cursor)) && it.certificate == held.certificate
+                })
+            };
+            lane.advance(Sequence(cursor), was_tried);
         }
         removed
     }
@@ -319,6 +328,41 @@ mod tests {
         assert_eq!(sizes, [12, 12, 12, 0, 0, 0, 0, 0]);
         hold(&mut pool, 2, 1, &[0; 65_000]);
         assert_eq!(pool.select_submissions(&pending).len(), 1);
+    }
+
+    #[test]
+    fn a_delivery_of_costly_calls_is_stored_once_and_every_block_is_applied_whole() {
+        use tidewater_books::{AccountId, Afresh, Body, Content, Entry, MAX_FUEL, costly_modules};
+        use tidewater_proof::Encode;
+
+        let net = Testnet::new(4, 3);
+        let mut charter = Charter::new(net.genesis.clone(), LedgerId(0), Bytes::new());
+        charter.contracts = vec![costly_modules::plain_loop().code];
+        let mut books = Books::new(charter);
+        let mut pool = Pool::new(&books);
+        let content = Content::Call { fuel: MAX_FUEL, hops: 0, input: &[] };
+        let call = Body { from: AccountId(0), to: AccountId(0), expires_ms: None, content };
+        for (id, calls) in [(LedgerId(1), 150), (LedgerId(2), 10)] {
+            let mut source = net.source(id);
+            (0..calls).for_each(|_| _ = source.send(LedgerId(0), &call.to_bytes()));
+            let checkpoint = source.cut().checkpoint();
+            let delivery = source.delivery(&checkpoint, LedgerId(0), 0..calls);
+            pool.lane(id).unwrap().hold(delivery.prove().unwrap());
+        }
+        let mut stored = Vec::new();
+        for _ in 0..5 {
+            let block =
+                Block { items: pool.select_submissions(&[]), time_ms: 1000, ..Block::default() };
+            let executed = books.execute(&block, &mut Afresh(net.genesis.network));
+            let applied = executed.entries.iter().filter_map(|entry| match entry {
+                Entry::Applied(applied) => Some(applied.sequences.clone()),
+                _ => None,
+            });
+            assert!(applied.eq(block.deliveries().map(Delivery::range)));
+            stored.push(Vec::from_iter(block.deliveries().map(|it| it.excerpt.run.len())));
+            pool.on_executed(&block, &[], &executed.header, &[]);
+        }
+        assert_eq!(stored, [&[48, 4][..], &[48, 4], &[48, 2], &[6], &[]]);
     }
 
     #[test]

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tidewater_books::{Block, Books, Item, RateLimiter, Transaction};
+use tidewater_books::{Block, Books, Item, RateLimiter};
 
 pub struct Rates {
     /// As the last executed block left it.
@@ -16,47 +16,18 @@ pub struct Rates {
     admitted_ms: u64,
     /// As the newest block that a draft has followed will leave it, so that each is counted once.
     ahead: Option<(Arc<Block>, RateLimiter)>,
-    /// Whether the newest executed block with transactions had a small one.
-    has_small_senders: bool,
 }
 
 impl Rates {
     pub fn new(books: &Books) -> Self {
         let (limiter, executed_ms) = (books.rate_limiter(), books.header().time_ms);
         let (executed, admitted) = (limiter.clone(), limiter.clone());
-        Self {
-            executed,
-            executed_ms,
-            admitted,
-            admitted_ms: 0,
-            ahead: None,
-            has_small_senders: false,
-        }
+        Self { executed, executed_ms, admitted, admitted_ms: 0, ahead: None }
     }
 
     pub fn on_executed(&mut self, limiter: RateLimiter, time_ms: u64) {
         (self.executed, self.executed_ms) = (limiter, time_ms);
-        self.admitted.learn_accounts(&self.executed);
-    }
-
-    pub fn on_block(&mut self, block: &Block) {
-        let mut transactions = block
-            .items
-            .iter()
-            .filter_map(|item| match item {
-                Item::Transaction(transaction) => Some(transaction),
-                Item::Submission(_) => None,
-            })
-            .peekable();
-        if transactions.peek().is_some() {
-            self.has_small_senders = transactions.any(|it| !RateLimiter::is_large(it));
-        }
-    }
-
-    /// Whether a congested ledger would take this transaction at the expense of small ones. The
-    /// configured rate may be more than the disk or the links can take at the moment.
-    pub fn crowds_out_others(&self, transaction: &Transaction) -> bool {
-        self.has_small_senders && self.executed.is_bulk(transaction)
+        self.admitted.copy_settings(&self.executed);
     }
 
     /// The limiter for clients' transactions.
@@ -77,7 +48,7 @@ impl Rates {
         });
         let (mut limiter, mut parent_ms, first) =
             counted.unwrap_or_else(|| (self.executed.clone(), self.executed_ms, 0));
-        limiter.learn_accounts(&self.executed);
+        limiter.copy_settings(&self.executed);
         for block in &pending[first..] {
             limiter.advance(RateLimiter::block_duration_ms(parent_ms, block.time_ms));
             parent_ms = parent_ms.max(block.time_ms);

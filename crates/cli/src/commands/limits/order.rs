@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use tidewater_proof::{Decode, Encode, Genesis, LimitChange, LimitOrder, Submission};
+use tidewater_proof::{Decode, Encode, Genesis, LimitChange, LimitOrder, Share, Submission};
 use tidewater_wire::{Network, keyfile};
 
 use super::Target;
@@ -105,6 +105,19 @@ fn add_approval(order: &mut LimitOrder, file: &Path, genesis: &Genesis) -> Resul
 fn describe(change: &LimitChange) -> String {
     match *change {
         LimitChange::SetCap { asset, cap } => format!("cap asset {asset} at {}", grouped(cap)),
+        LimitChange::SetBudget(budget) => {
+            let (bytes, fuel) = (grouped(budget.bytes_per_s), grouped(budget.fuel_per_s));
+            format!("take {bytes} bytes and {fuel} fuel a second")
+        }
+        LimitChange::SetShares { ref shares } => {
+            let each = shares.iter().map(|Share { sponsor, weight, quota }| {
+                format!(
+                    "account {sponsor} a weight of {weight} and a quota of {} bytes",
+                    grouped(quota)
+                )
+            });
+            format!("give {}", Vec::from_iter(each).join(", "))
+        }
         LimitChange::Pause => "pause the lane".into(),
         LimitChange::Resume => "resume the lane".into(),
         LimitChange::PayOut { asset, to, amount } => {

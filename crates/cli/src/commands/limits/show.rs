@@ -15,11 +15,12 @@ pub fn limits(only: Option<LedgerId>, place: &Place, out: Output) -> Result<()> 
         let is_wanted = |ledger: u16| only.is_none_or(|only| only.0 == ledger);
         let mut limits = Limits::clone(&*observer.limits().await);
         limits.lanes.retain(|lane| is_wanted(lane.destination));
+        limits.users.retain(|lane| is_wanted(lane.destination));
         limits.silent.retain(|&ledger| is_wanted(ledger));
         let silent = format!("No answer from ledger {}.", listed(&limits.silent));
         ensure!(limits.silent.is_empty() || !limits.lanes.is_empty(), "{silent} {IS_IT_UP}");
 
-        let mut lines = vec![table(&limits.lanes).to_string()];
+        let mut lines = vec![format!("{}\n\n{}", table(&limits.lanes), budgets(&limits))];
         lines.extend(limits.lanes.iter().filter_map(|lane| {
             let reason = &lane.paused.as_ref()?.reason;
             Some(format!("Lane {}/{} is paused: {reason}.", lane.source, lane.destination))
@@ -43,6 +44,18 @@ fn table(lanes: &[LaneLimits]) -> Table {
                 grouped(it.reverse_room),
             ]);
         }
+    }
+    table
+}
+
+fn budgets(limits: &Limits) -> Table {
+    let mut table = Table::new(["budget of", "bytes a second", "fuel a second"]);
+    for lane in limits.lanes.iter().chain(&limits.users) {
+        let name = match lane.source == lane.destination {
+            true => format!("the users of ledger {}", lane.source),
+            false => format!("lane {}/{}", lane.source, lane.destination),
+        };
+        table.row([name, grouped(lane.bytes_per_s), grouped(lane.fuel_per_s)]);
     }
     table
 }

@@ -1,0 +1,44 @@
+//! The cost of what a source has sent on one lane, and its destination has not acknowledged.
+
+use std::collections::VecDeque;
+
+use tidewater_proof::{Budget, canonical};
+
+use super::Cost;
+
+/// A lane queues so many seconds of its whole budget, so no user can fill it in a shorter outage.
+pub const BACKLOG_S: u64 = 2048;
+/// The count is kept in chunks of about so many seconds of the budget.
+const CHUNK_S: u64 = 8;
+
+/// An upper bound on that cost, which is exact to within a chunk.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Backlog {
+    /// The lane's size at the end of each chunk, and the chunk's cost. Oldest first.
+    chunks: VecDeque<(u64, Cost)>,
+    is_full: bool,
+}
+
+canonical!(struct Backlog { chunks, is_full });
+
+impl Backlog {
+    /// Whether the source must send nothing but refunds and announcements for now.
+    pub fn is_full(&self) -> bool {
+        self.is_full
+    }
+
+    /// Records that new messages of this `cost` have brought the lane to `size`, of which so many
+    /// are `acknowledged`.
+    pub fn update(&mut self, cost: Cost, size: u64, acknowledged: u64, budget: Budget) {
+        if cost != Cost::default() {
+            let chunk = Cost::of_seconds(budget, CHUNK_S);
+            match self.chunks.back_mut().filter(|(_, held)| !held.exceeds(chunk)) {
+                Some(last) => *last = (size, last.1 + cost),
+                None => self.chunks.push_back((size, cost)),
+            }
+        }
+        while self.chunks.pop_front_if(|(end, _)| *end <= acknowledged).is_some() {}
+        let total = self.chunks.iter().fold(Cost::default(), |total, (_, cost)| total + *cost);
+        self.is_full = total.exceeds(Cost::of_seconds(budget, BACKLOG_S));
+    }
+}
