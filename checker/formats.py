@@ -31,7 +31,7 @@ Transaction = namedtuple("Transaction", "ledger account nonce key deadline_ms or
 Body = namedtuple("Body", "sender to expires_ms kind of asset amount data")
 Outline = namedtuple("Outline", "parent height time_ms cut greetings ids transaction_bytes fields")
 Outcome = namedtuple("Outcome", "account nonce id verdict detail")
-Applied = namedtuple("Applied", "source start end certified head refusals replies")
+Applied = namedtuple("Applied", "source start end certified head refusals replies burned")
 Convicted = namedtuple("Convicted", "source evidence")
 Frozen = namedtuple("Frozen", "source")
 Acknowledged = namedtuple("Acknowledged", "source certified count")
@@ -211,7 +211,7 @@ class Reader:
         return head.size, len(leaves)
 
     def limit_change(self):
-        """Its kind, and its details: an asset and its cap; a pay-out's asset, account and amount; two rates; or shares."""
+        """Its kind, and its details: an asset and its cap; an asset, account and amount; two rates; or shares."""
         cap, pay_out = lambda: (self.u16(), self.number(16)), lambda: (self.u16(), self.u64(), self.u64())
         budget, share = lambda: (self.u64(), self.u64()), lambda: (self.u64(), self.u16(), self.u64())
         start, detail = self.at, self.choice(cap, tuple, tuple, pay_out, budget, lambda: self.many(share))
@@ -293,7 +293,7 @@ class Reader:
     def applied(self):
         start = self.u16(), self.u64(), self.u64(), self.u64(), self.head()
         refusals, replies = self.many(self.refused), self.many(lambda: (self.u64(), self.u16(), self.u16(), self.u64()))
-        return Applied(*start, refusals, replies)
+        return Applied(*start, refusals, replies, self.many(lambda: (self.u64(), self.number(4))))
 
 
 def read(kind, data):

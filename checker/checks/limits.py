@@ -118,7 +118,9 @@ class Stake:
 
 def a_lane_keeps_to_its_cap_and_its_pause(history, tally):
     entries = [(ledger, e) for ledger, chain in history.chains.items() for block in chain for e in block.entries]
-    governed = {(entry.source, ledger) for ledger, entry in entries if isinstance(entry, LimitsChanged) and entry.kind == SET}
+    governed = {
+        (entry.source, ledger) for ledger, entry in entries if isinstance(entry, LimitsChanged) and entry.kind == SET
+    }
     for ledger, entry in entries:
         if isinstance(entry, Applied) and any(reason in (OVER_CAP, SUSPENDED) for _, reason, _ in entry.refusals):
             tally.expect((entry.source, ledger) in governed, f"lane {entry.source}/{ledger} met a cap that nobody set")

@@ -79,7 +79,7 @@ def test_a_transfer_to_nobody_comes_back(client: Client, alice: Account) -> None
 
 def test_a_contract_replies(client: Client, alice: Account) -> None:
     outcome = client.wait(client.send(alice, 1, EXAMPLE_CONTRACT, Call(1_000_000, b"\2")))
-    assert outcome.reply
+    assert outcome.reply and 0 < (outcome.fuel_burned or 0) < 10_000
     reply = client.read(outcome.reply).content
     assert isinstance(reply, body.Reply) and reply.of == outcome.message.sequence
 

@@ -145,9 +145,11 @@ pub struct Applied {
     pub refusals: Vec<Refused>,
     /// Each call that made its contract send a message, and that message, in ascending order.
     pub replies: Vec<(Sequence, MessageId)>,
+    /// Each call that succeeded, and the fuel that it burned, in ascending order.
+    pub burned: Vec<(Sequence, u32)>,
 }
 
-canonical!(struct Applied { source, sequences, certified, head, refusals, replies });
+canonical!(struct Applied { source, sequences, certified, head, refusals, replies, burned });
 
 impl Applied {
     /// Whether `delivery`, if it proves itself, holds these very messages to `destination`.

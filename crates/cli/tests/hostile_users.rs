@@ -152,3 +152,16 @@ fn connections_that_are_suspended_for_bad_signatures_hold_up_no_other_batch() {
         assert_eq!(tokio::time::timeout(Duration::from_secs(30), answer).await, Ok(Some(1)));
     });
 }
+
+#[test]
+fn a_caller_who_grants_more_fuel_than_it_needs_is_told_what_would_do() {
+    let desk = Desk::new();
+    let _up = desk.up(SMALL);
+    let call = "call --from 0/1 --to 1/100 --hex 0100000000000000fa";
+    let told = desk.command(&format!("send {call} --wait {PATIENTLY}")).output().unwrap().stdout;
+    let told = String::from_utf8(told).unwrap();
+    let enough = told.split_once("`--fuel ").and_then(|(_, rest)| rest.split_once('`'));
+    let enough: u64 = enough.expect(&told).0.parse().unwrap();
+    let again = desk.send(&format!("{call} --fuel {enough}"));
+    assert!((enough / 2..enough).contains(&again["receipt"]["fuel_burned"].as_u64().unwrap()));
+}

@@ -25,6 +25,8 @@ pub struct MessageReceipt {
     pub refusals: Vec<RefusedMessage>,
     /// The calls that their contracts answered.
     pub replies: Vec<Reply>,
+    /// The fuel that each successful call burned. A budget is charged what a call grants, so grant little more.
+    pub burned: Vec<BurnedFuel>,
     /// The `Receipt` that proves all this, in hex.
     pub receipt: String,
     /// The `Excerpt` of the one message that was asked about, under the lane head in the receipt,
@@ -64,6 +66,15 @@ pub struct Reply {
     pub reply: MessageId,
 }
 
+/// What a call burned.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct BurnedFuel {
+    /// The call's number.
+    pub sequence: u64,
+    /// The fuel.
+    pub fuel: u32,
+}
+
 impl MessageReceipt {
     /// None if the receipt is of something else.
     pub fn of(receipt: &Receipt) -> Option<Self> {
@@ -73,6 +84,7 @@ impl MessageReceipt {
         let lane = Lane { source: header.ledger, destination: applied.source };
         let refusal = |refused| RefusedMessage::of(refused, lane);
         let reply = |&(call, reply): &(Sequence, MessageId)| Reply { sequence: call.0, reply };
+        let burned = |&(call, fuel): &(Sequence, u32)| BurnedFuel { sequence: call.0, fuel };
         Some(Self {
             source: applied.source.0,
             destination: header.ledger.0,
@@ -82,6 +94,7 @@ impl MessageReceipt {
             time_ms: header.time_ms,
             refusals: applied.refusals.iter().map(refusal).collect(),
             replies: applied.replies.iter().map(reply).collect(),
+            burned: applied.burned.iter().map(burned).collect(),
             receipt: hex::encode(receipt.to_bytes()),
             excerpt: None,
         })

@@ -14,6 +14,7 @@ export async function message(_, source, destination, sequence) {
   const { stage, receipt, body } = status;
   const refusal = receipt?.refusals.find((it) => it.sequence == sequence);
   const reply = receipt?.replies.find((it) => it.sequence == sequence);
+  const burned = receipt?.burned.find((it) => it.sequence == sequence);
   const contents = facts({
     Lane: link(`lane/${source}/${destination}`, `${source} → ${destination}`),
     Transaction: status.transaction && link(`transaction/${status.transaction}`, status.transaction.slice(0, 12)),
@@ -25,6 +26,7 @@ export async function message(_, source, destination, sequence) {
     Expires: body?.expires_ms && moment(body.expires_ms),
     Data: body?.data ? untrusted(body.data, 2000) : null,
     Refund: refusal?.refund && messageLink(refusal.refund),
+    "Fuel burned": burned && count(burned.fuel),
     Reply: reply && messageLink(reply.reply),
   });
   return [

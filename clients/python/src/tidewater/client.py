@@ -38,6 +38,8 @@ class Outcome:
     refused: str | None
     refund: MessageId | None
     reply: MessageId | None
+    fuel_burned: int | None
+    """By a call that succeeded. A budget is charged what a call grants, so grant little more."""
 
 
 def _name(message: Message | MessageId) -> MessageId:
@@ -263,6 +265,7 @@ class Client:
 
         refusals = {refusal.sequence: refusal for refusal in entry.refusals}
         replies = {reply.call: reply.sent for reply in entry.replies}
+        burned = {it.call: it.fuel for it in entry.burned}
         for sequence in range(first.sequence, entry.sequences.end):
             refused = refund = None
             if refusal := refusals.get(sequence):
@@ -270,5 +273,5 @@ class Client:
                 if refusal.refund is not None:
                     refund = MessageId(first.destination, first.source, refusal.refund)
             message = MessageId(first.source, first.destination, sequence)
-            reply = replies.get(sequence)
-            yield Outcome(message, header.height, header.time_ms, refused, refund, reply)
+            reply, fuel = replies.get(sequence), burned.get(sequence)
+            yield Outcome(message, header.height, header.time_ms, refused, refund, reply, fuel)

@@ -129,6 +129,12 @@ class Replied:
 
 
 @dataclass(frozen=True)
+class Burned:
+    call: U64
+    fuel: U32
+
+
+@dataclass(frozen=True)
 class Applied:
     source: U16
     sequences: Span
@@ -136,6 +142,7 @@ class Applied:
     head: TreeHead
     refusals: Annotated[tuple[Refused, ...], AtMost()]
     replies: Annotated[tuple[Replied, ...], AtMost()]
+    burned: Annotated[tuple[Burned, ...], AtMost()]
 
 
 @dataclass(frozen=True)

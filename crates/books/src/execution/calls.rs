@@ -10,15 +10,21 @@ use super::Execution;
 use crate::contracts::{Host, Outgoing};
 use crate::{Body, Content, MAX_HOPS, Reason};
 
+/// What a call that succeeded did.
+pub(super) struct Called {
+    pub burned: u32,
+    pub sent: Option<MessageId>,
+}
+
 impl Execution<'_> {
-    /// Runs the recipient of `body`, and returns the message that it sent, if any.
+    /// Runs the recipient of `body`.
     pub(super) fn call(
         &mut self,
         id: MessageId,
         body: &Body,
         input: Bytes,
         hops: u8,
-    ) -> Result<Option<MessageId>, Reason> {
+    ) -> Result<Called, Reason> {
         let contract = self.contracts.get(body.to).ok_or(Reason::WrongRecipient)?;
         let (source, fuel) = (id.lane.source, body.content.fuel());
         let sponsor = self.rate_limiter.sponsors.of(body.to);
@@ -59,6 +65,6 @@ impl Execution<'_> {
             contract.storage.commit(storage);
             self.quotas.resize(sponsor, before, contract.storage.size());
         }
-        Ok(sent)
+        Ok(Called { burned: burned as u32, sent })
     }
 }

@@ -4,7 +4,7 @@
 
 use tidewater_proof::{Bodies, Delivery, MessageId, Run, Sequence};
 
-use super::{Execution, LOOK_AHEAD};
+use super::{Execution, LOOK_AHEAD, calls::Called};
 use crate::budget::{Answer, Cost, MessageCost};
 use crate::{AccountId, Applied, Asset, Body, Content, Entry, Reason, Refused, Verifier};
 
@@ -28,6 +28,7 @@ impl Execution<'_> {
             head: checkpoint.outbound[lane.destination.index()],
             refusals: Vec::new(),
             replies: Vec::new(),
+            burned: Vec::new(),
         };
         let fresh = run.skip_to(first);
         let (mut ahead, mut cost_bytes) = (fresh.iter(), 0);
@@ -49,8 +50,11 @@ impl Execution<'_> {
             let malformed = || MessageCost::new(bytes.len() as u64, 0, Answer::None);
             cost_bytes += body.map_or_else(malformed, |body| body.content.cost()).total.bytes;
             match readable.and_then(|body| Ok((body, self.receive(id, body, run)?))) {
-                Ok((body, reply)) => {
-                    applied.replies.extend(reply.map(|reply| (sequence, reply)));
+                Ok((body, called)) => {
+                    if let Some(Called { burned, sent }) = called {
+                        applied.burned.push((sequence, burned));
+                        applied.replies.extend(sent.map(|sent| (sequence, sent)));
+                    }
                     self.effects.notices.extend(body.content.is_notice().then_some((body.to, id)));
                     continue;
                 }
@@ -78,8 +82,8 @@ impl Execution<'_> {
     /// the one from then. `applied` goes on after that message.
     fn pass_over(&mut self, applied: &mut Applied) {
         let next = applied.sequences.end.next();
-        let (refusals, replies) = Default::default();
-        let rest = Applied { sequences: next..next, refusals, replies, ..*applied };
+        let (refusals, replies, burned) = Default::default();
+        let rest = Applied { sequences: next..next, refusals, replies, burned, ..*applied };
         self.record(std::mem::replace(applied, rest));
     }
 
@@ -106,14 +110,9 @@ impl Execution<'_> {
         std::hint::black_box(balances.fold(0, u64::wrapping_add));
     }
 
-    /// Gives a message its effect. Returns the message that a contract sent in turn, if any.
+    /// Gives a message its effect. Returns what a contract did, if one ran.
     #[inline]
-    fn receive(
-        &mut self,
-        id: MessageId,
-        body: &Body,
-        run: &Run,
-    ) -> Result<Option<MessageId>, Reason> {
+    fn receive(&mut self, id: MessageId, body: &Body, run: &Run) -> Result<Option<Called>, Reason> {
         let expired = body.expires_ms.is_some_and(|last| self.time_ms > last);
         let (source, to_key) = (id.lane.source, self.accounts.has_key(body.to));
         match body.content {
@@ -137,7 +136,7 @@ impl Execution<'_> {
             Content::Notice { .. } | Content::Reply { .. } if to_key => {}
             Content::Call { hops, input, .. } | Content::Reply { hops, data: input, .. } => {
                 let input = run.packed().slice_ref(input);
-                return self.call(id, body, input, hops);
+                return self.call(id, body, input, hops).map(Some);
             }
             Content::Transfer { .. } | Content::Notice { .. } => {
                 return Err(Reason::WrongRecipient);

@@ -57,7 +57,7 @@ enum Kind {
     Call {
         #[command(flatten)]
         data: Data,
-        /// The most work that the contract may do
+        /// The most work that the contract may do. All of it counts against the lane's budget
         #[arg(long, default_value_t = 100_000, display_order = 5)]
         fuel: u32,
         #[command(flatten)]
@@ -134,6 +134,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let now = SystemTime::UNIX_EPOCH.elapsed()?;
     let expires_ms =
         expires_in.map(|span| now.saturating_add(span).as_millis().try_into().unwrap_or(u64::MAX));
+    let granted = if let Payload::Call { fuel, .. } = payload { fuel } else { 0 };
     let order = Order { destination: to.ledger, to: to.account, expires_ms, payload };
     let source = sender.from.ledger;
     ensure!(
@@ -164,8 +165,9 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
             let receipt = MessageReceipt::bound(&receipt.map_err(late)??);
             let fate = fate.insert(Fate::of(message, &receipt.context("a stray receipt")?));
             let took = began.elapsed().as_millis();
+            let advice = fate.advice_on_fuel(granted).map(|it| it + "\n").unwrap_or_default();
             text += &format!(
-                "{fate}\nThe receipt was checked after {took} ms. For a proof: {}",
+                "{fate}\n{advice}The receipt was checked after {took} ms. For a proof: {}",
                 next("proof")
             );
         } else {

@@ -244,6 +244,7 @@ mod tests {
                 refund: None,
             }],
             replies: Vec::new(),
+            burned: Vec::new(),
         }
     }
 

@@ -72,7 +72,8 @@ fn after_a_recovery_moves_a_cursor_back_the_last_application_is_the_one_found() 
         header.applied[PARTNER.index()] = first + 3;
         let (sequences, head) = (Sequence(first)..Sequence(first + 3), header.entries);
         let (source, certified, refusals, replies) = (PARTNER, Height(1), vec![], vec![]);
-        let applied = Applied { source, sequences, certified, head, refusals, replies };
+        let applied =
+            Applied { source, sequences, certified, head, refusals, replies, burned: vec![] };
         executed.entries.push(Entry::Applied(applied));
         store.keep_block(&block).and(store.commit(&executed)).unwrap();
 
