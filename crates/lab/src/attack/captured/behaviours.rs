@@ -139,6 +139,8 @@ impl Attacker {
             let checkpoint = &certificate.checkpoint;
             let mut header = branch.tip.clone();
             (header.height, header.outbound) = (checkpoint.height, checkpoint.outbound.clone());
+            // The certificate may be for the tip itself.
+            header.time_ms = checkpoint.time_ms + 1;
             branch.finalize(header)
         };
         let (first, second) = (certificate.into(), finality.into());
