@@ -7,14 +7,14 @@ use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tidewater_books::{AccountId, Asset, Body, Content};
-use tidewater_committee::{Finding, Follower, follow};
+use tidewater_committee::{Finding, follow};
 use tidewater_proof::{
     Certificate, Clash, Committee, Encode, Evidence, Handover, MAX_LEDGERS, Member, Seat, Sequence,
     SigningKey, Submission, TreeHead, VoteKey,
 };
 use tidewater_wire::pb;
 use tidewater_wire::{Destination, Dialer, Network, Relayed};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::{Branch, Branches};
 use crate::{attack::Tally, scenario::Behaviour};
@@ -22,34 +22,30 @@ use crate::{attack::Tally, scenario::Behaviour};
 const PAUSE: Duration = Duration::from_millis(50);
 const BLOAT_PAUSE: Duration = Duration::from_millis(1);
 const BLOAT_BODY: usize = 4096;
-const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub struct Attacker {
     network: Network,
     branches: Branches,
     destinations: Vec<Arc<dyn Destination>>,
+    /// The newest true certificate of this ledger.
+    certificate: Mutex<Option<Certificate>>,
 }
 
 impl Attacker {
     pub fn new(network: Network, branches: Branches) -> Self {
         let (_, destinations) = tidewater_client::stand_ins(&network, &Dialer::anonymous(), 0);
-        Self { network, branches, destinations }
+        Self { network, branches, destinations, certificate: Mutex::default() }
     }
 
     pub async fn behave(&self, behaviour: Behaviour, tally: &Tally) -> Result<()> {
-        let mut follower = None;
         for round in 0.. {
             match behaviour {
                 Behaviour::Mint => self.mint(round),
                 Behaviour::Usurp => self.usurp(tally).await?,
                 Behaviour::Bloat => self.bloat(round),
                 Behaviour::Fork => self.fork(),
-                Behaviour::Frame => {
-                    let follower = follower.get_or_insert_with(|| self.follow_own_votes());
-                    if self.frame(follower, tally).await.is_none() {
-                        continue;
-                    }
-                }
+                Behaviour::Frame if self.frame(tally).await.is_some() => {}
+                Behaviour::Frame => continue,
                 other => bail!("a captured ledger cannot behave as `{other}`"),
             }
             tally.sent(1);
@@ -127,12 +123,10 @@ impl Attacker {
     }
 
     /// Signs a second header for a certified height, and presents the pair as evidence against the validators.
-    async fn frame(&self, follower: &mut Follower, tally: &Tally) -> Option<()> {
+    async fn frame(&self, tally: &Tally) -> Option<()> {
         self.branch().lock().cut();
         sleep(PAUSE).await;
-        let finding = timeout(ANSWER_TIMEOUT, follower.next()).await.ok()??;
-        let Finding::Certified(certified) = finding else { return None };
-        let certificate = certified.certificate().clone();
+        let certificate = self.certificate.lock().clone()?;
         let finality = {
             let branch = self.branch();
             let branch = branch.lock();
@@ -150,11 +144,18 @@ impl Attacker {
         Some(())
     }
 
-    /// Follows the validators' votes on this ledger.
-    fn follow_own_votes(&self) -> Follower {
+    /// Makes certificates of the validators' votes on this ledger, for ever. It must run from the start,
+    /// since a fork can split the votes for good.
+    pub async fn keep_certificates(&self) {
         let (dialer, ledger) = (Dialer::anonymous(), self.branch().lock().tip.ledger);
         let (mut sources, _) = tidewater_client::stand_ins(&self.network, &dialer, 0);
-        follow(self.network.genesis().clone(), dialer, vec![sources.swap_remove(ledger.index())])
+        let own = vec![sources.swap_remove(ledger.index())];
+        let mut follower = follow(self.network.genesis().clone(), dialer, own);
+        while let Some(finding) = follower.next().await {
+            if let Finding::Certified(certified) = finding {
+                *self.certificate.lock() = Some(certified.certificate().clone());
+            }
+        }
     }
 
     async fn submit(&self, submission: Submission, tally: &Tally) {

@@ -75,7 +75,11 @@ pub async fn run(file: &Path) -> Result<()> {
     let branch = Branch::resume(replica.store(), &tip, keys.clone())?;
     *branches.lock() = vec![Arc::new(Mutex::new(branch))];
 
-    let attacker = Attacker::new(network, branches);
+    let attacker = Arc::new(Attacker::new(network, branches));
+    if steps.iter().any(|(behaviour, _)| *behaviour == Behaviour::Frame) {
+        let attacker = attacker.clone();
+        tokio::spawn(async move { attacker.keep_certificates().await });
+    }
     let last = steps.len().saturating_sub(1);
     for (step, (behaviour, tally)) in steps.into_iter().enumerate() {
         let (lasts, tally) =
