@@ -3,4 +3,4 @@
 from . import answers, blocks, caps, claims, clocks
 from .scalpel import DOCTORS, unnoticed
 
-__all__ = ["DOCTORS", "answers", "blocks", "claims", "clocks", "holds", "unnoticed"]
+__all__ = ["DOCTORS", "answers", "blocks", "caps", "claims", "clocks", "unnoticed"]
