@@ -43,6 +43,18 @@ checks this, and that at rest the room is exactly what the cap leaves.
 
 A transaction beyond the room is rejected for good, and is not told to try later. Room returns only when value flows back or governors act, so there is no time to name.
 
+## On real processes
+
+`captured-ledger.toml`, scaled to 3 ledgers, 7 validators and 1,000 messages a second, in the dev profile on an overloaded machine, with one seed:
+
+| | stopped by a limit | highest position, under a cap of 10¹² | audit |
+| --- | --- | --- | --- |
+| the commit before | 2,488 held | 2.06 × 10¹¹ | clean |
+| with caps | 1,336 refused or suspended | 9.96 × 10¹¹ | clean |
+
+The higher position is the price of having no rate. Both runs passed. An earlier run with caps and the same seed had the same clean audit, but failed: its p99 was
+354 ms against 300, and the `frame` attacker never got a certificate to use. We did not find the cause of the latter.
+
 ## Deleted
 
 The held list and its release at the end of each block, `Resolved` entries with their index, lookup and HTTP route, `Cancel` and `Discard`, the pauses
