@@ -148,11 +148,12 @@ pub enum Behaviour {
     Bounce,
     Queries,
     Connections,
+    Keys,
 }
 
 impl Behaviour {
     /// The behaviours of hostile users.
-    pub const OF_USERS: [Self; 11] = [
+    pub const OF_USERS: [Self; 12] = [
         Self::Junk,
         Self::Rejects,
         Self::Bulk,
@@ -164,6 +165,7 @@ impl Behaviour {
         Self::Bounce,
         Self::Queries,
         Self::Connections,
+        Self::Keys,
     ];
 
     /// The behaviours of a captured ledger.

@@ -4,6 +4,7 @@
 //! connection that no longer takes them is replaced by a new one from the next address.
 
 mod connections;
+mod keys;
 mod queries;
 mod transactions;
 
@@ -59,6 +60,7 @@ impl HostileUser {
         match self.behaviour {
             Behaviour::Queries => queries::attack(self).await,
             Behaviour::Connections => connections::attack(self).await,
+            Behaviour::Keys => keys::attack(self).await,
             behaviour if Behaviour::OF_USERS.contains(&behaviour) => {
                 transactions::attack(self, accounts).await?
             }
