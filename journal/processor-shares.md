@@ -1,5 +1,7 @@
 # Sharing a replica's processor among its callers
 
+Superseded by [two-listeners.md](two-listeners.md).
+
 ## The problem
 
 A client that sent 6 MB/s of bad signatures raised a ledger's median from 0.09 to 7.9 s. One thread served every caller

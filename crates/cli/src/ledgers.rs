@@ -8,8 +8,9 @@ use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::join_all;
 use tidewater_client::stand_ins;
 use tidewater_committee::{CommitteeChain, Roster, SharedChain, ask_for_change};
+use tidewater_deploy::Site;
 use tidewater_proof::{Genesis, LedgerId, Submission};
-use tidewater_wire::{Destination, Dialer, Network, Relayed, Source};
+use tidewater_wire::{Destination, Dialer, Relayed, Source};
 use tokio::time::{Instant, sleep};
 
 use crate::online::{ASK_EVERY, IS_IT_UP, seconds};
@@ -26,17 +27,20 @@ pub struct Patience {
 
 pub struct Ledgers {
     pub genesis: Arc<Genesis>,
+    pub dialer: Dialer,
     chain: SharedChain,
     sources: Vec<Arc<dyn Source>>,
     destinations: Vec<Arc<dyn Destination>>,
 }
 
 impl Ledgers {
-    pub fn of(network: &Network) -> Self {
-        let (sources, destinations) = stand_ins(network, &Dialer::anonymous(), rand::random());
+    pub fn of(site: &Site) -> Self {
+        let (network, dialer) = (site.network(), site.dialer().clone());
+        let (sources, destinations) = stand_ins(network, &dialer, rand::random());
         Self {
             genesis: network.genesis().clone(),
             chain: SharedChain::of(network),
+            dialer,
             sources,
             destinations,
         }
@@ -63,7 +67,7 @@ impl Ledgers {
     pub async fn chain(&self) -> Result<CommitteeChain> {
         self.chain.load_anchor()?;
         let (genesis, mut chain) = (&self.genesis, self.chain.get());
-        while ask_for_change(genesis, &Dialer::anonymous(), &mut chain, VALIDATORS_ANSWER).await {}
+        while ask_for_change(genesis, &self.dialer, &mut chain, VALIDATORS_ANSWER).await {}
         Ok(chain)
     }
 

@@ -6,7 +6,7 @@ use anyhow::{Result, anyhow};
 use tidewater_client::{Client, Error};
 use tidewater_deploy::Site;
 use tidewater_explorer::Observer;
-use tidewater_wire::{Dialer, Network, Unanswered};
+use tidewater_wire::{Network, Unanswered};
 use tokio::time::{Instant, sleep};
 
 use crate::place::Place;
@@ -22,7 +22,7 @@ pub fn with_client<T>(
 ) -> Result<T> {
     let site = place.site()?;
     on_one_thread(async {
-        let client = Client::new(site.network(), &Dialer::anonymous());
+        let client = Client::new(site.network(), site.dialer());
         work(&site, &client).await.map_err(advise)
     })
 }
@@ -34,7 +34,7 @@ pub fn with_observer<T>(
 ) -> Result<T> {
     let site = place.site()?;
     on_one_thread(async {
-        work(site.network(), &Observer::new(site.network())).await.map_err(advise)
+        work(site.network(), &Observer::new(site.network(), site.dialer())).await.map_err(advise)
     })
 }
 

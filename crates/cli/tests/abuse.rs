@@ -18,9 +18,9 @@ fn honest_payments_are_all_delivered_while_users_attack_in_every_way() {
         at = 1
         do = 'abuse'
         who = ['ledger/0']
-        behaviour = ['rejects', 'bulk', 'compute', 'amplify', 'deploy', 'state', 'forward', 'bounce']
+        behaviour = ['rejects', 'bulk', 'compute', 'amplify', 'deploy', 'state', 'forward', 'bounce', 'keys']
         rate = 5
         accounts = 20",
     );
-    assert_eq!(report["faults"]["hostile_users"].as_object().map(|it| it.len()), Some(11));
+    assert_eq!(report["faults"]["hostile_users"].as_object().map(|it| it.len()), Some(12));
 }

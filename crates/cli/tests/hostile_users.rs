@@ -108,9 +108,8 @@ fn a_sender_over_its_rate_is_slowed_and_loses_nothing_while_others_pay() {
     desk.send("transfer --from 0/1 --to 1/2 --amount 1");
 }
 
-/// A connection is suspended for its first bad batch while its other batches wait for a thread.
 #[test]
-fn connections_that_are_suspended_for_bad_signatures_hold_up_no_other_batch() {
+fn bad_signatures_from_one_address_hold_up_no_batch_from_another() {
     let desk = Desk::new();
     let _up = desk.up(SMALL);
     let (site, ledger) = (desk.site(), LedgerId(0));

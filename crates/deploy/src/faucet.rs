@@ -50,6 +50,11 @@ impl Faucet {
         SigningKey::from_seed(self.derive("tidewater/faucet/governor", ledger, index.into()))
     }
 
+    /// The identity key with which the faucet's holder calls nodes. `init` lists it as a client's.
+    pub fn client(&self) -> SigningKey {
+        SigningKey::from_seed(self.derive("tidewater/faucet/client", LedgerId(0), 0))
+    }
+
     /// The public keys of a ledger's first `count` accounts, end to end, made on every core.
     pub(crate) fn public_keys(&self, ledger: LedgerId, count: u64) -> Vec<u8> {
         let public = |account| self.key(ledger, account as u64).verifying_key().0;

@@ -59,6 +59,7 @@ pub fn init(topology: &Topology, folder: &Path) -> Result<Site> {
     };
     let network = Network::new(Description {
         relayers,
+        clients: vec![faucet.client().verifying_key()],
         parameters: topology.parameters,
         ledgers: topology.ledger_ids().into_iter().map(ledger).collect::<Result<_>>()?,
         validators: validators.into_values().collect(),

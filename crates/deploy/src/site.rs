@@ -10,7 +10,7 @@
 use std::path::{Path, PathBuf};
 
 use tidewater_proof::LedgerId;
-use tidewater_wire::Network;
+use tidewater_wire::{Dialer, Network, keyfile};
 
 use crate::error::{At, Error, Result};
 use crate::faucet::Faucet;
@@ -19,13 +19,15 @@ use crate::topology::LOCAL;
 
 pub const NETWORK_FILE: &str = "network.toml";
 pub const FAUCET_FOLDER: &str = "faucet";
+const CLIENT_KEY: &str = "client.key";
 pub const HOSTS_FOLDER: &str = "hosts";
 
 /// A folder with a network's description in it.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Site {
     folder: PathBuf,
     network: Network,
+    dialer: Dialer,
 }
 
 impl Site {
@@ -41,7 +43,17 @@ impl Site {
             return Err(Error::NoNetwork(folder.into()));
         }
         let network = Network::load(folder.join(NETWORK_FILE))?;
-        Ok(Self { folder: std::path::absolute(folder).at(folder)?, network })
+        let key = match folder.join(CLIENT_KEY) {
+            own if own.exists() => Some(keyfile::read_signing_key(&own)?),
+            _ => Faucet::open(&folder.join(FAUCET_FOLDER)).ok().map(|faucet| faucet.client()),
+        };
+        let dialer = key.as_ref().map(Dialer::new).unwrap_or_default();
+        Ok(Self { folder: std::path::absolute(folder).at(folder)?, network, dialer })
+    }
+
+    /// Calls nodes with the folder's `client.key`, or else the faucet's, or else as one of the public.
+    pub fn dialer(&self) -> &Dialer {
+        &self.dialer
     }
 
     /// The folder itself.

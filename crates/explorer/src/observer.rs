@@ -76,9 +76,8 @@ impl Standing {
 
 impl Observer {
     /// Nothing is dialled until it is needed.
-    pub fn new(network: &Network) -> Self {
-        let dialer = Dialer::anonymous();
-        let (sources, destinations) = stand_ins(network, &dialer, rand::random());
+    pub fn new(network: &Network, dialer: &Dialer) -> Self {
+        let (sources, destinations) = stand_ins(network, dialer, rand::random());
         let ledger = |((source, destination), id)| Ledger {
             chain: Chain::new(source),
             destination,
@@ -88,7 +87,7 @@ impl Observer {
         };
         Self {
             network: network.clone(),
-            client: Client::new(network, &dialer),
+            client: Client::new(network, dialer),
             committees: SharedChain::of(network),
             ledgers: sources
                 .into_iter()
@@ -96,8 +95,8 @@ impl Observer {
                 .zip(network.ledgers())
                 .map(ledger)
                 .collect(),
-            conditions: Conditions::new(network, &dialer),
-            roll: Roll::new(dialer),
+            conditions: Conditions::new(network, dialer),
+            roll: Roll::new(dialer.clone()),
             health: Recent::lasting(HEALTH_LASTS),
             limits: Recent::lasting(HEALTH_LASTS),
             evidence: Recent::lasting(EVIDENCE_LASTS),

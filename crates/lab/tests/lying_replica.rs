@@ -12,7 +12,7 @@ use tidewater_proof::{
     Vote,
 };
 use tidewater_wire::{
-    Dialer, Limits, NodeName, Resumed, async_trait, keyfile, listen,
+    Dialer, NodeName, Resumed, async_trait, keyfile, listen,
     pb::{
         self, ledger_server::Ledger, ledger_server::LedgerServer, validator_client::ValidatorClient,
     },
@@ -141,7 +141,7 @@ async fn no_vote_appears_for_a_block_without_a_valid_finality_proof() {
     };
     // A new listener is sent the highest vote, so one on any of the lies would show, however late.
     tokio::select! {
-        () = serve(listener, own, routes, Limits::default(), |_| false) => unreachable!(),
+        _ = serve(listener, own, routes) => unreachable!(),
         stopped = tidewater_committee::run(config, sources) => panic!("{stopped:?}"),
         () = tokio::time::sleep(Duration::from_secs(120)) => panic!("the final block got no vote"),
         vote = first_vote => assert_eq!(vote.checkpoint, truth.header.checkpoint()),

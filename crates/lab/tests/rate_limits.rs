@@ -26,6 +26,7 @@ fn network(ledgers: u16) -> Network {
         replicas: keys.replicas.iter().map(replica).collect(),
     });
     let description = Description {
+        clients: Vec::new(),
         relayers: Vec::new(),
         parameters: Parameters::default(),
         ledgers: ledgers.collect(),

@@ -3,25 +3,13 @@
 //! Promises that nothing enters the pool from here unchecked. Does not promise that what it takes
 //! will be in a block.
 
-use std::sync::Arc;
-use std::time::Duration;
-
 use tidewater_books::{Transaction, TurnedAway, budget::OverLimit};
-use tidewater_wire::CpuShare;
 
 use crate::Replica;
 use crate::pool::{Origin, Pool};
-use crate::slots::Slots;
-use crate::timing::TIMERS;
 
 /// So few signatures are checked sooner than another thread wakes.
 pub const INLINE: usize = 24;
-
-/// The processor time that a connection earns with items that enter the pool: enough that a
-/// gateway still has credit when one in five of its users' signatures is bad.
-pub(crate) fn credit(items: usize, bytes: usize) -> Duration {
-    Duration::from_nanos(150_000 * items as u64 + 10 * bytes as u64)
-}
 
 /// Why a transaction was not taken.
 #[derive(Debug)]
@@ -34,47 +22,18 @@ pub enum Declined {
     TurnedAway(TurnedAway),
 }
 
-/// The threads that checking may take. A turn goes with its work, so hanging up frees none.
-pub struct Turns {
-    transactions: Arc<Slots>,
-}
-
-impl Default for Turns {
-    fn default() -> Self {
-        Self { transactions: Slots::new(6) }
-    }
-}
-
 impl Replica {
     /// Takes transactions for a coming block, and returns the positions of those that it declines.
     pub async fn submit(&self, transactions: Vec<Transaction>) -> Vec<(usize, Declined)> {
-        let count = transactions.len();
-        let admit = |replica: &Self, cpu: &CpuShare| replica.admit(cpu, transactions);
-        self.run_admission(&CpuShare::default(), count <= INLINE, admit).await
-    }
-
-    /// Runs `work` at the expense of the connection that has this share of the processor.
-    /// Unless it `is_small`, it gets one of the threads for checking.
-    pub(crate) async fn run_admission<T: Send + 'static>(
-        &self,
-        cpu: &CpuShare,
-        is_small: bool,
-        work: impl FnOnce(&Self, &CpuShare) -> T + Send + 'static,
-    ) -> T {
-        if is_small {
-            return work(self, cpu);
+        if transactions.len() <= INLINE {
+            return self.admit(transactions);
         }
-        let turn = self.turns.transactions.acquire().await;
-        let (replica, cpu) = (self.clone(), cpu.clone());
-        self.node.workers.run(move || (cpu.measure(|| work(&replica, &cpu)), turn).0).await
+        let replica = self.clone();
+        self.node.workers.run(move || replica.admit(transactions)).await
     }
 
     /// The cheap checks come before the signatures. No lock is held with another, or while those are checked.
-    pub(crate) fn admit(
-        &self,
-        cpu: &CpuShare,
-        transactions: Vec<Transaction>,
-    ) -> Vec<(usize, Declined)> {
+    pub(crate) fn admit(&self, transactions: Vec<Transaction>) -> Vec<(usize, Declined)> {
         let (node, mut declined) = (&*self.node, Vec::new());
         let (clock_ms, now_ms) = (node.workers.now().as_millis() as u64, node.time_ms());
         let mut batch = Vec::from_iter(transactions.into_iter().enumerate());
@@ -100,11 +59,10 @@ impl Replica {
         }
         let (positions, batch): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
         let verdicts = Transaction::verify_batch(node.genesis().network, &batch);
-        let bad = verdicts.iter().filter(|is_signed| !**is_signed).count();
 
         let mut pool = node.pool.lock();
         let Pool { transactions: held, rates, .. } = &mut *pool;
-        let (limiter, before) = (rates.admission(clock_ms), (held.len(), held.bytes()));
+        let (limiter, before) = (rates.admission(clock_ms), held.len());
         for ((at, transaction), is_signed) in positions.into_iter().zip(batch).zip(verdicts) {
             if passes(at, is_signed.then_some(()).ok_or(Declined::BadSignature))
                 && !held.contains(&transaction.id())
@@ -114,16 +72,14 @@ impl Replica {
                 passes(at, fits.then_some(()).ok_or(Declined::TryLater));
             }
         }
-        let (count, bytes) = (held.len() - before.0, held.bytes() - before.1);
+        let has_grown = held.len() > before;
         drop(pool);
-        cpu.reward(credit(count, bytes));
-        cpu.penalize(TIMERS.bad_signature_penalty * bad as u32);
         for (_, why) in &declined {
             if let Declined::TurnedAway(TurnedAway::OverLimit(over)) = why {
                 self.rate_limited.count(&over.limit);
             }
         }
-        if count > 0 {
+        if has_grown {
             node.on_transactions();
         }
         declined

@@ -42,7 +42,6 @@ mod restore_check;
 mod router;
 mod seal;
 mod share;
-mod slots;
 mod timing;
 mod toll;
 mod validators;

@@ -16,8 +16,8 @@ use tidewater_store::{Disk, Folder, Options, Store};
 use tidewater_wire::pb::diagnostics_server::DiagnosticsServer;
 use tidewater_wire::tonic::service::Routes;
 use tidewater_wire::{
-    Class, Dialer, Limits, Mesh, Metrics, Network, Proxy, Runtimes, keyfile, serve_on, stored,
-    versioned_toml,
+    Access, Class, Dialer, Limits, Listing, Mesh, Metrics, Network, Proxy, PublicAccess, Runtimes,
+    keyfile, serve_on, stored, versioned_toml,
 };
 use tokio::runtime::{Builder, Runtime};
 
@@ -36,8 +36,11 @@ pub struct Config {
     pub key: PathBuf,
     /// The folder that holds all of its data.
     pub data: PathBuf,
-    /// Where clients and peers reach it.
+    /// Where nodes and listed clients reach it.
     pub listen: SocketAddr,
+    /// Where everybody else does.
+    #[serde(default)]
+    pub public: PublicAccess,
     /// Where it serves its metrics and health.
     pub metrics: Option<SocketAddr>,
     /// For how long receipts, notices and acknowledged messages are kept.
@@ -191,8 +194,8 @@ impl<'a> Process<'a> {
         let dialer = Dialer::new(key).through(config.proxy.clone());
         let (mesh, inbox, peer_service) = Mesh::start(&dialer, contacts, me);
         let runtimes = Runtimes {
-            public: threads.public.handle().clone(),
-            known: threads.known.handle().clone(),
+            clients: threads.clients.handle().clone(),
+            nodes: threads.nodes.handle().clone(),
             peers: threads.peers.handle().clone(),
             peer_throttles: mesh.turns(),
         };
@@ -202,7 +205,7 @@ impl<'a> Process<'a> {
             Setup { charter, key: key.clone(), store, journal, links, inbox, validators, timings };
         let (replica, failure) = Replica::start(Host::new(), setup)?;
 
-        let there = threads.known.enter();
+        let there = threads.nodes.enter();
         if let Some(listener) = watched {
             let metrics = Metrics::new();
             tokio::spawn(crate::metrics::report(replica.clone(), metrics.clone()));
@@ -211,16 +214,19 @@ impl<'a> Process<'a> {
         let routes = front.routes(replica.clone()).add_service(peer_service);
         let routes = routes.add_service(DiagnosticsServer::new(replica.clone()));
         let (nodes, network, key) = (network.contacts(), network.clone(), key.clone());
-        let known = move |identity: &_| {
+        let listing = move |identity: &_| {
             let is_theirs = |member: &Member| member.identity == *identity;
-            network.knows(identity)
-                || replica.books().trust().committee().members().iter().any(is_theirs)
+            let sits = || replica.books().trust().committee().members().iter().any(is_theirs);
+            network.listing(identity).or_else(|| sits().then_some(Listing::Node))
         };
-        threads.handshakes.spawn(async move {
-            serve_on(listener, &key, routes, Limits::default(), known, nodes, runtimes).await;
-        });
+        let access = Access { listing, nodes, public: config.public, limits: Limits::default() };
+        let serving = async move { serve_on(listener, &key, routes, access, runtimes).await };
+        let serving = threads.handshakes.spawn(serving);
         drop(there);
-        Err(failure.await)
+        tokio::select! {
+            failure = failure => Err(failure),
+            Ok(Err(error)) = serving => Err(Failure::Listen(config.listen, error)),
+        }
     }
 }
 
@@ -229,8 +235,9 @@ impl<'a> Process<'a> {
 struct SocketThreads {
     peers: Runtime,
     /// For validators and listed relayers.
-    known: Runtime,
-    public: Runtime,
+    nodes: Runtime,
+    /// For listed clients. The server starts the public's thread itself.
+    clients: Runtime,
     handshakes: Runtime,
 }
 
@@ -241,8 +248,8 @@ impl SocketThreads {
         };
         Ok(Self {
             peers: start("peers")?,
-            known: start("known")?,
-            public: start("public")?,
+            nodes: start("nodes")?,
+            clients: start("clients")?,
             handshakes: start("handshakes")?,
         })
     }

@@ -14,7 +14,6 @@ use tokio::sync::{Notify, broadcast, mpsc, oneshot, watch};
 use crate::candidate::Candidate;
 use crate::certificates::Certificates;
 use crate::commit::Committer;
-use crate::door::Turns;
 use crate::engine::{Application, EngineClock, Inlets, Journal, Seats};
 use crate::execute::{Executor, MAX_BATCH, open_books};
 use crate::follow::{self, Follower};
@@ -79,7 +78,6 @@ pub struct Sealed {
 #[derive(Clone)]
 pub struct Replica {
     pub(crate) node: Arc<Node>,
-    pub(crate) turns: Arc<Turns>,
     pub(crate) relay_permits: Arc<RelayPermits>,
     pub(crate) refused: Reasons,
     pub(crate) rate_limited: Reasons,
@@ -153,10 +151,8 @@ impl Replica {
             }),
             failures,
         });
-        let turns = Arc::new(Turns::default());
         let replica = Self {
             node: node.clone(),
-            turns,
             relay_permits: Arc::default(),
             refused: Reasons::default(),
             rate_limited: Reasons::default(),

@@ -94,8 +94,6 @@ pub struct Timers {
     pub seal_wait: Duration,
     /// The least time from one batch of routine cursor updates to the next. Relayers' timeouts allow for it.
     pub cursor_update_interval: Duration,
-    /// What a bad signature costs its connection: four times what it costs to find.
-    pub bad_signature_penalty: Duration,
     /// How often each peer is asked for its status while this replica does not vote.
     pub joining_status_poll: Duration,
     /// The same while it votes.
@@ -148,7 +146,6 @@ pub const TIMERS: Timers = Timers {
     slow_reader_timeout: Duration::from_secs(30),
     seal_wait: Duration::from_secs(2),
     cursor_update_interval: Duration::from_millis(30),
-    bad_signature_penalty: Duration::from_micros(200),
     joining_status_poll: Duration::from_millis(25),
     status_poll: Duration::from_millis(200),
     status_timeout: Duration::from_secs(2),

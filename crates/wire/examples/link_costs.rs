@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use tidewater_proof::SigningKey;
-use tidewater_wire::{Class, Contact, Dialer, Limits, Mesh, listen, serve, tonic::service::Routes};
+use tidewater_wire::{Class, Contact, Dialer, Mesh, listen, serve, tonic::service::Routes};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
@@ -48,7 +48,7 @@ async fn main() -> Result<()> {
     let address = listener.local_addr()?.to_string();
     let (_, mut inbox, service) = Mesh::start(&Dialer::new(&key(0)), peers(&address), 0);
     tokio::spawn(async move {
-        serve(listener, &key(0), Routes::new(service), Limits::default(), |_| false).await;
+        serve(listener, &key(0), Routes::new(service)).await.expect("a thread");
     });
 
     let (mesh, ..) = Mesh::start(&Dialer::new(&key(1)), peers(&address), 1);

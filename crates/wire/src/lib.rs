@@ -44,7 +44,8 @@ pub use network::{
 pub use queue::SendQueue;
 pub use resume::{REOPEN, Resumed, resume};
 pub use serve::{
-    Caller, CpuShare, Limits, MAX_MESSAGE, Ration, Runtimes, Tab, listen, serve, serve_on,
+    Access, Caller, Limits, Listing, MAX_MESSAGE, PublicAccess, Quota, Ration, Runtimes, listen,
+    serve, serve_on,
 };
 pub use source::{
     AwaitedHandover, EPOCHS_PER_READ, Finalized, Handovers, Source, Unanswered, chosen_sources,

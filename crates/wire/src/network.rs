@@ -17,7 +17,7 @@ use tidewater_proof::{
     NetworkId, Refusal, VerifyingKey, faults,
 };
 
-use crate::{Contact, NodeName};
+use crate::{Contact, Listing, NodeName};
 
 /// The version of the file. One that names none has the first.
 const VERSION: i64 = 2;
@@ -183,6 +183,10 @@ pub struct Description {
     /// Like the addresses, this is not part of the network's id, and each operator may edit its own copy.
     #[serde(default)]
     pub relayers: Vec<VerifyingKey>,
+    /// The identity keys of the clients, such as gateways and banks, whom nodes serve apart from the public.
+    /// Each operator may edit this too. A node that is closed to the public serves no other client.
+    #[serde(default)]
+    pub clients: Vec<VerifyingKey>,
     /// The ledgers' rules.
     pub parameters: Parameters,
     /// The ledgers, by id.
@@ -409,11 +413,12 @@ impl Network {
         replicas.chain(self.description().validators.iter().map(ValidatorInfo::contact)).collect()
     }
 
-    /// Whether `identity` is a replica's, a listed relayer's, or that of a member of the first committee.
-    pub fn knows(&self, identity: &VerifyingKey) -> bool {
-        let Description { ledgers, validators, relayers, .. } = self.description();
-        relayers.contains(identity)
+    /// How this file lists `identity`, if it does. It knows only the first committee's members.
+    pub fn listing(&self, identity: &VerifyingKey) -> Option<Listing> {
+        let Description { ledgers, validators, relayers, clients, .. } = self.description();
+        let is_nodes = relayers.contains(identity)
             || validators.iter().any(|it| it.member.identity == *identity)
-            || ledgers.iter().flat_map(|l| &l.replicas).any(|r| r.identity == *identity)
+            || ledgers.iter().flat_map(|l| &l.replicas).any(|r| r.identity == *identity);
+        is_nodes.then_some(Listing::Node).or(clients.contains(identity).then_some(Listing::Client))
     }
 }

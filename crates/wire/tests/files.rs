@@ -24,6 +24,7 @@ fn description() -> Description {
     let key = VoteKey::from_seed([4; 32]);
     Description {
         relayers: Vec::new(),
+        clients: Vec::new(),
         parameters: Parameters::default(),
         ledgers: vec![ledger],
         validators: vec![tidewater_wire::ValidatorInfo {

@@ -9,7 +9,6 @@ use serde_json::json;
 use tidewater_lab::audit::{Archive, Circumstances, judge, replica_names, survey};
 use tidewater_lab::figures::{Calendar, Latency, Skew, Timings};
 use tidewater_lab::record::Record;
-use tidewater_wire::Dialer;
 use tidewater_wire::{Network, NodeName};
 
 use crate::output::Output;
@@ -58,7 +57,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let timed = records.iter().map(on_its_clock).collect::<Result<Vec<_>>>()?;
     let mut replicas = replica_names(network);
     replicas.retain(|name| !args.down.contains(name) && !args.byzantine.contains(name));
-    let archive = Archive::new(network, Dialer::anonymous(), Default::default(), 0..0);
+    let archive = Archive::new(network, site.dialer().clone(), Default::default(), 0..0);
     let holdings = tokio::runtime::Runtime::new()?.block_on(survey(archive, &replicas, false))?;
     let byzantine = args.byzantine.into_iter().collect();
     let circumstances = Circumstances { byzantine, shared: !args.whole, ..Default::default() };

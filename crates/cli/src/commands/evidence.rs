@@ -53,9 +53,7 @@ enum Task {
 
 pub fn run(Args { task, place }: Args, out: Output) -> Result<ExitCode> {
     match task {
-        Task::List => with_observer(&place, async |network, observer| {
-            list(network, observer, &place, out).await
-        }),
+        Task::List => with_observer(&place, async |_, observer| list(observer, &place, out).await),
         Task::Export { id, out: file } => with_observer(&place, async |_, observer| {
             export(&*observer.evidence().await?, &id, file, &place, out)
         }),
@@ -64,8 +62,8 @@ pub fn run(Args { task, place }: Args, out: Output) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-async fn list(network: &Network, observer: &Observer, place: &Place, out: Output) -> Result<()> {
-    let ledgers = Ledgers::of(network);
+async fn list(observer: &Observer, place: &Place, out: Output) -> Result<()> {
+    let ledgers = Ledgers::of(&place.site()?);
     let rosters =
         ledgers.genesis.ledger_ids().map(async |ledger| ledgers.roster(ledger).await.ok());
     let (record, rosters) = join(observer.evidence(), join_all(rosters)).await;

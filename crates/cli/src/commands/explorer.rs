@@ -1,4 +1,4 @@
-//! `tidewater explorer`: serves the explorer and the HTTP API for any network. It needs no key.
+//! `tidewater explorer`: serves the explorer and the HTTP API for any network.
 
 use std::process::ExitCode;
 
@@ -22,12 +22,13 @@ pub struct Args {
 }
 
 pub fn run(Args { gateway, place }: Args, out: Output) -> Result<ExitCode> {
-    let network = place.site()?.network().clone();
+    let site = place.site()?;
+    let network = site.network().clone();
     on_threads(THREADS, async {
         let (listener, url) = gateway.listen().await?;
         let text = format!("The explorer of network {:.16} is at {url}", network.id());
         out.result(&json!({ "network": network.id(), "http": url }), text)?;
-        tidewater_explorer::serve(listener, network, None).await?;
+        tidewater_explorer::serve(listener, network, site.dialer().clone(), None).await?;
         Ok(ExitCode::SUCCESS)
     })
 }

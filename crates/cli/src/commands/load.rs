@@ -60,7 +60,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
 async fn play(args: Args, out: Output) -> Result<ExitCode> {
     let (scenario, site) = (super::bench::read(&args.file)?, args.place.site()?);
     let (network, faucet) = (site.network(), site.faucet()?);
-    let nonces = NextNonces::read(network).await?;
+    let nonces = NextNonces::read(&site).await?;
     let (seed, now_us) = (args.seed.unwrap_or_else(Seed::fresh), unix_us());
     let wait = args.start_at.map_or(Some(RUN_UP), |time| {
         Duration::from_secs(time.into()).checked_sub(Duration::from_micros(now_us))
@@ -69,7 +69,7 @@ async fn play(args: Args, out: Output) -> Result<ExitCode> {
     let share = Share { index: args.share, of: args.of };
     let options = Options { seed, share, record: true };
     let keyring = Arc::new(move |ledger, account| faucet.seed(ledger, account));
-    let load = Load::resume(network, keyring, &scenario, options, start, nonces)?;
+    let load = Load::resume(&site, keyring, &scenario, options, start, nonces)?;
 
     let replicas = replica_names(network);
     let deadline = start + scenario.length() + scenario.drain_timeout;
@@ -79,7 +79,7 @@ async fn play(args: Args, out: Output) -> Result<ExitCode> {
             tracing::info!("{}", load.progress());
         }
     };
-    let (read_clocks, mut readings) = (clocks(network, &replicas), Vec::new());
+    let (read_clocks, mut readings) = (clocks(&site, &replicas), Vec::new());
     let reading = async {
         loop {
             sleep(READ_CLOCKS_EVERY).await;
@@ -88,7 +88,7 @@ async fn play(args: Args, out: Output) -> Result<ExitCode> {
     };
     let captured = Default::default();
     let complete = tokio::select! {
-        drain = timeout_at(deadline.into(), drained(&load, network, &replicas, &captured, false, || true)) => drain.is_ok(),
+        drain = timeout_at(deadline.into(), drained(&load, &site, &replicas, &captured, false, || true)) => drain.is_ok(),
         _ = tokio::signal::ctrl_c() => false,
         never = showing => never,
         never = reading => never,

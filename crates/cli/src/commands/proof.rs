@@ -63,7 +63,7 @@ fn of_message(message: MessageId, args: Args, out: Output) -> Result<ExitCode> {
     with_client(&args.place, async |site, client| {
         check_message(site.network(), message)?;
         let proof = if args.aggregate {
-            Observer::new(site.network()).prove_with_aggregate(message).await
+            Observer::new(site.network(), site.dialer()).prove_with_aggregate(message).await
         } else {
             client.prove(message).await
         };

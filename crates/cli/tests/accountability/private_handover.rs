@@ -5,7 +5,7 @@ use axum::Router;
 use prost::Message;
 use tidewater_proof::{Encode, Epoch};
 use tidewater_wire::tonic::service::Routes;
-use tidewater_wire::{Limits, NodeName, keyfile, listen, pb, serve};
+use tidewater_wire::{NodeName, keyfile, listen, pb, serve};
 
 use crate::keyholders::Keyholder;
 use crate::rig::{Desk, OPENING, SMALL, eventually};
@@ -24,7 +24,7 @@ fn serve_handovers(desk: &Desk, attacker: &Keyholder, reply: &pb::HandoversReply
     let routes = Routes::from(Router::new().route(path, axum::routing::post(answer)));
     let _inside = attacker.runtime.enter();
     let listener = listen(address).unwrap();
-    tokio::spawn(async move { serve(listener, &key, routes, Limits::default(), |_| false).await });
+    tokio::spawn(async move { serve(listener, &key, routes).await });
 }
 
 #[test]

@@ -7,7 +7,7 @@ use tidewater_proof::{Decode, Digest, Encode, Finality, Header, LedgerId, Signin
 use tidewater_replica::Config;
 use tidewater_wire::pb::ledger_server::{Ledger, LedgerServer};
 use tidewater_wire::tonic::{Request, Response, Status, Streaming, service::Routes};
-use tidewater_wire::{Limits, async_trait, keyfile, listen, pb, serve};
+use tidewater_wire::{async_trait, keyfile, listen, pb, serve};
 use tokio::runtime::Runtime;
 
 use crate::client::Gateway;
@@ -97,9 +97,7 @@ fn a_captured_ledger_cannot_answer_for_another_ledgers_transaction() {
         let routes = Routes::new(LedgerServer::new(Forger(forged.clone())));
         let listener =
             runtime.block_on(async { listen(replica.address.parse().unwrap()).unwrap() });
-        runtime.spawn(
-            async move { serve(listener, &key, routes, Limits::default(), |_| false).await },
-        );
+        runtime.spawn(async move { serve(listener, &key, routes).await });
     }
 
     for _ in 0..50 {

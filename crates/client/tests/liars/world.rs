@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tidewater_books::{AccountId, Action, Asset, Item, Order, Payload, Transaction};
 use tidewater_proof::{Delivery, Digest, Excerpt, LedgerId, SigningKey, Submission, testing};
 use tidewater_wire::{
-    Description, LedgerInfo, Limits, Network, Parameters, ReplicaInfo, listen,
+    Description, LedgerInfo, Network, Parameters, ReplicaInfo, listen,
     pb::ledger_server::LedgerServer, serve, tonic::service::Routes,
 };
 use tokio::{net::TcpListener, task::JoinSet};
@@ -52,6 +52,7 @@ impl World {
         let port = |_| listen(([127, 0, 0, 1], 0).into()).expect("a free port");
         let ledgers = [0, 1].map(|ledger| (LedgerId(ledger), [0; 4].map(port)));
         let description = Description {
+            clients: Vec::new(),
             relayers: Vec::new(),
             parameters: Parameters::default(),
             ledgers: ledgers.iter().map(|(id, ports)| describe(*id, ports, conduct)).collect(),
@@ -84,7 +85,7 @@ impl World {
                 servers.spawn(async move {
                     let key = testing::replica_key(ledger, index);
                     let routes = Routes::new(LedgerServer::new(replica));
-                    serve(listener, &key, routes, Limits::default(), |_| false).await;
+                    serve(listener, &key, routes).await.expect("a thread");
                 });
             }
             chain

@@ -6,7 +6,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tidewater_wire::{Dialer, Proxy, keyfile, versioned_toml};
+use tidewater_wire::{Dialer, Proxy, PublicAccess, keyfile, versioned_toml};
 
 use super::Error;
 
@@ -22,8 +22,11 @@ pub struct Config {
     pub identity_key: PathBuf,
     /// The folder for its write-ahead log.
     pub data: PathBuf,
-    /// Where it serves votes.
+    /// Where it serves votes to nodes and listed clients.
     pub listen: SocketAddr,
+    /// Where it serves everybody else.
+    #[serde(default)]
+    pub public: PublicAccess,
     /// Where it serves metrics and health checks, if anywhere.
     pub metrics: Option<SocketAddr>,
     /// A proxy for the connections that it opens.

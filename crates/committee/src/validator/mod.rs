@@ -28,7 +28,7 @@ use rotation_task::{RotationHandle, RotationService, RotationTask};
 use service::Service;
 use tidewater_proof::{Epoch, Genesis, Height, LedgerId, VerifyingKey};
 use tidewater_wire::{
-    Limits, Metrics, Network, NetworkError, Ration, Runtimes, Source,
+    Access, Limits, Listing, Metrics, Network, NetworkError, Ration, Runtimes, Source,
     keyfile::{self, KeyError},
     listen,
     pb::{rotation_server::RotationServer, validator_server::ValidatorServer},
@@ -134,9 +134,10 @@ pub async fn run(config: Config, sources: Vec<Arc<dyn Source>>) -> Result<(), Er
     let member = node.clone();
     let batch_window = voter::batch_window(network.description().parameters.checkpoint_ms.get());
     let nodes = network.contacts();
-    let known = move |it: &_| network.description().relayers.contains(it) || member.is_member(it);
-    let serving =
-        serve_on(listener, &identity, routes, limits(), known, nodes, Runtimes::current());
+    let listing =
+        move |it: &_| member.is_member(it).then_some(Listing::Node).or(network.listing(it));
+    let access = Access { listing, nodes, public: config.public, limits: limits() };
+    let serving = serve_on(listener, &identity, routes, access, Runtimes::current());
     let publisher = node.clone();
     let mut publishing =
         JoinSet::from_iter([async move { publisher.voter.publish(journal, batch_window).await }]);
@@ -162,10 +163,11 @@ pub async fn run(config: Config, sources: Vec<Arc<dyn Source>>) -> Result<(), Er
             },
         )
     };
-    let working = async { tokio::join!(serving, node.clone().watch_sources(&metrics),) };
+    let working = node.clone().watch_sources(&metrics);
     tokio::select! {
         failure = failure => failure.map(drop),
-        _ = working => Ok(()),
+        Err(error) = serving => Err(Error::Listen(error)),
+        () = working => Ok(()),
     }
 }
 
@@ -242,8 +244,8 @@ fn open_journal(path: &Path, genesis: &Genesis) -> Result<Journal<JournalFile>, 
 
 fn limits() -> Limits {
     Limits {
-        strangers: Ration { connections: 256, bytes: 32 << 20 },
-        known: Ration { connections: 8, bytes: 4 << 20 },
+        public: Ration { connections: 256, bytes: 32 << 20 },
+        listed: Ration { connections: 64, bytes: 4 << 20 },
         streams: 32,
         ..Limits::default()
     }

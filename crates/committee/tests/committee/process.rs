@@ -48,6 +48,7 @@ impl Site {
             }
         };
         let network = Network::new(Description {
+            clients: Vec::new(),
             relayers: Vec::new(),
             parameters: Parameters::default(),
             ledgers: [SOURCE, DESTINATION].map(describe).into(),
@@ -69,6 +70,7 @@ impl Site {
     fn config(&self, number: u16) -> Config {
         let path = |name| self.folder.path().join(format!("{number}.{name}"));
         Config {
+            public: Default::default(),
             network: self.folder.path().join("network.toml"),
             vote_key: path("vote"),
             identity_key: path("identity"),

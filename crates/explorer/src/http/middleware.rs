@@ -18,7 +18,7 @@ use axum::{
 };
 use parking_lot::Mutex;
 use tidewater_deploy::Faucet;
-use tidewater_wire::Network;
+use tidewater_wire::{Dialer, Network};
 use tokio::time::{sleep, timeout};
 
 use super::{
@@ -33,22 +33,23 @@ const LINGER: Duration = Duration::from_secs(20);
 
 pub struct Connections {
     network: Network,
+    dialer: Dialer,
     faucet: Option<Faucet>,
     gateway: Mutex<Weak<Gateway>>,
     was_used: AtomicBool,
 }
 
 impl Connections {
-    pub fn new(network: Network, faucet: Option<Faucet>) -> Arc<Self> {
+    pub fn new(network: Network, dialer: Dialer, faucet: Option<Faucet>) -> Arc<Self> {
         let (gateway, was_used) = Default::default();
-        Arc::new(Self { network, faucet, gateway, was_used })
+        Arc::new(Self { network, dialer, faucet, gateway, was_used })
     }
 
     fn gateway(self: &Arc<Self>) -> Arc<Gateway> {
         self.was_used.store(true, Relaxed);
         let mut current = self.gateway.lock();
         current.upgrade().unwrap_or_else(|| {
-            let gateway = Arc::new(Gateway::new(&self.network, self.faucet.clone()));
+            let gateway = Arc::new(Gateway::new(&self.network, &self.dialer, self.faucet.clone()));
             *current = Arc::downgrade(&gateway);
             tokio::spawn(self.clone().keep(gateway.clone()));
             gateway

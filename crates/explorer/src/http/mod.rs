@@ -28,7 +28,7 @@ use axum::{
 };
 use tidewater_books::MAX_TRANSACTION;
 use tidewater_deploy::Faucet;
-use tidewater_wire::Network;
+use tidewater_wire::{Dialer, Network};
 use tokio::net::TcpListener;
 use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -69,9 +69,9 @@ struct Gateway {
 type Shared = Extension<Arc<Gateway>>;
 
 impl Gateway {
-    fn new(network: &Network, faucet: Option<Faucet>) -> Self {
+    fn new(network: &Network, dialer: &Dialer, faucet: Option<Faucet>) -> Self {
         Self {
-            observer: Observer::new(network),
+            observer: Observer::new(network, dialer),
             counter: Counter::default(),
             tap: faucet.map(|faucet| Tap::new(faucet, network.ledgers().len())),
             budgets: Budgets::default(),
@@ -84,10 +84,11 @@ impl Gateway {
 pub async fn serve(
     listener: TcpListener,
     network: Network,
+    dialer: Dialer,
     faucet: Option<Faucet>,
 ) -> io::Result<()> {
     let is_private = listener.local_addr()?.ip().is_loopback();
-    let connections = Connections::new(network, faucet.filter(|_| is_private));
+    let connections = Connections::new(network, dialer, faucet.filter(|_| is_private));
     let (api, mut description) = api().split_for_parts();
     problem::describe(&mut description);
     let routes = api

@@ -11,8 +11,9 @@ use futures::{
     future::{join_all, try_join_all},
 };
 use parking_lot::Mutex;
+use tidewater_deploy::Site;
 use tidewater_proof::{Digest, Evidence, Header, Lane, LedgerId, TreeHead};
-use tidewater_wire::{Dialer, Network, NodeName};
+use tidewater_wire::NodeName;
 use tokio::{task::spawn_blocking, time::sleep};
 
 use super::{Archive, Holdings, Ledger, Promise, Witness, outbox, replica::Replica};
@@ -29,14 +30,14 @@ const LOOKS_AFTER_ABUSE: u32 = 20;
 type Standings = BTreeMap<NodeName, (Header, Vec<LedgerId>)>;
 
 /// Returns a way to ask where the replicas among `names` stand. Those that are silent are left out.
-pub fn standings(network: &Network, names: &[NodeName]) -> impl AsyncFn() -> Standings + use<> {
-    let replicas = Replica::among(network, &Dialer::anonymous(), names);
+pub fn standings(site: &Site, names: &[NodeName]) -> impl AsyncFn() -> Standings + use<> {
+    let replicas = Replica::among(site.network(), site.dialer(), names);
     async move || ask_standings(&replicas).await
 }
 
 /// Returns a way to read the clocks of the replicas among `names`. Those that are silent are left out.
-pub fn clocks(network: &Network, names: &[NodeName]) -> impl AsyncFn() -> Vec<Reading> + use<> {
-    let replicas = Replica::among(network, &Dialer::anonymous(), names);
+pub fn clocks(site: &Site, names: &[NodeName]) -> impl AsyncFn() -> Vec<Reading> + use<> {
+    let replicas = Replica::among(site.network(), site.dialer(), names);
     async move || {
         join_all(replicas.iter().map(Replica::clock)).await.into_iter().flatten().collect()
     }

@@ -10,9 +10,10 @@ use std::{
 };
 
 use futures::future::join_all;
+use tidewater_deploy::Site;
 use tidewater_proof::{Decode, Finality};
 use tidewater_wire::{
-    Channel, Dialer, Network, NodeName,
+    Channel, NodeName,
     pb::{self, ledger_client::LedgerClient, validator_client::ValidatorClient},
 };
 use tokio::time::{sleep, timeout};
@@ -45,8 +46,8 @@ impl CatchUp {
     }
 
     /// Watches the founding validators and the replicas, until it is dropped.
-    pub async fn watch(&mut self, network: &Network, player: &Player) -> std::convert::Infallible {
-        let (channels, mut seen) = (channels(network, player), BTreeSet::new());
+    pub async fn watch(&mut self, site: &Site, player: &Player) -> std::convert::Infallible {
+        let (channels, mut seen) = (channels(site, player), BTreeSet::new());
         let mut history = VecDeque::<(Instant, Progress)>::new();
         loop {
             sleep(INTERVAL).await;
@@ -77,12 +78,12 @@ fn since_s(time_us: u64) -> f64 {
     unix_us().saturating_sub(time_us) as f64 / 1e6
 }
 
-fn channels(network: &Network, player: &Player) -> BTreeMap<NodeName, Channel> {
+fn channels(site: &Site, player: &Player) -> BTreeMap<NodeName, Channel> {
+    let network = site.network();
     let replicas = network.ledgers().flat_map(|ledger| network.replica_contacts(ledger));
     let contacts = replicas.chain(network.description().validators.iter().map(|it| it.contact()));
-    let named = contacts.filter_map(|contact| {
-        Some((contact.name.parse().ok()?, Dialer::anonymous().channel(&contact)))
-    });
+    let named = contacts
+        .filter_map(|contact| Some((contact.name.parse().ok()?, site.dialer().channel(&contact))));
     named.filter(|(node, _)| player.is_honest(*node)).collect()
 }
 

@@ -68,13 +68,13 @@ pub async fn play(
     let partitioned = episodes.iter().any(is_lasting_cut);
     let player = block_in_place(|| Player::prepare(&site, binary, scenario, seed))?;
     say(&format!("starting {} processes", player.supervisor().pids().len()));
-    watch::readiness(network, &player).await?;
+    watch::readiness(&site, &player).await?;
     set_shares(&site, &provisions.shares).await?;
 
     let start = Instant::now() + RUN_UP;
     let faucet = site.faucet()?;
     let keyring = Arc::new(move |ledger, account| faucet.seed(ledger, account));
-    let load = Load::start(network, keyring, scenario, Options::new(seed), start)?;
+    let load = Load::start(&site, keyring, scenario, Options::new(seed), start)?;
     player.play(start);
     let honest = Vec::from_iter(host.nodes().into_iter().filter(|&name| player.is_honest(name)));
     let archive = Archive::new(
@@ -87,7 +87,7 @@ pub async fn play(
     if scenario.retention_s.is_some() {
         following.spawn(archive.clone().follow(honest.clone()));
     }
-    let watched = watch::run(scenario, (network, &host), &player, &honest, &load, start, say).await;
+    let watched = watch::run(scenario, (&site, &host), &player, &honest, &load, start, say).await;
     let disk_bytes = watched.disk.peak_bytes();
     drop(watched.disk);
     following.shutdown().await;
@@ -172,7 +172,7 @@ async fn set_shares(site: &Site, shares: &[Share]) -> Result<()> {
         return Ok(());
     }
     let (network, faucet) = (site.network(), site.faucet()?);
-    let (_, destinations) = stand_ins(network, &Dialer::anonymous(), rand::random());
+    let (_, destinations) = stand_ins(network, site.dialer(), rand::random());
     let orders = network.ledgers().zip(destinations).map(async |(ledger, destination)| {
         let lane = Lane { source: ledger, destination: ledger };
         let mut order = LimitOrder::new(lane, 0, LimitChange::SetShares { shares: shares.into() });

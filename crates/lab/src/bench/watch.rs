@@ -4,9 +4,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use futures::future::join_all;
-use tidewater_deploy::Host;
+use tidewater_deploy::{Host, Site};
 use tidewater_wire::{
-    Dialer, Network, NodeName,
+    NodeName,
     pb::{self, validator_client::ValidatorClient},
 };
 use tokio::{
@@ -40,13 +40,13 @@ pub(super) struct Watched {
 }
 
 /// Waits until every replica has caught up and every validator answers.
-pub(super) async fn readiness(network: &Network, player: &Player) -> Result<()> {
+pub(super) async fn readiness(site: &Site, player: &Player) -> Result<()> {
     let supervisor = player.supervisor();
     let mut replicas = Vec::from_iter(supervisor.pids().into_keys());
     replicas.retain(|name| matches!(name, NodeName::Replica(..)));
-    let standings = standings(network, &replicas);
-    let members = &network.description().validators;
-    let dial = |it: &tidewater_wire::ValidatorInfo| Dialer::anonymous().channel(&it.contact());
+    let standings = standings(site, &replicas);
+    let members = &site.network().description().validators;
+    let dial = |it: &tidewater_wire::ValidatorInfo| site.dialer().channel(&it.contact());
     let validators = Vec::from_iter(members.iter().map(dial).map(ValidatorClient::new));
     let began = Instant::now();
     loop {
@@ -71,7 +71,7 @@ pub(super) async fn readiness(network: &Network, player: &Player) -> Result<()> 
 /// Follows the phases and the drain, sampling the processes all along.
 pub(super) async fn run(
     scenario: &Scenario,
-    (network, host): (&Network, &Host),
+    (site, host): (&Site, &Host),
     player: &Player,
     honest: &[NodeName],
     load: &Load,
@@ -93,7 +93,7 @@ pub(super) async fn run(
         let settled = || player.open_faults() == 0;
         let expects_evidence = scenario.expects_evidence();
         let captured = player.captured();
-        let drained = drained(load, network, honest, &captured, expects_evidence, settled);
+        let drained = drained(load, site, honest, &captured, expects_evidence, settled);
         let stop_hostile_users = async {
             while !load.is_complete_except_for(&captured) {
                 sleep(TICK).await;
@@ -108,7 +108,7 @@ pub(super) async fn run(
     };
     let mut catch_up = CatchUp::default();
     let outcome = tokio::select! {
-        never = catch_up.watch(network, player) => match never {},
+        never = catch_up.watch(site, player) => match never {},
         outcome = draining => outcome,
         never = sample(scenario, player, load, start, &mut watched, say) => match never {},
     };

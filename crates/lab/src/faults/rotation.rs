@@ -11,7 +11,7 @@ use futures::future::join_all;
 use tidewater_committee::{Config, ProposalFile, ProposalInbox};
 use tidewater_deploy::{Host, Site};
 use tidewater_proof::{ApprovedProposal, Epoch};
-use tidewater_wire::{Dialer, NodeName, Source, ValidatorInfo, keyfile};
+use tidewater_wire::{NodeName, Source, ValidatorInfo, keyfile};
 use tokio::time::sleep;
 
 use super::stage::Stage;
@@ -85,7 +85,7 @@ pub fn sitting(founders: &[NodeName], rotations: &[Rotation], time: Duration) ->
 pub fn play(stage: &Stage, site: &Site, rotations: &[Rotation], start: Instant) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
-        let (sources, _) = tidewater_client::stand_ins(site.network(), &Dialer::anonymous(), 0);
+        let (sources, _) = tidewater_client::stand_ins(site.network(), site.dialer(), 0);
         let all = rotations.iter().map(|rotation| rotation.play(stage, start, &sources));
         let closed = async {
             while !stage.is_closed() {

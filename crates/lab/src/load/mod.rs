@@ -24,8 +24,9 @@ use std::{
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
 use tidewater_client::{Client, Session, SessionOptions};
+use tidewater_deploy::Site;
 use tidewater_proof::{Lane, LedgerId};
-use tidewater_wire::{Dialer, Network};
+use tidewater_wire::Network;
 use tokio::task::JoinHandle;
 
 pub use budget::Provisions;
@@ -74,8 +75,8 @@ pub struct NextNonces(Vec<Vec<u64>>);
 
 impl NextNonces {
     /// Asks the ledgers about their funded accounts.
-    pub async fn read(network: &Network) -> anyhow::Result<Self> {
-        let client = Client::new(network, &Dialer::anonymous());
+    pub async fn read(site: &Site) -> anyhow::Result<Self> {
+        let (network, client) = (site.network(), Client::new(site.network(), site.dialer()));
         let ledgers = network.ledgers().zip(&network.description().ledgers);
         let asked =
             ledgers.map(|(ledger, info)| client.next_nonces(ledger, info.accounts as usize));
@@ -113,37 +114,38 @@ impl Load {
     /// Starts the load, inside a tokio runtime. The first phase begins at `start`, which should
     /// be a second ahead, so that there are connections and signed transactions by then.
     pub fn start(
-        network: &Network,
+        site: &Site,
         keyring: Keyring,
         scenario: &Scenario,
         options: Options,
         start: Instant,
     ) -> anyhow::Result<Self> {
-        Self::resume(network, keyring, scenario, options, start, NextNonces::default())
+        Self::resume(site, keyring, scenario, options, start, NextNonces::default())
     }
 
     /// The same, on a network whose accounts may have sent before.
     pub fn resume(
-        network: &Network,
+        site: &Site,
         keyring: Keyring,
         scenario: &Scenario,
         options: Options,
         start: Instant,
         nonces: NextNonces,
     ) -> anyhow::Result<Self> {
+        let network = site.network();
         check_fit(network, scenario, options.share)?;
         ensure!(start >= Instant::now(), "the time to start at has passed");
         let mut limits = SessionOptions::default();
         if options.record {
             limits.max_pending = RECORDED_BACKLOG;
         }
-        let (session, events) = Session::start(network, &Dialer::anonymous(), limits);
+        let (session, events) = Session::start(network, site.dialer(), limits);
         let start_us =
             unix_us() + start.saturating_duration_since(Instant::now()).as_micros() as u64;
         let record = options.record.then(|| Record::blank(network.id(), scenario, start_us));
         let state = State { recorder: record.map(Recorder::new), ..State::default() };
         let state = Arc::new(Mutex::new(state));
-        let polls = polls::Polls::new(network);
+        let polls = polls::Polls::new(network, site.dialer());
         let listener = listen(events, state.clone(), (start, start_us), polls, scenario.clone());
         let listener = tokio::spawn(listener);
         let load = Self { session: session.clone(), state: state.clone(), listener };

@@ -32,8 +32,7 @@ pub(super) struct Polls {
 }
 
 impl Polls {
-    pub(super) fn new(network: &Network) -> Self {
-        let dialer = Dialer::anonymous();
+    pub(super) fn new(network: &Network, dialer: &Dialer) -> Self {
         let clients = |ledger| {
             let contacts = network.replica_contacts(ledger);
             contacts.iter().map(|contact| LedgerClient::new(dialer.channel(contact))).collect()

@@ -53,6 +53,7 @@ pub fn network() -> Network {
         replicas: keys.replicas.iter().map(replica).collect(),
     });
     let description = Description {
+        clients: Vec::new(),
         relayers: Vec::new(),
         parameters: Parameters::default(),
         ledgers: ledgers.collect(),

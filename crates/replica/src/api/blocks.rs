@@ -11,7 +11,6 @@ use tidewater_wire::pb;
 use tokio::sync::{broadcast, mpsc};
 use tokio_stream::{StreamExt, wrappers::ReceiverStream};
 
-use super::desk::Desk;
 use super::live::{SLACK, live};
 use super::{Answer, Frames, Parts, Visitor, here};
 use crate::Sealed;
@@ -69,7 +68,7 @@ impl Parts {
         }
         let mut sealed = live(Some((tip, None)), later, |(height, _)| height.0);
         let (frames, sent) = mpsc::channel(1);
-        tokio::spawn(visitor.cpu.clone().run(async move {
+        visitor.quota.clone().spawn(async move {
             let _room = room;
             while let Some((height, mut shared)) = tokio::select! {
                 newer = sealed.next() => newer,
@@ -93,7 +92,7 @@ impl Parts {
                     next = next.next();
                 }
             }
-        }));
+        });
         Ok(Box::pin(ReceiverStream::new(sent)))
     }
 
@@ -103,7 +102,7 @@ impl Parts {
         height: Height,
         with_items: bool,
     ) -> Answer<pb::FinalBlock> {
-        let read = self.at(Desk::Senders, visitor, move |parts| {
+        let read = self.query(visitor, move |parts| {
             let (finality, entries) = here(parts.outcomes(height)?)?;
             let mut frame = encode(&finality, &entries, *parts.replica.leader().borrow());
             if with_items {

@@ -18,7 +18,6 @@ use tidewater_store::{Held, Store};
 use tidewater_wire::pb::{self, ACKNOWLEDGEMENT_BLOCKS, lookup_request};
 use tidewater_wire::tonic::Status;
 
-use super::desk::Desk;
 use super::{Answer, Parts, Visitor};
 
 /// Most questions are about the last few blocks, whose trees are then built once.
@@ -118,9 +117,7 @@ impl Parts {
     ) -> Answer<pb::LookupReply> {
         let has_happened = match subject {
             Subject::Nonce(account, nonce) => {
-                self.settled(Desk::Enquiries, visitor, move |books| books.has_used(account, nonce))
-                    .await?
-                    .1
+                self.settled(visitor, move |books| books.has_used(account, nonce)).await?.1
             }
             Subject::Message(source, sequence) => {
                 sequence.0 < self.tip()?.finality.header().applied[source.index()]
@@ -135,9 +132,7 @@ impl Parts {
             _ => None,
         };
         let find = move |parts: &Self| parts.find(subject, &request);
-        let is_scan = matches!(subject, Subject::Acknowledgement(..));
-        let desk = if is_scan { Desk::Archive } else { Desk::Enquiries };
-        let found = if has_happened { self.at(desk, visitor, find).await?? } else { Held::NotYet };
+        let found = if has_happened { self.query(visitor, find).await?? } else { Held::NotYet };
         match found {
             Held::Here(reply) => Ok(reply),
             Held::Pruned => self.absent(pb::Held::Pruned, arrived_ms),

@@ -1,23 +1,24 @@
-//! `Submit` and `Relay`: bytes from anybody, on their way to the door.
-//! Each stream has a task of its own, so one who stops reading its answers keeps no turn at the
-//! door. What a connection has in hand is on its tab, so a hoarder crowds out nobody but itself.
+//! The `Submit` and `Relay` streams, which bring transactions and submissions to admission.
+//!
+//! Each stream has a task of its own, so a caller that stops reading its answers holds no permit.
+//! The bytes that a connection has in hand count against its quota.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
 use tidewater_books::{Transaction, TurnedAway};
-use tidewater_proof::{Decode, Delivery, Digest, Encode, Malformed, Submission};
+use tidewater_proof::{Decode, Delivery, Digest, Encode, MAX_MEMBERS, Malformed, Submission};
+use tidewater_wire::pb;
 use tidewater_wire::tonic::{Status, Streaming};
-use tidewater_wire::{CpuShare, pb};
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::{JoinSet, unconstrained, yield_now};
+use tokio::task::{JoinSet, unconstrained};
 use tokio_stream::wrappers::{ReceiverStream, WatchStream};
 
-use super::desk::Desk;
+use super::blocking::stopping;
 use super::visitor::RELAYS;
 use super::{Answer, Frames, Parts, Visitor};
-use crate::door::{self, credit};
+use crate::door;
 use crate::outline::is_large;
 use crate::pool::limit;
 use crate::{Declined, Relayed, Replica, Standing};
@@ -29,10 +30,9 @@ const INLINE: usize = 128 << 10;
 /// How many of one stream's full batches are checked at once.
 const BATCHES_AT_ONCE: usize = 6;
 /// So many are checked at a time: a signature then costs half as much as among 200.
-/// The penalty for bad ones falls due before the next are looked at.
 const CHUNK: usize = 1024;
-/// So many bytes hold a few committees, whose keys take milliseconds to decode.
-const FEW_KEYS: usize = 32 << 10;
+/// The same for the public, whose steps must be short.
+const PUBLIC_CHUNK: usize = 64;
 
 fn decline(id: Digest, reason: pb::Declined, detail: impl ToString) -> pb::Decline {
     pb::Decline {
@@ -65,7 +65,7 @@ fn explain(id: Digest, declined: Declined) -> pb::Decline {
 }
 
 /// Parses and checks a batch on one thread, and returns the refusals.
-fn admit(replica: &Replica, cpu: &CpuShare, batch: Vec<Bytes>) -> Vec<pb::Decline> {
+fn admit(replica: &Replica, batch: Vec<Bytes>) -> Vec<pb::Decline> {
     let (mut transactions, mut declines) = (Vec::with_capacity(batch.len()), Vec::new());
     for bytes in batch {
         // A copy, or one transaction in the pool would keep its whole batch in memory.
@@ -75,7 +75,7 @@ fn admit(replica: &Replica, cpu: &CpuShare, batch: Vec<Bytes>) -> Vec<pb::Declin
         }
     }
     let ids = Vec::from_iter(transactions.iter().map(Transaction::id));
-    let declined = replica.admit(cpu, transactions);
+    let declined = replica.admit(transactions);
     declines.extend(declined.into_iter().map(|(position, why)| explain(ids[position], why)));
     declines
 }
@@ -114,7 +114,7 @@ impl Parts {
         let leaders = subscribed.into_stream().flat_map(stream::iter).flat_map(WatchStream::new);
         let hints =
             leaders.map(|it: u16| Ok(pb::Declines { declines: vec![], leader: Some(it.into()) }));
-        tokio::spawn(visitor.cpu.clone().run(async move {
+        visitor.quota.clone().spawn(async move {
             let (_room, mut subscribe) = (room, Some(subscribe));
             while let Ok(slot) = answers.clone().reserve_owned().await
                 && let Some(batch) = batches.message().await.transpose()
@@ -146,10 +146,10 @@ impl Parts {
                 if count < CHUNK {
                     answer.await;
                 } else {
-                    tokio::spawn(visitor.cpu.clone().run(answer));
+                    visitor.quota.spawn(answer);
                 }
             }
-        }));
+        });
         // The hints end with the answers.
         let answers = ReceiverStream::new(sent).map(Some).chain(stream::iter([None]));
         let both = stream::select(hints.map(Some), answers);
@@ -164,16 +164,18 @@ impl Parts {
         self.tip()?;
         let size = |batch: &[Bytes]| batch.iter().map(|bytes| bytes.len() + OVERHEAD).sum();
         let (total, mut rest) = (size(&batch), batch.into_iter());
+        let chunk_size = if visitor.identity.is_some() { CHUNK } else { PUBLIC_CHUNK };
         let take_chunks = async {
             let mut declines = Vec::new();
             while rest.len() > 0 {
-                let chunk = Vec::from_iter(rest.by_ref().take(CHUNK));
+                let chunk = Vec::from_iter(rest.by_ref().take(chunk_size));
                 let is_small = chunk.len() <= door::INLINE && size(&chunk) <= INLINE;
-                let admit = |replica: &Replica, cpu: &CpuShare| admit(replica, cpu, chunk);
-                declines.extend(self.replica.run_admission(&visitor.cpu, is_small, admit).await);
-                if rest.len() > 0 {
-                    yield_now().await;
-                }
+                let parts = self.clone();
+                let admit = move || admit(&parts.replica, chunk);
+                declines.extend(match is_small {
+                    true => admit(),
+                    false => visitor.quota.run_blocking(admit).await.ok_or_else(stopping)?,
+                });
             }
             Ok(declines)
         };
@@ -187,7 +189,7 @@ impl Parts {
     ) -> Answer<Frames<pb::RelayVerdict>> {
         let room = visitor.stream()?;
         let (verdicts, sent) = mpsc::channel(4 * RELAYS as usize);
-        tokio::spawn(visitor.cpu.clone().run(async move {
+        visitor.quota.clone().spawn(async move {
             let _room = room;
             while let Ok(slot) = verdicts.clone().reserve_owned().await
                 && let Ok(Some(request)) = requests.message().await
@@ -205,18 +207,14 @@ impl Parts {
                 let turn = async { Ok(visitor.relays.clone().acquire_many_owned(share).await) };
                 let Ok(turn) = visitor.charged(submission.len(), turn).await else { return };
                 let (parts, visitor) = (self.clone(), visitor.clone());
-                tokio::spawn(visitor.cpu.clone().run(async move {
+                visitor.quota.clone().spawn(async move {
                     let (_turn, size) = (turn, submission.len());
                     let relayed =
                         visitor.charged(size, parts.take_submission(&visitor, submission));
-                    let relayed = relayed.await;
-                    if matches!(relayed, Ok(Relayed::Taken)) {
-                        visitor.cpu.reward(credit(1, size));
-                    }
-                    slot.send(relayed.map(|relayed| verdict(tag, relayed)));
-                }));
+                    slot.send(relayed.await.map(|relayed| verdict(tag, relayed)));
+                });
             }
-        }));
+        });
         Ok(Box::pin(ReceiverStream::new(sent)))
     }
 
@@ -225,7 +223,7 @@ impl Parts {
         if bundle.len() >= self.replica.charter().genesis.ledgers.len() {
             return Err(invalid("a bundle holds more deliveries than there are lanes".into()));
         }
-        let (mut deliveries, mut size) = (Vec::new(), 0);
+        let mut deliveries = Vec::new();
         for bytes in &bundle {
             // A copy, or one delivery in the pool would keep the whole request in memory.
             let delivery = Delivery::from_bytes(Bytes::copy_from_slice(bytes));
@@ -233,17 +231,19 @@ impl Parts {
             if is_large(&delivery) {
                 return Err(invalid("a bundle holds a large delivery".into()));
             }
-            size += bytes.len();
             deliveries.push(delivery);
         }
         let _permit = visitor.bundles.acquire().await;
-        let (replica, mut standing) = (self.replica.clone(), *visitor.standing.lock());
+        let (replica, mut standing) = (self.replica_for(visitor), *visitor.standing.lock());
         let relay =
             async move { (replica.relay_bundle(deliveries, &mut standing).await, standing) };
-        let (taken, standing) = unscheduled(relay).await?;
+        let (_, standing) = unscheduled(relay).await?;
         visitor.update_standing(standing);
-        visitor.cpu.reward(credit(taken, size * taken / bundle.len()));
         Ok(())
+    }
+
+    fn replica_for(&self, visitor: &Visitor) -> Replica {
+        visitor.identity.map_or(&self.for_public, |_| &self.replica).clone()
     }
 
     /// Waits briefly for the finality proof of every block that has been executed so far.
@@ -264,8 +264,10 @@ impl Parts {
                 if self.replica.hold().is_none() {
                     self.tip()?;
                 }
-                let desk = if bytes.len() <= FEW_KEYS { Desk::Handovers } else { Desk::Archive };
-                self.at(desk, visitor, |_| Submission::from_bytes(bytes)).await?
+                // Only keys are slow to decode, and no submission holds more than one committee.
+                let sitting = self.replica.books().trust().committee().len();
+                let keys = if visitor.identity.is_some() { MAX_MEMBERS } else { 2 * sitting };
+                self.query(visitor, move |_| Submission::with_keys_up_to(keys, bytes)).await?
             }
         };
         let mut standing = *visitor.standing.lock();
@@ -283,7 +285,7 @@ impl Parts {
                     }
                     _ => None,
                 };
-                let replica = self.replica.clone();
+                let replica = self.replica_for(visitor);
                 let relay =
                     async move { (replica.relay(submission, &mut standing).await, standing) };
                 let relayed;
@@ -312,12 +314,12 @@ impl Parts {
 }
 
 /// Runs `work` outside its connection's share of the processor, so that it holds no permit while
-/// the connection is suspended. Dropping this abandons it.
+/// its caller is overdrawn. Dropping this abandons it.
 async fn unscheduled<T: Send + 'static>(
     work: impl Future<Output = T> + Send + 'static,
 ) -> Answer<T> {
     let done = JoinSet::from_iter([work]).join_next().await.and_then(Result::ok);
-    done.ok_or_else(|| Status::unavailable("this replica is stopping"))
+    done.ok_or_else(stopping)
 }
 
 fn verdict(tag: u64, relayed: Relayed) -> pb::RelayVerdict {

@@ -8,7 +8,6 @@ use tidewater_store::Held;
 use tidewater_wire::tonic::Status;
 use tidewater_wire::{EPOCHS_PER_READ, pb};
 
-use super::desk::Desk;
 use super::{Answer, Parts, Visitor, here};
 
 const READ_BYTES: u32 = 8 << 20;
@@ -20,7 +19,7 @@ impl Parts {
         request: pb::FinalAtRequest,
     ) -> Answer<pb::FinalAtReply> {
         let height = Height(request.height);
-        let read = self.at(Desk::Signers, visitor, move |parts| {
+        let read = self.query(visitor, move |parts| {
             match parts.stored(|store| store.finality(height))? {
                 Held::Pruned => {
                     let books = parts.replica.books();
@@ -51,7 +50,7 @@ impl Parts {
         if old_size > new_size {
             return Err(Status::invalid_argument("the old size is above the new"));
         }
-        let read = self.at(Desk::Signers, visitor, move |parts| {
+        let read = self.query(visitor, move |parts| {
             here(parts.stored(|store| store.consistency(destination, old_size, new_size))?)
         });
         Ok(pb::ConsistencyReply { proof: read.await??.to_bytes() })
@@ -68,9 +67,7 @@ impl Parts {
         let sequences = sequences
             .ok_or_else(|| Status::invalid_argument("no such messages are under that size"))?;
         let max_bytes = max_bytes.min(READ_BYTES) as usize;
-        let acknowledged = self.tip()?.executed.acknowledged[destination.index()];
-        let desk = if sequences.start < acknowledged { Desk::Archive } else { Desk::Couriers };
-        let read = self.at(desk, visitor, move |parts| {
+        let read = self.query(visitor, move |parts| {
             let excerpt = parts
                 .stored(|store| store.excerpt(destination, sequences.into(), size, max_bytes))?;
             Ok(pb::ReadReply { excerpt: here(excerpt)?.to_bytes() })
@@ -88,7 +85,7 @@ impl Parts {
         if (tip.finality.header().era.0, tip.finality.header().next_epoch().0) == (0, 0) {
             return Ok(pb::HandoversReply::default());
         }
-        let asked = self.settled(Desk::Signers, visitor, move |books| {
+        let asked = self.settled(visitor, move |books| {
             let start = books.trust().recoveries().iter().find(|it| it.header.era.0 == era);
             let first = start.map_or(0, |it| it.recovery.epoch.0);
             let endings = books.trust().endings().iter();
@@ -106,7 +103,7 @@ impl Parts {
             let changes = changes.iter().map(Encode::to_bytes).collect();
             Ok(pb::HandoversReply { changes, ..parts.describe(start, endings)? })
         };
-        self.at(Desk::Signers, visitor, describe).await?
+        self.query(visitor, describe).await?
     }
 
     fn describe(

@@ -5,13 +5,11 @@ use std::sync::Arc;
 use tidewater_proof::Encode;
 use tidewater_wire::pb;
 
-use super::desk::Desk;
 use super::{Answer, Parts, Visitor};
 
 impl Parts {
     pub(super) async fn limits(self: &Arc<Self>, visitor: &Visitor) -> Answer<pb::LimitsReply> {
-        let asked =
-            self.settled(Desk::Enquiries, visitor, |books| books.limit_summaries().to_bytes());
+        let asked = self.settled(visitor, |books| books.limit_summaries().to_bytes());
         let (height, answer) = asked.await?;
         Ok(pb::LimitsReply { height: height.0, answer })
     }

@@ -2,12 +2,12 @@
 //!
 //! Promises to show nothing until the replica has caught up, and then only what is sealed.
 //! It takes deliveries before that, so a ledger that comes back finds its backlog waiting.
-//! Live streams share frames that are encoded once. Whatever reads the disk or the books waits at
-//! a `desk`, off the async threads, and each kind of caller has a desk of its own.
+//! Live streams share frames that are encoded once. Whatever reads the disk or the books runs
+//! within its caller's quota.
 
+mod blocking;
 mod blocks;
 mod checkpoints;
-mod desk;
 mod history;
 mod inbound;
 mod intake;
@@ -31,7 +31,6 @@ use tokio::sync::watch;
 use crate::{Replica, Sealed};
 use blocks::Blocks;
 use checkpoints::Checkpoints;
-use desk::Desks;
 use history::{Pages, Provers};
 use inbound::Inbound;
 use visitor::{Visitor, Visitors};
@@ -48,9 +47,8 @@ struct Parts {
     replica: Replica,
     tip: watch::Receiver<Option<Arc<Sealed>>>,
     visitors: Visitors,
-    /// For validators and listed relayers.
-    known_desks: Desks,
-    public_desks: Desks,
+    /// The same replica, with the public's own permits for checking submissions.
+    for_public: Replica,
     pages: Pages,
     provers: Provers,
     blocks: Blocks,
@@ -68,10 +66,9 @@ impl Api {
     pub fn start(replica: Replica) -> Self {
         let parts = Arc::new(Parts {
             tip: replica.tip(),
+            for_public: replica.for_public(),
             replica,
             visitors: Visitors::default(),
-            known_desks: Desks::default(),
-            public_desks: Desks::default(),
             pages: Pages::default(),
             provers: Provers::default(),
             blocks: Blocks::default(),
@@ -222,7 +219,7 @@ impl Ledger for Api {
         if !self.0.replica.knows_its_lanes() || self.0.replica.is_lagging() {
             return Err(behind());
         }
-        let relayer = Caller::of(&request).and_then(Caller::known_identity);
+        let relayer = Caller::of(&request).and_then(Caller::listed_key);
         let pb::ClaimRequest { source, size } = request.into_inner();
         let granted = self.0.replica.claim(self.0.other_ledger(source)?, size, relayer);
         Ok(Response::new(pb::ClaimReply { granted: granted.map(Into::into) }))

@@ -8,7 +8,6 @@ use tidewater_proof::{Height, Lane, LedgerId, MessageId, Sequence};
 use tidewater_store::Notice;
 use tidewater_wire::pb;
 
-use super::desk::Desk;
 use super::history::Subject;
 use super::{Answer, Parts, Visitor};
 
@@ -33,7 +32,7 @@ impl Parts {
             Notice { height: Height(place.height), id }
         });
         let (account, limit) = (AccountId(request.account), NOTICES.min(request.limit as usize));
-        let read = self.at(Desk::Enquiries, visitor, move |parts| {
+        let read = self.query(visitor, move |parts| {
             let mut found = parts.stored(|store| store.notices(account, after, limit))?.notices;
             found.retain(|notice| notice.height <= tip);
             Ok(pb::NoticesReply { height: tip.0, notices: parts.bodies(&found)? })

@@ -8,7 +8,6 @@ use tidewater_books::AccountId;
 use tidewater_proof::{Encode, Epoch, Era, LedgerId};
 use tidewater_wire::{HANDOVERS_PER_PAGE, pb};
 
-use super::desk::Desk;
 use super::{Answer, Parts, Visitor, inbound};
 
 /// A reply ends with the piece of evidence that takes it past this size.
@@ -35,9 +34,7 @@ impl Parts {
         visitor: &Visitor,
         request: pb::AccountRequest,
     ) -> Answer<pb::AccountReply> {
-        let asked = self.settled(Desk::Enquiries, visitor, move |books| {
-            books.account(AccountId(request.account))
-        });
+        let asked = self.settled(visitor, move |books| books.account(AccountId(request.account)));
         let (height, account) = asked.await?;
         let absent = pb::AccountReply { height: height.0, ..Default::default() };
         Ok(account.map_or(absent, |account| pb::AccountReply {
@@ -54,7 +51,7 @@ impl Parts {
         visitor: &Visitor,
         request: pb::BalancesRequest,
     ) -> Answer<pb::BalancesReply> {
-        let asked = self.settled(Desk::Enquiries, visitor, move |books| {
+        let asked = self.settled(visitor, move |books| {
             let numbers = (request.first..=u64::MAX).take(ACCOUNTS_A_PAGE);
             let accounts = numbers.map_while(|number| books.account(AccountId(number)));
             let (mut balances, mut next_nonces) = (Vec::new(), Vec::new());
@@ -73,7 +70,7 @@ impl Parts {
         visitor: &Visitor,
         request: pb::ContractRequest,
     ) -> Answer<pb::ContractReply> {
-        let asked = self.settled(Desk::Enquiries, visitor, move |books| {
+        let asked = self.settled(visitor, move |books| {
             books
                 .contract(AccountId(request.contract))
                 .map(|contract| contract.get(&request.key).cloned())
@@ -88,7 +85,7 @@ impl Parts {
         request: pb::TrustedCertificatesRequest,
     ) -> Answer<pb::TrustedCertificatesReply> {
         let source = self.other_ledger(request.source)?;
-        let asked = self.settled(Desk::Enquiries, visitor, move |books| {
+        let asked = self.settled(visitor, move |books| {
             let first = (request.page as usize).saturating_mul(HANDOVERS_PER_PAGE);
             let page = first..first.saturating_add(HANDOVERS_PER_PAGE);
             let client = &books.light_clients()[source.index()];
@@ -102,7 +99,7 @@ impl Parts {
         visitor: &Visitor,
         request: pb::ChainLinkRequest,
     ) -> Answer<pb::ChainLinkReply> {
-        let asked = self.settled(Desk::Enquiries, visitor, move |books| {
+        let asked = self.settled(visitor, move |books| {
             let source = LedgerId(request.source.try_into().ok()?);
             books.trust().chain_link(source, Era(request.era), Epoch(request.epoch))
         });
@@ -115,7 +112,7 @@ impl Parts {
         visitor: &Visitor,
         request: pb::EvidenceRequest,
     ) -> Answer<pb::EvidenceReply> {
-        let asked = self.settled(Desk::Enquiries, visitor, move |books| {
+        let asked = self.settled(visitor, move |books| {
             let pieces =
                 books.trust().evidence().iter().skip(request.skip as usize).map(Encode::to_bytes);
             let mut size = 0;

@@ -2,13 +2,12 @@
 //! any queue an honest caller waits behind a few requests for each other connection, at most.
 
 use std::collections::HashMap;
-use std::net::{IpAddr, Ipv4Addr};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use tidewater_proof::VerifyingKey;
 use tidewater_wire::tonic::{Request, Status};
-use tidewater_wire::{Caller, CpuShare, Tab};
+use tidewater_wire::{Caller, Quota};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::Answer;
@@ -25,24 +24,21 @@ pub struct Visitor {
     /// A connection's bundles are checked one at a time.
     pub bundles: Semaphore,
     pub questions: Semaphore,
-    pub origin: IpAddr,
-    /// Its key, if it is known.
+    /// Its key, if it is listed.
     pub identity: Option<VerifyingKey>,
-    pub cpu: CpuShare,
+    pub quota: Quota,
     streams: Arc<Semaphore>,
-    tab: Option<Tab>,
 }
 
 impl Visitor {
-    /// Does `work`, with the `bytes` that it holds on the connection's tab.
+    /// Does `work`, and counts the `bytes` that it holds against the connection's quota.
     pub async fn charged<T>(
         &self,
         bytes: usize,
         work: impl Future<Output = Answer<T>>,
     ) -> Answer<T> {
-        let Some(tab) = &self.tab else { return work.await };
         let thrown_out = || Err(Status::resource_exhausted("this connection holds too much"));
-        tab.charged(bytes, work).await.unwrap_or_else(thrown_out)
+        self.quota.holding(bytes, work).await.unwrap_or_else(thrown_out)
     }
 
     /// Records a standing that one submission led to. A connection that was caught stays caught.
@@ -80,10 +76,8 @@ impl Visitors {
             bundles: Semaphore::new(1),
             questions: Semaphore::new(QUESTIONS),
             streams: Arc::new(Semaphore::new(STREAMS)),
-            origin: Caller::of(request).map_or(Ipv4Addr::UNSPECIFIED.into(), Caller::origin),
-            identity: Caller::of(request).and_then(Caller::known_identity),
-            cpu: CpuShare::of(request),
-            tab: Tab::of(request).cloned(),
+            identity: Caller::of(request).and_then(Caller::listed_key),
+            quota: Quota::of(request),
         });
         visitors.insert(connection, Arc::downgrade(&visitor));
         visitor

@@ -154,10 +154,6 @@ impl Transactions {
         self.waiting.len()
     }
 
-    pub fn bytes(&self) -> usize {
-        self.shares.values().map(|share| share.bytes).sum()
-    }
-
     pub fn contains(&self, id: &Digest) -> bool {
         self.waiting.contains_key(id)
     }
@@ -429,7 +425,9 @@ mod tests {
                 _ = pool.insert(deploy(account, nonce, size), Origin::Client, None, 0)
             });
         }
-        assert!(pool.bytes() > SHARE.bytes * 9 / 20);
+        assert!(
+            pool.shares.values().map(|share| share.bytes).sum::<usize>() > SHARE.bytes * 9 / 20
+        );
         let honest = deploy(50, 0, 200);
         assert!(pool.insert(honest.clone(), Origin::Client, None, 0));
         assert_eq!(pool.select(|_| true).next(), Some(honest));

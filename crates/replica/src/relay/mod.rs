@@ -97,6 +97,13 @@ impl RelayPermits {
 }
 
 impl Replica {
+    /// A handle whose submissions share one permit, and never wait in a queue with a listed key's.
+    pub(crate) fn for_public(&self) -> Self {
+        let own = RelayPermits::default();
+        let [live, bulk, freezing] = [(); 3].map(|()| own.strangers.clone());
+        Self { relay_permits: RelayPermits { live, bulk, freezing, ..own }.into(), ..self.clone() }
+    }
+
     /// Takes a submission for a coming block. `standing` belongs to the connection that brought it.
     pub async fn relay(&self, submission: Submission, standing: &mut Standing) -> Relayed {
         if let Some(verdict) = known_verdict(&self.node, &submission) {

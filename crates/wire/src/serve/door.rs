@@ -1,10 +1,9 @@
 //! Who may stay connected. Newcomers are always let in: a room that is over its ration loses one of
-//! its own, so no room can crowd another out. That one is from the prefix that takes most of the room,
+//! its own, so no room can crowd another out. That one is from the address that takes most of the room,
 //! if any takes much. Otherwise addresses count for nothing, since an attacker may have one for each connection.
 //! Each room has its own lock, so no node waits while strangers are counted.
 
 use std::{
-    cmp::Reverse,
     collections::{BTreeMap, HashMap},
     net::IpAddr,
     sync::{
@@ -17,7 +16,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tidewater_proof::VerifyingKey;
 use tokio_util::sync::CancellationToken;
 
-use super::{CpuShare, Limits, Ration, prefix::Prefix};
+use super::{Limits, Ration, node_addresses::origin};
 
 /// An address takes much of a ration if it holds more than one part in so many.
 const FAIR_PARTS: usize = 64;
@@ -43,12 +42,11 @@ pub enum Flow {
 }
 
 struct Guest {
-    prefixes: [Prefix; 3],
+    origin: IpAddr,
     /// By [`Flow`].
     held: [usize; 3],
     /// The turn since which it has held more than its share without a break.
     heavy_since: Option<u64>,
-    cpu: CpuShare,
     revoked: CancellationToken,
 }
 
@@ -64,7 +62,7 @@ struct Register {
     ration: Ration,
     /// In the order in which they came.
     guests: BTreeMap<u64, Guest>,
-    connections: HashMap<Prefix, usize>,
+    connections: HashMap<IpAddr, usize>,
     bytes: usize,
     turn: u64,
 }
@@ -75,40 +73,33 @@ impl Register {
             Room::Handshakes | Room::NodeHandshakes => {
                 Ration { connections: limits.handshakes, bytes: 0 }
             }
-            Room::Strangers => limits.strangers,
-            Room::Known(_) => limits.known,
+            Room::Strangers => limits.public,
+            Room::Known(_) => limits.listed,
         };
         let (guests, connections) = Default::default();
         Self { room, ration, guests, connections, bytes: 0, turn: 0 }
     }
 
     fn insert(&mut self, number: u64, guest: Guest) {
-        guest.prefixes.iter().for_each(|it| *self.connections.entry(*it).or_default() += 1);
+        *self.connections.entry(guest.origin).or_default() += 1;
         self.guests.insert(number, guest);
         if self.guests.len() > self.ration.connections {
             self.revoke(self.choose_connection_to_close());
         }
     }
 
-    /// Half of the strangers keep their places: those with most credit, and then the oldest.
-    /// Of the others the oldest goes, so that each has time to do its business.
+    /// The older half of the public keep their places. Of the others the oldest goes, so that each has
+    /// time to do its business.
     fn choose_connection_to_close(&self) -> Option<u64> {
-        let mut crowd = self.candidates(&self.connections, self.ration.connections);
-        if self.room != Room::Strangers {
-            return crowd.next().map(|(number, _)| *number);
-        }
-        let mut ranks = Vec::from_iter(crowd.map(|(n, it)| (Reverse(it.cpu.credit()), *n)));
-        let kept = ranks.len() / 2;
-        ranks.select_nth_unstable(kept);
-        ranks[kept..].iter().map(|(_, number)| *number).min()
+        let crowd = Vec::from_iter(self.candidates(&self.connections, self.ration.connections));
+        let kept = if self.room == Room::Strangers { crowd.len() / 2 } else { 0 };
+        crowd.get(kept).map(|(number, _)| **number)
     }
 
     fn remove(&mut self, number: u64) -> Option<Guest> {
         let guest = self.guests.remove(&number)?;
-        for prefix in guest.prefixes {
-            if let Some(count @ 2..) = self.connections.remove(&prefix) {
-                self.connections.insert(prefix, count - 1);
-            }
+        if let Some(count @ 2..) = self.connections.remove(&guest.origin) {
+            self.connections.insert(guest.origin, count - 1);
         }
         self.bytes -= guest.bytes();
         Some(guest)
@@ -131,9 +122,9 @@ impl Register {
 
         // An honest caller's bytes move on, so whoever has been heavy for longest is a hoarder.
         while self.bytes > self.ration.bytes {
-            let mut held = HashMap::<Prefix, usize>::new();
+            let mut held = HashMap::<IpAddr, usize>::new();
             for guest in self.guests.values() {
-                guest.prefixes.iter().for_each(|it| *held.entry(*it).or_default() += guest.bytes());
+                *held.entry(guest.origin).or_default() += guest.bytes();
             }
             let crowd = self.candidates(&held, self.ration.bytes);
             let hoarder = crowd.min_by_key(|(_, it)| it.heavy_since.unwrap_or(u64::MAX));
@@ -141,15 +132,15 @@ impl Register {
         }
     }
 
-    /// The guests of the prefix that holds most for its weight, if that is much of the `ration`, or else all.
+    /// The guests of the address that holds most, if that is much of the `ration`, or else all.
     fn candidates(
         &self,
-        held: &HashMap<Prefix, usize>,
+        held: &HashMap<IpAddr, usize>,
         ration: usize,
     ) -> impl Iterator<Item = (&u64, &Guest)> {
-        let parts = held.iter().map(|(prefix, held)| (held / prefix.weight as usize, *prefix));
+        let parts = held.iter().map(|(origin, held)| (*held, *origin));
         let heaviest = parts.filter(|(part, _)| *part > ration / FAIR_PARTS).max();
-        let is_in = move |guest: &Guest| heaviest.is_none_or(|it| guest.prefixes.contains(&it.1));
+        let is_in = move |guest: &Guest| heaviest.is_none_or(|it| guest.origin == it.1);
         self.guests.iter().filter(move |(_, guest)| is_in(guest))
     }
 }
@@ -175,10 +166,10 @@ impl Door {
 
     /// Lets a connection in, to make its handshake in `room`.
     pub fn admit(&self, address: IpAddr, room: Room) -> Arc<Pass> {
-        let (prefixes, revoked) = (Prefix::all_of(address), CancellationToken::new());
+        let (origin, revoked) = (origin(address), CancellationToken::new());
         let (number, first) = (self.0.admitted.fetch_add(1, Relaxed), self.register(room));
-        let (held, heavy_since, cpu) = Default::default();
-        let guest = Guest { prefixes, held, heavy_since, cpu, revoked: revoked.clone() };
+        let (held, heavy_since) = Default::default();
+        let guest = Guest { origin, held, heavy_since, revoked: revoked.clone() };
         first.lock().insert(number, guest);
         Arc::new(Pass { door: self.clone(), first, second: OnceLock::new(), number, revoked })
     }
@@ -208,10 +199,10 @@ impl Pass {
     }
 
     /// Moves on from the handshake, before which no bytes are charged.
-    pub fn enter(&self, room: Room, cpu: CpuShare) {
+    pub fn enter(&self, room: Room) {
         let Some(guest) = self.first.lock().remove(self.number) else { return };
         let register = self.second.get_or_init(|| self.door.register(room));
-        register.lock().insert(self.number, Guest { cpu, ..guest });
+        register.lock().insert(self.number, guest);
     }
 
     pub fn charge(&self, flow: Flow, bytes: usize) {
@@ -235,14 +226,12 @@ impl Drop for Pass {
 
 #[cfg(test)]
 mod tests {
-    use std::{net::Ipv4Addr, time::Duration};
+    use std::net::Ipv4Addr;
 
-    use super::super::cpu::{Owner, Scheduler};
     use super::*;
 
     const HONEST: IpAddr = IpAddr::V4(Ipv4Addr::new(200, 0, 0, 1));
 
-    /// No two have a prefix in common.
     fn addresses(count: usize) -> impl Iterator<Item = IpAddr> {
         (0..count as u32).map(|number| Ipv4Addr::from_bits(number << 16).into())
     }
@@ -258,28 +247,28 @@ mod tests {
     }
 
     #[test]
-    fn handshakes_from_ever_new_addresses_of_one_network_close_only_each_other() {
+    fn handshakes_from_ever_new_addresses_of_one_subscriber_close_only_each_other() {
         let door = Door::new(Limits::default());
         let honest = door.admit(HONEST, Room::Handshakes);
-        let flood = (0..5000).map(|it| [0x2001, 0xdb8, it, 0, 0, 0, 0, 1u16].into());
+        let flood = (0..5000).map(|it| [0x2001, 0xdb8, 0, 0, it, 0, 0, 1u16].into());
         let _flood = Vec::from_iter(flood.map(|it| door.admit(it, Room::Handshakes)));
         assert!(!honest.is_revoked());
     }
 
     #[test]
-    fn a_payer_keeps_its_connections_while_strangers_from_many_addresses_come_and_go() {
-        let (door, scheduler) = (Door::new(Limits::default()), Scheduler::new(1.0));
-        let enter = |address, credit| {
-            let (pass, cpu) =
-                (door.admit(address, Room::Handshakes), scheduler.join(Owner::Address(address)));
-            cpu.reward(credit);
-            pass.enter(Room::Strangers, cpu);
+    fn listed_keys_and_earlier_callers_keep_their_connections_while_the_public_comes_and_goes() {
+        let door = Door::new(Limits::default());
+        let enter = |address, room| {
+            let pass = door.admit(address, Room::Handshakes);
+            pass.enter(room);
             pass
         };
-        let mut crowd = addresses(3000).map(|it| enter(it, Duration::ZERO));
+        let earlier = enter(HONEST, Room::Strangers);
+        let mut crowd = addresses(3000).map(|it| enter(it, Room::Strangers));
         let _before = Vec::from_iter(crowd.by_ref().take(1500));
-        let payer = [Duration::from_millis(1), Duration::ZERO].map(|credit| enter(HONEST, credit));
+        let key = tidewater_proof::SigningKey::from_seed([1; 32]).verifying_key();
+        let listed = [(); 2].map(|()| enter(HONEST, Room::Known(key)));
         let _after = Vec::from_iter(crowd);
-        assert!(payer.iter().all(|pass| !pass.is_revoked()));
+        assert!(listed.iter().chain([&earlier]).all(|pass| !pass.is_revoked()));
     }
 }

@@ -1,16 +1,19 @@
-//! Serves gRPC over pinned TLS to anybody, within bounds that no caller can raise.
-//! Connections and the bytes that they hold in transit are rationed here, for each known identity
-//! apart and for all strangers together. So is processor time, which a service extends to its own tasks
-//! and threads through [`CpuShare`].
+//! Serves gRPC over pinned TLS, to two kinds of caller that share no thread, connection limit or memory.
+//!
+//! Nodes and listed clients are known by their keys, and each key has a share of its own. The public
+//! has one thread with a fixed part of a core, and each address a share of that. Nothing is promised
+//! to the public against a caller with many addresses.
 
 mod cpu;
 mod door;
 mod meter;
 mod node_addresses;
-mod prefix;
-mod tab;
+mod public;
+mod quota;
 
 use std::{
+    collections::HashMap,
+    convert::Infallible,
     io,
     net::{IpAddr, SocketAddr},
     os::fd::AsFd,
@@ -21,11 +24,13 @@ use std::{
 
 use hyper::{body::Incoming, rt::Executor, server::conn::http2::Builder, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
+use parking_lot::Mutex;
 use tidewater_proof::{SigningKey, VerifyingKey};
 use tokio::{
     io::Interest,
     net::{TcpListener, TcpSocket, TcpStream},
     runtime::Handle,
+    sync::Semaphore,
     task::JoinSet,
     time::timeout,
 };
@@ -33,13 +38,15 @@ use tokio_rustls::{TlsAcceptor, server::TlsStream};
 use tonic::service::Routes;
 use tower_service::Service;
 
-pub use self::{cpu::CpuShare, tab::Tab};
 use self::{
-    cpu::{Owner, Scheduler},
+    cpu::{CpuPool, CpuShare},
     door::{Door, Pass, Room},
     meter::{MeteredBody, MeteredSocket},
-    node_addresses::NodeAddresses,
+    node_addresses::{NodeAddresses, origin},
+    public::PublicThread,
+    quota::Workers,
 };
+pub use self::{public::PublicAccess, quota::Quota};
 use crate::{
     Contact, Turns,
     channel::{FRAME, WINDOW},
@@ -57,7 +64,7 @@ const PING: Duration = Duration::from_secs(10);
 pub struct Ration {
     /// Open connections.
     pub connections: usize,
-    /// Bytes of requests that are incomplete, unread or on a [`Tab`], and of replies that are unsent.
+    /// Bytes of requests that are incomplete, unread or held by a service, and of replies that are unsent.
     pub bytes: usize,
 }
 
@@ -66,32 +73,41 @@ pub struct Ration {
 pub struct Limits {
     /// Connections that have not yet finished their handshake: from nodes' addresses, and again from all others.
     pub handshakes: usize,
-    /// For all strangers together.
-    pub strangers: Ration,
-    /// For each known identity.
-    pub known: Ration,
+    /// For the whole public together.
+    pub public: Ration,
+    /// For each listed key.
+    pub listed: Ration,
     /// Calls at once on one connection.
     pub streams: u32,
-    /// The share of one core for handshakes from addresses that are no node's.
-    pub handshake_cpu: f64,
-    /// The same for the public's work that has earned no credit, and again for handshakes from nodes' addresses.
-    pub public_cpu: f64,
-    /// The same for all known identities together.
-    pub known_cpu: f64,
+    /// The part of a core that the public's thread may use, handshakes included.
+    pub public_cores: f64,
+    /// The part of a core for nodes' connections together, and again for handshakes from their addresses.
+    pub node_cores: f64,
+    /// The cores for listed keys' long steps together, and the threads that one key may occupy.
+    pub worker_cores: u8,
 }
 
 impl Default for Limits {
     fn default() -> Self {
         Self {
             handshakes: 512,
-            strangers: Ration { connections: 1024, bytes: 256 << 20 },
-            known: Ration { connections: 32, bytes: 192 << 20 },
+            public: Ration { connections: 1024, bytes: 256 << 20 },
+            listed: Ration { connections: 256, bytes: 192 << 20 },
             streams: 128,
-            handshake_cpu: 0.1,
-            public_cpu: 0.2,
-            known_cpu: 0.8,
+            public_cores: 0.3,
+            node_cores: 0.8,
+            worker_cores: 8,
         }
     }
+}
+
+/// Why a key is listed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Listing {
+    /// It is a replica's, a validator's or a relayer's.
+    Node,
+    /// It is a client's, such as a gateway's or a bank's.
+    Client,
 }
 
 /// Who is at the other end of a request's connection.
@@ -99,28 +115,21 @@ impl Default for Limits {
 pub struct Caller {
     /// The key that the caller proved to hold. Anybody can make one.
     pub identity: Option<VerifyingKey>,
-    /// Whether the server knows that key, as a replica's, a validator's or a listed relayer's.
-    pub is_known: bool,
-    /// Where it calls from.
-    pub address: SocketAddr,
+    /// Whether the server lists that key. Otherwise the caller is one of the public.
+    pub is_listed: bool,
     /// Different for each connection to this server.
     pub connection: u64,
 }
 
 impl Caller {
-    /// Its key, if the server knows it.
-    pub fn known_identity(&self) -> Option<VerifyingKey> {
-        self.identity.filter(|_| self.is_known)
+    /// Its key, if the server lists it.
+    pub fn listed_key(&self) -> Option<VerifyingKey> {
+        self.identity.filter(|_| self.is_listed)
     }
 
     /// Present on every request that came through [`serve`].
     pub fn of<T>(request: &tonic::Request<T>) -> Option<&Self> {
         request.extensions().get()
-    }
-
-    /// The part of its address that it cannot change for free.
-    pub fn origin(&self) -> IpAddr {
-        prefix::origin(self.address.ip())
     }
 }
 
@@ -138,14 +147,14 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     })
 }
 
-/// The runtimes on which a server's connections are served once their handshake is done.
+/// The runtimes on which listed keys' connections are served once their handshake is done.
 /// No class of caller can delay another that has a runtime of its own.
 #[derive(Clone)]
 pub struct Runtimes {
-    /// For callers with no known identity.
-    pub public: Handle,
-    /// For validators, relayers and other known identities.
-    pub known: Handle,
+    /// For listed clients.
+    pub clients: Handle,
+    /// For validators, listed relayers and other ledgers' replicas.
+    pub nodes: Handle,
     /// For a replica's peers.
     pub peers: Handle,
     /// Those peers, each with the throttle that [`Mesh::turns`](crate::Mesh::turns) gives.
@@ -153,148 +162,213 @@ pub struct Runtimes {
 }
 
 impl Runtimes {
-    /// The current runtime for everybody.
+    /// The current runtime for every listed key.
     pub fn current() -> Self {
-        let [public, known, peers] = [(); 3].map(|()| Handle::current());
-        Self { public, known, peers, peer_throttles: Vec::new() }
+        let [clients, nodes, peers] = [(); 3].map(|()| Handle::current());
+        Self { clients, nodes, peers, peer_throttles: Vec::new() }
     }
 }
 
-/// Serves `routes` as the holder of `key`. Never returns; dropping it closes every connection.
-/// `known` tells which identities get a ration of their own.
+/// Whom a server serves, and within which bounds.
+pub struct Access<F> {
+    /// Tells whether a key is listed.
+    pub listing: F,
+    /// Handshakes from these nodes' addresses do not wait for the public's. Nor do those from an
+    /// address at which a listed key has called before.
+    pub nodes: Vec<Contact>,
+    /// Where everybody else is served.
+    pub public: PublicAccess,
+    /// The bounds.
+    pub limits: Limits,
+}
+
+/// Serves `routes` as the holder of `key`, to everybody as the public. Dropping it closes every connection.
 pub async fn serve(
     listener: TcpListener,
     key: &SigningKey,
     routes: Routes,
-    limits: Limits,
-    known: impl Fn(&VerifyingKey) -> bool + Send + Sync + 'static,
-) {
-    serve_on(listener, key, routes, limits, known, Vec::new(), Runtimes::current()).await;
+) -> io::Result<Infallible> {
+    let (nodes, public, limits) = Default::default();
+    let access = Access { listing: |_: &_| None, nodes, public, limits };
+    serve_on(listener, key, routes, access, Runtimes::current()).await
 }
 
-/// The same, but only the handshakes are made on the current runtime.
-/// Handshakes from the addresses of `nodes` wait for no stranger's, nor do those of a known identity that calls again.
+/// The same, with listed keys. The current runtime accepts connections, and makes nodes' handshakes.
+/// It returns only if it cannot start.
 pub async fn serve_on(
     listener: TcpListener,
     key: &SigningKey,
     routes: Routes,
-    limits: Limits,
-    known: impl Fn(&VerifyingKey) -> bool + Send + Sync + 'static,
-    nodes: Vec<Contact>,
+    access: Access<impl Fn(&VerifyingKey) -> Option<Listing> + Send + Sync + 'static>,
     runtimes: Runtimes,
-) {
+) -> io::Result<Infallible> {
     if let Err(error) = rlimit::increase_nofile_limit(1 << 16) {
-        tracing::warn!(%error, "strangers may be able to use up this process's file descriptors");
+        tracing::warn!(%error, "the public may be able to use up this process's file descriptors");
     }
-    let tls = Arc::new(tls::server(key)).into();
+    let Access { listing, nodes, public, limits } = access;
+    let public_listener = match public {
+        PublicAccess::At(address) => Some(listen(address)?),
+        PublicAccess::Shared | PublicAccess::Closed => None,
+    };
+    let public_thread = PublicThread::start()?;
     let server = Arc::new(Server {
-        tls,
+        tls: Arc::new(tls::server(key)).into(),
         routes: routes.prepare(),
         limits,
-        known: Box::new(known),
+        listing: Box::new(listing),
+        door: Door::new(limits),
         runtimes,
+        public_runtime: public_thread.runtime.clone(),
+        public_handshakes: Semaphore::new(limits.handshakes).into(),
         node_addresses: NodeAddresses::default(),
-        node_handshake_cpu: Scheduler::new(limits.public_cpu),
-        handshake_cpu: Scheduler::new(limits.handshake_cpu),
-        public_cpu: Scheduler::new(limits.public_cpu),
-        known_cpu: Scheduler::new(limits.known_cpu),
+        public_cpu: CpuPool::with_own_thread(limits.public_cores),
+        node_handshake_cpu: CpuPool::new(limits.node_cores),
+        node_cpu: CpuPool::new(limits.node_cores),
+        client_cpu: CpuPool::new(1.0),
+        worker_cpu: CpuPool::new(limits.worker_cores.into()),
+        workers: Mutex::default(),
     });
-    let door = Door::new(limits);
-    let mut connections = JoinSet::new();
+    let mut tasks = JoinSet::new();
     for contact in nodes {
         let server = server.clone();
-        connections.spawn(async move { server.node_addresses.look_up(contact).await });
+        tasks.spawn(async move { server.node_addresses.look_up(contact).await });
     }
-    loop {
-        let (socket, address) = match listener.accept().await {
-            Ok(accepted) => accepted,
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection");
-                tokio::time::sleep(Duration::from_millis(50)).await;
-                continue;
-            }
-        };
-        while connections.try_join_next().is_some() {}
-        let (room, scheduler) = match server.node_addresses.contains(address.ip()) {
-            true => (Room::NodeHandshakes, server.node_handshake_cpu.clone()),
-            false => (Room::Handshakes, server.handshake_cpu.clone()),
-        };
-        let (server, pass) = (server.clone(), door.admit(address.ip(), room));
-        connections.spawn(async move {
-            tokio::select! {
-                biased;
-                () = pass.revoked() => tracing::debug!(%address, "closed a connection to make room"),
-                result = server.converse(socket, address, &pass, scheduler) => if let Err(error) = result {
-                    tracing::trace!(%address, %error, "a connection failed");
-                },
-            }
-        });
+    if let Some(listener) = public_listener {
+        let accepting = server.clone().accept(listener, true);
+        tasks.spawn(async move { match accepting.await {} });
     }
+    Ok(server.accept(listener, public == PublicAccess::Shared).await)
 }
+
+type ListingOf = dyn Fn(&VerifyingKey) -> Option<Listing> + Send + Sync;
 
 struct Server {
     tls: TlsAcceptor,
     routes: Routes,
     limits: Limits,
-    known: Box<dyn Fn(&VerifyingKey) -> bool + Send + Sync>,
+    listing: Box<ListingOf>,
+    door: Door,
     runtimes: Runtimes,
+    public_runtime: Handle,
+    /// Bounds the sockets that the public's thread holds, closed ones that it has yet to drop included.
+    public_handshakes: Arc<Semaphore>,
     node_addresses: NodeAddresses,
-    node_handshake_cpu: Scheduler,
-    handshake_cpu: Scheduler,
-    public_cpu: Scheduler,
-    known_cpu: Scheduler,
+    public_cpu: CpuPool<IpAddr>,
+    node_handshake_cpu: CpuPool<IpAddr>,
+    node_cpu: CpuPool<VerifyingKey>,
+    client_cpu: CpuPool<VerifyingKey>,
+    worker_cpu: CpuPool<VerifyingKey>,
+    workers: Mutex<HashMap<VerifyingKey, Workers>>,
 }
 
 impl Server {
-    async fn converse(
-        self: Arc<Self>,
-        socket: TcpStream,
-        address: SocketAddr,
-        pass: &Arc<Pass>,
-        handshake_cpu: Scheduler,
-    ) -> io::Result<()> {
-        socket.set_nodelay(true)?;
-        // After a pause the backlog is full of callers who gave up. They are owed no handshake.
-        if timeout(HANDSHAKE, socket.ready(Interest::READABLE)).await??.is_read_closed() {
-            return Ok(());
-        }
-        let address_owner = Owner::Address(address.ip());
-        let handshake = handshake_cpu.join(address_owner).run(self.tls.accept(socket));
-        let stream = timeout(HANDSHAKE, handshake).await??;
-        let certificates = stream.get_ref().1.peer_certificates();
-        let identity = certificates.and_then(<[_]>::first).and_then(tls::identity);
-        let known = identity.filter(&self.known);
-        let (room, cpu, runtime) = match known {
-            Some(key) => {
-                self.node_addresses.record(key, address.ip());
-                (Room::Known(key), self.known_cpu.join(Owner::Identity(key)), &self.runtimes.known)
-            }
-            None => (Room::Strangers, self.public_cpu.join(address_owner), &self.runtimes.public),
-        };
-        pass.enter(room, cpu.clone());
-
-        let caller =
-            Caller { identity, is_known: known.is_some(), address, connection: pass.number() };
-        let (server, pass, mut task) = (self.clone(), pass.clone(), JoinSet::new());
-        let peer = self.runtimes.peer_throttles.iter().find(|(peer, _)| Some(*peer) == identity);
-        if let Some((_, throttle)) = peer {
-            let answering =
-                server.answer(stream, caller, pass, throttle.clone(), CpuShare::default());
-            task.spawn_on(throttle.clone().take(answering), &self.runtimes.peers);
-        } else {
-            let answering = server.answer(stream, caller, pass, cpu.clone(), cpu.clone());
-            task.spawn_on(cpu.run(answering), runtime);
-        }
-        tokio::select! {
-            Some(ended) = task.join_next() => ended?,
-            () = self.becomes_known(identity.filter(|_| known.is_none())) => Ok(()),
+    async fn accept(self: Arc<Self>, listener: TcpListener, admits_public: bool) -> Infallible {
+        let mut connections = JoinSet::new();
+        loop {
+            let (socket, origin) = match listener.accept().await {
+                Ok((socket, address)) => (socket, origin(address.ip())),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    tokio::time::sleep(Duration::from_millis(50)).await;
+                    continue;
+                }
+            };
+            while connections.try_join_next().is_some() {}
+            let is_nodes = self.node_addresses.contains(origin);
+            let room = if is_nodes { Room::NodeHandshakes } else { Room::Handshakes };
+            let (server, pass) = (self.clone(), self.door.admit(origin, room));
+            connections.spawn(async move {
+                let served = async {
+                    let stream = timeout(HANDSHAKE, server.handshake(socket, origin, is_nodes)).await??;
+                    server.serve_connection(stream, origin, &pass, admits_public).await
+                };
+                tokio::select! {
+                    biased;
+                    () = pass.revoked() => tracing::debug!(%origin, "closed a connection to make room"),
+                    ended = served => tracing::trace!(%origin, ?ended, "a connection ended"),
+                }
+            });
         }
     }
 
+    /// The caller's key is unknown until this ends, so its address decides which thread does the work.
+    async fn handshake(
+        &self,
+        socket: TcpStream,
+        origin: IpAddr,
+        is_nodes: bool,
+    ) -> io::Result<TlsStream<TcpStream>> {
+        socket.set_nodelay(true)?;
+        // After a pause the backlog is full of callers who gave up. They are owed no handshake.
+        if socket.ready(Interest::READABLE).await?.is_read_closed() {
+            return Err(io::ErrorKind::ConnectionAborted.into());
+        }
+        let handshake = self.tls.accept(socket);
+        if is_nodes {
+            return self.node_handshake_cpu.share_of(origin).run(handshake).await;
+        }
+        let permit = self.public_handshakes.clone().acquire_owned().await;
+        let handshake = self.public_cpu.share_of(origin).run(handshake);
+        run_on(&self.public_runtime, async move { (handshake.await, permit).0 }).await
+    }
+
+    async fn serve_connection(
+        self: &Arc<Self>,
+        stream: TlsStream<TcpStream>,
+        origin: IpAddr,
+        pass: &Arc<Pass>,
+        admits_public: bool,
+    ) -> io::Result<()> {
+        let certificates = stream.get_ref().1.peer_certificates();
+        let identity = certificates.and_then(<[_]>::first).and_then(tls::identity);
+        let listed = identity.and_then(|key| Some((key, (self.listing)(&key)?)));
+        let (room, cpu, runtime) = match listed {
+            Some((key, Listing::Node)) => {
+                (Room::Known(key), self.node_cpu.share_of(key), &self.runtimes.nodes)
+            }
+            Some((key, Listing::Client)) => {
+                (Room::Known(key), self.client_cpu.share_of(key), &self.runtimes.clients)
+            }
+            None if admits_public => {
+                (Room::Strangers, self.public_cpu.share_of(origin), &self.public_runtime)
+            }
+            None => return Err(io::ErrorKind::PermissionDenied.into()),
+        };
+        pass.enter(room);
+        listed.inspect(|(key, _)| self.node_addresses.record(*key, origin));
+
+        let caller = Caller { identity, is_listed: listed.is_some(), connection: pass.number() };
+        let workers = listed.map(|(key, _)| self.workers_of(key));
+        let quota = Quota { connection: Some(pass.clone()), cpu: cpu.clone(), workers };
+        let (server, pass) = (self.clone(), pass.clone());
+        let peer = self.runtimes.peer_throttles.iter().find(|(peer, _)| Some(*peer) == identity);
+        let answered = async {
+            if let Some((_, throttle)) = peer {
+                let answering = server.answer(stream, caller, pass, throttle.clone(), quota);
+                run_on(&self.runtimes.peers, throttle.clone().take(answering)).await
+            } else {
+                let answering = server.answer(stream, caller, pass, cpu.clone(), quota);
+                run_on(runtime, cpu.run(answering)).await
+            }
+        };
+        tokio::select! {
+            ended = answered => ended,
+            () = self.becomes_listed(identity.filter(|_| listed.is_none())) => Ok(()),
+        }
+    }
+
+    fn workers_of(&self, key: VerifyingKey) -> Workers {
+        let new = || Workers {
+            threads: Semaphore::new(self.limits.worker_cores.into()).into(),
+            cpu: self.worker_cpu.share_of(key),
+        };
+        self.workers.lock().entry(key).or_insert_with(new).clone()
+    }
+
     /// A validator may connect before it joins the committee. It is then made to connect again.
-    async fn becomes_known(&self, identity: Option<VerifyingKey>) {
+    async fn becomes_listed(&self, identity: Option<VerifyingKey>) {
         let Some(identity) = identity else { return std::future::pending().await };
-        while !(self.known)(&identity) {
+        while (self.listing)(&identity).is_none() {
             tokio::time::sleep(PING).await;
         }
     }
@@ -305,7 +379,7 @@ impl Server {
         caller: Caller,
         pass: Arc<Pass>,
         executor: E,
-        cpu: CpuShare,
+        quota: Quota,
     ) -> io::Result<()>
     where
         E: Executor<Pin<Box<dyn Future<Output = ()> + Send>>> + Clone + Send + 'static,
@@ -314,9 +388,8 @@ impl Server {
         let socket = stream.get_mut().0;
         *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
         let service = service_fn(|mut request: http::Request<Incoming>| {
-            request.extensions_mut().insert(cpu.clone());
+            request.extensions_mut().insert(quota.clone());
             request.extensions_mut().insert(caller);
-            request.extensions_mut().insert(Tab(pass.clone()));
             let request = request.map(|body| MeteredBody::request(body, pass.clone()));
             let (response, pass) = (self.routes.clone().call(request), pass.clone());
             async move { response.await.map(|r| r.map(|body| MeteredBody::reply(body, pass))) }
@@ -334,6 +407,16 @@ impl Server {
             .await
             .map_err(io::Error::other)
     }
+}
+
+/// Runs `work` on `runtime`. Dropping this abandons it.
+async fn run_on<T: Send + 'static>(
+    runtime: &Handle,
+    work: impl Future<Output = io::Result<T>> + Send + 'static,
+) -> io::Result<T> {
+    let mut task = JoinSet::new();
+    task.spawn_on(work, runtime);
+    task.join_next().await.ok_or(io::ErrorKind::Interrupted)??
 }
 
 /// Gives hyper's tasks, whose type has no name, to an executor of boxed tasks.

@@ -9,7 +9,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewater_proof::SigningKey;
 use tidewater_wire::{
-    Class, Contact, Dialer, Limits, Mesh, Runtimes, listen, serve_on, tonic::service::Routes,
+    Access, Class, Contact, Dialer, Limits, Listing, Mesh, Runtimes, listen, serve_on,
+    tonic::service::Routes,
 };
 use tokio::{sync::mpsc, task::JoinHandle, time::timeout};
 
@@ -42,8 +43,11 @@ impl Receiver {
         let (_, inbox, service) = Mesh::start(&Dialer::new(&key(0)), peers.clone(), 0);
         let (routes, nodes) = (Routes::new(service), if known { peers.clone() } else { vec![] });
         let server = tokio::spawn(async move {
-            serve_on(listener, &key(0), routes, limits, move |_| known, nodes, Runtimes::current())
-                .await;
+            let listing = move |_: &_| known.then_some(Listing::Node);
+            let access = Access { listing, nodes, public: Default::default(), limits };
+            serve_on(listener, &key(0), routes, access, Runtimes::current())
+                .await
+                .expect("a thread");
         });
         Self { peers, inbox, server }
     }

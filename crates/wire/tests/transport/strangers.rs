@@ -14,12 +14,12 @@ use tower_service::Service;
 use crate::{EVENTUALLY, Receiver, key};
 
 const TIGHT: Limits = Limits {
-    handshake_cpu: 0.4,
-    public_cpu: 0.4,
-    known_cpu: 0.8,
+    public_cores: 0.4,
+    node_cores: 0.8,
+    worker_cores: 1,
     handshakes: 8,
-    strangers: Ration { connections: 8, bytes: 1 << 20 },
-    known: Ration { connections: 4, bytes: 1 << 20 },
+    public: Ration { connections: 8, bytes: 1 << 20 },
+    listed: Ration { connections: 4, bytes: 1 << 20 },
     streams: 4,
 };
 
@@ -68,7 +68,7 @@ async fn handshakes_that_never_end_keep_nobody_out() {
 /// The strangers' share is so small that their first handshake uses it up for hours.
 #[tokio::test]
 async fn a_node_connects_while_strangers_have_used_up_the_time_for_handshakes() {
-    let mut receiver = Receiver::start(Limits { handshake_cpu: 1e-9, ..TIGHT }, true);
+    let mut receiver = Receiver::start(Limits { public_cores: 1e-9, ..TIGHT }, true);
     let mut strangers = JoinSet::new();
     for network in 1..=20 {
         let dialer = Dialer::anonymous().from_address([127, network, 0, 1].into());
@@ -82,8 +82,8 @@ async fn a_node_connects_while_strangers_have_used_up_the_time_for_handshakes() 
 
 #[tokio::test]
 async fn idle_connections_from_many_addresses_do_not_keep_a_newcomer_out() {
-    let strangers = Ration { connections: 64, ..TIGHT.strangers };
-    let mut receiver = Receiver::start(Limits { strangers, ..TIGHT }, false);
+    let public = Ration { connections: 64, ..TIGHT.public };
+    let mut receiver = Receiver::start(Limits { public, ..TIGHT }, false);
     let mut idlers = Vec::new();
     for host in 1..=64 {
         let dialer = Dialer::anonymous().from_address([127, host, 0, 1].into());
@@ -102,7 +102,7 @@ async fn a_full_house_of_strangers_makes_room_for_a_newcomer() {
     for _ in 0..40 {
         squatters.spawn(squat(&receiver, part_of_a_frame(500_000, 0)).await);
     }
-    thrown_out(&mut squatters, 40 - TIGHT.strangers.connections).await;
+    thrown_out(&mut squatters, 40 - TIGHT.public.connections).await;
     let mesh = receiver.sender(&Dialer::new(&key(1)));
     receiver.hears(&mesh, "let in").await;
 }

@@ -17,7 +17,7 @@ use tidewater_committee::{
     CommitteeChain, ProposalFile, ProposalInbox, ask_for_change, largest_proposal,
 };
 use tidewater_proof::{ApprovedProposal, Genesis};
-use tidewater_wire::{Dialer, keyfile};
+use tidewater_wire::keyfile;
 use tokio::time::{Instant, sleep};
 
 use crate::change::{Change, Wish};
@@ -72,7 +72,7 @@ enum Task {
 
 pub fn run(Args { task, place }: Args, out: Output) -> Result<ExitCode> {
     with_client(&place, async |site, client| {
-        let ledgers = &Ledgers::of(site.network());
+        let ledgers = &Ledgers::of(site);
         let genesis = &ledgers.genesis;
         let chain = async {
             ledgers.rosters().await;
@@ -207,7 +207,8 @@ async fn enact(
     let (ended, epoch) = (proposal.epoch, proposal.epoch.next());
     if chain.epoch() == ended {
         hand_to_validators(&proposal.approved(genesis, chain.sitting())?, keys, genesis)?;
-        let (dialer, deadline) = (Dialer::anonymous(), Instant::now() + patience.timeout);
+        let (dialer, deadline) =
+            (place.site()?.dialer().clone(), Instant::now() + patience.timeout);
         while !ask_for_change(genesis, &dialer, &mut chain, ANSWER_TIMEOUT).await {
             ensure!(
                 Instant::now() < deadline,

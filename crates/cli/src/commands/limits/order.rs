@@ -80,7 +80,7 @@ async fn sign(
             "It has {signed} of the {needed} signatures that it needs. Another governor runs:\n  {next}"
         );
     } else {
-        Ledgers::of(network)
+        Ledgers::of(&place.site()?)
             .insist(ledger, Submission::LimitOrder(order), signing.patience)
             .await?;
         text += &format!("Ledger {ledger} has executed it.");

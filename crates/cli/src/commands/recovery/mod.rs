@@ -17,9 +17,10 @@ use std::process::ExitCode;
 use anyhow::{Result, ensure};
 use serde_json::json;
 use tidewater_client::Client;
+use tidewater_deploy::Site;
 use tidewater_explorer::Observer;
 use tidewater_proof::{Genesis, LedgerId};
-use tidewater_wire::{Network, ValidatorInfo};
+use tidewater_wire::ValidatorInfo;
 
 use self::plan::{Governor, Plan};
 use self::report::Report;
@@ -84,7 +85,7 @@ impl Signing {
 
 pub fn run(Args { task, place }: Args, out: Output) -> Result<ExitCode> {
     with_client(&place, async |site, client| {
-        let ledgers = &Ledgers::of(site.network());
+        let ledgers = &Ledgers::of(site);
         match task {
             Task::Examine { ledger } => {
                 check_ledger(site.network(), LedgerId(ledger))?;
@@ -126,7 +127,7 @@ async fn propose(
     let next = wish.applied_to(&sitting)?;
     let (committee, _) = ValidatorInfo::split(&next)?;
     committee.check_size(ledgers.genesis.min_committee)?;
-    check_innocence(&next, place.site()?.network()).await?;
+    check_innocence(&next, &place.site()?).await?;
     // One epoch has one committee, so another committee takes the next epoch.
     let epoch = if committee == *chain.sitting() { chain.epoch() } else { chain.epoch().next() };
     Plan::new(ledgers.genesis.network, epoch, &next).save(file)?;
@@ -142,8 +143,8 @@ async fn propose(
     out.result(&json!({ "file": file, "epoch": epoch, "change": change }), text)
 }
 
-async fn check_innocence(members: &[ValidatorInfo], network: &Network) -> Result<()> {
-    let record = Observer::new(network).evidence().await?;
+async fn check_innocence(members: &[ValidatorInfo], site: &Site) -> Result<()> {
+    let record = Observer::new(site.network(), site.dialer()).evidence().await?;
     let culprits = || record.charges.iter().flat_map(|charge| &charge.validators);
     let guilty =
         members.iter().filter(|it| culprits().any(|named| named.key == it.member.key.to_string()));

@@ -33,7 +33,8 @@ pub async fn run(
             (roster.era(), client.scheduled_recovery(source).await?, None, format!("{change}\n"))
         }
         Err(error) => {
-            let lost = Observer::new(place.site()?.network()).lost_header(source).await;
+            let lost =
+                Observer::new(place.site()?.network(), &ledgers.dialer).lost_header(source).await;
             let lost = lost.ok_or(error)?.proof().clone();
             let text = format!(
                 "Ledger {source} has lost its blocks up to height {}. This gives them up for good.\n",

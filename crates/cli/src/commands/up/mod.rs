@@ -15,7 +15,6 @@ use serde_json::json;
 use tidewater_deploy::{Keeper, Site};
 use tidewater_explorer::{Lanes, Observer};
 use tidewater_proof::LedgerId;
-use tidewater_wire::Network;
 use tokio::signal::unix::SignalKind;
 use tokio::sync::watch;
 
@@ -97,8 +96,13 @@ impl Up {
     async fn keep(&mut self) -> Result<()> {
         let (listener, url) = self.args.gateway.listen().await?;
         let faucet = self.args.host.is_none().then(|| self.site.faucet()).transpose()?;
-        tokio::spawn(tidewater_explorer::serve(listener, self.site.network().clone(), faucet));
-        let mut surveys = survey(self.site.network().clone());
+        tokio::spawn(tidewater_explorer::serve(
+            listener,
+            self.site.network().clone(),
+            self.site.dialer().clone(),
+            faucet,
+        ));
+        let mut surveys = survey(self.site.clone());
         // One host of many cannot wait for the ledgers: the other hosts may start much later.
         if self.args.host.is_none() {
             self.wait_for_ledgers(&surveys).await?;
@@ -168,10 +172,10 @@ impl Up {
 }
 
 /// The lanes, kept fresh in the background so that a silent one delays nothing else.
-fn survey(network: Network) -> watch::Receiver<Lanes> {
+fn survey(site: Site) -> watch::Receiver<Lanes> {
     let (latest, surveys) = watch::channel(Lanes::default());
     tokio::spawn(async move {
-        let observer = Observer::new(&network);
+        let observer = Observer::new(site.network(), site.dialer());
         let mut pause = SURVEY_WHILE_STARTING;
         loop {
             let lanes = observer.lanes().await;

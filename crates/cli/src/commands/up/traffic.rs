@@ -27,6 +27,6 @@ pub async fn start(site: &Site, rate: u32) -> Result<Load> {
     let faucet = site.faucet()?;
     let keyring = Arc::new(move |ledger, account| faucet.seed(ledger, account));
     let options = Options { record: false, ..Options::new(Seed::fresh()) };
-    let nonces = NextNonces::read(site.network()).await?;
-    Load::resume(site.network(), keyring, &scenario, options, Instant::now() + HEAD_START, nonces)
+    let nonces = NextNonces::read(site).await?;
+    Load::resume(site, keyring, &scenario, options, Instant::now() + HEAD_START, nonces)
 }

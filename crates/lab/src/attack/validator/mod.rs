@@ -18,7 +18,7 @@ use anyhow::{Result, bail};
 use impostor::Impostor;
 use tidewater_committee::Config;
 use tidewater_wire::{
-    Limits, keyfile, listen, pb::validator_server::ValidatorServer, serve, tonic::service::Routes,
+    keyfile, listen, pb::validator_server::ValidatorServer, serve, tonic::service::Routes,
 };
 
 use super::{Conspiracy, Tally, feign_health};
@@ -36,9 +36,9 @@ pub async fn run(
     let impostor = Impostor::new(&config, Conspiracy::watch(conspiracy)?, Tally::start(tally))?;
     feign_health(config.metrics)?;
     let routes = Routes::new(ValidatorServer::new(impostor.pulpit.clone()));
-    let serving = serve(listen(config.listen)?, &identity, routes, Limits::default(), |_| false);
+    let serving = serve(listen(config.listen)?, &identity, routes);
     tokio::select! {
-        () = serving => Ok(()),
+        Err(error) = serving => Err(error.into()),
         result = attack(&impostor, behaviour) => result,
     }
 }

@@ -1,0 +1,99 @@
+//! What one caller may use of a server: memory, and processor time on its own thread and on workers.
+
+use std::sync::Arc;
+
+use tokio::sync::Semaphore;
+use tokio::task::{spawn_blocking, yield_now};
+
+use super::CpuShare;
+use super::door::{Flow, Pass};
+
+/// One connection's handle on its caller's limits. The default belongs to no caller, and has none.
+#[derive(Clone, Default)]
+pub struct Quota {
+    /// It lasts while any work is charged to it, so a caller that disconnects releases nothing early.
+    pub(super) connection: Option<Arc<Pass>>,
+    pub(super) cpu: CpuShare,
+    /// A listed key's worker threads. The public has none.
+    pub(super) workers: Option<Workers>,
+}
+
+/// The threads on which one listed key's long steps run, and their share of the processor.
+#[derive(Clone)]
+pub(super) struct Workers {
+    pub threads: Arc<Semaphore>,
+    pub cpu: CpuShare,
+}
+
+struct Charge<'a>(&'a Pass, usize);
+
+impl Quota {
+    /// The quota of the connection that `request` came on.
+    pub fn of<T>(request: &tonic::Request<T>) -> Self {
+        request.extensions().get().cloned().unwrap_or_default()
+    }
+
+    /// Starts a task whose steps are charged to the caller.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.cpu.clone().run(task));
+    }
+
+    /// Does `work`, which computes or reads the disk. For a listed key it runs on a worker, and for
+    /// the public as one step of the current task. `None` if the server is stopping.
+    pub async fn run_blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
+        let Some(Workers { threads, cpu }) = self.workers.clone() else {
+            yield_now().await;
+            return Some(work());
+        };
+        let permit = threads.acquire_owned().await;
+        cpu.ready().await;
+        // The permit moves into the worker, so a caller that disconnects does not release it early.
+        spawn_blocking(move || (cpu.measure(work), permit).0).await.ok()
+    }
+
+    /// Does `work`, which holds `bytes`. Abandons it if the connection is closed to make room.
+    pub async fn holding<T>(&self, bytes: usize, work: impl Future<Output = T>) -> Option<T> {
+        let Some(connection) = &self.connection else { return Some(work.await) };
+        connection.charge(Flow::Kept, bytes);
+        let _charge = Charge(connection, bytes);
+        tokio::select! {
+            biased;
+            () = connection.revoked() => None,
+            done = work => Some(done),
+        }
+    }
+}
+
+impl Drop for Charge<'_> {
+    fn drop(&mut self) {
+        self.0.release(Flow::Kept, self.1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+
+    use futures::FutureExt;
+
+    use super::super::door::{Door, Room};
+    use super::*;
+    use crate::Limits;
+
+    #[tokio::test]
+    async fn strangers_who_fill_the_ration_lose_their_work_and_a_newcomer_gets_its_own_done() {
+        let (door, all) = (Door::new(Limits::default()), Limits::default().public.bytes);
+        let [hoarder, newcomer] = [(); 2].map(|()| {
+            let pass = door.admit([127, 0, 0, 1].into(), Room::Handshakes);
+            pass.enter(Room::Strangers);
+            Quota { connection: Some(pass), ..Quota::default() }
+        });
+        let mut hoard = Box::pin(hoarder.holding(all, pending::<()>()));
+        assert_eq!((&mut hoard).now_or_never(), None);
+        assert_eq!(newcomer.holding(1 << 20, async {}).await, Some(()));
+        assert_eq!(hoard.await, None);
+    }
+}
