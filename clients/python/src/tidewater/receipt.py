@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from typing import Annotated
 
 from .delivery import MessageId
-from .encoding import U8, U16, U64, U128, AtMost, Digest, encode
+from .encoding import U8, U16, U32, U64, U128, AtMost, Digest, encode
 from .finality import Finality
 from .genesis import Genesis
 from .refusal import require
