@@ -191,3 +191,6 @@ fn continues(
         .collect();
     if unproven.is_empty() { Ok(()) } else { Err(Declined::Unproven(unproven)) }
 }
+
+#[cfg(test)]
+mod tests;

@@ -328,3 +328,15 @@ proptest! {
         prop_assert_eq!(net.cursor(A, B), bodies.len() as u64);
     }
 }
+
+#[test]
+fn stored_limits_of_another_shape_or_with_an_impossible_value_are_refused() {
+    let stored = |config| limits::Limits::new(config, B, 3, 2);
+    let usual = LimitsConfig::default();
+    assert!(stored(usual).is_well_formed(3, 2));
+    assert!(!stored(usual).is_well_formed(4, 2) && !stored(usual).is_well_formed(3, 1));
+    assert!(stored(LimitsConfig { cap: MAX_CAP, ..usual }).is_well_formed(3, 2));
+    assert!(!stored(LimitsConfig { cap: MAX_CAP + 1, ..usual }).is_well_formed(3, 2));
+    let budget = Budget { bytes_per_s: 0, ..usual.budget };
+    assert!(!stored(LimitsConfig { budget, ..usual }).is_well_formed(3, 2));
+}
