@@ -4,7 +4,7 @@ use tidewater_books::{AccountId, BoundReceipt, Entry, Receipt};
 use tidewater_proof::{Decode, Digest, Encode, Excerpt, MessageId};
 use tidewater_wire::{
     Unanswered,
-    pb::{self, lookup_request::Subject},
+    pb::{self, MAX_FOLLOWING, lookup_request::Subject},
 };
 
 use crate::{
@@ -65,15 +65,35 @@ impl Replicas {
         self.ask(Route::Spread, question).await
     }
 
-    /// The receipt that covers a number of a lane to this ledger. It does not show the bytes.
-    pub async fn find_number(&self, id: MessageId) -> Result<MessageStatus<Receipt>, Unanswered> {
-        let question = |stub| async move {
-            let receipt = self.receipt_in(look_up(stub, inbound(id)).await?)?;
-            let covers = matches!(&receipt.entry, Entry::Applied(applied)
-                if applied.source == id.lane.source && applied.sequences.contains(&id.sequence));
-            Miss::unless(covers, "another message's receipt").map(|()| receipt)
+    /// The receipt that covers a number of a lane to this ledger, and `with_following`, some of the
+    /// next ones, without a gap. They do not show the bytes.
+    pub async fn find_number(
+        &self,
+        id: MessageId,
+        with_following: bool,
+    ) -> Result<MessageStatus<Vec<Receipt>>, Unanswered> {
+        let question = |mut stub: Stub| async move {
+            let subject = Some(inbound(id));
+            let request = pb::LookupRequest { subject, with_following, ..Default::default() };
+            let mut first = stub.lookup(request).await?.into_inner();
+            let following = std::mem::take(&mut first.following).into_iter().take(MAX_FOLLOWING);
+            let (mut receipts, mut next) = (Vec::new(), id.sequence);
+            for reply in [first].into_iter().chain(following) {
+                let receipt = self.receipt_in(reply)?;
+                next = match &receipt.entry {
+                    Entry::Applied(it)
+                        if it.source == id.lane.source && it.sequences.contains(&next) =>
+                    {
+                        it.sequences.end
+                    }
+                    _ => return Err(Miss::Failed("another message's receipt".into())),
+                };
+                receipts.push(receipt);
+            }
+            Ok(receipts)
         };
-        MessageStatus::of(self.ask(Route::Spread, question).await)
+        let route = if with_following { Route::Bulk } else { Route::Spread };
+        MessageStatus::of(self.ask(route, question).await)
     }
 
     /// The message that this ledger applied under a number, with its receipt.

@@ -20,10 +20,11 @@ impl Client {
         Ok(self.ledger(id.lane.destination)?.find_message(id).await?)
     }
 
-    /// The receipt that covers a number, for one who reads a whole lane. It shows no bytes.
-    pub async fn lane_receipt(&self, id: MessageId) -> Result<MessageStatus<Receipt>, Error> {
+    /// The receipt that covers a number and some that follow it, for one who reads a whole lane.
+    /// They show no bytes.
+    pub async fn lane_receipts(&self, id: MessageId) -> Result<MessageStatus<Vec<Receipt>>, Error> {
         self.ledger(id.lane.source)?;
-        Ok(self.ledger(id.lane.destination)?.find_number(id).await?)
+        Ok(self.ledger(id.lane.destination)?.find_number(id, true).await?)
     }
 
     /// Waits until the destination has applied a message's number, and returns the verified

@@ -18,3 +18,5 @@ impl From<Span> for std::ops::Range<tidewater_proof::Sequence> {
 
 /// How many blocks one `Lookup` searches for an acknowledgement.
 pub const ACKNOWLEDGEMENT_BLOCKS: u64 = 64;
+/// The most receipts that follow the first in one reply to a lookup.
+pub const MAX_FOLLOWING: usize = 32;

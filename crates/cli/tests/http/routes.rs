@@ -4,8 +4,9 @@ use serde_json::{Value, json};
 use tidewater_books::{
     AccountId, Action, Entry, Order, OutcomeProof, Payload, ProvenOutcome, Receipt, Transaction,
 };
+use tidewater_client::{Client, MessageStatus};
 use tidewater_proof::{Decode, LedgerId, SigningKey};
-use tidewater_wire::Network;
+use tidewater_wire::{Dialer, Network};
 
 use crate::client::Gateway;
 use crate::rig::{Desk, SMALL, eventually};
@@ -65,6 +66,21 @@ fn every_outcome_can_be_checked_without_trusting_the_gateway() {
         matches!(aggregate, OutcomeProof::Certified(it) if it.delivery.certificate.is_aggregate())
     );
     assert_eq!(gateway.get("/v1/messages/0/1/0").ok()["body"]["data"], hex::encode("hello"));
+}
+
+#[test]
+fn a_reader_that_is_behind_gets_many_receipts_in_one_round_trip() {
+    let desk = Desk::new();
+    let _up = desk.up(SMALL);
+    (0..5).for_each(|_| _ = desk.send("transfer --from 0/1 --to 1/2 --amount 1"));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client =
+        runtime.block_on(async { Client::new(desk.site().network(), &Dialer::anonymous()) });
+    // A replica may be a block behind.
+    eventually(|| {
+        let found = runtime.block_on(client.lane_receipts("0/1/1".parse().unwrap()));
+        matches!(found, Ok(MessageStatus::Applied(receipts)) if receipts.len() == 4)
+    });
 }
 
 #[test]

@@ -33,8 +33,8 @@ pub async fn look_up(
 ) -> Vec<Finding> {
     let Anchored { lane, sequences, anchor } = ours;
     let first = MessageId { lane, sequence: sequences.start };
-    let receipt = match destination.find_number(first).await {
-        Ok(MessageStatus::Applied(receipt)) => *receipt,
+    let receipt = match destination.find_number(first, false).await {
+        Ok(MessageStatus::Applied(mut receipts)) => receipts.remove(0),
         Ok(MessageStatus::Pruned) => return vec![Finding::TooOld(first)],
         Ok(MessageStatus::Pending) | Err(_) => return Vec::new(),
     };

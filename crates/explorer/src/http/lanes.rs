@@ -1,6 +1,7 @@
 //! Routes about a lane: what was sent on it, and the stream of its receipts.
 //!
-//! A stream's only state is its cursor, so it resumes on any gateway, and a slow reader holds nothing
+//! A stream reads many receipts in one round trip, so it catches up however far the ledger is.
+//! Its only state is its cursor, so it resumes on any gateway, and a slow reader holds nothing
 //! up. It does not go back if governors recover the lane to an earlier number.
 
 use std::iter;
@@ -13,7 +14,7 @@ use axum::{
         sse::{Event, KeepAlive, Sse},
     },
 };
-use futures::stream;
+use futures::{StreamExt, stream};
 use serde::Deserialize;
 use tidewater_client::Error;
 use tidewater_proof::{MessageId, Sequence};
@@ -27,7 +28,7 @@ use super::{
     page::{Page, Paging},
     problem::{Answer, Kind, Problem},
 };
-use crate::{Contents, observer::applied};
+use crate::{Contents, MessageReceipt, observer::applied};
 
 const PAGE_BYTES: usize = 256 << 10;
 
@@ -95,14 +96,16 @@ pub async fn receipts(
     let events = stream::unfold(Some((gateway, place, first)), move |state| async move {
         let (gateway, place, next) = state?;
         let id = MessageId { lane, sequence: Sequence(next) };
-        let found = gateway.once_applied(id, || gateway.lane_receipt(id)).await;
+        let found = gateway.once_applied(id, || gateway.lane_receipts(id)).await;
         Some(match found.map_err(Problem::from) {
-            Ok(receipt) => {
-                let event = Event::default().event("receipt").id(receipt.end.to_string());
-                (event.json_data(&receipt), Some((gateway, place, receipt.end)))
+            Ok(receipts) => {
+                let event = |it: &MessageReceipt| {
+                    Event::default().event("receipt").id(it.end.to_string()).json_data(it)
+                };
+                (receipts.iter().map(event).collect(), Some((gateway, place, receipts.last()?.end)))
             }
-            Err(problem) => (Event::default().event("problem").json_data(problem), None),
+            Err(problem) => (vec![Event::default().event("problem").json_data(problem)], None),
         })
     });
-    Ok(Sse::new(events).keep_alive(KeepAlive::default()))
+    Ok(Sse::new(events.flat_map(stream::iter)).keep_alive(KeepAlive::default()))
 }

@@ -98,18 +98,19 @@ impl Gateway {
         shown(id, status, MessageReceipt::bound)
     }
 
-    /// The receipt that covers a number, for a reader of the whole lane.
-    pub async fn lane_receipt(&self, id: MessageId) -> Result<MessageReceipt, Error> {
-        shown(id, self.observer.client.lane_receipt(id).await?, MessageReceipt::of)
+    /// The receipts from the one that covers a number on, for a reader of the whole lane.
+    pub async fn lane_receipts(&self, id: MessageId) -> Result<Vec<MessageReceipt>, Error> {
+        let found = self.observer.client.lane_receipts(id).await?;
+        shown(id, found, |receipts| receipts.iter().map(MessageReceipt::of).collect())
     }
 
     /// Waits through any outage until `look` gives a final answer, and looks only once the number
     /// has been applied. The caller holds a place in the destination's [`Budget::Waiting`].
-    pub async fn once_applied<F: Future<Output = Result<MessageReceipt, Error>>>(
+    pub async fn once_applied<T, F: Future<Output = Result<T, Error>>>(
         self: &Arc<Self>,
         id: MessageId,
         look: impl Fn() -> F,
-    ) -> Result<MessageReceipt, Error> {
+    ) -> Result<T, Error> {
         let destination = id.lane.destination;
         loop {
             let tip = self.observer.last_tip(destination);
@@ -127,11 +128,11 @@ impl Gateway {
     }
 }
 
-fn shown<R>(
+fn shown<R, T>(
     id: MessageId,
     status: MessageStatus<R>,
-    show: fn(&R) -> Option<MessageReceipt>,
-) -> Result<MessageReceipt, Error> {
+    show: fn(&R) -> Option<T>,
+) -> Result<T, Error> {
     match status {
         MessageStatus::Pending => Err(Error::NotApplied(id)),
         MessageStatus::Pruned => Err(Unanswered::Pruned.into()),

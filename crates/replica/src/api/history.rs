@@ -15,7 +15,7 @@ use tidewater_proof::{
     Sequence,
 };
 use tidewater_store::{Held, Store};
-use tidewater_wire::pb::{self, ACKNOWLEDGEMENT_BLOCKS, lookup_request};
+use tidewater_wire::pb::{self, ACKNOWLEDGEMENT_BLOCKS, MAX_FOLLOWING, lookup_request};
 use tidewater_wire::tonic::Status;
 
 use super::{Answer, Parts, Visitor};
@@ -25,6 +25,8 @@ const PAGES: usize = 32;
 const PAGE_ENTRIES: usize = 1 << 16;
 /// How many deliveries are kept ready for inclusion proofs. Each may be a few megabytes.
 const PROVERS: usize = 16;
+/// No more receipts follow in one reply once their entries have so many bytes.
+const FOLLOWING_BYTES: usize = 256 << 10;
 
 /// One sealed block's entries, ready to be proved.
 struct Page {
@@ -97,7 +99,10 @@ impl Parts {
         };
         // A block that is signed and not yet sealed may be sealed elsewhere. Its absence is no answer.
         let is_sealed = self.tip()?.block.height >= signed;
-        let reply = self.search(visitor, subject, request.clone()).await?;
+        let mut reply = self.search(visitor, subject, request.clone()).await?;
+        if request.with_following {
+            reply.following = self.following(visitor, reply.entry.clone()).await;
+        }
         if is_sealed || reply.held() == pb::Held::Here {
             return Ok(reply);
         }
@@ -107,6 +112,26 @@ impl Parts {
             Err(_) if request.with_arrival => self.absent(pb::Held::Unknown, reply.arrived_ms),
             Err(behind) => Err(behind),
         }
+    }
+
+    /// The receipts that come after `entry` on its lane. Each takes its own turn for a thread.
+    async fn following(
+        self: &Arc<Self>,
+        visitor: &Visitor,
+        mut entry: Bytes,
+    ) -> Vec<pb::LookupReply> {
+        let (mut replies, mut bytes) = (Vec::new(), 0);
+        while replies.len() < MAX_FOLLOWING
+            && bytes < FOLLOWING_BYTES
+            && let Ok(Entry::Applied(last)) = Entry::from_bytes(entry)
+            && let next = Subject::Message(last.source, last.sequences.end)
+            && let Ok(reply) = self.search(visitor, next, Default::default()).await
+            && reply.held() == pb::Held::Here
+        {
+            (bytes, entry) = (bytes + reply.entry.len(), reply.entry.clone());
+            replies.push(reply);
+        }
+        replies
     }
 
     async fn search(
@@ -231,6 +256,7 @@ impl Parts {
                 certificate: certificate.unwrap_or_default(),
                 excerpt: excerpt.unwrap_or_default(),
                 arrived_ms,
+                following: Vec::new(),
             }))
         })
     }
