@@ -123,8 +123,10 @@ impl Client {
     /// cannot tell an unknown id from a pruned one, unless the transaction is waiting for a block.
     pub async fn transaction_by_id(&self, id: TransactionId) -> Result<Receipt, Error> {
         let replicas = self.ledger(id.ledger)?;
-        match replicas.find_hash(id.hash, false).await {
-            Err(Unanswered::Pruned) => Ok(replicas.find_hash(id.hash, true).await?),
+        let is_it =
+            |it: &Entry| matches!(*it, Entry::Transaction { id: hash, .. } if hash == id.hash);
+        match replicas.find(id.lookup(false), is_it).await {
+            Err(Unanswered::Pruned) => Ok(replicas.find(id.lookup(true), is_it).await?),
             found => Ok(found?),
         }
     }

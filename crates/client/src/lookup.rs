@@ -1,7 +1,7 @@
 //! Finds the entry that records a transaction's or a message's outcome, with its proof.
 
 use tidewater_books::{AccountId, BoundReceipt, Entry, Receipt};
-use tidewater_proof::{Decode, Digest, Encode, Excerpt, MessageId};
+use tidewater_proof::{Decode, Excerpt, MessageId};
 use tidewater_wire::{
     Unanswered,
     pb::{self, MAX_FOLLOWING, lookup_request::Subject},
@@ -35,34 +35,25 @@ impl<R> MessageStatus<R> {
 }
 
 impl Replicas {
-    /// The verified receipt of whichever transaction used a nonce.
-    pub async fn find_nonce(&self, account: AccountId, nonce: u64) -> Result<Receipt, Unanswered> {
-        let question = |stub| async move {
-            let subject = Subject::Nonce(pb::AccountNonce { account: account.0, nonce });
-            let receipt = self.receipt_in(look_up(stub, subject).await?)?;
-            let is_it = matches!(receipt.entry, Entry::Transaction { account: a, nonce: n, .. }
-                if (a, n) == (account, nonce));
-            Miss::unless(is_it, "another transaction's receipt").map(|()| receipt)
+    /// The verified receipt of the entry that `request` asks for, which `is_it` recognises.
+    pub async fn find(
+        &self,
+        request: pb::LookupRequest,
+        is_it: impl Fn(&Entry) -> bool,
+    ) -> Result<Receipt, Unanswered> {
+        let (request, is_it) = (&request, &is_it);
+        let question = |mut stub: Stub| async move {
+            let receipt = self.receipt_in(stub.lookup(request.clone()).await?.into_inner())?;
+            Miss::unless(is_it(&receipt.entry), "a receipt of something else").map(|()| receipt)
         };
         self.ask(Route::Spread, question).await
     }
 
-    /// The verified receipt of the transaction with this hash. `with_arrival` costs more, and lets a
-    /// replica that has pruned some history say "not yet" of a transaction in its mempool.
-    pub async fn find_hash(&self, id: Digest, with_arrival: bool) -> Result<Receipt, Unanswered> {
-        let question = |mut stub: Stub| async move {
-            let subject = Some(Subject::TransactionId(id.to_bytes()));
-            let request = pb::LookupRequest { subject, with_arrival, ..Default::default() };
-            let reply = stub.lookup(request).await?.into_inner();
-            if reply.held() == pb::Held::Pruned && reply.arrived_ms.is_some() {
-                return Err(Miss::NotYet);
-            }
-            let receipt = self.receipt_in(reply)?;
-            let is_it =
-                matches!(receipt.entry, Entry::Transaction { id: found, .. } if found == id);
-            Miss::unless(is_it, "another transaction's receipt").map(|()| receipt)
-        };
-        self.ask(Route::Spread, question).await
+    /// The verified receipt of whichever transaction used a nonce.
+    pub async fn find_nonce(&self, account: AccountId, nonce: u64) -> Result<Receipt, Unanswered> {
+        let subject = Subject::Nonce(pb::AccountNonce { account: account.0, nonce });
+        let is_it = |entry: &Entry| matches!(*entry, Entry::Transaction { account: a, nonce: n, .. } if (a, n) == (account, nonce));
+        self.find(about(subject), is_it).await
     }
 
     /// The receipt that covers a number of a lane to this ledger, and `with_following`, some of the
@@ -73,8 +64,7 @@ impl Replicas {
         with_following: bool,
     ) -> Result<MessageStatus<Vec<Receipt>>, Unanswered> {
         let question = |mut stub: Stub| async move {
-            let subject = Some(inbound(id));
-            let request = pb::LookupRequest { subject, with_following, ..Default::default() };
+            let request = pb::LookupRequest { with_following, ..about(inbound(id)) };
             let mut first = stub.lookup(request).await?.into_inner();
             let following = std::mem::take(&mut first.following).into_iter().take(MAX_FOLLOWING);
             let (mut receipts, mut next) = (Vec::new(), id.sequence);
@@ -109,13 +99,8 @@ impl Replicas {
         id: MessageId,
         with_certificate: bool,
     ) -> Result<(BoundReceipt, bytes::Bytes), Miss> {
-        let subject = Some(inbound(id));
-        let request = pb::LookupRequest {
-            subject,
-            with_certificate,
-            with_message: true,
-            ..Default::default()
-        };
+        let request =
+            pb::LookupRequest { with_certificate, with_message: true, ..about(inbound(id)) };
         let reply = stub.lookup(request).await?.into_inner();
         let (excerpt, certificate) = (reply.excerpt.clone(), reply.certificate.clone());
         let receipt = self.receipt_in(reply)?;
@@ -124,9 +109,11 @@ impl Replicas {
         Ok((bound, certificate))
     }
 
-    pub fn receipt_in(&self, reply: pb::LookupReply) -> Result<Receipt, Miss> {
+    fn receipt_in(&self, reply: pb::LookupReply) -> Result<Receipt, Miss> {
         match reply.held() {
             pb::Held::NotYet => return Err(Miss::NotYet),
+            // What waits in a replica's mempool is not among the records that it has pruned.
+            pb::Held::Pruned if reply.arrived_ms.is_some() => return Err(Miss::NotYet),
             pb::Held::Pruned => return Err(Miss::Pruned),
             pb::Held::Unknown => return Err(Miss::Failed("the replica cannot say".into())),
             pb::Held::Here => {}
@@ -146,7 +133,6 @@ fn inbound(id: MessageId) -> Subject {
     Subject::Inbound(pb::LanePlace { ledger: id.lane.source.0.into(), sequence: id.sequence.0 })
 }
 
-pub async fn look_up(mut stub: Stub, subject: Subject) -> Result<pb::LookupReply, Miss> {
-    let request = pb::LookupRequest { subject: Some(subject), ..Default::default() };
-    Ok(stub.lookup(request).await?.into_inner())
+pub fn about(subject: Subject) -> pb::LookupRequest {
+    pb::LookupRequest { subject: Some(subject), ..Default::default() }
 }

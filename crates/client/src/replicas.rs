@@ -19,7 +19,7 @@ use tidewater_wire::{
 };
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::{distance::Distances, follow::Position, lookup::look_up, miss::Miss, quorums::Quorums};
+use crate::{distance::Distances, follow::Position, lookup::about, miss::Miss, quorums::Quorums};
 
 pub const DEADLINE: Duration = Duration::from_secs(5);
 /// How long a replica that failed, lied or was overtaken goes to the back of the line.
@@ -120,7 +120,7 @@ impl Replicas {
     /// A final header that is no older than any that anybody had been shown before this call.
     pub async fn newest(&self) -> Result<Final, Unanswered> {
         let question = async |replica| {
-            let reply = look_up(self.stub(replica), Subject::Newest(true)).await?;
+            let reply = self.stub(replica).lookup(about(Subject::Newest(true))).await?.into_inner();
             self.verify(&Finality::from_bytes(reply.finality)?)
         };
         let asked = FuturesUnordered::from_iter((0..self.len()).map(question));

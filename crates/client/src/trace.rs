@@ -1,19 +1,14 @@
 //! What a message's source knows of it: who sent it, when that arrived, and when it was acknowledged.
 //! The receipts are verified. A time of arrival is a replica's own word.
 
-use tidewater_books::{Entry, Receipt, Verdict};
-use tidewater_proof::{Encode, Height, MessageId};
+use tidewater_books::{Entry, Receipt, Span, Verdict};
+use tidewater_proof::{Height, MessageId};
 use tidewater_wire::{
     Unanswered,
     pb::{self, ACKNOWLEDGEMENT_BLOCKS, lookup_request::Subject},
 };
 
-use crate::{
-    Client, Error, TransactionId,
-    lookup::look_up,
-    miss::Miss,
-    replicas::{Route, Stub},
-};
+use crate::{Client, Error, TransactionId, lookup::about, replicas::Stub};
 
 fn outbound(MessageId { lane, sequence }: MessageId) -> pb::LanePlace {
     pb::LanePlace { ledger: lane.destination.0.into(), sequence: sequence.0 }
@@ -22,22 +17,13 @@ fn outbound(MessageId { lane, sequence }: MessageId) -> pb::LanePlace {
 impl Client {
     /// The id of the transaction that sent a message. A refund or a reply has none, and is "not yet".
     pub async fn sender(&self, message: MessageId) -> Result<TransactionId, Error> {
-        let replicas = self.ledger(message.lane.source)?;
-        let question = |stub| async move {
-            let reply = look_up(stub, Subject::Outbound(outbound(message))).await?;
-            match replicas.receipt_in(reply)?.entry {
-                Entry::Transaction { id, verdict: Verdict::Accepted(spans), .. }
-                    if spans.iter().any(|span| {
-                        span.destination == message.lane.destination
-                            && span.sequences.contains(&message.sequence)
-                    }) =>
-                {
-                    Ok(TransactionId { ledger: message.lane.source, hash: id })
-                }
-                _ => Err(Miss::Failed("another transaction's receipt".into())),
-            }
-        };
-        Ok(replicas.ask(Route::Spread, question).await?)
+        let MessageId { lane, sequence } = message;
+        let has_it =
+            |it: &Span| it.destination == lane.destination && it.sequences.contains(&sequence);
+        let sent_it = |entry: &Entry| matches!(entry, Entry::Transaction { verdict: Verdict::Accepted(spans), .. } if spans.iter().any(has_it));
+        let request = about(Subject::Outbound(outbound(message)));
+        let receipt = self.ledger(lane.source)?.find(request, sent_it).await?;
+        Ok(TransactionId::in_receipt(&receipt).ok_or(Unanswered::NotYet)?)
     }
 
     /// When a transaction, waiting or final, first reached a replica that still remembers it.
@@ -55,9 +41,7 @@ impl Client {
     async fn arrivals(&self, id: TransactionId) -> Vec<u64> {
         let Ok(replicas) = self.ledger(id.ledger) else { return Vec::new() };
         let question = |mut stub: Stub| async move {
-            let subject = Some(Subject::TransactionId(id.hash.to_bytes()));
-            let request = pb::LookupRequest { subject, with_arrival: true, ..Default::default() };
-            Ok(stub.lookup(request).await?.into_inner().arrived_ms)
+            Ok(stub.lookup(id.lookup(true)).await?.into_inner().arrived_ms)
         };
         replicas.gather(question, |_| false).await.into_iter().flatten().flatten().collect()
     }
@@ -72,15 +56,9 @@ impl Client {
     ) -> Result<Receipt, Error> {
         let replicas = self.ledger(message.lane.source)?;
         for from_height in (first.0..=last.0).step_by(ACKNOWLEDGEMENT_BLOCKS as usize) {
-            let question = |mut stub: Stub| async move {
-                let subject = Some(Subject::Acknowledged(outbound(message)));
-                let request = pb::LookupRequest { subject, from_height, ..Default::default() };
-                let receipt = replicas.receipt_in(stub.lookup(request).await?.into_inner())?;
-                let covers = matches!(receipt.entry, Entry::Acknowledged { source, count, .. }
-                    if source == message.lane.destination && message.sequence.0 < count);
-                Miss::unless(covers, "another acknowledgement").map(|()| receipt)
-            };
-            match replicas.ask(Route::Spread, question).await {
+            let request = about(Subject::Acknowledged(outbound(message)));
+            let covers = |entry: &Entry| matches!(*entry, Entry::Acknowledged { source, count, .. } if source == message.lane.destination && message.sequence.0 < count);
+            match replicas.find(pb::LookupRequest { from_height, ..request }, covers).await {
                 Err(Unanswered::NotYet) => {}
                 found => return Ok(found?),
             }

@@ -4,7 +4,10 @@
 use std::{fmt, str::FromStr};
 
 use tidewater_books::{Entry, Receipt, Transaction};
-use tidewater_proof::{Digest, LedgerId, Unreadable};
+use tidewater_proof::{Digest, Encode, LedgerId, Unreadable};
+use tidewater_wire::pb::{LookupRequest, lookup_request::Subject};
+
+use crate::lookup::about;
 
 /// Written `LEDGER/HASH`. A precision in a format shortens the hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,6 +28,11 @@ impl TransactionId {
     pub fn in_receipt(receipt: &Receipt) -> Option<Self> {
         let Entry::Transaction { id: hash, .. } = receipt.entry else { return None };
         Some(Self { ledger: receipt.finality.header.ledger, hash })
+    }
+
+    /// `with_arrival` costs a replica more, and has it also say whether the transaction waits there.
+    pub(crate) fn lookup(self, with_arrival: bool) -> LookupRequest {
+        LookupRequest { with_arrival, ..about(Subject::TransactionId(self.hash.to_bytes())) }
     }
 }
 
