@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use tidewater_proof::{
     Chain, Checkpoint, Committee, CommitteeChange, Epoch, Era, Final, Genesis, Handover, LedgerId,
-    PublicKey, RecoveryProof, Term,
+    PublicKey, RecoveryProof,
 };
 use tidewater_wire::{AwaitedHandover, EPOCHS_PER_READ, Handovers, ValidatorInfo};
 
@@ -53,8 +53,8 @@ impl Roster {
     pub fn update(&mut self, Handovers { certified, awaited, changes, recoveries }: Handovers) {
         let genesis = self.chain.genesis().clone();
         for proof in recoveries {
-            let first = Term::first(&genesis, self.source);
-            if proof.recovery.era > self.era() && first.recover(&proof, &genesis).is_ok() {
+            let is_newer = proof.recovery.source == self.source && proof.recovery.era > self.era();
+            if is_newer && proof.verify_began(&genesis).is_ok() {
                 (self.recovery, self.endings) = (Some(proof), Vec::new());
             }
         }

@@ -362,7 +362,7 @@ impl LightClient {
         if proof.recovery.era <= self.newest_era {
             return Ok(false);
         }
-        proof.verify(genesis)?;
+        proof.verify_began(genesis)?;
         self.newest_era = proof.recovery.era;
         Ok(true)
     }

@@ -50,13 +50,17 @@ impl Recovery {
 
     /// Checks that enough of the source's governors approved, and that the committee is sound.
     pub fn verify(&self, genesis: &Genesis) -> Result<(), Refusal> {
+        self.verify_order(genesis)?;
+        self.committee.check_possession()
+    }
+
+    fn verify_order(&self, genesis: &Genesis) -> Result<(), Refusal> {
         verify_governors(genesis, self.source, &self.digest(genesis.network), &self.approvals)?;
         if self.epoch > LAST_EPOCH {
             return Err(Malformed::Invalid("epoch of a recovery").into());
         }
         self.committee.check_size(genesis.min_committee)?;
-        self.addresses.check(&self.committee)?;
-        self.committee.check_possession()
+        self.addresses.check(&self.committee)
     }
 }
 
@@ -75,6 +79,13 @@ canonical!(struct RecoveryProof { recovery, finality });
 impl RecoveryProof {
     /// Checks the order, and that its source finalized a header under it.
     pub fn verify(&self, genesis: &Genesis) -> Result<(), Refusal> {
+        self.verify_began(genesis)?;
+        self.recovery.committee.check_possession()
+    }
+
+    /// The same without the proofs of possession, which is enough to know that earlier eras are over.
+    /// Those cost a pairing each, and a captured ledger can begin an era with new keys in every block.
+    pub fn verify_began(&self, genesis: &Genesis) -> Result<(), Refusal> {
         let (Recovery { source, era, epoch, committee, .. }, header) =
             (&self.recovery, &self.finality.header);
         let ordered = (*source, *era, *epoch, committee.digest());
@@ -82,7 +93,7 @@ impl RecoveryProof {
             return Err(Refusal::NotARecovery);
         }
         self.finality.verify(genesis)?;
-        self.recovery.verify(genesis)
+        self.recovery.verify_order(genesis)
     }
 }
 

@@ -26,6 +26,10 @@ class Recovery:
     approvals: Approvals
 
     def verify(self, genesis: Genesis) -> None:
+        self.verify_order(genesis)
+        self.committee.verify_possession()
+
+    def verify_order(self, genesis: Genesis) -> None:
         digest = tagged(
             "tidewater/recovery/1",
             genesis.network,
@@ -38,7 +42,8 @@ class Recovery:
         genesis.ledger(self.source).verify_governed(self.approvals, digest)
         require(self.epoch < 2**32, "Malformed", f"a recovery in epoch {self.epoch}")
         self.committee.verify_addresses(self.addresses)
-        verify_seatable(self.committee, genesis)
+        size = len(self.committee)
+        require(size >= genesis.min_committee, "CommitteeTooSmall", size)
 
 
 @dataclass(frozen=True)
@@ -47,12 +52,17 @@ class RecoveryProof:
     finality: Finality
 
     def verify(self, genesis: Genesis) -> None:
+        self.verify_began(genesis)
+        self.recovery.committee.verify_possession()
+
+    def verify_began(self, genesis: Genesis) -> None:
+        """All but the proofs of possession, which shows that earlier eras are over."""
         order, header = self.recovery, self.finality.header
         ordered = order.source, order.era, order.epoch, order.committee.digest()
         found = header.ledger, header.era, header.epoch, header.committee
         require(found == ordered, "NotARecovery", f"the header at height {header.height}")
         self.finality.verify(genesis)
-        order.verify(genesis)
+        order.verify_order(genesis)
 
 
 @dataclass(frozen=True)

@@ -127,7 +127,11 @@ class LightClient:
 
     def end_era(self, proof: RecoveryProof) -> None:
         """The source has begun a later era, so no certificate counts until an adoption."""
-        self.newest_era = max(self.newest_era, self.term.recover(proof).era)
+        order = proof.recovery
+        require(order.source == self.term.source, "WrongLedger", order.source)
+        if order.era > self.newest_era:
+            proof.verify_began(self.term.genesis)
+            self.newest_era = order.era
 
     def adopt(self, adoption: Adoption) -> None:
         require(adoption.destination == self.destination, "WrongLedger", adoption.destination)

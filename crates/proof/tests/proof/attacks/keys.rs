@@ -142,4 +142,9 @@ fn nobody_can_install_a_committee_without_possession() {
     assert_eq!(NET.recovery(LedgerId(0), Era(1), Epoch(0), &unproved).verify(genesis), refused);
     let change = NET.change(Epoch(0), &genesis.committee, &unproved);
     assert_eq!(change.verify(genesis, &genesis.committee), refused);
+
+    // The end of an era installs nothing, and so costs no pairing.
+    let proof = NET.source(LedgerId(0)).recover(&unproved);
+    assert_eq!(proof.verify(genesis), refused);
+    assert_eq!(client.end_era(&proof, genesis), Ok(true));
 }
