@@ -206,6 +206,19 @@ impl Replicas {
     where
         F: Future<Output = Result<T, Miss>>,
     {
+        self.gather_at_least(self.witnesses(), question, enough).await
+    }
+
+    /// The same, but it waits until the deadline for the first `least` answers.
+    pub async fn gather_at_least<T, F>(
+        &self,
+        least: usize,
+        question: impl Fn(Stub) -> F,
+        enough: impl Fn(&[T]) -> bool,
+    ) -> Result<Vec<T>, Unanswered>
+    where
+        F: Future<Output = Result<T, Miss>>,
+    {
         let mut asked: FuturesUnordered<_> = self.small.iter().cloned().map(question).collect();
         let (began, mut answers, mut misses) = (Instant::now(), Vec::new(), Vec::new());
         let mut until = began + DEADLINE;
@@ -217,7 +230,7 @@ impl Replicas {
             if enough(&answers) {
                 break;
             }
-            if answers.len() >= self.witnesses() {
+            if answers.len() >= least {
                 until = until.min(Instant::now() + began.elapsed() + LEAST_HEDGE);
             }
         }

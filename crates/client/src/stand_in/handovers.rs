@@ -67,17 +67,16 @@ impl StandIn {
             reply.changes.truncate(if era.is_none() { EPOCHS_PER_READ } else { 0 });
             Ok(reply)
         };
-        // While replies differ, the next one may be the second witness of something.
+        // A quorum's replies include f + 1 honest ones, however quick the liars are. While they
+        // differ, one more may be the second witness of something.
+        let quorum = quorum(self.replicas.len());
         let enough = |replies: &[pb::HandoversReply]| {
-            let same = |a: &pb::HandoversReply| {
-                replies
-                    .iter()
-                    .filter(|b| (&a.certified, &a.changes) == (&b.certified, &b.changes))
-                    .count()
+            let is_same = |it: &&pb::HandoversReply| {
+                (&it.certified, &it.changes) == (&replies[0].certified, &replies[0].changes)
             };
-            replies.iter().any(|reply| same(reply) >= quorum(self.replicas.len()))
+            replies.iter().filter(is_same).count() >= quorum
         };
-        let replies = self.replicas.gather(question, enough).await?;
+        let replies = self.replicas.gather_at_least(quorum, question, enough).await?;
 
         // The caller's thread serves other ledgers too.
         let (handover_limit, recovery) = (self.handover_limit.clone(), self.recovery.clone());
@@ -96,18 +95,18 @@ impl StandIn {
     fn sift(&self, replies: Vec<pb::HandoversReply>, era: Option<Era>, from: Epoch) -> Handovers {
         let testimony = Testimony::of(&self.replicas);
         let lists = replies.iter().map(|reply| reply.certified.clone());
-        let mut certified: Vec<Handover> = testimony.sift(lists.collect(), |_| false);
+        let mut certified: Vec<Handover> = testimony.confirmed(&Vec::from_iter(lists));
         certified.retain(|handover| handover.epoch() >= from);
         certified.sort_by_key(Handover::epoch);
 
         let lists = replies.iter().map(|reply| reply.changes.clone());
-        let mut changes: Vec<CommitteeChange> = testimony.sift(lists.collect(), |_| true);
+        let mut changes: Vec<CommitteeChange> = testimony.candidates(&Vec::from_iter(lists));
         changes.sort_by_key(|change| change.proposal.epoch);
 
         let recoveries = Vec::from_iter(self.newest_recovery(&replies, era));
 
         let nexts = replies.iter().map(|r| r.awaited.iter().map(|a| a.next.clone()).collect());
-        let nexts: Vec<Committee> = testimony.sift(nexts.collect(), |_| false);
+        let nexts: Vec<Committee> = testimony.confirmed(&Vec::from_iter(nexts));
         let mut awaited = Vec::<AwaitedHandover>::new();
         for reply in replies {
             // A replica's first lie is the last of its claims that we spend time on.
@@ -121,7 +120,7 @@ impl StandIn {
         Handovers { certified, awaited, changes, recoveries }
     }
 
-    /// The newest valid recovery that the replicas have shown, now or before. Each is decoded once.
+    /// The newest recovery that the replicas have shown, now or before. Each is decoded once.
     fn newest_recovery(
         &self,
         replies: &[pb::HandoversReply],
@@ -132,12 +131,12 @@ impl StandIn {
         // A recovery's encoding begins with its source and era.
         let prefix = (ledger, known).to_bytes();
         let shown = replies.iter().map(|it| &it.recovery).filter(|it| !it.starts_with(&prefix));
-        let lists = shown.map(|it| vec![it.clone()]).collect();
-        for proof in Testimony::of(&self.replicas).sift::<RecoveryProof>(lists, |_| true) {
+        let lists = Vec::from_iter(shown.map(|it| vec![it.clone()]));
+        for proof in Testimony::of(&self.replicas).candidates::<RecoveryProof>(&lists) {
             let known = newest.as_ref().map_or(Era(0), |it| it.recovery.era);
             let is_newer = proof.recovery.source == ledger && proof.recovery.era > known;
             let is_asked_for = era.is_none_or(|era| era == proof.recovery.era);
-            if is_newer && is_asked_for && proof.verify(&self.replicas.genesis).is_ok() {
+            if is_newer && is_asked_for && proof.verify_began(&self.replicas.genesis).is_ok() {
                 *newest = Some(proof);
             }
         }

@@ -1,7 +1,7 @@
 //! Sifts the replicas' lists of things that hold committees, before any is decoded.
 //!
 //! An item counts if f + 1 replicas list it, since then an honest one has it in its final state.
-//! On one replica's word an item counts only if it proves its own finality. Keys are slow to decode,
+//! On one replica's word an item counts only if it proves itself. Keys are slow to decode,
 //! so only a few small ones of those are read.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,22 +26,26 @@ impl Testimony {
         Self { witnesses: replicas.witnesses(), keys: 2 * replicas.genesis.committee.len() }
     }
 
-    /// The items to believe in. `is_signed_whole` tells those that need no second witness.
-    pub fn sift<T: Decode>(
-        &self,
-        lists: Vec<Vec<Bytes>>,
-        is_signed_whole: fn(&T) -> bool,
-    ) -> Vec<T> {
+    /// The items that f + 1 replicas list.
+    pub fn confirmed<T: Decode>(&self, lists: &[Vec<Bytes>]) -> Vec<T> {
+        self.confirmed_bytes(lists).into_iter().cloned().flat_map(T::from_bytes).collect()
+    }
+
+    /// The same, and a few more from each replica, for items that the caller can verify alone.
+    pub fn candidates<T: Decode>(&self, lists: &[Vec<Bytes>]) -> Vec<T> {
+        let confirmed = self.confirmed_bytes(lists);
+        let lone =
+            lists.iter().flat_map(|it| it.iter().filter(|it| !confirmed.contains(it)).take(LONE));
+        let lone = lone.flat_map(|item| T::with_keys_up_to(self.keys, item.clone()));
+        self.confirmed(lists).into_iter().chain(lone).collect()
+    }
+
+    fn confirmed_bytes<'a>(&self, lists: &'a [Vec<Bytes>]) -> BTreeSet<&'a Bytes> {
         let mut counts = BTreeMap::<&Bytes, usize>::new();
         for item in lists.iter().flat_map(BTreeSet::from_iter) {
             *counts.entry(item).or_default() += 1;
         }
-        let is_vouched = |item: &&Bytes| counts[item] >= self.witnesses;
-        let vouched = counts.keys().copied().filter(is_vouched).cloned().flat_map(T::from_bytes);
-        let lone =
-            lists.iter().flat_map(|list| list.iter().filter(|it| !is_vouched(it)).take(LONE));
-        let lone = lone.flat_map(|item| T::with_keys_up_to(self.keys, item.clone()));
-        vouched.chain(lone.filter(is_signed_whole)).collect()
+        counts.into_iter().filter(|(_, count)| *count >= self.witnesses).map(|it| it.0).collect()
     }
 }
 
@@ -53,7 +57,7 @@ mod tests {
     use super::*;
 
     fn sift(lists: Vec<Vec<Bytes>>) -> Vec<Committee> {
-        Testimony { witnesses: 2, keys: 8 }.sift(lists, |_| false)
+        Testimony { witnesses: 2, keys: 8 }.confirmed(&lists)
     }
 
     fn altered(to: usize) -> Bytes {
@@ -80,7 +84,8 @@ mod tests {
 
     #[test]
     fn a_liar_gets_only_a_few_small_committees_decoded() {
-        let sift = |lists| Testimony { witnesses: 2, keys: 8 }.sift::<Committee>(lists, |_| true);
+        let sift =
+            |lists: Vec<_>| Testimony { witnesses: 2, keys: 8 }.candidates::<Committee>(&lists);
         assert_eq!(sift(vec![(0..20).map(altered).collect()]).len(), LONE);
         assert_eq!(sift(vec![vec![committee(0..9).to_bytes()]]), []);
     }

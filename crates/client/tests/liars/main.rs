@@ -11,7 +11,7 @@ use futures::{StreamExt, future::join_all};
 use replica::Conduct::{self, Censor, Dead, Forger, Honest, Mute};
 use tidewater_books::{AccountId, Item, Outcome, Reason};
 use tidewater_client::{Client, Error, Event, MessageStatus, Session, SessionOptions, stand_ins};
-use tidewater_proof::{Height, LedgerId, Sequence};
+use tidewater_proof::{Epoch, Height, LedgerId, Sequence};
 use tidewater_wire::{Dialer, Unanswered, pb::Declined};
 use world::{ACCOUNTS, World};
 
@@ -126,4 +126,13 @@ async fn blocks_are_followed_without_a_gap() {
         assert_eq!(seen.collect::<Vec<_>>().await, *world.chains[0].history.borrow());
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_handover_is_certified_on_the_word_of_two_slow_replicas_and_never_of_one() {
+    for (conduct, certified) in [(Conduct::Stale, 1), (Forger, 0)] {
+        let world = World::start(conduct);
+        let (sources, _) = stand_ins(&world.network, &Dialer::anonymous(), 0);
+        assert_eq!(sources[0].handovers(Epoch(0)).await.unwrap().certified.len(), certified);
+    }
 }

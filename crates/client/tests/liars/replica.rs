@@ -9,7 +9,7 @@ use futures::{
 };
 use tidewater_books::{AccountId, Entry, Item, Receipt, Transaction, TurnedAway, Verdict};
 use tidewater_proof::{
-    Decode, Digest, Encode, Excerpt, Finality, Height, InclusionProver, Sequence,
+    Decode, Digest, Encode, Excerpt, Finality, Height, InclusionProver, LedgerId, Sequence, testing,
 };
 use tidewater_wire::{
     async_trait,
@@ -198,6 +198,15 @@ serving! {{
         self.reply(pb::FinalAtReply { finality }).await
     }
 
+    /// Only slow replicas hold a handover's certificate, and a forger shows it unheld.
+    async fn handovers(&self, _: Request<pb::HandoversRequest>) -> Reply<pb::HandoversReply> {
+        let mut source = testing::Testnet::new(4, 2).source(LedgerId(0));
+        let handover = source.hand_over(&testing::committee(1..5)).to_bytes();
+        let shows_it = matches!(self.1, Conduct::Slow | Conduct::Forger);
+        let certified = Vec::from_iter(shows_it.then_some(handover));
+        self.reply(pb::HandoversReply { certified, ..Default::default() }).await
+    }
+
     async fn consistency(&self, _: Request<pb::ConsistencyRequest>) -> Reply<pb::ConsistencyReply> {
         Err(Status::out_of_range("not yet"))
     }
@@ -233,7 +242,6 @@ serving! {{
     contract(pb::ContractRequest) -> pb::ContractReply;
     notices(pb::NoticesRequest) -> pb::NoticesReply;
     status(pb::StatusRequest) -> pb::StatusReply;
-    handovers(pb::HandoversRequest) -> pb::HandoversReply;
     relay(Streaming<pb::RelayRequest>) -> Self::RelayStream;
     inbound(pb::InboundRequest) -> Self::InboundStream;
     claim(pb::ClaimRequest) -> pb::ClaimReply;
