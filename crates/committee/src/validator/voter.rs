@@ -19,7 +19,7 @@ use tidewater_proof::{Encode, Epoch, Genesis, Header, Height, LedgerId, Vote};
 use tidewater_wire::{Finalized, Source};
 use tokio::{
     sync::{Notify, watch},
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 
 use super::{
@@ -156,21 +156,24 @@ impl Voter {
                 self.heard.lock().insert(header.ledger, Instant::now());
                 let outcome = self.vote(source, Voting::streamed(finality.clone(), proofs)).await;
                 let retry = match outcome {
-                    VotingOutcome::NotYet | VotingOutcome::OffChain => Some(TIMERS.vote_retry),
+                    VotingOutcome::NotYet => Some(TIMERS.vote_retry),
                     VotingOutcome::ProofsPruned => Some(TIMERS.pruned_retry),
+                    VotingOutcome::OffChain => Some(TIMERS.handover_poll),
                     _ => None,
                 };
                 if outcome != VotingOutcome::NotYet {
                     report(header.height, outcome);
                 }
-                if outcome == VotingOutcome::OffChain {
-                    // However fast such a source makes checkpoints, it is read at this pace.
-                    sleep(TIMERS.handover_poll).await;
-                }
                 if let Some(retry) = retry {
-                    let again = Finalized { finality, growth: None, excerpts: Vec::new() };
-                    let newer = timeout(retry, checkpoints.next()).await;
-                    next = newer.unwrap_or(Some(again));
+                    next = Some(Finalized { finality, growth: None, excerpts: Vec::new() });
+                    let until = Instant::now() + retry;
+                    while let Ok(Some(newer)) = timeout_at(until, checkpoints.next()).await {
+                        next = Some(newer);
+                        // Off the chain the whole pause is kept, however many checkpoints come.
+                        if outcome != VotingOutcome::OffChain || Instant::now() >= until {
+                            break;
+                        }
+                    }
                     continue;
                 }
                 let epoch = header.next_epoch();
