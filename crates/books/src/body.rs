@@ -41,6 +41,12 @@ pub enum Content<'a> {
 }
 
 impl<'a> Body<'a> {
+    /// The message that carries an announcement. It is from and to no account.
+    pub fn announcing(announcement: Announcement) -> Self {
+        let (nobody, content) = (AccountId(u64::MAX), Content::Announcement(announcement));
+        Self { from: nobody, to: nobody, expires_ms: None, content }
+    }
+
     /// Reads a body. `None` if the bytes are not one.
     #[inline]
     pub fn parse(bytes: &'a [u8]) -> Option<Self> {

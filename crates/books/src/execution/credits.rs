@@ -7,7 +7,7 @@ use super::Execution;
 use crate::accounts::Accounts;
 use crate::limits::Limits;
 use crate::quotas::Quotas;
-use crate::{AccountId, Asset, Body, Charter, Content, Entry, Reason};
+use crate::{AccountId, Asset, Body, Charter, Entry, Reason};
 
 /// As [`Limits::check_order`]. Besides, a pay-out's account must be able to take it, and the ledger
 /// must be able to hold all quotas.
@@ -99,9 +99,8 @@ impl Execution<'_> {
             && source == self.charter.ledger
         {
             self.rate_limiter.budgets.set_budget(source, budget).expect("the budget was checked");
-        } else if let Some(content) = change.announcement().map(Content::Announcement) {
-            let nobody = AccountId(u64::MAX);
-            self.outbox.send(source, &Body { from: nobody, to: nobody, expires_ms: None, content });
+        } else if let Some(announcement) = change.announcement() {
+            self.outbox.send(source, &Body::announcing(announcement));
         }
         self.effects.entries.push(Entry::LimitsChanged { source, number, change });
     }

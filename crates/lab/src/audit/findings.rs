@@ -41,7 +41,7 @@ pub enum Promise {
     Refunded,
     #[error("every asset is conserved")]
     Conserved,
-    #[error("no credit exceeds a cap")]
+    #[error("no credit exceeds a cap, and no honest source its budget")]
     Limited,
     #[error("evidence is valid and names only the guilty")]
     Accountable,

@@ -110,6 +110,8 @@ pub struct Gist {
     pub asset: Asset,
     /// How much of it.
     pub amount: u64,
+    /// The bytes and the fuel that it takes from its lane's budget. An answer takes none.
+    pub cost: [u32; 2],
 }
 
 /// The kinds of message, as far as they differ to an auditor.
@@ -134,7 +136,13 @@ impl Gist {
         };
         let short = |account: u64| account.try_into().unwrap_or(u32::MAX);
         let (from, to) = body.map_or((0, 0), |body| (short(body.from.0), short(body.to.0)));
-        Self { body: Fingerprint::of(bytes), kind, from, to, asset, amount }
+        let cost = match body.map(|body| body.content) {
+            Some(
+                it @ (Content::Transfer { .. } | Content::Notice { .. } | Content::Call { .. }),
+            ) => [it.cost().total.bytes, it.cost().total.fuel].map(short),
+            _ => [0; 2],
+        };
+        Self { body: Fingerprint::of(bytes), kind, from, to, asset, amount, cost }
     }
 }
 

@@ -1,11 +1,17 @@
 //! Limits: no credit took a position past its cap, and no honest transfer or refund met a cap.
 //! Positions are worked out again from the messages and pay-outs, block by block.
+//! No honest source sent more than its budget and one burst, in any interval of its block time.
 
 use std::collections::BTreeMap;
 
-use tidewater_proof::{Height, Lane, LimitChange, MessageId};
+use tidewater_proof::{Budget, Height, Lane, LimitChange, MessageId};
 
 use super::{Case, Findings, Kind, Ledger, Promise};
+use tidewater_books::RateLimiter;
+
+/// The least burst of bytes and of fuel, and the burst in milliseconds of a larger budget (docs/ledger.md).
+const LEAST_BURST: [u128; 2] = [21 << 20, 56_000_000];
+const BURST_MS: u128 = 1800;
 
 /// What one block did with one asset of one lane.
 #[derive(Default)]
@@ -20,11 +26,44 @@ pub(super) fn check(case: Case, ledger: &Ledger, findings: &mut Findings) -> i12
     let mut highest = 0;
     for lane in case.holdings.lanes().filter(|lane| lane.destination == ledger.id) {
         check_refusals(case, lane, findings);
+        check_budget(case, ledger, lane.reverse(), findings);
         for (asset, flows) in flows(case, ledger, lane) {
             highest = highest.max(check_asset(case, lane, asset, &flows, findings));
         }
     }
     highest
+}
+
+/// Checks a lane out of `ledger`. The highest budget that the lane ever had counts throughout.
+fn check_budget(case: Case, ledger: &Ledger, lane: Lane, findings: &mut Findings) {
+    if case.is_captured(lane.destination) || case.committee_is_lost() {
+        return;
+    }
+    let rates = |budget: Budget| [budget.bytes_per_s, budget.fuel_per_s].map(u128::from);
+    let mut per_s = rates(case.network.description().parameters.limits.budget());
+    for (_, change) in &case.holdings.inbox(lane).orders {
+        if let LimitChange::SetBudget(budget) = change {
+            per_s = [0, 1].map(|part| per_s[part].max(rates(*budget)[part]));
+        }
+    }
+    // A leaky bucket for each, in thousandths.
+    let (mut levels, mut counted, mut time_ms) = ([0u128; 2], 0, 0);
+    for header in &ledger.headers {
+        let size =
+            header.outbound.get(lane.destination.index()).map_or(0, |head| head.size as usize);
+        let new = case.holdings.outbox(lane).get(std::mem::replace(&mut counted, size)..size);
+        let elapsed_ms = RateLimiter::block_duration_ms(time_ms, header.time_ms);
+        time_ms = header.time_ms;
+        for (part, level) in levels.iter_mut().enumerate() {
+            let sent: u128 =
+                new.unwrap_or_default().iter().map(|it| u128::from(it.cost[part])).sum();
+            *level = level.saturating_sub(per_s[part] * u128::from(elapsed_ms)) + 1000 * sent;
+            if *level > (1000 * LEAST_BURST[part]).max(BURST_MS * per_s[part]) {
+                let how = || format!("{lane} is over its budget at height {}", header.height);
+                return findings.add(Promise::Limited, how);
+            }
+        }
+    }
 }
 
 /// Only a captured source or a lost committee may run into a cap. On a shared network other users

@@ -1,10 +1,10 @@
 //! A ledger as a source: it holds each valid transaction once and no invalid one, and its outboxes
-//! hold what was sent, the refunds and replies that it owed, and nothing else.
+//! hold what was sent, the refunds, replies and announcements that it owed, and nothing else.
 
 use std::collections::BTreeMap;
 
-use tidewater_books::Reason;
-use tidewater_proof::{Height, Lane, LedgerId, MessageId};
+use tidewater_books::{Body, Reason};
+use tidewater_proof::{Encode, Height, Lane, LedgerId, MessageId};
 
 use super::{Case, Findings, Gist, Kind, Ledger, Promise, Ruling};
 use crate::record::{Answer, Fingerprint, Intent, Sending, Tracking};
@@ -49,7 +49,14 @@ pub(super) fn check(case: Case, ledger: &Ledger, findings: &mut Findings) {
         }
     }
     outboxes.claim_owed();
-    outboxes.claim_given_up(given_up);
+    for (source, inbox) in ledger.inboxes.iter().enumerate().filter(|it| it.0 != ledger.id.index())
+    {
+        for announcement in inbox.orders.iter().filter_map(|(_, change)| change.announcement()) {
+            let body = Fingerprint::of(&Body::announcing(announcement).to_bytes());
+            *given_up.entry((source, body)).or_default() += 1;
+        }
+    }
+    outboxes.claim_unnumbered(given_up);
     outboxes.leave_nothing(case.circumstances.shared);
 }
 
@@ -167,9 +174,9 @@ impl Outboxes<'_> {
         }
     }
 
-    /// Final transactions that were given up, or too old to know. Their senders never learned the
-    /// messages' numbers, so these are counted by destination and body.
-    fn claim_given_up(&mut self, mut owed: BTreeMap<(usize, Fingerprint), u64>) {
+    /// Announcements, and final transactions that were given up or too old to know. No record has
+    /// these messages' numbers, so they are counted by destination and body.
+    fn claim_unnumbered(&mut self, mut owed: BTreeMap<(usize, Fingerprint), u64>) {
         for (destination, outbox) in self.ledger.outboxes.iter().enumerate() {
             let unclaimed = self.unclaimed[destination].iter_mut().zip(outbox).filter(|it| *it.0);
             for (is_unclaimed, gist) in unclaimed {
@@ -180,7 +187,10 @@ impl Outboxes<'_> {
         }
         for ((destination, _), _) in owed.into_iter().filter(|(_, count)| *count > 0) {
             let how = || {
-                format!("{}/{destination} lacks a message of a final transaction", self.ledger.id)
+                format!(
+                    "{}/{destination} lacks a message of a final transaction or order",
+                    self.ledger.id
+                )
             };
             self.findings.add(Promise::Intact, how);
         }

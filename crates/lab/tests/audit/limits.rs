@@ -2,7 +2,7 @@
 
 use tidewater_books::{Reason, Refused};
 use tidewater_lab::audit::{Gist, Holdings, Kind, Promise::*};
-use tidewater_proof::{Height, LedgerId, LimitChange, Sequence};
+use tidewater_proof::{Budget, Height, LedgerId, LimitChange, Sequence};
 use tidewater_wire::{InitialLimits, Network};
 
 use crate::miniature::Miniature;
@@ -21,6 +21,28 @@ fn judged_under(change: fn(&mut InitialLimits)) -> Vec<tidewater_lab::audit::Pro
 fn a_credit_beyond_a_cap_fails_the_run() {
     assert_eq!(judged_under(|_| {}), []);
     assert_eq!(judged_under(|limits| limits.cap = 10), [Limited]);
+}
+
+#[test]
+fn a_source_that_sends_more_than_its_budget_and_a_burst_fails_the_run() {
+    for (cost, due) in
+        [([20 << 20, 0], &[][..]), ([22 << 20, 0], &[Limited]), ([0, 57_000_000], &[Limited])]
+    {
+        let broken = Miniature::played().broken(|_, holdings| {
+            holdings.ledgers[0].outboxes[1][0].cost = cost;
+            holdings.ledgers[1].inboxes[0].messages[0].cost = cost;
+        });
+        assert_eq!(broken, due, "{cost:?}");
+    }
+}
+
+#[test]
+fn an_order_without_its_announcement_fails_the_run() {
+    let broken = Miniature::played().broken(|_, holdings| {
+        let order = (Height(1), LimitChange::SetBudget(Budget::default()));
+        holdings.ledgers[1].inboxes[0].orders.push(order);
+    });
+    assert_eq!(broken, [Intact]);
 }
 
 /// Rewrites ledger 1's entry for a refund from ledger 0, as if that had gone to suspense.
