@@ -59,6 +59,7 @@ pub use door::Declined;
 pub use engine::{Channel, Journal, Seats, Term};
 pub use failure::Failure;
 pub use peers::Links;
+pub use pool::limit::fits;
 pub use process::{Config, Front, run, run_with};
 pub use relay::{Relayed, Standing};
 pub use replica::{Replica, Sealed, Setup, Timings};

@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use commonware_runtime::Clock;
 use parking_lot::Mutex;
+use tidewater_books::Block;
 use tidewater_proof::{Encode, faults, quorum};
 use tidewater_wire::Class;
 use tokio::sync::oneshot;
@@ -27,6 +28,9 @@ const NOISE_MS: u64 = 20;
 pub trait Links: Send + Sync + 'static {
     /// Sends a frame or loses it. Never blocks.
     fn send(&self, peer: u16, class: Class, frame: Bytes);
+
+    /// Is shown each block that this replica is about to propose. An honest replica changes nothing.
+    fn before_proposing(&self, _block: &mut Block, _parent_time_ms: u64) {}
 }
 
 /// About how many answers of each peer count as recent.
@@ -91,6 +95,10 @@ impl Peers {
 
     pub fn broadcast(&self, frame: &Frame) {
         self.send(self.others(), frame);
+    }
+
+    pub fn before_proposing(&self, block: &mut Block, parent_time_ms: u64) {
+        self.links.before_proposing(block, parent_time_ms);
     }
 
     /// Broadcasts a frame that our vote follows at once. A small one shares that vote's write.

@@ -132,6 +132,9 @@ pub enum Behaviour {
     Stall,
     Lie,
     Censor,
+    Omit,
+    Clock,
+    Oversize,
     Mint,
     Usurp,
     Bloat,
@@ -182,7 +185,7 @@ impl Behaviour {
             NodeName::Relayer(_) => {
                 &[Replay, Reorder, Skip, Tamper, Misroute, Forge, Nibble, Stall, Flood]
             }
-            NodeName::Replica { .. } => &[Equivocate, Lie, Censor, Flood],
+            NodeName::Replica { .. } => &[Equivocate, Lie, Censor, Flood, Omit, Clock, Oversize],
         }
     }
 }

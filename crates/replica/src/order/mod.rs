@@ -376,13 +376,14 @@ impl<R: Runtime> Orderer<R> {
         let usual_ms = self.node.timing.congestion_ms
             + 2 * self.node.peers.least_round_trip().as_millis() as u64;
         let is_congested = in_flight > 0 && self.finality_ms > usual_ms;
-        let block = match draft(&self.node, &branch, self.turn, is_congested, now_ms) {
+        let mut block = match draft(&self.node, &branch, self.turn, is_congested, now_ms) {
             Draft::Ready(block) => block,
             Draft::NotBefore { due_ms, is_idle } => {
                 (self.wake_ms, self.is_idle) = (self.wake_ms.min(due_ms), is_idle);
                 return None;
             }
         };
+        self.node.peers.before_proposing(&mut block, branch.end.time_ms);
         let candidate = Arc::new(Candidate::new(&self.node, block).ok()?);
         if !self.is_in_a_safe_era(&branch, &candidate) {
             return None;

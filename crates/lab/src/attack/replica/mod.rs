@@ -1,6 +1,7 @@
 //! Byzantine ledger replicas. Each is a whole honest replica, with its key and its disk, behind a
 //! front that changes what it says to its peers or to the world.
 
+mod bad_leader;
 mod booth;
 mod censor;
 mod equivocate;
@@ -12,6 +13,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use bad_leader::BadLeader;
 use censor::Censor;
 use equivocate::Equivocator;
 use flood::Flooder;
@@ -34,8 +36,7 @@ pub fn run(
     let (config, tally) = (Config::load(file)?, Tally::start(tally));
     let (network, key) = (Network::load(&config.network)?, keyfile::read_signing_key(&config.key)?);
     let genesis = network.genesis();
-    let leads =
-        matches!(behaviour, Behaviour::Equivocate | Behaviour::Censor) || term_length.is_some();
+    let leads = !matches!(behaviour, Behaviour::Lie | Behaviour::Flood) || term_length.is_some();
     let handover = leads.then(|| Handover::new(file, &network, &key, term_length)).transpose()?;
     let failure = match behaviour {
         Behaviour::Equivocate => {
@@ -47,6 +48,13 @@ pub fn run(
         Behaviour::Flood => {
             let replicas = genesis.ledger(config.ledger)?.replicas.len().try_into()?;
             run_with(&config, &Leading { front: Flooder::new(replicas, &key, tally)?, handover })
+        }
+        Behaviour::Omit => run_with(&config, &Leading { front: BadLeader::omit(tally), handover }),
+        Behaviour::Clock => {
+            run_with(&config, &Leading { front: BadLeader::clock(tally), handover })
+        }
+        Behaviour::Oversize => {
+            run_with(&config, &Leading { front: BadLeader::oversize(tally), handover })
         }
         other => bail!("a replica cannot behave as `{other}`"),
     };
