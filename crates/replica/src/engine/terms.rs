@@ -14,8 +14,8 @@ use tidewater_proof::canonical;
 use super::{Seats, View};
 use crate::timing::Timing;
 
-/// The views in a term: hours of blocks. All replicas of a ledger must agree on it.
-const TERM_VIEWS: NonZeroU32 = NZU32!(1_000_000);
+/// The views in a term: about a second of blocks under load. All replicas of a ledger must agree on it.
+const TERM_VIEWS: NonZeroU32 = NZU32!(48);
 
 /// A replica votes for blocks at most this many views beyond the newest that a quorum voted for.
 /// The rules for restarting depend on it, so a release may lower it only with a new log version.
