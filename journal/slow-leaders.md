@@ -1,5 +1,7 @@
 # Finding a slow leader quickly
 
+Replaced by [a new leader for every block](rotating-leaders.md).
+
 ## The problem
 
 `slow-nodes.toml` slows the leader of every ledger three times in 50 s, and allows 1% of the messages to take over 150 ms. So each fault may hurt about 160 ms of traffic.

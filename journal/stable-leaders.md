@@ -1,5 +1,7 @@
 # Stable leaders
 
+Replaced by [a new leader for every block](rotating-leaders.md).
+
 ## The problem
 
 With a new leader for every block, nobody knows whom to send to. So transactions were gossiped, deliveries went to every replica, and

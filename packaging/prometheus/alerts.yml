@@ -115,6 +115,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses to sign, because its ledger has lost final blocks. See `tidewater health`."
 
+      - alert: LedgerOverloaded
+        expr: tidewater_ledger_overloaded == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} says that its ledger cannot keep up. Check its links, disks and processors."
+
       - alert: ClockWrong
         expr: tidewater_clock_error_ms != 0
         labels: {severity: ticket}

@@ -3,7 +3,7 @@
 mod rig;
 
 /// Replica 0 of both ledgers misbehaves throughout. Meanwhile another of ledger 0 loses its disk.
-/// It loses the lead when it is restarted as an attacker, so the others are paused in turn to give it back.
+/// The others are first paused in turn, so that the attacker is needed for every quorum.
 /// The run passes only if the audit is clean and each attacker did something.
 fn play_beside_a_wiped_replica(behaviour: &str) {
     let scenario = format!(
@@ -20,17 +20,17 @@ fn play_beside_a_wiped_replica(behaviour: &str) {
         expect.evidence = 0"
     );
     rig::play(&scenario);
-    play_with_short_terms(behaviour);
+    play_without_pauses(behaviour);
 }
 
-/// The leader changes twice a second, so the attacker leads again and again, before and after the wipe.
-fn play_with_short_terms(behaviour: &str) {
+/// The attacker leads every fourth view, before and after the wipe.
+fn play_without_pauses(behaviour: &str) {
     rig::play(&format!(
         "network = {{ ledgers = 2, validators = 4, relayers = 1 }}
         traffic = {{ accounts = 100, refused = 0.05, invalid = 0.05, polls = 0.2 }}
         phase = [{{ seconds = 10, rate = 100 }}]
         fault = [
-            {{ at = 0, do = 'byzantine', who = ['ledger/0..1/0'], behaviour = ['{behaviour}'], term_s = 0.4 }},
+            {{ at = 0, do = 'byzantine', who = ['ledger/0..1/0'], behaviour = ['{behaviour}'] }},
             {{ at = 4, seconds = 1, do = 'kill', who = ['ledger/0/1'], disk = 'empty' }},
         ]
         expect.evidence = 0"
@@ -55,4 +55,20 @@ fn a_censor_keeps_nothing_out_of_its_ledger() {
 #[test]
 fn a_flood_of_the_largest_frames_stalls_no_ledger_and_no_replica_that_catches_up() {
     play_beside_a_wiped_replica("flood");
+}
+
+#[test]
+fn leaders_that_omit_work_hold_time_still_or_pad_their_blocks_stop_no_lane_and_keep_no_replica_out()
+{
+    rig::play(
+        "drain_timeout_s = 30
+        network = { ledgers = 3, validators = 4, relayers = 1 }
+        traffic = { accounts = 100 }
+        phase = [{ seconds = 12, rate = 100 }]
+        fault = [
+            { at = 0, do = 'byzantine', who = ['ledger/0..2/0'], behaviour = ['clock', 'omit', 'oversize'] },
+            { at = 4, seconds = 1, do = 'kill', who = ['ledger/0..2/1'], disk = 'empty' },
+        ]
+        expect.evidence = 0",
+    );
 }

@@ -127,7 +127,7 @@ fn bad_signatures_from_one_address_hold_up_no_batch_from_another() {
             bytes[scalar] ^= u8::from(number >= good);
             bytes.into()
         });
-        pb::Transactions { transactions: transactions.collect(), wants_leader: false }
+        pb::Transactions { transactions: transactions.collect() }
     };
     let (honest, junk) = (batch(100, 99), batch(256, 0));
     let replica = &site.network().replica_contacts(ledger)[0];

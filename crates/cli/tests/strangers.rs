@@ -65,8 +65,7 @@ fn upi_a_storm_of_status_queries_and_reads_stops_no_delivery() {
 fn batches_of_empty_transactions_stop_no_delivery() {
     withstands(2, async |mut client: LedgerClient<Channel>| {
         for count in [MAX_ITEMS, 4 * MAX_ITEMS] {
-            let batch =
-                pb::Transactions { transactions: vec![Bytes::new(); count], ..Default::default() };
+            let batch = pb::Transactions { transactions: vec![Bytes::new(); count] };
             if let Ok(answers) = client.submit(stream::iter([batch])).await {
                 _ = answers.into_inner().message().await;
             }

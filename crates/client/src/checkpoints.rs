@@ -3,12 +3,16 @@
 //!
 //! Each replica's stream has a rate limit, so a captured ledger takes a bounded share of its reader's
 //! time and of a validator's votes. A stream that exceeds it is opened anew, at the newest checkpoint.
+//!
+//! Every reader gets the excerpts from f + 1 replicas. On a link that is too narrow for that they only
+//! fall behind, so the reader does without them for a while, and relayers read what they need once.
 
 use std::{sync::Arc, time::Duration};
 
 use futures::stream::BoxStream;
 use tidewater_proof::{ConsistencyProof, Decode, Era, Excerpt, Final, Finality, Header, Height};
 use tidewater_wire::{Finalized, pb};
+use tokio::time::Instant;
 
 use crate::{
     follow::{Feed, Opening, Position, follow},
@@ -22,15 +26,52 @@ const MAX_COST_PER_CHECKPOINT: Duration = Duration::from_millis(40);
 const COST_PER_KIB: Duration = Duration::from_micros(15);
 /// Twice as much as a replica attaches to a checkpoint for one lane.
 const LARGEST_EXCERPT: usize = 1 << 20;
+/// A checkpoint is late if it spent so long in queues.
+const LATE_MS: i64 = 400;
+/// A link is too narrow for excerpts if so many in a row are late.
+const LATE_IN_A_ROW: u32 = 4;
+/// How long the reader then does without them.
+const WITHOUT_EXCERPTS: Duration = Duration::from_secs(30);
 
 pub fn checkpoints(replicas: Arc<Replicas>, with_excerpts: bool) -> BoxStream<'static, Finalized> {
-    follow(replicas.clone(), Checkpoints { replicas, with_excerpts, last: None })
+    follow(
+        replicas.clone(),
+        Checkpoints {
+            replicas,
+            with_excerpts,
+            last: None,
+            queueing: with_excerpts.then(Queueing::new),
+        },
+    )
 }
 
 struct Checkpoints {
     replicas: Arc<Replicas>,
     with_excerpts: bool,
     last: Option<Final>,
+    /// `None` for a reader that never wants excerpts.
+    queueing: Option<Queueing>,
+}
+
+/// Measures the time that checkpoints spend in queues as LEDBAT does (RFC 6817): by how much their
+/// delay exceeds the least that was seen. So the source's clock need not agree with ours.
+struct Queueing {
+    since: Instant,
+    least_delay_ms: i64,
+    late_in_a_row: u32,
+}
+
+impl Queueing {
+    fn new() -> Self {
+        Self { since: Instant::now(), least_delay_ms: i64::MAX, late_in_a_row: 0 }
+    }
+
+    fn on_checkpoint(&mut self, time_ms: u64) {
+        let delay_ms = (self.since.elapsed().as_millis() as i64).saturating_sub_unsigned(time_ms);
+        self.least_delay_ms = self.least_delay_ms.min(delay_ms);
+        let is_late = delay_ms.saturating_sub(self.least_delay_ms) > LATE_MS;
+        self.late_in_a_row = if is_late { self.late_in_a_row.saturating_add(1) } else { 0 };
+    }
 }
 
 impl Feed for Checkpoints {
@@ -76,8 +117,21 @@ impl Feed for Checkpoints {
             Ok::<_, Miss>(excerpt)
         };
         let excerpts = raw.excerpts.into_iter().map(excerpt).collect::<Result<_, _>>()?;
+        self.queueing.iter_mut().for_each(|it| it.on_checkpoint(header.time_ms));
         self.last = Some(finality.clone());
         Ok(Finalized { finality, growth, excerpts })
+    }
+
+    fn has_changed(&mut self) -> bool {
+        let Some(queueing) = &mut self.queueing else { return false };
+        let has_changed = match self.with_excerpts {
+            true => queueing.late_in_a_row >= LATE_IN_A_ROW,
+            false => queueing.since.elapsed() >= WITHOUT_EXCERPTS,
+        };
+        if has_changed {
+            (self.with_excerpts, *queueing) = (!self.with_excerpts, Queueing::new());
+        }
+        has_changed
     }
 }
 

@@ -57,6 +57,11 @@ pub trait Feed: Send + 'static {
     /// Checks an item whose claimed height is above all that were verified.
     fn verify(&mut self, replica: usize, raw: Self::Raw) -> Result<Self::Item, Miss>;
 
+    /// Whether the feed now wants to ask for something else, so that every stream must be opened anew.
+    fn has_changed(&mut self) -> bool {
+        false
+    }
+
     /// Learns why a replica lost its place. Returns whether the feed is over.
     fn ends_with(&mut self, _replica: usize, _miss: &Miss) -> bool {
         false
@@ -113,6 +118,9 @@ impl<F: Feed> Follower<F> {
                     // The others are heard first next time, so that their duplicates do not pile up.
                     self.places[index..].rotate_left(1);
                     self.move_nearer();
+                    if self.feed.has_changed() {
+                        self.bench.splice(..0, self.places.drain(..).map(|place| place.replica));
+                    }
                     return Poll::Ready(Some(item));
                 }
                 Poll::Ready(Err(miss)) => {

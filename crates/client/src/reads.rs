@@ -89,7 +89,7 @@ impl Client {
     /// Where each lane into a ledger stands, by source.
     pub async fn inbound(&self, ledger: LedgerId) -> Result<Vec<InboundLane>, Error> {
         let replicas = self.ledger(ledger)?;
-        let (mut news, mut lanes) = (inbound(replicas, &[], Default::default()), BTreeMap::new());
+        let (mut news, mut lanes) = (inbound(replicas, &[]), BTreeMap::new());
         let deadline = Instant::now() + DEADLINE;
         while lanes.len() + 1 < replicas.genesis.ledgers.len() {
             match timeout_at(deadline, news.next()).await {

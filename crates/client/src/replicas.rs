@@ -25,7 +25,8 @@ pub const DEADLINE: Duration = Duration::from_secs(5);
 /// How long a replica that failed, lied or was overtaken goes to the back of the line.
 const DISGRACE: Duration = Duration::from_secs(5);
 const LEAST_HEDGE: Duration = Duration::from_millis(100);
-const GREATEST_HEDGE: Duration = Duration::from_secs(1);
+/// For a small answer and for a bulk one: how many times the usual wait is added to that, and the most in all.
+const HEDGES: [(u32, Duration); 2] = [(2, Duration::from_secs(1)), (3, Duration::from_secs(3))];
 
 pub type Stub = LedgerClient<Channel>;
 
@@ -156,7 +157,8 @@ impl Replicas {
         F: Future<Output = Result<T, Miss>>,
     {
         let class = usize::from(matches!(route, Route::Bulk));
-        let hedge = (LEAST_HEDGE + 2 * self.usual.lock()[class]).min(GREATEST_HEDGE);
+        let (factor, greatest) = HEDGES[class];
+        let mut hedge = (LEAST_HEDGE + factor * self.usual.lock()[class]).min(greatest);
         let deadline = Instant::now() + DEADLINE;
         let mut line = self.line(route).into_iter();
         let (mut asked, mut silent, mut misses) = (FuturesUnordered::new(), Vec::new(), Vec::new());
@@ -171,7 +173,7 @@ impl Replicas {
             let said = misses.iter().filter(|miss| !matches!(miss, Miss::Failed(_))).count();
             let last = line.len() == 0 && said >= self.quorums.quorum;
             let until = if line.len() > 0 || last { Instant::now() + hedge } else { deadline };
-            match timeout_at(until, asked.next()).await {
+            match timeout_at(until.min(deadline), asked.next()).await {
                 Ok(Some((replica, began, Ok(answer)))) => {
                     silent.iter().take_while(|r| **r != replica).for_each(|r| self.disgrace(*r));
                     let usual = &mut self.usual.lock()[class];
@@ -189,6 +191,13 @@ impl Replicas {
                     {
                         return Err(Unanswered::NotYet);
                     }
+                }
+                Err(_) if Instant::now() >= deadline => return Err(self.quorums.absence(&misses)),
+                // If the link is full, the next copy only adds to it. So each wait is longer than the last.
+                Err(_) if line.len() > 0 && class == 1 => {
+                    let usual = &mut self.usual.lock()[class];
+                    *usual = hedge.max(*usual);
+                    hedge *= 2;
                 }
                 Err(_) if line.len() > 0 => {}
                 Ok(None) | Err(_) => return Err(self.quorums.absence(&misses)),

@@ -32,6 +32,14 @@ pub struct ReplicaCondition {
     pub clock_error_ms: i64,
     /// Whether it is rebuilding a damaged store.
     pub repairing: bool,
+    /// Whether its ledger has stopped making blocks, or has more work than it can carry.
+    pub overloaded: bool,
+    /// The replica that leads its current view. Each view has another.
+    pub leader: u32,
+    /// The replicas that lose their turns as leaders for now, because a view of theirs failed.
+    pub skipped_leaders: Vec<u32>,
+    /// How many views have ended without a block since it started, apart from the skipped ones.
+    pub failed_views: u64,
     /// The finality proof of the lost height.
     #[serde(skip)]
     lost: Option<Final>,
@@ -72,12 +80,22 @@ impl Conditions {
     async fn ask(&self, ledger: LedgerId, channel: &Channel) -> Option<ReplicaCondition> {
         let mut client = DiagnosticsClient::new(channel.clone());
         let reply = timeout(TIMEOUT, client.condition(pb::ConditionRequest {})).await;
-        let pb::ConditionReply { lost, awaits_validators, height, clock_error_ms, repairing } =
-            reply.ok()?.ok()?.into_inner();
+        let pb::ConditionReply {
+            lost,
+            awaits_validators,
+            height,
+            clock_error_ms,
+            repairing,
+            overloaded,
+            leader,
+            skipped_leaders,
+            failed_views,
+        } = reply.ok()?.ok()?.into_inner();
         let lost =
             lost.and_then(|it| Finality::from_bytes(it).ok()?.verify(self.network.genesis()).ok());
         let lost = lost.filter(|proof| proof.header().ledger == ledger);
-        let is_unwell = lost.is_some() || awaits_validators || clock_error_ms != 0 || repairing;
+        let is_unwell =
+            lost.is_some() || awaits_validators || clock_error_ms != 0 || repairing || overloaded;
         is_unwell.then(|| ReplicaCondition {
             name: channel.contact().name.clone(),
             ledger: ledger.0,
@@ -86,6 +104,10 @@ impl Conditions {
             awaits_validators,
             clock_error_ms,
             repairing,
+            overloaded,
+            leader,
+            skipped_leaders,
+            failed_views,
             lost,
         })
     }

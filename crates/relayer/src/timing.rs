@@ -27,15 +27,6 @@ pub struct Timers {
     /// How long streamed messages are kept: longer than a certificate and an upload take between continents. It
     /// is no longer, because when a backlog ends, every racing relayer uploads what it still holds.
     pub message_cache_lifetime: Duration,
-    /// The timeout before any bundle has been confirmed: above a block and links of 110 ms each way.
-    pub first_bundle_timeout: Duration,
-    /// Added to every timeout, for a busy machine and a cursor that waits for its replica's next batch.
-    pub bundle_timeout_slack: Duration,
-    /// A bundle that is unconfirmed for longer is forgotten, and left to the hedge.
-    pub longest_bundle_round_trip: Duration,
-    /// How long bundles go to every replica after a timeout. A leader that takes only what its peers forward is
-    /// never deposed, and costs one timeout in each such period.
-    pub broadcast_period: Duration,
     /// How long an acknowledgement waits for a delivery whose certificate would carry it.
     pub acknowledgement_delay: Duration,
     /// How long a certificate may be ahead of the source's own stream before the source is asked.
@@ -76,10 +67,6 @@ pub const TIMERS: Timers = Timers {
     handover_retry: Duration::from_millis(500),
     message_stream_wait: Duration::from_millis(50),
     message_cache_lifetime: Duration::from_millis(1500),
-    first_bundle_timeout: Duration::from_millis(300),
-    bundle_timeout_slack: Duration::from_millis(30),
-    longest_bundle_round_trip: Duration::from_secs(1),
-    broadcast_period: Duration::from_secs(10),
     acknowledgement_delay: Duration::from_secs(1),
     suspect_grace: Duration::from_millis(300),
     first_suspect_pause: Duration::from_millis(125),

@@ -14,19 +14,18 @@ use tidewater_proof::{
 };
 
 use crate::node::Node;
+use crate::pool::limit;
 use crate::workers::spread;
 
 /// Fewer signatures than this are not worth a thread of their own.
 const SIGNATURES_A_THREAD: usize = 1024;
 /// Fewer bytes than this are hashed sooner than another thread starts.
 const BYTES_A_THREAD: usize = 256 << 10;
-/// About what a certificate and its proofs take.
-const SUBMISSION_BYTES: usize = 16 << 10;
 
 pub struct Candidate {
     pub digest: Digest,
     pub block: Arc<Block>,
-    /// The size of its transactions and delivered messages, and a rough one for the rest.
+    /// The size of its encoding.
     pub bytes: usize,
     proven: HashMap<Digest, Proven>,
     /// The transactions that execution skipped, if it is known how the block ended.
@@ -61,7 +60,7 @@ impl Candidate {
         }
         Ok(Self {
             digest: block.digest(),
-            bytes: block.items.iter().map(size).sum(),
+            bytes: limit::size(&block),
             block: Arc::new(block),
             proven,
             skipped: None,
@@ -124,9 +123,8 @@ impl Candidate {
     fn find_badly_signed(&self, node: &Node) -> HashSet<Digest> {
         let ids = Vec::from_iter(transactions(&self.block).map(Transaction::id));
         let is_known = {
-            let (now_ms, pool) = (node.time_ms(), &mut node.pool.lock().transactions);
-            pool.on_proposal(self.block.height, now_ms);
-            Vec::from_iter(ids.iter().map(|id| pool.on_proposed(id)))
+            let pool = &node.pool.lock().transactions;
+            Vec::from_iter(ids.iter().map(|id| pool.contains(id)))
         };
         let unknown = transactions(&self.block).zip(is_known).filter(|(_, is_known)| !is_known);
         let unknown = Vec::from_iter(unknown.map(|(it, _)| it.clone()));
@@ -135,14 +133,6 @@ impl Candidate {
             spread(&unknown, SIGNATURES_A_THREAD, |all| Transaction::verify_batch(network, all));
         let judged = unknown.iter().zip(verdicts);
         judged.filter(|(_, is_signed)| !is_signed).map(|(it, _)| it.id()).collect()
-    }
-}
-
-fn size(item: &Item) -> usize {
-    match (item, item.delivery()) {
-        (Item::Transaction(transaction), _) => transaction.bytes().len(),
-        (_, Some(delivery)) => delivery.excerpt.run.packed().len() + SUBMISSION_BYTES,
-        (_, None) => SUBMISSION_BYTES,
     }
 }
 

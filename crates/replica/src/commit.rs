@@ -95,7 +95,6 @@ impl Committer {
             removed
         };
         node.on_executed(Link::of_header(header), &durable.block);
-        crate::relay::forwarding::on_executed(node, &durable.block, header);
         let _ = self.sealer.send(Input::Durable(Box::new(durable))).await;
     }
 }

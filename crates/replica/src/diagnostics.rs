@@ -36,6 +36,7 @@ impl Diagnostics for Replica {
         _: Request<pb::ConditionRequest>,
     ) -> Result<Response<pb::ConditionReply>, Status> {
         let hold = self.hold();
+        let failed_views = self.node.pacemaker.lock().failed_views;
         Ok(Response::new(pb::ConditionReply {
             awaits_validators: hold == Some(Hold::AwaitsValidators),
             lost: match hold {
@@ -45,6 +46,10 @@ impl Diagnostics for Replica {
             height: self.store().committed().0,
             clock_error_ms: self.clock_error_ms(),
             repairing: self.store().salvageable().is_some(),
+            overloaded: self.is_overloaded(),
+            leader: self.leader().into(),
+            skipped_leaders: self.skipped_leaders().into_iter().map(u32::from).collect(),
+            failed_views,
         }))
     }
 }

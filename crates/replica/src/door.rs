@@ -6,7 +6,7 @@
 use tidewater_books::{Transaction, TurnedAway, budget::OverLimit};
 
 use crate::Replica;
-use crate::pool::{Origin, Pool};
+use crate::pool::Pool;
 
 /// So few signatures are checked sooner than another thread wakes.
 pub const INLINE: usize = 24;
@@ -47,12 +47,12 @@ impl Replica {
         let over_limit = |over: OverLimit| Declined::TurnedAway(over.into());
         {
             let Pool { transactions: held, rates, .. } = &mut *node.pool.lock();
-            let (limiter, mut room) = (rates.admission(clock_ms), 0..held.room(Origin::Client));
+            let (limiter, mut room) = (rates.admission(clock_ms), 0..held.room());
             batch.retain(|(at, it)| {
                 !held.contains(&it.id())
                     && passes(*at, limiter.check(it).map_err(over_limit))
                     && passes(*at, {
-                        let fits = held.has_room_for(Origin::Client, it) && room.next().is_some();
+                        let fits = held.has_room_for(it) && room.next().is_some();
                         fits.then_some(()).ok_or(Declined::TryLater)
                     })
             });
@@ -68,7 +68,7 @@ impl Replica {
                 && !held.contains(&transaction.id())
                 && passes(at, limiter.admit(&transaction).map_err(over_limit))
             {
-                let fits = held.insert(transaction, Origin::Client, None, now_ms);
+                let fits = held.insert(transaction, now_ms);
                 passes(at, fits.then_some(()).ok_or(Declined::TryLater));
             }
         }
@@ -80,7 +80,7 @@ impl Replica {
             }
         }
         if has_grown {
-            node.on_transactions();
+            node.fed.notify_one();
         }
         declined
     }

@@ -3,6 +3,7 @@
 //! Believes no peer: a block counts only with its finality proof, and a snapshot only if f + 1 vouch
 //! for it. A peer that claims more than it can show costs one question now and then.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use commonware_runtime::Clock;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
 use tidewater_books::entries_head;
 use tidewater_proof::Height;
 use tidewater_store::Scrubber;
@@ -90,6 +92,22 @@ impl<C: Clock> transfer::Peers for Asker<'_, C> {
     }
 }
 
+/// By peer, how long a request for blocks may take: twice as long as its last one took, within bounds.
+/// An answer that comes too late is lost whole, so on a narrow link a fixed timeout would admit none.
+#[derive(Default)]
+struct Timeouts(Mutex<BTreeMap<u16, Duration>>);
+
+impl Timeouts {
+    fn of(&self, peer: u16) -> Duration {
+        let last = self.0.lock().get(&peer).copied().unwrap_or_default();
+        (2 * last).clamp(TIMERS.transfer_timeout, TIMERS.longest_download_timeout)
+    }
+
+    fn on_request_ended(&self, peer: u16, took: Duration) {
+        self.0.lock().insert(peer, took);
+    }
+}
+
 pub struct Follower<R> {
     pub context: R,
     pub node: Arc<Node>,
@@ -99,6 +117,7 @@ pub struct Follower<R> {
 
 impl<R: Runtime> Follower<R> {
     pub async fn run(self) {
+        let timeouts = &Timeouts::default();
         loop {
             let before = self.settled();
             self.context.sleep(self.poll_interval()).await;
@@ -106,9 +125,9 @@ impl<R: Runtime> Follower<R> {
             let lead = if self.settled() == before { 0 } else { MAX_LAG };
             let is_behind = self.suppliers().any(|(_, sealed)| sealed.0 > self.settled().0 + lead);
             // The blocks up to the snapshot may be too many, or pruned.
-            if is_behind && self.download(true).await < self.snapshot() {
+            if is_behind && self.download(true, timeouts).await < self.snapshot() {
                 self.restore().await;
-                self.download(false).await;
+                self.download(false, timeouts).await;
             }
         }
     }
@@ -145,7 +164,7 @@ impl<R: Runtime> Follower<R> {
 
     /// Fetches final blocks from all suppliers at once and hands them on in order, until none has the
     /// next, or until a snapshot would be quicker if it `may_skip`. Returns the height that it reached.
-    async fn download(&self, may_skip: bool) -> Height {
+    async fn download(&self, may_skip: bool, timeouts: &Timeouts) -> Height {
         let mut download = Download::new(self.settled().next().0);
         let mut answers = FuturesUnordered::new();
         loop {
@@ -158,7 +177,9 @@ impl<R: Runtime> Follower<R> {
             }
             for (peer, sealed) in self.suppliers() {
                 if let Some(heights) = download.request(peer, sealed.0) {
-                    answers.push(self.fetch(peer, heights).map(move |blocks| (peer, blocks)));
+                    answers.push(
+                        self.fetch(peer, heights, timeouts).map(move |blocks| (peer, blocks)),
+                    );
                 }
             }
             if download.is_over() {
@@ -177,15 +198,26 @@ impl<R: Runtime> Follower<R> {
     }
 
     /// As many of the first of these blocks as a supplier gives and proves, each with its size.
-    async fn fetch(&self, peer: u16, heights: Range<u64>) -> Vec<(Fetched, usize)> {
+    async fn fetch(
+        &self,
+        peer: u16,
+        heights: Range<u64>,
+        timeouts: &Timeouts,
+    ) -> Vec<(Fetched, usize)> {
         let request = Request::Blocks { heights: Height(heights.start)..Height(heights.end) };
         let (node, workers) = (self.node.clone(), &self.node.workers);
         let response = if peer == node.peers.me() {
             let node = node.clone();
             Some(workers.run(move || transfer::serve_quarantined(&node.store, &request)).await)
         } else {
-            let asker = Asker { clock: &self.context, peers: &node.peers };
-            transfer::Peers::ask(&asker, peer, request).await
+            let (question, asked_at) = (Question::Transfer(request), self.context.current());
+            let answer = node.peers.ask(&self.context, peer, question, timeouts.of(peer)).await;
+            let took = self.context.current().duration_since(asked_at).unwrap_or_default();
+            timeouts.on_request_ended(peer, took);
+            match answer {
+                Some(Answer::Transfer(response)) => Some(response),
+                _ => None,
+            }
         };
         let Some(Response::Blocks(blocks)) = response else { return Vec::new() };
         let verify = move || {
@@ -204,6 +236,7 @@ pub async fn tend(context: impl Runtime, node: Arc<Node>) -> Result<(), Failure>
         let budget = if scrubber.passes == 0 { FIRST_SCRUB_BYTES } else { SCRUB_BYTES };
         scrubber.step(&node.store, budget)?;
         node.progress.lock().scrub_passes = scrubber.passes;
+        drop_refused(&node);
         let block_ms = node.executed.borrow().time_ms;
         let ledger_ms = node.time_ms().min(block_ms);
         // A clock that has leapt ahead prunes nothing that this process has not held for long enough.
@@ -221,6 +254,16 @@ pub async fn tend(context: impl Runtime, node: Arc<Node>) -> Result<(), Failure>
             }
         }
     }
+}
+
+/// Drops the transactions that have waited long, if the books would no longer take them.
+/// A client that still wants one sends it again, and is told why.
+fn drop_refused(node: &Node) {
+    let long_ago_ms = node.time_ms().saturating_sub(node.timing.queue_ms);
+    let old = node.pool.lock().transactions.older_than(long_ago_ms);
+    let refused = old.iter().filter(|it| node.books.read().admits(it).is_err());
+    let refused = Vec::from_iter(refused.map(|it| it.id()));
+    let _removed = node.pool.lock().transactions.remove(&refused);
 }
 
 /// The block and its size, if its proof shows that it is this ledger's final one at `height`.

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_books::{Block, Transaction};
+use tidewater_books::Block;
 use tidewater_proof::{Digest, Finality, Height, Signature, canonical};
 use tidewater_store::transfer;
 use tidewater_wire::Class;
 
-use crate::engine::{Channel, Term};
+use crate::engine::Channel;
 pub use crate::outline::Outline;
 
 /// One message on a link.
@@ -16,8 +16,6 @@ pub use crate::outline::Outline;
 pub enum Frame {
     /// The engine's own traffic.
     Engine(Channel, Bytes),
-    /// Transactions that the sender holds, and that the leader has not included in time.
-    Forward(Vec<Transaction>),
     /// A proposal, or the answer to [`Frame::Wanted`].
     Block(Arc<Block>),
     /// A proposal that leaves out what the receiver should have, and the whole block's digest.
@@ -39,10 +37,6 @@ pub enum Frame {
     Ask(u64, Question),
     /// The answer to the question of that number.
     Answer(u64, Answer),
-    /// Encoded submissions that a follower holds, for the leader to propose.
-    Submissions(Vec<Bytes>),
-    /// The sender wants the leaders up to this term deposed.
-    Complaint(Term),
 }
 
 /// What one replica may ask another.
@@ -87,7 +81,6 @@ canonical!(enum Question { 0 => Status(greeting), 1 => Transfer(request) });
 canonical!(enum Answer { 0 => Status(status), 1 => Transfer(response) });
 canonical!(enum Frame {
     0 => Engine(channel, message),
-    1 => Forward(transactions),
     2 => Block(block),
     3 => Wanted(digest),
     4 => Signature { height, signature, again },
@@ -95,19 +88,15 @@ canonical!(enum Frame {
     6 => Ask(number, question),
     7 => Answer(number, answer),
     8 => Outline(digest, outline),
-    16 => Complaint(term),
-    24 => Submissions(submissions),
 });
 
 impl Frame {
     /// How the links to a peer carry this frame.
     pub fn class(&self) -> Class {
         match self {
-            Self::Forward(_)
-            | Self::Block(_)
-            | Self::Outline(..)
-            | Self::Submissions(_)
-            | Self::Answer(_, Answer::Transfer(_)) => Class::Bulk,
+            Self::Block(_) | Self::Outline(..) | Self::Answer(_, Answer::Transfer(_)) => {
+                Class::Bulk
+            }
             // Whoever got the votes has made the certificate too, and a vote or signature follows it.
             Self::Engine(Channel::Certificates, _) => Class::Passenger,
             _ => Class::Urgent,

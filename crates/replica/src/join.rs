@@ -3,7 +3,7 @@
 //! It cannot tell by itself whether its disk is the one that it had, so it assumes not. It greets its
 //! peers with a random number and follows the ledger in silence until a final block carries that
 //! number. The block was made after this start, so no earlier life of this replica can have entered
-//! a view after the decision that covers it, or approved a block more than [`PIPELINE_VIEWS`] beyond.
+//! a view after the decision that covers it, and a replica votes only in views that it has entered.
 //! From there on voting is safe whatever the disk holds.
 //!
 //! If no such block comes, the ledger needs this replica's vote: it is restarting as a whole, or is
@@ -21,7 +21,7 @@ use std::time::Duration;
 use tidewater_proof::{Era, Height};
 
 use crate::engine::{
-    self, Application, Cast, Channel, Decision, PIPELINE_VIEWS, Seats, Start, View,
+    self, Application, Cast, Channel, Decision, Seats, Start, UNSYNCED_VIEWS, View,
 };
 use crate::frame::Status;
 use crate::node::Node;
@@ -87,7 +87,7 @@ impl Findings {
             }
             (true, true) if self.stalled >= TIMERS.restart_wait_in_doubt => {
                 Verdict::VoteInDoubtThrough(
-                    self.seen_voting.unwrap_or(0).max(past) + 1 + PIPELINE_VIEWS,
+                    self.seen_voting.unwrap_or(0).max(past) + 1 + UNSYNCED_VIEWS,
                 )
             }
             _ => Verdict::Wait,
@@ -139,7 +139,6 @@ pub async fn run(
         shown = statuses;
         match findings.verdict() {
             Verdict::Wait => {}
-            Verdict::Vote if findings.greeted.is_some() => break findings.decided + PIPELINE_VIEWS,
             Verdict::Vote => break 0,
             Verdict::VoteInDoubtThrough(view) => {
                 tracing::warn!(view, "votes were lost, and the ledger cannot go on without us");

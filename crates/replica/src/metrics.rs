@@ -27,7 +27,8 @@ pub async fn report(replica: Replica, metrics: Metrics) {
         standing(&replica, &metrics),
         refusals(&replica, &metrics),
         limits(&replica, &metrics),
-        condition(&replica, &metrics)
+        condition(&replica, &metrics),
+        consensus(&replica, &metrics)
     );
 }
 
@@ -50,6 +51,31 @@ async fn condition(replica: &Replica, metrics: &Metrics) {
         repairing.set(replica.store().salvageable().is_some().into());
         passes.inc_by(replica.node.progress.lock().scrub_passes - passes.get());
         tokio::time::sleep(TIMERS.metrics_interval).await;
+    }
+}
+
+async fn consensus(replica: &Replica, metrics: &Metrics) {
+    let overloaded = metrics.gauge("ledger_overloaded", "Whether the ledger cannot keep up");
+    let leader = metrics.gauge("ledger_leader", "The replica that leads the current view");
+    let view = metrics.gauge("ledger_view", "The current view. Each has another leader");
+    let failed = metrics.counter("ledger_failed_views", "Views that timed out without a block");
+    let skipped = metrics.labelled::<Gauge>("leader_skipped", "Whether a replica loses its turns");
+    let timeout = metrics.gauge("view_timeout_ms", "How long a view may be overdue");
+    let limit = metrics.gauge("block_limit_bytes", "The size to which its own blocks have shrunk");
+    let peers = &replica.node.peers;
+    loop {
+        tokio::time::sleep(TIMERS.metrics_interval).await;
+        overloaded.set(replica.is_overloaded().into());
+        let pacemaker = replica.node.pacemaker.lock();
+        leader.set(pacemaker.leader().into());
+        view.set(pacemaker.view() as i64);
+        failed.inc_by(pacemaker.failed_views - failed.get());
+        timeout.set(pacemaker.timeout().as_millis() as i64);
+        limit.set(pacemaker.block_size().limit() as i64);
+        for index in peers.others().chain([peers.me()]) {
+            let is_skipped = pacemaker.skipped().contains(&index);
+            skipped.get_or_create(&vec![("replica", index.to_string())]).set(is_skipped.into());
+        }
     }
 }
 
@@ -115,7 +141,7 @@ async fn standing(replica: &Replica, metrics: &Metrics) {
     loop {
         tokio::time::sleep(TIMERS.metrics_interval).await;
         let tip = tip.borrow().clone();
-        metrics.set_ready(replica.is_ready());
+        metrics.set_ready(replica.is_ready() && !replica.is_overloaded());
         pending.set(replica.pending() as i64);
         let Some(tip) = tip else { continue };
         let header = tip.finality.header();

@@ -17,10 +17,9 @@ use crate::certificates::Certificates;
 use crate::clock::corrected_ms;
 use crate::engine::{Decision, EngineClock, Inlets, Journal, View};
 use crate::order::Link;
-use crate::pacemaker::Pacemaker;
+use crate::pacemaker::{Pacemaker, ViewEnd};
 use crate::peers::Peers;
 use crate::pool::Pool;
-use crate::relay::forwarding::Forwarding;
 use crate::timing::Timing;
 use crate::workers::Workers;
 use crate::{Failure, Hold, Sealed, Timings, validators};
@@ -38,7 +37,6 @@ pub struct Node {
     pub trust_meanwhile: Mutex<Option<Trust>>,
     pub pool: Mutex<Pool>,
     pub certificates: Certificates,
-    pub forwarding: Forwarding,
     pub peers: Peers,
     pub inlets: Inlets,
     pub workers: Workers,
@@ -46,8 +44,6 @@ pub struct Node {
     pub timing: Timing,
     pub pacemaker: Mutex<Pacemaker>,
     pub engine_clock: EngineClock,
-    /// See [`Self::leader`].
-    pub leader: watch::Sender<u16>,
 
     /// The engine's newest decision.
     pub decisions: watch::Sender<Option<Decision>>,
@@ -62,8 +58,6 @@ pub struct Node {
     pub advanced: Notify,
     /// Tells it of a new transaction, which only an idle leader cares to know.
     pub fed: Notify,
-    /// Tells [`crate::forward`] of the same.
-    pub held: Notify,
     pub progress: Mutex<Progress>,
     pub validators: Mutex<validators::Findings>,
     pub failures: mpsc::Sender<Failure>,
@@ -112,36 +106,15 @@ impl Node {
         &self.charter.genesis
     }
 
-    /// The index of the replica that leads the current term, as far as this one knows.
-    pub fn leader(&self) -> watch::Receiver<u16> {
-        self.leader.subscribe()
-    }
-
-    /// Complains that `leader` has ignored work that it was given, unless it no longer leads.
-    ///
-    /// It is deposed once f + 1 replicas complain at the same time, so give the work to the other
-    /// replicas too. A complaint lasts for [`Timing::complaint_lifetime`]: call this again while the
-    /// work still waits.
-    pub fn on_ignored(&self, leader: u16) {
-        self.pacemaker.lock().on_ignored(leader, self.workers.now());
-        self.stirred.notify_one();
-    }
-
-    /// There are new transactions in the pool.
-    pub fn on_transactions(&self) {
-        self.fed.notify_one();
-        self.held.notify_one();
-    }
-
-    /// The ledger has reached `view`.
-    pub fn on_view(&self, view: View) {
+    /// The engine has left `view`.
+    pub fn on_view_end(&self, view: View, end: ViewEnd) {
+        let (now, now_ms) = (self.workers.now(), self.time_ms());
         let mut pacemaker = self.pacemaker.lock();
-        let now = self.workers.now();
-        let complaint = pacemaker.cause(now);
-        pacemaker.on_view(view, now);
-        let leader = pacemaker.leader();
-        if self.leader.send_if_modified(|known| std::mem::replace(known, leader) != leader) {
-            tracing::info!(leader, view, ?complaint, "the leader has changed");
+        if pacemaker.on_view_end(view, end, now, now_ms) {
+            let (ledger, me) = (self.ledger, self.peers.me());
+            tracing::trace!(%ledger, me, now_ms, view, ?end, timeout = ?pacemaker.timeout(), "a view has ended");
+            drop(pacemaker);
+            self.peers.on_view_end(end);
             self.stirred.notify_one();
         }
     }
@@ -276,8 +249,6 @@ impl Node {
     }
 
     pub fn on_sealed(&self, sealed: Sealed) {
-        self.on_view(sealed.block.view);
-        self.pacemaker.lock().on_sealed(&sealed.block, self.workers.now());
         let (sealed, mut progress) = (Arc::new(sealed), self.progress.lock());
         progress.sealed = sealed.block.height;
         progress.newest = Some(sealed.clone());
@@ -302,6 +273,8 @@ impl Node {
     /// We may vote. Sealing may still lag behind what we know to be final, and until it has come that
     /// far the world is shown nothing, or it would see less than an earlier life showed it.
     pub fn on_joined(&self, decided: View) {
+        self.pacemaker.lock().on_start(self.workers.now());
+        self.stirred.notify_one();
         let mut progress = self.progress.lock();
         // A greeting also brings a fresh checkpoint, so one that no block has carried goes in ours.
         if let (Some(ours), None) = (progress.greeting.take(), progress.greeted_in) {

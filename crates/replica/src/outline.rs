@@ -13,7 +13,7 @@ use tidewater_proof::{
 
 use crate::pool::{Pool, limit};
 
-/// Smaller deliveries come in bundles, to the leader alone, so a proposal includes their messages.
+/// Smaller deliveries cost less to repeat than to wait for, so a proposal includes their messages.
 pub fn is_large(delivery: &Delivery) -> bool {
     delivery.excerpt.run.packed().len() >= tidewater_wire::LARGE_DELIVERY
 }

@@ -3,7 +3,7 @@
 //! Links authenticate their sender and may lose any frame. What one peer says is only a hint;
 //! what f + 1 say is true of at least one honest replica.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +17,7 @@ use tokio::sync::oneshot;
 
 use crate::clock::median_offset_ms;
 use crate::frame::{Answer, Frame, Question, Status};
+use crate::pacemaker::ViewEnd;
 
 /// The most bytes that a vote may have to wait behind.
 const MAX_PASSENGER: usize = 64 << 10;
@@ -29,12 +30,12 @@ pub trait Links: Send + Sync + 'static {
     /// Sends a frame or loses it. Never blocks.
     fn send(&self, peer: u16, class: Class, frame: Bytes);
 
+    /// Drops this frame from the queues in which it still waits.
+    fn withdraw(&self, _frame: &Bytes) {}
+
     /// Is shown each block that this replica is about to propose. An honest replica changes nothing.
     fn before_proposing(&self, _block: &mut Block, _parent_time_ms: u64) {}
 }
-
-/// About how many answers of each peer count as recent.
-const RECENT_POLLS: usize = 8;
 
 /// A peer's newest status, and how its clock differs from ours.
 #[derive(Clone)]
@@ -49,8 +50,8 @@ struct Memory {
     next_question: u64,
     awaited: BTreeMap<(u16, u64), oneshot::Sender<Answer>>,
     heard: BTreeMap<u16, Heard>,
-    /// The last few values of [`Peers::round_trip`].
-    round_trips: VecDeque<Duration>,
+    /// Our proposal for the current view.
+    proposal: Option<Bytes>,
 }
 
 #[derive(Clone)]
@@ -101,11 +102,20 @@ impl Peers {
         self.links.before_proposing(block, parent_time_ms);
     }
 
-    /// Broadcasts a frame that our vote follows at once. A small one shares that vote's write.
-    pub fn broadcast_before_vote(&self, frame: &Frame) {
+    /// Broadcasts a proposal, which our vote follows at once. A small one shares that vote's write.
+    pub fn broadcast_proposal(&self, frame: &Frame) {
         let bytes = frame.to_bytes();
         let class = if bytes.len() <= MAX_PASSENGER { Class::Passenger } else { frame.class() };
         self.others().for_each(|peer| self.links.send(peer, class, bytes.clone()));
+        self.memory.lock().proposal = Some(bytes);
+    }
+
+    /// A view has ended. If it failed, then our proposal for it must not delay the next leader's.
+    pub fn on_view_end(&self, end: ViewEnd) {
+        let proposal = self.memory.lock().proposal.take();
+        if let (Some(proposal), ViewEnd::NoBlock) = (proposal, end) {
+            self.links.withdraw(&proposal);
+        }
     }
 
     pub async fn ask(
@@ -140,9 +150,6 @@ impl Peers {
             Some(heard) => self.memory.lock().heard.insert(peer, heard),
             None => self.memory.lock().heard.remove(&peer),
         };
-        let (newest, recent) = (self.round_trip(), &mut self.memory.lock().round_trips);
-        recent.push_front(newest);
-        recent.truncate(RECENT_POLLS * usize::from(self.replicas));
     }
 
     /// The newest status of each peer that answers.
@@ -163,11 +170,6 @@ impl Peers {
         let mut times = Vec::from_iter(self.memory.lock().heard.values().map(|h| h.round_trip));
         times.sort_unstable();
         times.into_iter().take(self.quorum() - 1).next_back().unwrap_or_default()
-    }
-
-    /// The shortest recent [`Self::round_trip`], which leaves out the time spent in queues.
-    pub fn least_round_trip(&self) -> Duration {
-        self.memory.lock().round_trips.iter().copied().min().unwrap_or_default()
     }
 
     /// How far the median of the replicas' clocks is ahead of this machine's, when ours counts as

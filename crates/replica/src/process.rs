@@ -99,6 +99,10 @@ impl Links for Mesh {
     fn send(&self, peer: u16, class: Class, frame: Bytes) {
         Mesh::send(self, peer, class, frame);
     }
+
+    fn withdraw(&self, frame: &Bytes) {
+        Mesh::withdraw(self, frame);
+    }
 }
 
 /// Runs a replica until it fails.

@@ -105,7 +105,7 @@ impl Replica {
         let (greeting, mut secret) = (Some(context.next_u64()), [0; 32]);
         context.fill_bytes(&mut secret);
         let timing = Timing::new(charter.checkpoint_ms);
-        let pacemaker = Mutex::new(Pacemaker::new(timing, me, replicas.len()));
+        let pacemaker = Mutex::new(Pacemaker::new(timing, replicas.len()));
         let workers = Workers::new(context.child("workers"));
         let node = Arc::new(Node {
             ledger,
@@ -124,17 +124,14 @@ impl Replica {
             workers,
             timing,
             pacemaker,
-            leader: watch::Sender::default(),
             timings,
             decisions: watch::Sender::new(decision),
             executed: watch::Sender::new(Link::of_header(&header)),
-            forwarding: Default::default(),
             tip: watch::Sender::new(None),
             sealed: broadcast::Sender::new(32),
             stirred: Notify::new(),
             advanced: Notify::new(),
             fed: Notify::new(),
-            held: Notify::new(),
             progress: Mutex::new(Progress {
                 sealed: header.height,
                 executed_in,
@@ -157,8 +154,6 @@ impl Replica {
             refused: Reasons::default(),
             rate_limited: Reasons::default(),
         };
-        let forwarding = crate::forward::run(node.clone());
-        context.child("forward").dedicated().spawn(|_| forwarding);
         let endings = crate::endings::keep_finality(node.clone());
         context.child("endings").spawn(|_| endings);
         let testimony = crate::witness::testify(node.clone());
@@ -211,15 +206,19 @@ impl Replica {
             && own.is_some_and(|own| vouched.0 <= own.0 + READY_LAG)
     }
 
-    /// The index of the replica that leads the ledger, as far as this one knows.
-    pub fn leader(&self) -> watch::Receiver<u16> {
-        self.node.leader()
+    /// The index of the replica that leads the current view, as far as this one knows.
+    pub fn leader(&self) -> u16 {
+        self.node.pacemaker.lock().leader()
     }
 
-    /// Complains of `leader`, whatever it has done. It is deposed once f + 1 replicas do.
-    pub fn depose(&self, leader: u16) {
-        self.node.pacemaker.lock().on_demand(leader, self.node.workers.now());
-        self.node.stirred.notify_one();
+    /// The replicas that lose their turns as leaders for now, because a view of theirs failed.
+    pub fn skipped_leaders(&self) -> Vec<u16> {
+        self.node.pacemaker.lock().skipped().iter().copied().collect()
+    }
+
+    /// Whether its ledger has stopped making blocks, or has more work than it can carry.
+    pub fn is_overloaded(&self) -> bool {
+        self.node.is_voting() && self.node.pacemaker.lock().is_overloaded(self.node.workers.now())
     }
 
     /// Each new tip. Heights jump when the replica takes a snapshot from its peers.

@@ -19,17 +19,13 @@ use crate::frame::{Answer, Frame, Outline, Question, Status};
 use crate::node::Node;
 use crate::order::Arrival;
 use crate::pool::limit;
-use crate::relay::forwarding;
+use crate::seal;
 use crate::share::{Lease, Share};
 use crate::timing::TIMERS;
 use crate::toll::SMALL;
-use crate::{forward, seal};
 
 /// A frame on another thread counts for at least this much, which bounds those threads.
 const LEAST_READ: usize = MAX_FRAME / 8;
-/// A frame of transactions counts for at least this much, which bounds how many wait for a thread.
-const LEAST_FORWARD: usize = 16 << 10;
-const FILL_TRIES: usize = 20;
 
 pub struct Router {
     node: Arc<Node>,
@@ -95,31 +91,15 @@ impl Router {
                     self.node.inlets.deliver(channel, peer, message);
                 }
             }
-            Frame::Forward(transactions) if transactions.len() > forward::MAX_FORWARDED => {}
-            Frame::Forward(transactions) => {
-                let Some(lease) = share.forwarded.lease(size.max(LEAST_FORWARD)) else { return };
-                let receive = move |node: &Node| forward::receive(node, peer, transactions, lease);
-                share.checks.queue(&self.node, receive);
-            }
             Frame::Block(block) => self.on_block(share, Arc::unwrap_or_clone(block), size),
             Frame::Outline(digest, outline) => self.on_outline(share, digest, *outline, size),
-            Frame::Submissions(all) => {
-                share
-                    .submissions
-                    .start(&self.node, move |node| forwarding::on_forwarded(node, &all));
-            }
             Frame::Wanted(digest) => self.send_block(share, digest),
             Frame::Signature { height, signature, again } => {
-                self.node.pacemaker.lock().on_signature(peer, height, self.node.workers.now());
                 if height > self.node.sealed_height() {
                     let _ = self.sealer.try_send(seal::Input::Signature(peer, height, signature));
                 } else if again {
                     self.send_proof(share, height);
                 }
-            }
-            Frame::Complaint(term) => {
-                self.node.pacemaker.lock().on_complaint(peer, term, self.node.workers.now());
-                self.node.stirred.notify_one();
             }
             Frame::Proof(proof) => {
                 let _ = self.sealer.try_send(seal::Input::Proof(proof));
@@ -165,7 +145,8 @@ impl Router {
         let (node, orderer, peer) = (self.node.clone(), self.orderer.clone(), share.peer);
         self.node.workers.spawn(async move {
             let (_turn, mut unfilled) = (turn, (outline, lease));
-            for _ in 0..FILL_TRIES {
+            let until = node.workers.now() + node.pacemaker.lock().timeout() / 2;
+            while node.workers.now() < until {
                 let (its_node, orderer) = (node.clone(), orderer.clone());
                 let fill = node.workers.run(move || {
                     let Some(block) = unfilled.0.fill(&its_node.pool.lock()) else {

@@ -30,18 +30,6 @@ impl Part {
         self.0.clone().try_acquire_many_owned(amount.try_into().ok()?).ok()
     }
 
-    /// Does `work` on one of these threads when one is free. The caller bounds how much waits.
-    pub fn queue(&self, node: &Arc<Node>, work: impl FnOnce(&Node) + Send + 'static) {
-        let (threads, its_node) = (self.0.clone(), node.clone());
-        node.workers.spawn(async move {
-            let (lease, workers) = (threads.acquire_owned().await, its_node.workers.clone());
-            workers.start(move || {
-                work(&its_node);
-                drop(lease);
-            });
-        });
-    }
-
     /// Does `work` on one of these threads, unless all are busy.
     pub fn start(&self, node: &Arc<Node>, work: impl FnOnce(&Node) + Send + 'static) {
         if let Some(lease) = self.lease(1) {
@@ -59,14 +47,8 @@ pub struct Share {
     pub toll: Mutex<Toll>,
     /// Threads for its blocks and its questions.
     pub chores: Part,
-    /// Threads for the transactions that it forwards.
-    pub checks: Part,
-    /// Threads for the submissions that it forwards.
-    pub submissions: Part,
     /// Bytes of frames that are being decoded, each on a thread.
     pub reading: Part,
-    /// Bytes of frames that the pool keeps alive, by however small a transaction.
-    pub forwarded: Part,
     /// Bytes of blocks on their way to the orderer.
     pub blocks: Part,
     /// The vote that shows most of its write-ahead log, which it will ask for if it restarts.
@@ -79,10 +61,7 @@ impl Share {
             peer,
             toll: Mutex::default(),
             chores: Part::of(6),
-            checks: Part::of(2),
-            submissions: Part::of(2),
             reading: Part::of(MAX_FRAME),
-            forwarded: Part::of(MAX_FRAME),
             blocks: Part::of(MAX_FRAME),
             vote: Mutex::default(),
         }

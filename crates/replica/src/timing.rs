@@ -12,39 +12,19 @@ pub struct Timing {
     pub spacing_ms: u64,
     /// The longest that a leader waits after a block before it proposes an empty one.
     pub idle_heartbeat_ms: u64,
-    /// A transaction that arrives this long before a tick should be in that tick's block.
-    pub intake_ms: u64,
-    /// How long after the tick a follower waits to see it proposed, besides the round trips.
-    pub forward_ms: u64,
-    /// How long it waits to see it executed after each time that it forwarded it, besides a tick.
-    pub forward_again_ms: u64,
     /// The pool takes no more transactions than were executed in this time and the round trips.
     pub queue_ms: u64,
-    /// The ledger is congested if a block took longer than this to become final, besides the round trips.
-    pub congestion_ms: u64,
-    /// The longest that a block then waits for its parent to become final.
-    pub congestion_wait_ms: u64,
-    /// The most time that a leader gains by congestion before a replica complains.
-    pub longest_allowance: Duration,
-    /// How overdue a block may be before a replica complains, besides the network's round trips.
-    pub leader_grace: Duration,
-    /// How long after its time a signature or a block may arrive without counting as late.
-    pub lag_tolerance: Duration,
-    /// How long a replica may be late before it is too slow to lead.
-    pub lateness_limit: Duration,
-    /// How many times as long it must be on time to make up for being late.
-    pub lateness_drain: u32,
-    /// The grace or the tolerance doubles when it ends a term, at most this many times.
-    pub max_doublings: u32,
-    /// One doubling is undone for each such period in which it ends none.
-    pub doubling_lifetime: Duration,
-    /// How often a complaint is repeated while its cause lasts.
-    pub complaint_interval: Duration,
-    /// How long a complaint counts unless it is repeated.
-    pub complaint_lifetime: Duration,
-    /// The engine's own timeout for a view. It matters only when complaints do not get through.
-    pub view_timeout: Duration,
-    /// How often the engine repeats a vote to leave a term.
+    /// The least time that a view may last beyond the time at which its block is due.
+    pub min_view_timeout: Duration,
+    /// The ceiling up to which that grows. The largest item must reach a quorum in this time.
+    pub max_view_timeout: Duration,
+    /// A leader whose view failed is skipped until the next multiple of this in the ledger's time.
+    pub skip_period_ms: u64,
+    /// Blocks shrink until their size adds no more than this to a view.
+    pub block_time: Duration,
+    /// A ledger counts as overloaded after so long without a block, and for so long after a full one.
+    pub overload_window: Duration,
+    /// How often the engine repeats a vote to give a view up.
     pub vote_retry: Duration,
     /// How long the engine waits for a certificate that it asked a peer for.
     pub fetch_timeout: Duration,
@@ -57,25 +37,20 @@ impl Timing {
             tick_ms: checkpoint_ms,
             spacing_ms: (checkpoint_ms / 4).clamp(1, 5),
             idle_heartbeat_ms: 200,
-            intake_ms: 8,
-            forward_ms: 22,
-            forward_again_ms: 150,
             queue_ms: 300 + 4 * checkpoint_ms,
-            congestion_ms: 20,
-            congestion_wait_ms: 80,
-            longest_allowance: ms(500),
-            leader_grace: ms(100),
-            lag_tolerance: ms(20),
-            lateness_limit: ms(20),
-            lateness_drain: 16,
-            max_doublings: 4,
-            doubling_lifetime: ms(5000),
-            complaint_interval: ms(50),
-            complaint_lifetime: ms(300),
-            view_timeout: ms(3000),
+            min_view_timeout: ms(50),
+            max_view_timeout: ms(30_000),
+            skip_period_ms: 20_000,
+            block_time: ms(400),
+            overload_window: ms(3000),
             vote_retry: ms(150),
             fetch_timeout: ms(500),
         }
+    }
+
+    /// The engine's own timeout for a view, which the pacemaker's always precedes.
+    pub fn engine_timeout(&self) -> Duration {
+        2 * self.max_view_timeout
     }
 
     /// The longest that a leader waits after a block of `time_ms` before it proposes the next.
@@ -102,6 +77,8 @@ pub struct Timers {
     pub status_timeout: Duration,
     /// How long a peer may take to send blocks or part of a snapshot.
     pub transfer_timeout: Duration,
+    /// The most to which that grows for a peer whose blocks arrive slowly.
+    pub longest_download_timeout: Duration,
     /// How often the store is pruned and scrubbed.
     pub maintenance_interval: Duration,
     /// How often a starting replica checks whether it may vote.
@@ -150,6 +127,7 @@ pub const TIMERS: Timers = Timers {
     status_poll: Duration::from_millis(200),
     status_timeout: Duration::from_secs(2),
     transfer_timeout: Duration::from_secs(2),
+    longest_download_timeout: Duration::from_secs(30),
     maintenance_interval: Duration::from_secs(1),
     join_poll: Duration::from_millis(10),
     restart_wait: Duration::from_millis(900),

@@ -31,12 +31,10 @@ impl Toll {
         let (queue, price_us) = match frame {
             Frame::Engine(Channel::Votes, _) => (0, 250),
             Frame::Engine(Channel::Certificates, _) => (1, 500),
-            Frame::Engine(Channel::Repairs, _) | Frame::Complaint(_) => (2, 500),
+            Frame::Engine(Channel::Repairs, _) => (2, 500),
             Frame::Signature { .. } | Frame::Proof(_) => (3, 1000),
-            Frame::Block(_) | Frame::Outline(..) | Frame::Wanted(_) | Frame::Submissions(_) => {
-                (4, 1500)
-            }
-            Frame::Forward(_) | Frame::Ask(..) | Frame::Answer(..) => return true,
+            Frame::Block(_) | Frame::Outline(..) | Frame::Wanted(_) => (4, 1500),
+            Frame::Ask(..) | Frame::Answer(..) => return true,
         };
         self.pay(now, queue, price_us)
     }

@@ -53,8 +53,8 @@ pub enum Letter {
     Bundle(Vec<tidewater_proof::Delivery>),
     /// A replica's newest checkpoint, and the messages that it gained.
     Checkpoint(Finality, Vec<Excerpt>),
-    /// A destination's lanes at a height, the certificates of its recent blocks, and its leader.
-    Inbound(Height, Vec<InboundLane>, Vec<(Height, Certificate)>, u16),
+    /// A destination's lanes at a height, and the certificates of its recent blocks.
+    Inbound(Height, Vec<InboundLane>, Vec<(Height, Certificate)>),
     Votes(Vec<Vote>),
     /// Asks a validator for its vote at a height.
     Sign(LedgerId, Height),

@@ -15,17 +15,8 @@ use crate::Unanswered;
 /// How many of one source's handovers are in a page of [`Destination::trusted_certificates`].
 pub const HANDOVERS_PER_PAGE: usize = 16;
 
-/// A delivery with so many bytes of messages goes to every replica by itself, and not in a bundle.
+/// A delivery with so many bytes of messages travels by itself, and not in a bundle.
 pub const LARGE_DELIVERY: usize = 128 << 10;
-
-/// Which of a destination's replicas get a bundle.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Recipients {
-    /// The leader alone, if it is known.
-    Leader,
-    /// All, because the leader has lately failed to apply a bundle in time.
-    All,
-}
 
 /// Where one inbound lane stands. At least one honest replica has come this far.
 /// The numbers fall only when replicas lag, or when governors recover the lane.
@@ -53,8 +44,6 @@ pub enum Inbound {
     /// A lane's standing: each lane's at first, again when the destination is back from an outage,
     /// and whenever it changes.
     Lane(InboundLane),
-    /// Bundles now go to another replica, which may lack those that are not yet applied.
-    NewLeader,
     /// A certificate that some replica says it accepted. **Not verified**, and it may repeat.
     Accepted(Box<Certificate>),
 }
@@ -84,9 +73,9 @@ pub trait Destination: Send + Sync {
     /// The uploads are queued when the future is first polled, and go on if it is dropped.
     async fn submit(&self, submission: Submission) -> Relayed;
 
-    /// Uploads one round's deliveries, at most one for each lane and none [large](LARGE_DELIVERY).
-    /// There is no verdict. The leader is learnt from [`inbound`](Self::inbound), while that is read.
-    fn send_bundle(&self, deliveries: Vec<Delivery>, recipients: Recipients);
+    /// Uploads one round's deliveries to every replica, at most one for each lane and none [large](LARGE_DELIVERY).
+    /// There is no verdict.
+    fn send_bundle(&self, deliveries: Vec<Delivery>);
 
     /// The inbound lanes, for ever, and the certificates of these sources that the ledger accepts.
     fn inbound(&self, certificates_of: &[LedgerId]) -> BoxStream<'static, Inbound>;

@@ -31,7 +31,7 @@ pub use channel::Channel;
 pub use codec::MAX_ITEMS;
 pub use credit::Credit;
 pub use destination::{
-    Destination, HANDOVERS_PER_PAGE, Inbound, InboundLane, LARGE_DELIVERY, Recipients, Relayed,
+    Destination, HANDOVERS_PER_PAGE, Inbound, InboundLane, LARGE_DELIVERY, Relayed,
 };
 pub use dialer::{Dialer, Proxy};
 pub use mesh::{Class, MAX_FRAME, Mesh, MeshInlet};

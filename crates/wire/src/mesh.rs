@@ -94,6 +94,13 @@ impl Mesh {
             _ => {}
         }
     }
+
+    /// Drops the clones of `payload` that have yet to be handed to a connection.
+    pub fn withdraw(&self, payload: &Bytes) {
+        for queue in self.queues.iter().flatten().flatten() {
+            queue.retain(|frame| !std::ptr::eq(&*frame.payload, &**payload));
+        }
+    }
 }
 
 async fn carry(channel: Channel, queue: Arc<SendQueue<Frame>>) {

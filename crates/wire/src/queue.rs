@@ -64,6 +64,13 @@ impl<T: Send + 'static> SendQueue<T> {
         while state.pop().is_some() {}
     }
 
+    /// Forgets the waiting items that fail `keep`.
+    pub fn retain(&self, keep: impl Fn(&T) -> bool) {
+        let mut state = self.shared.state.lock();
+        state.items.retain(|(item, _)| keep(item));
+        state.bytes = state.items.iter().map(|(_, size)| size).sum();
+    }
+
     /// The items as they come. This ends the stream that the last call returned, so that a dead
     /// connection takes nothing from its successor.
     pub fn drain(&self) -> impl Stream<Item = T> + Send + Unpin + use<T> {

@@ -1,6 +1,6 @@
 //! `tidewater attack`: a Byzantine node in an honest one's place. `tidewater bench` starts these.
 
-use std::{path::PathBuf, process::ExitCode, time::Duration};
+use std::{path::PathBuf, process::ExitCode};
 
 use serde::{Deserialize, de::value::StrDeserializer};
 use tidewater_lab::{attack, scenario::Behaviour};
@@ -23,9 +23,6 @@ pub struct Args {
     /// Where to count what it sent, withheld and saw refused
     #[arg(long, value_name = "FILE")]
     tally: PathBuf,
-    /// Make a replica's ledger change its leader this often
-    #[arg(long, value_name = "MS")]
-    term_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -40,14 +37,12 @@ fn behaviour(name: &str) -> Result<Behaviour, serde::de::value::Error> {
 }
 
 pub fn run(args: Args, _: Output) -> anyhow::Result<ExitCode> {
-    let Args { role, config, behaviour, conspiracy, tally, term_ms } = args;
+    let Args { role, config, behaviour, conspiracy, tally } = args;
     match role {
         Role::Relayer => {
             on_one_thread(attack::relayer::run(&config, behaviour, &conspiracy, &tally))?
         }
-        Role::Replica => {
-            attack::replica::run(&config, behaviour, term_ms.map(Duration::from_millis), &tally)?
-        }
+        Role::Replica => attack::replica::run(&config, behaviour, &tally)?,
         Role::Validator => {
             on_one_thread(attack::validator::run(&config, behaviour, &conspiracy, &tally))?
         }

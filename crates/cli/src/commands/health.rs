@@ -29,7 +29,8 @@ pub fn run(Args { place }: Args, out: Output) -> Result<ExitCode> {
             health.ledgers.iter().any(|it| it.height.is_some()) || !health.conditions.is_empty(),
             "no ledger answers. {IS_IT_UP}"
         );
-        let (notes, troubles) = (committee(&health), troubles(&health));
+        let (notes, troubles) =
+            (committee(&health), [troubles(&health), overloads(&health)].concat());
         let is_well = health.margin >= 0 && troubles.is_empty();
         let verdict = is_well.then(|| "Every ledger makes blocks, and no lane is late.".to_owned());
         let spares = health.ledgers.iter().filter_map(spare);
@@ -105,6 +106,26 @@ fn troubles(Health { ledgers, lanes, .. }: &Health) -> Vec<String> {
         line("Late lanes", listed(late)),
     ];
     frozen(lanes).into_iter().chain(lines.into_iter().flatten()).collect()
+}
+
+/// A line for each ledger that cannot keep up, if more replicas say so than it could still lose.
+fn overloads(Health { conditions, ledgers, .. }: &Health) -> Vec<String> {
+    let line = |LedgerHealth { ledger, margin, not_ready, .. }: &LedgerHealth| {
+        // A replica that is cut off sees no blocks either.
+        let is_ready =
+            |name: &str| not_ready.iter().all(|it| name != format!("ledger/{ledger}/{it}"));
+        let mut reports = conditions
+            .iter()
+            .filter(|it| it.ledger == *ledger && it.overloaded && is_ready(&it.name));
+        let ReplicaCondition { name, leader, failed_views, skipped_leaders, .. } =
+            reports.nth(usize::try_from(*margin).unwrap_or(0))?;
+        Some(format!(
+            "Ledger {ledger} cannot keep up: its links, disks or processors carry less than its load. \
+             {name} says that replica {leader} leads, that {failed_views} leaders have timed out, \
+             and that it skips {skipped_leaders:?}."
+        ))
+    };
+    ledgers.iter().filter_map(line).collect()
 }
 
 /// A line for each cause of a freeze.

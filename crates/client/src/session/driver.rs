@@ -96,9 +96,7 @@ impl Driver {
             stream::select_all(self.queues.iter().enumerate().map(|(replica, queue)| {
                 let (stub, queue) = (self.replicas.bulk_stub(replica), queue.clone());
                 let open = move || {
-                    let first = pb::Transactions { transactions: Vec::new(), wants_leader: true };
-                    let (mut stub, batches) =
-                        (stub.clone(), stream::iter([first]).chain(queue.drain()));
+                    let (mut stub, batches) = (stub.clone(), queue.drain());
                     async move { stub.submit(batches).await }
                 };
                 resume(open).map(move |event| (replica, event))
@@ -123,10 +121,7 @@ impl Driver {
                     return;
                 },
                 Some((replica, event)) = links.next() => match event {
-                    Resumed::Item(pb::Declines { declines, leader }) => {
-                        if let Some(leader) = leader {
-                            self.dispatch.on_leader_hint(replica, leader as usize);
-                        }
+                    Resumed::Item(pb::Declines { declines }) => {
                         self.report(News::Declines(replica, declines)).await;
                     }
                     Resumed::Opened => self.dispatch.on_link(replica, true),
@@ -165,7 +160,7 @@ impl Driver {
                     size += bytes.len() + size_of::<Bytes>();
                     transactions.push(bytes);
                 }
-                queue.push(pb::Transactions { transactions, wants_leader: false }, size);
+                queue.push(pb::Transactions { transactions }, size);
             }
         }
         self.counts.resent.store(self.dispatch.resent, Relaxed);

@@ -13,7 +13,7 @@ use tidewater_proof::{
     MAX_MEMBERS, Sequence, Submission, quorum,
 };
 use tidewater_wire::{
-    Destination, HANDOVERS_PER_PAGE, Inbound, Recipients, Relayed, Unanswered, async_trait, pb,
+    Destination, HANDOVERS_PER_PAGE, Inbound, Relayed, Unanswered, async_trait, pb,
 };
 use tokio::task::spawn_blocking;
 
@@ -44,15 +44,14 @@ impl Destination for StandIn {
             .await
     }
 
-    fn send_bundle(&self, deliveries: Vec<Delivery>, recipients: Recipients) {
+    fn send_bundle(&self, deliveries: Vec<Delivery>) {
         let links =
             self.bundle_links.get_or_init(|| Uplinks::start(&self.replicas, Replicas::stub));
-        let leader = self.leader.lock().filter(|_| recipients == Recipients::Leader);
-        links.send_bundle(deliveries.iter().map(Encode::to_bytes).collect(), leader);
+        links.send_bundle(deliveries.iter().map(Encode::to_bytes).collect());
     }
 
     fn inbound(&self, certificates_of: &[LedgerId]) -> BoxStream<'static, Inbound> {
-        inbound(&self.replicas, certificates_of, self.leader.clone())
+        inbound(&self.replicas, certificates_of)
     }
 
     async fn claim(

@@ -1,14 +1,13 @@
 //! A destination's inbound lanes, as f + 1 of its replicas vouch for them.
 //! No liar can push a cursor ahead of the truth, or hold it back while f + 1 others are heard.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use futures::{
     StreamExt,
     stream::{self, BoxStream},
 };
-use parking_lot::Mutex;
 use tidewater_proof::{
     Certificate, Decode, Digest, Epoch, Era, Height, LedgerId, Pause, Sequence, faults, quorum,
 };
@@ -17,12 +16,7 @@ use tidewater_wire::{Inbound, InboundLane, Resumed, pb, resume};
 use super::hearsay::Hearsay;
 use crate::replicas::Replicas;
 
-/// Keeps `leader` up to date while it is read.
-pub fn inbound(
-    replicas: &Replicas,
-    certificates_of: &[LedgerId],
-    leader: Arc<Mutex<Option<usize>>>,
-) -> BoxStream<'static, Inbound> {
+pub fn inbound(replicas: &Replicas, certificates_of: &[LedgerId]) -> BoxStream<'static, Inbound> {
     let request = pb::InboundRequest {
         with_certificates: !certificates_of.is_empty(),
         sources: certificates_of.iter().map(|source| source.0.into()).collect(),
@@ -37,11 +31,7 @@ pub fn inbound(
     };
     let mut tally = Tally::new(replicas.genesis.ledgers.len(), replicas.len());
     stream::select_all((0..replicas.len()).map(reports))
-        .flat_map(move |(replica, event)| {
-            let news = tally.on_event(replica, event);
-            *leader.lock() = tally.leader;
-            stream::iter(news)
-        })
+        .flat_map(move |(replica, event)| stream::iter(tally.on_event(replica, event)))
         .boxed()
 }
 
@@ -62,9 +52,6 @@ struct Tally {
     heights: BTreeMap<usize, Height>,
     /// The height that was last vouched for, unless too few have been connected since.
     reached: Option<Height>,
-    /// By replica, whom it last named as the leader.
-    hints: Vec<usize>,
-    leader: Option<usize>,
 }
 
 impl Tally {
@@ -76,8 +63,6 @@ impl Tally {
             certificates: Hearsay::new(replicas),
             heights: BTreeMap::new(),
             reached: None,
-            hints: vec![0; replicas],
-            leader: None,
         }
     }
 
@@ -93,17 +78,7 @@ impl Tally {
         let (height, certificates) = (Height(update.height), update.certificates.into_iter());
         news.extend(certificates.filter_map(|bytes| self.on_certificate(replica, bytes, height)));
         self.on_height(replica, height);
-        news.extend(self.on_hint(replica, update.leader as usize));
         news
-    }
-
-    /// Believes a hint once f + 1 replicas that do not lag have given it.
-    fn on_hint(&mut self, replica: usize, hint: usize) -> Option<Inbound> {
-        self.hints[replica] = hint;
-        let current = self.heights.iter().filter(|(_, height)| Some(**height) >= self.reached);
-        let agreeing = current.filter(|(replica, _)| self.hints[**replica] == hint).count();
-        (agreeing >= self.witnesses && self.leader.replace(hint) != Some(hint))
-            .then_some(Inbound::NewLeader)
     }
 
     fn on_height(&mut self, replica: usize, height: Height) {
@@ -172,19 +147,6 @@ mod tests {
         assert_eq!(report(&mut tally, 0, 0, true), None);
         assert_eq!(report(&mut tally, 1, 9, false), None);
         assert_eq!(report(&mut tally, 2, 9, false), Some((9, false)));
-    }
-
-    #[test]
-    fn a_liar_cannot_name_the_leader_even_with_a_replica_that_lags() {
-        let mut tally = Tally::new(1, 4);
-        let mut hint = |replica, height, leader| {
-            let update = pb::InboundUpdate { height, leader, ..Default::default() };
-            tally.on_event(replica, Resumed::Item(update));
-            tally.leader
-        };
-        assert_eq!([hint(0, u64::MAX, 0), hint(1, 5, 1), hint(2, 5, 1)], [None, None, Some(1)]);
-        assert_eq!([hint(2, 9, 2), hint(3, 9, 2)], [Some(1), Some(2)]);
-        assert_eq!(hint(0, u64::MAX, 1), Some(2));
     }
 
     #[test]

@@ -35,8 +35,6 @@ pub(crate) struct StandIn {
     uplinks: OnceLock<Uplinks>,
     /// On other connections than `uplinks`, so that no bundle waits behind a backlog.
     bundle_links: OnceLock<Uplinks>,
-    /// The replica that leads, as the inbound stream last told.
-    leader: Arc<Mutex<Option<usize>>>,
     /// Limits the time that this ledger's lists of handovers take to decode and verify.
     handover_limit: Arc<Mutex<RateLimit>>,
     /// The newest recovery that has been verified, so that reading it again is cheap.
@@ -50,7 +48,6 @@ impl StandIn {
             replicas,
             uplinks: OnceLock::new(),
             bundle_links: OnceLock::new(),
-            leader: Arc::default(),
             handover_limit,
             recovery: Arc::default(),
         }

@@ -83,15 +83,10 @@ impl Uplinks {
         Self { _links: (0..count).map(link).collect(), queues, polls, tags: AtomicU64::new(0) }
     }
 
-    /// Queues a bundle for one replica, or for all.
-    pub fn send_bundle(&self, bundle: Vec<Bytes>, only: Option<usize>) {
+    pub fn send_bundle(&self, bundle: Vec<Bytes>) {
         let size = bundle.iter().map(Bytes::len).sum();
         let request = pb::RelayRequest { bundle, ..Default::default() };
-        for (replica, queue) in self.queues.iter().enumerate() {
-            if only.is_none_or(|only| only == replica) {
-                queue.push(request.clone(), size);
-            }
-        }
+        self.queues.iter().for_each(|queue| queue.push(request.clone(), size));
     }
 
     pub async fn send(&self, submission: Bytes) -> Relayed {

@@ -106,7 +106,7 @@ impl Replica {
             }
         }
         self.0.finalize(items);
-        pb::Declines { declines, leader: None }
+        pb::Declines { declines }
     }
 
     fn find(&self, subject: &Subject) -> pb::LookupReply {

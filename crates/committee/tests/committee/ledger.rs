@@ -123,7 +123,7 @@ impl Destination for Ledger {
         Relayed::Taken
     }
 
-    fn send_bundle(&self, _: Vec<tidewater_proof::Delivery>, _: tidewater_wire::Recipients) {}
+    fn send_bundle(&self, _: Vec<tidewater_proof::Delivery>) {}
 
     fn inbound(&self, _: &[LedgerId]) -> BoxStream<'static, Inbound> {
         stream::pending().boxed()

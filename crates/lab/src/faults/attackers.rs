@@ -86,14 +86,9 @@ impl Attackers {
     }
 
     /// How to start `name` as an attacker, with its honest self's configuration and keys.
-    pub fn launch(
-        &self,
-        name: NodeName,
-        behaviour: Behaviour,
-        term_length: Option<Duration>,
-    ) -> Launch {
+    pub fn launch(&self, name: NodeName, behaviour: Behaviour) -> Launch {
         let mut launched = self.launched.lock();
-        let mut args = vec![
+        let args = vec![
             "attack".into(),
             role(name).into(),
             "--config".into(),
@@ -105,7 +100,6 @@ impl Attackers {
             "--tally".into(),
             self.tally_file(launched.len()).into(),
         ];
-        args.extend(term_length.map(|it| format!("--term-ms={}", it.as_millis()).into()));
         launched.push((name, behaviour));
         Launch { program: self.binary.clone(), args, log: self.host.log(name) }
     }

@@ -179,10 +179,7 @@ impl Actor {
                 (Some(episode), _) => {
                     stage.attackers.capture(*name, &stage.episodes[episode], stage.length)?
                 }
-                (None, Some(behaviour)) => {
-                    let term_length = stage.episodes.iter().find_map(|it| it.term_length(*name));
-                    stage.attackers.launch(*name, behaviour, term_length)
-                }
+                (None, Some(behaviour)) => stage.attackers.launch(*name, behaviour),
                 (None, None) => stage.honest_launch(*name),
             };
             let launch = if has_slow_syncs {

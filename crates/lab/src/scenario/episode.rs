@@ -59,18 +59,10 @@ impl Episode {
         })
     }
 
-    /// How long a term lasts on `node`'s ledger while it attacks, if the scenario says.
-    pub fn term_length(&self, node: NodeName) -> Option<Duration> {
-        match self.action {
-            Action::Byzantine(_, length) if self.who.contains(&node) => length,
-            _ => None,
-        }
-    }
-
     /// Each attacker with the behaviour dealt to it. Empty unless the action is Byzantine.
     pub fn attackers(&self) -> impl Iterator<Item = (NodeName, Behaviour)> {
         let behaviours = match &self.action {
-            Action::Byzantine(behaviours, _) => behaviours.as_slice(),
+            Action::Byzantine(behaviours) => behaviours.as_slice(),
             _ => &[],
         };
         self.who.iter().copied().zip(behaviours.iter().copied().cycle())

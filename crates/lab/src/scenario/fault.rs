@@ -58,8 +58,7 @@ pub enum Action {
     /// The nodes stay up, but are slow.
     Throttle(Throttle),
     /// The nodes keep their keys and misbehave, in these ways, dealt out in turn.
-    /// With a duration, a replica's ledger is made to change its leader that often.
-    Byzantine(Vec<Behaviour>, Option<Duration>),
+    Byzantine(Vec<Behaviour>),
     /// Hostile users attack these ledgers.
     Abuse(Abuse),
     /// An attacker holds every replica key of these ledgers, and behaves in these ways, one after another.
@@ -257,7 +256,6 @@ pub(super) struct FaultKeys {
     ms: Key<f64>,
     jitter_ms: Key<f64>,
     behaviour: Key<Vec<Behaviour>>,
-    term_s: Key<f64>,
     cpu: Key<f64>,
     sync_ms: Key<f64>,
     mbit: Key<f64>,
@@ -328,7 +326,6 @@ impl FaultKeys {
         stray(&self.rate, verb == Verb::Abuse, "`abuse`")?;
         stray(&self.accounts, verb == Verb::Abuse, "`abuse`")?;
         stray(&self.to, verb == Verb::Abuse, "`abuse`")?;
-        stray(&self.term_s, verb == Verb::Byzantine, "`byzantine`")?;
         stray(&self.ms, verb == Verb::Delay, "`delay`")?;
         stray(&self.jitter_ms, verb == Verb::Delay, "`delay`")?;
         stray(
@@ -371,9 +368,7 @@ impl FaultKeys {
                     bytes_per_s: mbit.map(|mbit| (mbit * 125_000.0) as u64),
                 })
             }
-            Verb::Byzantine => {
-                Action::Byzantine(self.behaviours(who, pick)?, seconds(&self.term_s)?)
-            }
+            Verb::Byzantine => Action::Byzantine(self.behaviours(who, pick)?),
             Verb::Abuse => Action::Abuse(self.abuse(size, who)?),
             Verb::Capture => Action::Capture(self.behaviours_among(&Behaviour::OF_CAPTURE)?),
             Verb::Rotate if who.iter().all(|node| matches!(node, NodeName::Validator(_))) => {

@@ -171,7 +171,6 @@ impl Miniature {
             };
             let executed = books.execute(&block, &mut Afresh(self.network.id()));
             self.chains[id.index()].push(pb::FinalBlock {
-                leader: 0,
                 finality: testing::finalize(&executed.header).to_bytes(),
                 entries: executed.entries.iter().map(Encode::to_bytes).collect(),
                 block: block.to_bytes(),

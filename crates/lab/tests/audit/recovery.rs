@@ -28,7 +28,6 @@ fn a_message_under_an_adopted_committee_is_proven() {
         finality: finalize(&executed.header).to_bytes(),
         entries: executed.entries.iter().map(Encode::to_bytes).collect(),
         block: block.to_bytes(),
-        ..FinalBlock::default()
     };
 
     let examiner = Examiner::new(network.genesis().clone(), Vec::new());

@@ -17,7 +17,7 @@ const CHUNK: u64 = 8192;
 /// The least to which that number falls while reads are slow.
 const LEAST_CHUNK: u64 = 64;
 /// A read that takes this long may be too large for its link.
-const SLOW_READ: Duration = Duration::from_secs(2);
+const SLOW_READ: Duration = Duration::from_secs(1);
 /// One that takes less than this leaves room for a larger one.
 const QUICK_READ: Duration = Duration::from_millis(500);
 /// The most messages that are taken from one grant.

@@ -4,7 +4,6 @@
 use std::ops::Range;
 
 use tidewater_proof::{Certified, Delivery, Lane, LedgerId, Sequence, Submission, TreeHead};
-use tidewater_wire::Recipients;
 
 /// About how many bytes of messages one read should fetch.
 pub const CHUNK_BYTES: usize = 1536 * 1024;
@@ -18,8 +17,6 @@ pub enum Errand {
         destination: LedgerId,
         /// The newest messages of its inbound lanes.
         deliveries: Vec<Delivery>,
-        /// Which of its replicas get it.
-        recipients: Recipients,
     },
     /// Upload this to all of the ledger's replicas.
     Submit(LedgerId, Box<Submission>),

@@ -10,7 +10,6 @@ mod hedge;
 mod herald;
 mod pending_certificates;
 mod recent;
-mod retransmit;
 mod route;
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
@@ -22,9 +21,9 @@ use route::Route;
 use tidewater_proof::{
     Certified, Epoch, Era, Excerpt, Genesis, Handover, Lane, LedgerId, Sequence, Submission,
 };
-use tidewater_wire::{Finalized, InboundLane, Recipients, Relayed};
+use tidewater_wire::{Finalized, InboundLane, Relayed};
 
-/// The longest that [`Courier::poll`] should go uncalled. Only retransmissions and retries depend on it.
+/// The longest that [`Courier::poll`] should go uncalled. Only retries depend on it.
 pub const TICK: Duration = Duration::from_millis(25);
 
 /// One source, and the lanes that leave it.
@@ -104,12 +103,6 @@ impl Courier {
         }
     }
 
-    /// Another replica of `destination` now gets its bundles.
-    pub fn on_new_leader(&mut self, destination: LedgerId) {
-        let routes = self.depots.values_mut().filter_map(|it| it.routes.get_mut(&destination));
-        routes.for_each(|(route, _)| route.on_new_leader());
-    }
-
     /// The answer to an [`Errand::Claim`].
     pub fn on_claim(&mut self, now: Duration, lane: Lane, grant: Grant) {
         if let Some(route) = self.route(lane) {
@@ -140,12 +133,7 @@ impl Courier {
             for (destination, (route, herald)) in routes {
                 certified.iter().for_each(|certified| route.on_certified(certified));
                 if let Some(delivery) = route.advance(now, &mut errands) {
-                    let (deliveries, recipients) =
-                        bundles.entry(*destination).or_insert((Vec::new(), Recipients::Leader));
-                    deliveries.push(delivery);
-                    if route.is_broadcasting(now) {
-                        *recipients = Recipients::All;
-                    }
+                    bundles.entry(*destination).or_insert_with(Vec::new).push(delivery);
                 }
                 let standing = route.standing();
                 if let Some(handover) = standing.and_then(|it| herald.next(now, it, handovers)) {
@@ -154,9 +142,9 @@ impl Courier {
                 }
             }
         }
-        let bundles = bundles.into_iter().map(|(destination, (deliveries, recipients))| {
-            Errand::Bundle { destination, deliveries, recipients }
-        });
+        let bundles = bundles
+            .into_iter()
+            .map(|(destination, deliveries)| Errand::Bundle { destination, deliveries });
         bundles.chain(errands).collect()
     }
 

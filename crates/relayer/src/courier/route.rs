@@ -3,16 +3,14 @@
 //! Promises to upload what a certificate covers as soon as it has both, going on from what it sent
 //! last without waiting for the cursor, and to start again from the cursor if that does not follow.
 //! Assumes that the destination holds a delivery that comes a little early. Small live deliveries travel in
-//! bundles. Large ones, those that were read and the hedge's go to every replica, and get a verdict.
+//! bundles. Large ones, those that were read and the hedge's travel alone, and get a verdict.
 
 use std::{ops::Range, time::Duration};
 
 use tidewater_proof::{Certified, Delivery, Excerpt, Lane, Sequence, Submission, TreeHead};
 use tidewater_wire::{InboundLane, LARGE_DELIVERY, Relayed};
 
-use super::{
-    Errand, Grant, Reading, backlog::Backlog, hedge::Hedge, recent::Recent, retransmit::Retransmit,
-};
+use super::{Errand, Grant, Reading, backlog::Backlog, hedge::Hedge, recent::Recent};
 use crate::timing::TIMERS;
 
 /// So few missing messages are read at once: a claim's round trip would cost more than duplicates do.
@@ -33,7 +31,6 @@ pub(super) struct Route {
     recent: Recent,
     backlog: Backlog,
     hedge: Hedge,
-    retransmit: Retransmit,
 }
 
 impl Route {
@@ -49,7 +46,6 @@ impl Route {
             recent: Recent::default(),
             backlog: Backlog::default(),
             hedge: Hedge::default(),
-            retransmit: Retransmit::default(),
         }
     }
 
@@ -96,15 +92,6 @@ impl Route {
         self.backlog.on_cursor(standing.cursor);
     }
 
-    pub fn on_new_leader(&mut self) {
-        self.retransmit.on_new_leader();
-    }
-
-    /// Whether its bundles should go to every replica.
-    pub fn is_broadcasting(&self, now: Duration) -> bool {
-        self.retransmit.is_broadcasting(now)
-    }
-
     pub fn on_claim(&mut self, now: Duration, grant: Grant) {
         self.backlog.on_claim(now, grant, self.sent..self.awaited().end);
     }
@@ -144,11 +131,7 @@ impl Route {
             return None;
         }
 
-        if self.retransmit.is_due(now, cursor) && !self.draining {
-            self.sent = self.sent.min(self.recent.reach(&head));
-        }
-        let is_far = 2 * self.retransmit.round_trip() > TIMERS.live_hedge;
-        let patient = self.draining || cursor < self.held || is_far;
+        let patient = self.draining || cursor < self.held;
         let rescue = self.hedge.rescue(now, self.awaited(), patient);
         if rescue.is_some() {
             self.start_again(cursor);
@@ -162,7 +145,6 @@ impl Route {
             if rescue.is_some() || excerpt.run.packed().len() >= LARGE_DELIVERY {
                 errands.push(self.delivery(&certified, excerpt));
             } else {
-                self.retransmit.on_sent(now, excerpt.run.end());
                 bundled = Some(Delivery { certificate: certified.certificate().clone(), excerpt });
             }
         }

@@ -51,16 +51,15 @@ pub(super) async fn carry(context: Arc<Context>, mut news: mpsc::Receiver<News>)
                 News::Certified(certified) => courier.on_certified(now, certified),
                 News::Handover(handover) => courier.on_handover(*handover),
                 News::Lane(destination, standing) => courier.on_inbound(destination, standing),
-                News::NewLeader(destination) => courier.on_new_leader(destination),
                 News::Recovery(it) => courier.on_recovery(it.recovery.source, it.recovery.era),
                 News::Accepted { .. } => {}
             }
         }
         for errand in courier.poll(now) {
             match errand {
-                Errand::Bundle { destination, deliveries, recipients } => {
-                    meters.count_bundle(&deliveries, recipients);
-                    context.destination(destination).send_bundle(deliveries, recipients);
+                Errand::Bundle { destination, deliveries } => {
+                    meters.count_bundle(&deliveries);
+                    context.destination(destination).send_bundle(deliveries);
                 }
                 Errand::Submit(ledger, submission) => {
                     if let Submission::Delivery(delivery) = &*submission {

@@ -125,7 +125,6 @@ pub(super) async fn to_destination(context: Arc<Context>, destination: LedgerId)
                     }
                     context.courier.send(News::Lane(destination, standing)).await.ok();
                 }
-                Inbound::NewLeader => _ = context.courier.send(News::NewLeader(destination)).await,
                 Inbound::Accepted(certificate) => context.tell_monitor(News::Accepted(certificate)),
             }
         }

@@ -1,13 +1,12 @@
 //! What a relayer counts. An upload is counted once, however many replicas it goes to.
 
 use tidewater_proof::Delivery;
-use tidewater_wire::{Counter, Gauge, Metrics, Recipients};
+use tidewater_wire::{Counter, Gauge, Metrics};
 
 #[derive(Clone)]
 pub(super) struct Meters {
     pub all: Metrics,
     bundles: Counter,
-    broadcasts: Counter,
     deliveries: Counter,
     messages: Counter,
     bytes: Counter,
@@ -22,7 +21,6 @@ impl Meters {
         let all = Metrics::new();
         Self {
             bundles: all.counter("relayer_bundles", "Bundles of deliveries uploaded"),
-            broadcasts: all.counter("relayer_broadcast_bundles", "Bundles sent to every replica"),
             deliveries: all.counter("relayer_deliveries", "Deliveries uploaded"),
             messages: all.counter("relayer_uploaded_messages", "Messages in those deliveries"),
             bytes: all.counter("relayer_uploaded_bytes", "Bytes of those messages"),
@@ -40,9 +38,8 @@ impl Meters {
         self.bytes.inc_by(delivery.excerpt.run.packed().len() as u64);
     }
 
-    pub fn count_bundle(&self, deliveries: &[Delivery], recipients: Recipients) {
+    pub fn count_bundle(&self, deliveries: &[Delivery]) {
         self.bundles.inc();
-        self.broadcasts.inc_by((recipients == Recipients::All).into());
         deliveries.iter().for_each(|delivery| self.count(delivery));
     }
 }

@@ -39,7 +39,6 @@ enum News {
     Handover(Box<Handover>),
     Recovery(Box<RecoveryProof>),
     Lane(LedgerId, InboundLane),
-    NewLeader(LedgerId),
     Accepted(Box<Certificate>),
 }
 
@@ -52,7 +51,6 @@ impl News {
             Self::Handover(it) => it.source(),
             Self::Recovery(it) => it.recovery.source,
             Self::Lane(_, it) => it.source,
-            Self::NewLeader(destination) => *destination,
             Self::Accepted(it) => it.checkpoint.source,
         }
     }

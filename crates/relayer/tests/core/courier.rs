@@ -7,7 +7,7 @@ use tidewater_proof::{
     testing::{Testnet, adoption, committee, finalize},
 };
 use tidewater_relayer::{Courier, Errand, Grant};
-use tidewater_wire::{Finalized, InboundLane, Recipients};
+use tidewater_wire::{Finalized, InboundLane};
 
 use crate::stage::{LANE, Mood, STEP, Stage};
 
@@ -94,49 +94,10 @@ fn the_lanes_that_are_ready_share_a_bundle_and_wait_for_no_other() {
         }
     }
     let errands = courier.poll(STEP);
-    let [Errand::Bundle { deliveries, recipients: Recipients::Leader, .. }] = &errands[..] else {
+    let [Errand::Bundle { deliveries, .. }] = &errands[..] else {
         panic!("{errands:?}");
     };
     assert_eq!(Vec::from_iter(deliveries.iter().map(|it| it.lane().source.0)), [1, 3]);
-}
-
-/// A stage on which bundles have gone to the leader alone, and were confirmed.
-fn live_stage() -> Stage {
-    let mut stage = Stage::new(1);
-    for _ in 0..20 {
-        stage.publish(3);
-        stage.run(4 * STEP);
-    }
-    assert_eq!(stage.bundles, [Recipients::Leader; 20]);
-    stage
-}
-
-#[test]
-fn a_leader_that_ignores_bundles_costs_one_short_timeout() {
-    let mut stage = live_stage();
-    stage.mood = Mood::Censoring;
-    stage.publish(3);
-    assert!(stage.drain() <= 12 * STEP);
-    for _ in 0..100 {
-        stage.publish(3);
-        assert_eq!(stage.drain(), STEP);
-    }
-    stage.mood = Mood::Honest;
-    stage.run(10 * SECOND);
-    stage.publish(3);
-    assert_eq!(stage.bundles.last(), Some(&Recipients::Leader));
-}
-
-#[test]
-fn a_new_leader_gets_the_unconfirmed_messages_at_once() {
-    let mut stage = live_stage();
-    stage.mood = Mood::Down;
-    stage.publish(3);
-    stage.run(STEP);
-    stage.mood = Mood::Honest;
-    stage.couriers[0].on_new_leader(LANE.destination);
-    assert_eq!(stage.drain(), 2 * STEP);
-    assert_eq!(stage.bundles, [Recipients::Leader; 22]);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use tidewater_proof::{
     *,
 };
 use tidewater_relayer::{Courier, Errand, Grant, Reading};
-use tidewater_wire::{Finalized, InboundLane, Recipients, Relayed};
+use tidewater_wire::{Finalized, InboundLane, Relayed};
 
 pub const LANE: Lane = Lane { source: LedgerId(0), destination: LedgerId(1) };
 pub const STEP: Duration = Duration::from_millis(5);
@@ -29,8 +29,6 @@ enum Event {
 pub enum Mood {
     Honest,
     Down,
-    /// Its leader ignores the bundles that no other replica gets.
-    Censoring,
     /// Takes uploads, and tells every claimer that there is nothing to carry.
     Stingy,
     /// Applies only one held delivery in each `SLOW_BLOCK`.
@@ -48,8 +46,6 @@ pub struct Stage {
     pub now: Duration,
     /// Everything that was uploaded.
     pub uploads: Vec<Submission>,
-    /// To whom each bundle went.
-    pub bundles: Vec<Recipients>,
     pub reads: usize,
     cut_at: u64,
     held: Vec<(Proven, Certified)>,
@@ -70,7 +66,6 @@ impl Stage {
             latency: STEP,
             now: Duration::ZERO,
             uploads: Vec::new(),
-            bundles: Vec::new(),
             reads: 0,
             cut_at: 0,
             held: Vec::new(),
@@ -163,9 +158,8 @@ impl Stage {
     fn poll(&mut self) {
         for (index, courier) in self.couriers.iter_mut().enumerate() {
             for errand in courier.poll(self.now) {
-                if let Errand::Bundle { deliveries, recipients, .. } = &errand {
+                if let Errand::Bundle { deliveries, .. } = &errand {
                     self.uploads.extend(deliveries.iter().cloned().map(Submission::Delivery));
-                    self.bundles.push(*recipients);
                 }
                 if let Errand::Submit(_, submission) = &errand {
                     self.uploads.push((**submission).clone());
@@ -223,7 +217,7 @@ impl Stage {
         match (self.mood, starts.into_iter().find(|start| is_free(*start) && !is_held(*start))) {
             (Mood::Down, _) => Grant::Unanswered,
             (Mood::Stingy, _) | (_, None) => Grant::Nothing,
-            (Mood::Honest | Mood::Slow | Mood::Censoring, Some(start)) => {
+            (Mood::Honest | Mood::Slow, Some(start)) => {
                 self.claimed.entry(start).or_insert(self.now);
                 Grant::Chunk(Sequence(start.max(cursor))..Sequence(size.min(start + CHUNK)))
             }
@@ -232,9 +226,8 @@ impl Stage {
 
     fn play(&mut self, event: Event) {
         let answer = match event {
-            Event::Arrives(_, Errand::Bundle { deliveries, recipients, .. }) => {
-                let is_ignored = self.mood == Mood::Censoring && recipients == Recipients::Leader;
-                if self.mood != Mood::Down && !is_ignored {
+            Event::Arrives(_, Errand::Bundle { deliveries, .. }) => {
+                if self.mood != Mood::Down {
                     deliveries.into_iter().for_each(|it| self.take(Submission::Delivery(it)));
                 }
                 return;

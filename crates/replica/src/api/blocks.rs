@@ -27,16 +27,16 @@ impl Default for Blocks {
 }
 
 impl Blocks {
-    pub fn publish(&self, sealed: &Sealed, leader: u16) {
+    pub fn publish(&self, sealed: &Sealed) {
         if self.0.receiver_count() > 0 {
-            let frame = encode(sealed.finality.proof(), &sealed.executed.entries, leader);
+            let frame = encode(sealed.finality.proof(), &sealed.executed.entries);
             _ = self.0.send((sealed.block.height, Some(Arc::new(frame))));
         }
     }
 }
 
 /// All of a block's entries share one buffer.
-fn encode(finality: &Finality, entries: &[Entry], leader: u16) -> pb::FinalBlock {
+fn encode(finality: &Finality, entries: &[Entry]) -> pb::FinalBlock {
     let mut all = Vec::with_capacity(entries.len() * 80);
     let spans = Vec::from_iter(entries.iter().map(|entry| {
         let start = all.len();
@@ -45,12 +45,7 @@ fn encode(finality: &Finality, entries: &[Entry], leader: u16) -> pb::FinalBlock
     }));
     let all = Bytes::from(all);
     let entries = spans.into_iter().map(|span| all.slice(span)).collect();
-    pb::FinalBlock {
-        finality: finality.to_bytes(),
-        entries,
-        block: Bytes::new(),
-        leader: leader.into(),
-    }
+    pb::FinalBlock { finality: finality.to_bytes(), entries, block: Bytes::new() }
 }
 
 impl Parts {
@@ -104,7 +99,7 @@ impl Parts {
     ) -> Answer<pb::FinalBlock> {
         let read = self.query(visitor, move |parts| {
             let (finality, entries) = here(parts.outcomes(height)?)?;
-            let mut frame = encode(&finality, &entries, *parts.replica.leader().borrow());
+            let mut frame = encode(&finality, &entries);
             if with_items {
                 frame.block = here(parts.stored(|store| store.block_at(height))?)?.to_bytes();
             }

@@ -31,7 +31,6 @@ pub struct Inbound {
 #[derive(Default)]
 struct Shown {
     height: u64,
-    leader: u32,
     lanes: Vec<InboundLane>,
     /// The newest that was accepted from each source.
     certificates: BTreeMap<LedgerId, Bytes>,
@@ -43,8 +42,8 @@ type Update = (pb::InboundUpdate, Vec<(LedgerId, Bytes)>);
 
 impl Shown {
     fn update(&self, certificates: Vec<(LedgerId, Bytes)>) -> Update {
-        let (height, leader, lanes) = (self.height, self.leader, lanes(&self.lanes));
-        (pb::InboundUpdate { height, leader, lanes, certificates: Vec::new() }, certificates)
+        let (height, lanes) = (self.height, lanes(&self.lanes));
+        (pb::InboundUpdate { height, lanes, certificates: Vec::new() }, certificates)
     }
 }
 
@@ -59,15 +58,13 @@ impl Default for Inbound {
 }
 
 impl Inbound {
-    pub fn publish(&self, sealed: &Sealed, leader: u16, certificates: &Certificates) {
+    pub fn publish(&self, sealed: &Sealed, certificates: &Certificates) {
         let mut shown = self.shown.lock();
         shown.height = sealed.block.height.0;
-        let has_new_leader = std::mem::replace(&mut shown.leader, leader.into()) != shown.leader;
-        if shown.lanes == sealed.inbound && !has_new_leader {
+        if shown.lanes == sealed.inbound {
             return;
         }
-        let is_urgent = has_new_leader
-            || sealed.block.deliveries().any(is_large)
+        let is_urgent = sealed.block.deliveries().any(is_large)
             || !shown.lanes.iter().zip(&sealed.inbound).all(|(old, new)| is_routine(old, new));
         shown.lanes.clone_from(&sealed.inbound);
         let fresh = accepted(sealed, certificates).filter_map(|certificate| {

@@ -6,14 +6,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, stream};
+use futures::FutureExt;
 use tidewater_books::{Transaction, TurnedAway};
 use tidewater_proof::{Decode, Delivery, Digest, Encode, MAX_MEMBERS, Malformed, Submission};
 use tidewater_wire::pb;
 use tidewater_wire::tonic::{Status, Streaming};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 use tokio::task::{JoinSet, unconstrained};
-use tokio_stream::wrappers::{ReceiverStream, WatchStream};
+use tokio_stream::wrappers::ReceiverStream;
 
 use super::blocking::stopping;
 use super::visitor::RELAYS;
@@ -110,23 +110,11 @@ impl Parts {
         // A replica that is catching up must not look to the client as if it could be used.
         self.tip()?;
         let (answers, sent) = mpsc::channel(BATCHES_AT_ONCE);
-        let (subscribe, subscribed) = oneshot::channel();
-        let leaders = subscribed.into_stream().flat_map(stream::iter).flat_map(WatchStream::new);
-        let hints =
-            leaders.map(|it: u16| Ok(pb::Declines { declines: vec![], leader: Some(it.into()) }));
         visitor.quota.clone().spawn(async move {
-            let (_room, mut subscribe) = (room, Some(subscribe));
+            let _room = room;
             while let Ok(slot) = answers.clone().reserve_owned().await
                 && let Some(batch) = batches.message().await.transpose()
             {
-                if let (Ok(first), Some(subscribe)) = (&batch, subscribe.take())
-                    && first.wants_leader
-                {
-                    _ = subscribe.send(self.replica.leader());
-                    if first.transactions.is_empty() {
-                        continue;
-                    }
-                }
                 let batch = match batch.and_then(|first| with_those_ready(first, &mut batches)) {
                     Ok(batch) => batch,
                     Err(status) => return drop(slot.send(Err(status))),
@@ -136,9 +124,7 @@ impl Parts {
                     match parts.take_batch(&its_visitor, batch).await {
                         Ok(declines) if declines.is_empty() => {}
                         taken => {
-                            slot.send(
-                                taken.map(|declines| pb::Declines { declines, leader: None }),
-                            );
+                            slot.send(taken.map(|declines| pb::Declines { declines }));
                         }
                     }
                 };
@@ -150,10 +136,7 @@ impl Parts {
                 }
             }
         });
-        // The hints end with the answers.
-        let answers = ReceiverStream::new(sent).map(Some).chain(stream::iter([None]));
-        let both = stream::select(hints.map(Some), answers);
-        Ok(Box::pin(tokio_stream::StreamExt::map_while(both, |reply| reply)))
+        Ok(Box::pin(ReceiverStream::new(sent)))
     }
 
     async fn take_batch(

@@ -36,9 +36,8 @@ impl Parts {
     pub(super) async fn publish_outcomes(self: Arc<Self>) {
         let mut tips = self.tips().await;
         while let Some(sealed) = tips.next().await {
-            let leader = *self.replica.leader().borrow();
-            self.blocks.publish(&sealed, leader);
-            self.inbound.publish(&sealed, leader, &self.replica.node.certificates);
+            self.blocks.publish(&sealed);
+            self.inbound.publish(&sealed, &self.replica.node.certificates);
         }
     }
 }

@@ -22,7 +22,7 @@ impl Parts {
             finality: tip.finality.proof().to_bytes(),
             scheduled_recovery: tip.scheduled_recovery.map(|it| it.to_bytes()),
             inbound: inbound::lanes(&tip.inbound),
-            leader: (*self.replica.leader().borrow()).into(),
+            leader: self.replica.leader().into(),
             ready: self.replica.is_ready(),
             voting: self.replica.node.is_voting(),
             clock_us: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_micros() as u64),

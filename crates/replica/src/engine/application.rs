@@ -13,8 +13,9 @@ use commonware_cryptography::sha256;
 use tidewater_proof::Digest;
 use tokio::sync::{mpsc, oneshot, watch};
 
-use super::{Decision, Term, View};
+use super::{Decision, View};
 use crate::node::Node;
+use crate::pacemaker::ViewEnd;
 
 /// A question of the engine's. It drops the reply's other end when it no longer cares.
 pub enum Request {
@@ -122,10 +123,10 @@ impl Reporter for Reports {
     fn report(&mut self, activity: Self::Activity) -> Feedback {
         let (Self(application, node), view) = (self, activity.view().get());
         match activity {
-            Activity::Certification(_) => node.on_view(view + 1),
-            Activity::Nullification(_) => node.on_view(Term::of(view).end()),
+            Activity::Certification(_) => node.on_view_end(view, ViewEnd::Block),
+            Activity::Nullification(_) => node.on_view_end(view, ViewEnd::NoBlock),
             Activity::Finalization(finalization) => {
-                node.on_view(view + 1);
+                node.on_view_end(view, ViewEnd::Block);
                 application.decide(Decision(finalization));
             }
             _ => {}

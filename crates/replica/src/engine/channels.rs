@@ -53,7 +53,7 @@ impl Default for Inlet {
 }
 
 /// Where arriving messages go. The first of them wait for a channel's first listener, so a leader
-/// that starts a moment before its peers does not lose its first proposal, and with it its term.
+/// that starts a moment before its peers does not lose its first proposal, and with it its view.
 #[derive(Clone, Default)]
 pub struct Inlets(Arc<Mutex<[Inlet; 3]>>);
 

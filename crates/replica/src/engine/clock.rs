@@ -1,7 +1,7 @@
 //! The clock that the engine runs on: the replica's, plus what the pacemaker has skipped.
 //!
 //! The engine has no call that ends a view, and fixes its timeouts when it starts. So they are set
-//! long, and this clock jumps past them when a leader is deposed. The engine then votes to skip the
+//! long, and this clock jumps past them when the pacemaker gives a view up. The engine then votes to skip the
 //! view by its own rules, as it would after a pause of the process.
 
 use std::sync::Arc;

@@ -8,8 +8,8 @@ mod application;
 mod channels;
 mod clock;
 mod journal;
+mod leaders;
 mod seats;
-mod terms;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,15 +29,19 @@ pub use channels::{Channel, Inlets};
 pub use clock::EngineClock;
 pub use journal::Journal;
 use journal::Journalled;
+use leaders::Leaders;
+pub use leaders::leader_of;
 pub use seats::{Cast, Decision, Seats, claimed_view};
-use terms::Leaders;
-pub use terms::{PIPELINE_VIEWS, Term};
 
 use crate::Runtime;
 use crate::node::Node;
 
-/// The slot for one block. A change of leader skips views, so views outrun heights.
+/// The slot for one block. A view may end without one, so views outrun heights.
 pub type View = u64;
+
+/// A vote for a block may leave unsynced if the disk holds a view at most this far before it.
+/// The rules for restarting depend on it, so a release may lower it only with a new log version.
+pub const UNSYNCED_VIEWS: View = 1;
 
 /// Where the engine begins, unless its journal has come further.
 pub enum Start {
@@ -58,7 +62,7 @@ pub fn start(
     let timing = &node.timing;
     let config = simplex::Config {
         scheme: seats.scheme().clone(),
-        elector: Leaders::new(seats, timing),
+        elector: Leaders::new(seats),
         blocker: channels::NeverBlock,
         automaton: application.clone(),
         relay: application.clone(),
@@ -75,13 +79,15 @@ pub fn start(
         replay_buffer: NZUsize!(4096),
         write_buffer: NZUsize!(4096),
         page_cache: CacheRef::new(page_size(256), NZUsize!(64)),
-        leader_timeout: timing.view_timeout * 2 / 3,
-        certification_timeout: timing.view_timeout,
+        // Both are longer than the pacemaker's, which ends a view by advancing the engine's clock.
+        leader_timeout: timing.engine_timeout() * 2 / 3,
+        certification_timeout: timing.engine_timeout(),
         timeout_retry: timing.vote_retry,
         view_retention: ViewDelta::new(8),
-        // Lets a leader resign at once. Absent leaders are the pacemaker's to find.
+        // Lets a leader resign at once. The engine also skips a leader that was silent while its clock
+        // was advanced twice, so a dead one costs nothing when another takes its place among the skipped.
         skip: SkipPolicy::Enabled {
-            timeout: timing.view_timeout * 20,
+            timeout: timing.engine_timeout() * 2,
             budget: SkipBudget::default(),
         },
         fetch_timeout: NZDuration!(timing.fetch_timeout),

@@ -18,7 +18,7 @@ use commonware_utils::ordered::Set;
 use rand_core::CryptoRng;
 use tidewater_proof::{Digest, Genesis, LedgerId, SigningKey};
 
-use super::{Channel, PIPELINE_VIEWS, View};
+use super::{Channel, UNSYNCED_VIEWS, View};
 
 /// The engine's proof that a block, and so each of its ancestors, is final.
 #[derive(Clone, Debug)]
@@ -86,7 +86,7 @@ impl Cast {
     /// The view that the voter's journal had reached, at least, when this vote left.
     pub fn journalled(self) -> View {
         match self {
-            Self::ForBlock(view) => view.saturating_sub(PIPELINE_VIEWS),
+            Self::ForBlock(view) => view.saturating_sub(UNSYNCED_VIEWS),
             Self::ToEnd(view) => view,
         }
     }

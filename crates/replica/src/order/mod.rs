@@ -22,7 +22,7 @@ use tree::{Branch, Missing, Tree};
 use writer::Writer;
 
 use crate::candidate::Candidate;
-use crate::engine::{PIPELINE_VIEWS, Request, Term, View};
+use crate::engine::{Request, View};
 use crate::execute::{Basis, Decided, Job};
 use crate::frame::{Frame, Outline};
 use crate::node::{Node, Progress};
@@ -32,14 +32,10 @@ use crate::{Runtime, unix_us};
 
 /// How many final blocks may await execution and signatures before this replica stops voting.
 pub const MAX_LAG: u64 = 8;
-/// How many blocks may be proposed and not yet final, if the replicas are close together.
-const MIN_DEPTH: u64 = 3;
 /// Bytes of final blocks that may wait for the executor.
 const MAX_QUEUED_BYTES: usize = 128 << 20;
 /// How far a block's time may be ahead of the ledger's.
 const MAX_SKEW_MS: u64 = 1000;
-/// A missing block is most often on its way, so it is asked for only after this long.
-const FETCH_MS: u64 = 100;
 const TICK_MS: u64 = 200;
 
 /// A block from the network.
@@ -66,27 +62,17 @@ pub struct Orderer<R> {
     learned_us: BTreeMap<View, u64>,
     /// Blocks whose checks and disk write have begun.
     begun: BTreeSet<(Height, Digest)>,
-    /// What the leader proposed to us in each view, until a quorum has voted there.
-    shown: BTreeMap<View, Digest>,
     /// Missing blocks: when to ask next, and how often we have.
     fetches: BTreeMap<Digest, (u64, usize)>,
     missing: BTreeSet<Digest>,
     wake_ms: u64,
     turn: Turn,
-    /// The view of our newest proposal, and whether it had no items.
-    proposed: Option<(View, bool)>,
-    /// The term whose leader a quorum wants deposed.
-    leaving: Option<Term>,
-    /// How many blocks may be proposed and not yet final.
-    depth: u64,
-    /// How long the last block took from its proposal until it was final.
-    finality_ms: u64,
+    /// The size of blocks that the pool was last told.
+    block_bytes: usize,
     /// It is our turn, and any transaction would get a block at once.
     is_idle: bool,
     /// Something waits for execution or signatures to catch up.
     is_held_up: bool,
-    /// Our vote to finalize waits for our own disk.
-    is_writing: bool,
 }
 
 impl<R: Runtime> Orderer<R> {
@@ -104,18 +90,13 @@ impl<R: Runtime> Orderer<R> {
             requests: Vec::new(),
             learned_us: BTreeMap::new(),
             begun: BTreeSet::new(),
-            shown: BTreeMap::new(),
             fetches: BTreeMap::new(),
             missing: BTreeSet::new(),
             wake_ms: 0,
             turn: Turn::default(),
-            proposed: None,
-            leaving: None,
-            depth: MIN_DEPTH,
-            finality_ms: 0,
+            block_bytes: limit::BLOCK_BYTES,
             is_idle: false,
             is_held_up: false,
-            is_writing: false,
         }
     }
 
@@ -136,10 +117,9 @@ impl<R: Runtime> Orderer<R> {
                 Ok(()) = decisions.changed() => {
                     if let Some(decision) = &*decisions.borrow_and_update() {
                         self.learned_us.entry(decision.view()).or_insert(unix_us(&self.context));
-                        self.on_notarized(decision.view(), decision.block());
                     }
                 }
-                Some(request) = requests.recv() => self.on_request(request),
+                Some(request) = requests.recv() => self.requests.push(request),
                 Some(arrival) = arrivals.recv(), if self.has_room() => self.on_arrival(arrival),
                 Some((candidate, proof)) = fetched.recv(), if self.has_room() => {
                     // It may follow a snapshot that was restored just now.
@@ -152,24 +132,6 @@ impl<R: Runtime> Orderer<R> {
                 () = self.context.sleep(pause) => {}
             }
         }
-    }
-
-    fn on_request(&mut self, request: Request) {
-        match request {
-            Request::Verify { view, block, .. } => drop(self.shown.insert(view, block)),
-            Request::Keep { view, block, .. } => self.on_notarized(view, block),
-            Request::Propose { .. } => {}
-        }
-        self.requests.push(request);
-    }
-
-    /// A quorum has voted for `block`. If the leader showed us another, this one is not on its way.
-    fn on_notarized(&mut self, view: View, block: Digest) {
-        if self.shown.get(&view).is_some_and(|shown| *shown != block) {
-            self.node.peers.broadcast(&Frame::Wanted(block));
-            self.node.pacemaker.lock().on_equivocation(view);
-        }
-        self.shown = self.shown.split_off(&(view + 1));
     }
 
     fn on_arrival(&mut self, arrival: Arrival) {
@@ -208,7 +170,7 @@ impl<R: Runtime> Orderer<R> {
 
     /// Whether so many final blocks await execution and signatures that we stop voting.
     fn is_behind(&self) -> bool {
-        self.settled.height.0 > self.node.sealed_height().0 + MAX_LAG + self.depth - MIN_DEPTH
+        self.settled.height.0 > self.node.sealed_height().0 + MAX_LAG
     }
 
     /// Whether the next blocks are left to [`crate::follow`], which brings their finality proofs. The
@@ -224,31 +186,22 @@ impl<R: Runtime> Orderer<R> {
     }
 
     fn poll_pacemaker(&mut self, now_ms: u64) {
-        let node = &*self.node;
-        let (now, round_trip) = (node.workers.now(), node.peers.round_trip());
-        // A block is final after one and a half round trips, and a tick has about two blocks.
-        let in_flight = 3 * round_trip.as_millis() as u64 / node.timing.tick_ms;
-        self.depth = (MIN_DEPTH + in_flight).min(PIPELINE_VIEWS);
-        let (is_voting, executed) = (node.is_voting(), node.executed.borrow().height);
-        let actions = {
-            let mut pacemaker = node.pacemaker.lock();
-            if !is_voting {
-                // The leader may be starting too.
-                pacemaker.on_own_delay(now + Duration::from_millis(node.timing.idle_heartbeat_ms));
-            } else if self.settled.height > executed || std::mem::take(&mut self.is_writing) {
-                pacemaker.on_own_delay(now);
-            }
-            pacemaker.poll(round_trip, now)
-        };
-        if let Some(term) = actions.complain {
-            node.peers.broadcast(&Frame::Complaint(term));
+        let (node, now) = (&*self.node, self.node.workers.now());
+        let mut pacemaker = node.pacemaker.lock();
+        if pacemaker.poll(now) {
+            node.engine_clock.skip(node.timing.engine_timeout());
         }
-        if actions.time_out {
-            node.engine_clock.skip(node.timing.view_timeout);
+        let wait = pacemaker.deadline().saturating_sub(now).min(Duration::from_millis(TICK_MS));
+        self.wake_ms = self.wake_ms.min(now_ms + wait.as_millis() as u64 + 1);
+        let block_bytes = pacemaker.block_size().limit();
+        drop(pacemaker);
+        if std::mem::replace(&mut self.block_bytes, block_bytes) != block_bytes {
+            node.pool.lock().transactions.block_bytes = block_bytes;
         }
-        self.leaving = actions.leave;
-        let wait_ms = actions.poll_at.saturating_sub(now).as_millis() as u64;
-        self.wake_ms = self.wake_ms.min(now_ms + wait_ms + 1);
+    }
+
+    fn is_skipped(&self) -> bool {
+        self.node.pacemaker.lock().skipped().contains(&self.node.peers.me())
     }
 
     fn follow_executor(&mut self) {
@@ -295,7 +248,7 @@ impl<R: Runtime> Orderer<R> {
         if self.jobs.try_send(Job::Block { candidate: candidate.clone(), basis, final_us }).is_ok()
         {
             self.settled = Link::of(candidate);
-            self.finality_ms = self.node.time_ms().saturating_sub(candidate.block.time_ms);
+            self.node.pacemaker.lock().on_notarized(&candidate.block);
             self.node.progress.lock().settled = self.settled.height;
         }
     }
@@ -329,15 +282,11 @@ impl<R: Runtime> Orderer<R> {
             {
                 None
             }
-            // Dropping the reply resigns the term.
-            Request::Propose { view, .. } if view <= abstains_through => None,
+            // Dropping the reply gives the view up.
+            Request::Propose { view, .. } if view <= abstains_through || self.is_skipped() => None,
             // `Keep` is still answered: only one block of a view can get that far, so a second
             // vote to finalize repeats the first.
-            Request::Propose { view, .. } | Request::Verify { view, .. }
-                if view <= abstains_through || self.leaving == Some(Term::of(view)) =>
-            {
-                Some(request)
-            }
+            Request::Verify { view, .. } if view <= abstains_through => Some(request),
             _ if self.is_behind() => Some(request),
             Request::Propose { view, parent, reply } => match self.propose(view, parent, now_ms) {
                 Some(block) => reply.send(block).ok().and(None),
@@ -362,21 +311,10 @@ impl<R: Runtime> Orderer<R> {
 
     fn propose(&mut self, view: View, parent: Digest, now_ms: u64) -> Option<Digest> {
         if self.turn.view != view {
-            self.turn = Turn::new(view, self.proposed, now_ms);
+            self.turn = Turn { view, since_ms: now_ms };
         }
         let branch = self.branch(parent)?;
-        // Blocks of an earlier term become final only with a block of ours.
-        let is_in_flight = |it: &&Arc<Candidate>| {
-            it.block.height > self.settled.height && Term::of(it.block.view) == Term::of(view)
-        };
-        let in_flight = branch.blocks.iter().filter(is_in_flight).count() as u64;
-        if in_flight >= self.depth {
-            return None;
-        }
-        let usual_ms = self.node.timing.congestion_ms
-            + 2 * self.node.peers.least_round_trip().as_millis() as u64;
-        let is_congested = in_flight > 0 && self.finality_ms > usual_ms;
-        let mut block = match draft(&self.node, &branch, self.turn, is_congested, now_ms) {
+        let mut block = match draft(&self.node, &branch, self.turn, now_ms) {
             Draft::Ready(block) => block,
             Draft::NotBefore { due_ms, is_idle } => {
                 (self.wake_ms, self.is_idle) = (self.wake_ms.min(due_ms), is_idle);
@@ -388,22 +326,19 @@ impl<R: Runtime> Orderer<R> {
         if !self.is_in_a_safe_era(&branch, &candidate) {
             return None;
         }
-        self.node.peers.broadcast_before_vote(&match Outline::of(&candidate.block) {
+        self.node.peers.broadcast_proposal(&match Outline::of(&candidate.block) {
             Some(outline) => Frame::Outline(candidate.digest, outline.into()),
             None => Frame::Block(candidate.block.clone()),
         });
-        self.node.pacemaker.lock().on_proposal(candidate.block.height, self.node.workers.now());
+        self.node.pacemaker.lock().on_proposed(view, candidate.bytes, self.node.workers.now());
         self.begin(&candidate, true);
-        self.proposed = Some((view, candidate.block.items.is_empty()));
         Some(candidate.digest)
     }
 
     /// Whether a block may be voted for, once that can be told.
     fn verify(&mut self, view: View, parent: Digest, digest: Digest, now_ms: u64) -> Option<bool> {
-        let Some(candidate) = self.tree.get(&digest).cloned() else {
-            self.missing.insert(digest);
-            return None;
-        };
+        // A proposal is never asked for. It is on its way, or else its view fails.
+        let candidate = self.tree.get(&digest)?.clone();
         let block = &candidate.block;
         let fits = limit::fits(block) && block.greetings.len() <= self.node.peers.others().count();
         if !(fits && block.view == view) {
@@ -418,7 +353,6 @@ impl<R: Runtime> Orderer<R> {
         if block.time_ms > parent.time_ms.max(now_ms + MAX_SKEW_MS) {
             return None;
         }
-        self.node.pacemaker.lock().on_proposal(block.height, self.node.workers.now());
         self.begin(&candidate, true);
         Some(true)
     }
@@ -433,12 +367,12 @@ impl<R: Runtime> Orderer<R> {
     fn is_kept(&mut self, digest: Digest) -> bool {
         let Some(branch) = self.branch(digest) else { return false };
         branch.blocks.iter().for_each(|candidate| self.begin(candidate, true));
-        let is_kept = branch.blocks.iter().all(|candidate| candidate.is_kept());
-        self.is_writing |= !is_kept;
-        is_kept
+        branch.blocks.last().inspect(|it| self.node.pacemaker.lock().on_notarized(&it.block));
+        branch.blocks.iter().all(|candidate| candidate.is_kept())
     }
 
-    /// Asks one peer after another for each block that is still missing.
+    /// Asks one peer after another for each block that a quorum voted for and that is still missing.
+    /// It is most often on its way, and a second copy would delay it. So the waits follow the view timeout.
     fn fetch(&mut self, now_ms: u64) {
         let missing = std::mem::take(&mut self.missing);
         self.fetches.retain(|digest, _| missing.contains(digest));
@@ -446,11 +380,12 @@ impl<R: Runtime> Orderer<R> {
             return;
         }
         for digest in missing {
-            let (due_ms, asked) = self.fetches.entry(digest).or_insert((now_ms + FETCH_MS, 0));
+            let wait_ms = self.node.pacemaker.lock().timeout().as_millis() as u64 / 2;
+            let (due_ms, asked) = self.fetches.entry(digest).or_insert((now_ms + wait_ms, 0));
             if now_ms >= *due_ms {
                 let peer = self.node.peers.others().cycle().nth(*asked % 64);
                 self.node.peers.send(peer, &Frame::Wanted(digest));
-                (*due_ms, *asked) = (now_ms + FETCH_MS * (1 + *asked as u64).min(4), *asked + 1);
+                (*due_ms, *asked) = (now_ms + wait_ms * (2 + *asked as u64).min(16), *asked + 1);
             }
             self.wake_ms = self.wake_ms.min(*due_ms);
         }

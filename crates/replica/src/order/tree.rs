@@ -10,11 +10,10 @@ use tidewater_books::Block;
 use tidewater_proof::{Digest, Header, Height};
 
 use crate::candidate::Candidate;
-use crate::engine::PIPELINE_VIEWS;
 
 /// How many blocks from one peer are on trial at most, and their bytes. A replica that misses one
-/// block keeps those that the leader pipelined behind it.
-const ON_TRIAL: usize = PIPELINE_VIEWS as usize;
+/// block keeps those that follow it.
+const ON_TRIAL: usize = 16;
 const ON_TRIAL_BYTES: usize = 96 << 20;
 
 /// What a block's child must know of it.

@@ -77,10 +77,6 @@ impl Lane {
         self.held.values().find(|held| held.id == *id).map(|held| &held.proven)
     }
 
-    pub fn remove(&mut self, id: &Digest) {
-        self.held.retain(|_, held| held.id != *id);
-    }
-
     /// The delivery that goes furthest from `cursor`.
     pub fn next(&self, cursor: Sequence) -> Option<&Proven> {
         self.reaching(cursor).map(|held| &held.proven)

@@ -4,19 +4,21 @@
 //! leader can demand no more checking than one relayer's submission could.
 
 use tidewater_books::{Block, Item};
-use tidewater_proof::{Encode, Submission};
+use tidewater_proof::{Delivery, Encode, Excerpt, Submission};
 
+/// A block's whole encoding, with the messages that its outline leaves out. This bounds its size.
+/// The other limits bound the work of checking it.
+pub const BLOCK_BYTES: usize = 24 << 20;
+const _: () = assert!(2 * BLOCK_BYTES < tidewater_wire::MAX_FRAME);
 /// Submissions: each may cost a signature check of a millisecond or more.
 pub const SUBMISSIONS: usize = 96;
 /// Bytes of transactions. No single one is larger.
 pub const TRANSACTION_BYTES: usize = 4 << 20;
 /// Bytes of delivered messages, which each lane's first delivery may exceed.
 pub const DELIVERY_BYTES: usize = 12 << 20;
-/// Bytes of backlog that a leader has proposed and not yet executed. All else waits behind them.
+/// Bytes of backlog that leaders have proposed and not yet executed. All else waits behind them.
 /// Three blocks' worth keeps the vote, the disk and execution busy at once.
 pub const PENDING_DELIVERY_BYTES: usize = 3 * DELIVERY_BYTES;
-/// What those first deliveries can come to: the last is taken at twice the above.
-const MOST_DELIVERY_BYTES: usize = 2 * DELIVERY_BYTES + tidewater_wire::MAX_MESSAGE;
 /// Handovers, evidence and the like, which hold committees, whose keys are slow to check.
 const RARE: usize = 32;
 /// Their bytes, which the first may exceed: a few handovers' worth.
@@ -26,23 +28,52 @@ pub const RARE_SIZE: usize = tidewater_proof::MAX_SUBMISSION_BYTES;
 
 /// Whether `block` keeps to all of these.
 pub fn fits(block: &Block) -> bool {
-    let (mut transaction_bytes, mut delivery_bytes, mut submissions) = (0, 0, 0);
+    let (mut transaction_bytes, mut submissions) = (0, 0);
     let mut rare = Vec::new();
     for item in &block.items {
         submissions += usize::from(matches!(item, Item::Submission(_)));
         match item {
             Item::Transaction(transaction) => transaction_bytes += transaction.bytes().len(),
             Item::Submission(submission) => match &**submission {
-                Submission::Delivery(it) => delivery_bytes += it.excerpt.run.packed().len(),
-                Submission::Acknowledgement(_) => {}
+                Submission::Delivery(_) | Submission::Acknowledgement(_) => {}
                 _ => rare.push(item),
             },
         }
     }
     submissions <= SUBMISSIONS
         && transaction_bytes <= TRANSACTION_BYTES
-        && delivery_bytes <= MOST_DELIVERY_BYTES
+        && size(block) <= BLOCK_BYTES
         && rare_prefix(rare.iter().copied()).count() == rare.len()
+}
+
+/// The length of a block's encoding.
+pub fn size(block: &Block) -> usize {
+    let Block { greetings, items, .. } = block;
+    let head = Block { greetings: greetings.clone(), ..Block::default() };
+    head.to_bytes().len() + items.iter().map(item_size).sum::<usize>()
+}
+
+/// The length of an item's encoding, found without copying transactions or messages.
+fn item_size(item: &Item) -> usize {
+    match (item, item.delivery()) {
+        (Item::Transaction(transaction), _) => 1 + transaction.bytes().len(),
+        (_, Some(Delivery { certificate, excerpt: Excerpt { run, proof } })) => {
+            let tags_and_length = (0u8, 0u8, 0u32);
+            let rest = (tags_and_length, certificate, run.lane(), run.first(), proof);
+            rest.to_bytes().len() + run.packed().len()
+        }
+        (_, None) => item.to_bytes().len(),
+    }
+}
+
+/// Drops a block's last items, until it is no larger than [`BLOCK_BYTES`].
+pub fn truncate(block: &mut Block) {
+    let mut bytes = size(block);
+    while bytes > BLOCK_BYTES
+        && let Some(item) = block.items.pop()
+    {
+        bytes -= item_size(&item);
+    }
 }
 
 /// As many of the first of these rare submissions as one block may hold.
@@ -58,7 +89,10 @@ pub fn rare_prefix<'a>(rare: impl Iterator<Item = &'a Item>) -> impl Iterator<It
 #[cfg(test)]
 mod tests {
     use tidewater_proof::testing::Testnet;
-    use tidewater_proof::{Epoch, Era, LedgerId};
+    use tidewater_proof::{
+        BatchPath, CertificateSignature, Epoch, Era, LedgerId, MAX_MEMBERS, Seat, Signature,
+        SignatureGroup,
+    };
 
     use super::*;
 
@@ -81,7 +115,24 @@ mod tests {
         (0..16).for_each(|_| _ = source.send(LedgerId(0), &[0; 64 << 10]));
         let checkpoint = source.cut().checkpoint();
         let mebibyte = Submission::Delivery(source.delivery(&checkpoint, LedgerId(0), 0..16));
-        assert!(fits(&block_of(&mebibyte, 24)));
-        assert!(!fits(&block_of(&mebibyte, 63)));
+        assert!(fits(&block_of(&mebibyte, 23)));
+        let mut block = block_of(&mebibyte, 24);
+        assert!(!fits(&block) && size(&block) == block.to_bytes().len());
+        truncate(&mut block);
+        assert_eq!(block.items.len(), 23);
+    }
+
+    #[test]
+    fn false_certificates_count_towards_a_blocks_size() {
+        let mut source = Testnet::new(4, 2).source(LedgerId(1));
+        let checkpoint = source.cut().checkpoint();
+        let mut certificate = source.certify(&checkpoint);
+        let group = SignatureGroup {
+            path: BatchPath(vec![Default::default(); 6]),
+            signatures: vec![(Seat(0), Signature([0; 64]))],
+        };
+        certificate.signature = CertificateSignature::Batch(vec![group; MAX_MEMBERS]);
+        let block = block_of(&Submission::Acknowledgement(certificate), SUBMISSIONS);
+        assert!(!fits(&block) && size(&block) == block.to_bytes().len());
     }
 }

@@ -23,7 +23,7 @@ use tidewater_wire::InboundLane;
 
 pub use lane::{Lane, Room};
 use rates::Rates;
-pub use transactions::{Origin, Overdue, Removed, Timeouts, Transactions};
+pub use transactions::{Removed, Transactions};
 use waits::{UNKNOWN, Waits};
 
 /// How many rare submissions of one [`class`] may wait. The classes share no room, so neither a
@@ -113,14 +113,6 @@ impl Pool {
         is_held || has_room
     }
 
-    /// Drops the submission of this id, which has become useless.
-    pub fn remove_submission(&mut self, id: &Digest) {
-        self.rare.retain(|item| item.id() != *id);
-        self.limit_orders.retain(|_, item| item.id() != *id);
-        self.acknowledgements.retain(|_, (_, item)| item.id() != *id);
-        self.lanes.iter_mut().for_each(|lane| lane.remove(id));
-    }
-
     /// Whether this is a handover that waits already. Every collector makes its own certificate for
     /// one, and a block with dozens of them takes longer to decode than a view lasts.
     pub fn holds_twin_of(&self, submission: &Submission) -> bool {
@@ -145,7 +137,8 @@ impl Pool {
     }
 
     /// The submissions of a block that follows `pending`, the blocks not yet executed, oldest first.
-    pub fn select_submissions(&self, pending: &[Arc<Block>]) -> Vec<Item> {
+    /// Its backlog gets `most_bytes` at most.
+    pub fn select_submissions(&self, pending: &[Arc<Block>], most_bytes: usize) -> Vec<Item> {
         let pending_items = || pending.iter().flat_map(|block| &block.items);
         let acknowledgements = self.acknowledgements.values().map(|(_, item)| item);
         let is_free = |item: &&Item| pending_items().all(|taken| taken != *item);
@@ -164,7 +157,11 @@ impl Pool {
             }
         }
         let room = limit::PENDING_DELIVERY_BYTES.saturating_sub(pending_bytes);
-        self.select_deliveries(cursors, room.min(limit::DELIVERY_BYTES), &mut items);
+        self.select_deliveries(
+            cursors,
+            room.min(limit::DELIVERY_BYTES).min(most_bytes),
+            &mut items,
+        );
         items
     }
 
@@ -179,12 +176,13 @@ impl Pool {
         &mut self,
         pending: &[Arc<Block>],
         time_ms: u64,
+        most_bytes: usize,
         items: &mut Vec<Item>,
     ) {
         self.transactions.set_pending(pending);
         let mut limiter = self.rates.after(pending, time_ms);
         let admit = move |transaction: &_| limiter.admit(transaction).is_ok();
-        let chosen = self.transactions.select(admit);
+        let chosen = self.transactions.select(most_bytes, admit);
         items.extend(chosen.map(Item::Transaction));
     }
 
@@ -199,7 +197,7 @@ impl Pool {
                 let (run, source) = (proven.run(), proven.run().lane().source);
                 let is_exempt = proven.delivery().is_complete() || *cursor == lane.cursor();
                 let fits = bytes + run.packed().len() <= room
-                    || (turn == 0 && is_exempt && bytes <= 2 * limit::DELIVERY_BYTES);
+                    || (turn == 0 && is_exempt && bytes <= limit::DELIVERY_BYTES);
                 if fits
                     && items.len() < limit::SUBMISSIONS
                     && let Some(fuel_room) = fuel.room(source)
@@ -321,13 +319,13 @@ mod tests {
         hold(&mut pool, 1, 50, &[0; 65_000]);
         let mut pending = Vec::new();
         for _ in 0..8 {
-            let items = pool.select_submissions(&pending);
+            let items = pool.select_submissions(&pending, usize::MAX);
             pending.push(Arc::new(Block { items, ..Block::default() }));
         }
         let sizes = Vec::from_iter(pending.iter().map(|block| block.items.len()));
         assert_eq!(sizes, [12, 12, 12, 0, 0, 0, 0, 0]);
         hold(&mut pool, 2, 1, &[0; 65_000]);
-        assert_eq!(pool.select_submissions(&pending).len(), 1);
+        assert_eq!(pool.select_submissions(&pending, usize::MAX).len(), 1);
     }
 
     #[test]
@@ -351,8 +349,11 @@ mod tests {
         }
         let mut stored = Vec::new();
         for _ in 0..5 {
-            let block =
-                Block { items: pool.select_submissions(&[]), time_ms: 1000, ..Block::default() };
+            let block = Block {
+                items: pool.select_submissions(&[], usize::MAX),
+                time_ms: 1000,
+                ..Block::default()
+            };
             let executed = books.execute(&block, &mut Afresh(net.genesis.network));
             let applied = executed.entries.iter().filter_map(|entry| match entry {
                 Entry::Applied(applied) => Some(applied.sequences.clone()),

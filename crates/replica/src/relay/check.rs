@@ -76,10 +76,9 @@ fn check(node: &Node, submission: Submission) -> Result<Checked, Refusal> {
     })
 }
 
-/// Whether the books would act on a submission. A delivery must have been checked before.
-pub fn is_wanted(node: &Node, submission: &Submission) -> Result<bool, Refusal> {
+/// Whether the books would act on a submission other than a delivery.
+fn is_wanted(node: &Node, submission: &Submission) -> Result<bool, Refusal> {
     match submission {
-        Submission::Delivery(it) => node.committee_for(&it.certificate.checkpoint).map(|_| true),
         Submission::LimitOrder(order) => {
             let books = node.books.read().clone();
             books.check_limit_order(order)

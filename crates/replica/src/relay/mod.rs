@@ -1,12 +1,10 @@
-//! Admission of submissions: what relayers bring, and what peers forward to the leader.
+//! Admission of submissions: what relayers bring.
 //!
 //! Nothing enters the pool unchecked, and what the pool already has costs no cryptography.
 //! Connections that have brought nothing true share one thread, so they cannot delay those that
-//! have. A submission that is taken is not promised a block: see [`forwarding`].
+//! have. A submission that is taken is proposed when this replica next leads.
 
 mod check;
-pub mod forwarding;
-mod inclusion;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -114,7 +112,6 @@ impl Replica {
     }
 
     /// Takes one round's deliveries for the same block, and returns how many were new.
-    /// A replica that does not lead forwards those to the leader at once.
     pub async fn relay_bundle(&self, bundle: Vec<Delivery>, standing: &mut Standing) -> usize {
         let mut bundle = Vec::from_iter(bundle.into_iter().map(Submission::Delivery));
         let is_unknown = |it: &Submission| known_verdict(&self.node, it).is_none();
@@ -132,11 +129,8 @@ impl Replica {
         if bundle.is_empty() {
             return 0;
         }
-        let verdicts = self.admit_from(standing, bundle.clone(), first).await;
-        let taken = bundle.iter().zip(verdicts).filter(|(_, verdict)| *verdict == Relayed::Taken);
-        let taken = Vec::from_iter(taken.map(|(submission, _)| submission));
-        forwarding::forward(&self.node, &taken);
-        taken.len()
+        let verdicts = self.admit_from(standing, bundle, first).await;
+        verdicts.iter().filter(|verdict| **verdict == Relayed::Taken).count()
     }
 
     /// Checks submissions on a worker, when the connection's standing allows, and updates that standing.

@@ -1,7 +1,6 @@
 //! What a ledger does with the uploads of relayers, honest or not.
 
 use tidewater_proof::{Delivery, Refusal, Submission};
-use tidewater_replica::frame::Frame;
 use tidewater_replica::{Relayed, Standing};
 
 use crate::rig::{HERE, Rig, THERE, play};
@@ -140,20 +139,23 @@ fn singles(rig: &Rig, count: u64) -> Vec<Delivery> {
     (0..count).map(single).collect()
 }
 
-/// The number of applied messages, and the leader, as replica 1 sees them.
-fn progress(rig: &Rig) -> (u64, u16) {
-    let replica = rig.replica(1);
-    (replica.books().header().applied[1], *replica.leader().borrow())
+/// The number of applied messages, as replica 1 sees it.
+fn applied(rig: &Rig) -> u64 {
+    rig.replica(1).books().header().applied[1]
 }
 
 #[test]
-fn a_bundle_is_applied_in_one_block_at_once_whichever_replica_gets_it() {
+fn a_bundle_is_applied_in_one_block_at_once_whichever_replica_leads() {
     play(async |rig| {
         rig.pay_through(0).await;
-        for (index, bundle) in singles(rig, 8).chunks(2).enumerate() {
-            let (replica, mut sealed) = (rig.replica(index), rig.replica(1).sealed());
-            assert_eq!(replica.relay_bundle(bundle.to_vec(), &mut Standing::Proven).await, 2);
-            assert_eq!(replica.relay_bundle(bundle.to_vec(), &mut Standing::Proven).await, 0);
+        for bundle in singles(rig, 8).chunks(2) {
+            let mut sealed = rig.replica(1).sealed();
+            let relay = async |index| {
+                let replica = rig.replica(index);
+                assert_eq!(replica.relay_bundle(bundle.to_vec(), &mut Standing::Proven).await, 2);
+                assert_eq!(replica.relay_bundle(bundle.to_vec(), &mut Standing::Proven).await, 0);
+            };
+            futures::future::join_all((0..4).map(relay)).await;
             rig.sleep(40).await;
             let blocks = std::iter::from_fn(|| sealed.try_recv().ok());
             let counts = blocks.map(|it| it.block.deliveries().count()).filter(|count| *count > 0);
@@ -180,7 +182,7 @@ fn an_untimely_delivery_holds_up_no_other_in_its_bundle_and_a_false_one_ends_it(
     });
 }
 
-async fn upload_to_followers(rig: &Rig, delivery: Delivery) {
+async fn upload_to_all_but_the_first(rig: &Rig, delivery: Delivery) {
     for index in 1..4 {
         let submission = Submission::Delivery(delivery.clone());
         rig.replica(index).relay(submission, &mut Standing::Proven).await;
@@ -188,25 +190,25 @@ async fn upload_to_followers(rig: &Rig, delivery: Delivery) {
 }
 
 #[test]
-fn a_relayer_cannot_depose_an_honest_leader_by_uploading_only_to_the_others() {
+fn a_relayer_cannot_have_an_honest_leader_skipped_by_uploading_only_to_the_others() {
     play(async |rig| {
         rig.pay_through(0).await;
         for delivery in singles(rig, 30) {
-            upload_to_followers(rig, delivery).await;
+            upload_to_all_but_the_first(rig, delivery).await;
             rig.sleep(70).await;
         }
         rig.sleep(2000).await;
-        assert_eq!(progress(rig), (30, 0));
+        assert_eq!((applied(rig), rig.replica(1).skipped_leaders()), (30, vec![]));
     });
 }
 
 #[test]
-fn a_leader_that_ignores_forwarded_deliveries_is_deposed() {
+fn a_leader_that_leaves_deliveries_out_keeps_none_waiting() {
     play(async |rig| {
         rig.pay_through(0).await;
-        rig.tamper(|_, _, frame| Some(frame).filter(|it| !matches!(it, Frame::Submissions(_))));
-        upload_to_followers(rig, singles(rig, 1).remove(0)).await;
+        rig.edit(1, |block, _| block.items.clear());
+        upload_to_all_but_the_first(rig, singles(rig, 1).remove(0)).await;
         rig.sleep(1000).await;
-        assert_eq!(progress(rig), (1, 1));
+        assert_eq!(applied(rig), 1);
     });
 }

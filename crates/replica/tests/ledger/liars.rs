@@ -1,20 +1,11 @@
 //! What one lying replica of four cannot do to its ledger. Times here are simulated.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::sync::mpsc::sync_channel;
-
-use commonware_codec::{DecodeExt, Encode as _};
-use commonware_consensus::simplex::scheme::ed25519::Scheme;
-use commonware_consensus::simplex::types::{Notarize, Vote};
-use commonware_cryptography::sha256;
-use tidewater_books::{Block, Transaction};
-use tidewater_proof::testing::replica_key;
-use tidewater_proof::{Decode, Digest};
+use tidewater_books::{Block, Item, Transaction};
+use tidewater_proof::{Decode, Submission};
 use tidewater_replica::frame::{Frame, Question};
-use tidewater_replica::{Channel, Seats};
+use tidewater_replica::{Standing, leader_of};
 
-use crate::rig::{HERE, Rig, play};
+use crate::rig::{HERE, Rig, THERE, play};
 
 const LIAR: u16 = 3;
 
@@ -31,18 +22,15 @@ fn forged(transaction: &Transaction, nonce: u64) -> Transaction {
 }
 
 #[test]
-fn badly_signed_forwarded_transactions_never_count_and_hold_up_nothing() {
+fn badly_signed_transactions_in_a_leaders_blocks_never_count_and_hold_up_nothing() {
     play(async |rig| {
         rig.pay_through(0).await;
         let model = rig.transfer();
-        for round in 0..4 {
-            // More frames than are checked on arrival, with the nonces that the payer uses next.
-            for frame in 0..6 {
-                let nonces = (0..10).map(|step| 3 + round + 10 * frame + step);
-                let forgeries = nonces.map(|nonce| forged(&model, nonce)).collect::<Vec<_>>();
-                let forwarded = forgeries.into_iter().chain([model.clone()]).collect();
-                rig.inject(LIAR, &Frame::Forward(forwarded));
-            }
+        // They have the nonces that the payer uses next.
+        let forgeries = (3..63).map(|nonce| forged(&model, nonce)).chain([model.clone()]);
+        let forgeries = Vec::from_iter(forgeries.map(Item::from));
+        rig.edit(LIAR, move |block, _| block.items = forgeries.clone());
+        for _ in 0..4 {
             rig.pay_through(0).await;
         }
         rig.sleep(2000).await;
@@ -51,57 +39,17 @@ fn badly_signed_forwarded_transactions_never_count_and_hold_up_nothing() {
     });
 }
 
-#[test]
-fn a_few_small_transactions_cannot_keep_many_large_frames_in_memory() {
-    play(async |rig| {
-        rig.pay_through(0).await;
-        rig.tamper(|_, _, _| None);
-        let padding = vec![rig.transfer_with(vec![0; 60 << 10].into()); 280];
-        for _ in 0..8 {
-            let forwarded = [vec![rig.transfer()], padding.clone()].concat();
-            rig.inject(LIAR, &Frame::Forward(forwarded));
-            rig.sleep(100).await;
-        }
-        // The padding, and one transaction from each of the three frames that fit in 64 MiB.
-        assert_eq!(rig.replica(0).pending(), 4);
-    });
-}
-
-/// The liar leads, and greets without end. Its blocks hold no transaction, and cut only if it `cuts`.
+/// The liar greets without end. Its blocks hold no transaction, and cut only if it `cuts`.
 async fn a_payment_is_checkpointed_though_a_liar_leads(rig: &mut Rig, cuts: bool) {
     rig.pay_through(0).await;
-    for deposed in 0..LIAR {
-        (0..4).for_each(|index| rig.replica(index).depose(deposed));
-        rig.sleep(100).await;
-    }
-    assert_eq!(*rig.replica(0).leader().borrow(), LIAR);
-    let seats = Seats::new(&rig.network.genesis, HERE, &replica_key(HERE, LIAR)).unwrap();
-    let (mut shown, (made, swapped)) = (BTreeMap::new(), sync_channel(64));
-    rig.tamper(move |from, to, frame| match frame {
-        Frame::Forward(_) if to == LIAR => None,
+    rig.edit(LIAR, move |block, _| (block.cut, block.items) = (cuts, Vec::new()));
+    rig.tamper(|from, _, frame| match frame {
         Frame::Ask(_, Question::Status(None)) if from == LIAR => None,
-        Frame::Block(block) if from == LIAR && !cuts => {
-            let parent = shown.get(&block.parent).copied().unwrap_or(block.parent);
-            let uncut = Arc::new(Block { cut: false, parent, ..Block::clone(&block) });
-            made.try_send(uncut.clone()).unwrap();
-            shown.insert(block.digest(), uncut.digest());
-            Some(Frame::Block(uncut))
-        }
-        Frame::Engine(Channel::Votes, ref vote) if from == LIAR => {
-            let vote = Vote::<Scheme, sha256::Digest>::decode(vote.clone()).unwrap();
-            let Vote::Notarize(Notarize { mut proposal, .. }) = vote else { return Some(frame) };
-            let Some(uncut) = shown.get(&Digest(proposal.payload.0)) else { return Some(frame) };
-            proposal.payload.0 = uncut.0;
-            let vote = Vote::Notarize(Notarize::sign(seats.scheme(), proposal).unwrap());
-            Some(Frame::Engine(Channel::Votes, vote.encode()))
-        }
         _ => Some(frame),
     });
     let mut sealed = rig.replica(0).sealed();
     for greeting in 0..2000 {
         rig.inject(LIAR, &Frame::Ask(0, Question::Status(Some(greeting))));
-        // The liar's own replica must know what was proposed in its name, or it would fall behind.
-        swapped.try_iter().for_each(|block| rig.inject(0, &Frame::Block(block)));
         if greeting == 500 {
             let transfer = rig.transfer();
             rig.replica(0).submit(vec![transfer]).await;
@@ -125,4 +73,57 @@ fn a_liar_that_makes_every_cut_cannot_keep_transactions_out() {
 #[test]
 fn a_leader_that_never_cuts_cannot_stop_checkpoints() {
     play(async |rig| a_payment_is_checkpointed_though_a_liar_leads(rig, false).await);
+}
+
+#[test]
+fn a_leader_that_holds_time_still_stops_no_inbound_lane() {
+    for liar in 0..4 {
+        play(async |rig| {
+            rig.pay_through(0).await;
+            rig.edit(liar, |block, parent_time_ms| block.time_ms = parent_time_ms);
+            rig.sleep(10 * rig.network.genesis.max_clock_skew_ms).await;
+            let mut source = rig.network.source(THERE);
+            source.send(HERE, b"not a body, so refused");
+            source.header.time_ms = rig.now_ms();
+            let checkpoint = source.cut().checkpoint();
+            let delivery = Submission::Delivery(source.delivery(&checkpoint, HERE, 0..1));
+            for index in 0..4 {
+                rig.replica(index).relay(delivery.clone(), &mut Standing::Proven).await;
+            }
+            rig.sleep(1000).await;
+            assert_eq!(rig.replica(1).books().header().applied[1], 1);
+        });
+    }
+}
+
+#[test]
+fn a_leader_that_leaves_greetings_out_keeps_no_restarted_replica_out() {
+    for liar in [0, 2, 3] {
+        play(async |rig| {
+            rig.pay_through(0).await;
+            rig.edit(liar, |block, _| block.greetings.clear());
+            rig.crash(1).await;
+            rig.start(1).await;
+            rig.sleep(1000).await;
+            assert!(rig.replica(1).tip().borrow().is_some());
+        });
+    }
+}
+
+#[test]
+fn a_block_whose_whole_encoding_is_too_large_gets_no_vote() {
+    play(async |rig| {
+        rig.pay_through(0).await;
+        let mut source = rig.network.source(THERE);
+        (0..25).for_each(|_| _ = source.send(HERE, &[0; 1 << 20]));
+        let checkpoint = source.cut().checkpoint();
+        let deliveries = (0..25).map(|it| source.delivery(&checkpoint, HERE, it..it + 1));
+        let items = Vec::from_iter(deliveries.map(|it| Item::from(Submission::Delivery(it))));
+        rig.edit(LIAR, move |block: &mut Block, _| block.items = items.clone());
+        let mut sealed = rig.replica(0).sealed();
+        for _ in 0..8 {
+            assert_ne!(leader_of(sealed.recv().await.unwrap().block.view, 4), LIAR);
+        }
+        rig.pay_through(0).await;
+    });
 }

@@ -5,7 +5,6 @@
 mod catch_up;
 mod deliveries;
 mod faults;
-mod forwarding;
 mod leaders;
 mod liars;
 mod rig;

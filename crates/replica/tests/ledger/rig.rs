@@ -8,7 +8,7 @@ use bytes::Bytes;
 use commonware_runtime::deterministic::{Config, Context, Runner};
 use commonware_runtime::{Clock, Handle, Runner as _, Spawner, Supervisor};
 use parking_lot::Mutex;
-use tidewater_books::{AccountId, Action, Asset, Charter, Order, Payload, Transaction};
+use tidewater_books::{AccountId, Action, Asset, Block, Charter, Order, Payload, Transaction};
 use tidewater_proof::testing::{Testnet, replica_key};
 use tidewater_proof::{Decode, Encode, LedgerId, Signature, SigningKey};
 use tidewater_replica::frame::{Answer, Frame};
@@ -29,6 +29,9 @@ type Inboxes = Arc<Mutex<[Option<mpsc::Sender<(u16, Bytes)>>; 4]>>;
 /// What becomes of a frame between two replicas.
 type Tamper = Box<dyn FnMut(u16, u16, Frame) -> Option<Frame> + Send>;
 
+/// How a replica changes the block that it proposes, given its parent's time.
+type Edit = Box<dyn FnMut(u16, &mut Block, u64) + Send>;
+
 /// How many milliseconds a frame takes from one replica to another.
 type Delay = Arc<Mutex<Option<fn(u16, u16) -> u64>>>;
 
@@ -40,9 +43,16 @@ struct Wires {
     fast_ms: Arc<AtomicU64>,
     is_flooded: Arc<AtomicBool>,
     tamper: Arc<Mutex<Option<Tamper>>>,
+    edit: Arc<Mutex<Option<Edit>>>,
 }
 
 impl Links for Wires {
+    fn before_proposing(&self, block: &mut Block, parent_time_ms: u64) {
+        if let Some(edit) = &mut *self.edit.lock() {
+            edit(self.me, block, parent_time_ms);
+        }
+    }
+
     fn send(&self, peer: u16, _class: Class, mut frame: Bytes) {
         if let Ok(Frame::Answer(number, Answer::Status(mut status))) =
             Frame::from_bytes(frame.clone())
@@ -91,6 +101,7 @@ pub struct Rig {
     delay: Delay,
     inboxes: Inboxes,
     tamper: Arc<Mutex<Option<Tamper>>>,
+    edit: Arc<Mutex<Option<Edit>>>,
     /// Each replica's store, and its journal.
     disks: [[MemoryDisk; 2]; 4],
     running: [Option<(Replica, Handle<()>)>; 4],
@@ -120,6 +131,7 @@ pub fn play(test: impl AsyncFnOnce(&mut Rig)) {
             delay: Delay::default(),
             inboxes,
             tamper,
+            edit: Arc::default(),
             disks,
             running,
             nonce: 0,
@@ -152,6 +164,7 @@ impl Rig {
                 fast_ms: self.fast_ms.clone(),
                 is_flooded: self.is_flooded.clone(),
                 tamper: self.tamper.clone(),
+                edit: self.edit.clone(),
             }),
             inbox,
             validators: self.committee.clone().map(|it| it as _),
@@ -203,6 +216,24 @@ impl Rig {
         *self.tamper.lock() = Some(Box::new(tamper));
     }
 
+    /// From now on `edit` is given each block that `leader` proposes, and its parent's time.
+    pub fn edit(&self, leader: u16, mut edit: impl FnMut(&mut Block, u64) + Send + 'static) {
+        let its_own = move |me, block: &mut Block, parent_time_ms| {
+            if me == leader {
+                edit(block, parent_time_ms);
+            }
+        };
+        *self.edit.lock() = Some(Box::new(its_own));
+    }
+
+    /// Hands a transaction to every running replica, as a client does.
+    pub fn submit(&self, transaction: &Transaction) {
+        for (replica, _) in self.running.iter().flatten() {
+            let (replica, batch) = (replica.clone(), vec![transaction.clone()]);
+            self.spawn(async move { drop(replica.submit(batch).await) });
+        }
+    }
+
     /// From now on a frame takes as many milliseconds as `delay` says for its sender and receiver.
     pub fn delay(&self, delay: fn(u16, u16) -> u64) {
         *self.delay.lock() = Some(delay);
@@ -210,10 +241,6 @@ impl Rig {
 
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.context.child("task").spawn(|_| task);
-    }
-
-    pub fn is_running(&self, index: usize) -> bool {
-        self.running[index].is_some()
     }
 
     /// Gives one replica a frame in the name of `liar`.

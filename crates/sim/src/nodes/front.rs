@@ -58,8 +58,7 @@ pub async fn publish(Caller { world, me }: &Caller, replica: &Replica) {
             world.post(*me, follows, Letter::Checkpoint(finality, excerpts));
         }
         if std::mem::replace(&mut lanes, tip.inbound.clone()) != lanes || is_repeat {
-            let leader = *replica.leader().borrow();
-            let update = Letter::Inbound(seen, lanes.clone(), certificates.clone().into(), leader);
+            let update = Letter::Inbound(seen, lanes.clone(), certificates.clone().into());
             world.post(*me, Name::is_relayer, update);
         }
     }

@@ -16,7 +16,7 @@ use tidewater_relayer::{
     Courier, Dossier, Errand, EvidenceInputs, EvidenceRequest, Grant, Monitor, Reading, TICK,
 };
 use tidewater_store::Held;
-use tidewater_wire::{Finalized, Recipients, Unanswered};
+use tidewater_wire::{Finalized, Unanswered};
 
 use super::{Caller, REPEAT};
 use crate::net::{Letter, Mailbox, Name};
@@ -39,7 +39,6 @@ struct Followed {
     /// The era and epoch that its headers have shown.
     term: (Era, Epoch),
     inbound: Height,
-    leader: u16,
     /// Whether it has frozen the lane from the other ledger.
     has_frozen: bool,
 }
@@ -61,7 +60,6 @@ pub async fn live(caller: Caller, mut mailbox: Mailbox) -> Result<()> {
         checkpoint: Height(0),
         term: Default::default(),
         inbound: Height(0),
-        leader: 0,
         has_frozen: false,
     });
     let (courier, dossier, calls) =
@@ -111,18 +109,12 @@ impl Relayer {
                 source.monitor.on_finalized(&finalized);
                 self.courier.on_finalized(now, finalized);
             }
-            (
-                Letter::Inbound(height, lanes, certificates, leader),
-                Name::Replica { ledger, .. },
-            ) => {
+            (Letter::Inbound(height, lanes, certificates), Name::Replica { ledger, .. }) => {
                 let destination = &mut self.ledgers[ledger.index()];
                 if *height > destination.inbound {
                     let lane = lanes[other(ledger).index()];
                     (destination.inbound, destination.has_frozen) = (*height, lane.frozen);
                     self.courier.on_inbound(ledger, lane);
-                    if std::mem::replace(&mut destination.leader, *leader) != *leader {
-                        self.courier.on_new_leader(ledger);
-                    }
                 }
                 for (_, certificate) in certificates {
                     let monitor = &mut self.ledgers[certificate.checkpoint.source.index()].monitor;
@@ -263,13 +255,8 @@ impl Relayer {
     fn run(&mut self, errand: Errand) {
         let Caller { world, me } = &self.caller;
         match errand {
-            Errand::Bundle { destination, deliveries, recipients } => {
-                let leader = self.ledgers[destination.index()].leader;
-                let gets_it = |to: Name| {
-                    let leads = matches!(to, Name::Replica { index, .. } if index == leader);
-                    to.is_replica_of(destination) && (leads || recipients == Recipients::All)
-                };
-                world.post(*me, gets_it, Letter::Bundle(deliveries));
+            Errand::Bundle { destination, deliveries } => {
+                world.post(*me, |to| to.is_replica_of(destination), Letter::Bundle(deliveries));
             }
             Errand::Submit(ledger, submission) => world.submit(*me, ledger, *submission),
             Errand::Read(reading) => self.call(async |caller| {

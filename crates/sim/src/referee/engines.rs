@@ -15,7 +15,6 @@ use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types::Vote;
 use commonware_cryptography::sha256;
 use tidewater_proof::{Height, LedgerId, Signature};
-use tidewater_replica::Term;
 
 use crate::drive::DriveId;
 
@@ -44,8 +43,6 @@ type Ballot = ((LedgerId, u16), u64, Question);
 #[derive(Default)]
 pub struct Engines {
     answers: BTreeMap<Ballot, (Option<sha256::Digest>, DriveId)>,
-    /// The newest view that each replica voted to finalize, and the disk that it had.
-    finalized: BTreeMap<(LedgerId, u16), (u64, DriveId)>,
     headers: BTreeMap<((LedgerId, u16), Height), Signature>,
     pub excused: u64,
 }
@@ -71,19 +68,6 @@ impl Engines {
             Vote::Nullify(_) => (Question::HowItEnds, None),
         };
         let view = vote.view().get();
-        let newest = self.finalized.entry(voter.seat).or_insert((0, voter.drive));
-        match vote {
-            Vote::Finalize(_) if view > newest.0 => *newest = (view, voter.drive),
-            // A vote to skip a view skips the rest of its term, so it contradicts later views too.
-            Vote::Nullify(_) if view < newest.0 && Term::of(view) == Term::of(newest.0) => {
-                ensure!(
-                    newest.1 != voter.drive && voter.waited >= PATIENCE,
-                    "{voter:?} voted to skip view {view} after voting to finalize {newest:?}"
-                );
-                self.excused += 1;
-            }
-            _ => {}
-        }
         let before = self.answers.insert((voter.seat, view, question), (answer, voter.drive));
         if let Some((earlier, drive)) = before.filter(|(earlier, _)| *earlier != answer) {
             ensure!(

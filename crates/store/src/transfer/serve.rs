@@ -60,7 +60,10 @@ fn answer(store: &Store, request: &Request) -> Result<Response> {
             let sealed = |height| {
                 // They only save the asker work, so damage to them must not withhold the block.
                 let record = store.record(height).ok().and_then(Held::here);
-                let entries = record.map(|record| record.entries).unwrap_or_default();
+                // Nor must their size, so they get a third of a frame at most.
+                let entries = record.map(|record| record.entries);
+                let entries =
+                    entries.filter(|it| it.to_bytes().len() <= 20 << 20).unwrap_or_default();
                 store.finality(height)?.and_then(|finality| {
                     Ok(store.block_at(height)?.map(|block| Past { finality, entries, block }))
                 })

@@ -1,9 +1,7 @@
-//! Decides which replicas get each transaction of one ledger, and when. No I/O: time is an argument.
+//! Decides when each transaction is sent to one ledger's replicas. No I/O: time is an argument.
 //!
-//! A transaction goes to f + 1 replicas: the leader and those who would lead after it. One of them is
-//! honest, and makes the leader include it. So the client never has to guess who censors.
-//! An invalid transaction needs f + 1 refusals, which a faulty replica can withhold. Once that has
-//! happened, transactions go to 2f + 1 replicas for a while, of which f + 1 are honest.
+//! A transaction goes to every replica that can be reached. Whoever leads next has it, so the client
+//! never has to know who that is, or who censors. An invalid transaction needs f + 1 refusals.
 //!
 //! No more is in flight than the [`Credit`] allows. The rest waits here, or is refused at once.
 //! Repeats for want of an answer are bounded by a [`RetryBudget`]. See journal/submitting.md.
@@ -27,10 +25,12 @@ use retry_budget::RetryBudget;
 /// What a transaction counts for against the credit, besides its bytes.
 const OVERHEAD: usize = 256;
 /// The least credit, in bytes: about 8,000 small transactions.
-pub const LEAST_CREDIT: usize = 4 << 20;
+const LEAST_CREDIT: usize = 4 << 20;
 /// Transactions that give up are refused beyond one part in so many of the credit, since their
 /// senders prefer a quick answer.
-pub const GIVING_UP_PART: usize = 2;
+const GIVING_UP_PART: usize = 2;
+/// The least credit for those: about 1,000 small transactions.
+pub const LEAST_GIVING_UP_CREDIT: usize = 512 << 10;
 
 /// A session's timings on one ledger.
 #[derive(Clone, Copy, Debug)]
@@ -42,12 +42,10 @@ pub struct Timing {
     /// The pause before a transaction is sent again to replicas that were busy, and the time in
     /// which one replica's refusal should be confirmed by others or disproved by a block.
     pub short_timeout: Duration,
-    /// How long a transaction may go unanswered before every replica gets it. It doubles each time.
+    /// How long a transaction may go unanswered before it is sent again. It doubles each time.
     pub timeout: Duration,
     /// The longest wait before a transaction is sent again, whatever a replica advises.
     pub longest_timeout: Duration,
-    /// For how long 2f + 1 replicas get each transaction after a refusal went unconfirmed.
-    pub wide_for: Duration,
 }
 
 impl Timing {
@@ -61,7 +59,6 @@ impl Timing {
             short_timeout: slow * 2 / 3,
             timeout: slow * 4,
             longest_timeout: ms(3000).max(slow * 4),
-            wide_for: ms(10_000),
         }
     }
 }
@@ -81,7 +78,7 @@ pub struct PendingTransaction {
     is_urgent: bool,
     /// How often it has been sent again for want of an answer.
     timeouts: u32,
-    /// Whether a copy goes to one more replica when it is first sent.
+    /// Whether a copy goes to one replica when it is first sent.
     has_copy: bool,
     /// The final refusals, and "try later" since it was last sent: at most one from each replica.
     declines: Vec<Decline>,
@@ -161,20 +158,10 @@ impl PendingTransaction {
     }
 }
 
-#[derive(Clone, Copy, Default)]
-struct Link {
-    is_up: bool,
-    /// Whom this replica takes for the leader.
-    leader: Option<usize>,
-}
-
 pub struct Dispatch {
     pub timing: Timing,
     started: Instant,
-    links: Vec<Link>,
-    leader: usize,
-    wide_until: Option<Instant>,
-    /// The replicas that get every transaction.
+    /// The replicas that can be reached.
     targets: Vec<usize>,
     /// Those that wait for credit.
     queued: VecDeque<PendingTransaction>,
@@ -188,6 +175,9 @@ pub struct Dispatch {
     /// Those whose nonce is said to be used, though no block has shown by what.
     doubtful: VecDeque<Digest>,
     credit: Credit,
+    /// What became final in two windows. It bounds the transactions that give up on a ledger which
+    /// carries so little that the least credit would wait for seconds.
+    slow_credit: Credit,
     /// The longest that a transaction has lately taken to become final, or that the ledger has been
     /// silent. Each tick shortens it.
     slowest: Duration,
@@ -207,9 +197,6 @@ impl Dispatch {
         Self {
             timing,
             started: now,
-            links: vec![Link::default(); replicas],
-            leader: 0,
-            wide_until: None,
             targets: Vec::new(),
             queued: VecDeque::new(),
             dequeued_weight: 0,
@@ -219,6 +206,7 @@ impl Dispatch {
             deferred_until: BinaryHeap::new(),
             doubtful: VecDeque::new(),
             credit: Credit::new(LEAST_CREDIT),
+            slow_credit: Credit::new(LEAST_GIVING_UP_CREDIT),
             slowest: Duration::ZERO,
             block_at: None,
             search_at: now,
@@ -236,10 +224,10 @@ impl Dispatch {
     /// window in TCP, so a submitter on another thread can hold its own total against it.
     pub fn covered_weight(&self) -> u64 {
         self.dequeued_weight - self.in_flight_weight as u64
-            + (self.credit.limit() / GIVING_UP_PART) as u64
+            + (self.credit.limit() / GIVING_UP_PART).min(self.slow_credit.limit()) as u64
     }
 
-    /// Sends a transaction once, to the replica that would get it last. A copy of the newest submission
+    /// Sends a transaction once more, to one replica. A copy of the newest submission
     /// waits for that, or its block would be read before anything awaits it.
     pub fn send_copy(&mut self, transaction: &Transaction) {
         match self.queued.back_mut() {
@@ -249,7 +237,7 @@ impl Dispatch {
     }
 
     fn send_to_last(&mut self, bytes: &Bytes) {
-        if let Some(replica) = self.live_replicas().last() {
+        if let Some(&replica) = self.targets.last() {
             self.outbox[replica].push(bytes.clone());
         }
     }
@@ -294,41 +282,17 @@ impl Dispatch {
         self.queued.pop_front().inspect(|pending| self.dequeued_weight += pending.weight() as u64)
     }
 
+    /// What is in flight is sent again only if fewer than 2f + 1 replicas are left that have it.
     pub fn on_link(&mut self, replica: usize, is_up: bool) {
-        self.links[replica] = Link { is_up, leader: None };
-        self.choose_targets();
-    }
-
-    /// The leader is believed to have changed when f + 1 replicas name another, and more than name it.
-    pub fn on_leader_hint(&mut self, replica: usize, leader: usize) {
-        self.links[replica].leader = Some(leader);
-        let votes = |leader| self.links.iter().filter(|link| link.leader == Some(leader)).count();
-        if votes(leader) > faults(self.links.len()).max(votes(self.leader)) {
-            self.leader = leader;
-            self.choose_targets();
-        }
-    }
-
-    /// The replicas that can be reached, in the order in which they will lead.
-    fn live_replicas(&self) -> impl Iterator<Item = usize> {
-        (self.leader..self.links.len()).chain(0..self.leader).filter(|it| self.links[*it].is_up)
-    }
-
-    /// A replica that becomes a target gets all that is in flight, if it leads or too few others have it.
-    fn choose_targets(&mut self) {
-        let count = faults(self.links.len()) * if self.wide_until.is_some() { 2 } else { 1 } + 1;
-        let targets = Vec::from_iter(self.live_replicas().take(count));
-        let are_too_few = self.targets.iter().filter(|it| self.links[**it].is_up).count() < count;
-        let lacks = |it: &usize| !self.targets.contains(it) && (are_too_few || *it == self.leader);
-        let added = Vec::from_iter(targets.iter().copied().filter(lacks));
-        self.targets = targets;
-        if added.is_empty() {
+        self.targets.retain(|it| *it != replica);
+        if !is_up {
             return;
         }
-        for pending in self.in_flight.values_mut() {
-            pending.send(&added, &mut self.outbox);
-            self.resent += 1;
+        if self.targets.len() <= 2 * faults(self.outbox.len()) {
+            self.in_flight.values().for_each(|it| it.send(&[replica], &mut self.outbox));
+            self.resent += self.in_flight.len() as u64;
         }
+        self.targets.push(replica);
     }
 
     pub fn on_block(&mut self, now: Instant) {
@@ -341,6 +305,7 @@ impl Dispatch {
         self.slowest = self.slowest.max(now - pending.waits_since.unwrap_or(now));
         self.retries.on_answer(now);
         self.credit.earn(pending.weight(), now - self.started);
+        self.slow_credit.earn(pending.weight(), now - self.started);
         Some(pending)
     }
 
@@ -365,7 +330,7 @@ impl Dispatch {
         decline: Decline,
         now: Instant,
     ) -> Option<PendingTransaction> {
-        let (faults, timing) = (faults(self.links.len()), self.timing);
+        let (faults, timing) = (faults(self.outbox.len()), self.timing);
         let pending = self.in_flight.get_mut(id)?;
         if pending.declines.iter().any(|it| it.replica == decline.replica) {
             return None;
@@ -402,7 +367,7 @@ impl Dispatch {
     /// Lets time pass, and sends again what is overdue.
     pub fn on_tick(&mut self, now: Instant) {
         self.credit.expire(self.timing.window, now - self.started);
-        self.wide_until.take_if(|until| *until <= now);
+        self.slow_credit.expire(2 * self.timing.window, now - self.started);
         // A ledger that is slow, or our own delay in reading its blocks, is no reason to send more.
         let silence = self.block_at.map(|at| now - at).filter(|it| *it > self.timing.window);
         self.slowest = (self.slowest * 15 / 16).max(silence.unwrap_or_default());
@@ -410,13 +375,11 @@ impl Dispatch {
         if now >= self.search_at {
             self.send_overdue(now);
         }
-        self.choose_targets();
     }
 
     fn send_overdue(&mut self, now: Instant) {
-        let (faults, timing) = (faults(self.links.len()), self.timing);
-        let (all, is_looking_up) =
-            (Vec::from_iter(self.live_replicas()), !self.doubtful.is_empty());
+        let (faults, timing) = (faults(self.outbox.len()), self.timing);
+        let is_looking_up = !self.doubtful.is_empty();
         let (short, usual) =
             (timing.short_timeout.max(self.slowest), timing.timeout.max(2 * self.slowest));
         let due = |it: &PendingTransaction| {
@@ -441,16 +404,11 @@ impl Dispatch {
                 self.search_at = now;
                 continue;
             }
-            // A full pool is no sign of a silent replica, and more copies would add to the load.
-            let is_limited = pending.declines.iter().any(|it| !it.retry_after.is_zero());
-            if !were_busy && (is_limited || pending.declined_as_invalid() > 0) {
-                self.wide_until = Some(now + timing.wide_for);
-            }
             if pending.declined(Declined::NonceUsed) > 0 && !is_looking_up {
                 self.doubtful.push_back(pending.id);
             }
             pending.declines.retain(|it| it.reason != Declined::TryLater);
-            pending.send(if were_busy { &self.targets } else { &all }, &mut self.outbox);
+            pending.send(&self.targets, &mut self.outbox);
             (pending.waits_since, pending.is_urgent) = (Some(now), false);
             pending.timeouts += u32::from(!were_busy);
             self.resent += 1;

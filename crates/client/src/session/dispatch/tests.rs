@@ -41,27 +41,16 @@ fn decline(replica: usize, reason: Declined) -> Decline {
 }
 
 #[test]
-fn a_transaction_goes_to_the_leader_and_the_next_and_follows_a_change_of_either() {
+fn a_transaction_goes_to_every_replica_and_again_only_when_too_few_have_it() {
     let (mut dispatch, now) = four_replicas();
     submit(&mut dispatch, 0);
-    assert_eq!(sent(&mut dispatch, now), [1, 1, 0, 0]);
-    [1, 2].into_iter().for_each(|replica| dispatch.on_leader_hint(replica, 1));
-    assert_eq!(sent(&mut dispatch, now), [0; 4], "the new leader has it already");
+    assert_eq!(sent(&mut dispatch, now), [1; 4]);
+    [false, true, false].into_iter().for_each(|is_up| dispatch.on_link(2, is_up));
     submit(&mut dispatch, 1);
-    assert_eq!(sent(&mut dispatch, now), [0, 1, 1, 0]);
-    dispatch.on_link(2, false);
-    assert_eq!(sent(&mut dispatch, now), [0, 0, 0, 2]);
-    [0, 1, 3].into_iter().for_each(|replica| dispatch.on_leader_hint(replica, 0));
-    assert_eq!(sent(&mut dispatch, now), [2, 0, 0, 0]);
-}
-
-#[test]
-fn one_replica_cannot_name_a_false_leader() {
-    let (mut dispatch, now) = four_replicas();
-    dispatch.on_leader_hint(3, 3);
-    dispatch.on_leader_hint(3, usize::MAX);
-    submit(&mut dispatch, 0);
-    assert_eq!(sent(&mut dispatch, now), [1, 1, 0, 0]);
+    assert_eq!(sent(&mut dispatch, now), [1, 1, 0, 1]);
+    dispatch.on_link(3, false);
+    dispatch.on_link(2, true);
+    assert_eq!(sent(&mut dispatch, now), [0, 0, 2, 0]);
 }
 
 #[test]
@@ -76,7 +65,7 @@ fn one_replica_cannot_turn_a_transaction_away_but_two_can() {
 }
 
 #[test]
-fn beside_a_silent_replica_every_invalid_transaction_is_answered_and_only_the_first_wait() {
+fn beside_a_silent_replica_every_invalid_transaction_is_answered_at_once() {
     for silent in 0..4 {
         let (mut dispatch, start) = four_replicas();
         let (mut waits, mut sendings) = (Vec::new(), 0);
@@ -94,8 +83,8 @@ fn beside_a_silent_replica_every_invalid_transaction_is_answered_and_only_the_fi
             }
         }
         assert_eq!(waits.len(), 1000);
-        assert!(waits.iter().all(|ms| *ms <= 100) && waits[30..].iter().all(|ms| *ms == 0));
-        assert!(sendings < 3030, "{sendings}");
+        assert!(waits.iter().all(|ms| *ms == 0));
+        assert_eq!(sendings, 4000);
     }
 }
 
@@ -181,9 +170,9 @@ fn a_copy_does_not_overtake_a_transaction_that_waits_for_credit() {
     (0..LEAST_CREDIT as u64 / 512).for_each(|tag| dispatch.submit(filler(tag)));
     submit(&mut dispatch, 0);
     dispatch.send_copy(&transaction(0));
-    assert_eq!(sent(&mut dispatch, now)[3], 0);
+    assert_eq!(sent(&mut dispatch, now), [LEAST_CREDIT / 512; 4]);
     dispatch.on_final(&filler(0).id, now).unwrap();
-    assert_eq!(sent(&mut dispatch, now), [1, 1, 0, 1]);
+    assert_eq!(sent(&mut dispatch, now), [1, 1, 1, 2]);
 }
 
 #[test]
@@ -206,7 +195,7 @@ fn a_ledger_that_gets_slower_and_slower_gets_nothing_twice() {
             dispatch.on_final(&id, now).unwrap();
         }
         in_flight.push_back((now + 5 * tick * MS, submit(&mut dispatch, tick.into())));
-        assert_eq!(sent(&mut dispatch, now), [1, 1, 0, 0]);
+        assert_eq!(sent(&mut dispatch, now), [1; 4]);
     }
 }
 
@@ -256,7 +245,7 @@ fn only_two_busy_replicas_make_a_transaction_wait_or_give_up() {
     });
     assert_eq!(ended, [[false, false], [false, true]]);
     assert_eq!(sent(&mut dispatch, now + 50 * MS), [0; 4]);
-    assert_eq!(sent(&mut dispatch, now + 100 * MS), [1, 1, 0, 0]);
+    assert_eq!(sent(&mut dispatch, now + 100 * MS), [1; 4]);
 }
 
 #[test]
@@ -270,11 +259,11 @@ fn a_rate_limited_transaction_waits_as_an_honest_replica_advises_and_holds_up_no
     }
     assert_eq!(dispatch.in_flight_weight, 0);
     assert_eq!(sent(&mut dispatch, now + 999 * MS), [0; 4]);
-    assert_eq!(sent(&mut dispatch, now + 1000 * MS), [1, 1, 0, 0]);
+    assert_eq!(sent(&mut dispatch, now + 1000 * MS), [1; 4]);
 }
 
 #[test]
-fn a_transaction_that_goes_unanswered_is_sent_to_every_replica_and_later_if_they_are_distant() {
+fn a_transaction_that_goes_unanswered_is_sent_again_and_later_if_the_replicas_are_distant() {
     for (round_trip, after_750_ms) in [(Duration::ZERO, [1; 4]), (220 * MS, [0; 4])] {
         let (mut dispatch, start) = four_replicas();
         dispatch.timing = Timing::new(15 * MS, round_trip);
@@ -282,5 +271,24 @@ fn a_transaction_that_goes_unanswered_is_sent_to_every_replica_and_later_if_they
         sent(&mut dispatch, start);
         assert_eq!(sent(&mut dispatch, start + 750 * MS), after_750_ms);
         assert_eq!(sent(&mut dispatch, start + 5000 * MS), [1; 4]);
+    }
+}
+
+#[test]
+fn on_a_narrow_ledger_what_gives_up_is_taken_for_no_more_than_a_second_ahead() {
+    let (mut dispatch, start) = four_replicas();
+    let (mut queue, mut submitted) = (VecDeque::new(), 0);
+    for step in 0..300 {
+        let now = start + 10 * step * MS;
+        for id in queue.drain(..queue.len().min(15)) {
+            dispatch.on_final(&id, now).unwrap();
+        }
+        dispatch.on_tick(now);
+        while 512 * submitted < dispatch.covered_weight() {
+            dispatch.submit(filler(submitted).giving_up());
+            submitted += 1;
+        }
+        queue.extend(dispatch.flush(now)[0].iter().map(|bytes| Digest::of(bytes)));
+        assert!((15..=1500).contains(&queue.len()), "{}", queue.len());
     }
 }

@@ -6,7 +6,7 @@ use std::{ops::Range, sync::Arc};
 use anyhow::Result;
 use tidewater_proof::{Delivery, Excerpt, LedgerId, MemoryTree, Sequence, Submission};
 use tidewater_relayer::{CHUNK_BYTES, Config};
-use tidewater_wire::{Contact, Destination, Dialer, Network, Recipients, Relayed, Source};
+use tidewater_wire::{Contact, Destination, Dialer, Network, Relayed, Source};
 use tokio::sync::Semaphore;
 
 use super::openings::Opening;
@@ -62,8 +62,7 @@ impl Smuggler {
     /// bundle too, as an honest relayer's does, so that both ways into the ledger are attacked.
     pub fn send(&self, ledger: LedgerId, submission: Submission) {
         if let Submission::Delivery(delivery) = &submission {
-            self.destinations[ledger.index()]
-                .send_bundle(vec![delivery.clone()], Recipients::Leader);
+            self.destinations[ledger.index()].send_bundle(vec![delivery.clone()]);
         }
         self.spawn(|smuggler| async move {
             smuggler.tally.sent(1);

@@ -2,9 +2,9 @@
 //! it proposes. Each of those blocks is one that its peers must accept.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use tidewater_books::{Block, Item};
 use tidewater_proof::{
     BatchPath, Certificate, CertificateSignature, Checkpoint, Digest, Height, LedgerId,
@@ -36,12 +36,9 @@ pub struct BadLeader {
 impl BadLeader {
     /// Leaves out another kind of work each time that its turn comes.
     pub fn omit(tally: Tally) -> Self {
-        let state = Mutex::new((None, 0));
+        let turns = AtomicUsize::new(0);
         let edit = move |block: &mut Block, _| {
-            let (last_view, turns) = &mut *state.lock();
-            let is_new_turn = last_view.replace(block.view).is_some_and(|it| it + 1 != block.view);
-            *turns += usize::from(is_new_turn);
-            OMISSIONS[*turns % OMISSIONS.len()](block);
+            OMISSIONS[turns.fetch_add(1, Relaxed) % OMISSIONS.len()](block);
         };
         Self { edit: Arc::new(edit), tally }
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tidewater_books::{AccountId, Action, Block, Item, Transaction};
 use tidewater_proof::{Encode, Height, LedgerId, NetworkId, SigningKey};
 use tidewater_replica::frame::Frame;
-use tidewater_replica::{Front, Links};
+use tidewater_replica::{Front, Links, fits};
 use tidewater_wire::{Class, MAX_FRAME, Mesh};
 
 use crate::attack::Tally;
@@ -26,9 +26,14 @@ impl Flooder {
         let (network, action) = (NetworkId::default(), Action::Open { key: key.verifying_key() });
         let junk = Transaction::sign(network, LedgerId(0), AccountId(0), 0, action, key)?;
         let copies = (MAX_FRAME - 1024) / (junk.bytes().len() + 1);
-        let items = vec![Item::from(junk.clone()); copies];
+        let items = vec![Item::from(junk); copies];
         let block = Block { height: Height(u64::MAX), items, ..Block::default() };
-        let frames = [Frame::Forward(vec![junk; copies]), Frame::Block(block.into())];
+        // The first is the largest frame, and the second the largest block that is not refused at once.
+        let mut fitting = block.clone();
+        while !fits(&fitting) {
+            fitting.items.truncate(fitting.items.len() * 15 / 16);
+        }
+        let frames = [block, fitting].map(|block| Frame::Block(block.into()));
         Ok(Self { replicas, frames: frames.map(|frame| frame.to_bytes()), tally })
     }
 }

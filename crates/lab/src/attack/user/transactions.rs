@@ -179,7 +179,7 @@ pub async fn attack(user: &HostileUser, accounts: &Accounts) -> Result<()> {
         if connection.0.capacity() == 0 || connection.0.is_closed() {
             std::mem::replace(connection, open()).1.abort();
         }
-        _ = connection.0.try_send(pb::Transactions { transactions, wants_leader: false });
+        _ = connection.0.try_send(pb::Transactions { transactions });
     })
     .await;
     Ok(())

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use tidewater_proof::{Encode, Reader};
 use tidewater_store::{Disk, File};
 
-const VERSION: u16 = 1;
+const VERSION: u16 = 2;
 const FILES: [&str; 2] = ["votes-0", "votes-1"];
 /// Records begin on pages of their own, so that a torn write harms no earlier one.
 const PAGE: usize = 4096;

@@ -1,10 +1,10 @@
 //! The engine's storage: a few small blobs in memory, whose changes go to a [`Log`].
 //!
 //! The engine asks for a sync at each of its four steps in a view, and gets one: before the vote
-//! that ends the view leaves. What that keeps across a crash is enough (journal/stable-leaders.md):
+//! that ends the view leaves. What that keeps across a crash is enough (journal/one-sync-a-view.md):
 //!
 //! - Every vote to finalize or to skip a view, and all that the engine wrote before it.
-//! - Of any vote for a block, a view at most [`PIPELINE_VIEWS`] before it. So a replica that starts
+//! - Of any vote for a block, a view at most [`UNSYNCED_VIEWS`] before it. So a replica that starts
 //!   again approves no block [that far](Journal::may_have_voted_through) beyond the newest it finds.
 //!
 //! Certificates may be lost, as peers repeat them. Assumes small blobs, as each is logged whole.
@@ -28,7 +28,7 @@ pub use context::Journalled;
 use log::Log;
 pub use sync_rule::Outgoing;
 
-use super::{PIPELINE_VIEWS, View};
+use super::{UNSYNCED_VIEWS, View};
 
 /// How long a lap of the log is, unless a test wants it shorter.
 const LAP_BYTES: u64 = 2 << 20;
@@ -93,7 +93,7 @@ impl Journal {
 
     /// Up to this view a vote for a block may have left without being written down.
     pub(crate) fn may_have_voted_through(&self) -> Option<View> {
-        self.view().map(|view| view.saturating_add(PIPELINE_VIEWS))
+        self.view().map(|view| view.saturating_add(UNSYNCED_VIEWS))
     }
 
     /// Whether a message of the engine's may leave. If it is a vote, this may block for a sync.
@@ -266,8 +266,8 @@ mod tests {
         assert_eq!(after_a_crash(&journal, 1, Cast::ForBlock), Some(1));
         assert_eq!(after_a_crash(&journal, 2, Cast::ForBlock), Some(1));
         assert_eq!(after_a_crash(&journal, 2, Cast::ToEnd), Some(2));
-        assert_eq!(after_a_crash(&journal, 2 + PIPELINE_VIEWS, Cast::ForBlock), Some(2));
-        let beyond = 3 + PIPELINE_VIEWS;
+        assert_eq!(after_a_crash(&journal, 2 + UNSYNCED_VIEWS, Cast::ForBlock), Some(2));
+        let beyond = 3 + UNSYNCED_VIEWS;
         assert_eq!(after_a_crash(&journal, beyond, Cast::ForBlock), Some(beyond));
     }
 

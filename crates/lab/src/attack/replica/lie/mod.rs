@@ -67,10 +67,7 @@ impl Liar {
         };
         Box::pin(batches.map_ok(move |batch| {
             tally.sent(batch.transactions.len() as u64);
-            pb::Declines {
-                declines: batch.transactions.iter().map(decline).collect(),
-                leader: None,
-            }
+            pb::Declines { declines: batch.transactions.iter().map(decline).collect() }
         }))
     }
 

@@ -132,7 +132,6 @@ impl Falsify for pb::InboundLane {
 impl Falsify for pb::InboundUpdate {
     fn falsify(&mut self, liar: &Liar) {
         self.height = either(self.height, inflated(self.height));
-        self.leader = rand::random_range(0..8);
         self.lanes.falsify(liar);
         self.certificates.falsify(liar);
     }

@@ -1,0 +1,42 @@
+# Progress on narrow links
+
+## The problem
+
+[On separate machines](separate-machines.md#a-stall-on-narrow-links) a ledger stopped altogether when its links carried less than its load. Sizes were fixed, timeouts stopped growing, and every retry added to a full link.
+We played both shared scenarios with seven validators and 25 s of narrow links, and `narrow-exit.toml` with 8 Mbit/s in place of 12, since fewer validators leave more room.
+Every figure here is from a single run of a development build on a crowded machine, unless it says otherwise.
+
+## Between the replicas
+
+| `narrow-links.toml` | messages a second (1,000 needed) | answers, p99 (2 s allowed) |
+| --- | --- | --- |
+| stable leaders | 1,018, with none for 9 s | 12.0 s |
+| terms of 48 views | 1,037 | 11.5 s |
+| [rotating leaders](rotating-leaders.md), a timeout that grows, and blocks and a mempool that shrink | 352, 800, 1,286 | 3.0, 2.8, 3.6 s |
+NARROW
+
+- **Blocks shrink** until their size adds at most 400 ms to a view (`pacemaker/block_size.rs`). A leader learns only from its own blocks, so no other can shrink them. What a small block takes is left out, or distance alone would shrink blocks to nothing.
+- **The mempool** holds three such blocks, and tells the rest to try later.
+- **Nothing is sent twice in a hurry.** A proposal is never asked for. A block that a quorum voted for is asked for after half the timeout, and then ever less often. A failed view's proposal is dropped from the send queues,
+  though not from the kernel's buffers. A replica that catches up waits for a peer's blocks twice as long as they last took.
+
+We expected that to be enough, and it was not. Each replica filled its mempool with other transactions, so blocks carried many that the client had already given up. And when the links became narrow, each leader in turn first tried the whole backlog.
+So a block is now at most twice as large as its leader's recent ones, as in TCP's slow start. And a client that may give up keeps no more in flight than became final in the last 600 ms, or about 1,000 transactions.
+
+## From the replicas to the relayers
+
+Each relayer gets every message from f + 1 replicas, with the checkpoints. That is six copies for three relayers. On a narrow link the streams fell behind, the relayers read the same messages again, and each slow read was repeated at all four replicas after 100 ms.
+
+| `narrow-exit.toml` | messages a second (3,000 needed) |
+| --- | --- |
+| before | 688, with almost none for 15 s |
+EXIT
+
+A relayer now does without the streamed messages for 30 s once four checkpoints in a row were queued for 400 ms. The wait before a bulk read goes to another replica doubles each time, and later reads start from it. Reads halve when they take a second, where it was two.
+We did not try dropping the messages at the replica, which cannot see its queue behind the buffers of HTTP/2 and TCP.
+
+## What is left
+
+- A claim on a chunk lasts 400 ms, so on a narrow link several relayers still read the same chunk.
+- A replica that fetches a snapshot waits 2 s for each 256 KiB, which needs 1 Mbit/s.
+- None of this has been played on separate machines, with loss.

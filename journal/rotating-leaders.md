@@ -1,0 +1,62 @@
+# A new leader for every block
+
+## The problem
+
+[A stable leader](stable-leaders.md) kept its term for a day unless one of four detectors found fault with it. So every way to misbehave needed a detector, and attackers found three that had none:
+a leader that gives each block its parent's time, one that leaves out greetings, and one that pads a block until no frame can carry it.
+
+Commit `ATTACKERS` adds them as `clock`, `omit` and `oversize`, on the old design. We played `bad-leaders.toml` there with three ledgers, seven validators and 6,000 messages a second.
+The lanes into the ledger with the `clock` leader stopped until the load did: the p99 was 18.1 s, where 2 s are allowed. The other two attackers broke nothing in that run.
+No replica restarts in it, and our `oversize` block was too slow to keep its term.
+
+Every figure here is from a single run of a development build on a machine with a load average of 50 to 120, unless it says otherwise.
+
+## Options
+
+Both were built.
+
+| | `bad-leaders.toml`, p99 | what it needs |
+| --- | --- | --- |
+| The detectors, and terms of 48 views (`BOUNDED`) | 519 ms | One changed constant. The detectors, forwarding, and the clients' and relayers' tracking of the leader all stay |
+| **One block a term, and all work sent to every replica** | 83 ms | None of those. A timeout, and a rule for skipping |
+
+Both hold that scenario, so we kept the smaller. Terms of a few blocks, with no detectors, were not built: a censor would hold payments up for its whole term, and `junk-and-censor.toml` allows 400 ms.
+
+## How it works
+
+- **A block is due** on the tick after a block with items, and 200 ms after an empty one. That depends on the parent alone, so nobody can make a leader late by hiding work from it.
+- **The timeout** is 50 ms and three times the usual overrun. Each leader's last view is remembered, and the f slowest are left out. So f leaders can neither stretch the timeout nor keep it too short.
+  A failed view counts for its timeout, which makes it grow, up to 30 s.
+- **The last f leaders whose views failed are skipped**, until the ledger's time passes a multiple of 20 s. Replicas agree on that without a message, since they see the same certificates.
+  If they disagree, one view fails, and its certificate brings them together again.
+
+The engine fixes its timeouts when it starts, so we still end a view by advancing the clock that we give it. It promises safety under any timing, and we use nothing else of it.
+
+The simulation corrected three guesses. Each left a ledger with one dead replica without a block for seconds after a storm had ended.
+
+| seed | our guess | the change |
+| --- | --- | --- |
+| 97 | A view counts for as long as it lasted | One that waited for a quorum counts only for its timeout |
+| 217 | A leader's time should fall slowly, to ride out noise | Only its last view counts |
+| 269 | Skipping f leaders is enough | A lost frame put a live leader in the dead one's place, and the dead one then cost a grown timeout. The engine's own skipping of silent leaders now applies after two advances of its clock |
+
+## One bound on a block
+
+The old limits covered transactions and messages, but not certificates, which can be 320 KB each. Now `limit::size` is the length of the whole encoding, with the messages that an outline leaves out, and 24 MiB is the most.
+The other limits remain only to bound the work of checking. A replica already voted to finalize only once the whole block was on its disk. An answer to a peer that is catching up leaves out entries of more than 20 MiB, so it fits a frame too.
+
+## Restarting
+
+A replica now votes only in a view that it has entered. So after its greeting is final it need not abstain at all, where it abstained for 48 views, and after a restart of the whole ledger it abstains for one.
+The log of votes has a new version, since a vote to skip no longer covers a term.
+
+## What was deleted
+
+The complaints and all four detectors, both kinds of forwarding and the mempool's shares for peers, the hints of who leads, the client's choice of replicas, the relayer's retransmission timer, Nagle's rule,
+and the bench's handing of terms to its attackers. SIZES
+
+## What it costs
+
+- **Blocks are no longer pipelined.** A ledger whose replicas are 300 ms apart checkpoints once in each round trip, where it did on every tick. The engine's pipelined handoff would halve that, and lets a faulty leader spoil its successor's view. We did not try it.
+- Clients send twice as many bytes, and relayers four times as many for live traffic.
+- Work that only one replica holds waits for that replica's turn, and for up to 20 s if it is skipped. A leader that is faulty, or kept from a block by one that is, can have another skipped in its place.
