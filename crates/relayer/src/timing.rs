@@ -53,6 +53,9 @@ pub struct Timers {
     pub source_poll: Duration,
     /// How often each destination is asked what it relies on.
     pub destination_poll: Duration,
+    /// The least pause after that, for each key of a committee that only the destination vouched for. A captured
+    /// one can invent any number, and each takes over a millisecond to check.
+    pub new_key_pause: Duration,
 }
 
 /// Their values.
@@ -79,4 +82,5 @@ pub const TIMERS: Timers = Timers {
     monitor_interval: Duration::from_millis(50),
     source_poll: Duration::from_millis(500),
     destination_poll: Duration::from_secs(1),
+    new_key_pause: Duration::from_millis(10),
 };

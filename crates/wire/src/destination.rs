@@ -93,11 +93,11 @@ pub trait Destination: Send + Sync {
 
     /// The certificates that the ledger relies on now for the lane from `source`: the one under which
     /// it last applied, that of its last acknowledgement, that of its last handover, and one `page`
-    /// of the handovers that it has followed. **Not verified**, and a few may be one replica's word.
+    /// of those that it has followed in its era. **Not verified**, and a few may be one replica's word.
     async fn trusted_certificates(
         &self,
         source: LedgerId,
-        page: usize,
+        page: Range<usize>,
     ) -> Result<Vec<Certificate>, Unanswered>;
 
     /// The one link by which the ledger came to know the committee of `epoch` in an `era` of `source`,

@@ -46,7 +46,7 @@ impl Traitors {
     /// The certificates that ledger 1 relies on.
     pub fn trusted(&self) -> Vec<Certificate> {
         self.runtime
-            .block_on(self.destinations[1].trusted_certificates(LedgerId(0), 0))
+            .block_on(self.destinations[1].trusted_certificates(LedgerId(0), 0..1))
             .unwrap_or_default()
     }
 

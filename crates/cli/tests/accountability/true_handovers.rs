@@ -46,10 +46,8 @@ impl Quorum {
     /// Has ledger 0 hand over to `next`. Nobody else has the certificate that it returns.
     fn hand_over(&self, traitors: &Traitors, next: &Committee) -> Handover {
         let before = traitors.header();
-        let address = |number| Address { number, endpoint: "127.0.0.1:1".into() };
-        let addresses = Addresses((100..).take(next.len()).map(address).collect());
         let (epoch, sitting) = (before.next_epoch(), self.committee.digest());
-        let proposal = Proposal { epoch, sitting, next: next.clone(), addresses };
+        let proposal = Proposal { epoch, sitting, next: next.clone(), addresses: nowhere(next) };
         let signatures =
             self.sign(&CommitteeChange::commit_digest(proposal.digest(before.network), 0));
         let commits = QuorumSignature::aggregate(&self.committee, (0..).map(Seat).zip(&signatures));
@@ -73,6 +71,12 @@ impl Quorum {
         desk.awaits("lanes", "/lanes/0/frozen", true);
         checkpoint
     }
+}
+
+/// Addresses at which nothing listens.
+fn nowhere(committee: &Committee) -> Addresses {
+    let address = |number| Address { number, endpoint: "127.0.0.1:1".into() };
+    Addresses((100..).take(committee.len()).map(address).collect())
 }
 
 /// A network whose relayer is down, and whose guilty validators give no vote to anybody.
@@ -144,4 +148,35 @@ fn a_forgery_after_more_handovers_than_a_submission_can_hold_freezes_its_lane_an
     traitors.show_until_accepted(&Submission::Evidence(evidence));
     let verified = verify_offline(desk, "guilty-committee");
     assert_eq!(each(&verified["validators"], "key").len(), quorum(200));
+}
+
+/// The relayer delivers nothing for this source and keeps none of its handovers, but still watches it.
+#[test]
+fn a_forgery_by_a_committee_that_is_not_on_the_relayers_chain_freezes_its_lane() {
+    let desk = &Desk::new();
+    let _up = desk.up(&format!("{THREE_LEDGERS} --recovery-delay 0"));
+    pay(desk, 0, 1, 1, "--wait");
+    desk.run("nodes stop relayer/0");
+    let (site, traitors) = (desk.site(), Traitors::of(desk));
+    let governor = |ledger, index| site.faucet().unwrap().governor(LedgerId(ledger), index);
+    let [seated, successors] = [4, 7].map(Quorum::of_puppets);
+
+    let (source, era, epoch, committee) = (LedgerId(0), Era(1), Epoch(1), seated.committee.clone());
+    let (addresses, approvals) = (nowhere(&committee), Vec::new());
+    let mut recovery = Recovery { source, era, epoch, committee, addresses, approvals };
+    (0..2).for_each(|index| recovery.approve(site.network().id(), index, &governor(0, index)));
+    let order = Submission::Recovery { recovery, lost: None };
+    traitors.upload(0, order, || traitors.recovery().is_some());
+    let proof = traitors.recovery().unwrap();
+    let resumption =
+        Resumption::at(proof.finality.header.outbound[1], ConsistencyProof::default(), Sequence(1));
+    let mut adoption = Adoption::new(LedgerId(1), proof, resumption);
+    (0..2).for_each(|index| adoption.approve(index, &governor(1, index)));
+    traitors.show_until_accepted(&Submission::Adoption(adoption));
+
+    let handover = seated.hand_over(&traitors, &successors.committee);
+    traitors.show_until_accepted(&Submission::Handover(handover));
+    successors.forge(desk, &traitors);
+    let verified = verify_offline(desk, "dispute");
+    assert_eq!([&verified["era"], &verified["epoch"]], [1, 2]);
 }

@@ -84,9 +84,10 @@ impl Destination for StandIn {
     async fn trusted_certificates(
         &self,
         source: LedgerId,
-        page: usize,
+        page: Range<usize>,
     ) -> Result<Vec<Certificate>, Unanswered> {
-        let request = pb::TrustedCertificatesRequest { source: source.0.into(), page: page as u64 };
+        let page = Some(pb::Span { start: page.start as u64, end: page.end as u64 });
+        let request = pb::TrustedCertificatesRequest { source: source.0.into(), page };
         let question = |mut stub: Stub| async move {
             let certificates = stub.trusted_certificates(request).await?.into_inner().certificates;
             let fits = certificates.len() <= NEWEST_CERTIFICATES + HANDOVERS_PER_PAGE;

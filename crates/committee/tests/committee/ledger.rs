@@ -140,7 +140,7 @@ impl Destination for Ledger {
     async fn trusted_certificates(
         &self,
         _: LedgerId,
-        _: usize,
+        _: Range<usize>,
     ) -> Result<Vec<Certificate>, Unanswered> {
         Ok(Vec::new())
     }

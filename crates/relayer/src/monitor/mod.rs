@@ -314,7 +314,7 @@ impl Monitor {
     }
 
     /// The committee that `checkpoint` names, if the roster has it for that epoch.
-    fn committee(&self, checkpoint: &Checkpoint) -> Option<&Committee> {
+    pub fn committee(&self, checkpoint: &Checkpoint) -> Option<&Committee> {
         let committee = self.roster.committee(checkpoint.epoch)?;
         (term(checkpoint) == (self.roster.era(), checkpoint.epoch, committee.digest()))
             .then_some(committee)

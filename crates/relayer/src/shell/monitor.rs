@@ -4,7 +4,7 @@
 //! Each source has its own task and queue, and each lane its own polling, so that none can crowd out
 //! another. The task works in rounds, so that news on its way to the courier wakes nobody else.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -21,10 +21,6 @@ use tokio::{
 use super::{Context, News, filing};
 use crate::timing::TIMERS;
 use crate::{Detection, EvidenceInputs, EvidenceRequest, Monitor};
-
-/// A lane's certificates may take this fraction of a core. A captured destination can invent a
-/// committee of a thousand keys for each of them.
-const TIME_SHARE: u32 = 16;
 
 pub(super) async fn run(context: Arc<Context>, source: LedgerId, news: mpsc::Receiver<News>) {
     let monitor = &context.progress[source.index()].monitor;
@@ -100,21 +96,46 @@ pub(super) async fn file(context: &Context, evidence: Evidence) {
 async fn poll_lane(context: &Context, lane @ Lane { source, destination }: Lane) {
     let progress = &context.progress[source.index()];
     for round in 0.. {
-        // The first forged handover is no later than the true ones' end, so only those pages are read.
-        let pages = progress.roster.borrow().handovers().len() / HANDOVERS_PER_PAGE + 1;
-        let trusted = context.destination(destination).trusted_certificates(source, round % pages);
-        let mut spent = Duration::ZERO;
-        for certificate in trusted.await.unwrap_or_default() {
-            complete_handover(context, source, &certificate, &mut spent).await;
-            if progress.monitor.lock().wants(Some(destination), &certificate.checkpoint)
-                && let Some(committee) = followed(context, lane, &certificate.checkpoint).await
-                && let Some(certified) = verify(certificate, committee.clone(), &mut spent).await
-            {
-                progress.monitor.lock().on_trusted(Some(destination), certified, committee);
-            }
+        // The first forged handover is no later than the true ones' end, so no others are read.
+        let end = progress.roster.borrow().handovers().len() + 1;
+        let first = round % end.div_ceil(HANDOVERS_PER_PAGE) * HANDOVERS_PER_PAGE;
+        let page = first..end.min(first + HANDOVERS_PER_PAGE);
+        let trusted = context.destination(destination).trusted_certificates(source, page).await;
+        let mut new_keys = 0;
+        for certificate in trusted.unwrap_or_default() {
+            complete_handover(context, source, &certificate).await;
+            show(context, lane, certificate, &mut new_keys).await;
         }
-        sleep(TIMERS.destination_poll.max(spent * TIME_SHARE)).await;
+        sleep(TIMERS.destination_poll.max(TIMERS.new_key_pause * new_keys)).await;
     }
+}
+
+/// Verifies one certificate for the monitor. Counts the keys that only the destination vouches for.
+async fn show(
+    context: &Context,
+    lane: Lane,
+    certificate: Certificate,
+    new_keys: &mut u32,
+) -> Option<()> {
+    let (monitor, checkpoint) =
+        (&context.progress[lane.source.index()].monitor, &certificate.checkpoint);
+    monitor.lock().wants(Some(lane.destination), checkpoint).then_some(())?;
+    let known = monitor.lock().committee(checkpoint).cloned();
+    // A true certificate costs no new keys, so true handovers to large committees delay nothing.
+    if known.is_none()
+        && let Ok(truth) = context.source(lane.source).final_at(checkpoint.height).await
+        && truth.header().checkpoint() == *checkpoint
+    {
+        return None;
+    }
+    let followed = followed(context, lane, checkpoint).await?;
+    let committee = known.filter(|known| *known == followed).unwrap_or_else(|| {
+        *new_keys += followed.len() as u32;
+        followed
+    });
+    let certified = verify(certificate, committee.clone()).await?;
+    monitor.lock().on_trusted(Some(lane.destination), certified, committee);
+    Some(())
 }
 
 /// The committee that the lane's destination has followed in the era and epoch of `checkpoint`.
@@ -131,7 +152,6 @@ async fn complete_handover(
     context: &Context,
     source: LedgerId,
     certificate: &Certificate,
-    spent: &mut Duration,
 ) -> Option<()> {
     let checkpoint = &certificate.checkpoint;
     let (committee, next) = {
@@ -140,22 +160,14 @@ async fn complete_handover(
         (roster.committee(checkpoint.epoch)?.clone(), awaited?.next.clone())
     };
     certificate.is_aggregate().then_some(())?;
-    verify(certificate.clone(), committee, spent).await?;
+    verify(certificate.clone(), committee).await?;
     let handover = Submission::Handover(Handover::certified(certificate.clone(), next));
     context.destination(source).submit(handover).await;
     Some(())
 }
 
-/// Verifies on another thread, and adds the time that it took to `spent`.
-async fn verify(
-    certificate: Certificate,
-    committee: Committee,
-    spent: &mut Duration,
-) -> Option<Certified> {
-    let timed = move || (Instant::now(), certificate.verify(&committee), Instant::now());
-    let (began, certified, ended) = spawn_blocking(timed).await.ok()?;
-    *spent += ended - began;
-    certified.ok()
+async fn verify(certificate: Certificate, committee: Committee) -> Option<Certified> {
+    spawn_blocking(move || certificate.verify(&committee)).await.ok()?.ok()
 }
 
 async fn fetch(

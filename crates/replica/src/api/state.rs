@@ -86,8 +86,9 @@ impl Parts {
     ) -> Answer<pb::TrustedCertificatesReply> {
         let source = self.other_ledger(request.source)?;
         let asked = self.settled(visitor, move |books| {
-            let first = (request.page as usize).saturating_mul(HANDOVERS_PER_PAGE);
-            let page = first..first.saturating_add(HANDOVERS_PER_PAGE);
+            let pb::Span { start, end } = request.page.unwrap_or_default();
+            let page = start as usize
+                ..(end as usize).min((start as usize).saturating_add(HANDOVERS_PER_PAGE));
             let client = &books.light_clients()[source.index()];
             client.trusted_certificates(page).map(Encode::to_bytes).collect()
         });
