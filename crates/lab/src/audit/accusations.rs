@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_proof::Attestation;
+use tidewater_proof::{Attestation, Era};
 use tidewater_wire::NodeName;
 
 use super::{Case, Findings, Promise};
@@ -29,7 +29,10 @@ pub(super) fn check(case: Case, findings: &mut Findings) -> (usize, BTreeSet<Str
         };
         let source = conviction.source();
         let claimed = (conviction.era(), conviction.epoch(), conviction.committee());
-        let mut headers = case.holdings.ledgers[source.index()].headers.iter();
+        // A captured ledger's headers are not read, but in era 0 all ledgers have the same committees.
+        let ledgers =
+            case.holdings.ledgers.iter().filter(|it| it.id == source || claimed.0 == Era(0));
+        let mut headers = ledgers.flat_map(|ledger| &ledger.headers);
         let has_sat = headers.any(|it| (it.era, it.epoch, it.committee) == claimed);
         if !(evidence.is_fork() || has_sat || can_forge_a_handover) {
             fail("accuses a committee that never sat".into());
