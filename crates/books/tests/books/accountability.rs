@@ -168,3 +168,32 @@ fn a_source_that_signs_two_histories_freezes_itself_and_costs_others_one_record_
     let verdicts = Vec::from_iter(trust.evidence().iter().map(verdict));
     assert_eq!(verdicts, [(Offence::Dispute, 0), (Offence::Fork, 0)]);
 }
+
+#[test]
+fn only_evidence_without_votes_against_a_followed_committee_or_the_adopted_era_could_freeze() {
+    let mut net = Network::new();
+    net.send(A, [transfer(B, BOB, 1)]);
+    let (header, truth) = (net.of(A).header().clone(), net.certificate(A));
+    let forged = forged_payment(&net).certificate;
+    let lone = vote(&forged.checkpoint, &committee(0..4), 0);
+    let mut invented = forged.clone();
+    invented.checkpoint.committee = committee(4..8).digest();
+    let later_fork =
+        [1, 2].map(|time_ms| finalize(&Header { era: Era(1), time_ms, ..header.clone() }));
+    let could_freeze = |net: &Network, submission: &Submission| {
+        let Submission::Evidence(evidence) = submission else { unreachable!() };
+        net.of(B).trust().would_freeze_if_valid(evidence)
+    };
+    for harmless in [
+        accuse(lone.clone(), truth.clone()),
+        accuse(truth.clone(), lone),
+        accuse(invented, finalize(&header)),
+        accuse(later_fork[0].clone(), later_fork[1].clone()),
+    ] {
+        assert!(!could_freeze(&net, &harmless));
+    }
+    let conflict = accuse(truth, forged);
+    assert!(could_freeze(&net, &conflict));
+    net.execute(B, conflict.clone());
+    assert!(!could_freeze(&net, &conflict));
+}

@@ -13,7 +13,7 @@ const SMALL: Budget = Budget { bytes_per_s: 10_000, fuel_per_s: 10_000 };
 
 impl Network {
     /// The next order of the governors of `destination`, about its lane from `source`.
-    fn next_order(
+    pub fn next_order(
         &self,
         source: LedgerId,
         destination: LedgerId,

@@ -340,3 +340,27 @@ fn stored_limits_of_another_shape_or_with_an_impossible_value_are_refused() {
     let budget = Budget { bytes_per_s: 0, ..usual.budget };
     assert!(!stored(LimitsConfig { budget, ..usual }).is_well_formed(3, 2));
 }
+
+#[test]
+fn an_order_that_was_just_executed_is_redundant_and_the_greatest_cap_is_allowed() {
+    let mut net = Network::new();
+    let mut order = LimitOrder::new(LANE, 0, set_cap(MAX_CAP));
+    net.execute(B, signed(&net, B, 2, order.clone()));
+    assert_eq!(net.limits(B, A).cap, MAX_CAP);
+    assert_eq!(net.of(B).limits().check_order(&order, &net.keys.genesis), Ok(false));
+    order.change = set_cap(1);
+    assert!(net.of(B).limits().check_order(&order, &net.keys.genesis).is_err());
+}
+
+#[test]
+fn only_a_sponsor_that_exists_gets_a_share_and_none_has_a_weight_of_zero() {
+    let mut net = Network::new();
+    let charter = net.of(B).charter().clone();
+    let sponsors = charter.accounts() + charter.contracts.len() as u64;
+    let executed = [(sponsors, 1), (0, 0), (sponsors - 1, 1)].map(|(sponsor, weight)| {
+        let shares = vec![Share { sponsor, weight, quota: 1 << 20 }];
+        let order = net.next_order(B, B, LimitChange::SetShares { shares });
+        net.execute(B, Submission::LimitOrder(order)).entries.len()
+    });
+    assert_eq!(executed, [0, 0, 1]);
+}

@@ -329,3 +329,17 @@ fn a_chain_from_an_anchor_reads_the_handovers_that_lead_to_it_and_serves_none_of
     roster.update(Handovers { certified, ..history.handovers() });
     assert_eq!((roster.settled(), roster.is_on_chain()), (Epoch(2), true));
 }
+
+#[test]
+fn a_signer_goes_back_to_no_shorter_chain_and_to_no_roster_with_fewer_handovers() {
+    let (mut history, mut core, _) = start();
+    let (chain, roster) = (history.chain(), history.roster());
+    history.hand_over(committee(1..5));
+    core.signer.on_roster(history.roster());
+    core.signer.on_chain(&chain);
+    assert_eq!(core.signer.chain().epoch(), Epoch(1));
+    assert_eq!(core.signer.on_roster(roster).len(), 1, "the handover still awaits its vote");
+    assert!(!core.signer.has_batch());
+    core.signer.on_final(&history.send("a"), NO_PROOFS).unwrap();
+    assert!(core.signer.has_batch());
+}

@@ -1,7 +1,7 @@
 //! What the light client keeps for a monitor, and what it does when its source begins a new era.
 
 use tidewater_proof::testing::fuzz::{LANE, body};
-use tidewater_proof::testing::{TestSource, Testnet, adoption, committee};
+use tidewater_proof::testing::{self, TestSource, Testnet, adoption, committee};
 use tidewater_proof::*;
 
 use crate::world::{TO, changed, send, source};
@@ -72,4 +72,54 @@ fn only_its_own_sources_valid_recovery_ends_an_era_and_then_nothing_of_that_era_
     deliver(&mut client, &mut source).unwrap();
     let repeated = [1, 2, 3].map(|number| client.was_applied(Sequence(number), &body(number)));
     assert_eq!(repeated, [true, true, false]);
+}
+
+#[test]
+fn a_monitor_is_shown_the_kept_certificates_the_last_handover_and_one_page_of_handovers() {
+    let (mut client, mut source) = following(&Testnet::new(4, 2));
+    (0..3).for_each(|_| client.follow(&source.hand_over(&committee(0..4))).unwrap());
+    let heights = client.trusted_certificates(1..2).map(|it| it.checkpoint.height.0);
+    assert_eq!(Vec::from_iter(heights), [1, 4, 3]);
+}
+
+#[test]
+fn a_fork_freezes_whatever_committee_it_names_and_an_invented_committee_freezes_nothing() {
+    let (net, puppets) = (Testnet::new(4, 2), committee(10..14));
+    let (mut client, source) = following(&net);
+    let one = changed(&source.header, |it| it.committee = puppets.digest());
+    let both = [changed(&one, |it| it.time_ms += 1), one];
+    let [a, b] = both.each_ref().map(|it| testing::certify(&it.checkpoint(), &puppets));
+    let (invented, conviction) = Evidence::find(&net.genesis, a, b, Some(&puppets), &[]).unwrap();
+    assert!(client.check_evidence(&invented).is_err() && !client.freeze(&conviction));
+
+    let [a, b] = both.each_ref().map(testing::finalize);
+    let (fork, conviction) = Evidence::find(&net.genesis, a, b, None, &[]).unwrap();
+    assert!(client.freeze(&conviction));
+    assert_ne!(fork.id(), invented.id());
+    // With a committee, two finality proofs would pass for a dispute that names no replica.
+    assert!(Evidence { committee: Some(puppets), ..fork }.verify(&net.genesis).is_err());
+}
+
+#[test]
+fn the_pages_of_an_adoption_are_each_needed_once_and_leave_no_gap() {
+    let net = Testnet::new(4, 2);
+    let (mut client, mut source) = following(&net);
+    let (proof, tree) = (source.recover(&committee(0..4)), source.tree(TO));
+    let page = |number| {
+        let resumption = Resumption {
+            first: Sequence(number),
+            reopened: vec![tree.node(0, number).unwrap()],
+            reopened_proof: RangeProof::build(tree, number..number + 1, 3).unwrap(),
+            ..source.resumption(TO, 0, tree)
+        };
+        adoption(TO, &proof, resumption)
+    };
+    for number in [2, 1, 0] {
+        assert!(number == 0 || client.adopt(&page(number - 1), &net.genesis).is_err());
+        assert!(client.needs(&page(number)));
+        client.adopt(&page(number), &net.genesis).unwrap();
+        assert!((number..3).all(|it| !client.needs(&page(it))));
+    }
+    assert_eq!((client.era(), client.cursor()), (Era(1), Sequence(0)));
+    assert!((0..3).all(|number| client.was_applied(Sequence(number), &body(number))));
 }

@@ -109,3 +109,20 @@ fn appending_a_subtree_is_appending_its_leaves() {
         assert_eq!(Some(frontier.head()), tree.head_at((index + 1) << level));
     }
 }
+
+#[test]
+fn evidence_is_about_the_first_checkpoint_that_validators_signed() {
+    let mut source = Testnet::new(4, 2).source(TO);
+    let [low, high] = [(); 2].map(|()| source.cut());
+    let attest = |header: &Header, is_finality| match is_finality {
+        true => Attestation::from(testing::finalize(header)),
+        false => source.certify(&header.checkpoint()).into(),
+    };
+    let heights = [(false, false), (false, true), (true, false), (true, true)].map(|(a, b)| {
+        let (first, second) = (attest(&low, a), attest(&high, b));
+        let evidence = Evidence { first, second, clash: Clash::TimeFell, committee: None };
+        assert_eq!(evidence.source(), TO);
+        evidence.subject().height.0
+    });
+    assert_eq!(heights, [1, 1, 2, 1]);
+}
