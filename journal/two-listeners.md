@@ -36,3 +36,19 @@ The public's submissions are checked on one further thread, which the 0.3 does n
 the cost of false certificates from listed relayers small.
 
 One timer went (`bad_signature_penalty`), with the constants for credit and customers. The one new constant bounds a single sleep, so that the public's thread can be stopped.
+
+## The gateway
+
+The gateway had the same fault: payments shared 256 places for uploads with sockets that sent nothing, and their connections to the replicas with readers of large notices.
+Now an upload takes places only for the bytes that have come, beyond the first 16 KiB. Transactions, lookups and downloads each have their own connections and budgets.
+
+One client paid and read its balance in a loop for 8 s, on two ledgers and a busy machine. One run each; the first column is a release build, and the others are development builds.
+
+| | `68bfe55` | own connections | downloads on their own thread too |
+| --- | --- | --- | --- |
+| nobody else | 201 payments | 193 | 194 |
+| 256 sockets that send headers and no body | 1, and 79 refused | 192 | 200 |
+| 250 readers of one 1 MiB notice | 1 | 9 | 192 |
+
+We had guessed that the shared connections were the whole cause. The middle column shows that the shared threads were as much of it.
+A status or a receipt of a large message is still a lookup, so many readers of those can slow other lookups. Limits for each address remain a reverse proxy's job.

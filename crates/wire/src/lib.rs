@@ -18,6 +18,7 @@ mod network;
 pub mod pb;
 mod queue;
 mod resume;
+mod runtime_thread;
 mod serve;
 mod silence;
 mod source;
@@ -43,6 +44,7 @@ pub use network::{
 };
 pub use queue::SendQueue;
 pub use resume::{REOPEN, Resumed, resume};
+pub use runtime_thread::{RuntimeThread, run_on};
 pub use serve::{
     Access, Caller, Limits, Listing, MAX_MESSAGE, PublicAccess, Quota, Ration, Runtimes, listen,
     serve, serve_on,

@@ -72,3 +72,36 @@ fn a_transaction_over_a_rate_is_told_the_limit_and_when_to_try_again() {
     let text = refused.text();
     assert!(text.contains("fuel a second that ledger 1 takes: try again in"), "{text}");
 }
+
+#[test]
+fn uploads_that_never_end_stop_no_payment() {
+    let desk = Desk::new();
+    let up = desk.up(SMALL);
+    let gateway = Gateway::of(&up);
+    // The first `Content-Length` promises a body that never comes.
+    let stall = |_| gateway.begin("POST /v1/transactions", "Content-Length: 100\r\n\r\n", "");
+    let _stalled = Vec::from_iter((0..600).map(stall));
+    let transfer = json!({ "source": 0, "from": 1, "destination": 1, "to": 2, "amount": 5 });
+    for _ in 0..3 {
+        gateway.post("/v1/faucet/transfers", &transfer).ok();
+    }
+}
+
+#[test]
+fn downloads_that_fill_their_budget_leave_lookups_theirs() {
+    let desk = Desk::new();
+    let up = desk.up(SMALL);
+    let gateway = Gateway::of(&up);
+    let replicas =
+        [0, 1, 2, 3].map(|it| up.ready["pids"][format!("ledger/1/{it}")].as_u64().unwrap());
+    replicas.iter().for_each(|pid| signal(*pid, Signal::STOP));
+    let (notices, mut stuck) = ("/v1/ledgers/1/accounts/2/notices", Vec::new());
+    let is_full = |path| gateway.get(path).text().contains("at its limit");
+    eventually(|| {
+        stuck = Vec::from_iter((0..600).map(|_| gateway.begin(&format!("GET {notices}"), "", "")));
+        is_full(notices)
+    });
+    let is_lookup_refused = is_full("/v1/ledgers/1/accounts/2");
+    replicas.iter().for_each(|pid| signal(*pid, Signal::CONT));
+    assert!(!is_lookup_refused);
+}

@@ -20,7 +20,7 @@ pub enum Budget {
     Monitoring,
     /// Requests about the whole network.
     Network,
-    /// Request bodies that are still arriving.
+    /// The bytes of request bodies that are still arriving.
     Uploads,
     /// Ordinary requests about one ledger.
     Ledger(LedgerId),
@@ -42,10 +42,8 @@ impl Budget {
     fn places(self) -> usize {
         match self {
             Self::Monitoring | Self::Wakeups(_) | Self::Confirmations(_) => 32,
-            Self::Network | Self::Uploads | Self::Ledger(_) | Self::Lane(_) | Self::Faucet(_) => {
-                256
-            }
-            Self::Waiting(_) | Self::Submissions(_) => 16_384,
+            Self::Network | Self::Ledger(_) | Self::Lane(_) | Self::Faucet(_) => 256,
+            Self::Uploads | Self::Waiting(_) | Self::Submissions(_) => 16_384,
         }
     }
 
@@ -71,7 +69,7 @@ impl fmt::Display for Budget {
         match self {
             Self::Monitoring => write!(f, "monitoring requests"),
             Self::Network => write!(f, "requests about the network"),
-            Self::Uploads => write!(f, "uploads"),
+            Self::Uploads => write!(f, "places for uploads"),
             Self::Ledger(id) | Self::Confirmations(id) => write!(f, "requests about ledger {id}"),
             Self::Lane(lane) | Self::Wakeups(lane) => write!(f, "requests about lane {lane}"),
             Self::Waiting(id) => write!(f, "clients waiting for ledger {id}"),

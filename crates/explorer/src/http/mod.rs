@@ -28,7 +28,7 @@ use axum::{
 };
 use tidewater_books::MAX_TRANSACTION;
 use tidewater_deploy::Faucet;
-use tidewater_wire::{Dialer, Network};
+use tidewater_wire::{Dialer, Network, RuntimeThread};
 use tokio::net::TcpListener;
 use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -88,7 +88,8 @@ pub async fn serve(
     faucet: Option<Faucet>,
 ) -> io::Result<()> {
     let is_private = listener.local_addr()?.ip().is_loopback();
-    let connections = Connections::new(network, dialer, faucet.filter(|_| is_private));
+    let (faucet, downloads) = (faucet.filter(|_| is_private), RuntimeThread::start("downloads")?);
+    let connections = Connections::new(network, dialer, faucet, downloads.runtime().clone());
     let (api, mut description) = api().split_for_parts();
     problem::describe(&mut description);
     let routes = api

@@ -45,7 +45,7 @@ pub async fn submit(
     drop(signed);
     let malformed = |why| Kind::Malformed.because(format!("this is no transaction: {why}"));
     let transaction = transaction.map_err(malformed)?;
-    // Replicas hold a bad signature against the connection, which all our clients share.
+    // At a replica, a bad signature would use up the share of the key that all our clients have in common.
     transaction
         .verify(gateway.observer.network.id())
         .map_err(|why| Kind::TurnedAway.because(why))?;

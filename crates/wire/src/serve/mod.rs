@@ -8,7 +8,6 @@ mod cpu;
 mod door;
 mod meter;
 mod node_addresses;
-mod public;
 mod quota;
 
 use std::{
@@ -25,6 +24,7 @@ use std::{
 use hyper::{body::Incoming, rt::Executor, server::conn::http2::Builder, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tidewater_proof::{SigningKey, VerifyingKey};
 use tokio::{
     io::Interest,
@@ -38,19 +38,18 @@ use tokio_rustls::{TlsAcceptor, server::TlsStream};
 use tonic::service::Routes;
 use tower_service::Service;
 
+pub use self::quota::Quota;
 use self::{
     cpu::{CpuPool, CpuShare},
     door::{Door, Pass, Room},
     meter::{MeteredBody, MeteredSocket},
     node_addresses::{NodeAddresses, origin},
-    public::PublicThread,
     quota::Workers,
 };
-pub use self::{public::PublicAccess, quota::Quota};
 use crate::{
-    Contact, Turns,
+    Contact, RuntimeThread, Turns,
     channel::{FRAME, WINDOW},
-    tls,
+    run_on, tls,
 };
 
 /// The largest gRPC message outside the [`Mesh`](crate::Mesh). Give it to `max_decoding_message_size`.
@@ -99,6 +98,20 @@ impl Default for Limits {
             worker_cores: 8,
         }
     }
+}
+
+/// Where a node serves the public. Its configuration says `"shared"`, `"closed"` or an address.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum PublicAccess {
+    /// On the same port as nodes and listed clients.
+    #[default]
+    Shared,
+    /// Nowhere: a caller whose key is not listed is disconnected after the handshake.
+    Closed,
+    /// Only on a port of its own, which a proxy or a firewall can guard.
+    #[serde(untagged)]
+    At(SocketAddr),
 }
 
 /// Why a key is listed.
@@ -210,7 +223,7 @@ pub async fn serve_on(
         PublicAccess::At(address) => Some(listen(address)?),
         PublicAccess::Shared | PublicAccess::Closed => None,
     };
-    let public_thread = PublicThread::start()?;
+    let public_thread = RuntimeThread::start("public")?;
     let server = Arc::new(Server {
         tls: Arc::new(tls::server(key)).into(),
         routes: routes.prepare(),
@@ -218,7 +231,7 @@ pub async fn serve_on(
         listing: Box::new(listing),
         door: Door::new(limits),
         runtimes,
-        public_runtime: public_thread.runtime.clone(),
+        public_runtime: public_thread.runtime().clone(),
         public_handshakes: Semaphore::new(limits.handshakes).into(),
         node_addresses: NodeAddresses::default(),
         public_cpu: CpuPool::with_own_thread(limits.public_cores),
@@ -309,7 +322,7 @@ impl Server {
         }
         let permit = self.public_handshakes.clone().acquire_owned().await;
         let handshake = self.public_cpu.share_of(origin).run(handshake);
-        run_on(&self.public_runtime, async move { (handshake.await, permit).0 }).await
+        run_on(&self.public_runtime, async move { (handshake.await, permit).0 }).await?
     }
 
     async fn serve_connection(
@@ -345,10 +358,10 @@ impl Server {
         let answered = async {
             if let Some((_, throttle)) = peer {
                 let answering = server.answer(stream, caller, pass, throttle.clone(), quota);
-                run_on(&self.runtimes.peers, throttle.clone().take(answering)).await
+                run_on(&self.runtimes.peers, throttle.clone().take(answering)).await?
             } else {
                 let answering = server.answer(stream, caller, pass, cpu.clone(), quota);
-                run_on(runtime, cpu.run(answering)).await
+                run_on(runtime, cpu.run(answering)).await?
             }
         };
         tokio::select! {
@@ -407,16 +420,6 @@ impl Server {
             .await
             .map_err(io::Error::other)
     }
-}
-
-/// Runs `work` on `runtime`. Dropping this abandons it.
-async fn run_on<T: Send + 'static>(
-    runtime: &Handle,
-    work: impl Future<Output = io::Result<T>> + Send + 'static,
-) -> io::Result<T> {
-    let mut task = JoinSet::new();
-    task.spawn_on(work, runtime);
-    task.join_next().await.ok_or(io::ErrorKind::Interrupted)??
 }
 
 /// Gives hyper's tasks, whose type has no name, to an executor of boxed tasks.

@@ -1,0 +1,52 @@
+//! A thread with an async runtime of its own, for work that must not delay any other.
+
+use std::{io, thread};
+
+use tokio::{
+    runtime::{Builder, Handle},
+    sync::oneshot,
+    task::JoinSet,
+};
+
+/// A thread with a runtime of its own. Dropping this ends its tasks, and waits for that.
+pub struct RuntimeThread {
+    runtime: Handle,
+    running: Option<(oneshot::Sender<()>, thread::JoinHandle<()>)>,
+}
+
+impl RuntimeThread {
+    /// Starts the thread.
+    pub fn start(name: &str) -> io::Result<Self> {
+        // Tasks from other threads come through the global queue, and take turns with the others' steps.
+        let runtime =
+            Builder::new_current_thread().global_queue_interval(2).enable_all().build()?;
+        let (handle, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
+        let run = move || _ = runtime.block_on(stopped);
+        let thread = thread::Builder::new().name(name.into()).spawn(run)?;
+        Ok(Self { runtime: handle, running: Some((stop, thread)) })
+    }
+
+    /// The runtime's handle.
+    pub fn runtime(&self) -> &Handle {
+        &self.runtime
+    }
+}
+
+impl Drop for RuntimeThread {
+    fn drop(&mut self) {
+        if let Some((stop, thread)) = self.running.take() {
+            drop(stop);
+            thread.join().ok();
+        }
+    }
+}
+
+/// Runs `work` on `runtime`. Dropping this abandons it. It fails only if that runtime has stopped.
+pub async fn run_on<T: Send + 'static>(
+    runtime: &Handle,
+    work: impl Future<Output = T> + Send + 'static,
+) -> io::Result<T> {
+    let mut task = JoinSet::new();
+    task.spawn_on(work, runtime);
+    Ok(task.join_next().await.ok_or(io::ErrorKind::Interrupted)??)
+}
