@@ -7,5 +7,6 @@ mod deliveries;
 mod faults;
 mod leaders;
 mod liars;
+mod lost_votes;
 mod rig;
 mod validators;
