@@ -29,7 +29,7 @@ Evidence = namedtuple("Evidence", "first second clash details committee")
 Order = namedtuple("Order", "destination to expires_ms kind asset amount data")
 Transaction = namedtuple("Transaction", "ledger account nonce key deadline_ms orders signature")
 Body = namedtuple("Body", "sender to expires_ms kind of asset amount data")
-Outline = namedtuple("Outline", "parent height time_ms cut greetings ids transaction_bytes fields")
+Outline = namedtuple("Outline", "parent height time_ms cut greetings ids transaction_bytes size fields")
 Outcome = namedtuple("Outcome", "account nonce id verdict detail")
 Applied = namedtuple("Applied", "source start end certified head refusals replies burned")
 Convicted = namedtuple("Convicted", "source evidence")
@@ -254,7 +254,7 @@ class Reader:
             else:
                 ids.append(b"\1" + (delivery_id(*item) if isinstance(item, Delivery) else tagged("submission", data)))
                 submissions.append(item)
-        return submissions, Outline(parent, height, time_ms, cut, greetings, ids, transaction_bytes, fields)
+        return submissions, Outline(parent, height, time_ms, cut, greetings, ids, transaction_bytes, self.at, fields)
 
     def entry(self):
         return self.choice(

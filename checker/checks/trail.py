@@ -4,7 +4,7 @@ from struct import pack
 
 from ..formats import Convicted, Outcome, digest, tagged
 
-MOST_SUBMISSIONS, MOST_TRANSACTION_BYTES = 96, 4 << 20
+MOST_SUBMISSIONS, MOST_TRANSACTION_BYTES, MOST_BYTES = 96, 4 << 20, 24 << 20
 
 
 def blocks_descend_and_keep_their_limits(history, tally):
@@ -19,7 +19,7 @@ def blocks_descend_and_keep_their_limits(history, tally):
             tally.expect(
                 header.time_ms == max(outline.time_ms, before.time_ms if before else 0), name, "has another time"
             )
-            small = outline.transaction_bytes <= MOST_TRANSACTION_BYTES
+            small = outline.transaction_bytes <= MOST_TRANSACTION_BYTES and outline.size <= MOST_BYTES
             tally.expect(small and len(block.submissions) <= MOST_SUBMISSIONS, name, "is too large")
             remaining, outcomes = iter(outline.ids), (entry for entry in block.entries if isinstance(entry, Outcome))
             ordered = all(b"\0" + outcome.id in remaining for outcome in outcomes)

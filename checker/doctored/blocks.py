@@ -130,6 +130,11 @@ def a_block_is_too_large(history):
 
 
 @caught_by(trail.blocks_descend_and_keep_their_limits)
+def a_blocks_whole_encoding_is_too_large(history):
+    reshape(history, size=(24 << 20) + 1)
+
+
+@caught_by(trail.blocks_descend_and_keep_their_limits)
 def a_block_has_too_many_submissions(history):
     a_run(history).block.submissions.extend([a_run(history).delivery] * 96)
 
