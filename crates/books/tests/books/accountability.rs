@@ -197,3 +197,66 @@ fn only_evidence_without_votes_against_a_followed_committee_or_the_adopted_era_c
     net.execute(B, conflict.clone());
     assert!(!could_freeze(&net, &conflict));
 }
+
+/// Two final headers at the height of `header`.
+fn fork_at(header: &Header) -> Submission {
+    accuse(finalize(header), finalize(&Header { time_ms: header.time_ms + 1, ..header.clone() }))
+}
+
+#[test]
+fn an_adoption_is_frozen_at_once_only_by_a_recorded_fork_of_its_own_source_and_era() {
+    for (ledger, era, is_frozen) in [(A, 1, true), (A, 0, false), (C, 1, false)] {
+        let mut net = Network::new();
+        let proof = recover(&mut net, A, &committee(4..8));
+        net.execute(B, fork_at(&Header { ledger, era: Era(era), ..proof.finality.header.clone() }));
+        let adoption = adoption(B, &proof, net.resumption(0, &MemoryTree::new()));
+        let entries = net.execute(B, Submission::Adoption(adoption)).entries;
+        assert_eq!(entries[0], Entry::Followed { source: A, epoch: Epoch(1) });
+        assert_eq!(entries.contains(&Entry::Frozen { source: A }), is_frozen);
+    }
+}
+
+#[test]
+fn a_ledger_records_its_own_fork_whatever_committee_the_headers_name() {
+    let mut net = Network::new();
+    net.send(A, [transfer(B, BOB, 1)]);
+    let header = Header { committee: committee(4..8).digest(), ..net.of(A).header().clone() };
+    assert_eq!(net.wants(A, &fork_at(&header)), Ok(true));
+    let ledger = LedgerId(9);
+    let unknown = accuse(net.certificate(A), net.certificate(A));
+    let Submission::Evidence(mut unknown) = unknown else { unreachable!() };
+    let Attestation::Certificate(first) = &mut unknown.first else { unreachable!() };
+    first.checkpoint.source = ledger;
+    assert_eq!(
+        net.wants(A, &Submission::Evidence(unknown)),
+        Err(Refusal::UnknownLedger { ledger })
+    );
+}
+
+#[test]
+fn a_ledger_keeps_old_messages_for_a_while_after_its_own_recovery() {
+    let mut net = Network::new();
+    let began_ms = recover(&mut net, A, &committee(4..8)).finality.header.time_ms;
+    let is_disputed = [0, 1].map(|later| net.of(A).trust().is_disputed_since(began_ms + later));
+    assert_eq!(is_disputed, [true, false]);
+}
+
+#[test]
+fn source_and_destination_give_the_one_link_that_seated_each_committee_that_they_know() {
+    let mut net = Network::new();
+    let proof = recover(&mut net, A, &committee(4..8));
+    net.execute(A, Submission::Finality(proof.finality.clone()));
+    let adoption = adoption(B, &proof, net.resumption(0, &MemoryTree::new()));
+    net.execute(B, Submission::Adoption(adoption));
+    let submission = rotate(&mut net, &committee(5..9));
+    let Submission::Handover(handover) = submission.clone() else { unreachable!() };
+    for ledger in [A, B] {
+        net.execute(ledger, submission.clone());
+        let link =
+            |source, era, epoch| net.of(ledger).trust().chain_link(source, Era(era), Epoch(epoch));
+        assert_eq!(link(A, 1, 1), Some(proof.clone().into()));
+        assert_eq!(link(A, 1, 2), Some(vec![handover.clone()].into()));
+        assert_eq!([link(A, 1, 3), link(A, 2, 0), link(LedgerId(9), 0, 0)], [None, None, None]);
+    }
+    assert_eq!(net.of(A).trust().addresses(), &testing::addresses(&committee(5..9)));
+}

@@ -4,7 +4,7 @@ use tidewater_proof::testing::fuzz::{LANE, body};
 use tidewater_proof::testing::{self, TestSource, Testnet, adoption, committee};
 use tidewater_proof::*;
 
-use crate::world::{TO, changed, send, source};
+use crate::world::{TO, changed, forge, send, source};
 
 /// A client that has applied the three messages of its source.
 fn following(net: &Testnet) -> (LightClient, TestSource) {
@@ -122,4 +122,30 @@ fn the_pages_of_an_adoption_are_each_needed_once_and_leave_no_gap() {
     }
     assert_eq!((client.era(), client.cursor()), (Era(1), Sequence(0)));
     assert!((0..3).all(|number| client.was_applied(Sequence(number), &body(number))));
+}
+
+#[test]
+fn an_adoption_may_leave_unlisted_only_numbers_that_the_source_never_sent() {
+    let net = Testnet::new(4, 2);
+    let (mut client, mut source) = following(&net);
+    let mut fork = forge(&source, 2);
+    deliver(&mut client, &mut fork).unwrap();
+    let proof = source.recover(&committee(0..4));
+    let listing_nothing = |from| {
+        let Resumption { from, proof: begins, .. } = source.resumption(TO, from, fork.tree(TO));
+        let page = adoption(TO, &proof, Resumption::at(from, begins, Sequence(5)));
+        client.clone().adopt(&page, &net.genesis)
+    };
+    assert_eq!(listing_nothing(2), Err(Refusal::CannotReopen { cursor: Sequence(5) }));
+    assert_eq!(listing_nothing(3), Ok(()));
+}
+
+#[test]
+fn a_long_list_of_leaves_is_cut_into_pages_that_cover_it_once_from_the_end() {
+    let (most, tree) = (MAX_REOPENED as u64, |it: u64| leaf_hash(&it.to_be_bytes()));
+    let tree = MemoryTree::from_iter((0..most + 3).map(tree));
+    let start = Resumption::at(TreeHead::empty(), ConsistencyProof::default(), Sequence(1));
+    let pages = start.pages(&tree, tree.size()).unwrap();
+    let spans = Vec::from_iter(pages.iter().map(|it| (it.first.0, it.reopened.len() as u64)));
+    assert_eq!(spans, [(most + 1, 2), (1, most)]);
 }

@@ -126,3 +126,13 @@ fn evidence_is_about_the_first_checkpoint_that_validators_signed() {
     });
     assert_eq!(heights, [1, 1, 2, 1]);
 }
+
+#[test]
+fn a_recovery_cannot_name_an_epoch_so_great_that_later_handovers_would_overflow() {
+    let net = Testnet::new(4, 2);
+    let verdict =
+        |epoch| net.recovery(TO, Era(1), Epoch(epoch), &committee(0..4)).verify(&net.genesis);
+    assert!(
+        verdict(u32::MAX.into()).is_ok() && verdict(1 << 32).is_err() && verdict(u64::MAX).is_err()
+    );
+}
