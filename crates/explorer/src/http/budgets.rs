@@ -30,6 +30,8 @@ pub enum Budget {
     Waiting(LedgerId),
     /// Lookups on behalf of those, once a message has been applied. These queue.
     Wakeups(Lane),
+    /// The same for streams, which would otherwise wait behind every long poll for each step.
+    Streams(Lane),
     /// Transactions that wait for a block of a ledger.
     Submissions(LedgerId),
     /// Lookups of their receipts. These queue.
@@ -41,7 +43,7 @@ pub enum Budget {
 impl Budget {
     fn places(self) -> usize {
         match self {
-            Self::Monitoring | Self::Wakeups(_) | Self::Confirmations(_) => 32,
+            Self::Monitoring | Self::Wakeups(_) | Self::Streams(_) | Self::Confirmations(_) => 32,
             Self::Network | Self::Ledger(_) | Self::Lane(_) | Self::Faucet(_) => 256,
             Self::Uploads | Self::Waiting(_) | Self::Submissions(_) => 16_384,
         }
@@ -71,7 +73,9 @@ impl fmt::Display for Budget {
             Self::Network => write!(f, "requests about the network"),
             Self::Uploads => write!(f, "places for uploads"),
             Self::Ledger(id) | Self::Confirmations(id) => write!(f, "requests about ledger {id}"),
-            Self::Lane(lane) | Self::Wakeups(lane) => write!(f, "requests about lane {lane}"),
+            Self::Lane(lane) | Self::Wakeups(lane) | Self::Streams(lane) => {
+                write!(f, "requests about lane {lane}")
+            }
             Self::Waiting(id) => write!(f, "clients waiting for ledger {id}"),
             Self::Submissions(id) => write!(f, "places for transactions waiting for ledger {id}"),
             Self::Faucet(id) => write!(f, "faucet requests on ledger {id}"),

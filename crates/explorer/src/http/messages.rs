@@ -10,7 +10,7 @@ use axum::{
 use serde::{Deserialize, Serialize};
 use tidewater_books::OutcomeProof;
 use tidewater_client::{Error, MessageStatus};
-use tidewater_proof::{Encode, MessageId};
+use tidewater_proof::{Encode, Lane, MessageId};
 use tidewater_wire::Unanswered;
 use tokio::time::{sleep, timeout};
 use utoipa::{IntoParams, ToSchema};
@@ -77,7 +77,7 @@ pub async fn receipt(
         return Ok(Json(Box::pin(look()).await?));
     }
     let _place = gateway.budgets.take(Budget::Waiting(id.lane.destination), 1)?;
-    let found = match timeout(wait, gateway.once_applied(id, look)).await {
+    let found = match timeout(wait, gateway.once_applied(id, Budget::Wakeups, look)).await {
         Ok(found) => found,
         Err(_) => gateway.budgets.queue(Budget::Wakeups(id.lane), Box::pin(look())).await,
     };
@@ -109,6 +109,7 @@ impl Gateway {
     pub async fn once_applied<T, F: Future<Output = Result<T, Error>>>(
         self: &Arc<Self>,
         id: MessageId,
+        queue: fn(Lane) -> Budget,
         look: impl Fn() -> F,
     ) -> Result<T, Error> {
         let destination = id.lane.destination;
@@ -119,7 +120,7 @@ impl Gateway {
             }
             // Boxed, so that a waiting client does not hold the memory of a lookup.
             let lookup = async { Box::pin(look()).await };
-            match self.budgets.queue(Budget::Wakeups(id.lane), lookup).await {
+            match self.budgets.queue(queue(id.lane), lookup).await {
                 Err(Error::NotApplied(_) | Error::Unanswered(Unanswered::Unavailable(_))) => {}
                 answer => return answer,
             }

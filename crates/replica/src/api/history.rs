@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -27,6 +28,8 @@ const PAGE_ENTRIES: usize = 1 << 16;
 const PROVERS: usize = 16;
 /// No more receipts follow in one reply once their entries have so many bytes.
 const FOLLOWING_BYTES: usize = 256 << 10;
+/// Nor once they have taken this long, so that a busy replica still replies before its caller gives up.
+const FOLLOWING_TIME: Duration = Duration::from_millis(250);
 
 /// One sealed block's entries, ready to be proved.
 struct Page {
@@ -120,9 +123,10 @@ impl Parts {
         visitor: &Visitor,
         mut entry: Bytes,
     ) -> Vec<pb::LookupReply> {
-        let (mut replies, mut bytes) = (Vec::new(), 0);
+        let (mut replies, mut bytes, began) = (Vec::new(), 0, Instant::now());
         while replies.len() < MAX_FOLLOWING
             && bytes < FOLLOWING_BYTES
+            && began.elapsed() < FOLLOWING_TIME
             && let Ok(Entry::Applied(last)) = Entry::from_bytes(entry)
             && let next = Subject::Message(last.source, last.sequences.end)
             && let Ok(reply) = self.search(visitor, next, Default::default()).await
