@@ -3,16 +3,23 @@
 //! Requests that wait on a ledger that is down fill only that ledger's budgets, and waiting clients
 //! take nothing from ordinary requests or from `/metrics`. A full budget refuses at once, by name.
 
-use std::{collections::HashMap, fmt, sync::Arc};
+use std::{collections::HashMap, fmt, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
+use tidewater_client::Error;
 use tidewater_proof::{Lane, LedgerId};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tidewater_wire::Unanswered;
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::{Instant, timeout_at},
+};
 
 use super::problem::{Answer, Kind};
 
 /// A waiting transaction takes one more place for each so many bytes.
 pub const BYTES_A_PLACE: usize = 16 << 10;
+/// A request queues for no longer, which leaves its lookup time before the deadline of every request.
+pub const LONGEST_QUEUEING: Duration = Duration::from_secs(32);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Budget {
@@ -43,7 +50,8 @@ pub enum Budget {
 impl Budget {
     fn places(self) -> usize {
         match self {
-            Self::Monitoring | Self::Wakeups(_) | Self::Streams(_) | Self::Confirmations(_) => 32,
+            Self::Monitoring | Self::Streams(_) => 32,
+            Self::Wakeups(_) | Self::Confirmations(_) => 128,
             Self::Network | Self::Ledger(_) | Self::Lane(_) | Self::Faucet(_) => 256,
             Self::Uploads | Self::Waiting(_) | Self::Submissions(_) => 16_384,
         }
@@ -83,6 +91,14 @@ impl fmt::Display for Budget {
     }
 }
 
+/// The result of `work`, unless the time `until` comes first.
+pub async fn before<T>(until: Option<Instant>, work: impl Future<Output = T>) -> Option<T> {
+    match until {
+        Some(until) => timeout_at(until, work).await.ok(),
+        None => Some(work.await),
+    }
+}
+
 #[derive(Default)]
 pub struct Budgets(Mutex<HashMap<Budget, Arc<Semaphore>>>);
 
@@ -98,14 +114,47 @@ impl Budgets {
         })
     }
 
-    /// Does `work` when a place is free. The caller holds another budget, which bounds the queue.
-    pub async fn queue<T>(&self, budget: Budget, work: impl Future<Output = T>) -> T {
-        let _place = self.semaphore(budget).acquire_owned().await;
+    /// Does `work` when a place is free, or refuses if none is by the time `until`. Work that has begun
+    /// is finished, or an overloaded queue would do nothing but begin work that is then cut short.
+    /// The caller holds another budget, which bounds the queue's length.
+    pub async fn queue<T>(
+        &self,
+        budget: Budget,
+        until: Option<Instant>,
+        work: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let full = || Unanswered::Unavailable(format!("the gateway has too many {budget}"));
+        let _place =
+            before(until, self.semaphore(budget).acquire_owned()).await.ok_or_else(full)?;
         work.await
     }
 
     fn semaphore(&self, budget: Budget) -> Arc<Semaphore> {
         let new = || Arc::new(Semaphore::new(budget.places()));
         self.0.lock().entry(budget).or_insert_with(new).clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_overloaded_queue_finishes_what_it_began_and_refuses_the_rest() {
+        let (budgets, budget) = (Budgets::default(), Budget::Confirmations(LedgerId(0)));
+        let until = Instant::now() + Duration::from_millis(10);
+        let (release, released) = tokio::sync::watch::channel(false);
+        let work = async || Ok(released.clone().wait_for(|it| *it).await.is_ok());
+        let begun =
+            join_all((0..budget.places()).map(|_| budgets.queue(budget, Some(until), work())));
+        let late = async {
+            let refused = budgets.queue(budget, Some(until), work()).await;
+            release.send_replace(true);
+            refused
+        };
+        let (begun, late) = tokio::join!(tokio::task::unconstrained(begun), late);
+        assert!(begun.iter().all(|it| *it == Ok(true)) && late.is_err());
     }
 }

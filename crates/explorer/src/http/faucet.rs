@@ -183,7 +183,8 @@ pub async fn open_account(
     let sequence = Sequence(paid.spans.first().ok_or_else(|| rejected(&paid))?.start);
     let id = MessageId { lane, sequence };
     let _place = gateway.budgets.take(Budget::Waiting(lane.destination), 1)?;
-    let receipt = gateway.once_applied(id, Budget::Wakeups, || gateway.receipt(id, false)).await?;
+    let receipt =
+        gateway.once_applied(id, Budget::Wakeups, None, || gateway.receipt(id, false)).await?;
     if let Some(refusal) = receipt.refusal(sequence) {
         let why =
             format!("account {account} is open, but its funds were refused: {}", refusal.reason);

@@ -96,7 +96,8 @@ pub async fn receipts(
     let events = stream::unfold(Some((gateway, place, first)), move |state| async move {
         let (gateway, place, next) = state?;
         let id = MessageId { lane, sequence: Sequence(next) };
-        let found = gateway.once_applied(id, Budget::Streams, || gateway.lane_receipts(id)).await;
+        let found =
+            gateway.once_applied(id, Budget::Streams, None, || gateway.lane_receipts(id)).await;
         Some(match found.map_err(Problem::from) {
             Ok(receipts) => {
                 let event = |it: &MessageReceipt| {

@@ -12,12 +12,12 @@ use tidewater_books::OutcomeProof;
 use tidewater_client::{Error, MessageStatus};
 use tidewater_proof::{Encode, Lane, MessageId};
 use tidewater_wire::Unanswered;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
     Gateway, Shared,
-    budgets::Budget,
+    budgets::{Budget, LONGEST_QUEUEING, before},
     input::{MessagePath, Path, Query},
     problem::{Answer, Kind, Problem},
 };
@@ -77,11 +77,7 @@ pub async fn receipt(
         return Ok(Json(Box::pin(look()).await?));
     }
     let _place = gateway.budgets.take(Budget::Waiting(id.lane.destination), 1)?;
-    let found = match timeout(wait, gateway.once_applied(id, Budget::Wakeups, look)).await {
-        Ok(found) => found,
-        Err(_) => gateway.budgets.queue(Budget::Wakeups(id.lane), Box::pin(look())).await,
-    };
-    Ok(Json(found?))
+    Ok(Json(gateway.once_applied(id, Budget::Wakeups, Some(wait), look).await?))
 }
 
 impl Gateway {
@@ -104,24 +100,29 @@ impl Gateway {
         shown(id, found, |receipts| receipts.iter().map(MessageReceipt::of).collect())
     }
 
-    /// Waits through any outage until `look` gives a final answer, and looks only once the number
-    /// has been applied. The caller holds a place in the destination's [`Budget::Waiting`].
+    /// Waits through any outage, for `wait` or for ever, until `look` gives a final answer. It looks only
+    /// once the number has been applied, or the wait is over. The caller holds a place in the
+    /// destination's [`Budget::Waiting`].
     pub async fn once_applied<T, F: Future<Output = Result<T, Error>>>(
         self: &Arc<Self>,
         id: MessageId,
         queue: fn(Lane) -> Budget,
+        wait: Option<Duration>,
         look: impl Fn() -> F,
     ) -> Result<T, Error> {
-        let destination = id.lane.destination;
+        let (destination, began) = (id.lane.destination, Instant::now());
+        let (until, queue_until) =
+            wait.map(|wait| (began + wait, began + LONGEST_QUEUEING)).unzip();
         loop {
             let tip = self.observer.last_tip(destination);
             if tip.is_none_or(|tip| applied(&tip, id.lane.source) <= id.sequence.0) {
-                self.number_applied(id).await;
+                before(until, self.number_applied(id)).await;
             }
             // Boxed, so that a waiting client does not hold the memory of a lookup.
             let lookup = async { Box::pin(look()).await };
-            match self.budgets.queue(queue(id.lane), lookup).await {
-                Err(Error::NotApplied(_) | Error::Unanswered(Unanswered::Unavailable(_))) => {}
+            match self.budgets.queue(queue(id.lane), queue_until, lookup).await {
+                Err(Error::NotApplied(_) | Error::Unanswered(Unanswered::Unavailable(_)))
+                    if until.is_none_or(|until| Instant::now() < until) => {}
                 answer => return answer,
             }
             sleep(POLL).await;

@@ -7,12 +7,12 @@ use serde::Deserialize;
 use tidewater_books::{AccountId, Receipt, Transaction};
 use tidewater_client::TransactionId;
 use tidewater_proof::{Decode, Digest, LedgerId};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
     Gateway, Shared,
-    budgets::{BYTES_A_PLACE, Budget},
+    budgets::{BYTES_A_PLACE, Budget, LONGEST_QUEUEING},
     input::{Body, Path, unhex},
     messages::POLL,
     problem::{Answer, Kind, Problem},
@@ -67,12 +67,18 @@ impl Gateway {
             Kind::Unavailable
                 .because(format!("cannot tell whether transaction {id} is final: {advice}"))
         };
+        let until = Instant::now() + LONGEST_QUEUEING;
         timeout(PATIENCE, self.counter.hand_in(client, transaction)).await.map_err(undecided)??;
         loop {
             let lookup = async { Box::pin(client.transaction_by_id(id)).await };
-            match self.budgets.queue(Budget::Confirmations(ledger), lookup).await {
+            match self.budgets.queue(Budget::Confirmations(ledger), Some(until), lookup).await {
                 Ok(receipt) => return shown(&receipt),
-                Err(_) => sleep(POLL).await,
+                Err(_) if Instant::now() < until => sleep(POLL).await,
+                Err(_) => {
+                    let why =
+                        format!("transaction {id} is final, but its receipt is late: ask again");
+                    return Err(Kind::Unavailable.because(why));
+                }
             }
         }
     }
