@@ -10,7 +10,7 @@ place that turns replies into an answer found more. The rules are now in one fil
 | Python paid twice | a retry took any nonce that had been called invalid | the new test's steps, with the old client and binary, took 14 for a fee of 7 |
 | A settled payment was "certified", and a final transaction had a status that waits | silence was reported as the last stage that could be shown | `a_settled_payment_is_unknown…` got `certified`, and `a_final_transaction_is_never_told_as_waiting…` got 200 |
 | A balance from before a payment | a liar and a stale replica are f + 1 | `a_liar_and_a_stale_replica_cannot_show_the_balance…` failed |
-| A new account's transaction was "invalid" | the same two; answers.md called it a known weakness | read in the code |
+| A new account's transaction was "invalid" | the same two; answers.md called it a known weakness | `a_liar_and_a_stale_replica_cannot_call_a_new_accounts…` fails if its replicas refuse as they did then |
 | A message that was never sent was "final" while its source was down; a refunded one went back to "refused"; a lane's list ended early | the same as the fourth | read in the code |
 
 ## An id that names its ledger

@@ -62,7 +62,10 @@ impl Notice {
     }
 }
 
-async fn read_account(mut stub: Stub, id: AccountId) -> Result<(Height, Option<Account>), Miss> {
+pub async fn read_account(
+    mut stub: Stub,
+    id: AccountId,
+) -> Result<(Height, Option<Account>), Miss> {
     let reply = stub.account(pb::AccountRequest { account: id.0 }).await?.into_inner();
     let key = VerifyingKey::from_bytes(reply.key).ok();
     let found = Account { key, balances: reply.balances, next_nonce: reply.next_nonce };

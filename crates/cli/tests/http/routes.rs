@@ -53,6 +53,8 @@ fn every_outcome_can_be_checked_without_trusting_the_gateway() {
     gateway.post("/v1/transactions", &rival).refused(409, "nonce-used");
     let theft = notice(&network, 3, 0, "hello", &key);
     gateway.post("/v1/transactions", &theft).refused(422, "turned-away");
+    let nobody = notice(&network, 9999, 0, "hello", &key);
+    gateway.post("/v1/transactions", &nobody).refused(422, "turned-away");
 
     let receipt = gateway.get("/v1/messages/0/1/0/receipt?wait_ms=30000").ok();
     decode::<Receipt>(&receipt["receipt"]).verify(network.genesis()).unwrap();

@@ -15,7 +15,7 @@ use futures::{
     stream::{self, FuturesUnordered},
 };
 use parking_lot::Mutex;
-use tidewater_books::Receipt;
+use tidewater_books::{Receipt, Transaction};
 use tidewater_proof::{Digest, MessageId};
 use tidewater_wire::{
     Resumed, SendQueue,
@@ -34,7 +34,9 @@ use super::{
     receipts::Receipts,
     settle::Settle,
 };
-use crate::{FinalBlock, blocks::blocks, quorums::UsedNonce, replicas::Replicas};
+use crate::{
+    FinalBlock, blocks::blocks, quorums::UsedNonce, reads::read_account, replicas::Replicas,
+};
 
 const TICK: Duration = Duration::from_millis(25);
 /// Sending waits this long at most for the first block, so that no outcome passes unseen.
@@ -57,6 +59,8 @@ enum News {
     Block(FinalBlock),
     Declines(usize, Vec<pb::Decline>),
     NonceFound(Digest, Box<Result<Receipt, Option<UsedNonce>>>),
+    /// Whether the transaction's account is surely missing.
+    AccountFound(Digest, bool),
     MessagesFound(MessageId, Vec<Finding>),
 }
 
@@ -213,9 +217,16 @@ impl Driver {
     async fn report(&mut self, news: News) {
         let permit = self.events.clone().reserve_owned().await;
         let mut settle = Settle::new(&mut self.dispatch, &self.replicas, Instant::now());
+        let mut doubtful = Vec::new();
         match news {
             News::Block(block) => settle.block(block),
-            News::Declines(replica, declines) => settle.declines(replica, declines),
+            News::Declines(replica, declines) => doubtful = settle.declines(replica, declines),
+            News::AccountFound(id, is_missing) => {
+                self.sought.remove(&Sought::Transaction(id));
+                if is_missing {
+                    settle.account_missing(id);
+                }
+            }
             News::NonceFound(id, found) => {
                 self.sought.remove(&Sought::Transaction(id));
                 settle.nonce_found(id, *found);
@@ -232,5 +243,16 @@ impl Driver {
         if let (Ok(permit), false) = (permit, told.events.is_empty()) {
             permit.send(told);
         }
+        drop(receipts);
+        doubtful.into_iter().for_each(|transaction| self.seek_account(transaction));
+    }
+
+    fn seek_account(&mut self, transaction: Transaction) {
+        let (replicas, id) = (self.replicas.clone(), transaction.id());
+        self.seek(Sought::Transaction(id), async move {
+            let found = replicas.agree(|stub| read_account(stub, transaction.account())).await;
+            let key = found.map(|account| account.and_then(|it| it.key));
+            News::AccountFound(id, key.is_ok_and(|key| key.as_ref() != Some(transaction.key())))
+        });
     }
 }

@@ -3,7 +3,7 @@
 
 use std::time::{Duration, Instant};
 
-use tidewater_books::{Applied, Entry, Receipt, Verdict};
+use tidewater_books::{Applied, Entry, Receipt, Transaction, Verdict};
 use tidewater_proof::{Digest, Header, Lane};
 use tidewater_wire::pb::{self, Declined};
 
@@ -56,11 +56,16 @@ impl<'a> Settle<'a> {
         self.notes.push(Note::EndOfBlock(header.clone().into()));
     }
 
-    pub fn declines(&mut self, replica: usize, declines: Vec<pb::Decline>) {
+    /// Returns the transactions whose account should be looked up. A liar and a stale replica may
+    /// both miss a new account, so until then "unknown account" counts only as "try later".
+    pub fn declines(&mut self, replica: usize, declines: Vec<pb::Decline>) -> Vec<Transaction> {
+        let mut doubtful = Vec::new();
         for decline in declines {
             let Ok(id) = decline.id[..].try_into().map(Digest) else { continue };
             let (reason, retry_after) =
                 (decline.reason(), Duration::from_millis(decline.retry_after_ms));
+            let is_unknown = reason == Declined::UnknownAccount;
+            let reason = if is_unknown { Declined::TryLater } else { reason };
             let refusal = Decline { replica, reason, retry_after };
             let was_deferred = self.dispatch.deferred(&id).is_some();
             if let Some(pending) = self.dispatch.on_decline(&id, refusal, self.now) {
@@ -69,7 +74,20 @@ impl<'a> Settle<'a> {
                 let event =
                     |tag| Event::Deferred { tag, detail: decline.detail.clone(), retry_after };
                 self.events.extend(pending.tags().map(event));
+            } else if is_unknown
+                && let Some(pending) = self.dispatch.get(&id)
+                && pending.declined(reason) >= self.replicas.witnesses()
+            {
+                doubtful.extend(pending.transaction().cloned());
             }
+        }
+        doubtful
+    }
+
+    /// Learns that as of a quorum's newest block, the key of transaction `id` has no such account.
+    pub fn account_missing(&mut self, id: Digest) {
+        if let Some(pending) = self.dispatch.remove(&id) {
+            self.turn_away(pending, Declined::Invalid, "there is no such account with this key");
         }
     }
 

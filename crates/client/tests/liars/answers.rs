@@ -1,13 +1,17 @@
 //! A receipt is about the sender's own bytes, and "no" is never the word of too few replicas.
 
-use tidewater_books::{AccountId, Item};
+use tidewater_books::{AccountId, Action, Item, Transaction, Verdict};
 use tidewater_client::{
     Client, Error, Event, MessageStatus, Session, SessionOptions, TransactionId,
 };
 use tidewater_proof::{LedgerId, MessageId, Sequence};
 use tidewater_wire::{Dialer, Unanswered};
 
-use crate::{replica::Conduct, whatever_one_replica_does, world::World};
+use crate::{
+    replica::Conduct,
+    whatever_one_replica_does,
+    world::{ACCOUNTS, World, owner},
+};
 
 fn client(world: &World) -> Client {
     Client::new(&world.network, &Dialer::anonymous())
@@ -100,4 +104,17 @@ async fn a_liar_and_a_stale_replica_cannot_show_the_balance_from_before_a_paymen
     let truth = world.chains[0].books.lock().account(AccountId(0)).unwrap();
     let told = client(&world).account(LedgerId(0), AccountId(0)).await.unwrap();
     assert_eq!(told.balances, truth.balances);
+}
+
+#[tokio::test]
+async fn a_liar_and_a_stale_replica_cannot_call_a_new_accounts_transaction_invalid() {
+    let world = World::start(Conduct::Stale);
+    let open = |account| {
+        let (action, account) = (Action::Open { key: owner().verifying_key() }, AccountId(account));
+        Transaction::sign(world.network.id(), LedgerId(0), account, 0, action, &owner()).unwrap()
+    };
+    world.chains[0].finalize(vec![Item::Transaction(open(0))]);
+    // The first number after the funded accounts is the example contract's.
+    let accepted = client(&world).send(open(ACCOUNTS + 1)).await.unwrap();
+    assert_eq!(accepted.verdict, Verdict::Opened(AccountId(ACCOUNTS + 2)));
 }

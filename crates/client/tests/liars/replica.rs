@@ -7,7 +7,7 @@ use futures::{
     FutureExt, StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use tidewater_books::{AccountId, Entry, Item, Receipt, Transaction, TurnedAway, Verdict};
+use tidewater_books::{Account, AccountId, Entry, Item, Receipt, Transaction, TurnedAway, Verdict};
 use tidewater_proof::{
     Decode, Digest, Encode, Excerpt, Finality, Height, InclusionProver, LedgerId, Sequence, testing,
 };
@@ -90,6 +90,7 @@ impl Replica {
         match books.admits(&transaction) {
             Ok(()) if self.1 != Conduct::Forger => Ok(Item::Transaction(transaction)),
             Err(TurnedAway::NonceUsed { .. }) => Err(Declined::NonceUsed),
+            Err(TurnedAway::UnknownAccount { .. }) => Err(Declined::UnknownAccount),
             _ => Err(Declined::Invalid),
         }
     }
@@ -105,7 +106,9 @@ impl Replica {
                 }
             }
         }
-        self.0.finalize(items);
+        if self.1 != Conduct::Stale {
+            self.0.finalize(items);
+        }
         pb::Declines { declines }
     }
 
@@ -232,10 +235,13 @@ serving! {{
 
     async fn account(&self, request: Request<pb::AccountRequest>) -> Reply<pb::AccountReply> {
         let found = self.0.books.lock().account(AccountId(request.get_ref().account));
-        let mut balances = found.expect("an account").balances;
-        balances[0] += u64::from(self.1 == Conduct::Forger);
         let Height(height) = self.0.tip().header.height;
-        self.reply(pb::AccountReply { height, exists: true, balances, ..Default::default() }).await
+        let Some(Account { mut balances, key, .. }) = found else {
+            return self.reply(pb::AccountReply { height, ..Default::default() }).await;
+        };
+        balances[0] += u64::from(self.1 == Conduct::Forger);
+        let key = key.expect("no contract").to_bytes();
+        self.reply(pb::AccountReply { height, exists: true, balances, key, ..Default::default() }).await
     }
 }
     balances(pb::BalancesRequest) -> pb::BalancesReply;

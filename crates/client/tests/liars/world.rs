@@ -24,7 +24,7 @@ pub struct World {
     _servers: JoinSet<()>,
 }
 
-fn owner() -> SigningKey {
+pub fn owner() -> SigningKey {
     SigningKey::from_seed([7; 32])
 }
 
@@ -76,7 +76,7 @@ impl World {
                         _ => chain.clone(),
                     },
                     match (index, conduct) {
-                        (0, _) | (_, Conduct::Pruned) => conduct,
+                        (0, _) | (1, Conduct::Stale) | (_, Conduct::Pruned) => conduct,
                         (2.., Conduct::Stale) => Conduct::Slow,
                         (_, Conduct::Early) => Conduct::Late,
                         _ => Conduct::Honest,

@@ -56,6 +56,9 @@ fn explain(id: Digest, declined: Declined) -> pb::Decline {
         Declined::TurnedAway(why @ TurnedAway::NonceUsed { .. }) => {
             decline(id, pb::Declined::NonceUsed, why)
         }
+        Declined::TurnedAway(why @ TurnedAway::UnknownAccount { .. }) => {
+            decline(id, pb::Declined::UnknownAccount, why)
+        }
         Declined::TurnedAway(TurnedAway::OverLimit(over)) => pb::Decline {
             retry_after_ms: over.retry_after_ms,
             ..decline(id, pb::Declined::TryLater, over)
