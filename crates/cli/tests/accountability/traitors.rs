@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidewater_client::stand_ins;
 use tidewater_lab::attack::forgery;
 use tidewater_proof::*;
-use tidewater_wire::{Destination, Dialer, Network, Relayed, Source, keyfile};
+use tidewater_wire::{Destination, Network, Relayed, Source, keyfile};
 use tokio::runtime::Runtime;
 
 use crate::rig::{Desk, eventually};
@@ -25,7 +25,7 @@ impl Traitors {
         let keys = Self::keys(desk);
         let runtime = Runtime::new().unwrap();
         let (sources, destinations) =
-            runtime.block_on(async { stand_ins(&network, &Dialer::anonymous(), 0) });
+            runtime.block_on(async { stand_ins(&network, desk.site().dialer(), 0) });
         Self { network, keys, sources, destinations, runtime }
     }
 
