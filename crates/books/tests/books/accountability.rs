@@ -260,3 +260,18 @@ fn source_and_destination_give_the_one_link_that_seated_each_committee_that_they
     }
     assert_eq!(net.of(A).trust().addresses(), &testing::addresses(&committee(5..9)));
 }
+
+#[test]
+fn a_second_proof_of_the_same_offence_changes_nothing_on_its_source_or_elsewhere() {
+    let mut net = Network::new();
+    net.send(A, [transfer(B, BOB, 1)]);
+    let truth = net.certificate(A);
+    let [first, second] = [1, 2].map(|time_ms| {
+        let lie = Checkpoint { time_ms, ..truth.checkpoint.clone() };
+        accuse(truth.clone(), testing::certify(&lie, &committee(0..4)))
+    });
+    for ledger in [A, B] {
+        net.execute(ledger, first.clone());
+        assert_eq!(net.wants(ledger, &second), Ok(false));
+    }
+}

@@ -109,3 +109,17 @@ fn the_source_keeps_no_batch_certificate_of_its_handover() {
         [Err(Refusal::NotAHandover), Ok(true)]
     );
 }
+
+#[test]
+fn a_source_keeps_only_a_valid_finality_proof_of_a_handover_or_recovery_that_it_made() {
+    let mut net = Network::new();
+    let certified = rotate(&mut net, &committee(1..5));
+    let header = net.of(A).header().clone();
+    let offer = |net: &Network, finality| net.wants(A, &Submission::Finality(finality));
+    assert!(offer(&net, testing::finalize_by(&header, 0..2)).is_err());
+    let at = |height| finalize(&Header { height: Height(height), time_ms: 0, ..header.clone() });
+    assert_eq!(offer(&net, at(header.height.0)), Err(Refusal::NotAHandover));
+    assert!(matches!(offer(&net, at(header.height.0 + 1)), Err(Refusal::EpochAhead { .. })));
+    net.execute(A, certified.clone());
+    assert_eq!(net.wants(A, &certified), Ok(false));
+}

@@ -237,3 +237,52 @@ proptest! {
         prop_assert!(diverge && conviction.freezes());
     }
 }
+
+/// An accuser chooses the clash, so each must fail on true checkpoints, even where nothing has changed.
+#[test]
+fn no_clash_that_an_accuser_can_name_holds_between_true_certificates() {
+    let mut source = source(&NET, 3);
+    let certificates = [0, 0, 2].map(|count| {
+        send(&mut source, count);
+        let checkpoint = source.cut().checkpoint();
+        source.certify(&checkpoint)
+    });
+    let whole =
+        Prefix { root: source.tree(TO).head_at(3).unwrap().root, proof: Default::default() };
+    let clashes = [
+        Clash::SameHeight,
+        Clash::PastHandover,
+        Clash::TimeFell,
+        Clash::EpochsDisagree,
+        Clash::AppliedFell { source: TO },
+        Clash::LaneShrank { destination: TO },
+        Clash::LanesDiverge { destination: TO, size: 3, first: whole.clone(), second: whole },
+    ];
+    for (a, b) in certificates.iter().flat_map(|a| certificates.iter().map(move |b| (a, b))) {
+        for clash in clashes.clone() {
+            let (first, second) = (a.clone().into(), b.clone().into());
+            let committee = Some(NET.genesis.committee.clone());
+            let accusation = Evidence { first, second, clash, committee };
+            assert_eq!(accusation.verify(&NET.genesis), Err(Refusal::NoClash));
+        }
+    }
+}
+
+#[test]
+fn an_offence_is_told_apart_by_its_source_and_committee_and_not_by_its_height() {
+    let conviction = |ledger, height, epoch, seat| {
+        let (mut one, sitting) = (NET.source(LedgerId(ledger)).cut().checkpoint(), committee(0..4));
+        (one.height, one.epoch, one.committee) = (Height(height), Epoch(epoch), sitting.digest());
+        let [a, b] = [changed(&one, |it| it.time_ms += 1), one].map(|it| vote(&it, &sitting, seat));
+        Evidence::find(&NET.genesis, a, b, Some(&sitting), &[]).unwrap().1
+    };
+    let first = conviction(1, 5, 0, 0);
+    assert_eq!((first.source(), first.height()), (LedgerId(1), Height(5)));
+    let news = [(1, 6, 0, 0), (1, 5, 0, 1), (1, 5, 1, 0), (0, 5, 0, 0)].map(|(a, b, c, d)| {
+        conviction(a, b, c, d)
+            .findings()
+            .filter(|it| first.findings().all(|old| old != *it))
+            .count()
+    });
+    assert_eq!(news, [0, 1, 2, 2]);
+}
