@@ -183,7 +183,7 @@ impl Books {
     pub fn admits(&self, transaction: &Transaction) -> Result<(), TurnedAway> {
         execution::admit(&self.charter, &self.accounts, transaction)?;
         execution::check_backlogs(&self.limits, transaction)?;
-        Ok(self.rate_limiter.check(transaction)?)
+        Ok(self.rate_limiter.check_in_block_time(transaction)?)
     }
 
     /// The budgets under which this ledger sends, as the last block left them.

@@ -59,7 +59,7 @@ pub(crate) fn execute(
     let Books { charter, accounts, contracts, trust, limits, frontiers, .. } = books;
     let Books { rate_limiter, quotas, .. } = books;
     let elapsed_ms = RateLimiter::block_duration_ms(books.header.time_ms, time_ms);
-    rate_limiter.advance(elapsed_ms);
+    rate_limiter.begin_block(books.header.time_ms, time_ms);
     for source in charter.genesis.ledger_ids() {
         let reverse = rate_limiter.budgets.budget(source);
         limits.inbound_mut(source).meter.refill(elapsed_ms, Cost::default(), reverse);

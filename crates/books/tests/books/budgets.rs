@@ -236,3 +236,15 @@ fn a_bank_whose_governors_allow_it_opens_a_million_customers() {
     assert_eq!(books.state_bytes(ALICE), 512_000_000);
     assert!(books.account(AccountId(333_334 + 1_000_000)).is_some());
 }
+
+#[test]
+fn a_leader_that_dates_its_blocks_ahead_gains_its_users_no_budget() {
+    let mut net = Network::with(|charter| charter.limits.budget.fuel_per_s = 50_000_000);
+    let calls = Action::Send(vec![call(B, NETTING, MAX_FUEL, ""); 4]);
+    // For 60 s, one block in four has a later time than its parent.
+    for block in 0..4000 {
+        net.time_ms += if block % 4 == 0 { 60 } else { 0 };
+        net.execute(A, next(&net, ALICE, calls.clone()));
+    }
+    assert!((3000..3100).contains(&net.sent(A, B)), "{} million fuel", net.sent(A, B));
+}

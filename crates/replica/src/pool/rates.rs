@@ -50,7 +50,7 @@ impl Rates {
             counted.unwrap_or_else(|| (self.executed.clone(), self.executed_ms, 0));
         limiter.copy_settings(&self.executed);
         for block in &pending[first..] {
-            limiter.advance(RateLimiter::block_duration_ms(parent_ms, block.time_ms));
+            limiter.begin_block(parent_ms, block.time_ms);
             parent_ms = parent_ms.max(block.time_ms);
             for item in &block.items {
                 if let Item::Transaction(transaction) = item {
@@ -59,7 +59,7 @@ impl Rates {
             }
         }
         self.ahead = pending.last().map(|newest| (newest.clone(), limiter.clone()));
-        limiter.advance(RateLimiter::block_duration_ms(parent_ms, time_ms));
+        limiter.begin_block(parent_ms, time_ms);
         limiter
     }
 }
