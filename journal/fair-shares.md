@@ -1,5 +1,7 @@
 # Rates and quotas for users
 
+These limits have since been replaced by [one cost and one budget](budgets.md).
+
 **Problem.** One transaction could hold a lane for minutes, 80 KB of calls wrote 2 GB of replies, and one account took
 every contract slot in two seconds. The limits must stop 50 funded accounts without touching honest load, in which the
 busiest account alone sends about 150 KB a second, a bulk file is 1 MB, and one lane may carry 300,000 messages a second.

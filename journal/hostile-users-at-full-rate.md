@@ -1,5 +1,7 @@
 # Hostile users at their full rate, and what the review had left
 
+These limits have since been replaced by [one cost and one budget](budgets.md).
+
 Every figure here is from one run on a machine that others were using, with a load average of 40 to 230. Counts and processor
 times can be trusted. Latencies are upper bounds.
 
