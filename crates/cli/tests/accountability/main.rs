@@ -9,6 +9,7 @@ mod governors;
 mod keyholders;
 mod private_handover;
 mod puppets;
+mod quorum;
 mod recovery;
 #[path = "../rig/mod.rs"]
 mod rig;

@@ -14,7 +14,7 @@ use crate::{THREE_LEDGERS, await_offence, each, pay, vote_key};
 const FROZEN: [&str; 2] = ["/lanes/0/frozen", "/lanes/1/frozen"];
 const FAR: Height = Height(1 << 40);
 
-fn sign(desk: &Desk, what: &str, ledger: u16, governor: u16) -> bool {
+pub fn sign(desk: &Desk, what: &str, ledger: u16, governor: u16) -> bool {
     let key = format!(".tidewater/faucet/governor-{ledger}-{governor}.key");
     desk.run(&format!("recovery {what} plan.toml --key {key} {PATIENTLY}"))["in_effect"] == true
 }

@@ -69,7 +69,12 @@ impl Traitors {
 
     /// The checkpoint and the message of that delivery, for others to sign.
     pub fn continuation(&self, truth: &Checkpoint) -> (Checkpoint, Excerpt) {
-        self.runtime.block_on(forgery::continuation(&*self.sources[0], truth, LedgerId(1))).unwrap()
+        self.continuation_to(LedgerId(1), truth)
+    }
+
+    /// The same, for any ledger.
+    pub fn continuation_to(&self, ledger: LedgerId, truth: &Checkpoint) -> (Checkpoint, Excerpt) {
+        self.runtime.block_on(forgery::continuation(&*self.sources[0], truth, ledger)).unwrap()
     }
 
     /// The last message to ledger 1 under `truth`.
@@ -111,7 +116,8 @@ impl Traitors {
         Submission::Handover(Handover::certified(self.certify(&last), next))
     }
 
-    fn delivery(&self, checkpoint: &Checkpoint, excerpt: Excerpt) -> Submission {
+    /// The delivery of `excerpt`, under their own certificate.
+    pub fn delivery(&self, checkpoint: &Checkpoint, excerpt: Excerpt) -> Submission {
         Submission::Delivery(Delivery { certificate: self.certify(checkpoint), excerpt })
     }
 
