@@ -135,7 +135,8 @@ impl Verdict {
 pub struct Applied {
     /// The ledger that sent them.
     pub source: LedgerId,
-    /// Their numbers.
+    /// Their numbers. A delivery's last entry ends at the new cursor, and so is empty if its last
+    /// message had been applied before an adoption.
     pub sequences: Range<Sequence>,
     /// The height of the checkpoint that they came under.
     pub certified: Height,

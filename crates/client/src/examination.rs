@@ -150,24 +150,35 @@ impl Client {
         if last == tip.height { Ok(examinations) } else { Err(Unanswered::Pruned.into()) }
     }
 
-    /// The pages that resume the examined lane, given its head `sent` in the recovery's header: at
-    /// the first forgery that the destination still holds, or where that head ends.
+    /// The pages that resume the examined lane, given its head `sent` in the recovery's header: where
+    /// the two trees part, as far back as both ledgers still hold them, or where that head ends.
     pub async fn resumption(
         &self,
         examination: &Examination,
         sent: TreeHead,
     ) -> Result<Vec<Resumption>, Error> {
-        let Examination { lane, applied, differences, suffix, .. } = examination;
+        let Examination { lane, applied, suffix, .. } = examination;
         let unknown = (Sequence(*applied), MemoryTree::new());
         let (held_from, tree) =
             suffix.as_ref().filter(|(_, tree)| tree.size() == *applied).unwrap_or(&unknown);
-        let forged = differences.range(held_from..).next().map(|(first, _)| first.0);
-        let first = Sequence(forged.unwrap_or(*applied).min(sent.size));
+        let source = StandIn::new(self.ledger(lane.source)?.clone());
+        let read = |it: Sequence| source.read(lane.destination, it..it.next(), sent, 0);
+
+        // A binary search over the trees. A list of forgeries would miss one that was passed over,
+        // which has no effect and still takes a true message's number.
+        let (mut shared, mut first) = (*held_from, Sequence(sent.size.min(*applied)));
+        while shared < first {
+            let probe = Sequence(shared.0.midpoint(first.0));
+            let have_parted = match read(probe).await {
+                Err(Unanswered::Pruned) => false,
+                excerpt => head_after(&excerpt?) != tree.head_at(probe.next().0),
+            };
+            if have_parted { first = probe } else { shared = probe.next() }
+        }
         let prefix = if first.0 == sent.size {
             Some((sent, ConsistencyProof::default()))
         } else {
-            let source = StandIn::new(self.ledger(lane.source)?.clone());
-            source.read(lane.destination, first..first.next(), sent, 0).await?.prefix(&sent)
+            read(first).await?.prefix(&sent)
         };
         let resumption =
             prefix.map(|(from, proof)| Resumption::at(from, proof, first.max(*held_from)));
@@ -186,6 +197,13 @@ impl Client {
         }
         Ok(Height(held))
     }
+}
+
+/// The head of the lane up to the end of `excerpt`.
+fn head_after(Excerpt { run, proof }: &Excerpt) -> Option<TreeHead> {
+    let mut frontier = proof.frontier(run.first().0)?;
+    run.leaf_hashes().for_each(|leaf| frontier.append(leaf));
+    Some(frontier.head())
 }
 
 impl Ends {

@@ -73,7 +73,8 @@ impl Execution<'_> {
             let fuel = self.burned.of(lane.source) - burned_before;
             self.limits.inbound_mut(lane.source).meter.record(Cost { bytes: cost_bytes, fuel });
             let acknowledged = self.trust.advance(applied.sequences.end, &proven, &certified);
-            self.record(applied);
+            // Even if it is empty, it shows to where the cursor moved, and under which head.
+            self.effects.entries.push(Entry::Applied(applied));
             self.effects.entries.extend(acknowledged);
         }
     }
@@ -84,12 +85,9 @@ impl Execution<'_> {
         let next = applied.sequences.end.next();
         let (refusals, replies, burned) = Default::default();
         let rest = Applied { sequences: next..next, refusals, replies, burned, ..*applied };
-        self.record(std::mem::replace(applied, rest));
-    }
-
-    fn record(&mut self, applied: Applied) {
-        if !applied.sequences.is_empty() {
-            self.effects.entries.push(Entry::Applied(applied));
+        let before = std::mem::replace(applied, rest);
+        if !before.sequences.is_empty() {
+            self.effects.entries.push(Entry::Applied(before));
         }
     }
 

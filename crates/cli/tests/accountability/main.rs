@@ -11,6 +11,7 @@ mod private_handover;
 mod puppets;
 mod quorum;
 mod recovery;
+mod repeated_forgery;
 #[path = "../rig/mod.rs"]
 mod rig;
 mod rotation;
