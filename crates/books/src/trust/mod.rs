@@ -286,11 +286,13 @@ impl Trust {
         let froze = self.client(source).is_ok_and(|client| client.freeze(&conviction));
         let disgraced = source == self.charter.ledger && self.tenure.disgrace(&conviction);
         // A dispute may have frozen the lane first. Governors still need the names that follow.
-        let convicts_ours = conviction.offence() == Offence::GuiltyCommittee
-            && conviction.committee() == self.committee().digest()
-            && self.light_client(source).map_or(self.era(), LightClient::era) == conviction.era()
+        // That is one piece for each committee that this ledger has followed, and so keeps already.
+        let convicts = conviction.offence() == Offence::GuiltyCommittee
             && !self.evidence_log.has_offence(&conviction);
-        let is_essential = froze || disgraced || convicts_ours;
+        let convicts_ours = convicts
+            && conviction.committee() == self.committee().digest()
+            && self.light_client(source).map_or(self.era(), LightClient::era) == conviction.era();
+        let is_essential = froze || disgraced || convicts;
         let filed = self.evidence_log.record(evidence, &conviction, is_essential);
         // What another ledger can cause by itself must not make this one keep more.
         self.extends_retention |= disgraced || convicts_ours;

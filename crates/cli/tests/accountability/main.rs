@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod displaced;
+mod escapes;
 mod far_handover;
 mod forked_ledger;
 mod framing;

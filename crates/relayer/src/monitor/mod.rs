@@ -2,7 +2,7 @@
 //! the headers that it finalized (protocol.md, sections 8 and 9).
 //!
 //! A certificate that the source's stream does not confirm becomes a suspect. The monitor then looks
-//! for a true certificate that conflicts with it, which names the guilty. Failing that it makes a
+//! for a certificate that conflicts with it, which names the guilty. Failing that it makes a
 //! dispute from a finality proof, and goes on looking. True certificates cost no cryptography.
 //!
 //! Nothing here needs to survive a restart, and every collection is bounded. That is safe because
@@ -76,6 +76,8 @@ struct Queue {
 pub struct Monitor {
     genesis: Arc<Genesis>,
     roster: Roster,
+    /// The newest era that the source's governors are known to have ordered.
+    era: Era,
     /// The certificate of each true handover in the roster, or else its finality proof.
     endings: Vec<Attestation>,
     record: Record,
@@ -101,6 +103,7 @@ impl Monitor {
         Self {
             roster: Roster::new(genesis.clone(), source),
             genesis,
+            era: Era(0),
             endings: Vec::new(),
             record: Record::default(),
             newest: None,
@@ -121,7 +124,14 @@ impl Monitor {
             // A true handover may refute a certificate for a height that the source has pruned.
             self.cleared.clear();
         }
+        self.on_recovery(roster.era());
         (self.roster, self.endings) = (roster, endings);
+    }
+
+    /// The caller has verified the recovery that began `era`. A roster can take long to show that,
+    /// since a guilty quorum chooses how many handovers come first.
+    pub fn on_recovery(&mut self, era: Era) {
+        self.era = self.era.max(era);
     }
 
     /// The source finalized a checkpoint.
@@ -142,7 +152,7 @@ impl Monitor {
     /// Says whether the header's era is known.
     pub fn on_newest(&mut self, finality: &Final) -> bool {
         // Replicas alone can name any era, and the monitor would then ignore the true one.
-        if finality.header().era > self.roster.era() {
+        if finality.header().era > self.era {
             return false;
         }
         if let Some(known) = self.newest.replace(finality.clone()) {
@@ -189,10 +199,28 @@ impl Monitor {
         };
         (checkpoint.network, checkpoint.source) == (self.genesis.network, self.roster.source())
             && checkpoint.check_lane_count(self.genesis.ledgers.len()).is_ok()
-            && self.record.confirms(checkpoint) != Some(true)
+            && (self.record.confirms(checkpoint) != Some(true) || self.could_name(checkpoint))
             && !self.cleared.contains(&digest)
             && !self.queues.get(&destination).is_some_and(is_handled)
             && self.ending(checkpoint).is_none_or(|it| it.checkpoint() != *checkpoint)
+    }
+
+    /// The committee that `checkpoint` names, if it is in dispute and nobody has been named yet.
+    pub fn disputed_committee(&self, checkpoint: &Checkpoint) -> Option<&Committee> {
+        self.suspects_like(checkpoint).find(|it| it.is_disputed).map(|it| &it.committee)
+    }
+
+    /// Whether a certificate of this true checkpoint is still missing, and might settle a dispute.
+    fn could_name(&self, checkpoint: &Checkpoint) -> bool {
+        !self.record.has_certificate(checkpoint.height)
+            && self.disputed_committee(checkpoint).is_some()
+    }
+
+    /// The suspects, in all queues, that the committee of `checkpoint` signed in its era and epoch.
+    fn suspects_like(&self, checkpoint: &Checkpoint) -> impl Iterator<Item = &Suspect> {
+        let (wanted, queues) = (term(checkpoint), self.queues.values());
+        let suspects = queues.flat_map(|queue| queue.suspects.values());
+        suspects.filter(move |it| term(it.certified.checkpoint()) == wanted)
     }
 
     /// `destination` relies on a certificate of `committee`, which it says that it has followed.
@@ -246,7 +274,7 @@ impl Monitor {
         }
         let truth = streamed.or(inputs.finality.clone());
         if let Some(truth) = truth.filter(|truth| truth.header().checkpoint() == *claimed) {
-            if truth.header().era <= self.roster.era() {
+            if truth.header().era <= self.era {
                 self.record.keep(&truth);
             }
             self.record.attach(suspect.certified);
@@ -338,7 +366,10 @@ impl Monitor {
         inputs: &EvidenceInputs,
     ) -> Option<(Evidence, Conviction)> {
         let claimed = suspect.certified.checkpoint();
-        let rivals = self.record.rivals(claimed).chain(&request.rival).map(Attestation::from);
+        // A quorum that never signs the truth may still contradict itself.
+        let others = self.suspects_like(claimed).map(|it| &it.certified);
+        let rivals = self.record.rivals(claimed).chain(&request.rival).chain(others);
+        let rivals = rivals.map(Attestation::from);
         let finals = [self.record.final_at(claimed.height), inputs.finality.as_ref()];
         let finals = finals.into_iter().flatten().chain(&self.newest).chain([&request.tip]);
         let truths =

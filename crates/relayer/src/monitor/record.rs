@@ -48,6 +48,10 @@ impl Record {
         }
     }
 
+    pub fn has_certificate(&self, height: Height) -> bool {
+        self.0.get(&height).is_some_and(|entry| entry.certified.is_some())
+    }
+
     pub fn final_at(&self, height: Height) -> Option<&Final> {
         self.0.get(&height).map(|entry| &entry.finality)
     }

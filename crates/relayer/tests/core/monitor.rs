@@ -172,6 +172,18 @@ fn a_forgery_is_disputed_by_finality_alone_and_convicted_when_a_true_certificate
 }
 
 #[test]
+fn a_true_certificate_that_only_another_destination_holds_names_the_guilty() {
+    let mut post = Post::new();
+    let (forged, committee) = (post.forge(2, 0), post.source.committee().clone());
+    let truth = post.finalize(1).checkpoint();
+    assert!(!post.monitor.wants(Some(LedgerId(2)), &truth));
+    post.rely(TO, &forged, &committee);
+    assert!(post.guilty().is_empty());
+    post.rely(LedgerId(2), &post.source.certify(&truth), &committee);
+    assert_eq!(post.guilty(), [2, 3, 4]);
+}
+
+#[test]
 fn a_forgery_far_in_the_future_is_convicted_by_the_next_true_certificate() {
     let mut post = Post::new();
     post.certify(3);
@@ -223,8 +235,10 @@ fn certificates_from_the_far_future_do_not_crowd_out_one_that_was_accepted() {
     let mut post = Post::new();
     post.certify(3);
     let forged = post.forge(1000, 1 << 60);
-    for time_ms in (0..40).map(|decoy| u64::MAX - decoy) {
-        let decoy = Checkpoint { time_ms, ..forged.checkpoint.clone() };
+    // The decoys do not contradict each other, which would convict their signers.
+    for number in 0..40 {
+        let (height, time_ms) = (Height(u64::MAX - number), u64::MAX - number);
+        let decoy = Checkpoint { height, time_ms, ..forged.checkpoint.clone() };
         post.show(certify_by(&decoy, post.source.committee(), 2..7));
     }
     assert!(post.evidence().is_empty());
@@ -268,11 +282,14 @@ fn a_forgery_at_height_zero_is_convicted_though_the_source_moves_during_each_req
 #[test]
 fn a_stream_of_harmless_certificates_with_early_times_does_not_starve_a_forgery() {
     let mut post = Post::new();
+    post.source.header.height = Height(1 << 20);
     post.pruned = post.certify(3).checkpoint.height;
     post.meanwhile = |post| {
         let truth = post.cut(0).checkpoint();
-        for time_ms in 0..16 {
-            let decoy = Checkpoint { height: Height(0), time_ms, ..truth.clone() };
+        // Each has a pruned height of its own, since two at one height would convict their signers.
+        let first = 16 * (truth.height.0 - post.pruned.0);
+        for height in (first..first + 16).map(Height) {
+            let decoy = Checkpoint { height, time_ms: 0, ..truth.clone() };
             post.show(certify_by(&decoy, post.source.committee(), 2..7));
         }
     };
