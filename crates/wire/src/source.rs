@@ -61,7 +61,7 @@ pub struct Handovers {
     pub awaited: Vec<AwaitedHandover>,
     /// The validators' decisions that the source has carried out, in any era, oldest first. **Not verified**.
     pub changes: Vec<CommitteeChange>,
-    /// What began the era, unless it is era 0.
+    /// What began the era, unless it is era 0. Verified, but for its proofs of possession.
     pub recoveries: Vec<RecoveryProof>,
 }
 

@@ -8,6 +8,7 @@ mod forked_ledger;
 mod framing;
 mod governors;
 mod keyholders;
+mod long_chains;
 mod private_handover;
 mod puppets;
 mod quorum;

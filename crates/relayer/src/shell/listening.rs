@@ -2,13 +2,10 @@
 
 use std::sync::Arc;
 
-use futures::future::join_all;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tidewater_committee::{Finding, Roster, follow};
-use tidewater_proof::{Epoch, LedgerId, RecoveryProof, Submission};
-use tidewater_wire::{Destination, Relayed};
+use tidewater_proof::{Epoch, LedgerId, Submission};
 use tidewater_wire::{Dialer, Inbound};
-use tokio::task::JoinSet;
 use tokio::{
     sync::{Notify, watch},
     time::{sleep, timeout},
@@ -69,8 +66,6 @@ async fn follow_handovers(
     roster: &watch::Sender<Roster>,
     mut epochs: watch::Receiver<Epoch>,
 ) {
-    // It holds the one task that tells the destinations of the newest recovery.
-    let mut announcing = JoinSet::new();
     loop {
         timeout(
             TIMERS.idle_handover_poll,
@@ -83,13 +78,6 @@ async fn follow_handovers(
         let era = known.era();
         if let Ok(newer) = context.chain.read_roster(known, &**source).await {
             if let Some(proof) = newer.recovery().filter(|_| newer.era() > era) {
-                announcing.abort_all();
-                while announcing.try_join_next().is_some() {}
-                let others = context.genesis.ledger_ids().filter(|it| *it != source.ledger());
-                let destinations = others.map(|it| context.destination(it).clone());
-                announcing.spawn(join_all(Vec::from_iter(
-                    destinations.map(|it| announce_recovery(it, proof.clone())),
-                )));
                 context.tell_courier(News::Recovery(Box::new(proof.clone()))).await;
             }
             for handover in newer.handovers().into_iter().filter(|it| !told.contains(it)) {
@@ -104,13 +92,6 @@ async fn follow_handovers(
 /// A source whose committee is not on the chain is read at the idle pace, whatever its headers show.
 fn is_behind(roster: &Roster, shown: Epoch) -> bool {
     roster.is_on_chain() && shown > roster.settled()
-}
-
-/// Tells `destination` that a source has left its era, until it knows that or has adopted the new one.
-async fn announce_recovery(destination: Arc<dyn Destination>, proof: RecoveryProof) {
-    while destination.submit(Submission::EraEnded(proof.clone())).await != Relayed::Redundant {
-        sleep(TIMERS.idle_handover_poll).await;
-    }
 }
 
 pub(super) async fn to_destination(context: Arc<Context>, destination: LedgerId) {

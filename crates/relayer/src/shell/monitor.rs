@@ -9,16 +9,17 @@ use std::{collections::BTreeMap, sync::Arc};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tidewater_proof::{
-    Certificate, Certified, Checkpoint, Committee, Evidence, Handover, Lane, LedgerId, Submission,
+    Certificate, Certified, Checkpoint, Committee, Epoch, Era, Evidence, Handover, Lane, LedgerId,
+    RecoveryProof, Submission,
 };
-use tidewater_wire::{HANDOVERS_PER_PAGE, Source, Unanswered};
+use tidewater_wire::{Destination, HANDOVERS_PER_PAGE, Relayed, Source, Unanswered};
 use tokio::{
     sync::mpsc,
     task::{JoinSet, spawn_blocking},
     time::{Instant, sleep},
 };
 
-use super::{Context, News, filing};
+use super::{Context, News, Progress, filing};
 use crate::timing::TIMERS;
 use crate::{Detection, EvidenceInputs, EvidenceRequest, Monitor};
 
@@ -26,15 +27,42 @@ pub(super) async fn run(context: Arc<Context>, source: LedgerId, news: mpsc::Rec
     let monitor = &context.progress[source.index()].monitor;
     let destinations = context.genesis.ledger_ids().filter(|it| *it != source);
     let lanes = destinations.map(|destination| poll_lane(&context, Lane { source, destination }));
-    let poll_source = async {
-        loop {
-            if let Ok(newest) = context.source(source).newest().await {
-                monitor.lock().on_newest(&newest);
-            }
-            sleep(TIMERS.source_poll).await;
-        }
-    };
+    let poll_source = poll_source(&context, source);
     tokio::join!(work(&context, source, monitor, news), join_all(lanes), poll_source);
+}
+
+/// Shows the monitor the source's newest header and newest recovery, and tells the destinations of
+/// that recovery. Neither waits for the source's handovers to be read.
+async fn poll_source(context: &Context, source: LedgerId) {
+    let Progress { monitor, roster } = &context.progress[source.index()];
+    let (mut era, mut announcing) = (Era(0), JoinSet::new());
+    loop {
+        if let Ok(newest) = context.source(source).newest().await {
+            let mut known = roster.borrow().recovery().filter(|it| it.recovery.era > era).cloned();
+            if known.is_none() && newest.header().era > era {
+                let shown = context.source(source).handovers(Epoch(u64::MAX)).await;
+                known = shown.unwrap_or_default().recoveries.pop();
+            }
+            if let Some(proof) = known.filter(|it| it.recovery.era > era) {
+                era = proof.recovery.era;
+                monitor.lock().on_recovery(era);
+                announcing.shutdown().await;
+                for ledger in context.genesis.ledger_ids().filter(|it| *it != source) {
+                    let destination = context.destination(ledger).clone();
+                    announcing.spawn(announce_recovery(destination, proof.clone()));
+                }
+            }
+            monitor.lock().on_newest(&newest);
+        }
+        sleep(TIMERS.source_poll).await;
+    }
+}
+
+/// Tells `destination` that a source has left its era, until it knows that or has adopted the new one.
+async fn announce_recovery(destination: Arc<dyn Destination>, proof: RecoveryProof) {
+    while destination.submit(Submission::EraEnded(proof.clone())).await != Relayed::Redundant {
+        sleep(TIMERS.idle_handover_poll).await;
+    }
 }
 
 async fn work(
@@ -120,7 +148,10 @@ async fn show(
     let (monitor, checkpoint) =
         (&context.progress[lane.source.index()].monitor, &certificate.checkpoint);
     monitor.lock().wants(Some(lane.destination), checkpoint).then_some(())?;
-    let known = monitor.lock().committee(checkpoint).cloned();
+    let known = {
+        let monitor = monitor.lock();
+        monitor.committee(checkpoint).or(monitor.disputed_committee(checkpoint)).cloned()
+    };
     // A true certificate costs no new keys, so true handovers to large committees delay nothing.
     if known.is_none()
         && let Ok(truth) = context.source(lane.source).final_at(checkpoint.height).await
