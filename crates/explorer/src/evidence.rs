@@ -4,7 +4,7 @@
 //! left out unless its source, or a ledger that holds it, shows a valid chain to its committee.
 
 use std::{
-    collections::{BTreeMap, btree_map::Entry},
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
     sync::Arc,
     time::Duration,
 };
@@ -20,7 +20,7 @@ use tokio::{task::spawn_blocking, time::timeout};
 
 use crate::{Charge, Observer};
 
-/// How long the pieces of one ledger may take to check. The rest wait for the next call.
+/// How long the pieces of one ledger may take to check. Of the rest, only the ids are shown.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// All the ledgers' evidence.
@@ -30,6 +30,9 @@ pub struct Record {
     pub charges: Vec<Charge>,
     /// The ledgers that did not answer, or whose evidence could not all be checked.
     pub silent: Vec<LedgerId>,
+    /// The ids of the pieces that could not be checked in time, each with a ledger that holds it.
+    /// See [`Observer::check_evidence`].
+    pub unchecked: BTreeMap<Digest, LedgerId>,
 }
 
 /// By holder, the pieces of its last answer that were found valid.
@@ -41,58 +44,88 @@ impl Observer {
         let fetch = async {
             let ledgers = self.network.genesis().ledger_ids();
             let held = join_all(ledgers.map(async |it| (it, self.charges_of(it).await))).await;
-            if held.iter().all(|(_, (charges, is_whole))| charges.is_empty() && !is_whole) {
+            if held.iter().all(|(_, held)| held.is_none()) {
                 return Err(Unanswered::Unavailable("no ledger answers".into()).into());
             }
             let (mut record, mut places) = (Record::default(), BTreeMap::new());
-            for (ledger, (charges, is_whole)) in held {
+            for (ledger, held) in held {
+                let is_whole = held.as_ref().is_some_and(|(_, unchecked)| unchecked.is_empty());
                 record.silent.extend((!is_whole).then_some(ledger));
+                let (charges, unchecked) = held.unwrap_or_default();
+                record.unchecked.extend(unchecked.into_iter().map(|id| (id, ledger)));
                 for charge in charges {
                     let place = *places.entry(charge.id).or_insert(record.charges.len());
                     record.charges.extend((place == record.charges.len()).then_some(charge));
                     record.charges[place].held_by.push(ledger);
                 }
             }
+            record.unchecked.retain(|id, _| !places.contains_key(id));
             Ok(Arc::new(record))
         };
         self.evidence.or(fetch).await
     }
 
-    /// The valid pieces that `holder` has, and whether those are all.
-    async fn charges_of(&self, holder: LedgerId) -> (Vec<Charge>, bool) {
-        let Ok(mut pieces) = self.ledgers[holder.index()].destination.evidence().await else {
-            return (Vec::new(), false);
-        };
+    /// Checks one piece that `holder` has, however long that takes: a guilty quorum chooses the length
+    /// of its chain. `None` if there is no such piece, or it is invalid.
+    pub async fn check_evidence(
+        &self,
+        holder: LedgerId,
+        id: Digest,
+    ) -> Result<Option<Charge>, Error> {
+        let pieces = self.ledgers[holder.index()].destination.evidence().await?;
+        let Some(piece) = pieces.into_iter().find(|it| it.id() == id) else { return Ok(None) };
+        let Some(chain) = self.chain_for(&piece, holder).await? else { return Ok(None) };
+        Ok(self.charge(piece, chain).await)
+    }
+
+    /// The valid pieces that `holder` has, and the ids of those that could not be checked.
+    async fn charges_of(&self, holder: LedgerId) -> Option<(Vec<Charge>, BTreeSet<Digest>)> {
+        let mut pieces = self.ledgers[holder.index()].destination.evidence().await.ok()?;
         let ids = Vec::from_iter(pieces.iter().map(Evidence::id));
         let mut known = self.verified.lock().get(&holder).cloned().unwrap_or_default();
         pieces.retain(|piece| !known.contains_key(&piece.id()));
         // A long chain must not hide the evidence against the committee that began it.
         pieces.sort_by_cached_key(|piece| piece.subject().epoch);
+        let mut unchecked = BTreeSet::from_iter(pieces.iter().map(Evidence::id));
         let check_all = async {
-            let (mut chains, mut is_whole) = (BTreeMap::new(), true);
+            let mut chains = BTreeMap::new();
             for piece in pieces {
                 let Checkpoint { source, era, epoch, committee, .. } = piece.subject();
-                let chain = match chains.entry((source, era, epoch, committee)) {
-                    _ if piece.is_fork() => Ok(Some(Chain::EMPTY)),
+                let chain = match chains.entry((piece.is_fork(), source, era, epoch, committee)) {
                     Entry::Occupied(known) => Clone::clone(known.get()),
-                    Entry::Vacant(new) => match self.chain_to(&piece, holder).await {
-                        Ok(None) => new.insert(self.chain_to(&piece, source).await).clone(),
-                        shown => new.insert(shown).clone(),
-                    },
+                    Entry::Vacant(new) => new.insert(self.chain_for(&piece, holder).await).clone(),
                 };
-                is_whole &= chain.is_ok();
-                let Ok(Some(chain)) = chain else { continue };
-                let (id, genesis) = (piece.id(), self.network.genesis().clone());
-                let charge =
-                    verify(move || Charge::new(&OfflineEvidence::new(piece, chain), &genesis));
-                known.extend(charge.await.map(|charge| (id, charge)));
+                let (id, Ok(chain)) = (piece.id(), chain) else { continue };
+                if let Some(chain) = chain {
+                    known.extend(self.charge(piece, chain).await.map(|charge| (id, charge)));
+                }
+                unchecked.remove(&id);
             }
-            is_whole
         };
-        let is_whole = timeout(CHECK_TIMEOUT, check_all).await.unwrap_or(false);
+        timeout(CHECK_TIMEOUT, check_all).await.ok();
         let charges = Vec::from_iter(ids.iter().filter_map(|id| known.remove(id)));
         self.verified.lock().insert(holder, charges.iter().map(|it| (it.id, it.clone())).collect());
-        (charges, is_whole)
+        Some((charges, unchecked))
+    }
+
+    async fn charge(&self, piece: Evidence, chain: Chain) -> Option<Charge> {
+        let genesis = self.network.genesis().clone();
+        verify(move || Charge::new(&OfflineEvidence::new(piece, chain), &genesis)).await
+    }
+
+    /// The chain that `evidence` needs, as its `holder` shows it, or else its source.
+    async fn chain_for(
+        &self,
+        evidence: &Evidence,
+        holder: LedgerId,
+    ) -> Result<Option<Chain>, Unanswered> {
+        if evidence.is_fork() {
+            return Ok(Some(Chain::EMPTY));
+        }
+        match self.chain_to(evidence, holder).await? {
+            None => self.chain_to(evidence, evidence.source()).await,
+            shown => Ok(shown),
+        }
     }
 
     /// The chain by which `ledger` came to the committee that `evidence` accuses, if it has a valid

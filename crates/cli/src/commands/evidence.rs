@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, bail};
 use futures::future::{join, join_all};
 use serde_json::json;
-use tidewater_explorer::{Charge, Observer, Record};
+use tidewater_explorer::{Charge, Observer};
 use tidewater_proof::{Decode, Offence, OfflineEvidence};
 use tidewater_wire::Network;
 
@@ -55,7 +55,7 @@ pub fn run(Args { task, place }: Args, out: Output) -> Result<ExitCode> {
     match task {
         Task::List => with_observer(&place, async |_, observer| list(observer, &place, out).await),
         Task::Export { id, out: file } => with_observer(&place, async |_, observer| {
-            export(&*observer.evidence().await?, &id, file, &place, out)
+            export(observer, &id, file, &place, out).await
         }),
         Task::Verify { files, network } => verify(&files, &place.network(network.as_deref())?, out),
     }?;
@@ -91,6 +91,7 @@ async fn list(observer: &Observer, place: &Place, out: Output) -> Result<()> {
         rows.push(row);
     }
     let mut text = match record.charges.first() {
+        None if !record.unchecked.is_empty() => "No evidence on record has been checked.".into(),
         None => "There is no evidence on record.".to_owned(),
         Some(Charge { id, .. }) => {
             let export = place.suggest(&format!("evidence export {id:.16}"));
@@ -98,9 +99,16 @@ async fn list(observer: &Observer, place: &Place, out: Output) -> Result<()> {
         }
     };
     if !record.silent.is_empty() {
-        text += &format!("\nNo answer from ledger {}.", listed(&record.silent));
+        text += &format!("\nNo full answer from ledger {}.", listed(&record.silent));
     }
-    out.result(&json!({ "evidence": rows, "silent": record.silent }), text)
+    let unchecked = Vec::from_iter(record.unchecked.keys());
+    if !unchecked.is_empty() {
+        let ids = listed(unchecked.iter().map(|id| format!("{id:.16}")));
+        text += &format!(
+            "\nNot checked in time: {ids}. `evidence export` checks a piece however long that takes."
+        );
+    }
+    out.result(&json!({ "evidence": rows, "unchecked": unchecked, "silent": record.silent }), text)
 }
 
 fn guilty(charge: &Charge) -> String {
@@ -111,19 +119,25 @@ fn guilty(charge: &Charge) -> String {
     }
 }
 
-fn export(
-    record: &Record,
+async fn export(
+    observer: &Observer,
     id: &str,
     file: Option<PathBuf>,
     place: &Place,
     out: Output,
 ) -> Result<()> {
-    let found = record.charges.iter().filter(|charge| charge.id.to_string().starts_with(id));
-    let (id, bytes) = match Vec::from_iter(found)[..] {
-        [charge] => (charge.id, &charge.evidence),
+    let record = observer.evidence().await?;
+    let ids = record.charges.iter().map(|charge| &charge.id).chain(record.unchecked.keys());
+    let id = match Vec::from_iter(ids.filter(|it| it.to_string().starts_with(id)))[..] {
+        [&id] => id,
         [] => bail!("no evidence on record begins with {id}: see `tidewater evidence list`"),
         _ => bail!("several pieces begin with {id}: give more of the id"),
     };
+    let charge = match record.unchecked.get(&id) {
+        Some(&holder) => observer.check_evidence(holder, id).await?,
+        None => record.charges.iter().find(|charge| charge.id == id).cloned(),
+    };
+    let bytes = &charge.with_context(|| format!("{id:.16} proves nothing"))?.evidence;
     let path = file.unwrap_or_else(|| format!("{id:.16}.evidence").into());
     let file = path.display();
     std::fs::write(&path, bytes).with_context(|| format!("cannot write {file}"))?;

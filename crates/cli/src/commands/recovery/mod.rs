@@ -127,7 +127,7 @@ async fn propose(
     let next = wish.applied_to(&sitting)?;
     let (committee, _) = ValidatorInfo::split(&next)?;
     committee.check_size(ledgers.genesis.min_committee)?;
-    check_innocence(&next, &place.site()?).await?;
+    let unchecked = check_innocence(&next, &place.site()?).await?;
     // One epoch has one committee, so another committee takes the next epoch.
     let epoch = if committee == *chain.sitting() { chain.epoch() } else { chain.epoch().next() };
     Plan::new(ledgers.genesis.network, epoch, &next).save(file)?;
@@ -140,15 +140,24 @@ async fn propose(
         let trust = place.suggest(&format!("recovery trust {} --key VOTE_KEY", file.display()));
         text += &format!("\nIts members serve it only once their own operators say so:\n  {trust}");
     }
-    out.result(&json!({ "file": file, "epoch": epoch, "change": change }), text)
+    if unchecked > 0 {
+        let list = place.suggest("evidence list");
+        text += &format!(
+            "\nSome evidence could not be checked in time, and may name these members. Look first:\n  {list}"
+        );
+    }
+    let result =
+        json!({ "file": file, "epoch": epoch, "change": change, "unchecked_evidence": unchecked });
+    out.result(&result, text)
 }
 
-async fn check_innocence(members: &[ValidatorInfo], site: &Site) -> Result<()> {
+/// Fails if evidence names one of `members`. Returns how many pieces could not be checked.
+async fn check_innocence(members: &[ValidatorInfo], site: &Site) -> Result<usize> {
     let record = Observer::new(site.network(), site.dialer()).evidence().await?;
     let culprits = || record.charges.iter().flat_map(|charge| &charge.validators);
     let guilty =
         members.iter().filter(|it| culprits().any(|named| named.key == it.member.key.to_string()));
     let guilty = listed(guilty.map(|member| &member.name));
     ensure!(guilty.is_empty(), "evidence names {guilty}: a recovery must `--remove` them");
-    Ok(())
+    Ok(record.unchecked.len())
 }
