@@ -182,9 +182,11 @@ impl Behaviour {
                 &[Silent, Slow, Selective, Equivocate, Forge, Premature, Garbage, Flood, Usurp]
             }
             NodeName::Relayer(_) => {
-                &[Replay, Reorder, Skip, Tamper, Misroute, Forge, Nibble, Stall, Flood]
+                &[Replay, Reorder, Skip, Tamper, Misroute, Forge, Nibble, Stall, Flood, Junk]
             }
-            NodeName::Replica { .. } => &[Equivocate, Lie, Censor, Flood, Omit, Clock, Oversize],
+            NodeName::Replica { .. } => {
+                &[Equivocate, Lie, Censor, Flood, Omit, Clock, Oversize, Nibble]
+            }
         }
     }
 }

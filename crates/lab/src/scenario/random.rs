@@ -171,7 +171,9 @@ impl Author {
         self.fault("byzantine", who, false);
         let mut choices = Behaviour::open_to(role).to_vec();
         let may_flood = self.scale.has_floods || matches!(role, NodeName::Validator(_));
-        choices.retain(|behaviour| may_flood || *behaviour != Behaviour::Flood);
+        choices.retain(|behaviour| {
+            may_flood || !matches!(behaviour, Behaviour::Flood | Behaviour::Junk)
+        });
         self.behaviours(&choices, usize::MAX);
     }
 

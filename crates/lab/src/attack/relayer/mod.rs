@@ -2,6 +2,7 @@
 
 mod flood;
 mod forge;
+mod junk;
 mod misroute;
 mod nibble;
 mod openings;
@@ -41,6 +42,7 @@ pub async fn run(
         Behaviour::Nibble => nibble::attack(smuggler).await,
         Behaviour::Stall => stall::attack(smuggler).await,
         Behaviour::Flood => flood::attack(smuggler).await,
+        Behaviour::Junk => junk::attack(smuggler).await,
         other => bail!("a relayer cannot behave as `{other}`"),
     }
     Ok(())

@@ -1,4 +1,4 @@
-//! A replica's public service with a liar or a censor at the window.
+//! A replica's public service with a liar, a censor or a nibbler at the window.
 
 use futures::{StreamExt, TryStreamExt, stream::BoxStream};
 use tidewater_replica::{Api, Replica};
@@ -8,6 +8,7 @@ use tidewater_wire::{MAX_MESSAGE, async_trait, pb};
 
 use super::censor::Censor;
 use super::lie::{Falsify, Liar};
+use super::nibble::Nibbler;
 
 pub type Frames<T> = BoxStream<'static, Result<T, Status>>;
 type Reply<T> = Result<Response<T>, Status>;
@@ -16,6 +17,7 @@ type Reply<T> = Result<Response<T>, Status>;
 pub enum Clerk {
     Liar(Liar),
     Censor(Censor),
+    Nibbler(Nibbler),
 }
 
 impl Clerk {
@@ -60,6 +62,7 @@ macro_rules! retold {
                 Ok(Response::new(match &self.clerk {
                     Clerk::Censor(censor) => censor.swallow_transactions(request.into_inner()),
                     Clerk::Liar(liar) => liar.decline_all(request.into_inner()),
+                    Clerk::Nibbler(_) => self.api.submit(request).await?.into_inner(),
                 }))
             }
 
@@ -71,7 +74,34 @@ macro_rules! retold {
                     Clerk::Censor(censor) => {
                         Ok(Response::new(censor.swallow_submissions(request.into_inner())))
                     }
-                    Clerk::Liar(_) => self.clerk.streams(self.api.relay(request).await),
+                    _ => self.clerk.streams(self.api.relay(request).await),
+                }
+            }
+
+            async fn read(&self, mut request: Request<pb::ReadRequest>) -> Reply<pb::ReadReply> {
+                if let Clerk::Nibbler(nibbler) = &self.clerk {
+                    nibbler.narrow(request.get_mut()).await;
+                }
+                Ok(self.api.read(request).await?.map(|truth| self.clerk.says(truth)))
+            }
+
+            async fn claim(&self, request: Request<pb::ClaimRequest>) -> Reply<pb::ClaimReply> {
+                match &self.clerk {
+                    Clerk::Nibbler(nibbler) => Ok(Response::new(nibbler.grant(request.into_inner()))),
+                    clerk => Ok(self.api.claim(request).await?.map(|truth| clerk.says(truth))),
+                }
+            }
+
+            async fn checkpoints(
+                &self,
+                request: Request<pb::CheckpointsRequest>,
+            ) -> Reply<Self::CheckpointsStream> {
+                let truths = self.api.checkpoints(request).await;
+                match self.clerk.clone() {
+                    Clerk::Nibbler(nibbler) => {
+                        Ok(truths?.map(|it| it.map_ok(move |it| nibbler.strip(it)).boxed()))
+                    }
+                    clerk => clerk.streams(truths),
                 }
             }
 
@@ -96,9 +126,7 @@ retold! {
         status(pb::StatusRequest) -> pb::StatusReply;
         final_at(pb::FinalAtRequest) -> pb::FinalAtReply;
         consistency(pb::ConsistencyRequest) -> pb::ConsistencyReply;
-        read(pb::ReadRequest) -> pb::ReadReply;
         handovers(pb::HandoversRequest) -> pb::HandoversReply;
-        claim(pb::ClaimRequest) -> pb::ClaimReply;
         limits(pb::LimitsRequest) -> pb::LimitsReply;
         evidence(pb::EvidenceRequest) -> pb::EvidenceReply;
         trusted_certificates(pb::TrustedCertificatesRequest) -> pb::TrustedCertificatesReply;
@@ -106,7 +134,6 @@ retold! {
     }
     streams {
         follow(pb::FollowRequest) -> pb::FinalBlock;
-        checkpoints(pb::CheckpointsRequest) -> pb::FinalCheckpoint;
         inbound(pb::InboundRequest) -> pb::InboundUpdate;
     }
 }
