@@ -220,8 +220,10 @@ impl<'a> Process<'a> {
         let (nodes, network, key) = (network.contacts(), network.clone(), key.clone());
         let listing = move |identity: &_| {
             let is_theirs = |member: &Member| member.identity == *identity;
-            let sits = || replica.books().trust().committee().members().iter().any(is_theirs);
-            network.listing(identity).or_else(|| sits().then_some(Listing::Node))
+            // One that has left must still sign its handover, and see it final before it erases its key.
+            let has_sat =
+                || replica.books().trust().committees().flat_map(|it| it.members()).any(is_theirs);
+            network.listing(identity).or_else(|| has_sat().then_some(Listing::Node))
         };
         let access = Access { listing, nodes, public: config.public, limits: Limits::default() };
         let serving = async move { serve_on(listener, &key, routes, access, runtimes).await };

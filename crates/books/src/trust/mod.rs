@@ -83,7 +83,12 @@ impl Trust {
         self.tenure.committee(self.epoch(), &self.charter.genesis)
     }
 
-    /// Where the members of that committee listen.
+    /// That committee, and those that it has succeeded in this era.
+    pub fn committees(&self) -> impl Iterator<Item = &Committee> {
+        self.tenure.committees(&self.charter.genesis)
+    }
+
+    /// Where the members of the sitting committee listen.
     pub fn addresses(&self) -> &Addresses {
         self.tenure.addresses(&self.charter.genesis)
     }

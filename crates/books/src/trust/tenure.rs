@@ -144,6 +144,12 @@ impl Tenure {
         terms.any(|term| term == (checkpoint.era, checkpoint.epoch, checkpoint.committee))
     }
 
+    /// The committees of the current era, the newest first.
+    pub fn committees<'a>(&'a self, genesis: &'a Genesis) -> impl Iterator<Item = &'a Committee> {
+        let first = self.committee(self.first_epoch(), genesis);
+        self.current_endings().iter().rev().map(Ending::next).chain([first])
+    }
+
     /// The recovery that began `era`, once its proof is complete.
     pub fn recovery(&self, era: Era) -> Option<RecoveryProof> {
         let start = self.recoveries.iter().find(|it| it.recovery.era == era)?;

@@ -11,11 +11,11 @@ use tidewater_wire::pb::{RotationMessage, SignRequest};
 use tidewater_wire::pb::{rotation_client::RotationClient, validator_client::ValidatorClient};
 use tidewater_wire::{Dialer, NodeName, Relayed};
 
-use crate::rig::{Desk, OPENING, PATIENTLY, eventually};
+use crate::rig::{Desk, OPENING, PATIENTLY, SMALL, eventually};
 use crate::traitors::Traitors;
 use crate::{THREE_LEDGERS, each, pay, vote_key};
 
-fn propose(desk: &Desk, file: &str, leavers: &str, newcomers: &[u16]) {
+pub fn propose(desk: &Desk, file: &str, leavers: &str, newcomers: &[u16]) {
     let mut line = format!("committee propose {file} --remove validator/{leavers} --add");
     for number in newcomers {
         desk.run(&format!("committee candidate validator/{number}"));
@@ -24,12 +24,12 @@ fn propose(desk: &Desk, file: &str, leavers: &str, newcomers: &[u16]) {
     desk.run(&line);
 }
 
-fn approval(file: &str, by: &[u16]) -> String {
+pub fn approval(file: &str, by: &[u16]) -> String {
     let keys = Vec::from_iter(by.iter().copied().map(vote_key)).join(" ");
     format!("committee approve {file} {PATIENTLY} --key {keys}")
 }
 
-fn takes_effect(result: &Value) -> bool {
+pub fn takes_effect(result: &Value) -> bool {
     result["in_effect"] == true
 }
 
@@ -93,17 +93,26 @@ fn one_of_two_rival_proposals_takes_effect_and_a_ledger_that_missed_three_handov
 }
 
 /// An attacker's process. Dropping it stops it.
-struct Attacker(Child);
+pub struct Attacker(pub Child);
 
 impl Attacker {
     /// Takes the place of a validator.
     fn validator(desk: &Desk, number: u16, behaviour: &str) -> Self {
-        desk.run(&format!("nodes stop validator/{number}"));
-        let config = desk.host().config(NodeName::Validator(number));
-        let conspiracy = format!("conspiracy-{number}.toml");
-        std::fs::write(desk.path(&conspiracy), format!("validators = [{config:?}]")).unwrap();
-        let line = format!("attack validator --behaviour {behaviour} --conspiracy {conspiracy}");
-        let mut command = desk.command(&format!("{line} --tally tally-{number}.json --config"));
+        Self::node(desk, NodeName::Validator(number), behaviour)
+    }
+
+    pub fn node(desk: &Desk, name: NodeName, behaviour: &str) -> Self {
+        desk.run(&format!("nodes stop {name}"));
+        let (config, stem) = (desk.host().config(name), name.to_string().replace('/', "-"));
+        let (role, validators) = match name {
+            NodeName::Validator(_) => ("validator", vec![&config]),
+            NodeName::Relayer(_) => ("relayer", vec![]),
+            NodeName::Replica(..) => ("replica", vec![]),
+        };
+        let conspiracy = format!("conspiracy-{stem}.toml");
+        std::fs::write(desk.path(&conspiracy), format!("validators = {validators:?}")).unwrap();
+        let line = format!("attack {role} --behaviour {behaviour} --conspiracy {conspiracy}");
+        let mut command = desk.command(&format!("{line} --tally tally-{stem}.json --config"));
         Self(command.arg(config).stderr(Stdio::null()).spawn().unwrap())
     }
 
@@ -273,4 +282,34 @@ fn one_relayer_carries_a_change_past_two_byzantine_validators_and_a_dead_ledger(
     assert_eq!(desk.run("balance 2/5")["balances"][0], OPENING + 11);
     assert!((3..8).all(|member| desk.path(vote_key(member)).exists()));
     assert!(attackers.iter_mut().all(|it| it.0.try_wait().unwrap().is_none()));
+}
+
+/// Validator 4 is no founder, so no network file lists it. It is down when the ledgers end its epoch.
+#[test]
+fn an_outgoing_validator_can_still_hand_over_and_retire_where_the_public_is_shut_out() {
+    let desk = &Desk::new();
+    drop(desk.up(SMALL));
+    let host = desk.host();
+    for name in host.nodes().into_iter().filter(|it| matches!(it, NodeName::Replica(..))) {
+        let config = std::fs::read_to_string(host.config(name)).unwrap();
+        std::fs::write(host.config(name), format!("{config}public = 'closed'\n")).unwrap();
+    }
+    let _up = desk.up("");
+    propose(desk, "first.toml", "0", &[4]);
+    assert!(takes_effect(&desk.run(&approval("first.toml", &[1, 2, 3]))));
+    desk.awaits("committee show", "/settled", true);
+
+    desk.run("nodes stop relayer/0");
+    propose(desk, "second.toml", "4", &[5]);
+    assert!(takes_effect(&desk.run(&approval("second.toml", &[1, 2, 3]))));
+    // Validator 1 is the faulty one, and falls silent for good.
+    desk.run("nodes stop validator/1");
+    desk.run("nodes stop validator/4");
+    desk.run("nodes start relayer/0");
+    for ledger in [0, 1] {
+        desk.awaits("committee show", &format!("/ledgers/{ledger}/epoch"), 2);
+    }
+    desk.run("nodes start validator/4");
+    pay(desk, 0, 1, 1, "--wait");
+    eventually(|| !desk.path(vote_key(4)).exists());
 }
