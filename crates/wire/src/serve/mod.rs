@@ -57,6 +57,8 @@ pub const MAX_MESSAGE: usize = 16 << 20;
 const HANDSHAKE: Duration = Duration::from_secs(5);
 /// A server only has to free what a vanished caller held, so it can be slow to notice.
 const PING: Duration = Duration::from_secs(10);
+/// For so long at most, a new member of the committee is still served with the public.
+const LISTING_POLL: Duration = Duration::from_secs(1);
 
 /// What one group of callers may hold at once. Beyond it, one of the group's connections is closed.
 #[derive(Clone, Copy, Debug)]
@@ -366,7 +368,7 @@ impl Server {
         };
         tokio::select! {
             ended = answered => ended,
-            () = self.becomes_listed(identity.filter(|_| listed.is_none())) => Ok(()),
+            () = self.becomes_listed(identity.filter(|_| listed.is_none()), origin) => Ok(()),
         }
     }
 
@@ -379,11 +381,12 @@ impl Server {
     }
 
     /// A validator may connect before it joins the committee. It is then made to connect again.
-    async fn becomes_listed(&self, identity: Option<VerifyingKey>) {
+    async fn becomes_listed(&self, identity: Option<VerifyingKey>, origin: IpAddr) {
         let Some(identity) = identity else { return std::future::pending().await };
         while (self.listing)(&identity).is_none() {
-            tokio::time::sleep(PING).await;
+            tokio::time::sleep(LISTING_POLL).await;
         }
+        self.node_addresses.record(identity, origin);
     }
 
     async fn answer<E>(
