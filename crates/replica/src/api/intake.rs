@@ -188,9 +188,10 @@ impl Parts {
                         Err(status) => return drop(slot.send(Err(status))),
                     }
                 }
-                let is_proven = *visitor.standing.lock() == Standing::Proven;
+                let is_proven = *visitor.relayer.standing.lock() == Standing::Proven;
                 let share = if is_proven { 1 } else { RELAYS };
-                let turn = async { Ok(visitor.relays.clone().acquire_many_owned(share).await) };
+                let turn =
+                    async { Ok(visitor.relayer.relays.clone().acquire_many_owned(share).await) };
                 let Ok(turn) = visitor.charged(submission.len(), turn).await else { return };
                 let (parts, visitor) = (self.clone(), visitor.clone());
                 visitor.quota.clone().spawn(async move {
@@ -219,12 +220,12 @@ impl Parts {
             }
             deliveries.push(delivery);
         }
-        let _permit = visitor.bundles.acquire().await;
-        let (replica, mut standing) = (self.replica_for(visitor), *visitor.standing.lock());
+        let _permit = visitor.relayer.bundles.acquire().await;
+        let (replica, mut standing) = (self.replica_for(visitor), *visitor.relayer.standing.lock());
         let relay =
             async move { (replica.relay_bundle(deliveries, &mut standing).await, standing) };
         let (_, standing) = unscheduled(relay).await?;
-        visitor.update_standing(standing);
+        visitor.relayer.update_standing(standing);
         Ok(())
     }
 
@@ -256,7 +257,7 @@ impl Parts {
                 self.query(visitor, move |_| Submission::with_keys_up_to(keys, bytes)).await?
             }
         };
-        let mut standing = *visitor.standing.lock();
+        let mut standing = *visitor.relayer.standing.lock();
         let relayed = match submission {
             Ok(submission) => {
                 let is_order = matches!(
@@ -293,7 +294,7 @@ impl Parts {
                 Relayed::Refused(malformed.into())
             }
         };
-        visitor.update_standing(standing);
+        visitor.relayer.update_standing(standing);
         // Until then it keeps what it can use, but its verdict might rest on an old cursor.
         Ok(if self.replica.knows_its_lanes() { relayed } else { Relayed::TryLater })
     }

@@ -1,7 +1,7 @@
 //! Admission of submissions: what relayers bring.
 //!
 //! Nothing enters the pool unchecked, and what the pool already has costs no cryptography.
-//! Connections that have brought nothing true share one thread, so they cannot delay those that
+//! Relayers that have brought nothing true share one thread, so they cannot delay those that
 //! have. A submission that is taken is proposed when this replica next leads.
 
 mod check;
@@ -37,7 +37,7 @@ pub enum Relayed {
     Refused(Refusal),
 }
 
-/// What one connection has submitted so far.
+/// What one relayer has submitted so far.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Standing {
     /// It has brought nothing new yet.
@@ -102,7 +102,7 @@ impl Replica {
         Self { relay_permits: RelayPermits { live, bulk, freezing, ..own }.into(), ..self.clone() }
     }
 
-    /// Takes a submission for a coming block. `standing` belongs to the connection that brought it.
+    /// Takes a submission for a coming block. `standing` belongs to the relayer that brought it.
     pub async fn relay(&self, submission: Submission, standing: &mut Standing) -> Relayed {
         if let Some(verdict) = known_verdict(&self.node, &submission) {
             return verdict;
@@ -133,7 +133,7 @@ impl Replica {
         verdicts.iter().filter(|verdict| **verdict == Relayed::Taken).count()
     }
 
-    /// Checks submissions on a worker, when the connection's standing allows, and updates that standing.
+    /// Checks submissions on a worker, when the relayer's standing allows, and updates that standing.
     async fn admit_from(
         &self,
         standing: &mut Standing,
