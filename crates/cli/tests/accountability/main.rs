@@ -1,6 +1,7 @@
 //! Evidence, freezing, recovery and rotation, through the commands that an operator would type.
 #![allow(clippy::unwrap_used)]
 
+mod all_at_once;
 mod displaced;
 mod escapes;
 mod far_handover;
