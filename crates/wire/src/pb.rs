@@ -20,3 +20,5 @@ impl From<Span> for std::ops::Range<tidewater_proof::Sequence> {
 pub const ACKNOWLEDGEMENT_BLOCKS: u64 = 64;
 /// The most receipts that follow the first in one reply to a lookup.
 pub const MAX_FOLLOWING: usize = 32;
+/// The most bytes of messages that one `Read` may ask for.
+pub const MAX_READ_BYTES: u32 = 8 << 20;

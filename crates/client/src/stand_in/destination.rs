@@ -3,6 +3,7 @@
 use std::{
     collections::{HashMap, HashSet},
     ops::Range,
+    time::SystemTime,
 };
 
 use bytes::Bytes;
@@ -30,6 +31,9 @@ const MAX_BYTES: usize = 64 << 20;
 const NEWEST_CERTIFICATES: usize = 3;
 /// More BLS keys than a block can hold. Decoding them takes about a second, so it gets a thread.
 const MAX_KEYS: usize = 1 << 14;
+/// For how many seconds one replica shares out a lane's backlog. Each change may cost a few chunks
+/// that are carried twice, and so may a difference between relayers' clocks.
+const CLAIM_TURN_S: u64 = 3;
 
 #[async_trait]
 impl Destination for StandIn {
@@ -66,8 +70,10 @@ impl Destination for StandIn {
             Miss::unless(sensible, "a grant outside the lane")?;
             Ok(granted.map(Range::from))
         };
-        // Each replica keeps its own claims, so a lane's relayers must all ask the same one.
-        self.replicas.ask(Route::Meeting(source.index()), question).await
+        // Each replica keeps its own claims, so a lane's relayers should all ask the same one. No
+        // grant proves itself, so the replicas take turns, and a faulty one costs only its own turns.
+        let turn = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / CLAIM_TURN_S;
+        self.replicas.ask(Route::Meeting(source.index() + turn as usize), question).await
     }
 
     async fn evidence(&self) -> Result<Vec<Evidence>, Unanswered> {

@@ -8,7 +8,7 @@ use tidewater_proof::{
     ConsistencyProof, Decode, Epoch, Excerpt, Final, Finality, Height, Lane, LedgerId, MAX_BODY,
     Sequence, TreeHead,
 };
-use tidewater_wire::{Finalized, Handovers, MAX_FRAME, Source, Unanswered, async_trait, pb};
+use tidewater_wire::{Finalized, Handovers, Source, Unanswered, async_trait, pb};
 
 use super::StandIn;
 use crate::{
@@ -74,20 +74,27 @@ impl Source for StandIn {
     ) -> Result<Excerpt, Unanswered> {
         let lane = Lane { source: self.replicas.ledger, destination };
         let (first, end) = (sequences.start, sequences.end);
+        let max_bytes = max_bytes.min(pb::MAX_READ_BYTES as usize);
         let request = pb::ReadRequest {
             destination: destination.0.into(),
             sequences: Some(sequences.into()),
             size: head.size,
-            max_bytes: max_bytes.try_into().unwrap_or(u32::MAX),
+            max_bytes: max_bytes as u32,
         };
         let question = |stub: Stub| async move {
-            let largest = max_bytes.saturating_add(MAX_BODY).saturating_mul(2).min(MAX_FRAME);
+            let largest = 2 * (max_bytes + MAX_BODY);
             let mut stub = stub.max_decoding_message_size(largest);
             let excerpt = Excerpt::from_bytes(stub.read(request).await?.into_inner().excerpt)?;
             let run = &excerpt.run;
             let fits = run.len() == 1 || run.packed().len() / 2 <= max_bytes;
             let asked_for = run.lane() == lane && run.first() == first && run.end() <= end;
             Miss::unless(asked_for && fits, "other messages than were asked for")?;
+            // Or a replica could overtake the honest ones again and again with a single message.
+            let is_full = run.packed().len() + 4 + MAX_BODY > max_bytes;
+            Miss::unless(
+                is_full || run.end().0 == end.0.min(head.size),
+                "fewer messages than fit",
+            )?;
             excerpt.verify(&head)?;
             Ok(excerpt)
         };

@@ -136,3 +136,28 @@ async fn a_handover_is_certified_on_the_word_of_two_slow_replicas_and_never_of_o
         assert_eq!(sources[0].handovers(Epoch(0)).await.unwrap().certified.len(), certified);
     }
 }
+
+#[tokio::test]
+async fn a_quick_replica_cannot_answer_a_read_with_fewer_messages_than_fit() {
+    let world = World::start(Conduct::Nibbler);
+    let transfers = (0..10).map(|nonce| Item::Transaction(world.transfer(0, nonce, 0, 1)));
+    world.chains[0].finalize(transfers.collect());
+    let (sources, _) = stand_ins(&world.network, &Dialer::anonymous(), 0);
+    let head = world.chains[0].tip().header.outbound[1];
+    for end in [6, 10, 99] {
+        let read = sources[0].read(LedgerId(1), Sequence(2)..Sequence(end), head, 1536 << 10);
+        assert_eq!(read.await.unwrap().run, world.chains[0].run(2, end.min(10)));
+    }
+}
+
+#[tokio::test]
+async fn no_replica_decides_on_a_lanes_claims_for_good() {
+    let world = World::start(Conduct::Nibbler);
+    let (_, destinations) = stand_ins(&world.network, &Dialer::anonymous(), 0);
+    let granted = async {
+        while destinations[1].claim(LedgerId(0), 9).await.unwrap().is_none() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), granted).await.expect("a grant");
+}

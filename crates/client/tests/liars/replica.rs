@@ -38,6 +38,8 @@ pub enum Conduct {
     /// Lies by serving the first block, as does an honest replica that is cut off. The other two
     /// are [`Slow`](Self::Slow).
     Stale,
+    /// Answers each read with one message, and grants no claim. The other three are [`Slow`](Self::Slow).
+    Nibbler,
     /// Honest, and answers late.
     Slow,
     /// Honest, and slow to answer lookups. The other three are [`Late`](Self::Late).
@@ -216,9 +218,17 @@ serving! {{
 
     async fn read(&self, request: Request<pb::ReadRequest>) -> Reply<pb::ReadReply> {
         let span = request.get_ref().sequences.unwrap_or_default();
-        let run = self.0.run(span.start + u64::from(self.1 == Conduct::Forger), span.end);
+        let end = if self.1 == Conduct::Nibbler { span.start + 1 } else { span.end };
+        let end = end.min(request.get_ref().size);
+        let run = self.0.run(span.start + u64::from(self.1 == Conduct::Forger), end);
         let excerpt = Excerpt::build(&self.0.tree(), run, request.get_ref().size);
         self.reply(pb::ReadReply { excerpt: excerpt.expect("held").to_bytes() }).await
+    }
+
+    async fn claim(&self, request: Request<pb::ClaimRequest>) -> Reply<pb::ClaimReply> {
+        let all = pb::Span { start: 0, end: request.get_ref().size };
+        let granted = (self.1 != Conduct::Nibbler).then_some(all);
+        Ok(Response::new(pb::ClaimReply { granted }))
     }
 
     async fn lookup(&self, request: Request<pb::LookupRequest>) -> Reply<pb::LookupReply> {
@@ -250,7 +260,6 @@ serving! {{
     status(pb::StatusRequest) -> pb::StatusReply;
     relay(Streaming<pb::RelayRequest>) -> Self::RelayStream;
     inbound(pb::InboundRequest) -> Self::InboundStream;
-    claim(pb::ClaimRequest) -> pb::ClaimReply;
     limits(pb::LimitsRequest) -> pb::LimitsReply;
     evidence(pb::EvidenceRequest) -> pb::EvidenceReply;
     trusted_certificates(pb::TrustedCertificatesRequest) -> pb::TrustedCertificatesReply;

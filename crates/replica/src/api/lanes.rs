@@ -10,8 +10,6 @@ use tidewater_wire::{EPOCHS_PER_READ, pb};
 
 use super::{Answer, Parts, Visitor, here};
 
-const READ_BYTES: u32 = 8 << 20;
-
 impl Parts {
     pub(super) async fn final_at(
         self: &Arc<Self>,
@@ -66,7 +64,7 @@ impl Parts {
         let sequences = sequences.filter(|span| span.start < span.end.min(size));
         let sequences = sequences
             .ok_or_else(|| Status::invalid_argument("no such messages are under that size"))?;
-        let max_bytes = max_bytes.min(READ_BYTES) as usize;
+        let max_bytes = max_bytes.min(pb::MAX_READ_BYTES) as usize;
         let read = self.query(visitor, move |parts| {
             let excerpt = parts
                 .stored(|store| store.excerpt(destination, sequences.into(), size, max_bytes))?;
