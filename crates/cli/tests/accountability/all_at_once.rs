@@ -85,7 +85,7 @@ fn a_committee_changes_and_a_key_is_erased_past_f_liars_a_dead_ledger_a_flood_an
         ("validator/0", "garbage"),
         ("validator/1", "equivocate"),
         ("ledger/1/0", "lie"),
-        ("ledger/2/0", "nibble"),
+        ("ledger/2/0", "starve"),
         ("relayer/1", "tamper"),
     ]
     .map(|(name, behaviour)| Attacker::node(desk, name.parse().unwrap(), behaviour));

@@ -33,7 +33,7 @@ const NEWEST_CERTIFICATES: usize = 3;
 const MAX_KEYS: usize = 1 << 14;
 /// For how many seconds one replica shares out a lane's backlog. Each change may cost a few chunks
 /// that are carried twice, and so may a difference between relayers' clocks.
-const CLAIM_TURN_S: u64 = 3;
+const CLAIM_TURN_S: u64 = 5;
 
 #[async_trait]
 impl Destination for StandIn {

@@ -139,7 +139,7 @@ async fn a_handover_is_certified_on_the_word_of_two_slow_replicas_and_never_of_o
 
 #[tokio::test]
 async fn a_quick_replica_cannot_answer_a_read_with_fewer_messages_than_fit() {
-    let world = World::start(Conduct::Nibbler);
+    let world = World::start(Conduct::Starver);
     let transfers = (0..10).map(|nonce| Item::Transaction(world.transfer(0, nonce, 0, 1)));
     world.chains[0].finalize(transfers.collect());
     let (sources, _) = stand_ins(&world.network, &Dialer::anonymous(), 0);
@@ -152,7 +152,7 @@ async fn a_quick_replica_cannot_answer_a_read_with_fewer_messages_than_fit() {
 
 #[tokio::test]
 async fn no_replica_decides_on_a_lanes_claims_for_good() {
-    let world = World::start(Conduct::Nibbler);
+    let world = World::start(Conduct::Starver);
     let (_, destinations) = stand_ins(&world.network, &Dialer::anonymous(), 0);
     let granted = async {
         while destinations[1].claim(LedgerId(0), 9).await.unwrap().is_none() {

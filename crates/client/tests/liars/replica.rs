@@ -39,7 +39,7 @@ pub enum Conduct {
     /// are [`Slow`](Self::Slow).
     Stale,
     /// Answers each read with one message, and grants no claim. The other three are [`Slow`](Self::Slow).
-    Nibbler,
+    Starver,
     /// Honest, and answers late.
     Slow,
     /// Honest, and slow to answer lookups. The other three are [`Late`](Self::Late).
@@ -218,7 +218,7 @@ serving! {{
 
     async fn read(&self, request: Request<pb::ReadRequest>) -> Reply<pb::ReadReply> {
         let span = request.get_ref().sequences.unwrap_or_default();
-        let end = if self.1 == Conduct::Nibbler { span.start + 1 } else { span.end };
+        let end = if self.1 == Conduct::Starver { span.start + 1 } else { span.end };
         let end = end.min(request.get_ref().size);
         let run = self.0.run(span.start + u64::from(self.1 == Conduct::Forger), end);
         let excerpt = Excerpt::build(&self.0.tree(), run, request.get_ref().size);
@@ -227,7 +227,7 @@ serving! {{
 
     async fn claim(&self, request: Request<pb::ClaimRequest>) -> Reply<pb::ClaimReply> {
         let all = pb::Span { start: 0, end: request.get_ref().size };
-        let granted = (self.1 != Conduct::Nibbler).then_some(all);
+        let granted = (self.1 != Conduct::Starver).then_some(all);
         Ok(Response::new(pb::ClaimReply { granted }))
     }
 

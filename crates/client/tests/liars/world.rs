@@ -77,7 +77,7 @@ impl World {
                     },
                     match (index, conduct) {
                         (0, _) | (1, Conduct::Stale) | (_, Conduct::Pruned) => conduct,
-                        (2.., Conduct::Stale) | (_, Conduct::Nibbler) => Conduct::Slow,
+                        (2.., Conduct::Stale) | (_, Conduct::Starver) => Conduct::Slow,
                         (_, Conduct::Early) => Conduct::Late,
                         _ => Conduct::Honest,
                     },

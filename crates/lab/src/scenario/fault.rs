@@ -134,6 +134,7 @@ pub enum Behaviour {
     Omit,
     Clock,
     Oversize,
+    Starve,
     Mint,
     Usurp,
     Bloat,
@@ -185,7 +186,7 @@ impl Behaviour {
                 &[Replay, Reorder, Skip, Tamper, Misroute, Forge, Nibble, Stall, Flood, Junk]
             }
             NodeName::Replica { .. } => {
-                &[Equivocate, Lie, Censor, Flood, Omit, Clock, Oversize, Nibble]
+                &[Equivocate, Lie, Censor, Flood, Omit, Clock, Oversize, Starve]
             }
         }
     }

@@ -1,4 +1,4 @@
-//! A replica's public service with a liar, a censor or a nibbler at the window.
+//! A replica's public service with a liar, a censor or one that starves its callers.
 
 use futures::{StreamExt, TryStreamExt, stream::BoxStream};
 use tidewater_replica::{Api, Replica};
@@ -8,7 +8,7 @@ use tidewater_wire::{MAX_MESSAGE, async_trait, pb};
 
 use super::censor::Censor;
 use super::lie::{Falsify, Liar};
-use super::nibble::Nibbler;
+use super::starve::Starver;
 
 pub type Frames<T> = BoxStream<'static, Result<T, Status>>;
 type Reply<T> = Result<Response<T>, Status>;
@@ -17,7 +17,7 @@ type Reply<T> = Result<Response<T>, Status>;
 pub enum Clerk {
     Liar(Liar),
     Censor(Censor),
-    Nibbler(Nibbler),
+    Starver(Starver),
 }
 
 impl Clerk {
@@ -62,7 +62,7 @@ macro_rules! retold {
                 Ok(Response::new(match &self.clerk {
                     Clerk::Censor(censor) => censor.swallow_transactions(request.into_inner()),
                     Clerk::Liar(liar) => liar.decline_all(request.into_inner()),
-                    Clerk::Nibbler(_) => self.api.submit(request).await?.into_inner(),
+                    Clerk::Starver(_) => self.api.submit(request).await?.into_inner(),
                 }))
             }
 
@@ -79,15 +79,15 @@ macro_rules! retold {
             }
 
             async fn read(&self, mut request: Request<pb::ReadRequest>) -> Reply<pb::ReadReply> {
-                if let Clerk::Nibbler(nibbler) = &self.clerk {
-                    nibbler.narrow(request.get_mut()).await;
+                if let Clerk::Starver(starver) = &self.clerk {
+                    starver.narrow(request.get_mut()).await;
                 }
                 Ok(self.api.read(request).await?.map(|truth| self.clerk.says(truth)))
             }
 
             async fn claim(&self, request: Request<pb::ClaimRequest>) -> Reply<pb::ClaimReply> {
                 match &self.clerk {
-                    Clerk::Nibbler(nibbler) => Ok(Response::new(nibbler.grant(request.into_inner()))),
+                    Clerk::Starver(starver) => Ok(Response::new(starver.grant(request.into_inner()))),
                     clerk => Ok(self.api.claim(request).await?.map(|truth| clerk.says(truth))),
                 }
             }
@@ -98,8 +98,8 @@ macro_rules! retold {
             ) -> Reply<Self::CheckpointsStream> {
                 let truths = self.api.checkpoints(request).await;
                 match self.clerk.clone() {
-                    Clerk::Nibbler(nibbler) => {
-                        Ok(truths?.map(|it| it.map_ok(move |it| nibbler.strip(it)).boxed()))
+                    Clerk::Starver(starver) => {
+                        Ok(truths?.map(|it| it.map_ok(move |it| starver.strip(it)).boxed()))
                     }
                     clerk => clerk.streams(truths),
                 }

@@ -7,7 +7,7 @@ mod censor;
 mod equivocate;
 mod flood;
 mod lie;
-mod nibble;
+mod starve;
 
 use std::path::Path;
 
@@ -17,7 +17,7 @@ use censor::Censor;
 use equivocate::Equivocator;
 use flood::Flooder;
 use lie::Liar;
-use nibble::Nibble;
+use starve::Starve;
 use tidewater_replica::{Config, run_with};
 use tidewater_wire::{Network, keyfile};
 
@@ -35,7 +35,7 @@ pub fn run(file: &Path, behaviour: Behaviour, tally: &Path) -> Result<()> {
         }
         Behaviour::Lie => run_with(&config, &Liar::new(key, tally)),
         Behaviour::Censor => run_with(&config, &Censor(tally)),
-        Behaviour::Nibble => run_with(&config, &Nibble(tally)),
+        Behaviour::Starve => run_with(&config, &Starve(tally)),
         Behaviour::Flood => {
             let replicas = genesis.ledger(config.ledger)?.replicas.len().try_into()?;
             run_with(&config, &Flooder::new(replicas, &key, tally)?)

@@ -1,4 +1,4 @@
-//! `nibble`: says nothing that can be shown to be false, and as little as will pass. It attaches
+//! `starve`: says nothing that can be shown to be false, and as little as will pass. It attaches
 //! nothing to its checkpoints, answers each read with one message, and grants a backlog only as
 //! fast as keeps a relayer's hedge from running out.
 
@@ -19,24 +19,24 @@ const READ_DELAY: Duration = Duration::from_millis(25);
 const GRANT: u64 = 300;
 const GRANT_INTERVAL: Duration = Duration::from_millis(100);
 
-pub struct Nibble(pub Tally);
+pub struct Starve(pub Tally);
 
-impl Front for Nibble {
+impl Front for Starve {
     fn routes(&self, replica: Replica) -> Routes {
         let (tally, grants) = (self.0.clone(), Arc::default());
-        Clerk::Nibbler(Nibbler { replica: replica.clone(), tally, grants }).serving(replica)
+        Clerk::Starver(Starver { replica: replica.clone(), tally, grants }).serving(replica)
     }
 }
 
 #[derive(Clone)]
-pub struct Nibbler {
+pub struct Starver {
     replica: Replica,
     tally: Tally,
     /// By source: where the last grant ended, and when the next is due.
     grants: Arc<Mutex<BTreeMap<u32, (u64, Instant)>>>,
 }
 
-impl Nibbler {
+impl Starver {
     pub async fn narrow(&self, request: &mut pb::ReadRequest) {
         request.max_bytes = 0;
         self.tally.sent(1);
