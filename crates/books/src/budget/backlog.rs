@@ -10,6 +10,8 @@ use super::Cost;
 pub const BACKLOG_S: u64 = 2048;
 /// The count is kept in chunks of about so many seconds of the budget.
 const CHUNK_S: u64 = 8;
+/// Twice the chunks of a full backlog. Refunds go on beyond that, and then join the last chunk.
+const MAX_CHUNKS: usize = 2 * (BACKLOG_S / CHUNK_S) as usize;
 
 /// An upper bound on that cost, which is exact to within a chunk.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -32,7 +34,8 @@ impl Backlog {
     pub fn update(&mut self, cost: Cost, size: u64, acknowledged: u64, budget: Budget) {
         if cost != Cost::default() {
             let chunk = Cost::of_seconds(budget, CHUNK_S);
-            match self.chunks.back_mut().filter(|(_, held)| !held.exceeds(chunk)) {
+            let is_last = self.chunks.len() >= MAX_CHUNKS;
+            match self.chunks.back_mut().filter(|(_, held)| is_last || !held.exceeds(chunk)) {
                 Some(last) => *last = (size, last.1 + cost),
                 None => self.chunks.push_back((size, cost)),
             }
@@ -40,5 +43,19 @@ impl Backlog {
         while self.chunks.pop_front_if(|(end, _)| *end <= acknowledged).is_some() {}
         let total = self.chunks.iter().fold(Cost::default(), |total, (_, cost)| total + *cost);
         self.is_full = total.exceeds(Cost::of_seconds(budget, BACKLOG_S));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_tiny_budget_and_a_refund_in_every_block_do_not_lengthen_the_count() {
+        let (mut backlog, budget) = (Backlog::default(), Budget { bytes_per_s: 1, fuel_per_s: 1 });
+        (1..5000).for_each(|size| backlog.update(Cost { bytes: 192, fuel: 0 }, size, 0, budget));
+        assert!(backlog.is_full() && backlog.chunks.len() <= 1024, "{}", backlog.chunks.len());
+        backlog.update(Cost::default(), 4999, 4999, budget);
+        assert!(!backlog.is_full());
     }
 }

@@ -66,6 +66,17 @@ impl Limiter {
         Budget { bytes_per_s: bytes.per_s, fuel_per_s: fuel.per_s }
     }
 
+    /// The budget of which the lane to `ledger` may queue [`BACKLOG_S`](super::BACKLOG_S) seconds.
+    /// The backlog is on the disk of `source`, so an announcement cannot raise it above both the
+    /// budget in `genesis` and the one that the source's governors have set for its own users.
+    pub fn backlog_budget(&self, source: LedgerId, ledger: LedgerId, genesis: Budget) -> Budget {
+        let (announced, own) = (self.budget(ledger), self.budget(source));
+        Budget {
+            bytes_per_s: announced.bytes_per_s.min(own.bytes_per_s.max(genesis.bytes_per_s)),
+            fuel_per_s: announced.fuel_per_s.min(own.fuel_per_s.max(genesis.fuel_per_s)),
+        }
+    }
+
     /// Takes note of a new budget. `None` if it is invalid, or there is no such ledger.
     pub fn set_budget(&mut self, ledger: LedgerId, budget: Budget) -> Option<()> {
         let (bytes, fuel) = self.queues.get_mut(ledger.index()).filter(|_| budget.is_valid())?;

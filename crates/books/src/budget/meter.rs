@@ -48,7 +48,7 @@ impl Meter {
     }
 
     /// Lets `ms` pass, in which this ledger has paid for these `answers` from the source.
-    /// `reverse` is the budget under which it sends there.
+    /// `reverse` is the budget that bounds its backlog there.
     pub fn refill(&mut self, ms: u64, answers: Cost, reverse: Budget) {
         let fill = |tokens: &mut i128, per_s: u64, reverse_per_s: u64, paid: u64, largest| {
             let most = per_s * (BACKLOG_S + SLACK_S)

@@ -61,7 +61,8 @@ pub(crate) fn execute(
     let elapsed_ms = RateLimiter::block_duration_ms(books.header.time_ms, time_ms);
     rate_limiter.begin_block(books.header.time_ms, time_ms);
     for source in charter.genesis.ledger_ids() {
-        let reverse = rate_limiter.budgets.budget(source);
+        let reverse =
+            rate_limiter.budgets.backlog_budget(charter.ledger, source, charter.limits.budget);
         limits.inbound_mut(source).meter.refill(elapsed_ms, Cost::default(), reverse);
     }
     let burned = BlockFuel::new(frontiers.len());
@@ -130,8 +131,9 @@ impl Execution<'_> {
         for (client, ledger) in
             self.trust.light_clients().iter().zip(self.charter.genesis.ledger_ids())
         {
-            let (sent, budget) =
-                (self.outbox.cost(ledger), self.rate_limiter.budgets.budget(ledger));
+            let (sent, budgets) = (self.outbox.cost(ledger), &self.rate_limiter.budgets);
+            let budget =
+                budgets.backlog_budget(self.charter.ledger, ledger, self.charter.limits.budget);
             let (size, acknowledged) = (self.outbox.next(ledger).0, client.acknowledged());
             self.limits.backlogs[ledger.index()].update(sent.total, size, acknowledged, budget);
             self.limits.inbound_mut(ledger).meter.refill(0, sent.answer, budget);

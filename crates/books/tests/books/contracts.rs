@@ -185,6 +185,22 @@ fn a_captured_ledger_cannot_fill_anothers_disk_with_replies_that_it_never_acknow
 }
 
 #[test]
+fn a_captured_ledger_cannot_lift_the_limit_on_anothers_backlog_by_announcing_a_budget() {
+    let mut net = Network::with(|charter| charter.limits.budget.bytes_per_s = 125);
+    let contract = deploy(&mut net, B, "(call $reply (i32.const 0) (i32.const 50000))");
+    let ask = call(B, contract, MAX_FUEL, "");
+    let budget = Budget { bytes_per_s: Budget::MAX_PER_S, ..Budget::default() };
+    let content =
+        tidewater_books::Content::Announcement(tidewater_proof::Announcement::Budget(budget));
+    let mut bodies = vec![tidewater_books::Body { content, ..ask.body(ALICE) }.to_bytes()];
+    for _ in 0..20 {
+        bodies.push(ask.body(ALICE).to_bytes());
+        net.execute(B, Submission::Delivery(net.forge(&bodies)));
+    }
+    assert_eq!(net.sent(B, A), 6, "a full backlog, which is 256,000 bytes at B's own rate");
+}
+
+#[test]
 fn a_backlog_of_ordinary_traffic_does_not_wait_for_fuel() {
     let mut net = Network::new();
     let mut twenty = vec![order(B, BOB, Payload::Notice { text: Bytes::new() }); 19];
