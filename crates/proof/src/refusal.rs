@@ -99,6 +99,8 @@ pub enum Refusal {
 
     #[error("the lane from ledger {ledger} is paused")]
     Paused { ledger: LedgerId },
+    #[error("the ledger takes no delivery of so many bytes or messages: send it in parts")]
+    DeliveryTooLarge,
     #[error("it is order {found} for its lane, and the next is order {expected}")]
     OrderNumber { found: u64, expected: u64 },
     #[error(
@@ -121,7 +123,7 @@ pub enum Refusal {
 }
 
 impl Refusal {
-    /// Whether an honest relayer can meet this refusal by being early or late.
+    /// Whether an honest relayer can meet this refusal by being early or late, or through a captured source.
     /// Any other shows that the sender is broken or lying.
     pub fn is_untimely(&self) -> bool {
         matches!(
@@ -134,6 +136,7 @@ impl Refusal {
                 | Self::AwaitsAdoption { .. }
                 | Self::Diverges { .. }
                 | Self::Paused { .. }
+                | Self::DeliveryTooLarge
                 | Self::OrderNumber { .. }
                 | Self::OtherEra { .. }
                 | Self::NeverSent { .. }

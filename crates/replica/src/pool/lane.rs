@@ -12,6 +12,7 @@ use tidewater_books::Body;
 use tidewater_proof::{Delivery, Digest, InclusionProver, Proven, Sequence, VerifyingKey};
 
 use super::claims::{CHUNK, Claims};
+use super::limit::weight;
 
 /// How far past the cursor chunks are granted.
 const WINDOW: u64 = 48 * CHUNK;
@@ -19,6 +20,8 @@ const WINDOW: u64 = 48 * CHUNK;
 /// ahead, and nobody brings a chunk again for the sake of one replica that turned it away.
 const REACH: u64 = 2 * WINDOW;
 const MAX_HELD: usize = 256;
+/// An overlap of so few bytes is about the size of the delivery's own proof, and is not worth cutting.
+const SMALL_OVERLAP: usize = 1 << 10;
 const MAX_BYTES: usize = 112 << 20;
 /// With more bytes than this waiting, only the first missing chunk is granted.
 const CROWDED: usize = 24 << 20;
@@ -83,15 +86,15 @@ impl Lane {
     }
 
     /// The same, for a block that has `room` for so much fuel, with the fuel that it grants.
-    /// A delivery that grants more is cut to the part that fits, so that no block stores messages
-    /// which it does not apply.
+    /// A delivery that grants more is cut to the part that fits, and so is one that is mostly applied.
+    /// A source's budget counts only what a block applies, so the block must store little else.
     pub fn next_to_propose(&self, cursor: Sequence, room: u64) -> Option<(Delivery, u64)> {
         let held = self.reaching(cursor)?;
         let Delivery { certificate, excerpt } = held.proven.delivery();
-        if held.fuel <= room {
+        let (applied, rest) = excerpt.run.split_at(cursor);
+        if held.fuel <= room && weight(&applied) <= weight(&rest).max(SMALL_OVERLAP) {
             return Some((held.proven.delivery().clone(), held.fuel));
         }
-        let rest = excerpt.run.skip_to(cursor);
         let sums = rest.iter().scan(0, |sum, (sequence, body)| {
             *sum += granted_fuel(body);
             Some((sequence.next(), *sum))

@@ -4,7 +4,7 @@
 //! leader can demand no more checking than one relayer's submission could.
 
 use tidewater_books::{Block, Item};
-use tidewater_proof::{Delivery, Encode, Excerpt, Submission};
+use tidewater_proof::{Delivery, Encode, Excerpt, Run, Submission};
 
 /// A block's whole encoding, with the messages that its outline leaves out. This bounds its size.
 /// The other limits bound the work of checking it.
@@ -14,8 +14,12 @@ const _: () = assert!(2 * BLOCK_BYTES < tidewater_wire::MAX_FRAME);
 pub const SUBMISSIONS: usize = 96;
 /// Bytes of transactions. No single one is larger.
 pub const TRANSACTION_BYTES: usize = 4 << 20;
-/// Bytes of delivered messages, which each lane's first delivery may exceed.
+/// The [`weight`] of delivered messages, which each lane's first delivery may exceed.
 pub const DELIVERY_BYTES: usize = 12 << 20;
+/// The weight of the largest delivery that is admitted, so that no lane can take a block from the others.
+pub const LARGEST_DELIVERY: usize = DELIVERY_BYTES / 3;
+/// No valid message takes fewer bytes in a run.
+const SMALLEST_MESSAGE: usize = 22;
 /// Bytes of backlog that leaders have proposed and not yet executed. All else waits behind them.
 /// Three blocks' worth keeps the vote, the disk and execution busy at once.
 pub const PENDING_DELIVERY_BYTES: usize = 3 * DELIVERY_BYTES;
@@ -25,6 +29,11 @@ const RARE: usize = 32;
 const RARE_BYTES: usize = 64 << 10;
 /// The size of the largest.
 pub const RARE_SIZE: usize = tidewater_proof::MAX_SUBMISSION_BYTES;
+
+/// A run's bytes, or more if its messages are shorter than any valid one: each is hashed and recorded.
+pub fn weight(run: &Run) -> usize {
+    run.packed().len().max(SMALLEST_MESSAGE * run.len())
+}
 
 /// Whether `block` keeps to all of these.
 pub fn fits(block: &Block) -> bool {

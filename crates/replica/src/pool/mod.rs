@@ -17,7 +17,8 @@ use std::sync::Arc;
 
 use tidewater_books::{Block, BlockFuel, Books, Item, RateLimiter};
 use tidewater_proof::{
-    Checkpoint, Delivery, Digest, Header, Height, LedgerId, Proven, Run, Sequence, Submission,
+    Checkpoint, Delivery, Digest, Encode, Header, Height, LedgerId, Proven, Run, Sequence,
+    Submission,
 };
 use tidewater_wire::InboundLane;
 
@@ -29,6 +30,8 @@ use waits::{UNKNOWN, Waits};
 /// How many rare submissions of one [`class`] may wait. The classes share no room, so neither a
 /// captured ledger's forks nor a guilty quorum's handovers can keep anything else out.
 const RARE_PER_CLASS: usize = 8;
+/// The bytes a second that the ends of one source's eras get. A captured ledger can end any number.
+const ERA_END_BYTES_PER_S: u64 = 4 << 10;
 
 pub struct Pool {
     executed: Height,
@@ -41,6 +44,8 @@ pub struct Pool {
     lanes: Vec<Lane>,
     /// Handovers, evidence and the like, in the order in which they came.
     rare: Vec<Item>,
+    /// The sources whose next end of an era must wait, and until which block time.
+    era_ends_due_ms: BTreeMap<LedgerId, u64>,
     acknowledgements: BTreeMap<LedgerId, (Height, Item)>,
     /// The governors' next order for each lane. Nothing that another ledger makes can crowd it out.
     limit_orders: BTreeMap<LedgerId, Item>,
@@ -59,6 +64,7 @@ impl Pool {
             waits: Waits::default(),
             lanes: header.applied.iter().map(|&cursor| Lane::new(Sequence(cursor))).collect(),
             rare: Vec::new(),
+            era_ends_due_ms: BTreeMap::new(),
             acknowledgements: BTreeMap::new(),
             limit_orders: BTreeMap::new(),
         }
@@ -106,7 +112,10 @@ impl Pool {
         let item = Item::from(submission);
         let is_held = is_held || self.rare.iter().any(|held| held.id() == item.id());
         let rivals = self.rare.iter().filter(|held| class(held) == class(&item));
-        let has_room = rivals.count() < RARE_PER_CLASS;
+        let has_room = match era_ended_by(&item) {
+            Some(source) => rivals.count() == 0 && !self.era_ends_due_ms.contains_key(&source),
+            None => rivals.count() < RARE_PER_CLASS,
+        };
         if !is_held && has_room {
             self.rare.push(item);
         }
@@ -149,7 +158,7 @@ impl Pool {
         let mut cursors: Vec<Sequence> = self.lanes.iter().map(Lane::cursor).collect();
         let mut pending_bytes = 0;
         for run in pending_items().filter_map(Item::delivery).map(|it| &it.excerpt.run) {
-            pending_bytes += run.packed().len();
+            pending_bytes += limit::weight(run);
             if let Some(cursor) = cursors.get_mut(usize::from(run.lane().source.0))
                 && run.first() <= *cursor
             {
@@ -196,14 +205,14 @@ impl Pool {
                 let Some(proven) = lane.next(*cursor) else { continue };
                 let (run, source) = (proven.run(), proven.run().lane().source);
                 let is_exempt = proven.delivery().is_complete() || *cursor == lane.cursor();
-                let fits = bytes + run.packed().len() <= room
+                let fits = bytes + limit::weight(run) <= room
                     || (turn == 0 && is_exempt && bytes <= limit::DELIVERY_BYTES);
                 if fits
                     && items.len() < limit::SUBMISSIONS
                     && let Some(fuel_room) = fuel.room(source)
                     && let Some((delivery, granted)) = lane.next_to_propose(*cursor, fuel_room)
                 {
-                    bytes += delivery.excerpt.run.packed().len();
+                    bytes += limit::weight(&delivery.excerpt.run);
                     fuel.add(source, granted);
                     *cursor = delivery.range().end;
                     items.push(Submission::Delivery(delivery).into());
@@ -212,6 +221,17 @@ impl Pool {
             if items.len() == before {
                 break;
             }
+        }
+    }
+
+    /// Charges each source for the ends of its eras in an executed block.
+    fn pace_era_ends(&mut self, block: &Block, time_ms: u64) {
+        self.era_ends_due_ms.retain(|_, due_ms| *due_ms > time_ms);
+        for item in &block.items {
+            let Some(source) = era_ended_by(item) else { continue };
+            let pause_ms = item.to_bytes().len() as u64 * 1000 / ERA_END_BYTES_PER_S;
+            let due_ms = self.era_ends_due_ms.entry(source).or_insert(time_ms);
+            *due_ms = due_ms.saturating_add(pause_ms);
         }
     }
 
@@ -237,6 +257,7 @@ impl Pool {
             block.items.iter().zip(ids).filter(|(item, _)| matches!(item, Item::Submission(_)));
         let submissions: HashSet<Digest> = submissions.map(|(_, id)| *id).collect();
         self.rare.retain(|item| !submissions.contains(&item.id()));
+        self.pace_era_ends(block, header.time_ms);
         self.limit_orders.retain(|_, item| !submissions.contains(&item.id()));
         for (lane, standing) in self.lanes.iter_mut().zip(inbound) {
             lane.set_paused(standing.paused.is_some());
@@ -264,6 +285,13 @@ fn class(item: &Item) -> Option<(Discriminant<Submission>, Option<LedgerId>)> {
         _ => None,
     };
     Some((discriminant(&**submission), source))
+}
+
+/// The source, if this item says that one of its eras has ended.
+fn era_ended_by(item: &Item) -> Option<LedgerId> {
+    let Item::Submission(submission) = item else { return None };
+    let Submission::EraEnded(proof) = &**submission else { return None };
+    Some(proof.recovery.source)
 }
 
 /// The checkpoint at which a handover ends its epoch.

@@ -5,7 +5,7 @@ use tidewater_proof::{Delivery, LedgerId, Proven, Refusal, Submission};
 use super::Relayed;
 use crate::candidate::Cached;
 use crate::node::Node;
-use crate::pool::{Pool, Room};
+use crate::pool::{Pool, Room, limit};
 
 enum Checked {
     Delivery(Proven),
@@ -26,6 +26,9 @@ fn pool_verdict(node: &Node, submission: &Submission) -> Option<Relayed> {
     let Submission::Delivery(delivery) = submission else {
         return pool.holds_twin_of(submission).then_some(Relayed::Taken);
     };
+    if limit::weight(&delivery.excerpt.run) > limit::LARGEST_DELIVERY {
+        return Some(Relayed::Refused(Refusal::DeliveryTooLarge));
+    }
     let found = delivery.lane();
     let is_ours = found.destination == node.ledger && found.source != node.ledger;
     match pool.lane(found.source).filter(|_| is_ours).map(|lane| lane.room(&delivery.range())) {
