@@ -16,7 +16,10 @@ use tidewater_proof::{
     Chain, Checkpoint, Digest, Epoch, Era, Evidence, LedgerId, OfflineEvidence, Refusal, Term,
 };
 use tidewater_wire::Unanswered;
-use tokio::{task::spawn_blocking, time::timeout};
+use tokio::{
+    task::spawn_blocking,
+    time::{Instant, timeout_at},
+};
 
 use crate::{Charge, Observer};
 
@@ -43,7 +46,9 @@ impl Observer {
     pub async fn evidence(&self) -> Result<Arc<Record>, Error> {
         let fetch = async {
             let ledgers = self.network.genesis().ledger_ids();
-            let held = join_all(ledgers.map(async |it| (it, self.charges_of(it).await))).await;
+            let held =
+                join_all(ledgers.map(async |it| (it, self.charges_of(it, CHECK_TIMEOUT).await)))
+                    .await;
             if held.iter().all(|(_, held)| held.is_none()) {
                 return Err(Unanswered::Unavailable("no ledger answers".into()).into());
             }
@@ -78,9 +83,14 @@ impl Observer {
         Ok(self.charge(piece, chain).await)
     }
 
-    /// The valid pieces that `holder` has, and the ids of those that could not be checked.
-    async fn charges_of(&self, holder: LedgerId) -> Option<(Vec<Charge>, BTreeSet<Digest>)> {
-        let mut pieces = self.ledgers[holder.index()].destination.evidence().await.ok()?;
+    /// The valid pieces that `holder` has, and the ids of those that could not be checked within `limit`.
+    pub(crate) async fn charges_of(
+        &self,
+        holder: LedgerId,
+        limit: Duration,
+    ) -> Option<(Vec<Charge>, BTreeSet<Digest>)> {
+        let (deadline, ledger) = (Instant::now() + limit, &self.ledgers[holder.index()]);
+        let mut pieces = timeout_at(deadline, ledger.destination.evidence()).await.ok()?.ok()?;
         let ids = Vec::from_iter(pieces.iter().map(Evidence::id));
         let mut known = self.verified.lock().get(&holder).cloned().unwrap_or_default();
         pieces.retain(|piece| !known.contains_key(&piece.id()));
@@ -102,7 +112,7 @@ impl Observer {
                 unchecked.remove(&id);
             }
         };
-        timeout(CHECK_TIMEOUT, check_all).await.ok();
+        timeout_at(deadline, check_all).await.ok();
         let charges = Vec::from_iter(ids.iter().filter_map(|id| known.remove(id)));
         self.verified.lock().insert(holder, charges.iter().map(|it| (it.id, it.clone())).collect());
         Some((charges, unchecked))

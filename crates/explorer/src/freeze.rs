@@ -1,7 +1,9 @@
 //! Why a lane is frozen: the gravest offence that the recorded evidence shows against its source.
 
+use std::time::Duration;
+
 use serde::Serialize;
-use tidewater_proof::{Digest, Era, LedgerId, Offence};
+use tidewater_proof::{Digest, Era, Lane, Offence};
 use utoipa::ToSchema;
 
 use crate::{Charge, Observer};
@@ -38,10 +40,12 @@ impl Freeze {
 }
 
 impl Observer {
-    /// Why a lane from `source` is frozen in `era`, if the evidence can be read.
-    pub(crate) async fn freeze(&self, source: LedgerId, era: Era) -> Option<Freeze> {
-        let record = self.evidence().await.ok()?;
-        let grave = record.charges.iter().filter(|it| it.freezes);
+    /// Why `lane` is frozen in `era`, if its destination's evidence can be read. No third ledger is asked.
+    pub(crate) async fn freeze(&self, lane: Lane, era: Era, limit: Duration) -> Option<Freeze> {
+        let Lane { source, destination } = lane;
+        let read = async { self.charges_of(destination, limit).await.unwrap_or_default().0.into() };
+        let charges = self.ledger(destination).ok()?.charges.or(read).await;
+        let grave = charges.iter().filter(|it| it.freezes);
         let current = grave.filter(|it| (it.source, it.era) == (source, era.0));
         current.min_by_key(|it| std::cmp::Reverse(it.offence)).map(Freeze::of)
     }

@@ -8,12 +8,13 @@ use serde::Serialize;
 use tidewater_committee::Roster;
 use tidewater_proof::{Header, Height};
 use tidewater_wire::ValidatorInfo;
+use tokio::time::{Instant, timeout_at};
 use utoipa::ToSchema;
 
 use crate::{
     LaneHealth, Lanes, LedgerHealth, Observer, PendingRecovery, ReplicaCondition,
     chain::Chain,
-    observer::{STALE_MS, now_ms},
+    observer::{STALE_MS, SURVEY_SEARCH, now_ms},
     roll::Answer,
 };
 
@@ -45,7 +46,8 @@ pub struct Health {
 pub struct ValidatorHealth {
     /// Its name.
     pub name: String,
-    /// The age of the oldest block that it has yet to sign for; null if it is silent.
+    /// The age of the oldest block that it has yet to sign for, on the ledger where that is second
+    /// greatest; null if it is silent.
     pub lag_ms: Option<u64>,
     /// Whether it answers and keeps up, and so counts towards the margin.
     pub voting: bool,
@@ -67,14 +69,20 @@ impl Observer {
         let roster = Roster::prevailing(&rosters).expect("a network has a ledger");
         let committee = roster.sitting();
         let members = roster.sitting_validators();
-        let (Lanes { ledgers, lanes }, answers) =
-            join(self.lanes_between(&standings), self.roll.call(&members, None)).await;
-
-        let lags =
-            join_all(standings.iter().flatten().map(|it| self.lags(&it.tip, &answers))).await;
+        let roll_call = async {
+            let answers = self.roll.call(&members, None).await;
+            let lags = standings.iter().flatten().map(|it| self.lags(&it.tip, &answers));
+            let lags = join_all(lags).await;
+            (answers, lags)
+        };
+        let (Lanes { ledgers, lanes }, (answers, lags)) =
+            join(self.lanes_between(&standings), roll_call).await;
         let validator = |(seat, member): (usize, &ValidatorInfo)| {
-            let greatest = lags.iter().map(|lags| lags[seat]).max().unwrap_or_default();
-            let lag_ms = answers[seat].as_ref().map(|_| greatest);
+            let mut lags = Vec::from_iter(lags.iter().map(|lags| lags[seat]));
+            lags.sort_unstable();
+            // One ledger can show us blocks that it shows to no validator, so it takes two.
+            let second = lags.into_iter().nth_back(1).unwrap_or_default();
+            let lag_ms = answers[seat].as_ref().map(|_| second);
             let voting = lag_ms.is_some_and(|lag| lag < STALE_MS);
             ValidatorHealth { name: member.name.to_string(), lag_ms, voting }
         };
@@ -100,9 +108,11 @@ impl Observer {
     /// How far each seat is behind one ledger, by that ledger's clock.
     async fn lags(&self, tip: &Arc<Header>, answers: &[Option<Answer>]) -> Vec<u64> {
         let (chain, mut lags) = (&self.ledgers[tip.ledger.index()].chain, Vec::new());
+        let deadline = Instant::now() + SURVEY_SEARCH;
         for answer in answers {
             let signed = answer.as_ref().map_or(tip.height, |it| it.signed(tip.ledger));
-            lags.push(lag(chain, tip, signed).await.unwrap_or_default());
+            let found = timeout_at(deadline, lag(chain, tip, signed)).await;
+            lags.push(found.ok().flatten().unwrap_or_default());
         }
         lags
     }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use serde::Serialize;
 use tidewater_proof::{Height, Lane, LedgerId, faults};
 use tokio::time::timeout;
@@ -13,13 +13,11 @@ use utoipa::ToSchema;
 
 use crate::{
     Freeze, Observer, Paused,
-    observer::{STALE_MS, Standing, applied, sent},
+    observer::{STALE_MS, SURVEY_SEARCH, Standing, applied, sent},
 };
 
 /// Rates are measured over so many blocks: a second's worth under load.
 const RATE_BLOCKS: u64 = 20;
-/// A lane's first search asks some forty questions in a row, of replicas that may be far or busy.
-const SEARCH: Duration = Duration::from_secs(10);
 
 /// The ledgers and their lanes, at one moment.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -83,17 +81,15 @@ impl Observer {
     }
 
     pub(crate) async fn lanes_between(&self, standings: &[Option<Standing>]) -> Lanes {
-        let (ids, mut lanes) = (self.network.ledgers(), Vec::new());
+        let ids = self.network.ledgers();
         let of = |ledger: LedgerId| standings[ledger.index()].as_ref();
-        // Lanes that share no ledger go together; the others find their headers remembered.
-        for distance in 1..ids.len() {
-            let lane = |source: LedgerId| {
-                let destination = LedgerId(((source.index() + distance) % ids.len()) as u16);
-                self.lane(Lane { source, destination }, of(source), of(destination))
-            };
-            lanes.extend(join_all(ids.clone().map(lane)).await);
-        }
-        lanes.sort_by_key(|lane| (lane.source, lane.destination));
+        let lanes = ids.clone().flat_map(|source| {
+            let destinations = ids.clone().filter(move |it| *it != source);
+            destinations.map(move |destination| Lane { source, destination })
+        });
+        let lanes = Vec::from_iter(
+            lanes.map(|it| self.lane(it, of(it.source), of(it.destination), SURVEY_SEARCH)),
+        );
         let ledger = async |ledger: LedgerId| {
             let readiness = self.client.readiness(ledger).await.unwrap_or_default();
             let not_ready = (0..).zip(&readiness).filter(|(_, ready)| !**ready).map(|it| it.0);
@@ -106,14 +102,17 @@ impl Observer {
                 not_ready,
             }
         };
-        Lanes { ledgers: join_all(ids.map(ledger)).await, lanes }
+        let (ledgers, lanes) = join(join_all(ids.map(ledger)), join_all(lanes)).await;
+        Lanes { ledgers, lanes }
     }
 
+    /// What is not found within `limit` is left out.
     pub(crate) async fn lane(
         &self,
         lane: Lane,
         from: Option<&Standing>,
         to: Option<&Standing>,
+        limit: Duration,
     ) -> LaneHealth {
         let Lane { source, destination } = lane;
         let mut health = LaneHealth {
@@ -129,11 +128,8 @@ impl Observer {
             paused: to.and_then(|it| it.inbound(source)?.paused).map(Paused::from),
             ..Default::default()
         };
-        if let Some(&era) =
-            to.filter(|_| health.frozen).and_then(|it| it.tip.adopted.get(source.index()))
-        {
-            health.freeze = self.freeze(source, era).await;
-        }
+        let era = to.filter(|_| health.frozen).and_then(|it| it.tip.adopted.get(source.index()));
+        let freeze = async { self.freeze(lane, *era?, limit).await };
         let cursor = health.applied.or(health.acknowledged);
         health.backlog = health.sent.zip(cursor).map(|(sent, cursor)| sent.saturating_sub(cursor));
         let times = async {
@@ -157,7 +153,8 @@ impl Observer {
             health.latency_ms = Some(applied_ms.saturating_sub(sent_ms(newest).await?));
             Some(())
         };
-        timeout(SEARCH, times).await.ok();
+        let (freeze, _) = join(freeze, timeout(limit, times)).await;
+        health.freeze = freeze;
         health
     }
 }

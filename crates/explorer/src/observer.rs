@@ -15,7 +15,7 @@ use tidewater_wire::{Destination, Dialer, InboundLane, Network};
 use tokio::time::timeout;
 
 use crate::{
-    Health, Limits,
+    Charge, Health, Limits,
     chain::Chain,
     conditions::Conditions,
     evidence::{Record, Verified},
@@ -28,6 +28,9 @@ use crate::{
 pub const STALE_MS: u64 = 5000;
 /// How long a ledger may take to say where it stands.
 pub const PATIENCE: Duration = Duration::from_secs(2);
+/// How long a report on the whole network waits for any one search. What was found by then is
+/// remembered for the next, and no ledger can keep the others from being reported.
+pub const SURVEY_SEARCH: Duration = Duration::from_secs(3);
 const TIP_LASTS: Duration = Duration::from_millis(40);
 const HEALTH_LASTS: Duration = Duration::from_millis(800);
 const EVIDENCE_LASTS: Duration = Duration::from_secs(2);
@@ -52,6 +55,8 @@ pub struct Ledger {
     pub destination: Arc<dyn Destination>,
     /// With the time at which it was asked for.
     tip: Recent<Result<(Arc<Header>, u64), Error>>,
+    /// Its own evidence, which says why its lanes are frozen.
+    pub charges: Recent<Arc<[Charge]>>,
     roster: Mutex<Roster>,
     roster_read: Recent<()>,
 }
@@ -82,6 +87,7 @@ impl Observer {
             chain: Chain::new(source),
             destination,
             tip: Recent::lasting(TIP_LASTS),
+            charges: Recent::lasting(EVIDENCE_LASTS),
             roster: Mutex::new(Roster::new(network.genesis().clone(), id)),
             roster_read: Recent::lasting(TIP_LASTS),
         };

@@ -4,7 +4,7 @@
 //! of a quorum of the destination's replicas, or else the stage is unknown.
 //! `certified` and the reason for waiting are advice: they rest on what validators say of themselves.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use futures::future::{join, join3};
 use serde::Serialize;
@@ -20,6 +20,9 @@ use crate::{
     settlement::Settlement,
     waiting::Signs,
 };
+
+/// A lane's first search asks some forty questions in a row, of replicas that may be far or busy.
+const SEARCH: Duration = Duration::from_secs(10);
 
 /// All that is known of a message.
 #[derive(Clone, Debug, Serialize, ToSchema)]
@@ -231,8 +234,11 @@ impl Observer {
         to: Option<&Standing>,
     ) -> Signs {
         let block_age_ms = to.map(Standing::block_age_ms);
-        let mut signs =
-            Signs { lane: self.lane(lane, from, to).await, block_age_ms, ..Signs::default() };
+        let mut signs = Signs {
+            lane: self.lane(lane, from, to, SEARCH).await,
+            block_age_ms,
+            ..Signs::default()
+        };
         if let Some(from) = from {
             signs.is_off_chain = !self.roster(lane.source, Some(&from.tip)).await.is_on_chain();
             signs.shortfall = self.shortfall(block.unwrap_or(&from.tip), &from.tip).await;

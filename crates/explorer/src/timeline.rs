@@ -111,7 +111,8 @@ impl Observer {
     ) -> Option<Step> {
         let search = async {
             let chain = &self.ledger(tip.ledger).ok()?.chain;
-            let first = chain.first(tip, |it| it.time_ms + SKEW_MS >= applied.time_ms).await;
+            let first =
+                chain.first(tip, |it| it.time_ms.saturating_add(SKEW_MS) >= applied.time_ms).await;
             let mut first = first.map_or(tip.height, |it| it.height);
             loop {
                 let receipt = self.client.acknowledgement(message, first, tip.height).await.ok()?;

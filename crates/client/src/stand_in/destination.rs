@@ -3,7 +3,7 @@
 use std::{
     collections::{HashMap, HashSet},
     ops::Range,
-    time::SystemTime,
+    time::{Instant, SystemTime},
 };
 
 use bytes::Bytes;
@@ -21,7 +21,7 @@ use tokio::task::spawn_blocking;
 use super::{StandIn, inbound::inbound, uplinks::Uplinks};
 use crate::{
     miss::Miss,
-    replicas::{Replicas, Route, Stub},
+    replicas::{DEADLINE, Replicas, Route, Stub},
 };
 
 /// The most evidence that is taken from one replica, in pieces and in bytes.
@@ -80,11 +80,14 @@ impl Destination for StandIn {
         let enough = |lists: &[_]| lists.len() >= quorum(self.replicas.len());
         let lists = self.replicas.gather(all_evidence, enough).await?;
         let pieces = distinct(&lists, self.replicas.witnesses(), 0);
-        decode(move || {
+        // The thread cannot be cancelled, and a captured ledger can list a minute's worth of keys.
+        let deadline = Instant::now() + 3 * DEADLINE;
+        let decoded = decode(move || {
             let decode = |piece| Evidence::with_keys_up_to(MAX_MEMBERS, piece).ok();
-            pieces.into_iter().map_while(decode).collect()
-        })
-        .await
+            let in_time = |evidence| (Instant::now() < deadline).then_some(evidence);
+            pieces.into_iter().map_while(decode).map(in_time).collect::<Option<_>>()
+        });
+        decoded.await?.ok_or_else(|| Unanswered::Unavailable("it lists too much evidence".into()))
     }
 
     async fn trusted_certificates(

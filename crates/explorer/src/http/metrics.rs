@@ -7,7 +7,7 @@ use axum::{Extension, Router, http::StatusCode, response::IntoResponse, routing:
 use tidewater_wire::{Gauge, Metrics};
 
 use super::Shared;
-use crate::Health;
+use crate::{Health, observer::STALE_MS};
 
 pub fn routes() -> Router {
     Router::new()
@@ -17,7 +17,8 @@ pub fn routes() -> Router {
 }
 
 async fn readiness(Extension(gateway): Shared) -> (StatusCode, &'static str) {
-    match gateway.observer.health().await.ledgers.iter().any(|ledger| ledger.live) {
+    let standings = gateway.observer.standings().await;
+    match standings.iter().flatten().any(|it| it.block_age_ms() < STALE_MS) {
         true => (StatusCode::OK, "ready\n"),
         false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
     }
