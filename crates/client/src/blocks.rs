@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use futures::stream::BoxStream;
 use tidewater_books::Entry;
 use tidewater_proof::{Decode, Final, Finality, Frontier, Height, leaf_hash};
-use tidewater_wire::pb;
+use tidewater_wire::{MAX_FRAME, pb};
 
 use crate::{
     follow::{Feed, Opening, Position, follow},
@@ -44,7 +44,8 @@ impl Feed for Blocks {
     type Raw = pb::FinalBlock;
     type Item = FinalBlock;
 
-    fn open(&mut self, replica: usize, mut stub: Stub) -> Opening<pb::FinalBlock> {
+    fn open(&mut self, replica: usize, stub: Stub) -> Opening<pb::FinalBlock> {
+        let mut stub = stub.max_decoding_message_size(MAX_FRAME);
         if self.next.is_none() {
             self.at_newest.insert(replica);
         }

@@ -3,7 +3,7 @@
 use tidewater_books::{AccountId, BoundReceipt, Entry, Receipt};
 use tidewater_proof::{Decode, Excerpt, MessageId};
 use tidewater_wire::{
-    Unanswered,
+    MAX_FRAME, Unanswered,
     pb::{self, MAX_FOLLOWING, lookup_request::Subject},
 };
 
@@ -42,8 +42,8 @@ impl Replicas {
         is_it: impl Fn(&Entry) -> bool,
     ) -> Result<Receipt, Unanswered> {
         let (request, is_it) = (&request, &is_it);
-        let question = |mut stub: Stub| async move {
-            let receipt = self.receipt_in(stub.lookup(request.clone()).await?.into_inner())?;
+        let question = |stub| async move {
+            let receipt = self.receipt_in(look_up(stub, request.clone()).await?)?;
             Miss::unless(is_it(&receipt.entry), "a receipt of something else").map(|()| receipt)
         };
         self.ask(Route::Spread, question).await
@@ -63,10 +63,15 @@ impl Replicas {
         id: MessageId,
         with_following: bool,
     ) -> Result<MessageStatus<Vec<Receipt>>, Unanswered> {
-        let question = |mut stub: Stub| async move {
+        let question = |stub| async move {
             let request = pb::LookupRequest { with_following, ..about(inbound(id)) };
-            let mut first = stub.lookup(request).await?.into_inner();
+            let mut first = look_up(stub, request).await?;
             let following = std::mem::take(&mut first.following).into_iter().take(MAX_FOLLOWING);
+            let following =
+                following.map(|pb::FollowingReceipt { finality, entry, index, path }| {
+                    let held = pb::Held::Here.into();
+                    pb::LookupReply { held, finality, entry, index, path, ..Default::default() }
+                });
             let (mut receipts, mut next) = (Vec::new(), id.sequence);
             for reply in [first].into_iter().chain(following) {
                 let receipt = self.receipt_in(reply)?;
@@ -95,13 +100,13 @@ impl Replicas {
     /// Asks one replica for a verified receipt with its message. The certificate is not verified.
     pub async fn bound_receipt(
         &self,
-        mut stub: Stub,
+        stub: Stub,
         id: MessageId,
         with_certificate: bool,
     ) -> Result<(BoundReceipt, bytes::Bytes), Miss> {
         let request =
             pb::LookupRequest { with_certificate, with_message: true, ..about(inbound(id)) };
-        let reply = stub.lookup(request).await?.into_inner();
+        let reply = look_up(stub, request).await?;
         let (excerpt, certificate) = (reply.excerpt.clone(), reply.certificate.clone());
         let receipt = self.receipt_in(reply)?;
         let bound = BoundReceipt { excerpt: Excerpt::from_bytes(excerpt)?, receipt };
@@ -127,6 +132,11 @@ impl Replicas {
         receipt.verify_under(self.verify(&receipt.finality)?)?;
         Ok(receipt)
     }
+}
+
+/// An entry lists every refusal in a delivery, so it can be as large as a block.
+async fn look_up(stub: Stub, request: pb::LookupRequest) -> Result<pb::LookupReply, Miss> {
+    Ok(stub.max_decoding_message_size(MAX_FRAME).lookup(request).await?.into_inner())
 }
 
 fn inbound(id: MessageId) -> Subject {

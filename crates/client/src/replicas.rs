@@ -28,6 +28,9 @@ const LEAST_HEDGE: Duration = Duration::from_millis(100);
 /// For a small answer and for a bulk one: how many times the usual wait is added to that, and the most in all.
 const HEDGES: [(u32, Duration); 2] = [(2, Duration::from_secs(1)), (3, Duration::from_secs(3))];
 
+/// The largest reply, unless it is bulk or holds a block's entries: a page of evidence or of notices.
+const SMALL_REPLY: usize = 4 << 20;
+
 pub type Stub = LedgerClient<Channel>;
 
 /// Which replica is asked first, and over which connection.
@@ -63,9 +66,10 @@ impl Replicas {
     /// Every ledger's, by id. Nothing is dialled until it is needed.
     pub fn of_all(network: &Network, dialer: &Dialer, salt: u64) -> Vec<Arc<Self>> {
         let of_one = |ledger| {
-            let contacts = network.replica_contacts(ledger);
+            let (contacts, dialer) = (network.replica_contacts(ledger), dialer.for_one_ledger());
             let stub = |contact| Stub::new(dialer.channel(contact));
-            let stubs = || contacts.iter().map(|c| stub(c).max_decoding_message_size(MAX_FRAME));
+            let stubs =
+                |largest| contacts.iter().map(move |c| stub(c).max_decoding_message_size(largest));
             Arc::new(Self {
                 ledger,
                 genesis: network.genesis().clone(),
@@ -73,10 +77,10 @@ impl Replicas {
                     network.description().parameters.checkpoint_ms.get(),
                 ),
                 salt: (salt % contacts.len() as u64) as usize,
-                distances: Distances::new(stubs().collect()),
+                distances: Distances::new(stubs(SMALL_REPLY).collect()),
                 quorums: Quorums::of(contacts.len()),
-                small: stubs().collect(),
-                bulk: stubs().collect(),
+                small: stubs(SMALL_REPLY).collect(),
+                bulk: stubs(MAX_FRAME).collect(),
                 turn: AtomicUsize::new(0),
                 disgraced_until: Mutex::new(vec![Instant::now(); contacts.len()]),
                 usual: Mutex::default(),

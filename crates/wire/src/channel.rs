@@ -3,23 +3,21 @@
 //! calls is not noticed here: callers set their own deadlines.
 
 use std::{
-    sync::Arc,
+    sync::{Arc, atomic::AtomicUsize},
     task::{Context, Poll},
     time::{Duration, Instant},
 };
 
 use futures::future::{BoxFuture, FutureExt, Shared};
-use hyper::{
-    body::Incoming,
-    client::conn::http2::{Builder, SendRequest},
-};
+use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use tonic::{Status, body::Body};
 
 use crate::{
-    Contact,
+    Contact, CpuShare, Turns,
     dialer::Route,
+    reply_body::ReplyBody,
     silence::{QUIET, SILENCE},
 };
 
@@ -36,11 +34,13 @@ type Dial = Shared<BoxFuture<'static, Result<SendRequest<Body>, Status>>>;
 pub struct Channel {
     route: Arc<Route>,
     latest: Arc<Mutex<Option<(Instant, Dial)>>>,
+    /// The bytes of replies that have begun to arrive.
+    incomplete: Arc<AtomicUsize>,
 }
 
 impl Channel {
     pub(crate) fn new(route: Route) -> Self {
-        Self { route: Arc::new(route), latest: Arc::default() }
+        Self { route: Arc::new(route), latest: Arc::default(), incomplete: Arc::default() }
     }
 
     /// The node at the other end.
@@ -68,9 +68,19 @@ impl Channel {
     }
 }
 
+/// Runs a connection's tasks within the limits of the node at its other end.
+#[derive(Clone)]
+struct Executor(Turns, CpuShare);
+
+impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for Executor {
+    fn execute(&self, work: F) {
+        self.0.execute(self.1.clone().run(work));
+    }
+}
+
 async fn open(route: &Route) -> Result<SendRequest<Body>, tonic::codegen::StdError> {
     let window = route.window.unwrap_or(WINDOW);
-    let (sender, connection) = Builder::new(route.turns.clone())
+    let (sender, connection) = Builder::new(Executor(route.turns.clone(), route.cpu.clone()))
         .timer(TokioTimer::new())
         .initial_connection_window_size(window.saturating_mul(2))
         .initial_stream_window_size(window)
@@ -91,7 +101,7 @@ impl Route {
 }
 
 impl tower_service::Service<http::Request<Body>> for Channel {
-    type Response = http::Response<Incoming>;
+    type Response = http::Response<ReplyBody>;
     type Error = Status;
     type Future = BoxFuture<'static, Result<Self::Response, Status>>;
 
@@ -101,12 +111,15 @@ impl tower_service::Service<http::Request<Body>> for Channel {
 
     fn call(&mut self, mut request: http::Request<Body>) -> Self::Future {
         let (connection, route) = (self.connection(), self.route.clone());
+        let incomplete = self.incomplete.clone();
         Box::pin(async move {
             let mut uri = request.uri().clone().into_parts();
             uri.scheme = Some(http::uri::Scheme::HTTPS);
             uri.authority = Some(http::uri::Authority::from_static("tidewater"));
             *request.uri_mut() = uri.try_into().map_err(|error| route.unreachable(&error))?;
-            connection.await?.send_request(request).await.map_err(|error| route.unreachable(&error))
+            let response = connection.await?.send_request(request).await;
+            let response = response.map_err(|error| route.unreachable(&error))?;
+            Ok(response.map(|body| ReplyBody::new(body, incomplete)))
         })
     }
 }

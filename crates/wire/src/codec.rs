@@ -1,12 +1,12 @@
 //! Protobuf, with a bound on how many fields a message may have.
 //! An empty item of a list takes two bytes on the wire and dozens in memory, so the fields are
-//! counted before any is decoded. Assumes that lists occur only at a message's top level.
+//! counted before any is decoded. Lists occur only at a message's top level, which `build.rs` checks.
 
 use std::marker::PhantomData;
 
 use bytes::Buf;
 use prost::Message;
-use prost::encoding::{DecodeContext, decode_key, skip_field};
+use prost::encoding::{DecodeContext, WireType, decode_key, skip_field};
 use tonic::Status;
 use tonic::codec::{DecodeBuf, Decoder};
 use tonic_prost::{ProstCodec, ProstEncoder};
@@ -57,6 +57,10 @@ fn check_fields(mut bytes: &[u8]) -> Result<(), Status> {
             return Ok(());
         }
         let (tag, kind) = decode_key(&mut bytes).map_err(malformed)?;
+        // A group would hide any number of fields, and proto3 has none.
+        if kind == WireType::StartGroup {
+            return Err(Status::invalid_argument("a message holds no groups"));
+        }
         skip_field(kind, tag, &mut bytes, DecodeContext::default()).map_err(malformed)?;
     }
     Err(Status::invalid_argument(format!("a list holds at most {MAX_ITEMS} items")))

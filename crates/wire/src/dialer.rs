@@ -15,7 +15,7 @@ use tokio::{
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
-use crate::{Channel, Contact, NodeName, Turns, silence::Watched, tls};
+use crate::{Channel, Contact, CpuShare, NodeName, Turns, silence::Watched, tls};
 
 /// TCP sends a lost SYN again after a second or more, so we send fresh ones instead.
 const OVERLAP: Duration = Duration::from_millis(200);
@@ -42,6 +42,8 @@ pub struct Dialer {
     window: Option<u32>,
     local: Option<IpAddr>,
     turns: Turns,
+    cores_per_ledger: Option<f64>,
+    cpu: CpuShare,
 }
 
 impl Dialer {
@@ -70,6 +72,17 @@ impl Dialer {
         Self { local: Some(local), ..self }
     }
 
+    /// Limits the processor time of the connections that each [`for_one_ledger`](Self::for_one_ledger) opens.
+    pub fn with_cores_per_ledger(self, cores: f64) -> Self {
+        Self { cores_per_ledger: Some(cores), ..self }
+    }
+
+    /// A dialer whose connections have that limit together.
+    pub fn for_one_ledger(&self) -> Self {
+        let cpu = self.cores_per_ledger.map(CpuShare::of_cores).unwrap_or_default();
+        Self { cpu, ..self.clone() }
+    }
+
     pub(crate) fn taking(self, turns: Turns) -> Self {
         Self { turns, ..self }
     }
@@ -84,6 +97,7 @@ impl Dialer {
             window: self.window,
             local: self.local,
             turns: self.turns.clone(),
+            cpu: self.cpu.clone(),
             proxy: self.proxy.as_ref().filter(serves).map(|proxy| proxy.address.clone()),
             tls: Arc::new(tls::client(self.credentials.clone(), contact.identity)).into(),
         })
@@ -95,6 +109,7 @@ pub(crate) struct Route {
     pub contact: Contact,
     pub window: Option<u32>,
     pub turns: Turns,
+    pub cpu: CpuShare,
     local: Option<IpAddr>,
     proxy: Option<String>,
     tls: TlsConnector,

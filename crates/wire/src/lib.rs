@@ -17,6 +17,7 @@ mod name;
 mod network;
 pub mod pb;
 mod queue;
+mod reply_body;
 mod resume;
 mod runtime_thread;
 mod serve;
@@ -46,8 +47,8 @@ pub use queue::SendQueue;
 pub use resume::{REOPEN, Resumed, resume};
 pub use runtime_thread::{RuntimeThread, run_on};
 pub use serve::{
-    Access, Caller, Limits, Listing, MAX_MESSAGE, PublicAccess, Quota, Ration, Runtimes, listen,
-    serve, serve_on,
+    Access, Caller, CpuShare, Limits, Listing, MAX_MESSAGE, PublicAccess, Quota, Ration, Runtimes,
+    listen, serve, serve_on,
 };
 pub use source::{
     AwaitedHandover, EPOCHS_PER_READ, Finalized, Handovers, Source, Unanswered, chosen_sources,

@@ -10,6 +10,8 @@ use crate::process::on_threads;
 
 /// Enough to check six sources' certificates at once while a backlog is carried.
 const THREADS: usize = 6;
+/// What the connections to one ledger may take of those threads. A backlog needs about half of it.
+const CORES_PER_LEDGER: f64 = 2.0;
 
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]
@@ -30,8 +32,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     };
     let network = Network::load(&config.network)?;
     on_threads(THREADS, async {
+        let dialer = config.dialer()?.with_cores_per_ledger(CORES_PER_LEDGER);
         let (sources, destinations) =
-            tidewater_client::stand_ins(&network, &config.dialer()?, rand::random());
+            tidewater_client::stand_ins(&network, &dialer, rand::random());
         tidewater_relayer::run(config, sources, destinations).await?;
         Ok(ExitCode::SUCCESS)
     })

@@ -8,6 +8,9 @@ use tidewater_wire::Network;
 
 use crate::process::on_one_thread;
 
+/// What the connections to one ledger may take of the thread, whatever its replicas send.
+const CORES_PER_LEDGER: f64 = 0.1;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// Its TOML file, as `tidewater init` writes it
@@ -18,6 +21,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let config = Config::load(&args.config)?;
     let (network, dialer) = (Network::load(&config.network)?, config.dialer()?);
+    let dialer = dialer.with_cores_per_ledger(CORES_PER_LEDGER);
     on_one_thread(async {
         let (sources, _) = tidewater_client::stand_ins(&network, &dialer, rand::random());
         tidewater_committee::run(config, sources).await?;

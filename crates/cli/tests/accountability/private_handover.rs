@@ -47,12 +47,12 @@ fn a_validator_that_one_replica_shows_a_private_certificate_still_signs_the_hand
     eventually(|| has_signed(1, height) && has_signed(2, height));
     pay(desk, 0, 1, 10, "");
     let certified = vec![attacker.certify(&last).to_bytes()];
-    let (finality, next) = (last.proof().to_bytes(), genesis.committee.to_bytes());
-    let awaited = vec![pb::AwaitedHandover { finality, next }];
+    let (awaited, awaited_next) =
+        (vec![last.proof().to_bytes()], vec![genesis.committee.to_bytes()]);
     serve_handovers(
         desk,
         &attacker,
-        &pb::HandoversReply { certified, awaited, ..Default::default() },
+        &pb::HandoversReply { certified, awaited, awaited_next, ..Default::default() },
     );
 
     // Validator 3 returns while two honest replicas are out of its reach, and begins the next epoch.

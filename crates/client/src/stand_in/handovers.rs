@@ -63,6 +63,7 @@ impl StandIn {
             let mut reply = stub.handovers(request).await?.into_inner();
             reply.certified.truncate(EPOCHS_PER_READ);
             reply.awaited.truncate(EPOCHS_PER_READ);
+            reply.awaited_next.truncate(EPOCHS_PER_READ);
             // A proof needs no decisions.
             reply.changes.truncate(if era.is_none() { EPOCHS_PER_READ } else { 0 });
             Ok(reply)
@@ -105,7 +106,7 @@ impl StandIn {
 
         let recoveries = Vec::from_iter(self.newest_recovery(&replies, era));
 
-        let nexts = replies.iter().map(|r| r.awaited.iter().map(|a| a.next.clone()).collect());
+        let nexts = replies.iter().map(|reply| reply.awaited_next.clone());
         let nexts: Vec<Committee> = testimony.confirmed(&Vec::from_iter(nexts));
         let mut awaited = Vec::<AwaitedHandover>::new();
         for reply in replies {
@@ -113,7 +114,7 @@ impl StandIn {
             let _ = reply
                 .awaited
                 .into_iter()
-                .try_for_each(|claim| self.note_awaited(claim.finality, &nexts, &mut awaited));
+                .try_for_each(|claim| self.note_awaited(claim, &nexts, &mut awaited));
         }
         awaited.retain(|handover| handover.finality.header().epoch >= from);
         awaited.sort_by_key(|handover| handover.finality.header().epoch);

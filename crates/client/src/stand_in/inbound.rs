@@ -8,6 +8,7 @@ use futures::{
     StreamExt,
     stream::{self, BoxStream},
 };
+use tidewater_books::MAX_SUBMISSIONS;
 use tidewater_proof::{
     Certificate, Decode, Digest, Epoch, Era, Height, LedgerId, Pause, Sequence, faults, quorum,
 };
@@ -73,9 +74,11 @@ impl Tally {
             self.reached.take_if(|_| self.heights.len() < self.witnesses);
             return Vec::new();
         };
-        let lanes = update.lanes.into_iter().filter_map(|lane| self.on_lane(replica, lane));
+        let lanes = update.lanes.into_iter().take(self.lanes.len());
+        let lanes = lanes.filter_map(|lane| self.on_lane(replica, lane));
         let mut news: Vec<_> = lanes.map(Inbound::Lane).collect();
-        let (height, certificates) = (Height(update.height), update.certificates.into_iter());
+        let height = Height(update.height);
+        let certificates = update.certificates.into_iter().take(MAX_SUBMISSIONS);
         news.extend(certificates.filter_map(|bytes| self.on_certificate(replica, bytes, height)));
         self.on_height(replica, height);
         news

@@ -12,13 +12,17 @@ use std::{
 use bytes::Bytes;
 use futures::StreamExt;
 use parking_lot::Mutex;
-use tidewater_wire::{Relayed, Resumed, SendQueue, pb, resume};
+use tidewater_wire::{CpuShare, Relayed, Resumed, SendQueue, pb, resume};
 use tokio::{sync::oneshot, task::JoinSet, time::timeout};
 
 use crate::replicas::{DEADLINE, Replicas, Stub};
 
 /// By replica. The bytes themselves are shared among the queues.
 const BACKLOG: usize = 128 << 20;
+/// A verdict's detail is one sentence.
+const LARGEST_VERDICT: usize = 4 << 10;
+/// The part of a core that reading one ledger's verdicts may take. It can send any number.
+const VERDICT_CORES: f64 = 0.1;
 
 /// The verdicts on one submission so far.
 struct Poll {
@@ -79,7 +83,11 @@ impl Uplinks {
         let (count, witnesses) = (replicas.len(), replicas.witnesses());
         let polls = Arc::new(Polls { open: Mutex::default(), replicas: count, witnesses });
         let queues: Vec<_> = (0..count).map(|_| SendQueue::new(BACKLOG)).collect();
-        let link = |r: usize| upload(r, stub(replicas, r), queues[r].clone(), polls.clone());
+        let cpu = CpuShare::of_cores(VERDICT_CORES);
+        let link = |r: usize| {
+            let stub = stub(replicas, r).max_decoding_message_size(LARGEST_VERDICT);
+            cpu.clone().run(upload(r, stub, queues[r].clone(), polls.clone()))
+        };
         Self { _links: (0..count).map(link).collect(), queues, polls, tags: AtomicU64::new(0) }
     }
 

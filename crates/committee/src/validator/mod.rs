@@ -28,7 +28,7 @@ use rotation_task::{RotationHandle, RotationService, RotationTask};
 use service::Service;
 use tidewater_proof::{Epoch, Genesis, Height, LedgerId, VerifyingKey};
 use tidewater_wire::{
-    Access, Limits, Listing, Metrics, Network, NetworkError, Ration, Runtimes, Source,
+    Access, CpuShare, Limits, Listing, Metrics, Network, NetworkError, Ration, Runtimes, Source,
     keyfile::{self, KeyError},
     listen,
     pb::{rotation_server::RotationServer, validator_server::ValidatorServer},
@@ -42,6 +42,8 @@ use crate::{Journal, JournalError, JournalFile, Signer, VotingOutcome};
 
 /// No request is longer than a ledger's number and a height.
 const LARGEST_REQUEST: usize = 1024;
+/// What reading and checking one source's answers may take of the thread. An honest one needs a tenth of it.
+const CORES_PER_SOURCE: f64 = 0.15;
 
 /// Why a validator cannot start, or had to stop.
 #[derive(Debug, thiserror::Error)]
@@ -84,6 +86,8 @@ struct Node {
     latest: LatestHeaders,
     /// For each source, one place for a request to sign.
     signing: Vec<Arc<Semaphore>>,
+    /// For each source, its share of the thread.
+    cpu: Vec<CpuShare>,
 }
 
 /// Runs a validator until something fails. Dropping the future stops it.
@@ -109,6 +113,7 @@ pub async fn run(config: Config, sources: Vec<Arc<dyn Source>>) -> Result<(), Er
     let (rotation, offers) = RotationHandle::new();
     let node = Arc::new(Node {
         signing: sources.iter().map(|_| Arc::new(Semaphore::new(1))).collect(),
+        cpu: sources.iter().map(|_| CpuShare::of_cores(CORES_PER_SOURCE)).collect(),
         voter: Voter::new(signer),
         rotation,
         latest,
@@ -196,7 +201,10 @@ impl Node {
                 behind.remove(&ledger);
                 metrics.set_ready(behind.is_empty());
             };
-            async move { node.voter.watch(&node.genesis, &*source, &node.latest, report).await }
+            let cpu = self.cpu[ledger.index()].clone();
+            cpu.run(async move {
+                    node.voter.watch(&node.genesis, &*source, &node.latest, report).await
+                })
         });
         JoinSet::from_iter(watches).join_all().await;
     }

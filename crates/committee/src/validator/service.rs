@@ -69,13 +69,13 @@ impl Validator for Service {
         if let Some(Ok(place)) = place {
             let (node, source) = (self.0.clone(), source.clone());
             // In a task of its own, or a caller could free the place by hanging up.
-            tokio::spawn(async move {
+            tokio::spawn(self.0.cpu[ledger.index()].clone().run(async move {
                 if let Ok(block) = source.final_at(height).await {
                     node.voter.vote(&*source, Voting::requested(block)).await;
                 }
                 tokio::time::sleep(TIMERS.sign_request_pause).await;
                 drop(place);
-            });
+            }));
         }
         tokio::time::sleep(TIMERS.missing_vote_pause).await;
         if is_busy {

@@ -23,13 +23,16 @@ use tidewater_committee::{Roster, SharedChain};
 use tidewater_proof::{
     Certificate, Certified, Evidence, Genesis, Handover, LedgerId, RecoveryProof,
 };
-use tidewater_wire::{Destination, Finalized, InboundLane, Network, Source, listen};
+use tidewater_wire::{CpuShare, Destination, Finalized, InboundLane, Network, Source, listen};
 use tokio::{
     sync::{mpsc, watch},
     task::JoinSet,
 };
 
 use crate::Monitor;
+
+/// What reading one destination's cursors and evidence may take. It can send them at any rate.
+const CORES_PER_DESTINATION: f64 = 0.2;
 
 /// Something that the courier or a monitor should know.
 #[derive(Clone)]
@@ -171,7 +174,8 @@ pub async fn run(
     for ledger in context.genesis.ledger_ids() {
         tasks.spawn(committee_changes::submit_to(context.clone(), ledger).map(Ok));
         tasks.spawn(listening::to_source(context.clone(), ledger).map(Ok));
-        tasks.spawn(listening::to_destination(context.clone(), ledger).map(Ok));
+        let listening = listening::to_destination(context.clone(), ledger);
+        tasks.spawn(CpuShare::of_cores(CORES_PER_DESTINATION).run(listening).map(Ok));
     }
     tracing::info!(network = %context.genesis.network, "relaying");
     match tasks.join_next().await {

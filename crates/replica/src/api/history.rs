@@ -122,7 +122,7 @@ impl Parts {
         self: &Arc<Self>,
         visitor: &Visitor,
         mut entry: Bytes,
-    ) -> Vec<pb::LookupReply> {
+    ) -> Vec<pb::FollowingReceipt> {
         let (mut replies, mut bytes, began) = (Vec::new(), 0, Instant::now());
         while replies.len() < MAX_FOLLOWING
             && bytes < FOLLOWING_BYTES
@@ -133,7 +133,8 @@ impl Parts {
             && reply.held() == pb::Held::Here
         {
             (bytes, entry) = (bytes + reply.entry.len(), reply.entry.clone());
-            replies.push(reply);
+            let pb::LookupReply { finality, entry, index, path, .. } = reply;
+            replies.push(pb::FollowingReceipt { finality, entry, index, path });
         }
         replies
     }

@@ -124,10 +124,8 @@ impl Parts {
             match (ending.handover(), &ending.finality) {
                 (Some(handover), _) => reply.certified.push(handover.to_bytes()),
                 (None, Some(finality)) => {
-                    reply.awaited.push(pb::AwaitedHandover {
-                        finality: finality.to_bytes(),
-                        next: ending.next().to_bytes(),
-                    });
+                    reply.awaited.push(finality.to_bytes());
+                    reply.awaited_next.push(ending.next().to_bytes());
                 }
                 (None, None) => {}
             }

@@ -116,6 +116,11 @@ impl DutyCycle {
 pub struct CpuShare(Option<Arc<Account>>);
 
 impl CpuShare {
+    /// A share of so many cores, in no pool with any other.
+    pub fn of_cores(cores: f64) -> Self {
+        CpuPool::new(cores).share_of(())
+    }
+
     /// Runs `work`, and charges for each step. While the caller is overdrawn, the next step waits.
     pub async fn run<T>(self, work: impl Future<Output = T>) -> T {
         let Some(account) = &self.0 else { return work.await };

@@ -83,7 +83,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for MeteredSocket<S> {
 
 /// Finds where gRPC messages end in a stream of bytes.
 #[derive(Default)]
-struct Boundaries {
+pub struct Boundaries {
     /// Bytes of the current message so far, its prefix included.
     seen: usize,
     /// What the prefix says, once it has been seen.
@@ -92,7 +92,7 @@ struct Boundaries {
 
 impl Boundaries {
     /// The total size of the messages that `chunk` completes.
-    fn completed_by(&mut self, mut chunk: &[u8]) -> usize {
+    pub fn completed_by(&mut self, mut chunk: &[u8]) -> usize {
         let mut completed = 0;
         while let Some(&byte) = chunk.first() {
             let step = if self.seen < PREFIX {

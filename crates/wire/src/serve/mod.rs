@@ -38,14 +38,15 @@ use tokio_rustls::{TlsAcceptor, server::TlsStream};
 use tonic::service::Routes;
 use tower_service::Service;
 
-pub use self::quota::Quota;
+pub(crate) use self::meter::Boundaries;
 use self::{
-    cpu::{CpuPool, CpuShare},
+    cpu::CpuPool,
     door::{Door, Pass, Room},
     meter::{MeteredBody, MeteredSocket},
     node_addresses::{NodeAddresses, origin},
     quota::Workers,
 };
+pub use self::{cpu::CpuShare, quota::Quota};
 use crate::{
     Contact, RuntimeThread, Turns,
     channel::{FRAME, WINDOW},

@@ -12,7 +12,6 @@ use tidewater_proof::{
     Certificate, Clash, Committee, Encode, Evidence, Handover, MAX_LEDGERS, Member, Seat, Sequence,
     SigningKey, Submission, TreeHead, VoteKey,
 };
-use tidewater_wire::pb;
 use tidewater_wire::{Destination, Dialer, Network, Relayed};
 use tokio::time::sleep;
 
@@ -81,9 +80,8 @@ impl Attacker {
             let branch = self.branch();
             let mut branch = branch.lock();
             let finality = branch.show(|header| header.next = Some(next.digest()));
-            let awaited =
-                pb::AwaitedHandover { finality: finality.to_bytes(), next: next.to_bytes() };
-            branch.handovers.awaited = vec![awaited];
+            branch.handovers.awaited = vec![finality.to_bytes()];
+            branch.handovers.awaited_next = vec![next.to_bytes()];
             finality
         };
         let checkpoint = finality.header.checkpoint();

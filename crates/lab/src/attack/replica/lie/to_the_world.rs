@@ -102,7 +102,7 @@ impl Falsify for pb::ReadReply {
 impl Falsify for pb::HandoversReply {
     fn falsify(&mut self, liar: &Liar) {
         self.certified.falsify(liar);
-        self.awaited.iter_mut().for_each(|it| liar.recode::<Finality>(&mut it.finality));
+        self.awaited.iter_mut().for_each(|it| liar.recode::<Finality>(it));
         if rand::random() {
             *self = Self::default();
         }

@@ -1,0 +1,68 @@
+//! Bounds the bytes of incomplete replies on one connection, however many calls are open on it.
+
+use std::{
+    pin::Pin,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    task::{Context, Poll, ready},
+};
+
+use bytes::Bytes;
+use http_body::{Body, Frame};
+use hyper::body::Incoming;
+use tonic::Status;
+
+use crate::{MAX_FRAME, MAX_MESSAGE, serve::Boundaries};
+
+/// The largest reply, with room for ordinary ones beside it.
+const MOST_INCOMPLETE: usize = MAX_FRAME + MAX_MESSAGE;
+
+/// The body of a reply. It fails if it takes its connection over the bound.
+pub struct ReplyBody {
+    body: Incoming,
+    boundaries: Boundaries,
+    /// Its own part of `incomplete`.
+    held: usize,
+    incomplete: Arc<AtomicUsize>,
+}
+
+impl ReplyBody {
+    pub(crate) fn new(body: Incoming, incomplete: Arc<AtomicUsize>) -> Self {
+        Self { body, boundaries: Boundaries::default(), held: 0, incomplete }
+    }
+}
+
+impl Body for ReplyBody {
+    type Data = Bytes;
+    type Error = tonic::codegen::StdError;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, Self::Error>>> {
+        let frame = ready!(Pin::new(&mut self.body).poll_frame(cx)).transpose()?;
+        if let Some(data) = frame.as_ref().and_then(Frame::data_ref) {
+            let total = self.incomplete.fetch_add(data.len(), Relaxed) + data.len();
+            let completed = self.boundaries.completed_by(data);
+            self.incomplete.fetch_sub(completed, Relaxed);
+            self.held = self.held + data.len() - completed;
+            if total - completed > MOST_INCOMPLETE {
+                let full = Status::resource_exhausted("the node's replies are too large together");
+                return Poll::Ready(Some(Err(full.into())));
+            }
+        }
+        Poll::Ready(frame.map(Ok))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+}
+
+impl Drop for ReplyBody {
+    fn drop(&mut self) {
+        self.incomplete.fetch_sub(self.held, Relaxed);
+    }
+}
