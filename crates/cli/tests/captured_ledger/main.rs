@@ -1,5 +1,15 @@
 //! A ledger whose every replica key is stolen, as real processes on a small network.
 
+#![allow(clippy::unwrap_used)]
+
+mod blocks;
+mod capture;
+#[path = "../http/client.rs"]
+#[allow(dead_code, reason = "these tests only read")]
+mod client;
+mod gateway;
+mod replies;
+#[path = "../rig/mod.rs"]
 mod rig;
 
 use rig::play;

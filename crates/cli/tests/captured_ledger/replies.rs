@@ -1,0 +1,93 @@
+//! A captured ledger answers with what is costliest to read.
+
+use std::time::{Duration, Instant};
+
+use axum::body::Bytes;
+use futures::{StreamExt, stream};
+use tidewater_proof::*;
+use tidewater_wire::{MAX_ITEMS, pb};
+
+use crate::capture::{Capture, encode, finalize, memory, processor_time};
+use crate::client::Gateway;
+
+/// The part of a core and the most memory that `pid` takes while honest payments go on.
+fn usage(capture: &Capture, pid: u64) -> (f64, u64) {
+    let (began, before) = (Instant::now(), processor_time(pid));
+    let (mut payments, mut most) = (Vec::new(), 0);
+    while began.elapsed() < Duration::from_secs(8) {
+        payments.push(capture.honest_payment());
+        most = most.max(memory(pid));
+    }
+    let cores = (processor_time(pid) - before).div_duration_f64(began.elapsed());
+    payments.sort();
+    let (median, slowest) = (payments[payments.len() / 2], payments[payments.len() - 1]);
+    println!("{cores:.2} cores, {most} MiB; payments: median {median:.2?}, slowest {slowest:.2?}");
+    (cores, most)
+}
+
+#[test]
+fn a_ledger_gets_only_a_part_of_a_validators_thread() {
+    let capture = Capture::after(|_| {});
+    usage(&capture, capture.pid("validator/0"));
+    // A header of an unknown epoch makes a validator ask for the handovers.
+    let (keys, header) =
+        (capture.keys.clone(), Header { epoch: Epoch(9), ..capture.next_header() });
+    let began = Instant::now();
+    capture.stream("Checkpoints", move |_| {
+        let (keys, header) = (keys.clone(), header.clone());
+        stream::repeat(()).then(|()| tokio::time::sleep(Duration::from_millis(21))).map(move |()| {
+            let height = header.height.0 + began.elapsed().as_millis() as u64;
+            let finality = finalize(&keys, Header { height: Height(height), ..header.clone() });
+            encode(pb::FinalCheckpoint {
+                height,
+                finality: finality.to_bytes(),
+                ..Default::default()
+            })
+        })
+    });
+    // It has as many fields as may be, and a last one that is false, so it is read and then dropped.
+    let mut reply = [0x0a, 0].repeat(MAX_ITEMS);
+    prost::encoding::bytes::encode(2, &[0x0a, 0].repeat(2_000_000), &mut reply);
+    capture.answer("Handovers", [&reply[..], &[0x08, 0]].concat());
+    let (cores, _) = usage(&capture, capture.pid("validator/0"));
+    assert!(cores < 0.5, "{cores:.2} cores");
+}
+
+#[test]
+fn a_ledger_that_floods_a_relayer_with_cursors_takes_little_of_it() {
+    let capture = Capture::after(|_| {});
+    usage(&capture, capture.pid("relayer/0"));
+    let lane = |number: usize| pb::InboundLane {
+        source: 1 + number as u32 % 2,
+        frozen: number % 4 < 2,
+        cursor: number as u64,
+        ..Default::default()
+    };
+    let lanes = (0..MAX_ITEMS).map(lane).collect();
+    let update = encode(pb::InboundUpdate { height: 1, lanes, certificates: Vec::new() });
+    capture.stream("Inbound", move |_| stream::repeat(update.clone()));
+    let large = vec![Bytes::from(vec![0; 60 << 20])];
+    capture.answer(
+        "TrustedCertificates",
+        encode(pb::TrustedCertificatesReply { certificates: large }),
+    );
+    let (cores, memory) = usage(&capture, capture.pid("relayer/0"));
+    assert!(cores < 0.75 && memory < 400, "{cores:.2} cores and {memory} MiB");
+}
+
+#[test]
+fn lists_within_a_reply_are_bounded_as_well() {
+    let capture = Capture::after(|_| {});
+    // One of the `following` receipts has a million of its own, all empty.
+    let mut reply = Vec::new();
+    prost::encoding::bytes::encode(21, &[0xaa, 1, 0].repeat(1 << 20), &mut reply);
+    capture.answer("Lookup", reply);
+    let (gateway, pid) = (Gateway::of(&capture.up), capture.up.process.id().into());
+    let (before, path) = (memory(pid), format!("/v1/transactions/0/{}", Digest::default()));
+    let most = std::thread::scope(|scope| {
+        let requests = [(); 4].map(|()| scope.spawn(|| gateway.get(&path).status));
+        let is_asking = || requests.iter().any(|it| !it.is_finished());
+        std::iter::from_fn(|| is_asking().then(|| memory(pid))).max().unwrap_or(before)
+    });
+    assert!(most < before + 128, "replies of 3 MiB took it from {before} to {most} MiB");
+}
