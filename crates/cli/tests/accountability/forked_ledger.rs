@@ -39,6 +39,8 @@ fn fork(desk: &Desk, roles: &[&str], others: &str) -> u64 {
     let first = traitors.truth();
 
     desk.run(&format!("nodes stop {others} ledger/0/0..2"));
+    // The ledger may have made another checkpoint before it stopped.
+    let last = signed_heights(desk).into_iter().flatten().fold(first.height.0, u64::max);
     let nodes = desk.run("nodes")["nodes"].as_array().unwrap().clone();
     let witnesses = nodes
         .iter()
@@ -56,7 +58,19 @@ fn fork(desk: &Desk, roles: &[&str], others: &str) -> u64 {
         pay(desk, 0, 1, 100, "");
     }
     witnesses.iter().for_each(|&pid| signal(pid, Signal::CONT));
-    first.height.0
+    last
+}
+
+/// By validator, the greatest height of ledger 0 that it has signed, if it answers.
+fn signed_heights(desk: &Desk) -> Vec<Option<u64>> {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _inside = runtime.enter();
+    let signed = |validator: &tidewater_wire::ValidatorInfo| {
+        let mut client = ValidatorClient::new(Dialer::anonymous().channel(&validator.contact()));
+        let status = runtime.block_on(client.status(ValidatorStatusRequest::default()));
+        Some(status.ok()?.get_ref().sources[0].signed)
+    };
+    desk.site().network().description().validators.iter().map(signed).collect()
 }
 
 fn await_evidence(desk: &Desk) {
@@ -102,12 +116,8 @@ fn validators_sign_nothing_on_a_forked_ledgers_second_branch_and_a_relayer_that_
     desk.run("nodes start relayer/0");
     pay(desk, 2, 1, 1, "--wait");
     (0..2).for_each(|lane| desk.awaits("lanes", &format!("/lanes/{lane}/frozen"), true));
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    let _inside = runtime.enter();
-    for validator in &desk.site().network().description().validators {
-        let mut client = ValidatorClient::new(Dialer::anonymous().channel(&validator.contact()));
-        let status = runtime.block_on(client.status(ValidatorStatusRequest::default())).unwrap();
-        assert!(status.get_ref().sources[0].signed <= last_of_first_branch, "{validator:?}");
+    for (validator, signed) in signed_heights(desk).into_iter().enumerate() {
+        assert!(signed.unwrap() <= last_of_first_branch, "validator/{validator}: {signed:?}");
     }
     assert_eq!(desk.run("lanes")["lanes"][0]["applied"], 2);
     let evidence = desk.run("evidence list")["evidence"].clone();
