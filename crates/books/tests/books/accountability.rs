@@ -275,3 +275,19 @@ fn a_second_proof_of_the_same_offence_changes_nothing_on_its_source_or_elsewhere
         assert_eq!(net.wants(ledger, &second), Ok(false));
     }
 }
+
+#[test]
+fn a_pending_recovery_gives_way_to_no_lower_era_and_is_hastened_by_a_lost_header() {
+    let mut net = Network::new();
+    rotate(&mut net, &committee(1..5));
+    let lost = finalize(&Header { height: Height(99), ..net.of(A).header().clone() });
+    let [lower, pending] =
+        [1, 2].map(|era| net.keys.recovery(A, Era(era), Epoch(7), &committee(4..8)));
+    net.execute(A, Submission::Recovery { recovery: pending.clone(), lost: None });
+    assert_eq!(net.wants(A, &Submission::Recovery { recovery: lower, lost: None }), Ok(false));
+    let header =
+        net.execute(A, Submission::Recovery { recovery: pending, lost: Some(lost) }).header;
+    assert_eq!((header.era, &net.of(A).trust().recoveries()[0].header), (Era(2), &header));
+    // The handover of the earlier era does not count towards this one's epochs.
+    assert_eq!(net.execute_block(A, true, Vec::new()).header.epoch, Epoch(7));
+}

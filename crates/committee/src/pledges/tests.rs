@@ -100,3 +100,14 @@ fn exactly_the_window_is_remembered_and_nothing_of_an_earlier_era() {
     [recovered.clone(), at(9)].into_iter().for_each(|it| pledges.insert(it));
     assert!(pledges.remembered().all(|it| *it == recovered));
 }
+
+#[test]
+fn a_late_handover_is_declined_if_its_lane_is_longer_than_in_the_next_epoch() {
+    let mut pledges = Pledges::default();
+    pledges.insert(offer(3, 1, false, b"a").0);
+    assert_eq!(pledges.permit(&offer(2, 0, true, b"a").0, &[]), Ok(()));
+    assert_eq!(
+        pledges.permit(&offer(2, 0, true, b"aa").0, &[]),
+        Err(Declined::Conflict(Height(3)))
+    );
+}

@@ -286,3 +286,21 @@ fn an_offence_is_told_apart_by_its_source_and_committee_and_not_by_its_height() 
     });
     assert_eq!(news, [0, 1, 2, 2]);
 }
+
+#[test]
+fn evidence_about_no_ledger_or_with_another_number_of_lanes_is_refused() {
+    let sitting = &NET.genesis.committee;
+    let truth = source(&NET, 3).cut().checkpoint();
+    let verdict = |pair: [&Checkpoint; 2]| {
+        let [first, second] = pair.map(|it| certify(it, sitting).into());
+        let committee = Some(sitting.clone());
+        Evidence { first, second, clash: Clash::SameHeight, committee }.verify(&NET.genesis)
+    };
+    let lie = changed(&truth, |it| it.time_ms += 1);
+    let padded = changed(&truth, |it| it.outbound.push(TreeHead::empty()));
+    let [a, b] = [&truth, &lie].map(|it| changed(it, |it| it.source = LedgerId(99)));
+    assert!(verdict([&truth, &lie]).is_ok());
+    assert!(
+        [[&truth, &padded], [&padded, &truth], [&a, &b]].iter().all(|it| verdict(*it).is_err())
+    );
+}

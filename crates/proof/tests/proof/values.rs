@@ -35,7 +35,9 @@ fn a_proposal_is_approved_only_by_the_sitting_quorum_and_only_as_it_was_signed()
     assert_eq!(approved.verify(&genesis, sitting), Ok(()));
     let other_expiry = changed(&approved, |it| it.expires_ms -= 1);
     let too_small = approved_by(&committee(0..3), sitting);
-    for refused in [other_expiry, too_small, approved_by(&next, &next)] {
+    let of_others =
+        testing::approve(genesis.network, testing::proposal(Epoch(0), &next, &next), sitting);
+    for refused in [other_expiry, too_small, of_others, approved_by(&next, &next)] {
         assert!(refused.verify(&genesis, sitting).is_err());
     }
 }
@@ -56,6 +58,7 @@ fn a_genesis_with_any_one_flaw_in_a_ledgers_keys_is_refused() {
         assert_eq!(flawed.check(), Err(Refusal::UnsoundLedger { ledger: LedgerId(1) }));
     }
     let with = |count| changed(&genesis, |it| it.ledgers.resize(count, it.ledgers[0].clone()));
+    assert!(with(0).check().is_err());
     assert!(with(MAX_LEDGERS).check().is_ok() && with(MAX_LEDGERS + 1).check().is_err());
 }
 
