@@ -149,3 +149,16 @@ fn a_long_list_of_leaves_is_cut_into_pages_that_cover_it_once_from_the_end() {
     let spans = Vec::from_iter(pages.iter().map(|it| (it.first.0, it.reopened.len() as u64)));
     assert_eq!(spans, [(most + 1, 2), (1, most)]);
 }
+
+#[test]
+fn a_true_certificate_of_another_source_or_a_retired_committee_acknowledges_nothing() {
+    let net = Testnet::new(4, 3);
+    let (mut client, mut source) = following(&net);
+    let mut other = net.source(LedgerId(2));
+    (source.applied[TO.index()], other.applied[TO.index()]) = (5, 5);
+    let mut retired = source.clone();
+    client.follow(&source.hand_over(&committee(4..8))).unwrap();
+    for signer in [&mut other, &mut retired] {
+        assert!(client.acknowledge(&certified(signer), Era(0), 5).is_err());
+    }
+}

@@ -43,9 +43,11 @@ fn a_proposal_is_approved_only_by_the_sitting_quorum_and_only_as_it_was_signed()
 }
 
 #[test]
-fn a_genesis_with_any_one_flaw_in_a_ledgers_keys_is_refused() {
+fn a_genesis_with_any_one_flaw_is_refused() {
     let genesis = Testnet::new(4, 2).genesis;
     assert_eq!(genesis.check(), Ok(()));
+    assert!(changed(&genesis, |it| it.min_committee = 5).check().is_err());
+    assert!(changed(&genesis, |it| it.addresses.0.truncate(3)).check().is_err());
     let flaws: [fn(&mut LedgerKeys); 5] = [
         |it| it.replicas.clear(),
         |it| it.replicas[1] = it.replicas[0],

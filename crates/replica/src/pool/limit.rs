@@ -97,16 +97,33 @@ pub fn rare_prefix<'a>(rare: impl Iterator<Item = &'a Item>) -> impl Iterator<It
 
 #[cfg(test)]
 mod tests {
+    use tidewater_books::{AccountId, Action, Transaction};
     use tidewater_proof::testing::Testnet;
     use tidewater_proof::{
         BatchPath, CertificateSignature, Epoch, Era, LedgerId, MAX_MEMBERS, Seat, Signature,
-        SignatureGroup,
+        SignatureGroup, SigningKey,
     };
 
     use super::*;
 
     fn block_of(submission: &Submission, copies: usize) -> Block {
         Block { items: vec![submission.clone().into(); copies], ..Block::default() }
+    }
+
+    #[test]
+    fn a_block_holds_no_more_transactions_or_submissions_than_its_limits() {
+        let (key, code) = (SigningKey::from_seed([1; 32]), vec![0; 200_000].into());
+        let (network, action) = (Default::default(), Action::Deploy { code });
+        let large = Transaction::sign(network, LedgerId(0), AccountId(0), 0, action, &key).unwrap();
+        let most = TRANSACTION_BYTES / large.bytes().len();
+        let block =
+            |copies| Block { items: vec![large.clone().into(); copies], ..Block::default() };
+        assert!(fits(&block(most)) && !fits(&block(most + 1)));
+
+        let mut source = Testnet::new(4, 2).source(LedgerId(1));
+        let checkpoint = source.cut().checkpoint();
+        let small = Submission::Acknowledgement(source.certify(&checkpoint));
+        assert!(fits(&block_of(&small, SUBMISSIONS)) && !fits(&block_of(&small, SUBMISSIONS + 1)));
     }
 
     #[test]
