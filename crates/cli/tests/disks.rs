@@ -141,10 +141,12 @@ fn every_role_refuses_a_file_of_an_unknown_version_and_leaves_it_as_it_is() {
     drop(desk.up(SMALL));
     let (host, newer) = (desk.host(), stored::encode(99, &0u8));
     let network = fs::read_to_string(host.folder().join("network.toml")).unwrap();
-    let network = network.replacen("version = 1", "version = 99", 1);
+    let network = network.replacen("version = 2", "version = 99", 1);
+    let config = fs::read_to_string(host.folder().join("validator-1.toml")).unwrap();
+    let config = config.replacen("version = 1", "version = 99", 1);
     let cases = [
         ("validator/0", "latest", &newer[..]),
-        ("validator/1", "evidence/a.evidence", &newer),
+        ("validator/1", "../../validator-1.toml", config.as_bytes()),
         ("relayer/0", "a.evidence", &newer),
         ("ledger/0/0", "../../network.toml", network.as_bytes()),
     ];
