@@ -162,3 +162,12 @@ fn a_true_certificate_of_another_source_or_a_retired_committee_acknowledges_noth
         assert!(client.acknowledge(&certified(signer), Era(0), 5).is_err());
     }
 }
+
+#[test]
+fn one_ledgers_recovery_seats_no_committee_for_another() {
+    let net = Testnet::new(4, 2);
+    let chain = Chain::from(net.source(TO).recover(&committee(10..14)));
+    assert!(Term::reached(&net.genesis, TO, &chain).is_ok());
+    assert!(Term::reached(&net.genesis, LANE.source, &chain).is_err());
+    assert!(Term::reached(&net.genesis, LedgerId(2), &Chain::EMPTY).is_err());
+}

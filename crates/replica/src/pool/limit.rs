@@ -119,6 +119,10 @@ mod tests {
         let block =
             |copies| Block { items: vec![large.clone().into(); copies], ..Block::default() };
         assert!(fits(&block(most)) && !fits(&block(most + 1)));
+        let mut greeted = Block { greetings: vec![1, 2], ..block(200) };
+        assert_eq!(size(&greeted), greeted.to_bytes().len());
+        truncate(&mut greeted);
+        assert_eq!(greeted.items.len(), BLOCK_BYTES / (1 + large.bytes().len()));
 
         let mut source = Testnet::new(4, 2).source(LedgerId(1));
         let checkpoint = source.cut().checkpoint();
