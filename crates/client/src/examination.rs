@@ -11,10 +11,11 @@ use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, future::ready, stream};
 use tidewater_books::{Applied, Entry, Refused};
 use tidewater_proof::{
-    ConsistencyProof, Era, Excerpt, Header, Height, Lane, LedgerId, MemoryTree, Resumption,
-    Sequence, Submission, TreeHead,
+    ConsistencyProof, Delivery, Era, Excerpt, Header, Height, Lane, LedgerId, MemoryTree,
+    Resumption, Sequence, Submission, TreeHead,
 };
 use tidewater_wire::{Source, Unanswered};
+use tokio::sync::OnceCell;
 
 use crate::{Client, Error, FinalBlock, stand_in::StandIn};
 
@@ -76,7 +77,7 @@ impl Examination {
         Some((start, tree))
     }
 
-    /// Takes in one entry. Of a number that was applied twice, the last time counts.
+    /// Takes in one finding. Of a number that was applied twice, the last time counts.
     fn add(&mut self, finding: Finding) {
         let Finding { sequences, differences, is_compared, excerpt } = finding;
         self.suffix = excerpt.and_then(|excerpt| self.extended(&excerpt, sequences.end));
@@ -89,13 +90,20 @@ impl Examination {
     }
 }
 
-/// What one entry comes to.
+/// What the entries of one delivery come to.
 struct Finding {
     sequences: Range<Sequence>,
     differences: Vec<(Sequence, Difference)>,
     is_compared: bool,
     /// The delivery's messages, if they came in the lane's current era under a false head.
     excerpt: Option<Excerpt>,
+}
+
+impl Finding {
+    /// That all of `sequences` are true.
+    fn of(sequences: Range<Sequence>) -> Self {
+        Self { sequences, differences: Vec::new(), is_compared: true, excerpt: None }
+    }
 }
 
 struct Ends {
@@ -135,15 +143,20 @@ impl Client {
         let blocks = self.blocks(destination, Some(oldest))?.take(length);
         let findings = blocks.flat_map(|FinalBlock { finality, entries }| {
             last = finality.header().height;
-            let (height, ends) = (last, &ends);
-            stream::iter(entries.into_iter().filter_map(move |entry| {
-                let Entry::Applied(applied) = entry else { return None };
-                let lane = sources.iter().position(|source| *source == applied.source)?;
-                Some(ends[lane].judge(height, applied).map_ok(move |finding| (lane, finding)))
+            let (height, ends, mut lanes) = (last, &ends, BTreeMap::<_, Vec<_>>::new());
+            for entry in entries {
+                if let Entry::Applied(applied) = entry
+                    && let Some(lane) = sources.iter().position(|it| *it == applied.source)
+                {
+                    lanes.entry(lane).or_default().push(applied);
+                }
+            }
+            stream::iter(lanes.into_iter().map(move |(lane, entries)| {
+                ends[lane].judge(height, entries).map_ok(move |findings| (lane, findings))
             }))
         });
-        let add = |(lane, finding): (usize, _)| {
-            examinations[lane].add(finding);
+        let add = |(lane, findings): (usize, Vec<_>)| {
+            findings.into_iter().for_each(|finding| examinations[lane].add(finding));
             ready(Ok(()))
         };
         findings.buffered(AT_ONCE).try_for_each(add).await?;
@@ -207,34 +220,60 @@ fn head_after(Excerpt { run, proof }: &Excerpt) -> Option<TreeHead> {
 }
 
 impl Ends {
-    /// Bodies are fetched only for what came under a head that the source does not bear out.
-    async fn judge(&self, height: Height, applied: Applied) -> Result<Finding, Unanswered> {
+    /// Judges the lane's entries in one block. A forger chooses into how many entries a delivery falls,
+    /// so the block is fetched at most once, and each delivery is compared once.
+    async fn judge(
+        &self,
+        height: Height,
+        entries: Vec<Applied>,
+    ) -> Result<Vec<Finding>, Unanswered> {
         let to = Source::ledger(&self.destination);
-        let sequences = applied.sequences.clone();
-        let mut finding =
-            Finding { sequences, differences: Vec::new(), is_compared: true, excerpt: None };
-        let claimed = self.source.final_at(applied.certified).await;
-        // A header of a later era bears nothing out: a certificate for its lane was forged.
-        let bears_out =
-            |it: &Header| it.era <= self.adopted && it.outbound[to.index()] == applied.head;
-        if claimed.is_ok_and(|block| bears_out(block.header())) {
-            return Ok(finding);
+        let (mut entries, block) = (entries.into_iter().peekable(), OnceCell::new());
+        let mut findings = Vec::new();
+        while let Some(mut applied) = entries.next() {
+            let claimed = self.source.final_at(applied.certified).await;
+            // A header of a later era bears nothing out: a certificate for its lane was forged.
+            let bears_out =
+                |it: &Header| it.era <= self.adopted && it.outbound[to.index()] == applied.head;
+            if claimed.is_ok_and(|block| bears_out(block.header())) {
+                let Applied { mut sequences, head, .. } = applied;
+                while let Some(next) = entries.next_if(|it| it.head == head) {
+                    sequences.end = next.sequences.end;
+                }
+                findings.push(Finding::of(sequences));
+                continue;
+            }
+            // Bodies are fetched only for what came under a head that the source does not bear out.
+            let submissions =
+                block.get_or_try_init(|| self.destination.submissions(height)).await?;
+            let delivery = submissions.iter().find_map(|submission| match submission {
+                Submission::Delivery(it) if applied.is_carried_by(it, to) => Some(it),
+                _ => None,
+            });
+            let delivery = delivery
+                .ok_or_else(|| Unanswered::Unavailable("a block lacks its delivery".into()))?;
+            while let Some(next) = entries.next_if(|it| it.is_carried_by(delivery, to)) {
+                applied.sequences.end = next.sequences.end;
+                applied.refusals.extend(next.refusals);
+            }
+            findings.push(self.compare(height, &applied, delivery).await?);
         }
-        let mut sent = match self.sent(to, applied.sequences.clone()).await {
+        Ok(findings)
+    }
+
+    /// Compares the messages of `applied`, as `delivery` has them, with those that were sent.
+    async fn compare(
+        &self,
+        height: Height,
+        applied: &Applied,
+        delivery: &Delivery,
+    ) -> Result<Finding, Unanswered> {
+        let mut finding = Finding::of(applied.sequences.clone());
+        let mut sent = match self.sent(delivery.lane().destination, applied.sequences.clone()).await
+        {
             Err(Unanswered::Pruned) => return Ok(Finding { is_compared: false, ..finding }),
             sent => sent?.into_iter(),
         };
-        let submissions = self.destination.submissions(height).await?;
-        let delivery = submissions.iter().find_map(|submission| match submission {
-            Submission::Delivery(it)
-                if applied.is_carried_by(it, to) && it.excerpt.verify(&applied.head).is_ok() =>
-            {
-                Some(it)
-            }
-            _ => None,
-        });
-        let delivery =
-            delivery.ok_or_else(|| Unanswered::Unavailable("a block lacks its delivery".into()))?;
         let is_current = delivery.certificate.checkpoint.era == self.adopted;
         finding.excerpt = is_current.then(|| delivery.excerpt.clone());
         let run = &delivery.excerpt.run;
