@@ -72,6 +72,8 @@ pub enum Refusal {
     UnknownCommittee { era: Era, epoch: Epoch },
     #[error("not yet: the certificate's time is {found_ms} ms, and this ledger's is {now_ms} ms")]
     TimeAhead { found_ms: u64, now_ms: u64 },
+    #[error("not yet: this ledger's new committees of the last day have {seats} seats already")]
+    ChangesTooFast { seats: usize },
     #[error("height {found} is not above the handover at {handover}")]
     BeforeHandover { found: Height, handover: Height },
     #[error("the checkpoint does not hand over to this committee")]
@@ -132,6 +134,7 @@ impl Refusal {
                 | Self::EpochAhead { .. }
                 | Self::UnknownCommittee { .. }
                 | Self::TimeAhead { .. }
+                | Self::ChangesTooFast { .. }
                 | Self::Frozen { .. }
                 | Self::AwaitsAdoption { .. }
                 | Self::Diverges { .. }

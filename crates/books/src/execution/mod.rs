@@ -116,7 +116,7 @@ pub(crate) fn pause(
 
 impl Execution<'_> {
     fn submit(&mut self, submission: &Submission, verifier: &mut impl Verifier) {
-        if submission.check_time(&self.charter.genesis, self.time_ms).is_err() {
+        if self.trust.check_time(submission, self.time_ms).is_err() {
             return;
         }
         match submission {

@@ -129,6 +129,14 @@ impl Trust {
         others.iter().copied().find(is_valid).or(Some(last))
     }
 
+    /// Checks that `submission` does not come too early for a block at `now_ms`. No cryptography.
+    pub fn check_time(&self, submission: &Submission, now_ms: u64) -> Result<(), Refusal> {
+        match submission {
+            Submission::CommitteeChange(it) => self.tenure.check_rate(it.proposal.epoch, now_ms),
+            other => other.check_time(&self.charter.genesis, now_ms),
+        }
+    }
+
     /// Whether `submission` would change anything if it came first in the next block.
     pub fn wants(
         &self,

@@ -4,10 +4,17 @@
 
 use tidewater_proof::{
     Addresses, Certificate, Checkpoint, Committee, CommitteeChange, Conviction, Digest, Epoch, Era,
-    Finality, Genesis, Handover, Header, Height, Recovery, RecoveryProof, Refusal, canonical,
+    Finality, Genesis, Handover, Header, Height, MAX_MEMBERS, Recovery, RecoveryProof, Refusal,
+    canonical,
 };
 
 use crate::Verifier;
+
+/// How many seats the committees that a ledger takes on in one day may have between them: some 400
+/// changes among 40 validators. Each is kept for ever, here and at every destination. A guilty quorum
+/// can make true changes without end, which freezes nothing, so this bounds how fast those states grow.
+const SEATS_PER_DAY: usize = 16 * MAX_MEMBERS;
+const DAY_MS: u64 = 86_400_000;
 
 /// The end of one of this ledger's epochs, and as much of its proof as has come back in blocks.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -171,6 +178,15 @@ impl Tenure {
     pub fn disgrace(&mut self, conviction: &Conviction) -> bool {
         let is_current = conviction.era() == self.era();
         conviction.freezes() && is_current && !std::mem::replace(&mut self.is_disgraced, true)
+    }
+
+    /// Checks that a block at `now_ms` may end `epoch`. A recovery starts a new count.
+    pub fn check_rate(&self, epoch: Epoch, now_ms: u64) -> Result<(), Refusal> {
+        let is_recent = |it: &&Ending| now_ms.saturating_sub(it.header.time_ms) < DAY_MS;
+        let recent = self.current_endings().iter().rev().take_while(is_recent);
+        let seats = recent.map(|ending| ending.next().len()).sum();
+        let may_end = epoch != self.epoch() || seats < SEATS_PER_DAY;
+        may_end.then_some(()).ok_or(Refusal::ChangesTooFast { seats })
     }
 
     /// Has the block in hand end the epoch by `change`. Says whether that epoch was still to end.

@@ -32,6 +32,19 @@ fn every_ledger_hands_over_on_a_change_and_only_once() {
 }
 
 #[test]
+fn true_changes_add_a_bounded_number_of_seats_a_day() {
+    let (mut net, largest) = (Network::new(), committee(0..MAX_MEMBERS as u16));
+    let hand_over = |net: &mut Network| {
+        let trust = net.of(A).trust();
+        let change = change(net, trust.epoch().0, trust.committee(), &largest);
+        net.execute(A, change).header.next.is_some()
+    };
+    assert_eq!((0..17).filter(|_| hand_over(&mut net)).count(), 16);
+    net.time_ms += 86_400_000;
+    assert!(hand_over(&mut net));
+}
+
+#[test]
 fn another_ledgers_handover_changes_no_committee_here() {
     let mut net = Network::new();
     let handover = rotate(&mut net, &committee(1..5));

@@ -61,6 +61,20 @@ fn a_forgery_after_more_handovers_than_a_submission_can_hold_freezes_its_lane_an
     assert_eq!(each(&verified["validators"], "key").len(), quorum(200));
 }
 
+/// Every ledger keeps each for ever, and nothing freezes, since they are true.
+#[test]
+fn a_quorum_cannot_fill_a_ledger_with_true_handovers() {
+    let desk = &Desk::new();
+    let (_up, traitors, founders) = start(desk);
+    let largest = Quorum::of_puppets(MAX_MEMBERS);
+    for sitting in [&founders].into_iter().chain([&largest; 15]) {
+        sitting.hand_over(&traitors, &largest.committee);
+    }
+    let change = largest.change(&traitors.header(), &largest.committee);
+    let verdict = traitors.show_to(0, &Submission::CommitteeChange(change));
+    assert!(matches!(&verdict, Relayed::Refused(why) if why.starts_with("not yet")), "{verdict:?}");
+}
+
 /// The relayer delivers nothing for this source and keeps none of its handovers, but still watches it.
 #[test]
 fn a_forgery_by_a_committee_that_is_not_on_the_relayers_chain_freezes_its_lane() {

@@ -71,7 +71,8 @@ fn check(node: &Node, submission: Submission) -> Result<Checked, Refusal> {
         return Ok(Checked::Decided(verdict));
     }
     // The next block's time is the later of the two.
-    submission.check_time(node.genesis(), node.time_ms().max(node.executed.borrow().time_ms))?;
+    let now_ms = node.time_ms().max(node.executed.borrow().time_ms);
+    node.books.read().trust().check_time(&submission, now_ms)?;
     Ok(match submission {
         Submission::Delivery(delivery) => Checked::Delivery(check_delivery(node, delivery)?),
         other if is_wanted(node, &other)? => Checked::Other(other.into()),
