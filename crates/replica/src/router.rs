@@ -145,7 +145,7 @@ impl Router {
         let (node, orderer, peer) = (self.node.clone(), self.orderer.clone(), share.peer);
         self.node.workers.spawn(async move {
             let (_turn, mut unfilled) = (turn, (outline, lease));
-            let until = node.workers.now() + node.pacemaker.lock().timeout() / 2;
+            let until = node.workers.now() + node.pacemaker.lock().fetch_delay();
             while node.workers.now() < until {
                 let (its_node, orderer) = (node.clone(), orderer.clone());
                 let fill = node.workers.run(move || {

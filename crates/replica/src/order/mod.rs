@@ -372,7 +372,7 @@ impl<R: Runtime> Orderer<R> {
     }
 
     /// Asks one peer after another for each block that a quorum voted for and that is still missing.
-    /// It is most often on its way, and a second copy would delay it. So the waits follow the view timeout.
+    /// It is most often on its way, and a second copy would delay it. So the waits follow how long views take.
     fn fetch(&mut self, now_ms: u64) {
         let missing = std::mem::take(&mut self.missing);
         self.fetches.retain(|digest, _| missing.contains(digest));
@@ -380,7 +380,7 @@ impl<R: Runtime> Orderer<R> {
             return;
         }
         for digest in missing {
-            let wait_ms = self.node.pacemaker.lock().timeout().as_millis() as u64 / 2;
+            let wait_ms = self.node.pacemaker.lock().fetch_delay().as_millis() as u64;
             let (due_ms, asked) = self.fetches.entry(digest).or_insert((now_ms + wait_ms, 0));
             if now_ms >= *due_ms {
                 let peer = self.node.peers.others().cycle().nth(*asked % 64);

@@ -3,7 +3,8 @@
 //! Each view has another leader, so whatever a leader omits, delays or misdates costs one view.
 //! Nothing here tries to recognise a bad leader, and safety depends on none of it.
 //!
-//! - The timeout follows how long views take, so it grows until blocks pass. The f slowest leaders do not count.
+//! - The timeout follows how long views take, so it grows until blocks pass. While more than f leaders
+//!   are quick it stays under a second, and nothing that an attacker can make a view wait for grows as fast as it does.
 //! - The last f leaders whose views failed are skipped: their views are given up at once. All replicas
 //!   see the same certificates and forget at the same time, so they agree on this without a message.
 //!
@@ -95,10 +96,26 @@ impl Pacemaker {
 
     /// How long a view may last beyond its due time.
     pub fn timeout(&self) -> Duration {
-        let mut times = self.view_times.clone();
+        let timeout = self.timing.min_view_timeout + TIMEOUT_FACTOR * self.usual_view_time();
+        timeout.min(self.timing.max_view_timeout)
+    }
+
+    /// How long to wait for a block, or for its messages, before asking a peer for it.
+    ///
+    /// An attacker can make every view include this wait. So it grows more slowly than the views that
+    /// it follows, or each round of views would lengthen the next.
+    pub fn fetch_delay(&self) -> Duration {
+        (self.timeout() / 2).min(2 * self.timing.min_view_timeout + self.usual_view_time() / 2)
+    }
+
+    /// How long views lately took. The f slowest leaders do not count. A faulty leader can also slow
+    /// its successor's view, so this stays near the time in which more than f leaders had their blocks pass.
+    fn usual_view_time(&self) -> Duration {
+        let (mut times, faults) = (self.view_times.clone(), faults(self.view_times.len()));
         times.sort_unstable();
-        let usual = times[times.len() - 1 - faults(times.len())];
-        (self.timing.min_view_timeout + TIMEOUT_FACTOR * usual).min(self.timing.max_view_timeout)
+        // A view may seem quicker by this much, because its block was proposed before it was due.
+        let earliness = Duration::from_millis(self.timing.idle_heartbeat_ms);
+        times[times.len() - 1 - faults].min(times[faults] + earliness)
     }
 
     /// How large this replica's blocks may be.

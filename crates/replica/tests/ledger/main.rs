@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "a test may panic anywhere")]
 
+mod bad_leader;
 mod catch_up;
 mod deliveries;
 mod faults;
