@@ -72,3 +72,15 @@ fn leaders_that_omit_work_hold_time_still_or_pad_their_blocks_stop_no_lane_and_k
         expect.evidence = 0",
     );
 }
+
+#[test]
+fn a_leader_whose_blocks_seem_to_deliver_the_next_messages_stops_no_lane() {
+    rig::play(
+        "drain_timeout_s = 15
+        network = { ledgers = 2, validators = 4, relayers = 1 }
+        traffic = { accounts = 100 }
+        phase = [{ seconds = 25, rate = 300 }]
+        fault = [{ at = 0, do = 'byzantine', who = ['ledger/0/0'], behaviour = ['forge'] }]
+        expect = { evidence = 0, max_ms = 4000 }",
+    );
+}

@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 
 use tidewater_books::{Block, Entry, Item, Transaction, Verifier};
 use tidewater_proof::{
-    Certificate, Certified, Committee, Delivery, Digest, Proven, Refusal, Submission,
+    Certificate, Certified, Committee, Delivery, Digest, Proven, Refusal, Run, Submission,
 };
 
 use crate::node::Node;
@@ -28,6 +28,8 @@ pub struct Candidate {
     /// The size of its encoding.
     pub bytes: usize,
     proven: HashMap<Digest, Proven>,
+    /// For each delivery, whether its certificate has been found true.
+    is_certified: Vec<AtomicBool>,
     /// The transactions that execution skipped, if it is known how the block ended.
     skipped: Option<HashSet<Digest>>,
     badly_signed: OnceLock<HashSet<Digest>>,
@@ -38,9 +40,11 @@ impl Candidate {
     /// Hashes the deliveries that the pool has not, and takes the pool's copy of the others.
     pub fn new(node: &Node, mut block: Block) -> Result<Self, Refusal> {
         let mut proven = HashMap::new();
-        let mut unproven = Vec::new();
+        let (mut unproven, mut is_certified) = (Vec::new(), Vec::new());
         for delivery in block.deliveries() {
-            match node.pool.lock().proven(&delivery.id()) {
+            let pooled = node.pool.lock().proven(&delivery.id());
+            is_certified.push(AtomicBool::new(pooled.is_some()));
+            match pooled {
                 Some(known) => drop(proven.insert(delivery.id(), known)),
                 None => unproven.push(delivery),
             }
@@ -63,6 +67,7 @@ impl Candidate {
             bytes: limit::size(&block),
             block: Arc::new(block),
             proven,
+            is_certified,
             skipped: None,
             badly_signed: OnceLock::new(),
             is_kept: AtomicBool::new(false),
@@ -100,6 +105,12 @@ impl Candidate {
         self.is_kept.load(Ordering::Acquire)
     }
 
+    /// The messages that it delivers under certificates which have been found true so far.
+    pub fn certified_runs(&self) -> impl Iterator<Item = &Run> {
+        let deliveries = self.block.deliveries().zip(&self.is_certified);
+        deliveries.filter(|(_, it)| it.load(Ordering::Relaxed)).map(|(it, _)| &it.excerpt.run)
+    }
+
     /// Checks every signature ahead of execution, which then finds the answers ready.
     pub fn check<'a>(&'a self, node: &'a Node) -> impl Verifier + 'a {
         let badly_signed = self.badly_signed.get_or_init(|| {
@@ -114,8 +125,10 @@ impl Candidate {
         let answerable = |it: &'_ Certificate| node.committee_for(&it.checkpoint).ok();
         let all = Vec::from_iter(certificates.filter_map(|it| Some((it, answerable(it)?))));
         node.certificates.verify_all(&all);
-        for (certificate, committee) in &all {
-            let _ = node.certificates.verify(certificate, committee);
+        let valid = all.iter().filter(|(it, by)| node.certificates.verify(it, by).is_ok());
+        let valid = Vec::from_iter(valid.map(|(certificate, _)| *certificate));
+        for (delivery, is_certified) in self.block.deliveries().zip(&self.is_certified) {
+            is_certified.store(valid.contains(&&delivery.certificate), Ordering::Relaxed);
         }
     }
 

@@ -48,6 +48,8 @@ pub fn draft(node: &Node, branch: &Branch, turn: Turn, now_ms: u64) -> Draft {
     };
     let mut pool = node.pool.lock();
     let pending = branch.blocks.iter().filter(|candidate| candidate.block.height > pool.executed());
+    let delivered = pending.clone().flat_map(|candidate| candidate.certified_runs());
+    let delivered = Vec::from_iter(delivered.filter(|run| run.lane().destination == node.ledger));
     let pending: Vec<Arc<Block>> = pending.map(|candidate| candidate.block.clone()).collect();
 
     // A parent from the future must not make us wait.
@@ -55,7 +57,7 @@ pub fn draft(node: &Node, branch: &Branch, turn: Turn, now_ms: u64) -> Draft {
     let tick_ms = (pool.cut_ms(&pending).min(parent_ms) + 1).next_multiple_of(timing.tick_ms);
     let (cut, is_heartbeat) = (now_ms >= tick_ms, now_ms >= heartbeat_ms);
 
-    let mut items = pool.select_submissions(&pending, most_bytes);
+    let mut items = pool.select_submissions(&pending, &delivered, most_bytes);
     let proposed: usize = pending.iter().map(|block| block.items.len()).sum();
     let is_heavy = pool.transactions.len() >= proposed + CROWD
         || items.iter().filter_map(Item::delivery).any(is_large);

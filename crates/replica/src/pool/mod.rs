@@ -146,8 +146,14 @@ impl Pool {
     }
 
     /// The submissions of a block that follows `pending`, the blocks not yet executed, oldest first.
-    /// Its backlog gets `most_bytes` at most.
-    pub fn select_submissions(&self, pending: &[Arc<Block>], most_bytes: usize) -> Vec<Item> {
+    /// Its backlog gets `most_bytes` at most. Of their deliveries only the `delivered` messages count,
+    /// which the caller has verified: a faulty leader's block may hold anything.
+    pub fn select_submissions(
+        &self,
+        pending: &[Arc<Block>],
+        delivered: &[&Run],
+        most_bytes: usize,
+    ) -> Vec<Item> {
         let pending_items = || pending.iter().flat_map(|block| &block.items);
         let acknowledgements = self.acknowledgements.values().map(|(_, item)| item);
         let is_free = |item: &&Item| pending_items().all(|taken| taken != *item);
@@ -157,12 +163,12 @@ impl Pool {
 
         let mut cursors: Vec<Sequence> = self.lanes.iter().map(Lane::cursor).collect();
         let mut pending_bytes = 0;
-        for run in pending_items().filter_map(Item::delivery).map(|it| &it.excerpt.run) {
-            pending_bytes += limit::weight(run);
+        for run in delivered {
             if let Some(cursor) = cursors.get_mut(usize::from(run.lane().source.0))
-                && run.first() <= *cursor
+                && run.range().contains(cursor)
             {
-                *cursor = run.end().max(*cursor);
+                pending_bytes += limit::weight(run);
+                *cursor = run.end();
             }
         }
         let room = limit::PENDING_DELIVERY_BYTES.saturating_sub(pending_bytes);
@@ -189,7 +195,10 @@ impl Pool {
         items: &mut Vec<Item>,
     ) {
         self.transactions.set_pending(pending);
-        let mut limiter = self.rates.after(pending, time_ms);
+        // Only what this pool has checked counts against a sponsor, and only once.
+        let mut counted = HashSet::new();
+        let counts = |id| self.transactions.contains(&id) && counted.insert(id);
+        let mut limiter = self.rates.after(pending, time_ms, counts);
         let admit = move |transaction: &_| limiter.admit(transaction).is_ok();
         let chosen = self.transactions.select(most_bytes, admit);
         items.extend(chosen.map(Item::Transaction));
@@ -266,7 +275,8 @@ impl Pool {
         for (lane, &cursor) in self.lanes.iter_mut().zip(&header.applied) {
             let was_tried = |held: &Delivery| {
                 block.deliveries().any(|it| {
-                    it.range().contains(&Sequence(cursor)) && it.certificate == held.certificate
+                    it.range().contains(&Sequence(cursor))
+                        && (it.lane(), &it.certificate) == (held.lane(), &held.certificate)
                 })
             };
             lane.advance(Sequence(cursor), was_tried);
@@ -318,6 +328,11 @@ mod tests {
         Pool::new(&Books::new(Charter::new(net.genesis.clone(), LedgerId(0), accounts)))
     }
 
+    fn select(pool: &Pool, pending: &[Arc<Block>]) -> Vec<Item> {
+        let runs = pending.iter().flat_map(|block| block.deliveries()).map(|it| &it.excerpt.run);
+        pool.select_submissions(pending, &Vec::from_iter(runs), usize::MAX)
+    }
+
     fn fork(net: &Testnet, source: u16, time_ms: u64) -> Submission {
         let header = net.source(LedgerId(source)).cut();
         let (first, second) = (finalize(&header), finalize(&Header { time_ms, ..header }));
@@ -347,13 +362,13 @@ mod tests {
         hold(&mut pool, 1, 50, &[0; 65_000]);
         let mut pending = Vec::new();
         for _ in 0..8 {
-            let items = pool.select_submissions(&pending, usize::MAX);
+            let items = select(&pool, &pending);
             pending.push(Arc::new(Block { items, ..Block::default() }));
         }
         let sizes = Vec::from_iter(pending.iter().map(|block| block.items.len()));
         assert_eq!(sizes, [12, 12, 12, 0, 0, 0, 0, 0]);
         hold(&mut pool, 2, 1, &[0; 65_000]);
-        assert_eq!(pool.select_submissions(&pending, usize::MAX).len(), 1);
+        assert_eq!(select(&pool, &pending).len(), 1);
     }
 
     #[test]
@@ -377,11 +392,7 @@ mod tests {
         }
         let mut stored = Vec::new();
         for _ in 0..5 {
-            let block = Block {
-                items: pool.select_submissions(&[], usize::MAX),
-                time_ms: 1000,
-                ..Block::default()
-            };
+            let block = Block { items: select(&pool, &[]), time_ms: 1000, ..Block::default() };
             let executed = books.execute(&block, &mut Afresh(net.genesis.network));
             let applied = executed.entries.iter().filter_map(|entry| match entry {
                 Entry::Applied(applied) => Some(applied.sequences.clone()),

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use tidewater_books::{Block, Books, Item, RateLimiter};
+use tidewater_proof::Digest;
 
 pub struct Rates {
     /// As the last executed block left it.
@@ -41,7 +42,13 @@ impl Rates {
     }
 
     /// The limiter that a block made at `time_ms` will meet, after the `pending` blocks.
-    pub fn after(&mut self, pending: &[Arc<Block>], time_ms: u64) -> RateLimiter {
+    /// `counts` is asked about each of their transactions, by its id.
+    pub fn after(
+        &mut self,
+        pending: &[Arc<Block>],
+        time_ms: u64,
+        mut counts: impl FnMut(Digest) -> bool,
+    ) -> RateLimiter {
         let counted = self.ahead.take().and_then(|(newest, limiter)| {
             let place = pending.iter().position(|block| Arc::ptr_eq(block, &newest))?;
             Some((limiter, newest.time_ms, place + 1))
@@ -53,7 +60,9 @@ impl Rates {
             limiter.begin_block(parent_ms, block.time_ms);
             parent_ms = parent_ms.max(block.time_ms);
             for item in &block.items {
-                if let Item::Transaction(transaction) = item {
+                if let Item::Transaction(transaction) = item
+                    && counts(transaction.id())
+                {
                     let _ = limiter.admit(transaction);
                 }
             }

@@ -8,6 +8,7 @@ use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types::{Nullify, Vote};
 use commonware_consensus::types::{Epoch, Round, View};
 use commonware_cryptography::sha256;
+use tidewater_books::{AccountId, Action, Block, Item, Order, Payload, Transaction};
 use tidewater_proof::Submission;
 use tidewater_proof::testing::replica_key;
 use tidewater_replica::frame::Frame;
@@ -173,5 +174,76 @@ fn a_leader_that_makes_replicas_disagree_on_who_is_skipped_cannot_stretch_the_ti
         };
         let stall_ms = longest_stall_ms(rig, 20_000, attack).await;
         assert!(stall_ms < 2000, "{stall_ms} ms");
+    });
+}
+
+/// Has the liar's next block hold `junk`, and hands `work` to every replica once that block is proposed.
+/// Says whether the honest leader who follows proposes that work.
+async fn successor_proposes(rig: &mut Rig, junk: Vec<Item>, work: Item) -> bool {
+    rig.delay(|_, _| 10);
+    let (notice, proposed) = channel();
+    rig.edit(LIAR, move |block: &mut Block, _| {
+        block.items = junk.clone();
+        let _ = notice.send(block.view);
+    });
+    let view = loop {
+        rig.sleep(1).await;
+        if let Ok(view) = proposed.try_recv() {
+            break view;
+        }
+    };
+    let mut sealed = rig.replica(1).sealed();
+    match &work {
+        Item::Transaction(transaction) => rig.submit(transaction),
+        Item::Submission(it) => {
+            for index in 0..4 {
+                rig.replica(index).relay((**it).clone(), &mut Standing::Proven).await;
+            }
+        }
+    }
+    loop {
+        let block = sealed.recv().await.unwrap().block.clone();
+        if block.view > view {
+            return block.view == view + 1 && block.items.contains(&work);
+        }
+    }
+}
+
+#[test]
+fn a_delivery_that_only_seems_to_be_next_keeps_the_true_one_out_of_no_block() {
+    for is_misrouted in [true, false] {
+        play(async |rig| {
+            rig.pay_through(0).await;
+            let mut source = rig.network.source(THERE);
+            source.send(HERE, b"not a body, so refused");
+            source.send(THERE, b"for another ledger");
+            let checkpoint = source.cut().checkpoint();
+            let work = source.delivery(&checkpoint, HERE, 0..1);
+            let mut junk =
+                source.delivery(&checkpoint, if is_misrouted { THERE } else { HERE }, 0..1);
+            junk.certificate.checkpoint.height.0 += u64::from(!is_misrouted);
+            let [junk, work] = [junk, work].map(|it| Item::from(Submission::Delivery(it)));
+            assert!(successor_proposes(rig, vec![junk], work).await);
+        });
+    }
+}
+
+#[test]
+fn transactions_forged_in_a_payers_name_keep_its_payment_out_of_no_block() {
+    play(async |rig| {
+        let payload = Payload::Notice { text: Default::default() };
+        let order = Order { destination: THERE, to: AccountId(0), expires_ms: None, payload };
+        let forge = |orders| {
+            let (network, action) =
+                (rig.network.genesis.network, Action::Send(vec![order.clone(); orders]));
+            let forged =
+                Transaction::sign(network, HERE, AccountId(0), 0, action, &replica_key(HERE, LIAR));
+            Item::from(forged.unwrap())
+        };
+        // They would use up the payer's share of the lane to the last byte.
+        let junk = [8192; 15].into_iter().chain([512; 32]).chain([1; 1024]).map(forge).collect();
+        rig.pay_through(0).await;
+        let payment = rig.transfer_with(vec![0; 500_000].into());
+        assert!(successor_proposes(rig, junk, payment.into()).await);
     });
 }

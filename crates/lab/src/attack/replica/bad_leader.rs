@@ -34,6 +34,10 @@ pub struct BadLeader {
 }
 
 impl BadLeader {
+    pub fn new(edit: impl Fn(&mut Block, u64) + Send + Sync + 'static, tally: Tally) -> Self {
+        Self { edit: Arc::new(edit), tally }
+    }
+
     /// Leaves out another kind of work each time that its turn comes.
     pub fn omit(tally: Tally) -> Self {
         let turns = AtomicUsize::new(0);

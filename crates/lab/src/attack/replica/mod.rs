@@ -6,6 +6,7 @@ mod booth;
 mod censor;
 mod equivocate;
 mod flood;
+mod forge;
 mod lie;
 mod starve;
 
@@ -16,6 +17,7 @@ use bad_leader::BadLeader;
 use censor::Censor;
 use equivocate::Equivocator;
 use flood::Flooder;
+use forge::Forger;
 use lie::Liar;
 use starve::Starve;
 use tidewater_replica::{Config, run_with};
@@ -40,6 +42,7 @@ pub fn run(file: &Path, behaviour: Behaviour, tally: &Path) -> Result<()> {
             let replicas = genesis.ledger(config.ledger)?.replicas.len().try_into()?;
             run_with(&config, &Flooder::new(replicas, &key, tally)?)
         }
+        Behaviour::Forge => run_with(&config, &Forger::new(tally)),
         Behaviour::Omit => run_with(&config, &BadLeader::omit(tally)),
         Behaviour::Clock => run_with(&config, &BadLeader::clock(tally)),
         Behaviour::Oversize => run_with(&config, &BadLeader::oversize(tally)),
