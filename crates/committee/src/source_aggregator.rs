@@ -22,7 +22,8 @@ pub struct SourceAggregator {
     genesis: Arc<Genesis>,
     roster: Roster,
     collectors: BTreeMap<Epoch, Collector>,
-    /// Each sender's last vote for a committee that is not known yet.
+    /// Each sender's highest vote for a committee that is not known yet. Not its latest, since
+    /// anybody can have a validator sign an old checkpoint again.
     early: BTreeMap<VerifyingKey, Vote>,
     /// Certificates of handovers that the source may lack.
     handovers: BTreeMap<Epoch, Certified>,
@@ -61,7 +62,11 @@ impl SourceAggregator {
             self.hints.insert(from);
         }
         if is_early {
-            if self.early.len() < MAX_MEMBERS || self.early.contains_key(&from) || sits() {
+            let is_kept = match self.early.get(&from) {
+                Some(held) => held.checkpoint.position() <= checkpoint.position(),
+                None => self.early.len() < MAX_MEMBERS || sits(),
+            };
+            if is_kept {
                 self.early.insert(from, vote);
             }
         } else if let Some(collector) = self.collectors.get_mut(&epoch) {

@@ -67,7 +67,7 @@ impl Keyholder {
         self.runtime.block_on(status).ok()?.into_inner().sources.into_iter().next()
     }
 
-    fn founder(&self, number: usize) -> ValidatorClient<Channel> {
+    pub fn founder(&self, number: usize) -> ValidatorClient<Channel> {
         let contact = self.network.description().validators[number].contact();
         ValidatorClient::new(Dialer::anonymous().channel(&contact))
     }

@@ -10,6 +10,7 @@ mod framing;
 mod governors;
 mod keyholders;
 mod long_chains;
+mod old_votes;
 mod private_handover;
 mod puppets;
 mod quorum;
