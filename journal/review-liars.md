@@ -7,7 +7,7 @@ The times are single runs. They show whether a lane stalls, and are no measure o
 
 ## What broke
 
-All five are stalls. None needed a forged signature, and in three the attacker said nothing that could be shown to be false.
+All five are stalls. None needed a forged signature, and only the last sent anything that could be shown to be false.
 
 | the attack | before | after | kept as |
 | --- | --- | --- | --- |
@@ -23,7 +23,7 @@ committee of its ledger's era. A limit in time would not do, because a validator
 So the number of listed keys grows with each change, as operators approve it.
 
 A newcomer had the opposite trouble. It connects before it has a seat, and stayed with the public for up to ten seconds after. With two changes under a flood, the worst message took 7.3 s.
-Its listing is now looked at every second, and the same scenario gave 1.1 s.
+Its listing is now looked at every second, and with that and the fixes below, the same scenario gave 1.1 s.
 
 **A relayer kept each validator's latest vote for a committee that it did not know yet.** Anybody may ask for a vote on an old checkpoint, and that vote is streamed too.
 A relayer that was cut off from the source then certified the old checkpoint, saw no vote above it, and waited for as long as the source stayed idle. It now keeps the highest vote.
