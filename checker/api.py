@@ -4,6 +4,7 @@ Uses grpclib because grpcio's TLS does not accept Ed25519 certificates.
 """
 
 import asyncio
+import datetime
 import ssl
 import tempfile
 from contextlib import asynccontextmanager
@@ -11,6 +12,8 @@ from pathlib import Path
 from types import SimpleNamespace
 
 from cryptography import x509
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from google.protobuf import descriptor_pb2, message_factory
 from grpc_tools import protoc
 from grpclib.client import Channel
@@ -45,16 +48,32 @@ def compile_protocol():
 pb, METHODS = compile_protocol()
 
 
-class Link(Channel):
-    """A connection to one node."""
+def prove_identity(tls, seed):
+    """Has a TLS context show a self-signed certificate for the Ed25519 key with this seed."""
+    key = Ed25519PrivateKey.from_private_bytes(seed)
+    name, now = x509.Name.from_rfc4514_string("CN=checker"), datetime.datetime.now()
+    unsigned = x509.CertificateBuilder(name, name, key.public_key(), 1, now, now.replace(year=4096))
+    secret = key.private_bytes(
+        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    )
+    with tempfile.NamedTemporaryFile() as pem:
+        pem.write(unsigned.sign(key, None).public_bytes(serialization.Encoding.PEM) + secret)
+        pem.flush()
+        tls.load_cert_chain(pem.name)
 
-    def __init__(self, peer, record):
+
+class Link(Channel):
+    """A connection to one node. Without the seed of an identity key, the caller is one of the public."""
+
+    def __init__(self, peer, record, identity=None, service=None):
         tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE
         tls.set_alpn_protocols(["h2"])
+        if identity:
+            prove_identity(tls, identity)
         super().__init__(*peer.address.split(":"), ssl=tls)
         self.peer, self.record = peer, record
-        self.service = "Ledger" if peer.name.startswith("ledger") else "Validator"
+        self.service = service or ("Ledger" if peer.name.startswith("ledger") else "Validator")
 
     async def _create_connection(self):
         protocol = await super()._create_connection()

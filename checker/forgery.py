@@ -7,7 +7,19 @@ from struct import pack
 from blspy import PopSchemeMPL, PrivateKey
 from nacl.signing import SigningKey
 
-from .formats import NOTICE, Certificate, Excerpt, Group, Head, Order, blob, body_bytes, checkpoint_bytes, digest, tagged
+from .formats import (
+    NOTICE,
+    Certificate,
+    Excerpt,
+    Group,
+    Head,
+    Order,
+    blob,
+    body_bytes,
+    checkpoint_bytes,
+    digest,
+    tagged,
+)
 from .genesis import secret
 from .trust import FIELD, leaves_of, walk
 

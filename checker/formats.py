@@ -26,6 +26,7 @@ RecoveryProof = namedtuple("RecoveryProof", "order finality")
 Chain = namedtuple("Chain", "recovery handovers")
 Adoption = namedtuple("Adoption", "destination proof resumption approvals")
 Evidence = namedtuple("Evidence", "first second clash details committee")
+Report = namedtuple("Report", "epoch committee proposals wanted_attempt prepare commit")
 Order = namedtuple("Order", "destination to expires_ms kind asset amount data")
 Transaction = namedtuple("Transaction", "ledger account nonce key deadline_ms orders signature")
 Body = namedtuple("Body", "sender to expires_ms kind of asset amount data")
@@ -150,6 +151,11 @@ class Reader:
         refund = lambda: (self.excerpt(), self.receipt())
         return self.message_proof(), self.receipt(), self.maybe(refund)
 
+    def certified_proof(self):
+        if self.take(2) != b"\2\2":
+            raise ValueError("not a certified message's proof of version 2")
+        return self.message_proof()
+
     def committee(self):
         return self.many(lambda: Member(self.take(48), self.hash(), self.take(96), self.hash()))
 
@@ -173,7 +179,22 @@ class Reader:
     def chain(self):
         return Chain(self.maybe(self.recovery_proof), self.many(self.handover))
 
+    def rotation_reply(self):
+        """An undecided member's report. Any other reply gives None."""
+        status = lambda: (self.hash(), self.u64(), self.maybe(lambda: (self.take(4), self.blob(), self.take(96))))
+        ballot = lambda: self.maybe(lambda: (self.number(4), self.hash(), self.take(96)))
+        report = lambda: Report(self.u64(), self.hash(), self.many(status), self.number(4), ballot(), ballot())
+        reply = self.choice(self.u64, report, self.committee_change)
+        return reply if isinstance(reply, Report) else None
+
     def evidence(self):
+        return Evidence(*self.conflict(), self.maybe(self.committee))
+
+    def offline_evidence(self):
+        """The evidence, as yet without a committee, and the chain that leads to one."""
+        return Evidence(*self.conflict(), None), self.chain()
+
+    def conflict(self):
         first, second = (self.choice(self.vote, self.certificate, self.finality) for _ in range(2))
 
         def diverge():
@@ -188,7 +209,7 @@ class Reader:
             lambda: ("epochs", None),
             lambda: ("applied", self.u16()),
         )
-        return Evidence(first, second, *clash, self.maybe(self.committee))
+        return first, second, *clash
 
     def submission(self):
         return self.choice(
@@ -228,11 +249,12 @@ class Reader:
         return Order(*start, kind, asset, amount, self.blob())
 
     def body(self):
-        """Any but a reply's. A call's fuel and hops are skipped."""
+        """Any but a reply's. A call's amount is its fuel, and its hops are skipped."""
         *start, kind = self.u64(), self.u64(), self.maybe(self.u64), self.u8()
         of = self.u64() if kind == REFUND else None
         value = (self.u16(), self.u64()) if kind in (TRANSFER, REFUND) else (None, None)
-        self.take(4 + 1 if kind == CALL else 0)
+        if kind == CALL:
+            value, _ = (None, self.number(4)), self.u8()
         return Body(*start, kind, of, *value, self.take(len(self.data) - self.at))
 
     def transaction(self):

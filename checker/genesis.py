@@ -6,7 +6,7 @@ from struct import pack
 
 from .formats import Member, listed, tagged
 
-Genesis = namedtuple("Genesis", "network committee ledgers assets opening_balance peers min_committee")
+Genesis = namedtuple("Genesis", "network committee ledgers assets opening_balance peers min_committee limits")
 Ledger = namedtuple("Ledger", "replicas governors governor_quorum accounts")
 Peer = namedtuple("Peer", "name address identity")
 
@@ -37,7 +37,9 @@ def load(path):
     named += b"".join(m.key + m.batch_key + m.possession + m.identity for m in committee)
     network = tagged("network", named, version="")
     peers = {peer.name: peer for peer in peers}
-    return Genesis(network, committee, ledgers, rules["assets"], rules["opening_balance"], peers, minimum)
+    return Genesis(
+        network, committee, ledgers, rules["assets"], rules["opening_balance"], peers, minimum, rules["limits"]
+    )
 
 
 def replicas(genesis, ledger):
@@ -51,3 +53,8 @@ def name_of(genesis, member):
 
 def secret(path):
     return bytes.fromhex(path.read_text().split()[1])
+
+
+def client_key(folder, name):
+    """The seed of one of the checker's listed keys."""
+    return secret(folder / f"{name}.key")

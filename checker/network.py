@@ -2,6 +2,7 @@
 
 import asyncio
 import ctypes
+import json
 import random
 import re
 import shutil
@@ -59,8 +60,26 @@ class Network:
         rules = f"accounts = {self.size.accounts}\n[parameters]\nrecovery_delay_ms = 0"
         (self.folder / "topology.toml").write_text(f"{rules}\n[[host]]\n{host}\n")
         await self.command("init", self.folder / "topology.toml")
+        await self.list_clients("customers", "watchers")
         shutil.copy(self.folder / "net/network.toml", self.folder / "record/network.toml")
         self.genesis = genesis.load(self.folder / "record/network.toml")
+
+    async def list_clients(self, *names):
+        """Makes keys, and lists them in the nodes' copy of the description, as docs/operations.md says."""
+        description = self.host / "network.toml"
+        for name in names:
+            _, out, _ = await self.attempt("keys", "new", self.folder / f"{name}.key", "--json")
+            entry = f'clients = ["{json.loads(out)["public_key"]}", '
+            description.write_text(description.read_text().replace("clients = [", entry))
+
+    def close_to_the_public(self, *names):
+        self.record("closed", names)
+        for name in names:
+            config = self.config(name)
+            config.write_text(config.read_text() + 'public = "closed"\n')
+
+    def config(self, name):
+        return next(self.folder.glob(f"net/**/{stem(name)}.toml"))
 
     def spawn(self, name, *command):
         with open(self.folder / f"logs/{stem(name)}.log", "ab") as log:
@@ -69,7 +88,8 @@ class Network:
             )
 
     def start_gateway(self, name):
-        port = next(self.ports)
+        with socket.create_server(("127.0.0.1", 0)) as probe:  # Ours may have been taken since the play began.
+            port = probe.getsockname()[1]
         self.spawn(name, self.binary, "explorer", "--http", f"127.0.0.1:{port}", "--dir", self.folder / "net")
         return port
 
@@ -114,7 +134,7 @@ class Network:
         for name in names:
             self.record("fault", "start", (name,))
             role = name.split("/")[0].replace("ledger", "replica")
-            self.spawn(name, self.binary, role, "--config", next(self.folder.glob(f"net/**/{stem(name)}.toml")))
+            self.spawn(name, self.binary, role, "--config", self.config(name))
 
     def signal(self, number, names):
         self.record("fault", number.name, names)

@@ -7,6 +7,7 @@ from functools import partial
 
 from . import forgery
 from .actors.courier import cursor_at, offer
+from .actors.proposer import offer_void_proposals
 from .formats import checkpoint_bytes, checkpoint_of, read, same_height_submission
 from .trust import committee_digest, quorum, tolerated
 
@@ -24,6 +25,10 @@ class Play:
     def cabled(self):
         return []
 
+    def closed(self):
+        """The nodes that serve only listed keys."""
+        return []
+
     async def beats(self, count):
         await asyncio.sleep(count * self.size.beat)
 
@@ -31,6 +36,10 @@ class Play:
         do(*names)
         await self.beats(count)
         undo(*names)
+
+    async def start_after(self, count, *names):
+        await self.beats(count)
+        self.network.start(*names)
 
     async def cut_off(self, count, *names):
         await self.lasting(count, self.network.pause, self.network.resume, *(f"cable/{name}" for name in names))
@@ -53,6 +62,7 @@ class Liars(Play):
         net.actor("impostor", "impostor", net.folder, *self.faulty, "ledger/2/3")
         net.actor("courier", "courier", net.folder, len(self.faulty))
         others = [f"ledger/{ledger}/1" for ledger in range(3, self.size.ledgers)]
+        self.customers.errands.append(asyncio.create_task(self.customers.overspend(0, 1, count=36)))
         await self.beats(8)
         await asyncio.gather(
             self.lasting(5, net.back_up, net.start, "ledger/0/1"),
@@ -75,10 +85,16 @@ class Liars(Play):
 
 
 class Outage(Play):
-    """More than is tolerated: a partition, a rotation while a ledger is down, and a crash of every process."""
+    """More than is tolerated: a partition, a rotation while a ledger is down, and a crash of every process.
+
+    The founders and the replicas are closed to the public.
+    """
 
     def cabled(self):
         return [self.last]
+
+    def closed(self):
+        return self.network.replicas + self.network.validators
 
     async def run(self):
         net = self.network
@@ -89,8 +105,13 @@ class Outage(Play):
         await self.lasting(1, net.wipe, net.start, self.last)
         await self.beats(4)
         net.start(*self.faulty)
-        down = [name for name in net.replicas if name.startswith("ledger/1/")]
-        await asyncio.gather(self.lasting(15, net.kill, net.start, *down), self.rotate())
+        # Two replicas of four still answer, and they are no quorum.
+        down = replicas(1)
+        net.kill(*down[:2])
+        self.customers.doubt(1)
+        await asyncio.gather(asyncio.sleep(2), offer_void_proposals(net, self.customers.key))
+        net.kill(*down[2:])
+        await asyncio.gather(self.start_after(15, *down), self.rotate())
         await self.beats(12)
         await self.lasting(1, net.kill, net.start, *net.replicas, *net.validators, *net.relayers)
         await self.beats(12)
@@ -116,6 +137,7 @@ class Fork(Play):
         net, traitors = self.network, quorum(self.size.validators)
         self.steal(traitors)
         keys = [forgery.stolen_key(net.folder, seat) for seat in range(traitors)]
+        self.customers.single_out_replicas()
         await self.beats(8)
         await self.forge(keys, 0, 1, ahead=0)
         # The honest relayers would else expose this forgery before it was applied.
@@ -246,7 +268,9 @@ class Repairs(Play):
         net.start(*restored)
         # Three old disks are beyond what a ledger tolerates, so they count as out until the fourth is back.
         net.record("fault", "restored", restored)
-        await self.beats(5 / self.size.beat)
+        await asyncio.sleep(2)
+        self.customers.doubt(ledger)
+        await asyncio.sleep(3)
         net.record("fault", "start", restored)
         net.start(current)
 

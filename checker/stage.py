@@ -5,6 +5,7 @@ import os
 
 from .actors.customers import Customers
 from .actors.enquirer import enquire
+from .actors.stranger import call_as_strangers
 from .formats import read
 from .network import Network
 
@@ -39,6 +40,7 @@ async def scenes(play, network, seed):
     await network.create()
     customers, size = Customers(network, seed), network.size
     play = play(network, customers)
+    network.close_to_the_public(*play.closed())
     for name in play.cabled():
         network.lay_cable(name)
     network.start(*network.replicas, *network.validators, *network.relayers)
@@ -68,7 +70,8 @@ async def scenes(play, network, seed):
     trade.cancel()
     network.kill("load")
     await asyncio.gather(*customers.errands)
-    await asyncio.gather(*customers.probes)
+    while customers.probes:
+        await customers.probes.pop()
     before = None
     while (now := await lanes()) != before or any(sent != applied for sent, applied in now):
         before = await asyncio.sleep(2, now)
@@ -77,7 +80,8 @@ async def scenes(play, network, seed):
     await asyncio.gather(*(acknowledged(link) for link in sum(customers.links, [])))
 
     yield "taking stock"
-    await asyncio.gather(enquire(network, customers), *map(customers.take_stock, customers.ledgers))
+    stock = map(customers.take_stock, customers.ledgers)
+    await asyncio.gather(enquire(network, customers), call_as_strangers(network), *stock)
     await asyncio.sleep(2)  # for the watchers to finish
     for link in sum(customers.links, []):
         link.close()

@@ -1,6 +1,7 @@
 """Ordinary clients, with accounts and contracts that nobody else uses, so that every balance can be foretold.
 
 They send until they get a receipt, to whichever replica, and judge nothing: that is left to the checks.
+Their key is listed, as a bank's would be.
 """
 
 import asyncio
@@ -30,14 +31,17 @@ from ..formats import (
     tagged,
 )
 
-NOBODY = 1 << 50
+NOBODY = NEVER = 1 << 50
+MOST_FUEL = 1_000_000
 
 
 class Customers:
     def __init__(self, network, seed):
         self.network, self.record, self.random = network, network.record, random.Random(seed)
         self.ledgers = range(len(network.genesis.ledgers))
-        self.links = [[Link(p, self.record) for p in genesis.replicas(network.genesis, n)] for n in self.ledgers]
+        self.key = genesis.client_key(network.folder, "customers")
+        replicas = (genesis.replicas(network.genesis, ledger) for ledger in self.ledgers)
+        self.links = [[Link(peer, self.record, self.key) for peer in peers] for peers in replicas]
         self.accounts, self.contracts = [{} for _ in self.ledgers], {}
         self.nonces, self.errands, self.receipts = itertools.count(), [], []
         self.signed, self.settled, self.refunded, self.capped = {}, [], [], []
@@ -61,7 +65,7 @@ class Customers:
             await meanwhile(wait)
             reply = await random.choice(self.links[ledger]).ask("Lookup", **subject)
             if reply and reply.held == HERE:
-                self.receipts.append((ledger, subject))
+                self.receipts.append((ledger, subject, reply.entry))
                 self.probes.append(asyncio.create_task(self.probe(ledger, subject, reply.entry)))
                 return read("entry", reply.entry)
 
@@ -73,6 +77,28 @@ class Customers:
         else:
             kind, name = "message probe", (subject["inbound"]["ledger"], ledger, subject["inbound"]["sequence"])
             path = "messages/{}/{}/{}/receipt?wait_ms=0".format(*name)
+        if "nonce" in subject:
+            self.probes.append(asyncio.create_task(self.probe_account(ledger, **subject["nonce"])))
+        self.record(kind, name, entry, *await self.get(path))
+
+    async def probe_account(self, ledger, account, nonce):
+        self.record("account probe", ledger, account, nonce, *await self.get(f"ledgers/{ledger}/accounts/{account}"))
+
+    def doubt(self, ledger):
+        """Asks the gateway about what has not happened on a ledger, and again for its newest receipts."""
+
+        async def ask(path):
+            self.record("doubt", ledger, path, time.monotonic(), *await self.get(path))
+
+        account, other = min(self.accounts[ledger]), (ledger + 1) % len(self.ledgers)
+        paths = [f"ledgers/{ledger}/accounts/{account}/transactions/{NEVER}", f"ledgers/{ledger}/accounts/{NEVER}"]
+        paths += [f"transactions/{ledger}/{bytes(32).hex()}", f"messages/{ledger}/{other}/{NEVER}"]
+        paths += [f"messages/{other}/{ledger}/{NEVER}/receipt?wait_ms=0&any_bytes=true"]
+        again = (self.probe(*receipt) for receipt in [it for it in self.receipts if it[0] == ledger][-10:])
+        self.probes += map(asyncio.create_task, (*map(ask, paths), *again))
+
+    async def get(self, path):
+        """The gateway's status code and body."""
         try:
             reader, writer = await asyncio.open_connection("127.0.0.1", self.gateway)
             writer.write(f"GET /v1/{path} HTTP/1.0\r\nHost: 127.0.0.1\r\n\r\n".encode())
@@ -80,15 +106,15 @@ class Customers:
             writer.close()
         except OSError as error:
             head, body = b"", repr(error).encode()
-        self.record(kind, name, entry, int(head.split()[1]) if head else 0, body)
+        return int(head.split()[1]) if head else 0, body
 
-    async def finalize(self, *rivals):
-        """Sends transactions with one nonce, each to any replica, until one has an outcome."""
+    async def finalize(self, *rivals, only=None):
+        """Sends transactions with one nonce, each to any replica or to `only` one, until one has an outcome."""
         ledger, account, nonce, *_ = read("transaction", rivals[0])
         self.signed |= {digest(rival): rival for rival in rivals}
 
         async def submit(wait):
-            links = random.sample(self.links[ledger], len(rivals))
+            links = [only] if only else random.sample(self.links[ledger], len(rivals))
             sent = (link.ask("Submit", wait, transactions=[rival]) for link, rival in zip(links, rivals))
             await asyncio.gather(asyncio.sleep(wait), *sent)
 
@@ -106,16 +132,17 @@ class Customers:
                 self.refunded.append((ledger, outcome))
         return outcome
 
+    async def funded(self, ledger, offset):
+        """One of the last genesis accounts, and its key."""
+        account = self.network.genesis.ledgers[ledger].accounts - offset
+        file = self.network.folder / f"{ledger}-{offset}"
+        await self.network.command("keys", "export", f"{ledger}/{account}", file)
+        return account, SigningKey(genesis.secret(file))
+
     async def move_in(self, ledger):
         """Opens three accounts and deploys a contract. A funded account on the next ledger pays into them."""
         patron = (ledger + 1) % len(self.ledgers)
-
-        async def funded(on, offset):
-            account, file = self.network.genesis.ledgers[on].accounts - offset, self.network.folder / f"{on}-{offset}"
-            await self.network.command("keys", "export", f"{on}/{account}", file)
-            return account, SigningKey(genesis.secret(file))
-
-        opener, payer = await funded(ledger, 1), await funded(patron, 2)
+        opener, payer = await self.funded(ledger, 1), await self.funded(patron, 2)
 
         async def open_account(nonce):
             key = SigningKey.generate()
@@ -171,6 +198,25 @@ class Customers:
         signed = self.sign(source, account, key, b"\0" + listed([order]), next(self.nonces))
         self.capped.append(await self.finalize(signed))
 
+    async def overspend(self, source, destination, count):
+        """Another sponsor offers calls with five times the fuel of the lane's budget, and repeats each until final."""
+        sponsor, first = await self.funded(source, 4), 10**15
+        call = Order(destination, self.contracts[destination], None, CALL, None, MOST_FUEL, b"\1" + pack(">Q", 1))
+        self.record("greedy", source, sponsor[0], count)
+        for nonce in range(first, first + count):
+            signed = self.sign(source, *sponsor, b"\0" + listed([order_bytes(call)] * 4), nonce)
+            self.errands.append(asyncio.create_task(self.finalize(signed)))
+            await asyncio.sleep(0.1)
+
+    def single_out_replicas(self):
+        """Gives each replica a transaction that no other is given."""
+        for ledger, links in enumerate(self.links):
+            for link in links:
+                action = b"\0" + listed([order_bytes(self.order(ledger))])
+                signed = self.sign(ledger, *min(self.accounts[ledger].items()), action, next(self.nonces))
+                self.record("singled out", link.peer.name, digest(signed))
+                self.errands.append(asyncio.create_task(self.finalize(signed, only=link)))
+
     async def trade(self, rate):
         while await asyncio.sleep(1 / rate, True):
             self.errands.append(asyncio.create_task(self.errand()))
@@ -201,11 +247,11 @@ class Customers:
             await pages("Notices", turn, account=account, limit=200)
         for source in self.ledgers:
             await self.insist(ledger, "Contract", contract=self.contracts[ledger], key=pack(">H", source))
-        for turn, subject in enumerate(subject for on, subject in self.receipts if on == ledger):
+        for turn, subject in enumerate(subject for on, subject, _ in self.receipts if on == ledger):
             for link in self.links[ledger][turn % 4 :] + self.links[ledger]:
                 if (reply := await link.ask("Lookup", 10, **subject)) and reply.held == HERE:
                     break
-        lanes = [subject["inbound"] for on, subject in self.receipts if on == ledger and "inbound" in subject]
+        lanes = [subject["inbound"] for on, subject, _ in self.receipts if on == ledger and "inbound" in subject]
         for place in lanes[:2] + lanes[-2:]:
             name, file = (place["ledger"], ledger, place["sequence"]), self.network.folder / f"{ledger}.proof"
             await self.network.command("proof", "/".join(map(str, name)), "--out", file)

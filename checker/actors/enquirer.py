@@ -5,6 +5,7 @@ import http.client
 import json
 import time
 from contextlib import closing
+from urllib.parse import quote
 
 from ..formats import ACCEPTED, REJECTED
 
@@ -65,8 +66,15 @@ async def enquire(network, customers):
         size = (await customers.header(source)).outbound[destination].size
         span = source, destination, max(0, size - 5000), size
         await ask("stream", span, "lanes/{}/{}/receipts?from={}".format(*span), until=size)
+        last = source, destination, size - 1
+        await ask("aggregate", last, "messages/{}/{}/{}/proof?aggregate=true".format(*last))
         for route in ("", "/receipt", "/proof"):
             await ask("unsent", route, f"messages/{source}/{destination}/{size}{route}")
+
+    async def about_evidence():
+        after = ""
+        while (page := json.loads(await ask("evidence", None, f"evidence{after}"))).get("items"):
+            after = f"?after={quote(page['next'])}"
 
     theft = {"source": 0, "from": 0, "destination": 1, "to": 0, "asset": 0, "amount": 1, "memo": ""}
     await asyncio.gather(
@@ -78,6 +86,7 @@ async def enquire(network, customers):
             body=dict(ledger=0, key=network.genesis.ledgers[0].replicas[0].hex()),
         ),
         ask("limits", None, "limits"),
+        about_evidence(),
         *(about_lane(*lane) for lane in STREAMED),
         *(about_transaction(*settled) for settled in sample(customers)),
     )

@@ -5,7 +5,6 @@ A replica announces checkpoints that only it has signed.
 """
 
 import asyncio
-import datetime
 import itertools
 import os
 import ssl
@@ -14,14 +13,12 @@ from pathlib import Path
 from struct import pack
 from types import SimpleNamespace
 
-from cryptography import x509
-from cryptography.hazmat.primitives import serialization as form
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from grpclib.const import Handler
 from grpclib.server import Server
 
 from .. import forgery, genesis
-from ..api import METHODS, Link, pb
+from ..api import METHODS, Link, pb, prove_identity
 from ..formats import checkpoint_bytes, checkpoint_of, header_bytes, listed, read, tagged
 from ..record import Recorder
 
@@ -34,13 +31,8 @@ class Impostor:
         self.record, self.latest = Recorder(folder, "impostor"), {}
 
     async def serve(self, *methods):
-        name, now = x509.Name.from_rfc4514_string("CN=impostor"), datetime.datetime.now()
-        unsigned = x509.CertificateBuilder(name, name, self.identity.public_key(), 1, now, now.replace(year=4096))
-        pem = self.folder / f"{self.peer.name.replace('/', '-')}.pem"
-        key = self.identity.private_bytes(form.Encoding.PEM, form.PrivateFormat.PKCS8, form.NoEncryption())
-        pem.write_bytes(unsigned.sign(self.identity, None).public_bytes(form.Encoding.PEM) + key)
         tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-        tls.load_cert_chain(pem)
+        prove_identity(tls, self.identity.private_bytes_raw())
         tls.set_alpn_protocols(["h2"])
         routes = {f"/tidewater.v1.{method}": Handler(self.teller(method), *METHODS[method]) for method in methods}
         self.server = Server([SimpleNamespace(__mapping__=lambda: routes)])

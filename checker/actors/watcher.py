@@ -43,11 +43,13 @@ async def votes(link):
 
 async def main(folder, subject):
     network, record = genesis.load(folder / "record/network.toml"), Recorder(folder, "watcher")
+    key = genesis.client_key(folder, "watchers")
     if subject == "votes":
         founders = [network.peers[genesis.name_of(network, member)] for member in network.committee]
-        await asyncio.gather(*(votes(Link(peer, record)) for peer in founders))
+        await asyncio.gather(*(votes(Link(peer, record, key)) for peer in founders))
     peers = genesis.replicas(network, int(subject))
-    await asyncio.gather(blocks([Link(p, record) for p in peers]), *(announcements(Link(p, record)) for p in peers))
+    links = lambda: [Link(peer, record, key) for peer in peers]
+    await asyncio.gather(blocks(links()), *map(announcements, links()))
 
 
 if __name__ == "__main__":

@@ -1,6 +1,6 @@
 """Each check is a function of a history and a tally, named for the claim that it tests."""
 
-from . import accountability, books, durability, gateway, lanes, limits, liveness, probes, statuses, trail
+from . import accountability, books, budgets, durability, gateway, lanes, limits, liveness, probes, statuses, trail
 
 CHECKS = [
     lanes.only_certified_final_messages_are_applied,
@@ -35,6 +35,16 @@ CHECKS = [
     probes.not_yet_never_follows_a_receipt,
     probes.a_receipt_is_of_the_senders_own_bytes,
     limits.a_lane_keeps_to_its_cap_and_its_pause,
+    budgets.a_source_sends_at_most_the_budget_and_one_burst,
+    budgets.a_sponsor_over_its_share_waits_and_keeps_its_nonce,
+    budgets.a_receipt_says_what_each_call_burned,
+    probes.without_a_quorum_the_gateway_denies_nothing,
+    probes.an_account_is_never_older_than_a_receipt,
+    liveness.the_public_is_served_unless_a_node_is_closed,
+    liveness.every_replica_leads_in_its_turn,
+    lanes.any_message_can_be_proved_with_one_aggregate,
+    accountability.exported_evidence_needs_only_genesis,
+    accountability.a_void_proposal_gets_no_vote,
 ]
 
 

@@ -4,6 +4,7 @@ from functools import partial
 
 from .. import trust
 from ..formats import Adoption, Applied, Certificate, Frozen, checkpoint_of, read
+from .gateway import answers
 
 
 def conflicting_certificates_name_the_guilty(history, tally):
@@ -70,3 +71,33 @@ def committees_change_by_handover(history, tally):
             tally.expect(seated, "ledger", ledger, "has a committee that its handovers do not lead to")
             stayed = left & {history.name_of(member) for member in committee}
             tally.expect(epoch == len(history.notes["rotated"]) and not stayed, "ledger", ledger, "is in epoch", epoch)
+
+
+def exported_evidence_needs_only_genesis(history, tally):
+    """The gateway lists what each ledger holds, with a chain that leads from genesis to the accused committee."""
+    genesis, terms, listed = history.genesis, history.terms(), set()
+
+    def verify(data):
+        evidence, chain = read("offline_evidence", data)
+        *_, committee = trust.follow(chain, checkpoint_of(evidence.first).source, genesis)
+        return evidence[:2], trust.guilty(evidence._replace(committee=committee), genesis, terms)
+
+    for item in (item for page in answers(history, tally, "evidence") for item in page.told["items"]):
+        if verified := tally.verify(f"evidence {item['id']}", verify, bytes.fromhex(item["evidence"])):
+            attestations, guilty = verified
+            named = {bytes.fromhex(validator["key"]) for validator in item["validators"]}
+            tally.expect(named == guilty, "evidence", item["id"], "is listed with other names than it proves")
+            listed.add(attestations)
+    for ledger, evidence in history.evidence() if "done" in history.scenes else ():
+        tally.expect(evidence[:2] in listed, "the gateway leaves out evidence that ledger", ledger, "holds")
+
+
+def a_void_proposal_gets_no_vote(history, tally):
+    """A member keeps an expired proposal and reports it, which shows that the offer was otherwise valid."""
+    held = set()
+    for _, flaw, node, proposal, data in history.notes["void proposal"]:
+        if tally.expect(report := read("rotation_reply", data), node, "is not undecided after a proposal", flaw):
+            tally.expect(not report.prepare and not report.commit, node, "voted after a proposal", flaw)
+            held |= {flaw for digest, *_ in report.proposals if digest == proposal}
+    if history.notes["retired"]:
+        tally.expect(held == {"expired"}, "of the void proposals, the validators took", held)

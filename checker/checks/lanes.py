@@ -16,6 +16,7 @@ from ..formats import (
     digest,
     read,
 )
+from .gateway import answers
 
 
 def only_certified_final_messages_are_applied(history, tally):
@@ -116,3 +117,15 @@ def a_message_proof_needs_only_genesis(history, tally):
 def the_verifier_takes_true_proofs_and_no_others(history, tally):
     for _, altered, code in history.notes["verified"]:
         tally.expect(code == (1 if altered else 0), "`tidewater verify` gave", code, "with this altered:", altered)
+
+
+def any_message_can_be_proved_with_one_aggregate(history, tally):
+    """Deliveries carry batch votes, so the validators make these BLS votes only because the gateway asks."""
+    for answer in answers(history, tally, "aggregate"):
+        name, data = answer.subject, bytes.fromhex(answer.told["proof"])
+        if proof := tally.verify(f"the aggregate proof of {name}", read, "certified_proof", data):
+            chain, (certificate, excerpt) = proof
+            is_its_own = excerpt[:3] == name and [*bodies(excerpt)] == [history.arrival(*name)[1]]
+            tally.expect(is_its_own, "the aggregate proof of", name, "is another's")
+            tally.expect(isinstance(certificate.signature, bytes), "the proof of", name, "is no aggregate")
+            tally.verify(f"the proof of {name}", trust.check_message, chain, certificate, excerpt, history.genesis)

@@ -98,3 +98,17 @@ def nothing_is_left_behind(history, tally):
 def an_operators_commands_work_at_the_first_try(history, tally):
     for _, line, code, out, log in history.notes["command"]:
         tally.expect(code == 0, f"`tidewater {' '.join(line[:2])}` failed:", (out or log).decode().strip()[-300:])
+
+
+def every_replica_leads_in_its_turn(history, tally):
+    """Replicas pass no transaction on, so one that a single replica was given is final only if that replica leads."""
+    final = {outcome.id for _, outcome in history.outcomes}
+    for _, node, id in history.notes["singled out"]:
+        tally.expect(id in final, "the transaction that only", node, "was given never became final")
+
+
+def the_public_is_served_unless_a_node_is_closed(history, tally):
+    closed = {name for _, names in history.notes["closed"] for name in names}
+    for _, node, has_key, served in history.notes["stranger"]:
+        caller = "an unlisted key" if has_key else "a caller without a key"
+        tally.expect(served != (node in closed), node, "served" if served else "did not serve", caller)

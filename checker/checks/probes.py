@@ -5,9 +5,10 @@ from collections import Counter
 
 from .. import trust
 from ..formats import bodies, body_bytes, read
+from .cover import absences, count
 from .gateway import check_message_receipt, check_transaction_receipt, origins
 
-FOUND, DISPLACED, UNAVAILABLE = 200, 409, 503
+FOUND, DENIED, DISPLACED, UNAVAILABLE = 200, 404, 409, 503
 
 
 def forgeries(history, source, destination):
@@ -45,3 +46,24 @@ def a_receipt_is_of_the_senders_own_bytes(history, tally):
             leaves = trust.leaves_of(excerpt)
             tally.verify(f"the excerpt of {name}", trust.check_range, leaves, name[2], run.entry.head, *excerpt[-2:])
     tally.figures = f"{displaced} told that they were displaced" if history.forged else ""
+
+
+def an_account_is_never_older_than_a_receipt(history, tally):
+    """The gateway was asked for the sender's account as soon as a replica had given the receipt for a nonce."""
+    found = 0
+    for _, ledger, account, nonce, code, body in history.notes["account probe"]:
+        name = f"after nonce {nonce} of account {ledger}/{account}"
+        if tally.expect(code in (FOUND, UNAVAILABLE), name, "the gateway gave", code, body) and code == FOUND:
+            found += tally.expect(json.loads(body)["next_nonce"] > nonce, name, "the gateway showed", body)
+    tally.expect(found, "the gateway showed no account while the play lasted")
+
+
+def without_a_quorum_the_gateway_denies_nothing(history, tally):
+    """It was asked about what never happens, once a ledger had lost its quorum. A denial must wait for its return."""
+    for answered, ledger, path, asked, code, body in history.notes["doubt"]:
+        is_quorum = lambda out: count(out, f"ledger/{ledger}/") <= trust.tolerated(4)
+        returned = any(is_quorum(out) for time, until, out in absences(history) if time < answered and until > asked)
+        unknown = code == UNAVAILABLE or code == FOUND and json.loads(body).get("stage") == "unknown"
+        tally.expect(unknown or code == DENIED and returned, f"with no quorum on {ledger}, {path} gave", code, body)
+    codes = Counter(code for *_, code, _ in history.notes["doubt"])
+    tally.figures = f"{codes[UNAVAILABLE]} unavailable, {codes[DENIED]} denied once the quorum was back"

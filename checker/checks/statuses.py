@@ -3,7 +3,7 @@
 from collections import namedtuple
 
 from .. import trust
-from ..formats import Acknowledged, Outcome, read
+from ..formats import CALL, Acknowledged, Outcome, read
 from .cover import out_between, times
 from .gateway import answers, check_message_receipt, check_transaction_receipt, origins
 
@@ -99,7 +99,8 @@ def body_as_told(source, destination, data):
     body = read("body", data)
     told = {"kind": KINDS[body.kind], "from": body.sender, "to": body.to, "expires_ms": body.expires_ms}
     of = None if body.of is None else f"{destination}/{source}/{body.of}"
-    return told | dict(asset=body.asset, amount=body.amount, of=of, data=body.data.hex())
+    amount = None if body.kind == CALL else body.amount
+    return told | dict(asset=body.asset, amount=amount, of=of, data=body.data.hex())
 
 
 def a_messages_stages_are_its_blocks(history, tally):

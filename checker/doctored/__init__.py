@@ -1,6 +1,6 @@
 """Proof that each check can fail: ways to falsify a true record, each of which its check must notice."""
 
-from . import answers, blocks, caps, claims, clocks
+from . import answers, blocks, budgets, caps, claims, clocks
 from .scalpel import DOCTORS, unnoticed
 
-__all__ = ["DOCTORS", "answers", "blocks", "caps", "claims", "clocks", "unnoticed"]
+__all__ = ["DOCTORS", "answers", "blocks", "budgets", "caps", "claims", "clocks", "unnoticed"]

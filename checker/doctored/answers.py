@@ -2,7 +2,7 @@
 
 import json
 
-from ..checks import gateway, probes, statuses
+from ..checks import accountability, gateway, lanes, probes, statuses
 from ..formats import flip
 from .scalpel import caught_by, swap
 
@@ -119,3 +119,30 @@ def a_receipt_is_of_other_bytes(history):
     told = json.loads(body)
     told["excerpt"] = flip(bytes.fromhex(told["excerpt"]), 20).hex()
     history.notes["message probe"].append((*start, json.dumps(told)))
+
+
+@caught_by(probes.without_a_quorum_the_gateway_denies_nothing, "outage")
+def two_replicas_of_four_say_not_yet(history):
+    _, ledger, path, asked, *_ = history.notes["doubt"][0]
+    history.notes["doubt"].append((asked + 0.1, ledger, path, asked, probes.DENIED, b"{}"))
+
+
+@caught_by(probes.an_account_is_never_older_than_a_receipt)
+def an_account_is_shown_as_before_its_payment(history):
+    *start, nonce, code, _ = next(note for note in history.notes["account probe"] if note[4] == probes.FOUND)
+    history.notes["account probe"].append((*start, nonce, code, json.dumps(dict(next_nonce=nonce))))
+
+
+@caught_by(lanes.any_message_can_be_proved_with_one_aggregate, "outage")
+def an_aggregate_proves_other_bytes(history):
+    reword(history, "aggregate", lambda told: told.update(proof=flip(bytes.fromhex(told["proof"]), -9).hex()))
+
+
+@caught_by(accountability.exported_evidence_needs_only_genesis, "fork")
+def evidence_is_listed_without_one_of_the_guilty(history):
+    reword(history, "evidence", lambda told: [it.update(validators=it["validators"][1:]) for it in told["items"]])
+
+
+@caught_by(accountability.exported_evidence_needs_only_genesis, "fork")
+def the_gateway_hides_evidence(history):
+    reword(history, "evidence", lambda told: told["items"].clear())

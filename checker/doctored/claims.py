@@ -98,3 +98,14 @@ def a_notice_is_lost(history):
 @caught_by(books.value_is_conserved)
 def a_unit_is_minted(history):
     history.at_rest("Balances")[0].reply.balances[0] += 1
+
+
+@caught_by(accountability.a_void_proposal_gets_no_vote, "outage")
+def an_expired_proposal_gets_a_vote(history):
+    *start, proposal, report = history.notes["void proposal"][-1]
+    history.notes["void proposal"].append((*start, proposal, report[:-2] + b"\1" + bytes(4) + proposal + bytes(97)))
+
+
+@caught_by(accountability.a_void_proposal_gets_no_vote, "outage")
+def a_client_gets_its_proposal_taken(history):
+    history.notes["void proposal"] += [(0, "from no member", *note[2:]) for note in history.notes["void proposal"]]

@@ -77,3 +77,20 @@ def the_last_run_never_arrives(history):
 @caught_by(liveness.an_operators_commands_work_at_the_first_try)
 def a_command_fails(history):
     history.notes["command"].append((0, ["committee", "approve"], 1, b"", b""))
+
+
+@caught_by(liveness.every_replica_leads_in_its_turn, "fork")
+def one_replica_never_leads(history):
+    _, _, id = history.notes["singled out"][0]
+    for block in history.chains[0]:
+        block.entries[:] = [entry for entry in block.entries if getattr(entry, "id", None) != id]
+
+
+@caught_by(liveness.the_public_is_served_unless_a_node_is_closed, "outage")
+def a_closed_replica_serves_an_unlisted_key(history):
+    history.notes["stranger"].append((0, "ledger/0/0", True, True))
+
+
+@caught_by(liveness.the_public_is_served_unless_a_node_is_closed)
+def an_open_replica_serves_no_stranger(history):
+    history.notes["stranger"].append((0, "ledger/0/0", False, False))
