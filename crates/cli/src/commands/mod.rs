@@ -57,7 +57,7 @@ pub enum Command {
     Notices(notices::Args),
     /// Show how many messages each lane has carried, and how many wait
     Lanes(lanes::Args),
-    /// Show what each ledger has at stake with the others; cap, pause or cancel, as its governors
+    /// Show what each ledger has at stake with the others; set caps and budgets, or pause, as its governors
     Limits(limits::Args),
     /// Put a WebAssembly contract on a ledger
     Deploy(deploy::Args),
