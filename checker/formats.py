@@ -42,6 +42,7 @@ TRANSFER, NOTICE, CALL, REFUND = range(4)
 ACCEPTED, DEPLOYED, OPENED, REJECTED = range(4)
 SET, PAUSE, RESUME, PAY_OUT, SET_BUDGET, SET_SHARES = range(6)
 OVER_CAP, SUSPENDED = 8, 9
+PAGE = 16384  # the most leaves in one adoption
 
 
 def digest(data):
@@ -226,10 +227,10 @@ class Reader:
         )
 
     def resumption(self):
-        """The size at which the lane resumes, and how many leaves this page lists."""
-        head, _, _, _ = self.head(), self.many(self.hash), self.u64(), self.u64()
+        """The size at which the lane resumes, and the numbers whose leaves this page lists."""
+        head, _, _, first = self.head(), self.many(self.hash), self.u64(), self.u64()
         leaves, _ = self.many(self.hash), self.path()
-        return head.size, len(leaves)
+        return head.size, range(first, first + len(leaves))
 
     def limit_change(self):
         """Its kind, and its details: an asset and its cap; an asset, account and amount; two rates; or shares."""

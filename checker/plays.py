@@ -8,7 +8,7 @@ from functools import partial
 from . import forgery
 from .actors.courier import cursor_at, offer
 from .actors.proposer import offer_void_proposals
-from .formats import checkpoint_bytes, checkpoint_of, read, same_height_submission
+from .formats import PAGE, checkpoint_bytes, checkpoint_of, read, same_height_submission
 from .trust import committee_digest, quorum, tolerated
 
 Size = namedtuple("Size", "ledgers validators accounts load errands beat deadline timed")
@@ -143,7 +143,8 @@ class Fork(Play):
         # The honest relayers would else expose this forgery before it was applied.
         net.pause(*net.relayers)
         await asyncio.sleep(1)  # A delivery that was on its way would move the cursor, and the forgery would miss it.
-        await self.forge(keys, 1, 2, ahead=20)
+        # The second forgery is too long for one page of an adoption.
+        await asyncio.gather(self.forge(keys, 1, 2, ahead=20), self.forge(keys, 1, 0, ahead=20, count=PAGE + 500))
         net.resume(*net.relayers)
         for ledger in self.customers.ledgers:
             while not await self.frozen(ledger) >= {0, 1} - {ledger}:
@@ -156,8 +157,9 @@ class Fork(Play):
     async def frozen(self, ledger):
         return {lane.source for lane in (await self.customers.insist(ledger, "Status")).inbound if lane.frozen}
 
-    async def forge(self, keys, source, destination, ahead):
+    async def forge(self, keys, source, destination, ahead, count=None):
         links, record = self.customers.links[destination], self.network.record
+        count = count or self.size.load // 20 + 50
         while source not in await self.frozen(destination):
             if not (cursor := await cursor_at(links[0], source)):
                 continue
@@ -166,7 +168,7 @@ class Fork(Play):
                 continue
             true = read("certificate", reply.certificate).checkpoint
             longer = tuple(head._replace(size=head.size + 1000 * ahead) for head in true.outbound)
-            later, count = true._replace(height=true.height + ahead, outbound=longer), self.size.load // 20 + 50
+            later = true._replace(height=true.height + ahead, outbound=longer)
             last = dict(destination=destination, sequences=dict(start=cursor - 1, end=cursor), size=cursor)
             if not (reply := await self.customers.links[source][0].ask("Read", **last)):
                 continue

@@ -45,6 +45,7 @@ CHECKS = [
     lanes.any_message_can_be_proved_with_one_aggregate,
     accountability.exported_evidence_needs_only_genesis,
     accountability.a_void_proposal_gets_no_vote,
+    lanes.an_adoption_reopens_exactly_what_was_forged,
 ]
 
 

@@ -5,8 +5,10 @@ from ..actors.courier import INVALID, VALID
 from ..api import REFUSED, TAKEN
 from ..formats import (
     ACCEPTED,
+    PAGE,
     SET,
     SET_BUDGET,
+    Adoption,
     Applied,
     Frozen,
     LimitsChanged,
@@ -61,8 +63,8 @@ def lanes_apply_once_and_in_order(history, tally):
                 displaced = displaced[len(owed) :] + (list(due) if id(entry) in forged else [])
                 top = max(top, entry.end)
             header = block.finality.header
-            if not (thawed and displaced):
-                tally.expect(header.applied[source] == top, f"header {destination}@{header.height} miscounts {source}")
+            cursor = displaced[0] if header.adopted[source] and displaced else top
+            tally.expect(header.applied[source] == cursor, f"header {destination}@{header.height} miscounts {source}")
 
 
 def numbers_are_dealt_in_order(history, tally, source):
@@ -129,3 +131,19 @@ def any_message_can_be_proved_with_one_aggregate(history, tally):
             tally.expect(is_its_own, "the aggregate proof of", name, "is another's")
             tally.expect(isinstance(certificate.signature, bytes), "the proof of", name, "is no aggregate")
             tally.verify(f"the proof of {name}", trust.check_message, chain, certificate, excerpt, history.genesis)
+
+
+def an_adoption_reopens_exactly_what_was_forged(history, tally):
+    """In as many pages as that takes. Check 2 then sees that the lane goes back, and what it applies there."""
+    most = 0
+    for source, destination in history.lanes if history.forged and "done" in history.scenes else ():
+        items = (item for block in history.chains[destination] for item in block.submissions)
+        pages = {it.resumption[1] for it in items if isinstance(it, Adoption) and it.proof.order.source == source}
+        runs = (run.entry for run in history.arrivals[source, destination] if history.is_forged(run))
+        forged, listed = {n for entry in runs for n in range(entry.start, entry.end)}, set().union(*pages)
+        name, most = f"lane {source}/{destination}", max(most, len(pages))
+        tally.expect(pages and listed == forged, name, "reopened", len(listed), "numbers for", len(forged), "forged")
+        tally.expect(all(len(page) <= PAGE for page in pages), name, "has a page that is too long")
+    if most:
+        tally.expect(most > 1, "no adoption needed a second page")
+        tally.figures = f"{most} pages at most"

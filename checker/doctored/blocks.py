@@ -2,7 +2,7 @@
 
 from ..api import HERE, TAKEN
 from ..checks import durability, lanes, trail
-from ..formats import Acknowledged, Delivery, flip
+from ..formats import Acknowledged, Adoption, Delivery, flip
 from .scalpel import a_run, an_order, caught_by, swap
 
 
@@ -166,3 +166,18 @@ def the_trail_is_of_another_branch(history):
 @caught_by(trail.the_trail_lists_each_checkpoint)
 def a_trail_is_delivered(history):
     a_run(history).block.entries.append(a_run(history).entry._replace(source=1))
+
+
+@caught_by(lanes.an_adoption_reopens_exactly_what_was_forged, "fork")
+def an_adoption_lacks_its_last_page(history):
+    is_last = lambda item: isinstance(item, Adoption) and item.resumption[1].start > item.resumption[0]
+    for block in history.chains[0]:
+        block.submissions[:] = [item for item in block.submissions if not is_last(item)]
+
+
+@caught_by(lanes.lanes_apply_once_and_in_order, "fork")
+def an_adoption_leaves_the_cursor_after_the_forgeries(history):
+    block = next(block for block in history.chains[0] if block.finality.header.adopted[1])
+    before = history.header(0, block.finality.header.height - 1)
+    header = block.finality.header._replace(applied=before.applied)
+    swap(history.chains[0], block, block._replace(finality=block.finality._replace(header=header)))
