@@ -23,3 +23,23 @@ would cost less and cut more nodes at once, but needs root (reasoned about, not 
 
 The checker's verifier was tried against `vectors/`: it agrees on all cases of finality and evidence, and the two message proofs
 on which it was too lenient (two messages; a decree in mid-chain) are now refused, the first by check 19 itself.
+
+## What it found in earlier versions
+
+`docs/promises.md` at `68bfe55` has the earlier runs, and nine failures with their fixes. Among them were a wiped replica that answered before it had caught up,
+a restored ledger that finalized a second block at one height, and an order that was confirmed before it was final. One was never shown to be mended:
+at a load average above 110, a freeze took 2.10 s where 2 s are allowed. Later runs passed, on a quieter machine.
+
+## Following the new promises
+
+Budgets, listeners, rotating leaders, "cannot tell", expiring approvals and adoptions in pages came with no outside check. Checks 33 to 43 cover them.
+They ride on the four plays, since a fifth would add 35 s to the small run. The plays took 144 s before and 146 s after, in runs side by side on a busy machine.
+
+- **Budgets.** The least burst is 21 MiB or 56 million fuel. Fuel is far cheaper to offer, so the greedy sponsor sends calls that grant a million and burn a few thousand. No play reaches a budget of bytes.
+- **Leaders.** A block does not name its leader. But replicas pass no transaction on, so one that only a single replica was given shows that this replica led.
+- **Expiry.** The checker signs the approvals itself and offers them with a member's key, so that the validators are tested and not the command.
+  They must report the expired proposal, which shows that nothing else was wrong with it.
+- **Pages.** The old forgery stays short, because the source takes its acknowledgement only once its true lane is as long. A second one, on another lane, has 16,884 messages.
+  Check 2 used to skip a header's count while displaced messages were owed. That would now be for ever, so it requires the exact cursor.
+
+All of them held at the first run. One run of the old checker failed by its own fault: another process had taken the port that it had set aside for a gateway.
