@@ -291,3 +291,21 @@ fn a_pending_recovery_gives_way_to_no_lower_era_and_is_hastened_by_a_lost_header
     // The handover of the earlier era does not count towards this one's epochs.
     assert_eq!(net.execute_block(A, true, Vec::new()).header.epoch, Epoch(7));
 }
+
+#[test]
+fn a_full_evidence_log_takes_no_more_except_what_freezes() {
+    let mut net = Network::new();
+    net.send(A, [transfer(B, BOB, 1)]);
+    let header = net.of(A).header().clone();
+    let in_era = |era| fork_at(&Header { era: Era(era), ..header.clone() });
+    for ledger in [A, B] {
+        for items in Vec::from_iter((1..1000).map(|era| in_era(era).into())).chunks(96) {
+            net.execute_block(ledger, true, items.to_vec());
+        }
+        let kept = net.of(ledger).trust().evidence();
+        let (count, bytes) = (kept.len(), kept.iter().map(|it| it.to_bytes().len()).sum::<usize>());
+        assert!((1 << 19..=1 << 20).contains(&bytes) && count < 999, "{count}, {bytes} bytes");
+        net.execute(ledger, in_era(0));
+        assert_eq!(net.of(ledger).trust().evidence().len(), count + 1);
+    }
+}
