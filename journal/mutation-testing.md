@@ -9,7 +9,7 @@ may still be caught by another crate's tests, the simulation or the checker. The
 | `proof` at `68bfe55`: certificates, finality, trees, deliveries, the light client | 416 | 73 | 109 | | |
 | `proof`, later: evidence, recoveries, adoptions, orders, and the light client again | 213 | 34 | 60 | 81 of both | 26 of both |
 | `books`: outcome proofs, caps, credits | 93 | 8 | 22 | 8 | 0 |
-| `books`: trust, epochs, the evidence log | 141 | 46 | 21 | 38 | 8 |
+| `books`: trust, epochs, the evidence log | 141 | 46 | 21 | 41 | 5 |
 | `committee`: signing rules | 98 | 20 | 14 | 13 | 7 |
 | `replica`: a block's checks and limits | 45 | 19 | 13 | 5 | 14 |
 | checks deleted one at a time, in the first three crates | 64 | 14 | 4 | 12 | 2 |
@@ -27,13 +27,14 @@ what one of the planted bugs did. `.ci/mutants CRATE --drop-checks` deletes each
 - An adoption that leaves true messages unlisted, so that they could be applied twice. The end of an era had no test in `proof` at all.
 - A late handover that conflicts with a vote of its own epoch or the next. One test now tries every sequence of three offers from 48 forked checkpoints.
 - A finality proof of a source's own handover, kept without checking its signatures.
+- A full evidence log: that it stops growing, and still keeps what freezes.
 - A block's limits on transactions and submissions, and most rules for a sound genesis.
 
 ## What is left
 
 | mutants | why they stay |
 | --- | --- |
-| `Trust::convict`, 4, and `EvidenceLog::record`, 1 | **They matter.** No test fills a source's 1 MiB of evidence, so none shows that the log stops there, or that evidence which freezes is kept all the same. Two of the four change only what `wants` reports |
+| `Trust::convict`, 2 | They change only whether evidence that was recorded is reported as wanted, and no state. They deserve a test |
 | `pool/limit.rs`, 4 | A limit moves by a byte or two (3), or the bound on a leader's pending backlog changes (1). We left those exact boundaries untested |
 | Caches and short cuts: `memo.rs` (8), `inherit_possession`, `verify_claims` (2), `verify_batch` (3), `MemoryTree::prune`, and `candidate.rs` (9) | They change speed or memory, and no verdict |
 | Equivalent, because another check refuses the same input or the case cannot arise: `Pledges` (6), `Signer::on_chain`, `Trust::adopt` (2), `Trust::check_evidence`, `was_applied`, `View::prefix`, `Cached::signed`, and the two deleted checks in `Certificate::from_votes` and `aggregate` | We judged that by reading |
