@@ -136,6 +136,35 @@ fn a_committee_that_was_thrown_out_cannot_return_through_another_ledger() {
 }
 
 #[test]
+fn a_full_evidence_log_takes_what_freezes_and_each_committees_first_conviction() {
+    let mut net = Network::new();
+    let header = net.send(A, [transfer(B, BOB, 1)]).header;
+    let (founders, largest) = (committee(0..4), committee(0..MAX_MEMBERS as u16));
+    let handover = rotate(&mut net, &largest);
+    net.execute(B, handover);
+    let truth = header.checkpoint();
+    let late = Checkpoint { epoch: Epoch(1), committee: largest.digest(), ..truth.clone() };
+    let twins = |it: &Checkpoint| [it.clone(), Checkpoint { time_ms: 0, ..it.clone() }];
+    let piece = |[first, second]: [Attestation; 2], committee: &Committee| {
+        let committee = Some(committee.clone());
+        Submission::Evidence(Evidence { first, second, clash: Clash::SameHeight, committee })
+    };
+    let lone = |seat| piece(twins(&late).map(|it| vote(&it, &largest, seat).into()), &largest);
+    let dispute =
+        piece([testing::certify(&late, &largest).into(), finalize(&header).into()], &largest);
+    let guilt = piece(twins(&truth).map(|it| testing::certify(&it, &founders).into()), &founders);
+    // The dispute freezes the lane at B, and shows A that it is frozen.
+    for ledger in [A, B] {
+        let mut count_after = |submission| {
+            net.execute(ledger, submission);
+            net.of(ledger).trust().evidence().len()
+        };
+        assert_eq!([0, 1, 2, 3, 4].map(|seat| count_after(lone(seat))), [1, 2, 3, 4, 4]);
+        assert_eq!([dispute.clone(), guilt.clone()].map(count_after), [5, 6]);
+    }
+}
+
+#[test]
 fn a_serial_equivocator_is_recorded_once_and_freezes_nothing() {
     let mut net = Network::new();
     for _ in 0..3 {
