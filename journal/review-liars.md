@@ -2,7 +2,7 @@
 
 The attacker held f validators, one replica of each ledger, all relayers but one, any number of strangers, and the timing. Its goals were to stop an honest
 source's lanes for more than ten seconds after a heal, to block a change of committee or the erasure of a key, to get two successors, to frame a validator, and to deceive a client.
-Misbehaving leaders have a review of their own. Every run below was of real processes, with 2 or 3 ledgers and 4 or 7 validators, on an overloaded machine.
+Misbehaving leaders have a review of their own. Unless it says otherwise, every run below was of real processes, with 2 or 3 ledgers and 4 or 7 validators, on an overloaded machine.
 The times are single runs. They show whether a lane stalls, and are no measure of speed.
 
 ## What broke
@@ -54,7 +54,8 @@ A relayer that had just restarted waited behind all of them. Standing and permit
   a tampering relayer and a stranger's flood from 40 addresses: `a_committee_changes_and_a_key_is_erased_past_f_liars_a_dead_ledger_a_flood_and_a_bad_relayer`. It was first run after the fixes.
 - Seven changes while a ledger was dead, with liars of every role, and a relayer that then lost its disk. All was applied within a second of the heal.
 - Three changes among repeated kills, one-way partitions and a validator that kept losing its disk, with clients that poll, repeat and send invalid transactions. The audit was clean, and there was no evidence against a quorum.
-- **Only read, with no weak place found and so no exploit run:** the agreement's locks, expiry and restarts; the signing rules; the clients' rules for "turned away", "not yet" and a used nonce; Python's retries.
+- In one process, the agreement's own test with 3,800 new seeds: committees of 4 to 7, longer storms, and a rival that expires at any moment. None decided twice or deadlocked. The simulation passed seeds 700000 to 700149.
+- **Only read, with no weak place found and so no exploit run:** the signing rules; the clients' rules for "turned away", "not yet" and a used nonce; Python's retries.
 
 ## What is left
 
