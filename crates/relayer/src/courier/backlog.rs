@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use tidewater_proof::{Run, Sequence};
 
-use super::Grant;
+use super::{Grant, rereads::Rereads};
 use crate::timing::TIMERS;
 
 /// How many chunks are claimed or read at once: enough to hide the round trips of both.
@@ -24,7 +24,7 @@ const QUICK_READ: Duration = Duration::from_millis(500);
 const MAX_GRANT: u64 = 8 * CHUNK;
 /// More than a replica grants before it is crowded, with the chunks that are then on their way.
 /// With less, a grant waits for room, and nothing can be claimed while uploads wait behind a hole.
-const MAX_BYTES_IN_FLIGHT: usize = 72 * 1024 * 1024;
+pub(super) const MAX_BYTES_IN_FLIGHT: usize = 72 * 1024 * 1024;
 
 /// A chunk that is being read, or was uploaded.
 #[derive(Debug, Default)]
@@ -63,6 +63,7 @@ pub(super) struct Backlog {
     /// How many messages a read asks for, if reads have been slow. A read that times out is lost
     /// whole, so on a narrow link reads of a fixed size would never deliver anything.
     read_limit: Option<u64>,
+    rereads: Rereads,
     open_claims: usize,
     last_claim_granted: bool,
     claim_at: Duration,
@@ -148,8 +149,11 @@ impl Backlog {
         if self.read_at > now || self.open_reads.len() >= DEPTH || !fits {
             return None;
         }
-        self.wanted.pop_first();
         let chunk = first_of(start.max(cursor)..end, self.read_limit.unwrap_or(CHUNK));
+        if !self.rereads.allows(now, &chunk) {
+            return None;
+        }
+        self.wanted.pop_first();
         self.want(chunk.end..end);
         let flight = self.in_flight.entry(chunk.end).or_default();
         (flight.unanswered_since, flight.is_in_doubt) = (None, false);
@@ -166,6 +170,7 @@ impl Backlog {
         self.want(run.map_or(asked.start, Run::end)..asked.end);
         match run {
             Some(run) => {
+                self.rereads.record(now, run.range(), run.packed().len());
                 let flight = self.in_flight.entry(run.end()).or_default();
                 flight.bytes += run.packed().len();
                 flight.unanswered_since = Some(now);

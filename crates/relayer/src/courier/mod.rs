@@ -10,6 +10,7 @@ mod hedge;
 mod herald;
 mod pending_certificates;
 mod recent;
+mod rereads;
 mod route;
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
