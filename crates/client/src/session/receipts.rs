@@ -17,8 +17,8 @@ use tidewater_proof::{Digest, Header, Height, Lane, LedgerId, MessageId, Sequenc
 
 use super::Event;
 
-/// Beyond this many on a lane, early receipts are dropped, to be looked up if they prove to be ours.
-const MAX_EARLY: usize = 16_384;
+/// Beyond this much [`weight`] on a lane, early receipts are dropped, to be looked up if they prove to be ours.
+const MAX_EARLY: usize = 1 << 18;
 /// How many heads are kept though nothing awaited needs them, for acceptances that are learned late.
 const SPARE_HEADS: usize = 1024;
 /// How many ranges of one lane may be looked up at a time.
@@ -40,6 +40,7 @@ struct Awaited {
     heads: VecDeque<TreeHead>,
     /// Receipts under a head that is larger than the newest of those.
     early: VecDeque<(Height, Applied)>,
+    early_weight: usize,
     /// The lane's applied count in the newest block seen of its destination.
     applied: u64,
 }
@@ -90,6 +91,11 @@ impl Awaited {
     }
 }
 
+/// A receipt's size, counted in the items of its lists.
+fn weight(applied: &Applied) -> usize {
+    16 + applied.refusals.len() + applied.replies.len() + applied.burned.len()
+}
+
 fn receipts(lane: Lane, sequences: Range<Sequence>, height: Height, applied: &Applied) -> Event {
     let first = applied.refusals.partition_point(|r| r.sequence < sequences.start);
     let ours = applied.refusals[first..].iter().take_while(|r| r.sequence < sequences.end);
@@ -117,14 +123,21 @@ impl Receipts {
     }
 
     pub fn on_applied(&mut self, at: &Header, applied: Applied, events: &mut Vec<Event>) {
+        // A captured destination can name any source.
+        if applied.source.index() >= at.applied.len() {
+            return;
+        }
         let lane = Lane { source: applied.source, destination: at.ledger };
         let awaited = self.lanes.entry(lane).or_default();
         awaited.settle(lane, at.height, &applied, events);
         if applied.head.size > awaited.sent() {
-            if awaited.early.len() == MAX_EARLY {
-                awaited.early.pop_front();
-            }
+            awaited.early_weight += weight(&applied);
             awaited.early.push_back((at.height, applied));
+            while awaited.early_weight > MAX_EARLY
+                && let Some((_, oldest)) = awaited.early.pop_front()
+            {
+                awaited.early_weight -= weight(&oldest);
+            }
         }
     }
 
@@ -164,6 +177,7 @@ impl Receipts {
                 .partition(|(_, early)| early.head.size <= head.size);
             awaited.early = early;
             for (height, applied) in due {
+                awaited.early_weight -= weight(&applied);
                 awaited.settle(lane, height, &applied, events);
             }
         }
