@@ -72,9 +72,12 @@ fn of_transaction(status: &TransactionStatus) -> String {
     let mut lines = vec![headline(&format!("transaction {transaction:.18}"), *stage)];
     if let Some(receipt) = receipt {
         let ledger = receipt.ledger;
-        let names = |&Span { destination, start, end }| match end - start {
+        let names = |&Span { destination, start, end }| match end.saturating_sub(start) {
             1 => format!("{ledger}/{destination}/{start}"),
-            _ => format!("{ledger}/{destination}/{start} to {ledger}/{destination}/{}", end - 1),
+            _ => format!(
+                "{ledger}/{destination}/{start} to {ledger}/{destination}/{}",
+                end.saturating_sub(1)
+            ),
         };
         lines.push(match (&receipt.reason, receipt.created) {
             (Some(reason), _) => format!("It was rejected: {reason}."),
