@@ -207,7 +207,8 @@ class Fork(Play):
                 copy.write_text(plan.read_text())
             for governor in range(2):
                 key = net.folder / f"net/faucet/governor-{ledger}-{governor}.key"
-                await net.command("recovery", step, copy, "--key", key)
+                sources = ["--from", *self.customers.ledgers] if step == "adopt" else []
+                await net.command("recovery", step, copy, *sources, "--key", key)
 
         for step in ("order", "adopt"):
             await asyncio.gather(*(govern(step, ledger) for ledger in self.customers.ledgers))

@@ -7,7 +7,7 @@ use std::fs;
 use std::process::{Child, Command, Stdio};
 use std::time::SystemTime;
 
-use rig::{Desk, OPENING, PATIENTLY, SMALL, eventually};
+use rig::{Desk, OPENING, SMALL, eventually};
 use serde_json::Value;
 use tidewater_proof::Finality;
 use tidewater_wire::{NodeName, stored};
@@ -83,11 +83,8 @@ fn a_restored_ledger_goes_on_at_once_in_a_new_era_when_its_governors_order_it() 
     restore_an_old_backup(desk);
     desk.run("recovery propose plan.toml");
     for (step, ledger) in [("order", 0), ("adopt", 1)] {
-        let in_effect = [0, 1].map(|governor| {
-            let key = format!(".tidewater/faucet/governor-{ledger}-{governor}.key");
-            desk.run(&format!("recovery {step} plan.toml --key {key} {PATIENTLY}"))["in_effect"]
-                == true
-        });
+        let in_effect =
+            [0, 1].map(|governor| desk.govern(step, ledger, governor)["in_effect"] == true);
         assert_eq!(in_effect, [false, true], "{step}");
     }
     pay(desk, 1000);

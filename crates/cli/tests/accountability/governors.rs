@@ -10,10 +10,7 @@ use crate::{THREE_LEDGERS, pay, vote_key};
 
 /// Two of a ledger's governors take a step of the plan. Returns what the second is told.
 pub fn govern(desk: &Desk, step: &str, ledger: u16) -> Value {
-    let [_, second] = [0, 1].map(|governor| {
-        let key = format!(".tidewater/faucet/governor-{ledger}-{governor}.key");
-        desk.run(&format!("recovery {step} plan.toml --key {key} {PATIENTLY}"))
-    });
+    let [_, second] = [0, 1].map(|governor| desk.govern(step, ledger, governor));
     second
 }
 

@@ -15,8 +15,7 @@ const FROZEN: [&str; 2] = ["/lanes/0/frozen", "/lanes/1/frozen"];
 const FAR: Height = Height(1 << 40);
 
 pub fn sign(desk: &Desk, what: &str, ledger: u16, governor: u16) -> bool {
-    let key = format!(".tidewater/faucet/governor-{ledger}-{governor}.key");
-    desk.run(&format!("recovery {what} plan.toml --key {key} {PATIENTLY}"))["in_effect"] == true
+    desk.govern(what, ledger, governor)["in_effect"] == true
 }
 
 fn binds(attestation: &Attestation, seat: u16) -> bool {

@@ -8,6 +8,7 @@ mod capture;
 #[allow(dead_code, reason = "these tests only read")]
 mod client;
 mod gateway;
+mod recoveries;
 mod replies;
 #[path = "../rig/mod.rs"]
 mod rig;

@@ -69,6 +69,15 @@ impl Desk {
         result
     }
 
+    /// One governor of `ledger` takes a `step` of the recovery in plan.toml, and adopts every other ledger's.
+    pub fn govern(&self, step: &str, ledger: u16, governor: u16) -> Value {
+        let mut line = format!("recovery {step} plan.toml {PATIENTLY}");
+        if step == "adopt" {
+            self.site().network().ledgers().for_each(|it| line += &format!(" --from {it}"));
+        }
+        self.run(&format!("{line} --key .tidewater/faucet/governor-{ledger}-{governor}.key"))
+    }
+
     /// Sends something, and waits until it is applied.
     pub fn send(&self, what: &str) -> Value {
         self.run(&format!("send {what} --wait {PATIENTLY}"))

@@ -1,15 +1,15 @@
-//! `tidewater recovery adopt`: one governor's signature on every recovery that a ledger has yet to adopt.
+//! `tidewater recovery adopt`: one governor's signature on the recoveries of the ledgers that it names.
 //!
 //! What is signed says where the lane resumes, as this governor found it, so two governors'
 //! signatures count together only if both were shown the same.
 
 use std::fmt;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde::Serialize;
 use serde_json::json;
 use tidewater_client::Client;
-use tidewater_proof::{Adoption, Lane, Resumption, Submission};
+use tidewater_proof::{Adoption, Lane, LedgerId, Resumption, Submission};
 use tidewater_wire::Relayed;
 
 use super::Signing;
@@ -37,11 +37,21 @@ enum Stage {
     Adopted,
 }
 
-pub async fn all(signing: &Signing, ledgers: &Ledgers, client: &Client, out: Output) -> Result<()> {
+pub async fn run(
+    signing: &Signing,
+    from: &[LedgerId],
+    ledgers: &Ledgers,
+    client: &Client,
+    out: Output,
+) -> Result<()> {
     let (mut plan, governor) = signing.open(&ledgers.genesis)?;
     let destination = governor.ledger;
     let (mut outcomes, mut open) = (Vec::new(), Vec::new());
-    for source in ledgers.genesis.ledger_ids().filter(|source| *source != destination) {
+    ensure!(
+        from != [destination],
+        "`--from` names the ledgers that were recovered, and not your own"
+    );
+    for &source in from.iter().filter(|source| **source != destination) {
         let lane = Lane { source, destination };
         match to_adopt(lane, &plan, ledgers).await {
             Ok(adoption) => open.push(adoption),

@@ -46,6 +46,9 @@ enum Task {
     Examine {
         /// The ledger that may have been deceived
         ledger: u16,
+        /// Only the lanes from these ledgers, so that no other has to answer [default: all]
+        #[arg(long, value_name = "LEDGERS", num_args = 1..)]
+        from: Vec<u16>,
     },
     /// Write a plan that names the new era's committee: the sitting one, with any changes
     Propose {
@@ -56,8 +59,14 @@ enum Task {
     },
     /// As a governor, sign that your ledger begins a new era with the plan's committee
     Order(Signing),
-    /// As a governor, sign that your ledger accepts the others' recoveries, and thaws their lanes
-    Adopt(Signing),
+    /// As a governor, sign that your ledger accepts other ledgers' recoveries, and thaws their lanes
+    Adopt {
+        #[command(flatten)]
+        signing: Signing,
+        /// The ledgers whose recoveries you accept. Any ledger can begin an era with a plan's committee
+        #[arg(long, value_name = "LEDGERS", num_args = 1.., required = true)]
+        from: Vec<u16>,
+    },
     /// As a validator's operator, have it serve the plan's committee in place of the one that it follows
     Trust(trust::Args),
 }
@@ -87,26 +96,34 @@ pub fn run(Args { task, place }: Args, out: Output) -> Result<ExitCode> {
     with_client(&place, async |site, client| {
         let ledgers = &Ledgers::of(site);
         match task {
-            Task::Examine { ledger } => {
+            Task::Examine { ledger, from } => {
                 check_ledger(site.network(), LedgerId(ledger))?;
-                examine(LedgerId(ledger), ledgers, client, out).await
+                examine(LedgerId(ledger), &sources(site, &from)?, client, out).await
             }
             Task::Propose { plan, wish } => propose(&plan, &wish, ledgers, &place, out).await,
             Task::Trust(args) => trust::run(&args, site, out),
             Task::Order(signing) => order::run(&signing, ledgers, client, &place, out).await,
-            Task::Adopt(signing) => adopt::all(&signing, ledgers, client, out).await,
+            Task::Adopt { signing, from } => {
+                adopt::run(&signing, &sources(site, &from)?, ledgers, client, out).await
+            }
         }
     })?;
     Ok(ExitCode::SUCCESS)
 }
 
+/// The ledgers that `--from` names, in order, or else all.
+fn sources(site: &Site, from: &[u16]) -> Result<Vec<LedgerId>> {
+    from.iter().try_for_each(|it| check_ledger(site.network(), LedgerId(*it)))?;
+    Ok(site.network().ledgers().filter(|it| from.is_empty() || from.contains(&it.0)).collect())
+}
+
 async fn examine(
     destination: LedgerId,
-    ledgers: &Ledgers,
+    sources: &[LedgerId],
     client: &Client,
     out: Output,
 ) -> Result<()> {
-    let sources = Vec::from_iter(ledgers.genesis.ledger_ids().filter(|id| *id != destination));
+    let sources = Vec::from_iter(sources.iter().copied().filter(|id| *id != destination));
     let examinations = client.examine(destination, &sources).await?;
     let reports = Vec::from_iter(examinations.iter().map(Report::of));
     let text = Vec::from_iter(reports.iter().map(Report::to_string)).join("\n");

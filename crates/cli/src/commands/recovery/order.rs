@@ -74,7 +74,8 @@ pub async fn run(
         ),
         None => format!("Ledger {source} has begun era {era}. Now"),
     };
-    let adopt = place.suggest(&format!("recovery adopt {} --key GOVERNOR_KEY", file.display()));
+    let adopt = place
+        .suggest(&format!("recovery adopt {} --from {source} --key GOVERNOR_KEY", file.display()));
     text += &format!(
         " its messages wait until each other ledger's governors have adopted that:\n  {adopt}"
     );
