@@ -1,7 +1,7 @@
 //! A message to a contract. Its writes and the message that it sends take effect together or not
 //! at all. Each message that a contract sends has one hop less, so every conversation ends, and
 //! only the fuel that its call left, so a whole conversation burns no more than its account granted.
-//! A call has paid for its reply. Any other message takes from the budgets, or the call traps.
+//! A call has paid for its reply, and a reply has none. A further call takes from the budgets, or traps.
 
 use bytes::Bytes;
 use tidewater_proof::MessageId;
@@ -39,6 +39,10 @@ impl Execution<'_> {
         let sent = outgoing.map(|outgoing| {
             let hops = hops.min(MAX_HOPS).checked_sub(1).ok_or(Reason::Trapped)?;
             let (destination, to, content) = match &outgoing {
+                // Nobody has paid for it, and a contract cannot tell a reply from a call.
+                Outgoing::Reply(_) if !matches!(body.content, Content::Call { .. }) => {
+                    return Err(Reason::Trapped);
+                }
                 Outgoing::Reply(data) => {
                     (source, body.from, Content::Reply { of: id.sequence, fuel, hops, data })
                 }
@@ -50,7 +54,7 @@ impl Execution<'_> {
             {
                 return Err(Reason::Trapped);
             }
-            if !matches!((body.content, content), (Content::Call { .. }, Content::Reply { .. })) {
+            if matches!(content, Content::Call { .. }) {
                 // It counts here too, since its reply may burn the fuel here.
                 let costs = [self.charter.ledger, destination].map(|it| (it, content.cost().total));
                 self.rate_limiter.budgets.admit(sponsor.0, &costs).or(Err(Reason::Trapped))?;

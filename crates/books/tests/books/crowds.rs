@@ -89,3 +89,24 @@ fn a_payroll_of_large_sums_is_paid_or_told_when_to_try_again() {
     assert_eq!(reasons(&net.carry(A, B)), []);
     assert!(waits > 0);
 }
+
+#[test]
+fn a_contract_that_only_replies_lets_no_caller_use_its_deployers_share() {
+    let mut net = Network::new();
+    let reply = "(call $reply (i32.const 0) (i32.const 0))";
+    let enquiries = deploy(&mut net, A, reply);
+    // It calls the honest contract, and replies to that one's reply.
+    let hostile = format!(
+        "(if (i64.eq (call $caller_account) (i64.const {enquiries})) (then {reply})
+            (else (call $call (i32.const 0) (i64.const {enquiries}) (i32.const 0) (i32.const 0))))"
+    );
+    let hostile = deploy(&mut net, B, &hostile);
+    net.send(C, vec![call(B, hostile, MAX_FUEL, ""); 8]);
+    net.carry(C, B);
+    for (source, destination) in [(B, A), (A, B), (B, A)] {
+        if net.cursor(source, destination) < net.sent(source, destination) {
+            net.carry(source, destination);
+        }
+    }
+    assert_eq!(net.sent(A, B), 8, "the deployer has paid for the replies beyond one for each call");
+}
