@@ -217,7 +217,7 @@ impl<'a> Process<'a> {
         }
         let routes = front.routes(replica.clone()).add_service(peer_service);
         let routes = routes.add_service(DiagnosticsServer::new(replica.clone()));
-        let (nodes, network, key) = (network.contacts(), network.clone(), key.clone());
+        let (network, key) = (network.clone(), key.clone());
         let listing = move |identity: &_| {
             let is_theirs = |member: &Member| member.identity == *identity;
             // One that has left must still sign its handover, and see it final before it erases its key.
@@ -225,7 +225,7 @@ impl<'a> Process<'a> {
                 || replica.books().trust().committees().flat_map(|it| it.members()).any(is_theirs);
             network.listing(identity).or_else(|| has_sat().then_some(Listing::Node))
         };
-        let access = Access { listing, nodes, public: config.public, limits: Limits::default() };
+        let access = Access { listing, public: config.public, limits: Limits::default() };
         let serving = async move { serve_on(listener, &key, routes, access, runtimes).await };
         let serving = threads.handshakes.spawn(serving);
         drop(there);

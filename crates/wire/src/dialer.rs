@@ -15,7 +15,7 @@ use tokio::{
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
-use crate::{Channel, Contact, CpuShare, NodeName, Turns, silence::Watched, tls};
+use crate::{Channel, Contact, CpuShare, NodeName, Turns, caller_hint, silence::Watched, tls};
 
 /// TCP sends a lost SYN again after a second or more, so we send fresh ones instead.
 const OVERLAP: Duration = Duration::from_millis(200);
@@ -37,6 +37,7 @@ pub struct Proxy {
 /// Who we are to those we call, and by which way we call them.
 #[derive(Clone, Default)]
 pub struct Dialer {
+    identity: Option<Arc<SigningKey>>,
     credentials: Option<Arc<SingleCertAndKey>>,
     proxy: Option<Proxy>,
     window: Option<u32>,
@@ -54,7 +55,8 @@ impl Dialer {
 
     /// Calls as the holder of `identity`.
     pub fn new(identity: &SigningKey) -> Self {
-        Self { credentials: Some(tls::credentials(identity)), ..Self::default() }
+        let credentials = Some(tls::credentials(identity));
+        Self { identity: Some(identity.clone().into()), credentials, ..Self::default() }
     }
 
     /// Calls through a proxy, if there is one.
@@ -94,6 +96,10 @@ impl Dialer {
         };
         Channel::new(Route {
             contact: contact.clone(),
+            server_name: match &self.identity {
+                Some(identity) => caller_hint::server_name(identity, contact.identity),
+                None => std::net::Ipv4Addr::UNSPECIFIED.into(),
+            },
             window: self.window,
             local: self.local,
             turns: self.turns.clone(),
@@ -113,13 +119,13 @@ pub(crate) struct Route {
     local: Option<IpAddr>,
     proxy: Option<String>,
     tls: TlsConnector,
+    server_name: ServerName<'static>,
 }
 
 impl Route {
     pub async fn dial(&self) -> io::Result<TlsStream<Watched>> {
         let socket = timeout(PATIENCE, self.reach()).await??;
-        let any_name = ServerName::from(std::net::Ipv4Addr::UNSPECIFIED);
-        timeout(PATIENCE, self.tls.connect(any_name, socket)).await?
+        timeout(PATIENCE, self.tls.connect(self.server_name.clone(), socket)).await?
     }
 
     /// The first answer decides, be it yes or no.

@@ -5,6 +5,7 @@
 //! - Calling: [`Dialer`], [`Channel`], [`resume()`], [`SendQueue`], [`Mesh`].
 //! - Answering: [`serve()`], within [`Limits`]; [`Metrics`] for the operator.
 
+mod caller_hint;
 mod channel;
 mod codec;
 mod credit;

@@ -76,9 +76,8 @@ impl Capture {
         let address = &self.network.ledger(CAPTURED).unwrap().replicas[index].address;
         let listener = self.runtime.block_on(async { listen(address.parse().unwrap()).unwrap() });
         let limits = Limits { node_cores: 8.0, ..Limits::default() };
-        let (listing, nodes, public) =
-            (|_: &_| Some(Listing::Node), Vec::new(), Default::default());
-        let (access, key) = (Access { listing, nodes, public, limits }, self.keys[index].clone());
+        let (listing, public) = (|_: &_| Some(Listing::Node), Default::default());
+        let (access, key) = (Access { listing, public, limits }, self.keys[index].clone());
         self.runtime.spawn(async move {
             serve_on(listener, &key, routes, access, Runtimes::current()).await
         });

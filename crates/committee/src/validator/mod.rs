@@ -138,10 +138,9 @@ pub async fn run(config: Config, sources: Vec<Arc<dyn Source>>) -> Result<(), Er
         Routes::new(service.max_decoding_message_size(LARGEST_REQUEST)).add_service(rotation);
     let member = node.clone();
     let batch_window = voter::batch_window(network.description().parameters.checkpoint_ms.get());
-    let nodes = network.contacts();
     let listing =
         move |it: &_| member.is_member(it).then_some(Listing::Node).or(network.listing(it));
-    let access = Access { listing, nodes, public: config.public, limits: limits() };
+    let access = Access { listing, public: config.public, limits: limits() };
     let serving = serve_on(listener, &identity, routes, access, Runtimes::current());
     let publisher = node.clone();
     let mut publishing =

@@ -5,7 +5,7 @@
 
 use std::{
     collections::{BTreeMap, HashMap},
-    net::IpAddr,
+    net::{IpAddr, Ipv6Addr},
     sync::{
         Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -16,17 +16,25 @@ use parking_lot::{Mutex, MutexGuard};
 use tidewater_proof::VerifyingKey;
 use tokio_util::sync::CancellationToken;
 
-use super::{Limits, Ration, node_addresses::origin};
+use super::{Limits, Ration};
 
 /// An address takes much of a ration if it holds more than one part in so many.
 const FAIR_PARTS: usize = 64;
+
+/// The part of `address` that a caller cannot change for free: one IPv6 subscriber has a whole /64.
+pub fn origin(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() & u128::MAX << 64).into(),
+        v4 => v4,
+    }
+}
 
 /// A group of connections that share a [`Ration`].
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Room {
     Handshakes,
-    /// Handshakes from the addresses of nodes.
-    NodeHandshakes,
+    /// Handshakes that began with a listed key's hint.
+    KnownHandshakes(VerifyingKey),
     Strangers,
     Known(VerifyingKey),
 }
@@ -70,11 +78,9 @@ struct Register {
 impl Register {
     fn new(room: Room, limits: &Limits) -> Self {
         let ration = match room {
-            Room::Handshakes | Room::NodeHandshakes => {
-                Ration { connections: limits.handshakes, bytes: 0 }
-            }
+            Room::Handshakes => Ration { connections: limits.handshakes, bytes: 0 },
             Room::Strangers => limits.public,
-            Room::Known(_) => limits.listed,
+            Room::KnownHandshakes(_) | Room::Known(_) => limits.listed,
         };
         let (guests, connections) = Default::default();
         Self { room, ration, guests, connections, bytes: 0, turn: 0 }

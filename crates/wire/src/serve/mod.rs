@@ -7,7 +7,6 @@
 mod cpu;
 mod door;
 mod meter;
-mod node_addresses;
 mod quota;
 
 use std::{
@@ -25,14 +24,14 @@ use hyper::{body::Incoming, rt::Executor, server::conn::http2::Builder, service:
 use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidewater_proof::{SigningKey, VerifyingKey};
+use tidewater_proof::{Signature, SigningKey, VerifyingKey};
 use tokio::{
     io::Interest,
     net::{TcpListener, TcpSocket, TcpStream},
     runtime::Handle,
     sync::Semaphore,
-    task::JoinSet,
-    time::timeout,
+    task::{JoinSet, yield_now},
+    time::{Instant, timeout_at},
 };
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 use tonic::service::Routes;
@@ -41,14 +40,14 @@ use tower_service::Service;
 pub(crate) use self::meter::Boundaries;
 use self::{
     cpu::CpuPool,
-    door::{Door, Pass, Room},
+    door::{Door, Pass, Room, origin},
     meter::{MeteredBody, MeteredSocket},
-    node_addresses::{NodeAddresses, origin},
     quota::Workers,
 };
 pub use self::{cpu::CpuShare, quota::Quota};
 use crate::{
-    Contact, RuntimeThread, Turns,
+    RuntimeThread, Turns,
+    caller_hint::CallerHint,
     channel::{FRAME, WINDOW},
     run_on, tls,
 };
@@ -56,6 +55,8 @@ use crate::{
 /// The largest gRPC message outside the [`Mesh`](crate::Mesh). Give it to `max_decoding_message_size`.
 pub const MAX_MESSAGE: usize = 16 << 20;
 const HANDSHAKE: Duration = Duration::from_secs(5);
+/// A `ClientHello` of up to this size is searched for a hint.
+const HELLO_BYTES: usize = 2048;
 /// A server only has to free what a vanished caller held, so it can be slow to notice.
 const PING: Duration = Duration::from_secs(10);
 /// For so long at most, a new member of the committee is still served with the public.
@@ -73,7 +74,7 @@ pub struct Ration {
 /// A server's bounds.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// Connections that have not yet finished their handshake: from nodes' addresses, and again from all others.
+    /// The public's connections that have not yet finished their handshake.
     pub handshakes: usize,
     /// For the whole public together.
     pub public: Ration,
@@ -83,7 +84,7 @@ pub struct Limits {
     pub streams: u32,
     /// The part of a core that the public's thread may use, handshakes included.
     pub public_cores: f64,
-    /// The part of a core for nodes' connections together, and again for handshakes from their addresses.
+    /// The part of a core for nodes' connections together, and again for listed keys' handshakes.
     pub node_cores: f64,
     /// The cores for listed keys' long steps together, and the threads that one key may occupy.
     pub worker_cores: u8,
@@ -189,9 +190,6 @@ impl Runtimes {
 pub struct Access<F> {
     /// Tells whether a key is listed.
     pub listing: F,
-    /// Handshakes from these nodes' addresses do not wait for the public's. Nor do those from an
-    /// address at which a listed key has called before.
-    pub nodes: Vec<Contact>,
     /// Where everybody else is served.
     pub public: PublicAccess,
     /// The bounds.
@@ -204,12 +202,12 @@ pub async fn serve(
     key: &SigningKey,
     routes: Routes,
 ) -> io::Result<Infallible> {
-    let (nodes, public, limits) = Default::default();
-    let access = Access { listing: |_: &_| None, nodes, public, limits };
+    let (public, limits) = Default::default();
+    let access = Access { listing: |_: &_| None, public, limits };
     serve_on(listener, key, routes, access, Runtimes::current()).await
 }
 
-/// The same, with listed keys. The current runtime accepts connections, and makes nodes' handshakes.
+/// The same, with listed keys. The current runtime accepts connections, and makes listed keys' handshakes.
 /// It returns only if it cannot start.
 pub async fn serve_on(
     listener: TcpListener,
@@ -221,7 +219,7 @@ pub async fn serve_on(
     if let Err(error) = rlimit::increase_nofile_limit(1 << 16) {
         tracing::warn!(%error, "the public may be able to use up this process's file descriptors");
     }
-    let Access { listing, nodes, public, limits } = access;
+    let Access { listing, public, limits } = access;
     let public_listener = match public {
         PublicAccess::At(address) => Some(listen(address)?),
         PublicAccess::Shared | PublicAccess::Closed => None,
@@ -236,19 +234,16 @@ pub async fn serve_on(
         runtimes,
         public_runtime: public_thread.runtime().clone(),
         public_handshakes: Semaphore::new(limits.handshakes).into(),
-        node_addresses: NodeAddresses::default(),
+        identity: key.verifying_key(),
+        hints: Mutex::default(),
         public_cpu: CpuPool::with_own_thread(limits.public_cores),
-        node_handshake_cpu: CpuPool::new(limits.node_cores),
+        handshake_cpu: CpuPool::new(limits.node_cores),
         node_cpu: CpuPool::new(limits.node_cores),
         client_cpu: CpuPool::new(1.0),
         worker_cpu: CpuPool::new(limits.worker_cores.into()),
         workers: Mutex::default(),
     });
     let mut tasks = JoinSet::new();
-    for contact in nodes {
-        let server = server.clone();
-        tasks.spawn(async move { server.node_addresses.look_up(contact).await });
-    }
     if let Some(listener) = public_listener {
         let accepting = server.clone().accept(listener, true);
         tasks.spawn(async move { match accepting.await {} });
@@ -268,9 +263,11 @@ struct Server {
     public_runtime: Handle,
     /// Bounds the sockets that the public's thread holds, closed ones that it has yet to drop included.
     public_handshakes: Arc<Semaphore>,
-    node_addresses: NodeAddresses,
+    identity: VerifyingKey,
+    /// The signature in the hint of each listed key that has called.
+    hints: Mutex<HashMap<VerifyingKey, Signature>>,
     public_cpu: CpuPool<IpAddr>,
-    node_handshake_cpu: CpuPool<IpAddr>,
+    handshake_cpu: CpuPool<VerifyingKey>,
     node_cpu: CpuPool<VerifyingKey>,
     client_cpu: CpuPool<VerifyingKey>,
     worker_cpu: CpuPool<VerifyingKey>,
@@ -290,38 +287,68 @@ impl Server {
                 }
             };
             while connections.try_join_next().is_some() {}
-            let is_nodes = self.node_addresses.contains(origin);
-            let room = if is_nodes { Room::NodeHandshakes } else { Room::Handshakes };
-            let (server, pass) = (self.clone(), self.door.admit(origin, room));
+            let (server, pass) = (self.clone(), self.door.admit(origin, Room::Handshakes));
             connections.spawn(async move {
-                let served = async {
-                    let stream = timeout(HANDSHAKE, server.handshake(socket, origin, is_nodes)).await??;
-                    server.serve_connection(stream, origin, &pass, admits_public).await
-                };
-                tokio::select! {
-                    biased;
-                    () = pass.revoked() => tracing::debug!(%origin, "closed a connection to make room"),
-                    ended = served => tracing::trace!(%origin, ?ended, "a connection ended"),
-                }
+                let ended = server.connection(socket, origin, pass, admits_public).await;
+                tracing::trace!(%origin, ?ended, "a connection ended");
             });
+            // Hints that have arrived are read first, or a long backlog would close their connections.
+            yield_now().await;
         }
     }
 
-    /// The caller's key is unknown until this ends, so its address decides which thread does the work.
-    async fn handshake(
-        &self,
+    async fn connection(
+        self: Arc<Self>,
         socket: TcpStream,
         origin: IpAddr,
-        is_nodes: bool,
-    ) -> io::Result<TlsStream<TcpStream>> {
-        socket.set_nodelay(true)?;
+        mut pass: Arc<Pass>,
+        admits_public: bool,
+    ) -> io::Result<()> {
+        let deadline = Instant::now() + HANDSHAKE;
+        let hinted =
+            unless_revoked(&pass, timeout_at(deadline, self.hinted_key(&socket))).await???;
+        if let Some(key) = hinted {
+            pass = self.door.admit(origin, Room::KnownHandshakes(key));
+        }
+        let served = async {
+            let stream = timeout_at(deadline, self.handshake(socket, origin, hinted)).await??;
+            self.serve_connection(stream, origin, &pass, admits_public).await
+        };
+        unless_revoked(&pass, served).await?
+    }
+
+    /// The listed key whose [`CallerHint`] is in the first bytes that arrive, which stay unread.
+    async fn hinted_key(&self, socket: &TcpStream) -> io::Result<Option<VerifyingKey>> {
         // After a pause the backlog is full of callers who gave up. They are owed no handshake.
         if socket.ready(Interest::READABLE).await?.is_read_closed() {
             return Err(io::ErrorKind::ConnectionAborted.into());
         }
+        let mut first_bytes = [0; HELLO_BYTES];
+        let length = socket.peek(&mut first_bytes).await?;
+        let Some(hint) = CallerHint::read(&first_bytes[..length]) else { return Ok(None) };
+        // A key's signature is always the same, so after the first good one none need be checked.
+        let known = self.hints.lock().get(&hint.key).copied();
+        let is_good = known.map_or_else(
+            || (self.listing)(&hint.key).is_some() && hint.is_signed_for(self.identity),
+            |known| known == hint.signature,
+        );
+        if is_good {
+            self.hints.lock().insert(hint.key, hint.signature);
+        }
+        Ok(is_good.then_some(hint.key))
+    }
+
+    /// Makes the handshake at the expense of the `hinted` key, or else on the public's thread.
+    async fn handshake(
+        &self,
+        socket: TcpStream,
+        origin: IpAddr,
+        hinted: Option<VerifyingKey>,
+    ) -> io::Result<TlsStream<TcpStream>> {
+        socket.set_nodelay(true)?;
         let handshake = self.tls.accept(socket);
-        if is_nodes {
-            return self.node_handshake_cpu.share_of(origin).run(handshake).await;
+        if let Some(key) = hinted {
+            return self.handshake_cpu.share_of(key).run(handshake).await;
         }
         let permit = self.public_handshakes.clone().acquire_owned().await;
         let handshake = self.public_cpu.share_of(origin).run(handshake);
@@ -351,7 +378,6 @@ impl Server {
             None => return Err(io::ErrorKind::PermissionDenied.into()),
         };
         pass.enter(room);
-        listed.inspect(|(key, _)| self.node_addresses.record(*key, origin));
 
         let caller = Caller { identity, is_listed: listed.is_some(), connection: pass.number() };
         let workers = listed.map(|(key, _)| self.workers_of(key));
@@ -369,7 +395,7 @@ impl Server {
         };
         tokio::select! {
             ended = answered => ended,
-            () = self.becomes_listed(identity.filter(|_| listed.is_none()), origin) => Ok(()),
+            () = self.becomes_listed(identity.filter(|_| listed.is_none())) => Ok(()),
         }
     }
 
@@ -382,12 +408,11 @@ impl Server {
     }
 
     /// A validator may connect before it joins the committee. It is then made to connect again.
-    async fn becomes_listed(&self, identity: Option<VerifyingKey>, origin: IpAddr) {
+    async fn becomes_listed(&self, identity: Option<VerifyingKey>) {
         let Some(identity) = identity else { return std::future::pending().await };
         while (self.listing)(&identity).is_none() {
             tokio::time::sleep(LISTING_POLL).await;
         }
-        self.node_addresses.record(identity, origin);
     }
 
     async fn answer<E>(
@@ -423,6 +448,15 @@ impl Server {
             .serve_connection(TokioIo::new(MeteredSocket::new(stream, pass.clone())), service)
             .await
             .map_err(io::Error::other)
+    }
+}
+
+/// Does `work`, unless the connection is closed to make room.
+async fn unless_revoked<T>(pass: &Pass, work: impl Future<Output = T>) -> io::Result<T> {
+    tokio::select! {
+        biased;
+        () = pass.revoked() => Err(io::Error::other("it was closed to make room")),
+        done = work => Ok(done),
     }
 }
 

@@ -41,10 +41,10 @@ impl Receiver {
         let peers =
             vec![contact(0, &address), contact(1, "127.0.0.1:1"), contact(2, "127.0.0.1:1")];
         let (_, inbox, service) = Mesh::start(&Dialer::new(&key(0)), peers.clone(), 0);
-        let (routes, nodes) = (Routes::new(service), if known { peers.clone() } else { vec![] });
+        let routes = Routes::new(service);
         let server = tokio::spawn(async move {
             let listing = move |_: &_| known.then_some(Listing::Node);
-            let access = Access { listing, nodes, public: Default::default(), limits };
+            let access = Access { listing, public: Default::default(), limits };
             serve_on(listener, &key(0), routes, access, Runtimes::current())
                 .await
                 .expect("a thread");
