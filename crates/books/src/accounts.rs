@@ -85,9 +85,9 @@ impl Accounts {
     }
 
     /// Assumes that the nonce is unused. Beyond `max_gaps`, the lowest gap counts as used.
-    pub fn use_nonce(&mut self, account: AccountId, nonce: u64, max_gaps: usize) {
+    pub fn use_nonce(&mut self, account: AccountId, nonce: u64, max_gaps: usize, time_ms: u64) {
         if let Some(nonces) = self.nonces.get_mut(account.index()) {
-            nonces.mark(nonce..nonce + 1, max_gaps);
+            nonces.mark(nonce..nonce + 1, max_gaps, time_ms);
         }
     }
 
@@ -127,6 +127,7 @@ impl Accounts {
         let used = self.nonces.iter().enumerate().flat_map(|(index, nonces)| {
             nonces.ranges().map(move |range| (AccountId(index as u64), range))
         });
+        Vec::from_iter(self.nonces.iter().flat_map(Nonces::gap_times_ms)).encode(out);
         Vec::from_iter(used).encode(out);
         for holdings in &self.assets {
             let opening = |index| if index < self.founders { charter.opening_balance } else { 0 };
@@ -145,10 +146,12 @@ impl Accounts {
         {
             accounts.create(key);
         }
+        let mut gap_times_ms = reader.read::<Vec<u64>>()?.into_iter();
         for (account, used) in reader.read::<Vec<(AccountId, Range<u64>)>>()? {
             let nonces = accounts.nonces.get_mut(account.index());
             let ascends = |nonces: &&mut Nonces| nonces.next() <= used.start && !used.is_empty();
-            nonces.filter(ascends).ok_or(INVALID)?.mark(used, MAX_GAPS);
+            let time_ms = if used.start == 0 { 0 } else { gap_times_ms.next().ok_or(INVALID)? };
+            nonces.filter(ascends).ok_or(INVALID)?.mark(used, MAX_GAPS, time_ms);
         }
         for holdings in &mut accounts.assets {
             (holdings.burned, holdings.minted) = reader.read()?;

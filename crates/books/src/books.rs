@@ -183,6 +183,8 @@ impl Books {
     pub fn admits(&self, transaction: &Transaction) -> Result<(), TurnedAway> {
         execution::admit(&self.charter, &self.accounts, transaction)?;
         execution::check_backlogs(&self.limits, transaction)?;
+        let (sponsors, time_ms) = (&self.rate_limiter.sponsors, self.header.time_ms);
+        execution::check_gaps(&self.accounts, &self.quotas, sponsors, transaction, time_ms)?;
         Ok(self.rate_limiter.check_in_block_time(transaction)?)
     }
 

@@ -44,7 +44,7 @@ pub use cost::{MAX_TRANSACTION_FUEL, home_cost};
 pub use entry::{Applied, Entry, Outcome, Refused, Span, Verdict};
 pub use execution::{BlockFuel, MAX_SUBMISSIONS};
 pub use ids::{AccountId, Asset};
-pub use nonces::MAX_GAPS;
+pub use nonces::{GAP_LIFETIME_MS, MAX_GAPS};
 pub use order::{MAX_HOPS, Order, Payload};
 pub use outcome_proof::{
     Attester, BoundReceipt, OutcomeError, OutcomeProof, ProvenOutcome, VerifiedOutcome,

@@ -1,24 +1,35 @@
 //! The nonces that one account has used. A nonce is used at most once, and they may come in any
 //! order. Beyond a limit of at most [`MAX_GAPS`] gaps, the lowest is retired: its nonces count as used for ever.
+//! The ledger lets that happen only to a gap that is [`GAP_LIFETIME_MS`] old.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 /// How many separate stretches of unused nonces an account may leave behind it.
 pub const MAX_GAPS: usize = 16_384;
+/// A gap is not retired sooner, since its transactions may only be waiting for a budget.
+pub const GAP_LIFETIME_MS: u64 = 600_000;
+
+/// A range of used nonces with a gap below it.
+#[derive(Clone, Copy, Debug)]
+struct Island {
+    end: u64,
+    /// When its first nonce was used.
+    since_ms: u64,
+}
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Nonces {
     /// Every nonce below this one is used.
     floor: u64,
-    /// The used ranges above the floor, from start to end. No two touch. Most accounts have none.
-    islands: Option<Arc<BTreeMap<u64, u64>>>,
+    /// The used ranges above the floor, by their start. No two touch. Most accounts have none.
+    islands: Option<Arc<BTreeMap<u64, Island>>>,
 }
 
 impl Nonces {
     /// The greatest nonce counts as used from the start, so that every range has an end.
     pub fn is_used(&self, nonce: u64) -> bool {
         let below = self.islands.as_ref().and_then(|islands| islands.range(..=nonce).next_back());
-        nonce < self.floor || nonce == u64::MAX || below.is_some_and(|(_, end)| nonce < *end)
+        nonce < self.floor || nonce == u64::MAX || below.is_some_and(|(_, it)| nonce < it.end)
     }
 
     /// The nonce after the greatest used one.
@@ -26,7 +37,7 @@ impl Nonces {
         self.islands
             .as_ref()
             .and_then(|islands| islands.values().next_back())
-            .map_or(self.floor, |end| *end)
+            .map_or(self.floor, |it| it.end)
     }
 
     /// How many stretches of unused nonces lie below the greatest used one.
@@ -34,21 +45,33 @@ impl Nonces {
         self.islands.as_ref().map_or(0, |islands| islands.len())
     }
 
-    /// Marks `unused`, which overlaps nothing that is used, as used.
-    pub fn mark(&mut self, unused: Range<u64>, max_gaps: usize) {
+    /// Whether using `nonce`, which is unused, would leave one more gap.
+    pub fn opens_gap(&self, nonce: u64) -> bool {
+        let precedes_island =
+            || self.islands.as_ref().is_some_and(|it| it.contains_key(&(nonce + 1)));
+        nonce > self.floor && !self.is_used(nonce - 1) && !precedes_island()
+    }
+
+    /// Since when each gap has been as it is at its upper end, lowest first.
+    pub fn gap_times_ms(&self) -> impl Iterator<Item = u64> {
+        self.islands.iter().flat_map(|islands| islands.values()).map(|it| it.since_ms)
+    }
+
+    /// Marks `unused`, which overlaps nothing that is used, as used at `time_ms`.
+    pub fn mark(&mut self, unused: Range<u64>, max_gaps: usize, time_ms: u64) {
         if self.islands.is_none() && unused.start == self.floor {
             self.floor = unused.end;
             return;
         }
         let islands = Arc::make_mut(self.islands.get_or_insert_default());
-        let end = islands.remove(&unused.end).unwrap_or(unused.end);
+        let end = islands.remove(&unused.end).map_or(unused.end, |it| it.end);
         match islands.range_mut(..unused.start).next_back() {
-            Some((_, before)) if *before == unused.start => *before = end,
+            Some((_, before)) if before.end == unused.start => before.end = end,
             _ if unused.start == self.floor => self.floor = end,
-            _ => _ = islands.insert(unused.start, end),
+            _ => _ = islands.insert(unused.start, Island { end, since_ms: time_ms }),
         }
         if islands.len() > max_gaps.min(MAX_GAPS) {
-            self.floor = islands.pop_first().map_or(self.floor, |(_, end)| end);
+            self.floor = islands.pop_first().map_or(self.floor, |(_, it)| it.end);
         }
         if islands.is_empty() {
             self.islands = None;
@@ -59,7 +82,7 @@ impl Nonces {
     pub fn ranges(&self) -> impl Iterator<Item = Range<u64>> {
         let islands = self.islands.iter().flat_map(|islands| islands.iter());
         let floor = (self.floor > 0).then_some(0..self.floor);
-        floor.into_iter().chain(islands.map(|(start, end)| *start..*end))
+        floor.into_iter().chain(islands.map(|(start, it)| *start..it.end))
     }
 }
 
@@ -76,7 +99,9 @@ mod tests {
             for nonce in arrivals {
                 prop_assert_eq!(nonces.is_used(nonce), !used.insert(nonce));
                 if !nonces.is_used(nonce) {
-                    nonces.mark(nonce..nonce + 1, MAX_GAPS);
+                    let (opens_gap, before) = (nonces.opens_gap(nonce), nonces.gaps());
+                    nonces.mark(nonce..nonce + 1, MAX_GAPS, 0);
+                    prop_assert_eq!(opens_gap, nonces.gaps() > before);
                 }
                 prop_assert!(nonces.ranges().flatten().eq(used.iter().copied()));
                 prop_assert_eq!(Some(nonces.next() - 1), used.last().copied());
@@ -88,7 +113,7 @@ mod tests {
     fn too_many_gaps_retire_the_lowest_and_free_no_used_nonce() {
         let mut nonces = Nonces::default();
         let odd = || (0..=MAX_GAPS as u64).map(|i| 2 * i + 1);
-        odd().for_each(|nonce| nonces.mark(nonce..nonce + 1, MAX_GAPS));
+        odd().for_each(|nonce| nonces.mark(nonce..nonce + 1, MAX_GAPS, 0));
         assert!(nonces.is_used(0) && !nonces.is_used(2));
         assert!(odd().all(|nonce| nonces.is_used(nonce)));
         assert_eq!(nonces.ranges().count(), MAX_GAPS + 1);

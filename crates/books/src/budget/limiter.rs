@@ -19,6 +19,8 @@ pub enum Limit {
     Fuel { ledger: LedgerId, per_s: u64 },
     #[error("the backlog that may wait for ledger {ledger}")]
     Backlog { ledger: LedgerId },
+    #[error("the gaps that its sender may leave in its nonces, until lower nonces are used")]
+    NonceGaps,
 }
 
 /// A send must wait. Nothing was counted, and it may be tried again.

@@ -19,6 +19,7 @@ use crate::{
 };
 pub use block_fuel::BlockFuel;
 pub(crate) use credits::check_limit_order;
+pub(crate) use lasting_state::check_gaps;
 use outbox::Outbox;
 pub(crate) use transactions::{admit, check_backlogs};
 

@@ -1,7 +1,7 @@
 //! A transaction's effects: all of them, or none but the use of its nonce.
 //! Whatever is accepted here can be delivered, since sizes are enforced here and not there.
 
-use super::Execution;
+use super::{Execution, check_gaps};
 use crate::budget::{Limit, OverLimit};
 use crate::{
     AccountId, Action, Charter, Entry, Item, MAX_CODE, MAX_FUEL, MAX_TRANSACTION_FUEL, Order,
@@ -9,8 +9,8 @@ use crate::{
     limits::Limits,
 };
 
-/// How long to wait for a lane's backlog to shrink. Nothing here can tell when it will.
-const BACKLOG_RETRY_MS: u64 = 1000;
+/// How long to wait for a lane's backlog to shrink, or a gap to be filled. Nothing here can tell when it will.
+pub(super) const RETRY_MS: u64 = 1000;
 
 /// Everything about a transaction that can be judged without its signature, a balance or a rate.
 pub(crate) fn admit(
@@ -49,7 +49,7 @@ pub(crate) fn admit(
 pub(crate) fn check_backlogs(limits: &Limits, transaction: &Transaction) -> Result<(), OverLimit> {
     let mut ledgers = transaction.costs().iter().map(|(ledger, _)| *ledger);
     ledgers.find(|ledger| limits.backlogs[ledger.index()].is_full()).map_or(Ok(()), |ledger| {
-        Err(OverLimit { limit: Limit::Backlog { ledger }, retry_after_ms: BACKLOG_RETRY_MS })
+        Err(OverLimit { limit: Limit::Backlog { ledger }, retry_after_ms: RETRY_MS })
     })
 }
 
@@ -96,9 +96,11 @@ impl Execution<'_> {
     }
 
     pub(super) fn transact(&mut self, transaction: &Transaction, verifier: &mut impl Verifier) {
+        let sponsors = &self.rate_limiter.sponsors;
         // A transaction that is then rejected has taken its place in a block, so it pays too.
         if admit(self.charter, self.accounts, transaction).is_err()
             || check_backlogs(self.limits, transaction).is_err()
+            || check_gaps(self.accounts, self.quotas, sponsors, transaction, self.time_ms).is_err()
             || !verifier.signed(transaction)
             || self.rate_limiter.admit(transaction).is_err()
         {

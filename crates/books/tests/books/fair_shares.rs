@@ -189,6 +189,10 @@ fn accounts_and_nonce_gaps_count_against_the_quota_and_a_filled_gap_is_given_bac
     // Eight gaps are free and two fit in the quota.
     (0..10).for_each(|gap| _ = pay(&mut net, 3 + 2 * gap));
     assert_eq!((net.of(A).has_used(ALICE, 2), net.of(A).state_bytes(ALICE)), (false, 640));
+    // One more must wait until the lowest is old.
+    pay(&mut net, 100);
+    assert_eq!([2, 100].map(|nonce| net.of(A).has_used(ALICE, nonce)), [false; 2]);
+    net.time_ms += GAP_LIFETIME_MS;
     pay(&mut net, 100);
     assert_eq!((net.of(A).has_used(ALICE, 2), net.of(A).state_bytes(ALICE)), (true, 640));
     pay(&mut net, 4);

@@ -1,0 +1,116 @@
+//! Thousands of funded customers with many addresses and no listed key, against honest nodes with
+//! the default limits.
+#![allow(clippy::unwrap_used)]
+
+mod rig;
+
+use std::net::{IpAddr, Ipv4Addr};
+use std::ops::Range;
+use std::time::Duration;
+
+use rig::{Desk, SMALL};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tidewater_books::{AccountId, Action, Asset, Order, Payload, Transaction, assemble};
+use tidewater_client::{Client, Event};
+use tidewater_deploy::Site;
+use tidewater_proof::LedgerId;
+use tidewater_wire::pb::{self, ledger_client::LedgerClient};
+use tidewater_wire::{Contact, Dialer};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+const HOME: LedgerId = LedgerId(0);
+const BANK: u64 = 7;
+const CROWD: Range<u64> = 1000..4000;
+
+fn sign(site: &Site, account: u64, nonce: u64, action: Action) -> Transaction {
+    let key = site.faucet().unwrap().key(HOME, account);
+    Transaction::sign(site.network().id(), HOME, AccountId(account), nonce, action, &key).unwrap()
+}
+
+fn order(payload: Payload) -> Order {
+    Order { destination: LedgerId(1), to: AccountId(1), expires_ms: None, payload }
+}
+
+fn payments(count: usize) -> Action {
+    let payload = Payload::Transfer { asset: Asset(0), amount: 1, memo: Default::default() };
+    Action::Send(vec![order(payload); count])
+}
+
+/// Sends them in one session, and returns the events that end them.
+async fn outcomes(site: &Site, dialer: &Dialer, all: Vec<Transaction>) -> Vec<Event> {
+    let (session, mut events) = Client::new(site.network(), dialer).session(HOME).unwrap();
+    let (count, mut outcomes) = (all.len(), Vec::new());
+    (0..).zip(all).for_each(|(tag, transaction)| session.submit(transaction, tag).unwrap());
+    while outcomes.len() < count {
+        let batch = timeout(Duration::from_secs(120), events.recv()).await.unwrap().unwrap();
+        outcomes.extend(batch.events.into_iter().filter(|event| event.tag().is_some()));
+    }
+    outcomes
+}
+
+fn address(number: u32) -> IpAddr {
+    Ipv4Addr::from_bits(u32::from(Ipv4Addr::new(127, 1, 0, 1)) + number % (1 << 22)).into()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payroll_that_must_wait_is_paid_in_full_though_a_crowd_has_borrowed_all_spare_state() {
+    let desk = Desk::new();
+    // As many as a ledger has by default, which decides each one's quota.
+    let _up = desk.up("--ledgers 2 --validators 4 --relayers 1 --accounts 666668");
+    let (site, mut crowd) = (desk.site(), CROWD);
+    let deploy = |instructions| {
+        let body = "nop ".repeat(instructions);
+        let text =
+            format!(r#"(module (memory (export "memory") 0) (func (export "handle") {body}))"#);
+        Action::Deploy { code: assemble(text.as_bytes()).unwrap() }
+    };
+    let open = Action::Open { key: site.faucet().unwrap().key(HOME, 0).verifying_key() };
+    for (action, accounts, each) in [(deploy(28_000), 70, 1), (deploy(0), 16, 1), (open, 1, 600)] {
+        let senders = crowd.by_ref().take(accounts);
+        let all = senders.flat_map(|account| (0..each).map(move |nonce| (account, nonce)));
+        let all = all.map(|(account, nonce)| sign(&site, account, nonce, action.clone()));
+        let outcomes = outcomes(&site, &Dialer::anonymous(), all.collect()).await;
+        assert!(outcomes.iter().any(|it| matches!(it, Event::Rejected { .. })), "state is left");
+    }
+
+    // Nine seconds of the lane's budget, so most of it is told to try again.
+    let payroll = (0..2000).map(|nonce| sign(&site, BANK, nonce, payments(50)));
+    let mut unpaid = outcomes(&site, site.dialer(), payroll.collect()).await;
+    unpaid.retain(|it| !matches!(it, Event::Accepted { .. }));
+    assert!(unpaid.is_empty(), "{} of 2000 are unpaid, such as {:?}", unpaid.len(), unpaid[0]);
+}
+
+/// Calls from ever new addresses, and abandons each call after its handshake has begun.
+async fn flood(node: Contact, first: u32) {
+    for number in (first..).step_by(1000) {
+        let channel = Dialer::anonymous().from_address(address(number)).channel(&node);
+        let mut client = LedgerClient::new(channel);
+        let call = client.balances(pb::BalancesRequest::default());
+        _ = timeout(Duration::from_millis(300), call).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_listed_key_connects_from_a_new_address_while_a_crowd_floods_the_handshakes() {
+    let files = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).unwrap();
+    let desk = Desk::new();
+    let _up = desk.up(SMALL);
+    let site = desk.site();
+    let replica = site.network().replica_contacts(HOME).remove(0);
+    let status = async |host| {
+        let dialer = site.dialer().clone().from_address([127, 200, 0, host].into());
+        LedgerClient::new(dialer.channel(&replica)).status(pb::StatusRequest {}).await
+    };
+    while status(0).await.is_err() {
+        sleep(Duration::from_millis(100)).await;
+    }
+    let _flood = JoinSet::from_iter((0..1000).map(|first| flood(replica.clone(), first)));
+    sleep(Duration::from_secs(2)).await;
+    let mut failures = Vec::new();
+    for host in 1..=20 {
+        failures.extend(status(host).await.err());
+    }
+    assert!(failures.is_empty(), "{} of 20 failed, such as {:?}", failures.len(), failures[0]);
+}
