@@ -3,6 +3,8 @@
 //! Each peer has one request open, for the lowest heights that nobody else is asked for, so a quick
 //! peer serves more than a slow one. A peer with nothing new to serve repeats the request that all
 //! else waits for, as in BitTorrent's endgame mode. So one silent peer delays nothing.
+//! Once more than f peers have failed, the rest may be faulty and slow on purpose. The download then ends
+//! as soon as it has gained a block, so that the next one asks everybody again.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -17,6 +19,10 @@ const MAX_ANSWER_BYTES: usize = 3 * RESPONSE_BYTES;
 const FIRST_SPAN: usize = 16;
 
 pub struct Download<T> {
+    /// The height at which it began.
+    first: u64,
+    /// How many peers may be faulty.
+    faults: usize,
     /// The height to hand on next.
     next: u64,
     /// Verified blocks from `next` on, each with its size.
@@ -30,9 +36,9 @@ pub struct Download<T> {
 }
 
 impl<T> Download<T> {
-    pub fn new(next: u64) -> Self {
+    pub fn new(next: u64, faults: usize) -> Self {
         let (buffered, requests, failed_at) = Default::default();
-        Self { next, buffered, requests, failed_at, block_bytes: None }
+        Self { first: next, faults, next, buffered, requests, failed_at, block_bytes: None }
     }
 
     /// The height to hand on next.
@@ -48,7 +54,8 @@ impl<T> Download<T> {
 
     /// What to ask now of a peer that claims to have the blocks up to `newest`.
     pub fn request(&mut self, peer: u16, newest: u64) -> Option<Range<u64>> {
-        if self.requests.contains_key(&peer) {
+        let failed = self.failed_at.values().filter(|height| **height <= self.next).count();
+        if self.requests.contains_key(&peer) || (failed > self.faults && self.next > self.first) {
             return None;
         }
         let failed_at = self.failed_at.get(&peer).copied().unwrap_or(u64::MAX);
@@ -119,7 +126,7 @@ mod tests {
     /// Downloads heights 1 to 500 in rounds. In each, every peer with a request answers it with at
     /// most so many blocks, or with `None` stays silent. Returns the rounds and the most bytes buffered.
     fn download(block_bytes: usize, answers: [Option<usize>; 3]) -> (usize, usize) {
-        let (mut download, mut got, mut most_bytes) = (Download::new(1), Vec::new(), 0);
+        let (mut download, mut got, mut most_bytes) = (Download::new(1, 1), Vec::new(), 0);
         for round in 0..1000 {
             let requests = [0, 1, 2].map(|peer| download.request(peer, 500));
             if got.len() == 500 {
@@ -158,7 +165,7 @@ mod tests {
 
     #[test]
     fn a_peer_that_lacks_a_later_block_is_still_asked_for_the_next() {
-        let mut download = Download::<()>::new(1);
+        let mut download = Download::<()>::new(1, 1);
         assert_eq!([0, 1].map(|peer| download.request(peer, 99)), [Some(1..17), Some(17..33)]);
         [0, 1].into_iter().for_each(|peer| download.on_answer(peer, Vec::new()));
         assert_eq!([0, 1].map(|peer| download.request(peer, 99)), [None, Some(1..17)]);

@@ -165,7 +165,7 @@ impl<R: Runtime> Follower<R> {
     /// Fetches final blocks from all suppliers at once and hands them on in order, until none has the
     /// next, or until a snapshot would be quicker if it `may_skip`. Returns the height that it reached.
     async fn download(&self, may_skip: bool, timeouts: &Timeouts) -> Height {
-        let mut download = Download::new(self.settled().next().0);
+        let mut download = Download::new(self.settled().next().0, self.node.peers.faults());
         let mut answers = FuturesUnordered::new();
         loop {
             download.skip_to(self.settled().next().0);
