@@ -16,6 +16,7 @@ use crate::frame::Frame;
 use crate::node::Node;
 use crate::order::Link;
 use crate::seal::{Durable, Input};
+use crate::waste::wasted_bytes;
 
 /// A block that has been executed, and is not yet on disk.
 pub struct Uncommitted {
@@ -85,6 +86,7 @@ impl Committer {
             node.peers.broadcast(&Frame::Signature { height, signature, again: false });
         }
         let queue = Duration::from_millis(node.timing.queue_ms) + 10 * node.peers.round_trip();
+        let budget = rate_limiter.budgets().budget(node.ledger);
         let ids = Vec::from_iter(durable.block.items.iter().map(Item::id));
         let _removed = {
             let mut pool = node.pool.lock();
@@ -95,6 +97,12 @@ impl Committer {
             removed
         };
         node.on_executed(Link::of_header(header), &durable.block);
+        // Blocks that are fetched or replayed come faster than they were made.
+        if durable.proof.is_none() && node.is_voting() {
+            let (block, is_valid) = (&durable.block, |it: &_| node.certificates.has_verified(it));
+            let bytes = wasted_bytes(node.ledger, block, &durable.executed.entries, is_valid);
+            node.waste.lock().charge(block.view, bytes, budget.bytes_per_s, node.workers.now());
+        }
         let _ = self.sealer.send(Input::Durable(Box::new(durable))).await;
     }
 }

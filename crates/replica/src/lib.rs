@@ -44,6 +44,7 @@ mod share;
 mod timing;
 mod toll;
 mod validators;
+mod waste;
 mod witness;
 mod workers;
 

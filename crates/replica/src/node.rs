@@ -21,6 +21,7 @@ use crate::pacemaker::{Pacemaker, ViewEnd};
 use crate::peers::Peers;
 use crate::pool::Pool;
 use crate::timing::Timing;
+use crate::waste::WasteLimiter;
 use crate::workers::Workers;
 use crate::{Failure, Hold, Sealed, Timings, validators};
 
@@ -43,6 +44,7 @@ pub struct Node {
     pub timings: Timings,
     pub timing: Timing,
     pub pacemaker: Mutex<Pacemaker>,
+    pub waste: Mutex<WasteLimiter>,
     pub engine_clock: EngineClock,
 
     /// The engine's newest decision.

@@ -29,6 +29,7 @@ use crate::router::Router;
 use crate::seal::Sealer;
 use crate::timing::Timing;
 use crate::validators::{self, Validators};
+use crate::waste::WasteLimiter;
 use crate::workers::Workers;
 use crate::{Failure, Runtime, join};
 
@@ -106,6 +107,7 @@ impl Replica {
         context.fill_bytes(&mut secret);
         let timing = Timing::new(charter.checkpoint_ms);
         let pacemaker = Mutex::new(Pacemaker::new(timing, replicas.len()));
+        let waste = Mutex::new(WasteLimiter::new(replicas.len()));
         let workers = Workers::new(context.child("workers"));
         let node = Arc::new(Node {
             ledger,
@@ -124,6 +126,7 @@ impl Replica {
             workers,
             timing,
             pacemaker,
+            waste,
             timings,
             decisions: watch::Sender::new(decision),
             executed: watch::Sender::new(Link::of_header(&header)),

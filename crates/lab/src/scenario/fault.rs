@@ -186,7 +186,7 @@ impl Behaviour {
                 &[Replay, Reorder, Skip, Tamper, Misroute, Forge, Nibble, Stall, Flood, Junk]
             }
             NodeName::Replica { .. } => {
-                &[Equivocate, Lie, Censor, Flood, Forge, Omit, Clock, Oversize, Starve]
+                &[Equivocate, Lie, Censor, Flood, Forge, Omit, Clock, Garbage, Oversize, Starve]
             }
         }
     }

@@ -341,7 +341,8 @@ impl<R: Runtime> Orderer<R> {
         let candidate = self.tree.get(&digest)?.clone();
         let block = &candidate.block;
         let fits = limit::fits(block) && block.greetings.len() <= self.node.peers.others().count();
-        if !(fits && block.view == view) {
+        let is_admitted = self.node.waste.lock().admits(view, self.node.workers.now());
+        if !(fits && is_admitted && block.view == view) {
             return Some(false);
         }
         let branch = self.branch(parent)?;

@@ -63,7 +63,7 @@ pub fn size(block: &Block) -> usize {
 }
 
 /// The length of an item's encoding, found without copying transactions or messages.
-fn item_size(item: &Item) -> usize {
+pub fn item_size(item: &Item) -> usize {
     match (item, item.delivery()) {
         (Item::Transaction(transaction), _) => 1 + transaction.bytes().len(),
         (_, Some(Delivery { certificate, excerpt: Excerpt { run, proof } })) => {

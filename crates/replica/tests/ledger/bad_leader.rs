@@ -1,5 +1,6 @@
 //! What a faulty leader cannot do to the views of the honest ones. Times here are simulated.
 
+use std::collections::BTreeMap;
 use std::sync::mpsc::channel;
 
 use commonware_codec::{DecodeExt, Encode};
@@ -11,8 +12,9 @@ use commonware_cryptography::sha256;
 use tidewater_books::{AccountId, Action, Block, Item, Order, Payload, Transaction};
 use tidewater_proof::Submission;
 use tidewater_proof::testing::replica_key;
-use tidewater_replica::frame::Frame;
+use tidewater_replica::frame::{Answer, Frame, Question};
 use tidewater_replica::{Channel, Seats, Standing, leader_of};
+use tidewater_store::transfer::{Past, Request, Response};
 
 use crate::rig::{HERE, Rig, THERE, play};
 
@@ -245,5 +247,62 @@ fn transactions_forged_in_a_payers_name_keep_its_payment_out_of_no_block() {
         rig.pay_through(0).await;
         let payment = rig.transfer_with(vec![0; 500_000].into());
         assert!(successor_proposes(rig, junk, payment.into()).await);
+    });
+}
+
+#[test]
+fn a_leader_stores_no_more_padding_than_its_ledgers_users_could_store_transactions() {
+    play(async |rig| {
+        rig.pay_through(0).await;
+        // Only the first copy takes effect.
+        let padding = vec![Item::from(rig.transfer_with(vec![0; 1_000_000].into())); 4];
+        rig.edit(LIAR, move |block, _| block.items = padding.clone());
+        let (mut sealed, mut megabytes) = (rig.replica(1).sealed(), 0);
+        let count = async |_: &Rig| {
+            let blocks = std::iter::from_fn(|| sealed.try_recv().ok());
+            megabytes += 4 * blocks.filter(|it| leader_of(it.block.view, 4) == LIAR).count();
+        };
+        assert!(longest_stall_ms(rig, 6000, count).await < 333);
+        // That is 5 MiB a second, and as much again as 8 s allow.
+        assert!(megabytes <= 80, "{megabytes} MB");
+    });
+}
+
+/// One answer of each honest peer is lost. The liar prunes nothing, and answers with one true block a second.
+#[test]
+fn a_peer_that_supplies_one_block_a_second_does_not_keep_a_replica_from_the_others() {
+    play(async |rig| {
+        rig.pay_through(0).await;
+        let (mut sealed, mut archive) = (rig.replica(1).sealed(), BTreeMap::new());
+        let mut record = async |_: &Rig| {
+            for it in std::iter::from_fn(|| sealed.try_recv().ok()) {
+                let (finality, block) = (it.finality.proof().clone(), Block::clone(&it.block));
+                archive.insert(block.height, Past { finality, entries: Vec::new(), block });
+            }
+        };
+        longest_stall_ms(rig, 500, &mut record).await;
+        rig.crash(2).await;
+        longest_stall_ms(rig, 4000, &mut record).await;
+
+        let (divert, requests) = channel();
+        let mut has_failed = [false; 4];
+        rig.tamper(move |from, to, frame| match &frame {
+            Frame::Ask(number, Question::Transfer(Request::Blocks { heights })) if to == LIAR => {
+                divert.send((*number, heights.start)).ok().and(None)
+            }
+            Frame::Answer(_, Answer::Transfer(Response::Blocks(_))) => {
+                std::mem::replace(&mut has_failed[usize::from(from)], true).then_some(frame)
+            }
+            _ => Some(frame),
+        });
+        rig.start(2).await;
+        for _ in 0..8 {
+            rig.sleep(1000).await;
+            for (number, height) in requests.try_iter() {
+                let blocks = Response::Blocks(Vec::from_iter(archive.get(&height).cloned()));
+                rig.send(LIAR, 2, &Frame::Answer(number, Answer::Transfer(blocks)));
+            }
+        }
+        assert!(rig.replica(2).is_ready());
     });
 }

@@ -1,4 +1,4 @@
-//! `omit`, `clock` and `oversize`: a replica that is punctual and honest in all but the blocks that
+//! `omit`, `clock`, `garbage` and `oversize`: a replica that is punctual and honest in all but the blocks that
 //! it proposes. Each of those blocks is one that its peers must accept.
 
 use std::sync::Arc;
@@ -50,6 +50,12 @@ impl BadLeader {
     /// Gives each block its parent's time.
     pub fn clock(tally: Tally) -> Self {
         Self { edit: Arc::new(|block, parent_time_ms| block.time_ms = parent_time_ms), tally }
+    }
+
+    /// Adds about 2 MB of false certificates, which is too little to make its view late.
+    pub fn garbage(tally: Tally) -> Self {
+        let padding = Vec::from_iter((0..6).map(|number| largest_certificate(Height(number))));
+        Self::new(move |block, _| block.items.extend_from_slice(&padding), tally)
     }
 
     /// Adds as many of the largest false certificates as its peers accept.

@@ -43,6 +43,7 @@ pub fn run(file: &Path, behaviour: Behaviour, tally: &Path) -> Result<()> {
             run_with(&config, &Flooder::new(replicas, &key, tally)?)
         }
         Behaviour::Forge => run_with(&config, &Forger::new(tally)),
+        Behaviour::Garbage => run_with(&config, &BadLeader::garbage(tally)),
         Behaviour::Omit => run_with(&config, &BadLeader::omit(tally)),
         Behaviour::Clock => run_with(&config, &BadLeader::clock(tally)),
         Behaviour::Oversize => run_with(&config, &BadLeader::oversize(tally)),
