@@ -46,6 +46,7 @@ One existing test was wrong. It read the end of a fork's first branch while that
 - The shares were not measured at full size. They are 0.1 and 0.15 cores for a ledger in a validator, and 2, 0.2 and 0.1 in a relayer. The gateway has none.
 - A connection may still hold 80 MiB of replies and a window of 64 MiB, and there are three to each replica.
 - A delivery's certificate and proof count against no budget. A source that delivers one message at a time can store 96 of them in each block.
+- A source that has left 2 × `lane_limit` refunds unacknowledged can acknowledge one at a time, and have a whole delivery stored for each message that is applied. This was read, and not run.
 - The cut of a delivery hashes up to 4 MiB while the leader holds its mempool's lock.
 - A destination that pauses and resumes its lane also has the relayer send its last 1.5 s of live messages again each time. That costs the source nothing.
 - A validator that is behind on only one ledger no longer shows in `health`. That ledger's lanes show as late if it matters.
