@@ -64,6 +64,8 @@ pub(super) struct Backlog {
     /// whole, so on a narrow link reads of a fixed size would never deliver anything.
     read_limit: Option<u64>,
     rereads: Rereads,
+    /// How long the slower of the recent reads took.
+    read_time: Duration,
     open_claims: usize,
     last_claim_granted: bool,
     claim_at: Duration,
@@ -97,6 +99,16 @@ impl Backlog {
     pub fn on_cursor(&mut self, cursor: Sequence) {
         self.in_flight.retain(|end, _| *end > cursor);
         self.claim_at = Duration::ZERO;
+    }
+
+    /// How much longer the other relayers may take over their chunks, because the source is slow to
+    /// read from. Reading the same messages ourselves would only take their share of its links.
+    pub fn slack(&self) -> Duration {
+        if self.read_time < QUICK_READ {
+            Duration::ZERO
+        } else {
+            3 * self.read_time.min(2 * SLOW_READ)
+        }
     }
 
     /// Whether to make one more claim now, which then counts as open.
@@ -182,6 +194,7 @@ impl Backlog {
     /// Halves the size of reads after a slow one, and adds a quarter after a quick success.
     fn resize_reads(&mut self, took: Duration, succeeded: bool) {
         let limit = self.read_limit.unwrap_or(CHUNK);
+        self.read_time = took.max(self.read_time * 7 / 8);
         if took >= SLOW_READ {
             self.read_limit = Some((limit / 2).max(LEAST_CHUNK));
         } else if succeeded && took < QUICK_READ {

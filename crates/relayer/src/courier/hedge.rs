@@ -35,12 +35,13 @@ impl Hedge {
     /// The part of `awaited` to carry now whoever has claimed it, if the hedge has run out.
     ///
     /// After a rescue that was needed the next is much larger, since the grants must be bad.
-    /// To a destination that is down, or only slow, they stay small.
+    /// To a destination that is down, or only slow, they stay small. `slack` is added to the wait.
     pub fn rescue(
         &mut self,
         now: Duration,
         awaited: Range<Sequence>,
         patient: bool,
+        slack: Duration,
     ) -> Option<Range<Sequence>> {
         let cursor = awaited.start;
         let fresh = (!awaited.is_empty()).then(|| (first_of(awaited.clone(), STRIDE).end, now));
@@ -48,6 +49,7 @@ impl Hedge {
         let (_, since) = self.goal?;
         if now
             < since
+                + slack
                 + if patient || self.is_stuck_at(cursor) {
                     TIMERS.patient_hedge
                 } else {
@@ -56,8 +58,9 @@ impl Hedge {
         {
             return None;
         }
-        let worked =
-            self.last.filter(|last| last.was_needed && now < last.at + TIMERS.rescue_memory);
+        let worked = self
+            .last
+            .filter(|last| last.was_needed && now < last.at + slack + TIMERS.rescue_memory);
         let messages =
             worked.map_or(PROBE, |last| (last.messages * 4).clamp(4 * STRIDE, MAX_RESCUE));
         self.last = Some(Rescue { at: now, cursor, messages, was_needed: false });

@@ -132,7 +132,8 @@ impl Route {
         }
 
         let patient = self.draining || cursor < self.held;
-        let rescue = self.hedge.rescue(now, self.awaited(), patient);
+        let slack = if self.draining { self.backlog.slack() } else { Duration::ZERO };
+        let rescue = self.hedge.rescue(now, self.awaited(), patient, slack);
         if rescue.is_some() {
             self.start_again(cursor);
         }
