@@ -40,7 +40,7 @@ impl Timing {
             queue_ms: 300 + 4 * checkpoint_ms,
             min_view_timeout: ms(50),
             max_view_timeout: ms(30_000),
-            skip_period_ms: 20_000,
+            skip_period_ms: 8000,
             block_time: ms(400),
             overload_window: ms(3000),
             vote_retry: ms(150),

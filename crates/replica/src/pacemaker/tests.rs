@@ -44,7 +44,7 @@ impl Views {
 #[test]
 fn a_dead_leader_costs_one_short_timeout_in_each_period() {
     let (mut views, mut waits) = (Views::new(), Vec::new());
-    while views.now < 59_000 * MS {
+    while views.now < 23_000 * MS {
         let (end, took) = views.play(|leader, _| if leader == 2 { Duration::MAX } else { 5 * MS });
         waits.extend((end == ViewEnd::NoBlock && !took.is_zero()).then_some(took));
     }
