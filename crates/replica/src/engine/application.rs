@@ -5,7 +5,7 @@ use std::sync::Arc;
 use commonware_actor::Feedback;
 use commonware_consensus::simplex::Plan;
 use commonware_consensus::simplex::scheme::ed25519::Scheme;
-use commonware_consensus::simplex::types::{Activity, Context};
+use commonware_consensus::simplex::types::{Activity, Attributable, Context};
 use commonware_consensus::types::Round;
 use commonware_consensus::{Automaton, CertifiableAutomaton, Relay, Reporter, Viewable};
 use commonware_cryptography::ed25519::PublicKey;
@@ -128,6 +128,12 @@ impl Reporter for Reports {
             Activity::Finalization(finalization) => {
                 node.on_view_end(view, ViewEnd::Block);
                 application.decide(Decision(finalization));
+            }
+            Activity::Nullify(vote) => {
+                let (voter, now) = (usize::from(vote.signer()), node.workers.now());
+                if node.pacemaker.lock().on_given_up(voter, view, now) {
+                    node.stirred.notify_one();
+                }
             }
             _ => {}
         }

@@ -5,6 +5,7 @@
 //!
 //! - The timeout follows how long views take, so it grows until blocks pass. While more than f leaders
 //!   are quick it stays under a second, and nothing that an attacker can make a view wait for grows as fast as it does.
+//! - A view that f + 1 replicas have given up is given up at once, so no replica's long timeout holds the others.
 //! - The last f leaders whose views failed are skipped: their views are given up at once. All replicas
 //!   see the same certificates and forget at the same time, so they agree on this without a message.
 //!
@@ -50,6 +51,9 @@ pub struct Pacemaker {
     due: Duration,
     /// When to give the view up.
     deadline: Duration,
+    has_given_up: bool,
+    /// By the engine's number for each replica, the newest view that it voted to give up.
+    given_up: Vec<View>,
     /// By leader, how long its last view lasted beyond its due time.
     view_times: Vec<Duration>,
     /// The leaders that are skipped, the oldest failure first.
@@ -71,6 +75,8 @@ impl Pacemaker {
             parent: Parent::default(),
             due: Duration::ZERO,
             deadline: Duration::MAX,
+            has_given_up: false,
+            given_up: vec![0; replicas],
             view_times: vec![Duration::ZERO; replicas],
             skipped: VecDeque::new(),
             period: 0,
@@ -189,13 +195,34 @@ impl Pacemaker {
         self.due = now + Duration::from_millis(self.due_ms(now_ms).saturating_sub(now_ms));
         self.deadline =
             if self.skipped.contains(&self.leader()) { now } else { self.due + self.timeout() };
+        self.has_given_up = false;
+        self.follow_others(now);
         true
+    }
+
+    /// A replica has voted to give `view` up. Says whether we must now do the same.
+    pub fn on_given_up(&mut self, voter: usize, view: View, now: Duration) -> bool {
+        if let Some(newest) = self.given_up.get_mut(voter) {
+            *newest = view.max(*newest);
+        }
+        self.follow_others(now)
+    }
+
+    /// Without the votes of f + 1 replicas the view's block cannot become final, and one of them is honest.
+    fn follow_others(&mut self, now: Duration) -> bool {
+        let votes = self.given_up.iter().filter(|view| **view == self.view).count();
+        let follows = !self.has_given_up && votes > faults(self.given_up.len());
+        if follows {
+            self.deadline = now;
+        }
+        follows
     }
 
     /// Whether to make the engine's view time out now.
     pub fn poll(&mut self, now: Duration) -> bool {
         let is_over = now >= self.deadline;
         if is_over {
+            self.has_given_up = true;
             // Again, in case the engine had yet to set its own timer.
             self.deadline = now + self.timeout().max(self.timing.vote_retry);
         }

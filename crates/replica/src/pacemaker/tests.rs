@@ -107,3 +107,12 @@ fn distance_alone_does_not_keep_blocks_small() {
     views.blocks(400, |_, _| 400 * MS);
     assert_eq!(views.pacemaker.block_size().limit(), crate::pool::limit::BLOCK_BYTES);
 }
+
+#[test]
+fn a_view_that_two_replicas_have_given_up_is_given_up_at_once_and_one_is_not_enough() {
+    let Views { mut pacemaker, now } = Views::new();
+    assert!(!pacemaker.on_given_up(2, 1, now) && !pacemaker.on_given_up(2, 1, now));
+    assert!(!pacemaker.poll(now));
+    assert!(pacemaker.on_given_up(3, 1, now) && pacemaker.poll(now));
+    assert!(!pacemaker.on_given_up(0, 1, now) && !pacemaker.poll(now));
+}
