@@ -13,7 +13,9 @@ Every figure here is from a single run of a development build on a crowded machi
 | stable leaders | 1,018, with none for 9 s | 12.0 s |
 | terms of 48 views | 1,037 | 11.5 s |
 | [rotating leaders](rotating-leaders.md), a timeout that grows, and blocks and a mempool that shrink | 352, 800, 1,286 | 3.0, 2.8, 3.6 s |
-NARROW
+| and the two changes at the end of this section, with 200 ms a block and four blocks in the mempool | 2,115 | 2.1 s |
+| the same, with 400 ms and three blocks | 2,651 | 1.1 s |
+| that, with the file unchanged, in a release build on a quiet machine | 2,609 | 1.0 s |
 
 - **Blocks shrink** until their size adds at most 400 ms to a view (`pacemaker/block_size.rs`). A leader learns only from its own blocks, so no other can shrink them. What a small block takes is left out, or distance alone would shrink blocks to nothing.
 - **The mempool** holds three such blocks, and tells the rest to try later.
@@ -30,13 +32,21 @@ Each relayer gets every message from f + 1 replicas, with the checkpoints. That 
 | `narrow-exit.toml` | messages a second (3,000 needed) |
 | --- | --- |
 | before | 688, with almost none for 15 s |
-EXIT
+| without the streamed messages, and with reads that back off | 3,616, 3,314, and 4,007 once tuned |
+| that, with the file unchanged, in a release build on a quiet machine | **1,634** |
+| that, scaled down with 5.5 Mbit/s | 1,850 |
+| and with more time for other relayers' chunks | 2,592 |
+| that, for the full 45 s | 2,531, 2,806, 3,120 and 4,004. The last took 6.0 s to recover, where 5 are allowed, at a load average of 177 |
 
 A relayer now does without the streamed messages for 30 s once four checkpoints in a row were queued for 400 ms. The wait before a bulk read goes to another replica doubles each time, and later reads start from it. Reads halve when they take a second, where it was two.
 We did not try dropping the messages at the replica, which cannot see its queue behind the buffers of HTTP/2 and TCP.
 
+Our scaled-down copy was too kind. By our arithmetic, the streams to 40 validators take about two thirds of the 48 Mbit/s, mostly for consistency proofs, and 5.5 Mbit/s imitates that.
+Below 2,048 messages a second on a lane, every relayer's hedge ran out each second, and all three read the same messages. So a relayer whose own reads take half a second or more now adds three times that to its hedge, and 6 s at most.
+
 ## What is left
 
+- **`narrow-exit.toml` has not been seen to pass at full size.** Lighter streams to the validators would gain most.
 - A claim on a chunk lasts 400 ms, so on a narrow link several relayers still read the same chunk.
 - A replica that fetches a snapshot waits 2 s for each 256 KiB, which needs 1 Mbit/s.
 - None of this has been played on separate machines, with loss.
