@@ -43,6 +43,7 @@ We did not try dropping the messages at the replica, which cannot see its queue 
 
 Our scaled-down copy was too kind. By our arithmetic, the streams to 40 validators take about two thirds of the 48 Mbit/s, mostly for consistency proofs, and 5.5 Mbit/s imitates that.
 Below 2,048 messages a second on a lane, every relayer's hedge ran out each second, and all three read the same messages. So a relayer whose own reads take half a second or more now adds three times that to its hedge, and 6 s at most.
+[Shrinking reads in proportion to their time](../experiments/proportional-reads.patch) gave 3,209 in one run on an overloaded machine, and 5.6 s to recover. That is within the noise, so we left it out.
 
 ## What is left
 
