@@ -16,16 +16,20 @@ on 32 cores, so no time here is a figure for speed. The tests are in `crates/cli
 | 6 | **A relayer that started took 19 s to freeze a recovered source**, behind 12 such handovers. The quorum chooses the number | The monitor learnt the era from the roster, which first verifies every change. It now reads the recovery itself, as rule 8 says. It took 0.2 s behind 14 (`e85c32d`) | `long_chains.rs`, second |
 | 7 | **True handovers filled every ledger.** In one minute 95, among 1,024 keys, took a replica of each ledger from 30 MB to about 150 MB. Nothing froze, and a recovery waits for a day | Nothing bounded their rate. A ledger now takes on 16,384 seats a day (`230c038`) | `true_handovers.rs`, `a_quorum_cannot_fill…` |
 | 8 | **`recovery examine`, which an adoption needs, failed** after two deliveries of 3.1 million empty messages. By arithmetic a block with both, and its entries, exceeds a frame | `4e96198`, from the review of a captured ledger, refuses such a delivery. We checked that it does | that review's |
+| 9 | **A forged handover at height 0 froze nothing** in three minutes. The quorum had given two ledgers rival decisions, so the relayer kept none of the source's handovers | Only the true end of its epoch contradicts it. The monitor now asks the source for that header when its roster lacks it | `true_handovers.rs`, `a_forged_handover_at_height_zero…` |
 
-Rows 1, 3, 4 and 5 failed as the tests stand before their fixes. Rows 2, 6 and 7 were measured with earlier forms of their tests, which
+Rows 1, 3, 4, 5 and 9 failed as the tests stand before their fixes. Rows 2, 6 and 7 were measured with earlier forms of their tests, which
 printed the figures above. The two tests of `long_chains.rs` take two minutes, so they run only with `--ignored`.
+
+Row 9's test was wrong twice. With one true payment before it, the old code froze the lane too, by that payment's certificate. And a version that restarted the
+whole source failed with and without the fix: with every validator silent, the source did not answer again, we think because a restart needs the validators' word.
 
 Row 7 is a new rule, and replaces none. [evidence-without-chains.md](evidence-without-chains.md) rejected a limit on handovers because a quorum
 could use it up. This one is a rate, so it returns by itself, and a recovery starts a new count. A quorum that uses it up could refuse to rotate anyway.
 We did not lower `MAX_MEMBERS`: that slows the growth and does not bound it.
 
 Two of the monitor's tests used decoys of one height, which now convict their signers. Each decoy has a height of its own now, and the assertions are the same.
-The fixes added 320 lines to the product's sources and removed 131.
+The fixes of rows 1 to 7 added 320 lines to the product's sources and removed 131.
 
 ## What held
 
@@ -40,10 +44,10 @@ The fixes added 320 lines to the product's sources and removed 131.
 
 All of these were read and not run. The first three are in section 10 of `protocol.md`.
 
-- Two rival decisions take a source off a relayer's chain. A forged handover at height 0, or at a pruned height, in an epoch that the source has ended, is then never refuted,
-  and neither are more of them at pruned heights. Any false message or count still freezes. This falls short of "every forged certificate leads to a freeze". The monitor could
-  ask the source for the header that ended that epoch, but a captured destination must not be able to use up the source's rate limit that way.
+- For a source that is off its chain, the monitor sees only a destination's last handover and the first beyond that chain. It misses a forged one at a pruned height
+  between them, if a true one follows. Any false message or count still freezes.
 - A forged acknowledgement stands after the freeze. A day later its messages are pruned, and a forgery that ends among them cannot be disputed.
 - Guilty validators can show a relayer any number of changes that no ledger has, and it keeps them in memory.
 - `recovery examine` takes a delivery's era from the first copy in its block. A faulty leader could put a copy with another era before it, and the lane would resume too late.
 - `recovery examine` holds every forged message in memory, and no command makes evidence from two certificates that an operator holds.
+- While a roster lags, a captured destination can make the monitor ask for endings, which shares a rate limit with the reading of that roster.

@@ -40,7 +40,12 @@ impl Traitors {
 
     /// Ledger 0's newest header.
     pub fn header(&self) -> Header {
-        self.runtime.block_on(self.sources[0].newest()).unwrap().header().clone()
+        self.header_of(0)
+    }
+
+    /// Any ledger's.
+    pub fn header_of(&self, ledger: usize) -> Header {
+        self.runtime.block_on(self.sources[ledger].newest()).unwrap().header().clone()
     }
 
     /// The certificates that ledger 1 relies on.

@@ -1,11 +1,12 @@
 //! A guilty quorum changes the committee in earnest, and its successors forge. It chooses who is given
 //! each handover's certificate, and how many handovers there are. The relayer then starts with no memory.
 
+use rustix::process::Signal;
 use tidewater_proof::*;
 use tidewater_wire::Relayed;
 
 use crate::quorum::{Quorum, nowhere, start, verify_offline};
-use crate::rig::Desk;
+use crate::rig::{Desk, eventually, signal};
 use crate::traitors::Traitors;
 use crate::{THREE_LEDGERS, each, pay};
 
@@ -73,6 +74,34 @@ fn a_quorum_cannot_fill_a_ledger_with_true_handovers() {
     let change = largest.change(&traitors.header(), &largest.committee);
     let verdict = traitors.show_to(0, &Submission::CommitteeChange(change));
     assert!(matches!(&verdict, Relayed::Refused(why) if why.starts_with("not yet")), "{verdict:?}");
+}
+
+/// Only the true end of its epoch contradicts it, and the relayer keeps none but those of its own chain.
+#[test]
+fn a_forged_handover_at_height_zero_freezes_a_source_that_was_given_a_rival_decision() {
+    let desk = &Desk::new();
+    // With no payment, no ledger holds a true certificate of the epoch, which would convict them too.
+    let up = desk.up(THREE_LEDGERS);
+    desk.run("nodes stop relayer/0 validator/0..3");
+    let (traitors, founders) = (Traitors::of(desk), Quorum::of_founders(desk));
+    let before = traitors.header();
+    let [rivals, successors, puppets] = [4, 5, 6].map(|it| Quorum::of_puppets(it).committee);
+    traitors.show_to(2, &Submission::CommitteeChange(founders.change(&before, &rivals)));
+    founders.hand_over(&traitors, &successors);
+    eventually(|| traitors.header().epoch == Epoch(1));
+
+    // The relayer learns the rival decision first, and carries it to ledger 1.
+    let pids = (0..4).map(|it| up.ready["pids"][format!("ledger/0/{it}")].as_u64().unwrap());
+    pids.clone().for_each(|pid| signal(pid, Signal::STOP));
+    desk.run("nodes start relayer/0");
+    eventually(|| traitors.header_of(1).next_epoch() == Epoch(1));
+    pids.for_each(|pid| signal(pid, Signal::CONT));
+    eventually(|| desk.attempt("lanes").1["lanes"][0]["sent"] == 0);
+
+    let (height, next) = (Height(0), Some(puppets.digest()));
+    let last = founders.certify(&Checkpoint { height, next, ..before.checkpoint() });
+    traitors.show_until_accepted(&Submission::Handover(Handover::certified(last, puppets)));
+    desk.awaits("lanes", "/lanes/0/frozen", true);
 }
 
 /// The relayer delivers nothing for this source and keeps none of its handovers, but still watches it.

@@ -247,13 +247,23 @@ impl Monitor {
         // The reads are planned from the source's tip.
         let Some(tip) = self.newest.clone() else { return Vec::new() };
         self.take_up_unmatched(now);
-        let mut requests = Vec::new();
+        let (mut requests, first_open) = (Vec::new(), self.roster.epoch());
         for (&destination, queue) in &mut self.queues {
             for suspect in queue.suspects.values_mut() {
                 if suspect.due.take_if(|due| *due <= now).is_some() {
+                    let Checkpoint { era, epoch, .. } = *suspect.certified.checkpoint();
+                    // A dispute needs no second finality proof.
+                    let knows_ending =
+                        suspect.is_disputed || (era == self.roster.era() && epoch < first_open);
                     let (suspect, tip) = (suspect.certified.clone(), tip.clone());
                     let rival = self.record.rivals(suspect.checkpoint()).last().cloned();
-                    requests.push(EvidenceRequest::new(destination, suspect, rival, tip));
+                    requests.push(EvidenceRequest::new(
+                        destination,
+                        suspect,
+                        rival,
+                        tip,
+                        knows_ending,
+                    ));
                 }
             }
         }
@@ -370,7 +380,11 @@ impl Monitor {
         let others = self.suspects_like(claimed).map(|it| &it.certified);
         let rivals = self.record.rivals(claimed).chain(&request.rival).chain(others);
         let rivals = rivals.map(Attestation::from);
-        let finals = [self.record.final_at(claimed.height), inputs.finality.as_ref()];
+        let finals = [
+            self.record.final_at(claimed.height),
+            inputs.finality.as_ref(),
+            inputs.ending.as_ref(),
+        ];
         let finals = finals.into_iter().flatten().chain(&self.newest).chain([&request.tip]);
         let truths =
             rivals.chain(self.ending(claimed).cloned()).chain(finals.map(Attestation::from));

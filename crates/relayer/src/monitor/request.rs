@@ -11,6 +11,9 @@ pub struct EvidenceRequest {
     pub suspect: Certified,
     /// Messages to read from the source: the lane's destination, their numbers, and a true head.
     pub reads: Vec<(LedgerId, Range<Sequence>, TreeHead)>,
+    /// Whether to ask, if that height is pruned, for the header that ended the suspect's epoch.
+    /// Nothing else contradicts a forged handover there, and the roster has only those of its own chain.
+    pub needs_ending: bool,
     /// The true certificate and the tip under which those are read. The source moves on meanwhile,
     /// and the answers prove nothing about its later checkpoints.
     pub(super) rival: Option<Certified>,
@@ -25,11 +28,15 @@ impl EvidenceRequest {
         suspect: Certified,
         rival: Option<Certified>,
         tip: Final,
+        knows_ending: bool,
     ) -> Self {
+        let (claimed, newest) = (suspect.checkpoint(), tip.header());
+        let has_ended = claimed.era == newest.era && claimed.epoch < newest.epoch;
+        let needs_ending = claimed.next.is_some() && has_ended && !knows_ending;
         let truths = rival.iter().map(|it| it.checkpoint().clone());
         let truths: BTreeSet<_> = truths.chain([tip.header().checkpoint()]).collect();
         let reads = truths.iter().flat_map(|truth| reads(suspect.checkpoint(), truth)).collect();
-        Self { suspect, reads, rival, tip, destination }
+        Self { suspect, reads, needs_ending, rival, tip, destination }
     }
 }
 
@@ -38,6 +45,8 @@ impl EvidenceRequest {
 pub struct EvidenceInputs {
     /// The header that is final at the suspect's height.
     pub finality: Option<Final>,
+    /// The header that ended the suspect's epoch.
+    pub ending: Option<Final>,
     /// The answers to the reads.
     pub read: Vec<Excerpt>,
     /// Whether the source has pruned that height, and answered or pruned every read.

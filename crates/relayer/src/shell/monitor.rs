@@ -9,10 +9,10 @@ use std::{collections::BTreeMap, sync::Arc};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tidewater_proof::{
-    Certificate, Certified, Checkpoint, Committee, Epoch, Era, Evidence, Handover, Lane, LedgerId,
-    RecoveryProof, Submission,
+    Certificate, Certified, Checkpoint, Committee, Epoch, Era, Evidence, Final, Handover, Lane,
+    LedgerId, RecoveryProof, Submission,
 };
-use tidewater_wire::{Destination, HANDOVERS_PER_PAGE, Relayed, Source, Unanswered};
+use tidewater_wire::{Destination, HANDOVERS_PER_PAGE, Handovers, Relayed, Source, Unanswered};
 use tokio::{
     sync::mpsc,
     task::{JoinSet, spawn_blocking},
@@ -212,10 +212,25 @@ async fn fetch(
     let is_last_word = |read: &Result<_, _>| matches!(read, Ok(_) | Err(Unanswered::Pruned));
     // Nobody signs height 0.
     let never_comes = finality == Err(Unanswered::Pruned) || height.0 == 0;
+    let needs_ending = never_comes && request.needs_ending;
+    let ending = match needs_ending {
+        true => ending(&*source, request.suspect.checkpoint().epoch).await,
+        false => None,
+    };
     let inputs = EvidenceInputs {
-        pruned: never_comes && read.iter().all(is_last_word),
+        pruned: never_comes && read.iter().all(is_last_word) && ending.is_some() == needs_ending,
+        ending,
         finality: finality.ok(),
         read: read.into_iter().flatten().collect(),
     };
     (request, inputs)
+}
+
+/// The header that ended `epoch` in the source's current era. A source keeps it for ever.
+async fn ending(source: &dyn Source, epoch: Epoch) -> Option<Final> {
+    let Handovers { certified, awaited, .. } = source.handovers(epoch).await.ok()?;
+    match certified.iter().find(|it| it.epoch() == epoch) {
+        Some(handover) => source.final_at(handover.height()).await.ok(),
+        None => awaited.into_iter().map(|it| it.finality).find(|it| it.header().epoch == epoch),
+    }
 }

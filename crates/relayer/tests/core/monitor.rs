@@ -104,6 +104,7 @@ impl Post {
                 });
                 let inputs = EvidenceInputs {
                     finality: header.map(|it| self.proven(it)),
+                    ending: None,
                     read: read.collect(),
                     pruned,
                 };

@@ -306,7 +306,7 @@ async fn fetch(caller: Caller, request: EvidenceRequest) -> Answer {
     let claimed = request.suspect.checkpoint();
     let finality = caller.final_at(claimed.source, claimed.height).await;
     let pruned = finality == Err(Unanswered::Pruned);
-    let mut inputs = EvidenceInputs { pruned, finality: finality.ok(), read: Vec::new() };
+    let mut inputs = EvidenceInputs { pruned, finality: finality.ok(), ..Default::default() };
     for (destination, sequences, head) in request.reads.clone() {
         let lane = Lane { source: claimed.source, destination };
         inputs.read.extend(caller.read(lane, sequences, head).await);
