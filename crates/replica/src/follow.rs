@@ -90,6 +90,10 @@ impl<C: Clock> transfer::Peers for Asker<'_, C> {
             Answer::Status(_) => None,
         }
     }
+
+    fn now(&self) -> Duration {
+        Duration::from_micros(unix_us(self.clock))
+    }
 }
 
 /// By peer, how long a request for blocks may take: twice as long as its last one took, within bounds.

@@ -306,3 +306,33 @@ fn a_peer_that_supplies_one_block_a_second_does_not_keep_a_replica_from_the_othe
         assert!(rig.replica(2).is_ready());
     });
 }
+
+/// The liar answers each question about a snapshot truthfully, just before it would time out.
+#[test]
+fn a_peer_that_is_slow_to_supply_a_snapshot_does_not_keep_a_replica_from_restoring_it() {
+    play(async |rig| {
+        rig.pay_through(0).await;
+        for _ in 0..14 {
+            let deployment = rig.deployment(250_000);
+            rig.submit(&deployment);
+            rig.sleep(2000).await;
+        }
+        rig.crash(2).await;
+        rig.wipe(2);
+        let (divert, answers) = channel();
+        rig.tamper(move |from, _, frame| match &frame {
+            Frame::Answer(_, Answer::Transfer(Response::Chunk(_))) if from == LIAR => {
+                divert.send(frame).ok().and(None)
+            }
+            _ => Some(frame),
+        });
+        rig.start(2).await;
+        let mut held = Vec::new();
+        let dawdle = async |rig: &Rig| {
+            held.extend(answers.try_iter().map(|frame| (rig.now_ms() + 1900, frame)));
+            held.extract_if(.., |it| it.0 <= rig.now_ms()).for_each(|it| rig.send(LIAR, 2, &it.1));
+        };
+        longest_stall_ms(rig, 10_000, dawdle).await;
+        assert!(rig.replica(2).is_ready());
+    });
+}

@@ -8,7 +8,9 @@ use bytes::Bytes;
 use commonware_runtime::deterministic::{Config, Context, Runner};
 use commonware_runtime::{Clock, Handle, Runner as _, Spawner, Supervisor};
 use parking_lot::Mutex;
-use tidewater_books::{AccountId, Action, Asset, Block, Charter, Order, Payload, Transaction};
+use tidewater_books::{
+    AccountId, Action, Asset, Block, Charter, Order, Payload, Transaction, netting,
+};
 use tidewater_proof::testing::{Testnet, replica_key};
 use tidewater_proof::{Decode, Encode, LedgerId, Signature, SigningKey};
 use tidewater_replica::frame::{Answer, Frame};
@@ -120,6 +122,7 @@ pub fn play(test: impl AsyncFnOnce(&mut Rig)) {
         let keys = Bytes::copy_from_slice(&payer().verifying_key().0);
         let mut charter = Charter::new(network.genesis.clone(), HERE, keys);
         charter.snapshots.blocks = 40;
+        charter.state_quota = 16 << 20;
         let (fast_ms, is_flooded, inboxes, tamper, disks, running) = Default::default();
         let mut rig = Rig {
             context,
@@ -277,6 +280,15 @@ impl Rig {
         let order = Order { destination: THERE, to: AccountId(0), expires_ms: None, payload };
         self.nonce += 1;
         let (network, action) = (self.charter.genesis.network, Action::Send(vec![order]));
+        Transaction::sign(network, HERE, AccountId(0), self.nonce, action, &payer()).unwrap()
+    }
+
+    /// Deploys the example contract, padded with a custom section of so many bytes (16 KiB to 2 MiB).
+    pub fn deployment(&mut self, padding: usize) -> Transaction {
+        let length = [padding as u8 | 0x80, (padding >> 7) as u8 | 0x80, (padding >> 14) as u8];
+        let code = [&netting::code()[..], &[0], &length, &vec![0; padding]].concat().into();
+        self.nonce += 1;
+        let (network, action) = (self.charter.genesis.network, Action::Deploy { code });
         Transaction::sign(network, HERE, AccountId(0), self.nonce, action, &payer()).unwrap()
     }
 

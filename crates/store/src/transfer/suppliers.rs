@@ -1,9 +1,11 @@
 //! The peers that one transfer still listens to.
 //!
-//! They take turns, so a slow one sets no one else's pace. One that fails a question, by silence,
+//! Each question goes to the peer that has taken the least time so far, so a slow one gets few and
+//! does not set the pace. One that fails a question, by silence,
 //! ignorance or a lie, is not asked again until the next transfer, unless it says that it is damaged.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -17,12 +19,17 @@ use crate::snapshots::KEPT;
 pub trait Peers {
     /// The answer of the replica with this index, or `None` if it sends none in good time.
     fn ask(&self, peer: u16, request: Request) -> impl Future<Output = Option<Response>>;
+
+    /// The time since any fixed moment.
+    fn now(&self) -> Duration;
 }
 
 pub(super) struct Suppliers<'a, P> {
     store: &'a Store,
     peers: &'a P,
     turns: Mutex<VecDeque<u16>>,
+    /// By peer, how long its answers have taken together.
+    taken: Mutex<BTreeMap<u16, Duration>>,
     liars: usize,
 }
 
@@ -30,7 +37,7 @@ impl<'a, P: Peers> Suppliers<'a, P> {
     pub fn new(store: &'a Store, peers: &'a P, genesis: &Genesis, me: u16) -> Self {
         let replicas = genesis.ledger(store.options.ledger).map_or(1, |keys| keys.replicas.len());
         let turns = Mutex::new((0..replicas as u16).filter(|&peer| peer != me).collect());
-        Self { store, peers, turns, liars: faults(replicas) }
+        Self { store, peers, turns, taken: Mutex::default(), liars: faults(replicas) }
     }
 
     /// The newest manifest that more peers offer than can be lying, or that a quarantined store
@@ -77,7 +84,10 @@ impl<'a, P: Peers> Suppliers<'a, P> {
         loop {
             let peer = self.next_turn(&asked)?;
             asked.push(peer);
+            let asked_at = self.peers.now();
             let response = self.peers.ask(peer, request.clone()).await;
+            *self.taken.lock().entry(peer).or_default() +=
+                self.peers.now().saturating_sub(asked_at);
             if matches!(response, Some(Response::Damaged)) {
                 continue;
             } else if let Some(verified) = response.and_then(&verify) {
@@ -87,10 +97,12 @@ impl<'a, P: Peers> Suppliers<'a, P> {
         }
     }
 
-    /// The first in line of the peers that were not `asked`. It goes to the back.
+    /// The peer that has taken least, of those not `asked`. Equals take turns.
     fn next_turn(&self, asked: &[u16]) -> Option<u16> {
-        let mut turns = self.turns.lock();
-        let place = turns.iter().position(|peer| !asked.contains(peer))?;
+        let (mut turns, taken) = (self.turns.lock(), self.taken.lock());
+        let unasked = turns.iter().enumerate().filter(|(_, peer)| !asked.contains(peer));
+        let (place, _) =
+            unasked.min_by_key(|(_, peer)| taken.get(peer).copied().unwrap_or_default())?;
         turns.remove(place).inspect(|&peer| turns.push_back(peer))
     }
 }

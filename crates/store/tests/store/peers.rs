@@ -35,6 +35,10 @@ impl<'a> Three<'a> {
 }
 
 impl Peers for Three<'_> {
+    fn now(&self) -> std::time::Duration {
+        std::time::Duration::ZERO
+    }
+
     async fn ask(&self, peer: u16, request: Request) -> Option<Response> {
         self.asked.set(self.asked.get() + 1);
         let (store, conduct) = self.peers[usize::from(peer) - 1];
