@@ -78,7 +78,7 @@ pub fn wasted_bytes(
     block.items.iter().map(wasted).sum()
 }
 
-/// Removes the entries that `delivery` made, and returns the bytes of their messages if there are any.
+/// Removes the entries that `delivery` made, and returns the weight of their messages if there are any.
 fn take_applied_bytes(
     ledger: LedgerId,
     delivery: &Delivery,
@@ -92,5 +92,5 @@ fn take_applied_bytes(
         }
         _ => true,
     });
-    applied.map(|it| delivery.excerpt.run.skip_to(it.start).split_at(it.end).0.packed().len())
+    applied.map(|it| limit::weight(&delivery.excerpt.run.skip_to(it.start).split_at(it.end).0))
 }
