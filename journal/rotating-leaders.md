@@ -26,7 +26,7 @@ Both hold that scenario, so we kept the smaller. Terms of a few blocks, with no 
 
 - **A block is due** on the tick after a block with items, and 200 ms after an empty one. That depends on the parent alone, so nobody can make a leader late by hiding work from it.
 - **The timeout** is 50 ms and three times the usual overrun. Each leader's last view is remembered, and the f slowest are left out. So f leaders can neither stretch the timeout nor keep it too short.
-  A failed view counts for its timeout, which makes it grow, up to 30 s.
+  A failed view counts for its timeout, which makes it grow, up to 30 s. [A review](review-badleader.md) then stretched it in two ways, and added a bound.
 - **The last f leaders whose views failed are skipped**, until the ledger's time passes a multiple of 8 s. Replicas agree on that without a message, since they see the same certificates.
   If they disagree, one view fails, and its certificate brings them together again.
   The period was 20 s at first. A replica that restarted could then go without a turn for longer than promise 4 allows a message, and a ten-second test of an equivocating leader once ended before it had led.

@@ -4,8 +4,9 @@
 //! As in TCP's slow start, a block is also no more than twice as large as its recent ones, so that
 //! links which have just become narrow are not first tried with the whole backlog.
 //!
-//! Only its own blocks count, so no other leader can shrink them. The time that a small block takes is
-//! left out, because distance and slow syncs cost a smaller block just as much.
+//! Only its own blocks count, so a faulty leader can shrink only its successor's, by slowing that view.
+//! The time that a small block takes is left out, because distance and slow syncs cost a smaller
+//! block just as much.
 
 use std::time::Duration;
 
