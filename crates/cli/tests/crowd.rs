@@ -8,14 +8,15 @@ use std::net::{IpAddr, Ipv4Addr};
 use std::ops::Range;
 use std::time::Duration;
 
-use rig::{Desk, SMALL};
+use futures::{StreamExt, stream};
+use rig::{Desk, SMALL, Up};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tidewater_books::{AccountId, Action, Asset, Order, Payload, Transaction, assemble};
 use tidewater_client::{Client, Event};
 use tidewater_deploy::Site;
 use tidewater_proof::LedgerId;
 use tidewater_wire::pb::{self, ledger_client::LedgerClient};
-use tidewater_wire::{Contact, Dialer};
+use tidewater_wire::{Channel, Contact, Dialer, Limits};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -113,4 +114,64 @@ async fn a_listed_key_connects_from_a_new_address_while_a_crowd_floods_the_hands
         failures.extend(status(host).await.err());
     }
     assert!(failures.is_empty(), "{} of 20 failed, such as {:?}", failures.len(), failures[0]);
+}
+
+fn resident_mib(pid: u64) -> u64 {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:")).unwrap();
+    line.split_whitespace().next().unwrap().parse::<u64>().unwrap() >> 10
+}
+
+/// Makes `count` calls that never end, on connections whose windows are closed, and checks the replica's memory.
+/// The `pause` between them lets the replica answer pings, without which our own end would hang up.
+async fn leave_unread<F: Future<Output: Send> + Send + 'static>(
+    (site, up): (&Site, &Up),
+    (count, pause): (u32, Duration),
+    call: impl Fn(LedgerClient<Channel>) -> F,
+) {
+    let replica = site.network().replica_contacts(HOME).remove(0);
+    let pid = up.ready["pids"][&replica.name].as_u64().unwrap();
+    let (before, mut calls, mut channels) = (resident_mib(pid), JoinSet::new(), Vec::new());
+    for number in 0..count {
+        if number % 16 == 0 {
+            let dialer = Dialer::anonymous().from_address(address(number)).with_window(0);
+            channels.push(dialer.channel(&replica));
+        }
+        calls.spawn(call(LedgerClient::new(channels.last().unwrap().clone())));
+        sleep(pause).await;
+        // Buffers grow by doubling, and the allocator is slow to give them back.
+        let (grown, most) =
+            (resident_mib(pid).saturating_sub(before), Limits::default().public.bytes >> 20);
+        assert!(grown < 3 * most as u64, "{grown} MiB more after {number} calls");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn blocks_that_wait_behind_an_unread_one_count_against_the_publics_memory() {
+    let desk = Desk::new();
+    let up = desk.up(SMALL);
+    let site = desk.site();
+    let notice = Action::Send(vec![order(Payload::Notice { text: vec![1; 1 << 20].into() })]);
+    let sent = outcomes(&site, &Dialer::anonymous(), vec![sign(&site, 1, 0, notice)]).await;
+    let Event::Accepted { height, .. } = sent[0] else { panic!("{sent:?}") };
+    let request = pb::FollowRequest { from_height: height.0 - 1, with_blocks: true };
+    let follow = |mut client: LedgerClient<_>| async move { client.follow(request).await };
+    leave_unread((&site, &up), (1200, Duration::from_millis(15)), follow).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refusals_that_wait_behind_an_unread_one_count_against_the_publics_memory() {
+    let desk = Desk::new();
+    let up = desk.up(SMALL);
+    let site = desk.site();
+    desk.send("transfer --from 0/1 --to 1/2 --amount 1");
+    // An empty transaction takes two bytes, and its refusal about two hundred.
+    let batch = async |count| {
+        sleep(Duration::from_millis(500)).await;
+        pb::Transactions { transactions: vec![Default::default(); count] }
+    };
+    let counts = [1, 8000, 8000, 8000, 8000, 8000, 8000];
+    let batches = move || stream::iter(counts).then(batch).chain(stream::pending());
+    let submit = |mut client: LedgerClient<_>| async move { client.submit(batches()).await };
+    leave_unread((&site, &up), (160, Duration::from_millis(150)), submit).await;
 }

@@ -48,8 +48,8 @@ pub use queue::SendQueue;
 pub use resume::{REOPEN, Resumed, resume};
 pub use runtime_thread::{RuntimeThread, run_on};
 pub use serve::{
-    Access, Caller, CpuShare, Limits, Listing, MAX_MESSAGE, PublicAccess, Quota, Ration, Runtimes,
-    listen, serve, serve_on,
+    Access, Caller, Charge, CpuShare, Limits, Listing, MAX_MESSAGE, PublicAccess, Quota, Ration,
+    Runtimes, listen, serve, serve_on,
 };
 pub use source::{
     AwaitedHandover, EPOCHS_PER_READ, Finalized, Handovers, Source, Unanswered, chosen_sources,

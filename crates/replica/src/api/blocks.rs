@@ -8,10 +8,11 @@ use tidewater_books::Entry;
 use tidewater_proof::{Encode, Finality, Height};
 use tidewater_store::Held;
 use tidewater_wire::pb;
-use tokio::sync::{broadcast, mpsc};
-use tokio_stream::{StreamExt, wrappers::ReceiverStream};
+use tokio::sync::broadcast;
+use tokio_stream::StreamExt;
 
 use super::live::{SLACK, live};
+use super::visitor::reply_queue;
 use super::{Answer, Frames, Parts, Visitor, here};
 use crate::Sealed;
 use crate::timing::TIMERS;
@@ -48,6 +49,12 @@ fn encode(finality: &Finality, entries: &[Entry]) -> pb::FinalBlock {
     pb::FinalBlock { finality: finality.to_bytes(), entries, block: Bytes::new() }
 }
 
+/// About the memory that a frame holds.
+fn size(frame: &pb::FinalBlock) -> usize {
+    let parts = frame.entries.iter().chain([&frame.finality, &frame.block]);
+    parts.map(|part| part.len() + size_of::<Bytes>()).sum()
+}
+
 impl Parts {
     pub(super) fn follow(
         self: Arc<Self>,
@@ -62,7 +69,7 @@ impl Parts {
             return here(Held::Pruned);
         }
         let mut sealed = live(Some((tip, None)), later, |(height, _)| height.0);
-        let (frames, sent) = mpsc::channel(1);
+        let (frames, sent) = reply_queue(1);
         visitor.quota.clone().spawn(async move {
             let _room = room;
             while let Some((height, mut shared)) = tokio::select! {
@@ -80,7 +87,10 @@ impl Parts {
                         None => self.read_block(&visitor, next, request.with_blocks).await,
                     };
                     let has_failed = frame.is_err();
-                    slot.send(frame);
+                    slot.send(frame.map(|frame| {
+                        let charge = visitor.quota.charge(size(&frame));
+                        (frame, charge)
+                    }));
                     if has_failed {
                         return;
                     }
@@ -88,7 +98,7 @@ impl Parts {
                 }
             }
         });
-        Ok(Box::pin(ReceiverStream::new(sent)))
+        Ok(sent)
     }
 
     async fn read_block(

@@ -16,7 +16,7 @@ use tokio::task::{JoinSet, unconstrained};
 use tokio_stream::wrappers::ReceiverStream;
 
 use super::blocking::stopping;
-use super::visitor::RELAYS;
+use super::visitor::{RELAYS, reply_queue};
 use super::{Answer, Frames, Parts, Visitor};
 use crate::door;
 use crate::outline::is_large;
@@ -112,7 +112,7 @@ impl Parts {
         let room = visitor.stream()?;
         // A replica that is catching up must not look to the client as if it could be used.
         self.tip()?;
-        let (answers, sent) = mpsc::channel(BATCHES_AT_ONCE);
+        let (answers, sent) = reply_queue(BATCHES_AT_ONCE);
         visitor.quota.clone().spawn(async move {
             let _room = room;
             while let Ok(slot) = answers.clone().reserve_owned().await
@@ -127,7 +127,10 @@ impl Parts {
                     match parts.take_batch(&its_visitor, batch).await {
                         Ok(declines) if declines.is_empty() => {}
                         taken => {
-                            slot.send(taken.map(|declines| pb::Declines { declines }));
+                            slot.send(taken.map(|declines| {
+                                let charge = its_visitor.quota.charge(declines.len() * OVERHEAD);
+                                (pb::Declines { declines }, charge)
+                            }));
                         }
                     }
                 };
@@ -139,7 +142,7 @@ impl Parts {
                 }
             }
         });
-        Ok(Box::pin(ReceiverStream::new(sent)))
+        Ok(sent)
     }
 
     async fn take_batch(

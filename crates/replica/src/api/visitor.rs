@@ -9,10 +9,11 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use tidewater_proof::VerifyingKey;
 use tidewater_wire::tonic::{Request, Status};
-use tidewater_wire::{Caller, Quota};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tidewater_wire::{Caller, Charge, Quota};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio_stream::{StreamExt, wrappers::ReceiverStream};
 
-use super::Answer;
+use super::{Answer, Frames};
 use crate::Standing;
 
 /// Submissions that a relayer of proven standing may have checked at once.
@@ -68,6 +69,15 @@ impl Visitor {
         let room = self.streams.clone().try_acquire_owned();
         room.map_err(|_| Status::resource_exhausted("too many streams on one connection"))
     }
+}
+
+/// A reply, and its charge against the connection's quota.
+pub type Queued<T> = Answer<(T, Charge)>;
+
+/// A stream's queue of replies. Each is charged while it waits, since the caller may never read.
+pub fn reply_queue<T: Send + 'static>(length: usize) -> (mpsc::Sender<Queued<T>>, Frames<T>) {
+    let (sender, queued) = mpsc::channel::<Queued<T>>(length);
+    (sender, Box::pin(ReceiverStream::new(queued).map(|queued| queued.map(|(reply, _)| reply))))
 }
 
 /// Every connection and every listed key that has a call open.

@@ -44,7 +44,10 @@ use self::{
     meter::{MeteredBody, MeteredSocket},
     quota::Workers,
 };
-pub use self::{cpu::CpuShare, quota::Quota};
+pub use self::{
+    cpu::CpuShare,
+    quota::{Charge, Quota},
+};
 use crate::{
     RuntimeThread, Turns,
     caller_hint::CallerHint,

@@ -25,7 +25,8 @@ pub(super) struct Workers {
     pub cpu: CpuShare,
 }
 
-struct Charge<'a>(&'a Pass, usize);
+/// Bytes that count against a connection until this is dropped.
+pub struct Charge(Option<Arc<Pass>>, usize);
 
 impl Quota {
     /// The quota of the connection that `request` came on.
@@ -54,11 +55,16 @@ impl Quota {
         spawn_blocking(move || (cpu.measure(work), permit).0).await.ok()
     }
 
+    /// Counts `bytes` that the connection holds. If that is too much, some connection is closed.
+    pub fn charge(&self, bytes: usize) -> Charge {
+        self.connection.iter().for_each(|it| it.charge(Flow::Kept, bytes));
+        Charge(self.connection.clone(), bytes)
+    }
+
     /// Does `work`, which holds `bytes`. Abandons it if the connection is closed to make room.
     pub async fn holding<T>(&self, bytes: usize, work: impl Future<Output = T>) -> Option<T> {
         let Some(connection) = &self.connection else { return Some(work.await) };
-        connection.charge(Flow::Kept, bytes);
-        let _charge = Charge(connection, bytes);
+        let _charge = self.charge(bytes);
         tokio::select! {
             biased;
             () = connection.revoked() => None,
@@ -67,9 +73,9 @@ impl Quota {
     }
 }
 
-impl Drop for Charge<'_> {
+impl Drop for Charge {
     fn drop(&mut self) {
-        self.0.release(Flow::Kept, self.1);
+        self.0.iter().for_each(|it| it.release(Flow::Kept, self.1));
     }
 }
 
