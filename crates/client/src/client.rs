@@ -63,7 +63,16 @@ impl Client {
     /// A session for one ledger's transactions, over this client's connections.
     /// It reports no receipts, and remembers what it sent until it is dropped.
     pub fn session(&self, ledger: LedgerId) -> Result<(Session, Receiver<Events>), Error> {
-        Ok(Session::among(slice::from_ref(self.ledger(ledger)?), SessionOptions::default()))
+        self.session_with(ledger, SessionOptions::default())
+    }
+
+    /// The same, with other `options`.
+    pub fn session_with(
+        &self,
+        ledger: LedgerId,
+        options: SessionOptions,
+    ) -> Result<(Session, Receiver<Events>), Error> {
+        Ok(Session::among(slice::from_ref(self.ledger(ledger)?), options))
     }
 
     /// Sends a transaction until it is final or turned away.

@@ -28,7 +28,7 @@ use tokio::{
 };
 
 use super::{
-    Command, Counts, Events,
+    Command, Counts, Events, SessionOptions,
     binding::{self, Finding},
     dispatch::{Dispatch, Timing},
     receipts::Receipts,
@@ -72,6 +72,7 @@ pub struct Driver {
     receipts: Arc<Mutex<Receipts>>,
     events: mpsc::Sender<Events>,
     counts: Arc<Counts>,
+    options: SessionOptions,
     queues: Vec<Arc<SendQueue<pb::Transactions>>>,
     sought: HashSet<Sought>,
     lookups: FuturesUnordered<BoxFuture<'static, News>>,
@@ -84,13 +85,25 @@ impl Driver {
         receipts: Arc<Mutex<Receipts>>,
         events: mpsc::Sender<Events>,
         counts: Arc<Counts>,
+        options: SessionOptions,
     ) -> Self {
         let queues = (0..replicas.len()).map(|_| SendQueue::new(BACKLOG)).collect();
         let timing = Timing::new(replicas.checkpoint_interval, Duration::ZERO);
         let dispatch = Dispatch::new(replicas.len(), timing, Instant::now());
         let (sought, lookups) = Default::default();
         let ledgers = ledgers.to_vec();
-        Self { replicas, ledgers, dispatch, receipts, events, counts, queues, sought, lookups }
+        Self {
+            replicas,
+            ledgers,
+            dispatch,
+            receipts,
+            events,
+            counts,
+            options,
+            queues,
+            sought,
+            lookups,
+        }
     }
 
     pub async fn run(mut self, mut inbox: mpsc::Receiver<Command>) {
@@ -238,7 +251,10 @@ impl Driver {
         }
         let mut receipts = self.receipts.lock();
         let told = settle.finish(&mut receipts);
-        let ended = told.events.iter().filter(|it| it.tag().is_some()).count();
+        let mut ended = told.events.iter().filter(|it| it.tag().is_some()).count();
+        if !self.options.resends_deferred {
+            ended += self.dispatch.drop_deferred();
+        }
         self.counts.pending.fetch_sub(ended, Relaxed);
         if let (Ok(permit), false) = (permit, told.events.is_empty()) {
             permit.send(told);

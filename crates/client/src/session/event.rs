@@ -65,7 +65,8 @@ pub enum Event {
         /// The same, in one replica's words.
         detail: String,
     },
-    /// A transaction has met a limit, and the session will send it again. Its outcome is yet to come.
+    /// A transaction has met a limit, and the session will send it again, unless its
+    /// [options](super::SessionOptions::resends_deferred) say otherwise.
     Deferred {
         /// What it was submitted with.
         tag: u64,

@@ -37,11 +37,14 @@ const UNREAD: usize = 4096;
 pub struct SessionOptions {
     /// How many transactions may await their outcome on each ledger.
     pub max_pending: usize,
+    /// Whether a transaction is sent again after [`Event::Deferred`]. If not, that is its last event,
+    /// though it may still take effect.
+    pub resends_deferred: bool,
 }
 
 impl Default for SessionOptions {
     fn default() -> Self {
-        Self { max_pending: 2_000_000 }
+        Self { max_pending: 2_000_000, resends_deferred: true }
     }
 }
 
@@ -105,6 +108,7 @@ impl Session {
                 receipts.clone(),
                 events.clone(),
                 counts.clone(),
+                options,
             );
             drivers.spawn(driver.run(inbox));
             Desk { ledger: replicas.ledger, commands, counts }

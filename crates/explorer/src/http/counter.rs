@@ -13,7 +13,7 @@ use std::{
 
 use parking_lot::Mutex;
 use tidewater_books::Transaction;
-use tidewater_client::{Client, Error, Event, Events, Session};
+use tidewater_client::{Client, Error, Event, Events, Session, SessionOptions};
 use tidewater_proof::LedgerId;
 use tokio::sync::{mpsc, oneshot};
 
@@ -62,7 +62,9 @@ impl Counter {
         if let Some(shift) = current.filter(has_room) {
             return Ok(shift);
         }
-        let (session, events) = client.session(ledger)?;
+        // The sender is told to try again, and so pays for each attempt with a request.
+        let options = SessionOptions { resends_deferred: false, ..SessionOptions::default() };
+        let (session, events) = client.session_with(ledger, options)?;
         let shift =
             Arc::new(Shift { session, bytes: AtomicUsize::new(0), waiting: Mutex::default() });
         tokio::spawn(announce(events, Arc::downgrade(&shift)));

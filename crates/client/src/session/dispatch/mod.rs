@@ -314,6 +314,12 @@ impl Dispatch {
         self.deferred.get(id)
     }
 
+    /// Forgets all that wait for a limit, and returns how many submissions they were.
+    pub fn drop_deferred(&mut self) -> usize {
+        self.deferred_until.clear();
+        self.deferred.drain().map(|(_, pending)| pending.tags().count()).sum()
+    }
+
     /// Stops sending a transaction.
     pub fn remove(&mut self, id: &Digest) -> Option<PendingTransaction> {
         let in_flight = self.in_flight.remove(id);
