@@ -1,10 +1,13 @@
 //! Waiting clients, and a ledger that is down, take nothing from the gateway's other users.
 #![allow(clippy::unwrap_used)]
 
+use std::{io::Write, net::TcpStream, thread::sleep, time::Duration};
+
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use serde_json::json;
 use tidewater_books::{AccountId, Action, MAX_FUEL, Order, Payload};
 use tidewater_client::Wallet;
+use tidewater_deploy::Site;
 use tidewater_proof::LedgerId;
 
 use crate::client::{Gateway, Response};
@@ -104,4 +107,82 @@ fn downloads_that_fill_their_budget_leave_lookups_theirs() {
     let is_lookup_refused = is_full("/v1/ledgers/1/accounts/2");
     replicas.iter().for_each(|pid| signal(*pid, Signal::CONT));
     assert!(!is_lookup_refused);
+}
+
+fn wallet(site: &Site, account: u64) -> Wallet {
+    let (network, ledger) = (site.network().id(), LedgerId(0));
+    let key = site.faucet().unwrap().key(ledger, account);
+    Wallet { network, ledger, account: AccountId(account), key, nonce: 0 }
+}
+
+/// A request that posts the wallet's next transaction. It lacks its last byte, which is a space.
+fn request(wallet: &mut Wallet, payload: Payload) -> String {
+    let order = Order { destination: LedgerId(1), to: AccountId(1), expires_ms: None, payload };
+    let signed = wallet.sign(Action::Send(vec![order])).unwrap();
+    let body = json!({ "transaction": hex::encode(signed.bytes()) }).to_string();
+    let head = "POST /v1/transactions HTTP/1.0\r\nContent-Type: application/json";
+    format!("{head}\r\nContent-Length: {}\r\n\r\n{body}", body.len() + 1)
+}
+
+/// Sends all of such a request, and does not wait for the response.
+fn post(gateway: &Gateway, wallet: &mut Wallet, payload: Payload) -> TcpStream {
+    let mut socket = gateway.connect();
+    socket.write_all((request(wallet, payload) + " ").as_bytes()).unwrap();
+    socket
+}
+
+fn notice(bytes: usize) -> Payload {
+    Payload::Notice { text: vec![0; bytes].into() }
+}
+
+#[test]
+fn what_was_told_to_try_again_costs_the_replicas_nothing_more() {
+    let files = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).unwrap();
+    let desk = Desk::new();
+    let up = desk.up(SMALL);
+    let (gateway, site) = (Gateway::of(&up), desk.site());
+    let [mut greedy, mut other] = [7, 1].map(|account| wallet(&site, account));
+    let call = Payload::Call { fuel: MAX_FUEL, input: Default::default() };
+    std::thread::scope(|scope| {
+        let attack = scope.spawn(|| {
+            let calls = Vec::from_iter((0..200).map(|_| post(&gateway, &mut greedy, call.clone())));
+            let statuses = Vec::from_iter(calls.into_iter().map(|it| Response::read(it).status));
+            assert!(statuses.contains(&503));
+            let [refusals, later] = [(); 2].map(|()| {
+                sleep(Duration::from_secs(2));
+                let name = r#"transactions_rate_limited_total{reason="Fuel"}"#;
+                (0..4).filter_map(|it| desk.metric(&format!("ledger/0/{it}"), name)).sum::<i64>()
+            });
+            assert!(refusals > 0 && later == refusals, "{refusals}, and then {later}");
+        });
+        // Requests that overlap keep one session open, as on any busy gateway.
+        let mut sockets = Vec::new();
+        while !attack.is_finished() {
+            sockets.push(post(&gateway, &mut other, notice(0)));
+            sleep(Duration::from_millis(2));
+        }
+    });
+}
+
+#[test]
+fn transactions_that_can_never_be_final_hold_up_no_payment() {
+    let files = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).unwrap();
+    let desk = Desk::new();
+    let up = desk.up(SMALL);
+    let (gateway, site) = (Gateway::of(&up), desk.site());
+    Response::read(post(&gateway, &mut wallet(&site, 7), notice(0))).ok();
+    // These have the nonce that was just used. The last byte of each is kept back, so that all arrive at once.
+    let mut hostile = wallet(&site, 7);
+    let mut waiting = Vec::from_iter((0..12_000u32).map(|number| {
+        hostile.nonce = 0;
+        let text = number.to_be_bytes().repeat(400).into();
+        let mut socket = gateway.connect();
+        socket.write_all(request(&mut hostile, Payload::Notice { text }).as_bytes()).unwrap();
+        socket
+    }));
+    waiting.iter_mut().for_each(|socket| socket.write_all(b" ").unwrap());
+    sleep(Duration::from_secs(2));
+    Response::read(post(&gateway, &mut wallet(&site, 1), notice(100))).ok();
 }

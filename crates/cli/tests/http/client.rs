@@ -24,6 +24,10 @@ impl Gateway {
         Self(address.to_owned())
     }
 
+    pub fn connect(&self) -> TcpStream {
+        TcpStream::connect(&self.0).expect("the gateway listens")
+    }
+
     /// `request` is a method and a path. Each of `headers` ends its line.
     pub fn send(&self, request: &str, headers: &str, body: &str) -> Response {
         Response::read(self.begin(request, headers, body))
@@ -31,7 +35,7 @@ impl Gateway {
 
     /// Sends a request, and does not wait for its response.
     pub fn begin(&self, request: &str, headers: &str, body: &str) -> TcpStream {
-        let mut socket = TcpStream::connect(&self.0).expect("the gateway listens");
+        let mut socket = self.connect();
         let length = body.len();
         let text = format!("{request} HTTP/1.0\r\n{headers}Content-Length: {length}\r\n\r\n{body}");
         socket.write_all(text.as_bytes()).expect("the gateway reads");

@@ -158,6 +158,9 @@ impl Driver {
 
     fn on_command(&mut self, command: Command) {
         match command {
+            Command::Submit(pending) if pending.bytes().len() < self.options.unqueued_bytes => {
+                self.dispatch.submit_unqueued(pending);
+            }
             Command::Submit(pending) => self.dispatch.submit(pending),
             Command::Copy(transaction) => self.dispatch.send_copy(&transaction),
         }

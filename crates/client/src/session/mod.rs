@@ -40,11 +40,14 @@ pub struct SessionOptions {
     /// Whether a transaction is sent again after [`Event::Deferred`]. If not, that is its last event,
     /// though it may still take effect.
     pub resends_deferred: bool,
+    /// A transaction of fewer bytes waits for no credit, and so for no other transaction. This is for
+    /// a caller that sends for strangers, and bounds their number itself.
+    pub unqueued_bytes: usize,
 }
 
 impl Default for SessionOptions {
     fn default() -> Self {
-        Self { max_pending: 2_000_000, resends_deferred: true }
+        Self { max_pending: 2_000_000, resends_deferred: true, unqueued_bytes: 0 }
     }
 }
 

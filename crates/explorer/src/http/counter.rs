@@ -22,6 +22,9 @@ use super::problem::{Answer, Problem};
 /// A session takes no more than this, which bounds what it holds for requests that have left.
 const TRANSACTIONS_A_SHIFT: usize = 16_384;
 const BYTES_A_SHIFT: usize = 64 << 20;
+/// A smaller transaction is sent at once, since anybody can use up a session's credit with
+/// transactions that never become final.
+const PAYMENT_BYTES: usize = 1024;
 
 #[derive(Default)]
 pub struct Counter(Mutex<BTreeMap<LedgerId, Weak<Shift>>>);
@@ -63,7 +66,11 @@ impl Counter {
             return Ok(shift);
         }
         // The sender is told to try again, and so pays for each attempt with a request.
-        let options = SessionOptions { resends_deferred: false, ..SessionOptions::default() };
+        let options = SessionOptions {
+            resends_deferred: false,
+            unqueued_bytes: PAYMENT_BYTES,
+            ..SessionOptions::default()
+        };
         let (session, events) = client.session_with(ledger, options)?;
         let shift =
             Arc::new(Shift { session, bytes: AtomicUsize::new(0), waiting: Mutex::default() });

@@ -140,7 +140,7 @@ impl PendingTransaction {
         self.declines.len() - self.declined(Declined::TryLater) - self.declined(Declined::NonceUsed)
     }
 
-    fn bytes(&self) -> &Bytes {
+    pub fn bytes(&self) -> &Bytes {
         self.content.as_ref().map_or_else(|bytes| bytes, Transaction::bytes)
     }
 
@@ -165,7 +165,9 @@ pub struct Dispatch {
     targets: Vec<usize>,
     /// Those that wait for credit.
     queued: VecDeque<PendingTransaction>,
-    /// The total weight that has left that queue.
+    /// Those that wait only for a link.
+    unqueued: VecDeque<PendingTransaction>,
+    /// The total weight that has left those two.
     dequeued_weight: u64,
     in_flight: HashMap<Digest, PendingTransaction>,
     in_flight_weight: usize,
@@ -199,6 +201,7 @@ impl Dispatch {
             started: now,
             targets: Vec::new(),
             queued: VecDeque::new(),
+            unqueued: VecDeque::new(),
             dequeued_weight: 0,
             in_flight: HashMap::new(),
             in_flight_weight: 0,
@@ -218,6 +221,11 @@ impl Dispatch {
 
     pub fn submit(&mut self, pending: PendingTransaction) {
         self.queued.push_back(pending);
+    }
+
+    /// The same for one that is to be sent with or without credit.
+    pub fn submit_unqueued(&mut self, pending: PendingTransaction) {
+        self.unqueued.push_back(pending);
     }
 
     /// The total weight of all submissions so far that the credit covers. It is cumulative, like a
@@ -249,7 +257,7 @@ impl Dispatch {
     /// By replica, all that is to be sent now.
     pub fn flush(&mut self, now: Instant) -> Vec<Vec<Bytes>> {
         while !self.targets.is_empty()
-            && self.in_flight_weight < self.credit.limit()
+            && (self.in_flight_weight < self.credit.limit() || !self.unqueued.is_empty())
             && let Some(mut pending) = self.next_to_send(now)
         {
             if let Some(known) =
@@ -271,7 +279,9 @@ impl Dispatch {
     }
 
     fn next_to_send(&mut self, now: Instant) -> Option<PendingTransaction> {
-        while let Some(&Reverse((_, id))) = self.deferred_until.peek().filter(|it| it.0.0 <= now) {
+        while self.unqueued.is_empty()
+            && let Some(&Reverse((_, id))) = self.deferred_until.peek().filter(|it| it.0.0 <= now)
+        {
             self.deferred_until.pop();
             if let Some(mut pending) = self.deferred.remove(&id) {
                 pending.declines.retain(|it| it.reason != Declined::TryLater);
@@ -279,7 +289,8 @@ impl Dispatch {
                 return Some(pending);
             }
         }
-        self.queued.pop_front().inspect(|pending| self.dequeued_weight += pending.weight() as u64)
+        let next = self.unqueued.pop_front().or_else(|| self.queued.pop_front());
+        next.inspect(|pending| self.dequeued_weight += pending.weight() as u64)
     }
 
     /// What is in flight is sent again only if fewer than 2f + 1 replicas are left that have it.
