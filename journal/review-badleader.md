@@ -29,9 +29,22 @@ A bound on the size of one block cannot do it either, since a backlog needs larg
 
 None of these has an exploit, unless it says so.
 
-- Attack 2 still costs two views of about 0.75 s in each round, and can shrink the successor's blocks. In theory a leader could keep two replicas skipping two different leaders, and so slow three views, until the lists are cleared after 20 s.
+- Attack 2 still costs two views of about 0.75 s in each round, and can shrink the successor's blocks. In theory a leader could keep two replicas skipping two different leaders, and so slow three views, until the lists are cleared.
   Deriving the list from the final chain would remove the cause.
 - Only final blocks count as waste. A block that gets a vote and never becomes final is stored too, but its leader is then usually skipped.
 - The limit counts bytes, not work. The false certificates of attack 3 still cost each replica a few tenths of a second for each block.
 - A guilty quorum's delivery that does not continue the applied messages passes the mempool, and counts against the honest leader who proposes it, until the lane is frozen.
 - A peer that forwards an honest proposal first owns its place on trial, and can push it out again.
+
+## What the fixes cost
+
+We played two scaled-down copies of `narrow-links.toml`, with and without fixes 1 and 2, once each at a load average near 180. No difference stands out from the noise.
+
+| messages a second; answers, p99 (2 s allowed) | without | with |
+| --- | --- | --- |
+| 25 Mbit/s and 8,000 a second | 1,473; 2.0 s | 1,548; 2.3 s |
+| 9 Mbit/s and 3,000 a second | 666; 3.4 s | 775; 2.6 s |
+
+An earlier run at 9 Mbit/s, with all the fixes and a failed leader skipped for 20 s, fell from 700 messages a second to under 10, and recovered when the links healed. We did not find the cause.
+Our guess is that the client's window filled with transactions which only the skipped leader held.
+In that run, and in a drain of about 240,000 messages past three lying relayers, no replica logged a refused proposal. Nothing was measured at full size.
