@@ -48,6 +48,7 @@ All of these were read and not run. The first three are in section 10 of `protoc
   between them, if a true one follows. Any false message or count still freezes.
 - A forged acknowledgement stands after the freeze. A day later its messages are pruned, and a forgery that ends among them cannot be disputed.
 - Guilty validators can show a relayer any number of changes that no ledger has, and it keeps them in memory.
-- `recovery examine` takes a delivery's era from the first copy in its block. A faulty leader could put a copy with another era before it, and the lane would resume too late.
+- `recovery examine` took a delivery's era from the first copy in its block. A faulty leader could put a copy with another era before it, and the lane would resume too late.
+  It now prefers the copy of the era that the block's header shows. No test plays that attack.
 - `recovery examine` holds every forged message in memory, and no command makes evidence from two certificates that an operator holds.
 - While a roster lags, a captured destination can make the monitor ask for endings, which shares a rate limit with the reading of that roster.

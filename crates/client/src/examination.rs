@@ -144,6 +144,7 @@ impl Client {
         let findings = blocks.flat_map(|FinalBlock { finality, entries }| {
             last = finality.header().height;
             let (height, ends, mut lanes) = (last, &ends, BTreeMap::<_, Vec<_>>::new());
+            let eras = finality.header().adopted.clone();
             for entry in entries {
                 if let Entry::Applied(applied) = entry
                     && let Some(lane) = sources.iter().position(|it| *it == applied.source)
@@ -152,7 +153,9 @@ impl Client {
                 }
             }
             stream::iter(lanes.into_iter().map(move |(lane, entries)| {
-                ends[lane].judge(height, entries).map_ok(move |findings| (lane, findings))
+                ends[lane]
+                    .judge(height, eras[sources[lane].index()], entries)
+                    .map_ok(move |findings| (lane, findings))
             }))
         });
         let add = |(lane, findings): (usize, Vec<_>)| {
@@ -221,10 +224,12 @@ fn head_after(Excerpt { run, proof }: &Excerpt) -> Option<TreeHead> {
 
 impl Ends {
     /// Judges the lane's entries in one block. A forger chooses into how many entries a delivery falls,
-    /// so the block is fetched at most once, and each delivery is compared once.
+    /// so the block is fetched at most once, and each delivery is compared once. `era` is the source's
+    /// era that the destination was in after the block.
     async fn judge(
         &self,
         height: Height,
+        era: Era,
         entries: Vec<Applied>,
     ) -> Result<Vec<Finding>, Unanswered> {
         let to = Source::ledger(&self.destination);
@@ -246,17 +251,22 @@ impl Ends {
             // Bodies are fetched only for what came under a head that the source does not bear out.
             let submissions =
                 block.get_or_try_init(|| self.destination.submissions(height)).await?;
-            let delivery = submissions.iter().find_map(|submission| match submission {
+            let copies = submissions.iter().filter_map(|submission| match submission {
                 Submission::Delivery(it) if applied.is_carried_by(it, to) => Some(it),
                 _ => None,
             });
-            let delivery = delivery
+            // A faulty leader may add copies whose certificates name any era, and which were not applied.
+            let delivery = copies
+                .max_by_key(|it| it.certificate.checkpoint.era == era)
                 .ok_or_else(|| Unanswered::Unavailable("a block lacks its delivery".into()))?;
             while let Some(next) = entries.next_if(|it| it.is_carried_by(delivery, to)) {
                 applied.sequences.end = next.sequences.end;
                 applied.refusals.extend(next.refusals);
             }
-            findings.push(self.compare(height, &applied, delivery).await?);
+            let mut finding = self.compare(height, &applied, delivery).await?;
+            let is_current = [era, delivery.certificate.checkpoint.era] == [self.adopted; 2];
+            finding.excerpt = (is_current && finding.is_compared).then(|| delivery.excerpt.clone());
+            findings.push(finding);
         }
         Ok(findings)
     }
@@ -274,8 +284,6 @@ impl Ends {
             Err(Unanswered::Pruned) => return Ok(Finding { is_compared: false, ..finding }),
             sent => sent?.into_iter(),
         };
-        let is_current = delivery.certificate.checkpoint.era == self.adopted;
-        finding.excerpt = is_current.then(|| delivery.excerpt.clone());
         let run = &delivery.excerpt.run;
         for (sequence, body) in run.iter().filter(|(it, _)| applied.sequences.contains(it)) {
             let displaced = sent.next();
