@@ -8,7 +8,7 @@ use std::net::{IpAddr, Ipv4Addr};
 use std::ops::Range;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::join_all, stream};
 use rig::{Desk, SMALL, Up};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tidewater_books::{AccountId, Action, Asset, Order, Payload, Transaction, assemble};
@@ -174,4 +174,24 @@ async fn refusals_that_wait_behind_an_unread_one_count_against_the_publics_memor
     let batches = move || stream::iter(counts).then(batch).chain(stream::pending());
     let submit = |mut client: LedgerClient<_>| async move { client.submit(batches()).await };
     leave_unread((&site, &up), (160, Duration::from_millis(150)), submit).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn calls_that_stay_open_count_against_the_publics_memory() {
+    let desk = Desk::new();
+    let up = desk.up(SMALL);
+    desk.send("transfer --from 0/1 --to 1/2 --amount 1");
+    let replica = desk.site().network().replica_contacts(HOME).remove(0);
+    let pid = up.ready["pids"][&replica.name].as_u64().unwrap();
+    let (before, mut open) = (resident_mib(pid), Vec::new());
+    for number in 0..600 {
+        let client =
+            LedgerClient::new(Dialer::anonymous().from_address(address(number)).channel(&replica));
+        let calls = vec![client.clone(); 128]
+            .into_iter()
+            .map(async |mut it| it.inbound(pb::InboundRequest::default()).await);
+        open.push((join_all(calls).await, client));
+    }
+    let grown = resident_mib(pid).saturating_sub(before);
+    assert!(grown < 2 * (Limits::default().public.bytes as u64 >> 20), "{grown} MiB more");
 }

@@ -19,6 +19,8 @@ use super::door::{Flow, Pass};
 const FRAME_HEADER: usize = 9;
 /// About what the headers and the closing frame of a call take, once compressed.
 const CALL_HEADERS: usize = 64;
+/// About what an open call keeps in memory, however small its replies.
+const CALL_BYTES: usize = 8 << 10;
 /// A gRPC message starts with a flag and a four-byte length.
 const PREFIX: usize = 5;
 
@@ -126,7 +128,8 @@ impl<B> MeteredBody<B> {
     }
 
     pub fn reply(body: B, pass: Arc<Pass>) -> Self {
-        Self { body, pass, boundaries: None, largest: 0 }
+        pass.charge(Flow::Kept, CALL_BYTES);
+        Self { body, pass, boundaries: None, largest: CALL_BYTES }
     }
 }
 
