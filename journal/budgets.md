@@ -53,7 +53,7 @@ After a 12 s outage under 6,000 calls a second, a backlog of about 720 million g
 
 Equal quotas that add up are 3,221 bytes with 333,334 sponsors, and a contract counts for 256 KiB. With those alone nobody could deploy under `tidewater up`, and a busy
 sender would lose nonces at its 59th gap. So an eighth of the state can be borrowed, and is promised to nobody. Sixty-four hostile sponsors can take that part for good.
-A contract or a very busy sender then needs a grant.
+A contract then needs a grant. A busy sender [did lose nonces then](review-customers.md), and now waits.
 
 ## Compared with `68bfe55`
 
