@@ -42,6 +42,7 @@ and its second reply was charged to its sponsor, with nearly a million fuel. A r
 
 - **The mempool.** 3,000 accounts sent different calls to each replica for 20 s, 7,500 a second to each, so that four budgets were admitted and one executed. A listed payer's slowest of 20 payments took 207 ms.
 - **Unread replies to `Read`** were already counted: 1,024 calls for 2 MiB each lost their connections.
+- **Rivals for one nonce.** Each replica was sent another transaction for each nonce, 80 MB each in 20 s. Blocks took 92 MB of the 320.
 - **By reading only:** the two positions of an asset add up to minus what is in flight, so a source within its room never meets a cap or the suspense account. Every reply and refund is within what its message paid for.
   A sponsor's debt grows with what it takes, so no order of sizes keeps one with less debt out. A closed listener serves nothing before the key is known to be listed.
 
@@ -49,8 +50,8 @@ and its second reply was charged to its sponsor, with nearly a million fuel. A r
 
 None of these was run.
 
-- Each replica admits a whole budget, and a transaction that execution skips pays nothing. So different transactions for each replica, which share a nonce or open one gap too many, may put up to four budgets
-  into blocks. Charging for them would let a faulty leader use up an honest sponsor's share by repeating one.
+- Each replica admits a whole budget, and a transaction that execution skips pays nothing. So different transactions for each replica, which each open one gap too many, may put up to four budgets
+  into blocks. The first fix opened that way. Charging for them would let a faulty leader use up an honest sponsor's share by repeating one.
 - A nonce whose gap is still unfilled after ten minutes of contention can be retired.
 - At the gateway, transactions of 1 KiB and more still share one queue, and 16,384 waiting requests fill a ledger's places. Only a proxy can ration those.
 - Enough connections fill the kernel's queue at a port, which listed keys share unless a firewall guards it.
