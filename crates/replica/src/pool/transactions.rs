@@ -4,7 +4,7 @@
 //! cannot keep out a payment. Nothing that was taken is evicted.
 //! Blocks are filled by fair queuing among the sponsors, by bytes, and in order within each sponsor.
 //! Of the transactions that share a nonce only one is proposed, since only one would count against the rates.
-//! Each half holds no more than the ledger has recently executed, which bounds the wait in time.
+//! The pool holds no more than the ledger has recently executed, which bounds the wait in time.
 //! Every signature in the pool has been checked.
 
 use std::collections::BTreeMap;
@@ -25,13 +25,14 @@ struct Share {
     bytes: usize,
 }
 
-/// The most that the pool holds. One sponsor may fill half of its count and a quarter of its bytes.
-const SHARE: Share = Share { count: 262_144, bytes: 96 << 20 };
-/// The transactions in the first half of the smallest pool.
+/// The most that the pool holds. One sponsor may fill a quarter of its bytes and two thirds of its count,
+/// which is as much as one client has in flight.
+const SHARE: Share = Share { count: 131_072, bytes: 96 << 20 };
+/// The transactions in the smallest pool.
 const LEAST_SHARE: usize = 16_384;
 /// The pool holds no more than so many blocks of the size that the ledger can carry.
 const BLOCKS: usize = 3;
-/// A sponsor who holds no more than this may use the last quarter, which takes 128 such sponsors or more to fill.
+/// A sponsor who holds no more than this may use the last quarter, which takes 64 such sponsors or more to fill.
 const LITTLE: Share = Share { count: 64, bytes: 128 << 10 };
 /// One who holds as few, but up to a message of the largest size, may fill three quarters.
 const MODERATE_BYTES: usize = MAX_DATA + LITTLE.bytes;
@@ -127,7 +128,7 @@ impl Transactions {
     }
 
     fn capacity(&self) -> usize {
-        (2 * self.credit.limit()).min(SHARE.count)
+        self.credit.limit().min(SHARE.count)
     }
 
     /// Those that arrived before `time_ms`.
@@ -149,15 +150,15 @@ impl Transactions {
     pub fn has_room_for(&self, transaction: &Transaction) -> bool {
         let (used, size) = (self.used, transaction.bytes().len());
         let fits = |held: Share| {
-            // In quarters of the pool.
+            // In twelfths of the pool.
             let (count, bytes) = match (held.count < LITTLE.count, held.bytes + size) {
-                (true, bytes) if bytes <= LITTLE.bytes => (4, 4),
-                (true, ..=MODERATE_BYTES) => (3, 3),
-                _ => (2, 1),
+                (true, bytes) if bytes <= LITTLE.bytes => (12, 12),
+                (true, ..=MODERATE_BYTES) => (9, 9),
+                _ => (8, 3),
             };
-            used.count < self.capacity() * count / 4
-                && used.bytes + size <= SHARE.bytes * bytes / 4
-                && used.bytes < BLOCKS * self.block_bytes * bytes / 4
+            used.count < self.capacity() * count / 12
+                && used.bytes + size <= SHARE.bytes * bytes / 12
+                && used.bytes < BLOCKS * self.block_bytes * bytes / 12
         };
         let sender = || self.senders.get(&self.sponsors.of(transaction.account()));
         // While anybody would fit, the sponsor need not be looked up.
@@ -378,12 +379,22 @@ mod tests {
     }
 
     #[test]
-    fn each_half_of_a_share_takes_no_more_than_the_ledger_has_recently_executed() {
+    fn the_pool_takes_no_more_than_the_ledger_has_recently_executed() {
         let (mut pool, ms) = (Transactions::default(), Duration::from_millis);
         (0..10).for_each(|block| pool.on_drained(5000, ms(200), ms(50 * block)));
-        assert_eq!(pool.room(), 50_000);
+        assert_eq!(pool.room(), 25_000);
         pool.on_drained(0, ms(200), ms(1000));
-        assert_eq!(pool.room(), 2 * LEAST_SHARE);
+        assert_eq!(pool.room(), LEAST_SHARE);
+    }
+
+    #[test]
+    fn one_sponsor_gets_a_clients_least_credit_and_fifty_leave_room_for_a_payment() {
+        let mut pool = Transactions::default();
+        assert!((0..8192).all(|nonce| pool.insert(deploy(0, nonce, 0), 0)));
+        for account in 1..50 {
+            (0..).take_while(|nonce| pool.insert(deploy(account, *nonce, 0), 0)).count();
+        }
+        assert!(pool.insert(deploy(50, 0, 200), 0));
     }
 
     #[test]
