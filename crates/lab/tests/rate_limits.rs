@@ -35,9 +35,14 @@ fn network(ledgers: u16) -> Network {
     Network::new(description).unwrap()
 }
 
-/// Plays a scenario's load, with `attacks` offered to every ledger ahead of it in every block, each by another account.
+/// Plays a scenario's load, with `attacks` offered to every ledger ahead of it in every block, by so many `accounts` in turn.
 /// Returns how many honest transactions met a limit, and the bytes a second that attackers got on a ledger's own budget.
-fn play(mut scenario: Scenario, given: &Provisions, attacks: &[Action]) -> (usize, u64) {
+fn play(
+    mut scenario: Scenario,
+    given: &Provisions,
+    attacks: &[Action],
+    accounts: u64,
+) -> (usize, u64) {
     for phase in &mut scenario.phases {
         let for_messages = LONGEST_PHASE.1 / phase.rate.max(phase.ramp_to).max(1.0);
         phase.length = phase.length.min(LONGEST_PHASE.0).min(Duration::from_secs_f64(for_messages));
@@ -49,11 +54,12 @@ fn play(mut scenario: Scenario, given: &Provisions, attacks: &[Action]) -> (usiz
         charter.limits.budget = given.budget;
         let mut limiter = Books::new(charter).rate_limiter().budgets().clone();
         given.shares.iter().for_each(|share| limiter.set_weight(share.sponsor, share.weight));
-        let sign = |(account, action): (u64, &Action)| {
-            let (account, key) = (AccountId(account), SigningKey::from_seed([1; 32]));
-            Transaction::sign(network.id(), ledger, account, 0, action.clone(), &key).unwrap()
+        let sign = |(nonce, action): (u64, &Action)| {
+            let (account, key) =
+                (AccountId(10_000_000 + nonce % accounts), SigningKey::from_seed([1; 32]));
+            Transaction::sign(network.id(), ledger, account, nonce, action.clone(), &key).unwrap()
         };
-        (limiter, Vec::from_iter((10_000_000..).zip(attacks).map(sign)))
+        (limiter, Vec::from_iter((0..).zip(attacks).map(sign)))
     };
     let mut limiters = Vec::from_iter(network.ledgers().map(limiter));
     let admits = |limiter: &mut budget::Limiter, it: &Transaction| {
@@ -108,7 +114,9 @@ fn no_shipped_scenarios_honest_load_meets_a_rate_limit() {
             let given = provisions(&scenario);
             let (Budget { bytes_per_s, fuel_per_s }, usual) = (given.budget, Budget::default());
             assert!(bytes_per_s >= usual.bytes_per_s && fuel_per_s >= usual.fuel_per_s);
-            scope.spawn(move || assert_eq!(play(scenario, &given, &[]).0, 0, "{}", path.display()));
+            scope.spawn(move || {
+                assert_eq!(play(scenario, &given, &[], 0).0, 0, "{}", path.display())
+            });
         }
     });
 }
@@ -116,7 +124,15 @@ fn no_shipped_scenarios_honest_load_meets_a_rate_limit() {
 #[test]
 fn the_default_budgets_carry_the_main_job() {
     let given = Provisions { budget: Budget::default(), shares: Vec::new() };
-    assert_eq!(play(main_job_under_abuse(), &given, &[]).0, 0);
+    assert_eq!(play(main_job_under_abuse(), &given, &[], 0).0, 0);
+}
+
+#[test]
+fn the_budget_that_governors_would_set_carries_300_000_messages_a_second_on_one_lane() {
+    let scenario: Scenario =
+        "phase = [{ seconds = 60, rate = 300_000, from = [0], to = [1] }]".parse().unwrap();
+    let given = provisions(&scenario);
+    assert_eq!(play(scenario, &given, &[], 0).0, 0);
 }
 
 #[test]
@@ -129,15 +145,18 @@ fn fifty_hostile_accounts_get_no_honest_transaction_refused() {
         ),
         Action::Deploy { code: vec![0; MAX_CODE].into() },
     ];
-    let (scenario, attacks) = (main_job_under_abuse(), actions.iter().cycle().take(50).cloned());
-    let given = provisions(&scenario);
-    let (refused, hostile_bytes) = play(scenario, &given, &Vec::from_iter(attacks));
-    assert_eq!(refused, 0);
-    assert!(
-        hostile_bytes < 2 * given.budget.bytes_per_s,
-        "{hostile_bytes} against {:?}",
-        given.budget
-    );
+    let (scenario, attacks) = (main_job_under_abuse(), actions.iter().cycle().take(150).cloned());
+    let (weighted, attacks) = (provisions(&scenario), Vec::from_iter(attacks));
+    // Without weights this holds for a few seconds only, since a sponsor is promised only its share.
+    for given in [Provisions { shares: Vec::new(), ..weighted }, weighted] {
+        let (refused, hostile_bytes) = play(scenario.clone(), &given, &attacks, 50);
+        assert_eq!(refused, 0);
+        assert!(
+            hostile_bytes < 2 * given.budget.bytes_per_s,
+            "{hostile_bytes} against {:?}",
+            given.budget
+        );
+    }
 }
 
 /// The honest senders who wait are those without a weight whose one message is large for their share.
@@ -153,6 +172,6 @@ fn three_thousand_hostile_accounts_get_few_honest_transactions_refused() {
     };
     let (scenario, attacks) = (main_job_under_abuse(), Vec::from_iter((0..3000).map(attack)));
     let given = provisions(&scenario);
-    let (refused, _) = play(scenario, &given, &attacks);
+    let (refused, _) = play(scenario, &given, &attacks, 3000);
     assert!(refused < 300, "{refused} of 60,000");
 }

@@ -165,6 +165,22 @@ fn a_captured_ledger_cannot_flood_the_lane_between_two_others_through_a_contract
 }
 
 #[test]
+fn a_captured_ledger_that_calls_in_every_block_has_no_more_passed_on_than_the_budget() {
+    let mut net = Network::new();
+    let forward_to_c = "(call $call (i32.const 2) (i64.const 0) (i32.const 0) (i32.const 0))";
+    let forwarder = deploy(&mut net, B, forward_to_c);
+    let bodies = vec![call(B, forwarder, MAX_FUEL, "").body(ALICE).to_bytes(); 1000];
+    for block in 1..=100 {
+        net.time_ms += 10;
+        net.execute(B, Submission::Delivery(net.forge(&bodies[..10 * block])));
+    }
+    // One second of the budget, and one sponsor's burst.
+    let calls_per_s = Budget::default().fuel_per_s / u64::from(MAX_FUEL);
+    assert!((calls_per_s..=calls_per_s + 33).contains(&net.sent(B, C)), "{}", net.sent(B, C));
+    assert_eq!(net.cursor(A, B), 1000);
+}
+
+#[test]
 fn a_captured_ledger_cannot_fill_anothers_disk_with_replies_that_it_never_acknowledges() {
     let mut net = Network::new();
     let contract = deploy(&mut net, B, "(call $reply (i32.const 0) (i32.const 50000))");

@@ -83,6 +83,17 @@ fn an_occasional_large_message_gets_through_while_others_use_up_the_budget() {
 }
 
 #[test]
+fn an_occasional_large_message_is_delivered_at_once_beside_one_sender_who_takes_all_it_can() {
+    let (mut net, greedy) = (crowded(), AccountId(HOSTILE.start));
+    let large = Action::Send(vec![notice(MAX_DATA)]);
+    let waiting = exhaust(&mut net, greedy, &large);
+    assert!(net.of(A).admits(&waiting).is_err());
+    let before = net.sent(A, B);
+    assert!(matches!(act(&mut net, ALICE, large), Verdict::Accepted(_)));
+    assert_eq!(applied(&net.carry(A, B)).sequences.end, Sequence(before + 1));
+}
+
+#[test]
 fn a_transaction_over_a_budget_keeps_its_nonce_and_is_told_the_limit_and_the_time() {
     let mut net = crowded();
     let burn = |destination| Action::Send(vec![call(destination, NETTING, MAX_FUEL, ""); 16]);
@@ -110,6 +121,17 @@ fn rejected_transactions_and_deployments_count_against_the_budgets() {
     for action in [Action::Send(overdraft), Action::Deploy { code: vec![0; MAX_CODE].into() }] {
         let mut net = crowded();
         assert!(matches!(act(&mut net, ALICE, action.clone()), Verdict::Rejected(_)));
+        // It takes from the common budget exactly what its admission would.
+        let mut charged = crowded().of(A).rate_limiter().clone();
+        charged.admit(&next(&crowded(), ALICE, action.clone())).unwrap();
+        let room_for_others = |mut limiter: RateLimiter| {
+            let small = |it| next(&net, AccountId(it), Action::Send(vec![notice(10_000)]));
+            let calls = Vec::from_iter(HOSTILE.map(small));
+            calls.iter().cycle().take(5000).filter(|it| limiter.admit(it).is_ok()).count()
+        };
+        let untouched = room_for_others(crowded().of(A).rate_limiter().clone());
+        let left = room_for_others(net.of(A).rate_limiter().clone());
+        assert!(left < untouched && left == room_for_others(charged), "{left} of {untouched}");
         exhaust(&mut net, ALICE, &action);
         let again = net.of(A).admits(&next(&net, ALICE, action));
         assert!(matches!(again, Err(TurnedAway::OverLimit(_))), "{again:?}");
@@ -123,7 +145,9 @@ fn fresh_accounts_have_only_their_sponsors_share() {
     let Verdict::Opened(grandchild) = open(&mut net, child) else { panic!() };
     let large = || Action::Send(vec![notice(100 << 10)]);
     exhaust(&mut net, child, &large());
-    assert!(net.of(A).admits(&next(&net, grandchild, large())).is_err());
+    for relative in [ALICE, grandchild] {
+        assert!(net.of(A).admits(&next(&net, relative, large())).is_err());
+    }
     assert_eq!(net.of(A).admits(&next(&net, BOB, large())), Ok(()));
 }
 

@@ -314,6 +314,7 @@ proptest! {
     #[test]
     fn whatever_a_captured_ledger_sends_it_gains_at_most_the_cap(
         messages in prop::collection::vec((0..3u8, 0..90u64), 1..40),
+        waits in prop::collection::vec(0..36_000_000u64, 1..8),
     ) {
         let mut net = network(300);
         let bodies = Vec::from_iter(messages.into_iter().map(|(kind, amount)| match kind {
@@ -321,11 +322,16 @@ proptest! {
             1 => pay(NOBODY, amount),
             _ => refund(amount),
         }));
-        net.mint(&bodies);
-        let gained = net.balance(B, BOB) - OPENING;
-        prop_assert!(gained <= 300);
-        prop_assert_eq!(net.limits(B, A).position, gained.into());
-        prop_assert_eq!(net.cursor(A, B), bodies.len() as u64);
+        let mut sent = Vec::new();
+        for wait_ms in waits {
+            net.time_ms += wait_ms;
+            sent.extend_from_slice(&bodies);
+            net.mint(&sent);
+            let gained = net.balance(B, BOB) - OPENING;
+            prop_assert!(gained <= 300);
+            prop_assert_eq!(net.limits(B, A).position, gained.into());
+            prop_assert_eq!(net.cursor(A, B), sent.len() as u64);
+        }
     }
 }
 

@@ -204,11 +204,14 @@ fn a_relayer_cannot_have_an_honest_leader_skipped_by_uploading_only_to_the_other
 
 #[test]
 fn a_leader_that_leaves_deliveries_out_keeps_none_waiting() {
-    play(async |rig| {
-        rig.pay_through(0).await;
-        rig.edit(1, |block, _| block.items.clear());
-        upload_to_all_but_the_first(rig, singles(rig, 1).remove(0)).await;
-        rig.sleep(1000).await;
-        assert_eq!(applied(rig), 1);
-    });
+    // One of these would have been the first to propose the delivery.
+    for liar in 1..4 {
+        play(async |rig| {
+            rig.pay_through(0).await;
+            rig.edit(liar, |block, _| block.items.clear());
+            upload_to_all_but_the_first(rig, singles(rig, 1).remove(0)).await;
+            rig.sleep(1000).await;
+            assert_eq!(applied(rig), 1, "liar {liar}");
+        });
+    }
 }

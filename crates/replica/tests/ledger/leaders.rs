@@ -81,7 +81,15 @@ fn replicas_300_ms_apart_all_lead_and_checkpoint_in_every_round_trip() {
         rig.pay_through(0).await;
         rig.delay(|from, to| if from / 2 == to / 2 { 0 } else { 150 });
         load(rig, 4000).await;
-        assert!(load(rig, 3000).await.len() >= 9);
+        // One leader may have failed while the timeout grew. No other does, and it gets its turns back.
+        let skipped = rig.replica(1).skipped_leaders();
+        let checkpoints = load(rig, 3000).await;
+        assert!(checkpoints.len() >= 9, "{checkpoints:?}");
+        assert!(rig.replica(1).skipped_leaders().iter().all(|it| skipped.contains(it)));
+        load(rig, 8000).await;
+        let checkpoints = load(rig, 3000).await;
+        let is_in_turn = checkpoints.windows(2).all(|pair| pair[1].0 == (pair[0].0 + 1) % 4);
+        assert!(checkpoints.len() >= 9 && is_in_turn, "{checkpoints:?}");
         rig.sleep(20_000).await;
         assert!((0..4).all(|index| rig.replica(index).skipped_leaders().is_empty()));
     });
