@@ -1,0 +1,60 @@
+# A second reading of the checks that changed after `68bfe55`
+
+Somebody who had written none of the changes read them: those that their authors listed, the names of all deleted tests, and the differences in the Rust tests, the scenarios,
+the checker's plays and checks, the simulation and the audit. The golden vectors, the checker's decoders and doctored records, and most of the attackers' code were not read.
+A verdict rests on reading, unless it says that a test was run. The restored tests have had no second reader.
+
+No scenario file that existed has changed. No seed was removed from `failed-seeds.txt`. Two new tests in `long_chains.rs` are ignored for their length, and no old one is.
+
+## Restored
+
+Each of these was run, and passes.
+
+| check | what it had lost | now |
+| --- | --- | --- |
+| The mempool's size (`ef61c07`) | The pool and its test were doubled, so that one sponsor's half held a client's whole credit | The old test, and the old size. One sponsor may fill two thirds of it, which is 307 ms of work where a client has 300 ms in flight. The smallest pool's reserved quarter now takes 64 sponsors to fill, not 128. This has not been timed |
+| `fifty_hostile_accounts_get_no_honest_transaction_refused` | Each account made one attack in a block and not three, and honest senders had weights | Three, with and without weights |
+| 300,000 messages a second on one lane | Deleted, and left to the test of all scenarios | A test of its own, with the budget that governors would set |
+| A captured ledger's calls through a contract | One block in place of a hundred, so only the burst was bounded | Both |
+| `whatever_a_captured_ledger_sends_it_gains_at_most_the_cap` | One block, with no time passing | Up to seven, hours apart |
+| Rejected transactions count against the budgets | It no longer showed that one rejection takes anything from the others | It takes exactly what its admission would |
+| `fresh_accounts_have_only_their_sponsors_share` | The sponsor itself was left out | It must wait too |
+| An occasional large message | It was only checked against the limiter, and could take 0.3 s | Beside one greedy sender it is also accepted at once, and delivered |
+| `a_leader_that_leaves_deliveries_out_keeps_none_waiting` | The liar need not have been the next to lead | Each of three replicas lies in turn |
+| Replicas 300 ms apart | Nothing required that all lead, or that leaders stop failing | After 4 s no further leader is skipped, and after the period of skipping all four lead in strict turn. The rate stays weaker: see below |
+
+Our first version of the last one required all four to lead from the fourth second on, and failed: three did. A leader whose view fails is skipped for up to 8 s, and the old test, too, let leaders fail in its first 4 s.
+
+## Weaker by design
+
+| check | why |
+| --- | --- |
+| Replicas 300 ms apart make 9 checkpoints in 3 s, not 68 | [Terms of one block](rotating-leaders.md#what-it-costs) are not pipelined. The design would allow longer terms, so this is the price of our choice, and no test can win it back |
+| A transaction that one replica holds is final within 1 s, not 0.4 s | Nothing is forwarded |
+| A dead leader costs one short wait in every 8 s, where it lost its term once | Skipping ends by itself, and serves no promise |
+| A lone relayer that cannot reach a quorum waits. Validators need not prove a fork, store evidence or hand over without a relayer | Validators only sign and answer |
+| A captured ledger's gain is bounded by the cap alone, and greedy users may use up an asset's room | There is no rate of value |
+| Users can fill a lane after an outage of 12 minutes. A large message may wait 0.3 s behind fifty others. A block may burn 48 million fuel, not 10 | A sponsor is promised only its share, and a destination applies as fast as it can |
+| The default budget does not carry 300,000 messages a second | The defaults together must fit what a ledger can apply |
+| The bench's load and the checker's customers have listed keys, and the tests of fairness among many addresses are gone | That promise is withdrawn |
+| A forgery that left nothing false behind, while no relayer ran, is not found | The monitor reads no old blocks |
+
+**`hostile-users.toml` is an easier scenario than it was, though its file is the same.** Its results do not compare with the earlier ones.
+
+- The bench sized the shared rate for the whole network's load, about 8 MB a second. It now leaves the default budget of 4 MiB, so attackers get about half as many bytes in.
+  [A like change was once undone](hostile-users-at-full-rate.md#the-disk-was-the-limit). We accept this one because the product's own default fell, from 16 MiB, and the bench never goes below it.
+- The bench gives the busiest honest senders weights, and they need them. We ran the test of fifty hostile accounts for 25 s, where it runs for 3 s, with no weights: 1,529 of about 500,000 honest transactions were told to try later.
+
+## As strict, or stricter
+
+- **Gone with their mechanisms:** the tests of holds and rates of value, forwarding, complaints, hints of who leads, validators' turns and borrowing, the processor's credit, and chains in evidence.
+  So are the planted bug `no-silence-after-a-greeting` and the referee's rule about terms. A replica that lost its disk must now approve only one view of the forty.
+- **The monitor's decoys have a height each.** It ranks by time and not by height, so they crowd a forgery as hard as before.
+- **The bound on what validators signed before a fork** is read while the ledger is stopped, before the second branch exists. It still forbids every height that only that branch has.
+- **The audit** excuses "too old" only where a pruned block holds the intended outcome, fails when it cannot read, and now needs exact balances.
+- **The checker** keeps its limits and seeds. Its checks of caps replay both ends of a lane, and its forgers use both kinds of certificate.
+- **The client's** bounds on repetition are back, and the other listed changes only follow an interface or add a demand.
+
+## Not covered
+
+`copies_of_one_transaction_cost_one_check` went with forwarding. A replica still skips the check of a client's transaction that it already holds, and no test shows that.
