@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep_until};
 
 /// The debt that a caller may have before it waits.
 const BURST: Duration = Duration::from_millis(10);
-/// The longest that a thread sleeps after one step, so that it can still be stopped. The debt remains.
+/// The longest that a thread sleeps before one step, so that it can still be stopped. The debt remains.
 const LONGEST_SLEEP: Duration = Duration::from_millis(200);
 
 /// Processor time that the callers of one class share. `K` tells callers apart.
@@ -101,13 +101,17 @@ impl Account {
 }
 
 impl DutyCycle {
-    fn sleep_if_over(&mut self, cores: f64, used: Duration) {
+    fn charge(&mut self, cores: f64, used: Duration) {
         let (cost, now) = (used.saturating_sub(self.used), Instant::now());
         self.paid_until = self.paid_until.max(now - BURST) + cost.div_f64(cores);
         self.used = used;
-        std::thread::sleep(
-            self.paid_until.saturating_duration_since(now + BURST).min(LONGEST_SLEEP),
-        );
+    }
+
+    /// This comes before a step. After one it would last as long as that caller's debt, so the
+    /// caller would never be overdrawn, and all its tasks would run ahead of another caller's.
+    fn sleep_if_over(&self) {
+        let over = self.paid_until.saturating_duration_since(Instant::now() + BURST);
+        std::thread::sleep(over.min(LONGEST_SLEEP));
     }
 }
 
@@ -148,11 +152,14 @@ impl CpuShare {
     /// Does `work` at once, and charges for the processor time that it takes.
     pub(super) fn measure<T>(&self, work: impl FnOnce() -> T) -> T {
         let Some(account) = &self.0 else { return work() };
+        if let Some(duty_cycle) = &account.pool.duty_cycle {
+            duty_cycle.lock().sleep_if_over();
+        }
         // The wall clock would charge for the time in which the whole process was descheduled.
         let (began, result, ended) = (thread_time(), work(), thread_time());
         account.charge(ended.saturating_sub(began));
         if let Some(duty_cycle) = &account.pool.duty_cycle {
-            duty_cycle.lock().sleep_if_over(account.pool.cores, ended);
+            duty_cycle.lock().charge(account.pool.cores, ended);
         }
         result
     }
