@@ -50,4 +50,4 @@ Below 2,048 messages a second on a lane, every relayer's hedge ran out each seco
 - **`narrow-exit.toml` has not been seen to pass at full size.** Lighter streams to the validators would gain most.
 - A claim on a chunk lasts 400 ms, so on a narrow link several relayers still read the same chunk.
 - A replica that fetches a snapshot waits 2 s for each 256 KiB, which needs 1 Mbit/s.
-- None of this has been played on separate machines, with loss.
+- [On separate machines](narrow-links-on-machines.md) this held with one client, also with loss. **With eight clients it did not.**

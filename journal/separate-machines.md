@@ -15,6 +15,15 @@ We expected any failure to be here, since [the rules for syncing and rejoining h
 | random, 150 s, with disks of 1,000 operations a second and 2 to 8 ms more on each link | `e6827ed` | 32 | 9 | 3.1 million | 394 of 417 |
 | planned, 150 s, with 1,500-byte packets, and the slow disks and links for the last four losses | `8dca1f6` | 15 | 8 | 3.1 million | 266 of 291 |
 
+| what lost power | for | worst second at `e6827ed` | at `8dca1f6`, with 1,500-byte packets |
+| --- | --- | --- | --- |
+| a ledger's leader, four times in a row | 3 s | 0.22 s | 0.14 s |
+| a whole ledger, or two | 4 s | 6.7 s | 7.8 s, for two ledgers with 13 validators and a relayer |
+| a machine with seven validators | 4 s | 0.08 s | 0.11 s |
+| all 40 validators; all relayers | 4 s | 4.7 s; 4.5 s | not played |
+| everything but the load | 4 s | 7.6 s | 7.1 s |
+| everything, and again 3 s after the restart | 2 s each | 10.4 s | 4.9 s |
+
 The third run followed changes to how the store syncs. The file that kept its end shows that some losses dropped nothing on a machine; that happened only in the runs that slowed the disks, which can write data early.
 A ledger that starts as a whole is back 2 to 3.5 s after its processes, of which 0.9 s is its wait for running peers.
 
