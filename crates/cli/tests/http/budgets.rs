@@ -1,6 +1,7 @@
 //! Waiting clients, and a ledger that is down, take nothing from the gateway's other users.
 #![allow(clippy::unwrap_used)]
 
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::{io::Write, net::TcpStream, thread::sleep, time::Duration};
 
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
@@ -13,10 +14,17 @@ use tidewater_proof::LedgerId;
 use crate::client::{Gateway, Response};
 use crate::rig::{Desk, SMALL, eventually, signal};
 
-#[test]
-fn ten_thousand_long_polls_leave_room_for_everything_else_and_are_all_answered() {
+/// Raises the limit on open files. Tests that need 10,000 sockets take turns, since they share that limit.
+fn many_sockets() -> MutexGuard<'static, ()> {
+    static TURN: Mutex<()> = Mutex::new(());
     let files = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).unwrap();
+    TURN.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+#[test]
+fn ten_thousand_long_polls_leave_room_for_everything_else_and_are_all_answered() {
+    let _sockets = many_sockets();
     let desk = Desk::new();
     let up = desk.up(SMALL);
     let gateway = Gateway::of(&up);
@@ -137,8 +145,7 @@ fn notice(bytes: usize) -> Payload {
 
 #[test]
 fn what_was_told_to_try_again_costs_the_replicas_nothing_more() {
-    let files = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).unwrap();
+    let _sockets = many_sockets();
     let desk = Desk::new();
     let up = desk.up(SMALL);
     let (gateway, site) = (Gateway::of(&up), desk.site());
@@ -167,8 +174,7 @@ fn what_was_told_to_try_again_costs_the_replicas_nothing_more() {
 
 #[test]
 fn transactions_that_can_never_be_final_hold_up_no_payment() {
-    let files = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).unwrap();
+    let _sockets = many_sockets();
     let desk = Desk::new();
     let up = desk.up(SMALL);
     let (gateway, site) = (Gateway::of(&up), desk.site());
