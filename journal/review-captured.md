@@ -50,3 +50,9 @@ One existing test was wrong. It read the end of a fork's first branch while that
 - The cut of a delivery hashes up to 4 MiB while the leader holds its mempool's lock.
 - A destination that pauses and resumes its lane also has the relayer send its last 1.5 s of live messages again each time. That costs the source nothing.
 - A validator that is behind on only one ledger no longer shows in `health`. That ledger's lanes show as late if it matters.
+
+## A later failure
+
+The test of a flood of cursors usually sees the relayer take 0.45 cores, and once saw 1.21, where it allows 0.75. We did not catch that run's cause. All of a ledger's
+connections shared the two cores that a backlog needs, so nothing kept the flood below the test's bound. Now only the bulk connections have that share, and the others a quarter of a core.
+The test is unchanged.

@@ -30,6 +30,9 @@ const HEDGES: [(u32, Duration); 2] = [(2, Duration::from_secs(1)), (3, Duration:
 
 /// The largest reply, unless it is bulk or holds a block's entries: a page of evidence or of notices.
 const SMALL_REPLY: usize = 4 << 20;
+/// The most cores for one ledger's other connections than the bulk ones, in a process that limits them.
+/// A ledger can flood those unasked, so they must not have the share that a backlog needs.
+const SMALL_CORES: f64 = 0.25;
 
 pub type Stub = LedgerClient<Channel>;
 
@@ -66,10 +69,12 @@ impl Replicas {
     /// Every ledger's, by id. Nothing is dialled until it is needed.
     pub fn of_all(network: &Network, dialer: &Dialer, salt: u64) -> Vec<Arc<Self>> {
         let of_one = |ledger| {
-            let (contacts, dialer) = (network.replica_contacts(ledger), dialer.for_one_ledger());
-            let stub = |contact| Stub::new(dialer.channel(contact));
-            let stubs =
-                |largest| contacts.iter().map(move |c| stub(c).max_decoding_message_size(largest));
+            let contacts = network.replica_contacts(ledger);
+            let [small, bulk] = [SMALL_CORES, f64::INFINITY].map(|it| dialer.for_one_ledger(it));
+            let stubs = |dialer: &Dialer, largest| -> Vec<_> {
+                let stub = |it| Stub::new(dialer.channel(it)).max_decoding_message_size(largest);
+                contacts.iter().map(stub).collect()
+            };
             Arc::new(Self {
                 ledger,
                 genesis: network.genesis().clone(),
@@ -77,10 +82,10 @@ impl Replicas {
                     network.description().parameters.checkpoint_ms.get(),
                 ),
                 salt: (salt % contacts.len() as u64) as usize,
-                distances: Distances::new(stubs(SMALL_REPLY).collect()),
+                distances: Distances::new(stubs(&small, SMALL_REPLY)),
                 quorums: Quorums::of(contacts.len()),
-                small: stubs(SMALL_REPLY).collect(),
-                bulk: stubs(MAX_FRAME).collect(),
+                small: stubs(&small, SMALL_REPLY),
+                bulk: stubs(&bulk, MAX_FRAME),
                 turn: AtomicUsize::new(0),
                 disgraced_until: Mutex::new(vec![Instant::now(); contacts.len()]),
                 usual: Mutex::default(),

@@ -79,10 +79,10 @@ impl Dialer {
         Self { cores_per_ledger: Some(cores), ..self }
     }
 
-    /// A dialer whose connections have that limit together.
-    pub fn for_one_ledger(&self) -> Self {
-        let cpu = self.cores_per_ledger.map(CpuShare::of_cores).unwrap_or_default();
-        Self { cpu, ..self.clone() }
+    /// A dialer whose connections have that limit together, lowered to `at_most` cores if there is one.
+    pub fn for_one_ledger(&self, at_most: f64) -> Self {
+        let cpu = self.cores_per_ledger.map(|cores| CpuShare::of_cores(cores.min(at_most)));
+        Self { cpu: cpu.unwrap_or_default(), ..self.clone() }
     }
 
     pub(crate) fn taking(self, turns: Turns) -> Self {
