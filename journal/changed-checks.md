@@ -2,7 +2,9 @@
 
 Somebody who had written none of the changes read them: those that their authors listed, the names of all deleted tests, and the differences in the Rust tests, the scenarios,
 the checker's plays and checks, the simulation and the audit. The golden vectors, the checker's decoders and doctored records, and most of the attackers' code were not read.
-A verdict rests on reading, unless it says that a test was run. The restored tests have had no second reader.
+A verdict rests on reading, unless it says that a test was run. A third reader checked the restored tests, and found that two had dropped a case.
+The test of the cap has its first mint with no wait again. The test of replicas 300 ms apart now requires that nobody is skipped at 38 s, where it was 27 s, and that is left.
+That reader also accepted that the tests with 10,000 sockets take turns: together they had run out of files.
 
 No scenario file that existed has changed. No seed was removed from `failed-seeds.txt`. Two new tests in `long_chains.rs` are ignored for their length, and no old one is.
 

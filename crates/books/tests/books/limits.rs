@@ -323,7 +323,7 @@ proptest! {
             _ => refund(amount),
         }));
         let mut sent = Vec::new();
-        for wait_ms in waits {
+        for wait_ms in [0].into_iter().chain(waits) {
             net.time_ms += wait_ms;
             sent.extend_from_slice(&bodies);
             net.mint(&sent);
