@@ -66,3 +66,6 @@ Our first version of the last one required all four to lead from the fourth seco
 `bad_signatures_from_one_address_hold_up_no_batch_from_another` failed in 15 of 17 runs: the honest caller heard nothing for 1.5 s, and gave up.
 The public's thread slept after each step, for as long as the debt that the step had caused. So a lone attacker was never overdrawn, and its 128 tasks all ran ahead of a newcomer's.
 The thread now sleeps before a step, and the unchanged test passed 10 runs of 10. Our first guess, that sockets were polled too seldom, was wrong: polling after every step failed 6 runs of 6.
+
+`votes_on_an_old_checkpoint_do_not_displace…` once failed before its attack began. Its set-up polled until a handover awaited its certificate, and never saw one that the relayer had certified between two polls.
+It now takes the handover's block in either state. The attack, the waits and the assertions are the same.

@@ -37,14 +37,18 @@ impl Keyholder {
         let commits = self.sign(&signed);
         let commits = QuorumSignature::aggregate(&self.committee, (0..).map(Seat).zip(&commits));
         let change = CommitteeChange { proposal, attempt: 0, commits: commits.unwrap() };
-        let mut awaited = None;
+        let mut block = None;
         eventually(|| {
             self.submit(Submission::CommitteeChange(change.clone()));
-            let handovers = self.runtime.block_on(self.source.handovers(epoch));
-            awaited = handovers.unwrap_or_default().awaited.pop();
-            awaited.is_some()
+            let mut known = self.runtime.block_on(self.source.handovers(epoch)).unwrap_or_default();
+            // A running relayer may have had it certified between two of these reads.
+            let certified = known.certified.iter().find(|it| it.epoch() == epoch);
+            let height = certified.map(|it| it.certificate.checkpoint.height);
+            let read = || self.runtime.block_on(self.source.final_at(height?)).ok();
+            block = known.awaited.pop().map(|it| it.finality).or_else(read);
+            block.is_some()
         });
-        awaited.unwrap().finality
+        block.unwrap()
     }
 
     /// The certified handover that ends with `last`.
