@@ -22,6 +22,6 @@ fi
 cargo test --workspace --all-features --locked "$@"
 
 if [ $# = 0 ]; then
-  clients/python/test.sh
-  checker/run "${TIDEWATER_BIN:-${CARGO_TARGET_DIR:-target}/debug/tidewater}"
+  sdk/python/test.sh
+  testing/checker/run "${TIDEWATER_BIN:-${CARGO_TARGET_DIR:-target}/debug/tidewater}"
 fi

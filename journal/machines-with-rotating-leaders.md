@@ -172,7 +172,7 @@ with worst seconds of 4.5, 1.2 and 2.0 s, and applied at most 128,000, 234,000 a
 
 ## Twelve ledgers and 100 validators
 
-| [`twelve-ledgers.toml`](../scenarios/twelve-ledgers.toml), or its traffic | code | p50 | p99 | cores |
+| [`twelve-ledgers.toml`](../testing/scenarios/twelve-ledgers.toml), or its traffic | code | p50 | p99 | cores |
 | --- | --- | --- | --- | --- |
 | 24 machines of set B | `34748fb` | 95 ms | **149 ms** | 41 |
 | the same | `0955a09` | 115 ms | 188 ms | 40 |

@@ -12,7 +12,7 @@
 | Leave outages out, as phases that are not measured | A slow recovery is then never judged, and the files become hard to read. |
 | **An allowance for each second** | Chosen. `unexplained_p99_ms` is the most by which a second exceeds its own. Any scenario may expect it. |
 
-The [rules](../scenarios/README.md#choices-that-tidewater-bench-makes) use the same test of tolerance as `recovery_s`. They are deliberately coarse: a needed node with a slow processor or a narrow link
+The [rules](../testing/scenarios/README.md#choices-that-tidewater-bench-makes) use the same test of tolerance as `recovery_s`. They are deliberately coarse: a needed node with a slow processor or a narrow link
 counts as an outage, because its delay depends on the load. The limit of one second is for finding bugs on busy machines, and is no target.
 
 ## What the first runs found

@@ -1,0 +1,98 @@
+//! `tidewater committee show`: the newest committee, and which ledgers have yet to hand over to it.
+
+use anyhow::{Result, ensure};
+use futures::future::{join, join_all};
+use serde::Serialize;
+use serde_json::json;
+use tidewater_ledger_client::Client;
+use tidewater_net::InboundLane;
+use tidewater_protocol::{Committee, Digest, Epoch, LedgerId};
+use tidewater_validator::Roster;
+
+use crate::ledgers::Ledgers;
+use crate::online::IS_IT_UP;
+use crate::output::Output;
+use crate::table::{Table, listed};
+
+/// One ledger, as a source.
+#[derive(Serialize)]
+struct Standing {
+    ledger: LedgerId,
+    epoch: Option<Epoch>,
+    committee: Option<Digest>,
+    /// What keeps it from being settled under the sitting committee.
+    outstanding: Vec<String>,
+}
+
+impl Standing {
+    fn of(roster: &Roster, sitting: &Committee, inbound: &[(LedgerId, Vec<InboundLane>)]) -> Self {
+        let (ledger, epoch) = (roster.source(), roster.epoch());
+        let destinations = |words: &str, test: &dyn Fn(&InboundLane) -> bool| {
+            let ours = |lane: &InboundLane| lane.source == ledger && test(lane);
+            let found = inbound.iter().filter(|(_, lanes)| lanes.iter().any(ours));
+            let found = listed(found.map(|(destination, _)| destination));
+            (!found.is_empty()).then(|| format!("{words} ledger {found}"))
+        };
+        let outstanding = [
+            (roster.sitting() != sitting).then(|| "has another committee".to_owned()),
+            roster.awaited().next().map(|_| "awaits its handover's certificate".to_owned()),
+            destinations("frozen on", &|lane| lane.frozen),
+            destinations("not yet followed by", &|lane| {
+                !lane.frozen && (lane.era, lane.epoch) != (roster.era(), epoch)
+            }),
+        ];
+        let (committee, outstanding) =
+            (roster.sitting().digest(), outstanding.into_iter().flatten());
+        Self {
+            ledger,
+            epoch: Some(epoch),
+            committee: Some(committee),
+            outstanding: outstanding.collect(),
+        }
+    }
+
+    fn silent(ledger: LedgerId) -> Self {
+        Self { ledger, epoch: None, committee: None, outstanding: vec!["does not answer".into()] }
+    }
+}
+
+pub async fn sitting(ledgers: &Ledgers, client: &Client, out: Output) -> Result<()> {
+    let ids = || ledgers.genesis.ledger_ids();
+    let inbound = ids().map(async |to| (to, client.inbound(to).await.unwrap_or_default()));
+    let (rosters, inbound) = join(ledgers.rosters(), join_all(inbound)).await;
+    ensure!(rosters.iter().any(Option::is_some), "no ledger answers. {IS_IT_UP}");
+    let chain = ledgers.chain().await?;
+    let (committee, epoch) = (chain.sitting(), chain.epoch());
+    let standings = Vec::from_iter(ids().zip(&rosters).map(|(ledger, roster)| match roster {
+        Some(roster) => Standing::of(roster, committee, &inbound),
+        None => Standing::silent(ledger),
+    }));
+
+    let mut members = Table::new(["seat", "name", "key", "address"]).left_aligned();
+    for (seat, it) in committee.seats().zip(chain.validators(epoch)) {
+        members.row([
+            seat.to_string(),
+            it.name.to_string(),
+            format!("{:.16}", it.member.key),
+            it.address.clone(),
+        ]);
+    }
+    let mut progress = Table::new(["ledger", "epoch", "state"]).left_aligned();
+    for Standing { ledger, epoch, outstanding, .. } in &standings {
+        let state = if outstanding.is_empty() { "settled".into() } else { outstanding.join("; ") };
+        progress.row([ledger.to_string(), epoch.map_or("?".into(), |it| it.to_string()), state]);
+    }
+    let (size, quorum, faults) = (committee.len(), committee.quorum(), committee.faults());
+    let text = format!(
+        "Epoch {epoch} has {size} members, of whom {quorum} must sign and {faults} may be faulty.\n\n{members}\n{progress}"
+    );
+    let result = json!({
+        "epoch": epoch,
+        "committee": committee.digest(),
+        "members": chain.validators(epoch),
+        "quorum": quorum,
+        "ledgers": standings,
+        "settled": standings.iter().all(|it| it.outstanding.is_empty()),
+    });
+    out.result(&result, text)
+}

@@ -1,0 +1,49 @@
+//! `tidewater deploy`: puts a WebAssembly contract on the sender's own ledger.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, bail};
+use serde_json::json;
+use tidewater_ledger_state::{Action, Verdict, assemble};
+
+use crate::address::Address;
+use crate::online::with_client;
+use crate::output::Output;
+use crate::place::Place;
+use crate::sender::Sender;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The contract, as .wasm or .wat. crates/ledgers/reference/contracts/netting.wat is an example
+    file: PathBuf,
+
+    #[command(flatten)]
+    sender: Sender,
+
+    #[command(flatten)]
+    place: Place,
+}
+
+pub fn run(args: Args, out: Output) -> Result<ExitCode> {
+    let file = args.file.display();
+    let source = std::fs::read(&args.file).with_context(|| format!("cannot read {file}"))?;
+    let code = assemble(&source).with_context(|| format!("{file} cannot be deployed"))?;
+    with_client(&args.place, async |site, client| {
+        let sent = args.sender.send(site, client, Action::Deploy { code }).await?;
+        let Verdict::Deployed(account) = sent.accepted.verdict else {
+            bail!("the ledger deployed no contract");
+        };
+        let contract = Address { ledger: args.sender.from.ledger, account };
+        let caller = u16::from(contract.ledger.0 == 0);
+        let call = args
+            .place
+            .suggest(&format!("send call --from {caller}/0 --to {contract} --hex INPUT --wait"));
+        let result = json!({ "contract": contract, "transaction": sent.id.to_string(), "nonce": sent.nonce, "height": sent.accepted.height });
+        out.result(
+            &result,
+            format!("Contract {contract} is deployed. Call it from another ledger:\n  {call}"),
+        )?;
+        Ok(ExitCode::SUCCESS)
+    })
+}

@@ -1,0 +1,34 @@
+//! `tidewater explorer`: serves the explorer and the HTTP API for any network.
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use serde_json::json;
+
+use crate::gateway::Gateway;
+use crate::output::Output;
+use crate::place::Place;
+use crate::process::on_threads;
+
+const THREADS: usize = 2;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    gateway: Gateway,
+
+    #[command(flatten)]
+    place: Place,
+}
+
+pub fn run(Args { gateway, place }: Args, out: Output) -> Result<ExitCode> {
+    let site = place.site()?;
+    let network = site.network().clone();
+    on_threads(THREADS, async {
+        let (listener, url) = gateway.listen().await?;
+        let text = format!("The explorer of network {:.16} is at {url}", network.id());
+        out.result(&json!({ "network": network.id(), "http": url }), text)?;
+        tidewater_gateway::serve(listener, network, site.dialer().clone(), None).await?;
+        Ok(ExitCode::SUCCESS)
+    })
+}

@@ -1,0 +1,177 @@
+//! `tidewater health`: how many more validators the network can lose, and whatever is wrong.
+//!
+//! It fails if some lane cannot move, so that a script can act on it.
+
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+
+use anyhow::{Result, ensure};
+use tidewater_gateway::{Health, LaneHealth, LedgerHealth, ReplicaCondition};
+
+use crate::online::{IS_IT_UP, with_observer};
+use crate::output::Output;
+use crate::place::Place;
+use crate::table::listed;
+
+/// Messages are promised to be applied within this long.
+const LATE_MS: u64 = 10_000;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    place: Place,
+}
+
+pub fn run(Args { place }: Args, out: Output) -> Result<ExitCode> {
+    with_observer(&place, async |_, observer| {
+        let health = observer.health().await;
+        ensure!(
+            health.ledgers.iter().any(|it| it.height.is_some()) || !health.conditions.is_empty(),
+            "no ledger answers. {IS_IT_UP}"
+        );
+        let (notes, troubles) =
+            (committee(&health), [troubles(&health), overloads(&health)].concat());
+        let is_well = health.margin >= 0 && troubles.is_empty();
+        let verdict = is_well.then(|| "Every ledger makes blocks, and no lane is late.".to_owned());
+        let spares = health.ledgers.iter().filter_map(spare);
+        let lines = Vec::from_iter(
+            notes
+                .into_iter()
+                .chain(recoveries(&health))
+                .chain(troubles)
+                .chain(conditions(&health))
+                .chain(verdict)
+                .chain(spares),
+        );
+        out.result(&*health, lines.join("\n"))?;
+        Ok(if is_well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    })
+}
+
+fn committee(Health { validators, quorum, margin, .. }: &Health) -> Vec<String> {
+    let (voting, all) = (validators.iter().filter(|it| it.voting).count(), validators.len());
+    let outlook = match margin {
+        1.. => format!("the network can lose {margin} more"),
+        0 => "the network can lose no more".to_owned(),
+        _ => format!("every lane stands still until {} more can", -margin),
+    };
+    let silent = validators.iter().filter(|it| it.lag_ms.is_none()).map(|it| &it.name);
+    let behind = validators
+        .iter()
+        .filter(|it| !it.voting)
+        .filter_map(|it| Some(format!("{} ({} s)", it.name, it.lag_ms? / 1000)));
+    let count = format!("{voting} of {all} validators are voting, and {quorum} must: {outlook}.");
+    let lists = [line("Silent", listed(silent)), line("Behind", listed(behind))];
+    [count].into_iter().chain(lists.into_iter().flatten()).collect()
+}
+
+fn recoveries(health: &Health) -> impl Iterator<Item = String> {
+    health.pending_recoveries.iter().map(|it| {
+        format!(
+            "Ledger {}'s governors have ordered era {} with committee {:.16}, which begins in {} s.",
+            it.ledger, it.era, it.committee, it.due_ms.saturating_sub(health.time_ms) / 1000
+        )
+    })
+}
+
+fn spare(LedgerHealth { ledger, not_ready, margin, .. }: &LedgerHealth) -> Option<String> {
+    let outlook = match margin {
+        1.. => format!("can lose {margin} more"),
+        0 => "has no spare replica".to_owned(),
+        _ => "has too few replicas".to_owned(),
+    };
+    let names = not_ready.iter().map(|replica| format!("ledger/{ledger}/{replica}"));
+    line(&format!("Ledger {ledger} {outlook}. Not ready"), listed(names))
+}
+
+fn troubles(Health { ledgers, lanes, .. }: &Health) -> Vec<String> {
+    let down = ledgers.iter().filter(|it| !it.live).map(|it| it.ledger);
+    let paused = lanes.iter().filter_map(|it| {
+        Some(format!("{}/{} ({})", it.source, it.destination, it.paused.as_ref()?.reason))
+    });
+    let unadopted = lanes.iter().filter(|it| it.unadopted_era.is_some());
+    let unadopted = unadopted.map(|it| format!("{}/{}", it.source, it.destination));
+    let late = lanes.iter().filter(|it| it.paused.is_none()).filter_map(|it| {
+        let waited = match it.oldest_ms {
+            Some(waited) if waited > LATE_MS => format!("{} s", waited / 1000),
+            None if it.backlog > Some(0) => "age unknown".to_owned(),
+            _ => return None,
+        };
+        Some(format!("{}/{} ({waited})", it.source, it.destination))
+    });
+    let lines = [
+        line("Ledgers that are unreachable or make no blocks", listed(down)),
+        line("Lanes whose destination has yet to adopt a recovery", listed(unadopted)),
+        line("Paused lanes", listed(paused)),
+        line("Late lanes", listed(late)),
+    ];
+    frozen(lanes).into_iter().chain(lines.into_iter().flatten()).collect()
+}
+
+/// A line for each ledger that cannot keep up, if more replicas say so than it could still lose.
+fn overloads(Health { conditions, ledgers, .. }: &Health) -> Vec<String> {
+    let line = |LedgerHealth { ledger, margin, not_ready, .. }: &LedgerHealth| {
+        // A replica that is cut off sees no blocks either.
+        let is_ready =
+            |name: &str| not_ready.iter().all(|it| name != format!("ledger/{ledger}/{it}"));
+        let mut reports = conditions
+            .iter()
+            .filter(|it| it.ledger == *ledger && it.overloaded && is_ready(&it.name));
+        let ReplicaCondition { name, leader, failed_views, skipped_leaders, .. } =
+            reports.nth(usize::try_from(*margin).unwrap_or(0))?;
+        Some(format!(
+            "Ledger {ledger} cannot keep up: its links, disks or processors carry less than its load. \
+             {name} says that replica {leader} leads, that {failed_views} leaders have timed out, \
+             and that it skips {skipped_leaders:?}."
+        ))
+    };
+    ledgers.iter().filter_map(line).collect()
+}
+
+/// A line for each cause of a freeze.
+fn frozen(lanes: &[LaneHealth]) -> Vec<String> {
+    let mut by_cause = BTreeMap::<_, Vec<_>>::new();
+    for lane in lanes.iter().filter(|it| it.frozen) {
+        let cause = lane.freeze.as_ref().map_or("evidence", |freeze| &freeze.cause);
+        by_cause.entry(cause).or_default().push(format!("{}/{}", lane.source, lane.destination));
+    }
+    let line = |(cause, lanes)| format!("Frozen lanes: {}, by {cause}.", listed(lanes));
+    by_cause.into_iter().map(line).collect()
+}
+
+/// These are single replicas' words, so they explain a failure but never cause one.
+fn conditions(Health { conditions, ledgers, .. }: &Health) -> Vec<String> {
+    let names = |holds: fn(&ReplicaCondition) -> bool| {
+        listed(conditions.iter().filter(|it| holds(it)).map(|it| &it.name))
+    };
+    let restored = ledgers.iter().filter(|it| !it.live).filter_map(|LedgerHealth { ledger, .. }| {
+        let own = conditions.iter().filter(|it| it.ledger == *ledger);
+        let (lost, held) = own.filter_map(|it| Some((it.lost_height?, it.height))).max()?;
+        Some(format!(
+            "Ledger {ledger} was restored from an old backup, or wiped, and refuses to sign: it made \
+             height {lost} final, and its replicas end at {held}. Start a replica that has the newer \
+             data. If there is none, its governors must order a recovery: see `tidewater recovery --help`."
+        ))
+    });
+    let clocks = conditions.iter().filter(|it| it.clock_error_ms != 0).map(|it| {
+        let direction = if it.clock_error_ms > 0 { "fast" } else { "slow" };
+        format!(
+            "{} ({} s {direction})",
+            it.name,
+            it.clock_error_ms.unsigned_abs().saturating_add(500) / 1000
+        )
+    });
+    let lines = [
+        line(
+            "Waiting for a quorum of validators to confirm their data",
+            names(|it| it.awaits_validators),
+        ),
+        line("Wrong clocks, for which the validators' time is used", listed(clocks)),
+        line("Rebuilding a damaged store", names(|it| it.repairing)),
+    ];
+    restored.chain(lines.into_iter().flatten()).collect()
+}
+
+fn line(heading: &str, list: String) -> Option<String> {
+    (!list.is_empty()).then(|| format!("{heading}: {list}."))
+}

@@ -1,0 +1,124 @@
+//! `tidewater keys`: makes secret keys, and shows their public parts.
+//!
+//! A secret goes only into a new file that its owner alone can read. It is never printed.
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Result, bail};
+use serde_json::json;
+use tidewater_deploy::{Names, PublicKeys};
+use tidewater_ledger_state::{Action, Verdict};
+use tidewater_net::keyfile;
+use tidewater_protocol::{SigningKey, VerifyingKey};
+
+use crate::address::Address;
+use crate::online::with_client;
+use crate::output::Output;
+use crate::place::{Place, check_ledger};
+use crate::sender::{Sender, faucet_key};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    task: Task,
+
+    #[command(flatten)]
+    place: Place,
+}
+
+#[derive(clap::Subcommand)]
+enum Task {
+    /// Make a key for an account or a governor
+    New {
+        /// The file to make
+        file: PathBuf,
+    },
+    /// Print the public part of a key
+    Show {
+        /// Any of Tidewater's key files
+        file: PathBuf,
+    },
+    /// Open an empty account for a key, on the ledger of an account that you hold
+    Open {
+        /// The new account's public key
+        #[arg(value_name = "PUBLIC_KEY")]
+        owner: VerifyingKey,
+        #[command(flatten)]
+        sender: Sender,
+    },
+    /// Write the key of a funded account, from the network's faucet
+    Export {
+        /// The account, as LEDGER/NUMBER
+        account: Address,
+        /// The file to make
+        file: PathBuf,
+    },
+    /// Make the keys of your own host's nodes, and the public file to hand in for `tidewater init`
+    Host {
+        /// The folder that will be the host's
+        folder: PathBuf,
+        /// Its nodes, like validator/0..9 or ledger/2/1; a..b includes both ends
+        #[arg(required = true)]
+        nodes: Vec<Names>,
+    },
+}
+
+pub fn run(Args { task, place }: Args, out: Output) -> Result<ExitCode> {
+    match task {
+        Task::New { file } => save(&tidewater_ledger_client::new_key(), &file, out),
+        Task::Show { file } => show(&file, out),
+        Task::Open { owner, sender } => open(owner, &sender, &place, out),
+        Task::Export { account, file } => {
+            let site = place.site()?;
+            check_ledger(site.network(), account.ledger)?;
+            save(&faucet_key(&site, account)?, &file, out)
+        }
+        Task::Host { folder, nodes } => host(&folder, nodes, out),
+    }?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn save(key: &SigningKey, file: &Path, out: Output) -> Result<()> {
+    keyfile::write_signing_key(file, key)?;
+    let public = key.verifying_key();
+    let text = format!("Wrote the secret key to {}. Its public key is\n{public}", file.display());
+    out.result(&json!({ "file": file, "public_key": public }), text)
+}
+
+fn show(file: &Path, out: Output) -> Result<()> {
+    let public = match keyfile::read_vote_key(file) {
+        Ok(vote) => vote.public_key().to_string(),
+        Err(_) => keyfile::read_signing_key(file)?.verifying_key().to_string(),
+    };
+    out.result(&json!({ "file": file, "public_key": public }), &public)
+}
+
+fn open(key: VerifyingKey, sender: &Sender, place: &Place, out: Output) -> Result<()> {
+    with_client(place, async |site, client| {
+        let sent = sender.send(site, client, Action::Open { key }).await?;
+        let Verdict::Opened(account) = sent.accepted.verdict else {
+            bail!("the ledger opened no account");
+        };
+        let account = Address { ledger: sender.from.ledger, account };
+        let text =
+            format!("Account {account} is open. Send from it with --from {account} --key FILE.");
+        out.result(
+            &json!({ "account": account, "transaction": sent.id.to_string(), "nonce": sent.nonce }),
+            text,
+        )
+    })
+}
+
+fn host(folder: &Path, nodes: Vec<Names>, out: Output) -> Result<()> {
+    let public = folder.join("public-keys.toml");
+    PublicKeys::make(folder, nodes.into_iter().flat_map(|names| names.0))?.save(&public)?;
+    let text = format!(
+        "The secret keys are in {0}/keys, and stay there.\n\
+         Hand in {1}: the topology names it as this host's `public_keys`.\n\
+         Then copy into {0} the files of the host's folder that `tidewater init` made.",
+        folder.display(),
+        public.display(),
+    );
+    out.result(&json!({ "folder": folder, "public_keys": public }), text)
+}

@@ -1,0 +1,141 @@
+//! `tidewater limits`: what each ledger has at stake with the others, and its governors' orders.
+
+mod order;
+mod show;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use tidewater_protocol::{Budget, Lane, LedgerId, LimitChange, Share};
+
+use self::order::Signing;
+use crate::address::Address;
+use crate::output::Output;
+use crate::place::Place;
+
+#[derive(clap::Args)]
+#[command(after_help = HELP)]
+pub struct Args {
+    #[command(subcommand)]
+    task: Option<Task>,
+
+    #[command(flatten)]
+    place: Place,
+}
+
+const HELP: &str = "A lane is written SOURCE/DESTINATION, and only its destination's governors give \
+orders about it. Give --key once for each governor who is present. If that is too few, add \
+--order FILE, and pass the file on to the next, who runs `tidewater limits approve FILE --key KEY`.";
+
+#[derive(clap::Subcommand)]
+enum Task {
+    /// Show positions, caps, suspense accounts and budgets. This is the default
+    Show {
+        /// Only those of this destination
+        ledger: Option<u16>,
+    },
+    /// As governors, set the cap of one asset
+    Set {
+        #[command(flatten)]
+        target: Target,
+        /// Which asset
+        #[arg(long, default_value_t = 0)]
+        asset: u16,
+        /// The highest position: credits from the source, less what was sent to it
+        #[arg(long, value_name = "AMOUNT")]
+        cap: u128,
+    },
+    /// As governors, set what a ledger takes from a source each second, or with N/N from its own users
+    Budget {
+        #[command(flatten)]
+        target: Target,
+        /// Bytes a second, as messages cost them
+        #[arg(long, value_name = "BYTES")]
+        bytes_per_s: u64,
+        /// Fuel a second
+        #[arg(long, value_name = "FUEL")]
+        fuel_per_s: u64,
+    },
+    /// As governors, set both the weight and the quota of a genesis account and all that it opens
+    Share {
+        /// The genesis account, as LEDGER/NUMBER
+        sponsor: Address,
+        /// How many parts it gets of a budget that is contended. Every sponsor starts with 1
+        #[arg(long)]
+        weight: u16,
+        /// The bytes of state that it is promised: 512 for each account. 0 is the usual quota
+        #[arg(long, value_name = "BYTES")]
+        quota: u64,
+        /// Write the order to this new file, for other governors to approve
+        #[arg(long, value_name = "FILE")]
+        order: Option<std::path::PathBuf>,
+        #[command(flatten)]
+        signing: Signing,
+    },
+    /// As governors, stop applying a lane's messages
+    Pause(Target),
+    /// As governors, end a pause
+    Resume(Target),
+    /// As governors, credit an account from a lane's suspense account, where refunds over the cap go
+    PayOut {
+        #[command(flatten)]
+        target: Target,
+        /// Which asset
+        #[arg(long, default_value_t = 0)]
+        asset: u16,
+        /// The account's number, on the lane's destination
+        #[arg(long, value_name = "NUMBER")]
+        to: u64,
+        /// How much
+        #[arg(long)]
+        amount: u64,
+    },
+    /// As a governor, add your signature to an order that another has begun
+    Approve {
+        /// The file that `--order` made
+        file: std::path::PathBuf,
+        #[command(flatten)]
+        signing: Signing,
+    },
+}
+
+#[derive(clap::Args)]
+struct Target {
+    /// The lane, as SOURCE/DESTINATION
+    #[arg(value_parser = lane)]
+    lane: Lane,
+    /// Write the order to this new file, for other governors to approve
+    #[arg(long, value_name = "FILE")]
+    order: Option<std::path::PathBuf>,
+    #[command(flatten)]
+    signing: Signing,
+}
+
+fn lane(text: &str) -> Result<Lane, &'static str> {
+    let ends = text.split_once('/').and_then(|(a, b)| a.parse().ok().zip(b.parse().ok()));
+    ends.map(|(a, b)| Lane { source: LedgerId(a), destination: LedgerId(b) })
+        .ok_or("a lane is written SOURCE/DESTINATION, like 0/1")
+}
+
+pub fn run(Args { task, place }: Args, out: Output) -> Result<ExitCode> {
+    let give = |target, change| order::give(target, change, &place, out);
+    match task.unwrap_or(Task::Show { ledger: None }) {
+        Task::Show { ledger } => show::limits(ledger.map(LedgerId), &place, out),
+        Task::Set { target, asset, cap } => give(target, LimitChange::SetCap { asset, cap }),
+        Task::Budget { target, bytes_per_s, fuel_per_s } => {
+            give(target, LimitChange::SetBudget(Budget { bytes_per_s, fuel_per_s }))
+        }
+        Task::Share { sponsor, weight, quota, order, signing } => {
+            let lane = Lane { source: sponsor.ledger, destination: sponsor.ledger };
+            let shares = vec![Share { sponsor: sponsor.account.0, weight, quota }];
+            give(Target { lane, order, signing }, LimitChange::SetShares { shares })
+        }
+        Task::Pause(target) => give(target, LimitChange::Pause),
+        Task::Resume(target) => give(target, LimitChange::Resume),
+        Task::PayOut { target, asset, to, amount } => {
+            give(target, LimitChange::PayOut { asset, to, amount })
+        }
+        Task::Approve { file, signing } => order::approve(&file, &signing, &place, out),
+    }?;
+    Ok(ExitCode::SUCCESS)
+}

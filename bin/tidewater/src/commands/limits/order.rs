@@ -1,0 +1,130 @@
+//! Signs a limit order, and submits it once a quorum of the destination's governors has signed.
+//! An order with too few signatures goes from governor to governor as a file of its canonical bytes.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use tidewater_net::{Network, keyfile};
+use tidewater_protocol::{Decode, Encode, Genesis, LimitChange, LimitOrder, Share, Submission};
+
+use super::Target;
+use super::show::grouped;
+use crate::ledgers::{Ledgers, Patience};
+use crate::online::{persist, with_client};
+use crate::output::Output;
+use crate::place::{Place, check_ledger};
+use crate::sender::may_pass;
+
+#[derive(clap::Args)]
+pub struct Signing {
+    /// The key of one of the destination's governors. Repeat it for several
+    #[arg(long = "key", value_name = "FILE", required = true)]
+    keys: Vec<PathBuf>,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+/// Begins the lane's next order.
+pub(super) fn give(
+    Target { lane, order: file, signing }: Target,
+    change: LimitChange,
+    place: &Place,
+    out: Output,
+) -> Result<()> {
+    if let Some(file) = &file {
+        ensure!(!file.exists(), "{} exists: name a new file, or `approve` it", file.display());
+    }
+    with_client(place, async |site, client| {
+        check_ledger(site.network(), lane.source)?;
+        let ask = async || client.limits(lane.destination).await;
+        let lanes = persist(signing.patience.timeout, may_pass, ask).await?;
+        let now = lanes.iter().find(|it| it.source == lane.source).context("no such lane")?;
+        let order = LimitOrder::new(lane, now.next_order, change);
+        sign(order, file.as_deref(), &signing, site.network(), place, out).await
+    })
+}
+
+pub fn approve(file: &Path, signing: &Signing, place: &Place, out: Output) -> Result<()> {
+    let read = || anyhow::Ok(LimitOrder::from_bytes(std::fs::read(file)?.into())?);
+    let order = read().with_context(|| format!("cannot read an order from {}", file.display()))?;
+    with_client(place, async |site, _| {
+        sign(order, Some(file), signing, site.network(), place, out).await
+    })
+}
+
+async fn sign(
+    mut order: LimitOrder,
+    file: Option<&Path>,
+    signing: &Signing,
+    network: &Network,
+    place: &Place,
+    out: Output,
+) -> Result<()> {
+    let (genesis, ledger) = (network.genesis(), order.lane.destination);
+    signing.keys.iter().try_for_each(|key| add_approval(&mut order, key, genesis))?;
+    let signed = order.approvals.len();
+    let needed = usize::from(genesis.ledger(ledger)?.governor_quorum);
+    if let Some(file) = file {
+        let written = std::fs::write(file, order.to_bytes());
+        written.with_context(|| format!("cannot write {}", file.display()))?;
+    }
+    let (lane, number, what) = (order.lane, order.number, describe(&order.change));
+    let mut text = format!("Order {number} for lane {lane}: {what}.\n");
+    if signed < needed {
+        let file = file.with_context(|| {
+            format!("the order needs {needed} governors: give more keys, or add --order FILE")
+        })?;
+        let next = place.suggest(&format!("limits approve {} --key GOVERNOR_KEY", file.display()));
+        text += &format!(
+            "It has {signed} of the {needed} signatures that it needs. Another governor runs:\n  {next}"
+        );
+    } else {
+        Ledgers::of(&place.site()?)
+            .insist(ledger, Submission::LimitOrder(order), signing.patience)
+            .await?;
+        text += &format!("Ledger {ledger} has executed it.");
+    }
+    let result = json!({
+        "lane": lane, "number": number, "order": what, "signed": signed, "needed": needed,
+        "in_effect": signed >= needed,
+    });
+    out.result(&result, text)
+}
+
+fn add_approval(order: &mut LimitOrder, file: &Path, genesis: &Genesis) -> Result<()> {
+    let (key, ledger) = (keyfile::read_signing_key(file)?, order.lane.destination);
+    let index = genesis.ledger(ledger)?.governors.iter().position(|it| *it == key.verifying_key());
+    let index = index.with_context(|| {
+        format!("{} is not the key of a governor of ledger {ledger}", file.display())
+    })?;
+    order.approve(genesis.network, index as u16, &key);
+    Ok(())
+}
+
+fn describe(change: &LimitChange) -> String {
+    match *change {
+        LimitChange::SetCap { asset, cap } => format!("cap asset {asset} at {}", grouped(cap)),
+        LimitChange::SetBudget(budget) => {
+            let (bytes, fuel) = (grouped(budget.bytes_per_s), grouped(budget.fuel_per_s));
+            format!("take {bytes} bytes and {fuel} fuel a second")
+        }
+        LimitChange::SetShares { ref shares } => {
+            let each = shares.iter().map(|Share { sponsor, weight, quota }| {
+                format!(
+                    "account {sponsor} a weight of {weight} and a quota of {} bytes",
+                    grouped(quota)
+                )
+            });
+            format!("give {}", Vec::from_iter(each).join(", "))
+        }
+        LimitChange::Pause => "pause the lane".into(),
+        LimitChange::Resume => "resume the lane".into(),
+        LimitChange::PayOut { asset, to, amount } => {
+            format!(
+                "pay {} of asset {asset} from the suspense account to account {to}",
+                grouped(amount)
+            )
+        }
+    }
+}

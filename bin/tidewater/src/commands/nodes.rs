@@ -1,0 +1,113 @@
+//! `tidewater nodes`: the processes that `tidewater up` runs on this machine, and a switch for each.
+
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::Serialize;
+use tidewater_deploy::{Host, Names};
+use tidewater_net::NodeName;
+
+use crate::output::Output;
+use crate::place::Place;
+use crate::table::Table;
+
+const PATIENCE: Duration = Duration::from_secs(30);
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    switch: Option<Switch>,
+
+    /// Which host, if the folder holds several
+    #[arg(long, value_name = "NAME", global = true)]
+    host: Option<String>,
+
+    #[command(flatten)]
+    place: Place,
+}
+
+#[derive(clap::Subcommand)]
+enum Switch {
+    /// Kill nodes, as a crash would, and leave them down
+    Stop(Which),
+    /// Run stopped nodes again, from their disks
+    Start(Which),
+}
+
+#[derive(clap::Args)]
+struct Which {
+    /// Like validator/0..12, ledger/2/1, ledger/0..5/3 or relayer/0; a..b includes both ends
+    #[arg(required = true)]
+    names: Vec<Names>,
+}
+
+#[derive(Serialize)]
+struct Row {
+    name: NodeName,
+    state: &'static str,
+    pid: Option<u32>,
+    listen: Option<std::net::SocketAddr>,
+    metrics: Option<std::net::SocketAddr>,
+    log: std::path::PathBuf,
+}
+
+pub fn run(args: Args, out: Output) -> Result<ExitCode> {
+    let site = args.place.site()?;
+    let host = args.host.map_or_else(|| site.own_host(), |name| site.host(&name))?;
+    let shown = match args.switch {
+        Some(Switch::Stop(which)) => switch(&host, which, true)?,
+        Some(Switch::Start(which)) => switch(&host, which, false)?,
+        None => host.nodes(),
+    };
+
+    let pids = host.pids().context(NOT_UP)?;
+    let mut table = Table::new(["node", "state", "pid", "listens on", "metrics on"]).left_aligned();
+    let mut rows = Vec::new();
+    for name in shown {
+        let pid = pids.get(&name).copied();
+        let state = match pid {
+            Some(_) => "running",
+            None if host.is_stopped(name) => "stopped",
+            None => "restarting",
+        };
+        let (listen, metrics) = (host.listen(name), host.metrics(name));
+        table.row([
+            name.to_string(),
+            state.into(),
+            or_dash(pid),
+            or_dash(listen),
+            or_dash(metrics),
+        ]);
+        rows.push(Row { name, state, pid, listen, metrics, log: host.log(name) });
+    }
+    out.result(&serde_json::json!({ "nodes": rows }), table)?;
+    Ok(ExitCode::SUCCESS)
+}
+
+const NOT_UP: &str = "`tidewater up` is not running this network here: start it first";
+
+/// Returns once `up` has done it.
+fn switch(host: &Host, which: Which, stop: bool) -> Result<Vec<NodeName>> {
+    let (names, known): (Vec<_>, _) =
+        (which.names.into_iter().flat_map(|it| it.0).collect(), host.nodes());
+    if let Some(stranger) = names.iter().find(|name| !known.contains(name)) {
+        bail!("{stranger} does not run here: `tidewater nodes` lists those that do");
+    }
+    ensure!(host.is_occupied(), NOT_UP);
+    names.iter().try_for_each(|&name| host.set_stopped(name, stop))?;
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        let pids = host.pids().context(NOT_UP)?;
+        let Some(&late) = names.iter().find(|name| pids.contains_key(name) == stop) else {
+            return Ok(names);
+        };
+        ensure!(Instant::now() < deadline, "{late} did not obey: see {}", host.log(late).display());
+        std::thread::sleep(LOOK_EVERY);
+    }
+}
+
+fn or_dash(value: Option<impl ToString>) -> String {
+    value.map_or("-".into(), |value| value.to_string())
+}

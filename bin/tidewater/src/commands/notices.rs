@@ -1,0 +1,61 @@
+//! `tidewater notices`: the notices and contracts' replies that an account has received, oldest first.
+
+use std::process::ExitCode;
+
+use futures::StreamExt;
+use serde_json::{Value, json};
+use tidewater_ledger_client::Notice;
+
+use crate::address::Address;
+use crate::contents::{quoted, text};
+use crate::online::with_client;
+use crate::output::Output;
+use crate::place::{Place, check_ledger};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The recipient, as LEDGER/NUMBER
+    account: Address,
+
+    /// Go on printing new ones as they arrive; with --json, one object on each line
+    #[arg(long, short)]
+    follow: bool,
+
+    #[command(flatten)]
+    place: Place,
+}
+
+pub fn run(args: Args, out: Output) -> anyhow::Result<ExitCode> {
+    let Address { ledger, account } = args.account;
+    with_client(&args.place, async |site, client| {
+        check_ledger(site.network(), ledger)?;
+        client.account(ledger, account).await?;
+        if args.follow {
+            let mut notices = client.follow_notices(ledger, account, None)?;
+            while let Some((value, line)) = notices.next().await.as_ref().map(show) {
+                if !out.item(&value, line)? {
+                    break;
+                }
+            }
+            return Ok(ExitCode::SUCCESS);
+        }
+
+        let mut notices = Vec::new();
+        while let page @ [_, ..] = &client.notices(ledger, account, notices.last()).await?[..] {
+            notices.extend_from_slice(page);
+        }
+        let (values, mut lines): (Vec<_>, Vec<_>) = notices.iter().map(show).unzip();
+        if lines.is_empty() {
+            lines.push(format!("{} has no notices within the ledger's retention.", args.account));
+        }
+        out.result(&json!({ "account": args.account, "notices": values }), lines.join("\n"))?;
+        Ok(ExitCode::SUCCESS)
+    })
+}
+
+fn show(notice: &Notice) -> (Value, String) {
+    let Notice { id, height, text: data, .. } = notice;
+    let from = Address { ledger: id.lane.source, account: notice.from };
+    let value = json!({ "message": id, "height": height, "from": from, "text": text(data), "data": hex::encode(data) });
+    (value, format!("{id} from {from}, at height {height}: {}", quoted(data)))
+}

@@ -1,0 +1,100 @@
+//! `tidewater proof`: writes one file with a message and its outcome so far, for `tidewater verify`.
+//! For a transaction it writes the receipt, which also proves that one was rejected and had no effect.
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use serde_json::{Value, json};
+use tidewater_gateway::Observer;
+use tidewater_ledger_client::{Error, TransactionId};
+use tidewater_net::Unanswered;
+use tidewater_protocol::{Encode, MessageId};
+
+use super::verify::transaction_outcome;
+use crate::online::with_client;
+use crate::output::Output;
+use crate::place::{Place, check_message};
+use crate::subject::Subject;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A message, as SOURCE/DESTINATION/SEQUENCE, or a transaction, as LEDGER/HASH
+    #[arg(value_name = "MESSAGE|TRANSACTION", value_parser = Subject::parse)]
+    subject: Subject,
+
+    /// The file to write [default: SOURCE-DESTINATION-SEQUENCE.proof, or the start of the id]
+    #[arg(long, short, value_name = "FILE")]
+    out: Option<PathBuf>,
+
+    /// Prove only that it was sent, under one BLS aggregate of the committee's signatures
+    #[arg(long)]
+    aggregate: bool,
+
+    #[command(flatten)]
+    place: Place,
+}
+
+pub fn run(args: Args, out: Output) -> Result<ExitCode> {
+    match args.subject {
+        Subject::Message(message) => of_message(message, args, out),
+        Subject::Transaction(id) => of_transaction(id, args, out),
+    }
+}
+
+fn of_transaction(id: TransactionId, args: Args, out: Output) -> Result<ExitCode> {
+    ensure!(!args.aggregate, "the committee signs for messages, not for transactions");
+    let path = args.out.unwrap_or_else(|| format!("{id:.16}.proof").replace('/', "-").into());
+    with_client(&args.place, async |_, client| {
+        let receipt = client.transaction_by_id(id).await.map_err(|error| match error {
+            Error::Unanswered(Unanswered::NotYet) => anyhow!(
+                "transaction {id:.16} is not final yet. Send it again: after its deadline, that has it rejected"
+            ),
+            error => error.into(),
+        })?;
+        let (_, outcome, _) = transaction_outcome(&receipt).context("a stray receipt")?;
+        let (proof, result) = (receipt.to_bytes(), json!({ "transaction": id.to_string() }));
+        write(&path, &proof, outcome, result, &args.place, out)
+    })
+}
+
+fn of_message(message: MessageId, args: Args, out: Output) -> Result<ExitCode> {
+    let path = args.out.unwrap_or_else(|| format!("{message}.proof").replace('/', "-").into());
+    with_client(&args.place, async |site, client| {
+        check_message(site.network(), message)?;
+        let proof = if args.aggregate {
+            Observer::new(site.network(), site.dialer()).prove_with_aggregate(message).await
+        } else {
+            client.prove(message).await
+        };
+        let proof = proof.map_err(|error| match error {
+            Error::Unanswered(Unanswered::NotYet) => anyhow!("there is no message {message} yet"),
+            error => error.into(),
+        })?;
+        let (outcome, proof) = (proof.verify(site.network().genesis())?.outcome, proof.to_bytes());
+        write(&path, &proof, &outcome.to_string(), json!({ "message": message }), &args.place, out)
+    })
+}
+
+/// Writes the file, and reports it along with the fields of `result`.
+fn write(
+    path: &Path,
+    proof: &[u8],
+    outcome: &str,
+    mut result: Value,
+    place: &Place,
+    out: Output,
+) -> Result<ExitCode> {
+    let (file, bytes) = (path.display(), proof.len());
+    std::fs::write(path, proof).with_context(|| format!("cannot write {file}"))?;
+    let about =
+        result["transaction"].as_str().map(|id| format!(" --accept {outcome} --transaction {id}"));
+    let verify = place.suggest(&format!("verify {file}{}", about.unwrap_or_default()));
+    let text = format!(
+        "Wrote {file}, {bytes} bytes: {outcome}. Anyone who has network.toml can check it offline:\n  {verify}"
+    );
+    (result["outcome"], result["file"], result["bytes"]) =
+        (json!(outcome), json!(path), json!(bytes));
+    out.result(&result, text)?;
+    Ok(ExitCode::SUCCESS)
+}

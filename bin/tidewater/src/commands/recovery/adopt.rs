@@ -1,0 +1,134 @@
+//! `tidewater recovery adopt`: one governor's signature on the recoveries of the ledgers that it names.
+//!
+//! What is signed says where the lane resumes, as this governor found it, so two governors'
+//! signatures count together only if both were shown the same.
+
+use std::fmt;
+
+use anyhow::{Result, ensure};
+use serde::Serialize;
+use serde_json::json;
+use tidewater_ledger_client::Client;
+use tidewater_net::Relayed;
+use tidewater_protocol::{Adoption, Lane, LedgerId, Resumption, Submission};
+
+use super::Signing;
+use super::plan::Plan;
+use super::report::Report;
+use crate::ledgers::Ledgers;
+use crate::output::Output;
+
+#[derive(Serialize)]
+struct Outcome {
+    lane: Lane,
+    #[serde(flatten)]
+    stage: Stage,
+    report: Option<Report>,
+    /// How many numbers beyond the source's lane open again without their leaves, which were pruned.
+    unlisted: u64,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "stage", rename_all = "lowercase")]
+enum Stage {
+    Unanswered { why: String },
+    Unrecovered,
+    Signed { signed: usize, needed: usize },
+    Adopted,
+}
+
+pub async fn run(
+    signing: &Signing,
+    from: &[LedgerId],
+    ledgers: &Ledgers,
+    client: &Client,
+    out: Output,
+) -> Result<()> {
+    let (mut plan, governor) = signing.open(&ledgers.genesis)?;
+    let destination = governor.ledger;
+    let (mut outcomes, mut open) = (Vec::new(), Vec::new());
+    ensure!(
+        from != [destination],
+        "`--from` names the ledgers that were recovered, and not your own"
+    );
+    for &source in from.iter().filter(|source| **source != destination) {
+        let lane = Lane { source, destination };
+        match to_adopt(lane, &plan, ledgers).await {
+            Ok(adoption) => open.push(adoption),
+            Err(stage) => outcomes.push(Outcome { lane, stage, report: None, unlisted: 0 }),
+        }
+    }
+    let sources = Vec::from_iter(open.iter().map(|adoption| adoption.proof.recovery.source));
+    let examinations =
+        if open.is_empty() { Vec::new() } else { client.examine(destination, &sources).await? };
+    for (mut adoption, examination) in open.into_iter().zip(examinations) {
+        let sent = adoption.proof.finality.header.outbound[destination.index()];
+        let pages = client.resumption(&examination, sent).await?;
+        adoption.resumption = pages[0].clone();
+        let unlisted = adoption.resumption.list_from.0 - adoption.resumption.from.size;
+        adoption.approvals = plan.sign(&governor, adoption.digest());
+        plan.save(&signing.plan)?;
+        let (signed, needed) = (adoption.approvals.len(), governor.quorum);
+        let stage = if signed < needed {
+            Stage::Signed { signed, needed }
+        } else {
+            for resumption in pages {
+                let page = Submission::Adoption(Adoption { resumption, ..adoption.clone() });
+                ledgers.insist(destination, page, signing.patience).await?;
+            }
+            Stage::Adopted
+        };
+        outcomes.push(Outcome {
+            lane: examination.lane,
+            stage,
+            report: Some(Report::of(&examination)),
+            unlisted,
+        });
+    }
+    outcomes.sort_by_key(|outcome| outcome.lane);
+    let text = Vec::from_iter(outcomes.iter().map(Outcome::to_string)).join("\n");
+    let in_effect = outcomes.iter().all(|outcome| matches!(outcome.stage, Stage::Adopted));
+    out.result(&json!({ "lanes": outcomes, "in_effect": in_effect }), text)
+}
+
+/// The unsigned adoption that `lane` awaits, or why there is nothing to sign.
+async fn to_adopt(lane: Lane, plan: &Plan, ledgers: &Ledgers) -> Result<Adoption, Stage> {
+    let roster = ledgers.roster(lane.source).await;
+    let roster = roster.map_err(|error| Stage::Unanswered { why: error.to_string() })?;
+    let proof = plan.recovery_in(&roster).ok_or(Stage::Unrecovered)?;
+    let adoption = Adoption::new(lane.destination, proof.clone(), Resumption::default());
+    // A ledger that has adopted a recovery says so before it looks for signatures.
+    match ledgers.submit(lane.destination, Submission::Adoption(adoption.clone())).await {
+        Relayed::Redundant => Err(Stage::Adopted),
+        _ => Ok(adoption),
+    }
+}
+
+impl fmt::Display for Outcome {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Lane { source, destination } = self.lane;
+        self.report.iter().try_for_each(|report| report.fmt(f))?;
+        if self.unlisted > 0 {
+            writeln!(
+                f,
+                "Ledger {destination} has pruned what it applied under {} numbers that open again. \
+                 If ledger {source} sends one of those very messages, it will be applied a second time.",
+                self.unlisted
+            )?;
+        }
+        match &self.stage {
+            Stage::Unanswered { why } => writeln!(f, "Nothing was signed about {why}"),
+            Stage::Unrecovered => {
+                writeln!(f, "Ledger {source} has not begun this plan's era. Come back when it has.")
+            }
+            Stage::Signed { signed, needed } => writeln!(
+                f,
+                "Adopting ledger {source}'s recovery has {signed} of the {needed} signatures that it needs. \
+                 Pass the plan on to another of ledger {destination}'s governors."
+            ),
+            Stage::Adopted => {
+                writeln!(f, "Ledger {destination} has adopted ledger {source}'s recovery.")
+            }
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! `tidewater recovery`: the governors' way on after a guilty committee, a fork, a restored backup
+//! or a missed handover.
+//!
+//! A ledger's governors order a new era for their own ledger, and each other ledger's governors
+//! adopt it. Each signs alone, and the signature that makes a quorum hands the order in. Nothing
+//! here asks the old committee for anything.
+
+mod adopt;
+mod order;
+mod plan;
+mod report;
+mod trust;
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use tidewater_deploy::Site;
+use tidewater_gateway::Observer;
+use tidewater_ledger_client::Client;
+use tidewater_net::ValidatorInfo;
+use tidewater_protocol::{Genesis, LedgerId};
+
+use self::plan::{Governor, Plan};
+use self::report::Report;
+use crate::change::{Change, Wish};
+use crate::ledgers::{Ledgers, Patience};
+use crate::online::with_client;
+use crate::output::Output;
+use crate::place::{Place, check_ledger};
+use crate::table::listed;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    task: Task,
+
+    #[command(flatten)]
+    place: Place,
+}
+
+#[derive(clap::Subcommand)]
+enum Task {
+    /// Show which messages a ledger applied that their source never sent, and what they were worth
+    Examine {
+        /// The ledger that may have been deceived
+        ledger: u16,
+        /// Only the lanes from these ledgers, so that no other has to answer [default: all]
+        #[arg(long, value_name = "LEDGERS", num_args = 1..)]
+        from: Vec<u16>,
+    },
+    /// Write a plan that names the new era's committee: the sitting one, with any changes
+    Propose {
+        /// The file to make
+        plan: PathBuf,
+        #[command(flatten)]
+        wish: Wish,
+    },
+    /// As a governor, sign that your ledger begins a new era with the plan's committee
+    Order(Signing),
+    /// As a governor, sign that your ledger accepts other ledgers' recoveries, and thaws their lanes
+    Adopt {
+        #[command(flatten)]
+        signing: Signing,
+        /// The ledgers whose recoveries you accept. Any ledger can begin an era with a plan's committee
+        #[arg(long, value_name = "LEDGERS", num_args = 1.., required = true)]
+        from: Vec<u16>,
+    },
+    /// As a validator's operator, have it serve the plan's committee in place of the one that it follows
+    Trust(trust::Args),
+}
+
+#[derive(clap::Args)]
+struct Signing {
+    /// The plan, to which the signature is added
+    plan: PathBuf,
+    /// The governor's key, which says which ledger this is about
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// Which ledger, if the key governs several
+    #[arg(long)]
+    ledger: Option<u16>,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+impl Signing {
+    fn open(&self, genesis: &Genesis) -> Result<(Plan, Governor)> {
+        let governor = Governor::load(&self.key, self.ledger.map(LedgerId), genesis)?;
+        Ok((Plan::load(&self.plan, genesis)?, governor))
+    }
+}
+
+pub fn run(Args { task, place }: Args, out: Output) -> Result<ExitCode> {
+    with_client(&place, async |site, client| {
+        let ledgers = &Ledgers::of(site);
+        match task {
+            Task::Examine { ledger, from } => {
+                check_ledger(site.network(), LedgerId(ledger))?;
+                examine(LedgerId(ledger), &sources(site, &from)?, client, out).await
+            }
+            Task::Propose { plan, wish } => propose(&plan, &wish, ledgers, &place, out).await,
+            Task::Trust(args) => trust::run(&args, site, out),
+            Task::Order(signing) => order::run(&signing, ledgers, client, &place, out).await,
+            Task::Adopt { signing, from } => {
+                adopt::run(&signing, &sources(site, &from)?, ledgers, client, out).await
+            }
+        }
+    })?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// The ledgers that `--from` names, in order, or else all.
+fn sources(site: &Site, from: &[u16]) -> Result<Vec<LedgerId>> {
+    from.iter().try_for_each(|it| check_ledger(site.network(), LedgerId(*it)))?;
+    Ok(site.network().ledgers().filter(|it| from.is_empty() || from.contains(&it.0)).collect())
+}
+
+async fn examine(
+    destination: LedgerId,
+    sources: &[LedgerId],
+    client: &Client,
+    out: Output,
+) -> Result<()> {
+    let sources = Vec::from_iter(sources.iter().copied().filter(|id| *id != destination));
+    let examinations = client.examine(destination, &sources).await?;
+    let reports = Vec::from_iter(examinations.iter().map(Report::of));
+    let text = Vec::from_iter(reports.iter().map(Report::to_string)).join("\n");
+    out.result(&json!({ "lanes": reports }), text)
+}
+
+async fn propose(
+    file: &Path,
+    wish: &Wish,
+    ledgers: &Ledgers,
+    place: &Place,
+    out: Output,
+) -> Result<()> {
+    ensure!(!file.exists(), "{} exists: name a new file", file.display());
+    ledgers.rosters().await;
+    let chain = ledgers.chain().await?;
+    let sitting = chain.validators(chain.epoch());
+    let next = wish.applied_to(&sitting)?;
+    let (committee, _) = ValidatorInfo::split(&next)?;
+    committee.check_size(ledgers.genesis.min_committee)?;
+    let unchecked = check_innocence(&next, &place.site()?).await?;
+    // One epoch has one committee, so another committee takes the next epoch.
+    let epoch = if committee == *chain.sitting() { chain.epoch() } else { chain.epoch().next() };
+    Plan::new(ledgers.genesis.network, epoch, &next).save(file)?;
+    let change = Change::between(&sitting, &next);
+    let order = place.suggest(&format!("recovery order {} --key GOVERNOR_KEY", file.display()));
+    let mut text = format!(
+        "{change}\nThe governors of each ledger that is to be recovered now sign, one after another:\n  {order}"
+    );
+    if epoch != chain.epoch() {
+        let trust = place.suggest(&format!("recovery trust {} --key VOTE_KEY", file.display()));
+        text += &format!("\nIts members serve it only once their own operators say so:\n  {trust}");
+    }
+    if unchecked > 0 {
+        let list = place.suggest("evidence list");
+        text += &format!(
+            "\nSome evidence could not be checked in time, and may name these members. Look first:\n  {list}"
+        );
+    }
+    let result =
+        json!({ "file": file, "epoch": epoch, "change": change, "unchecked_evidence": unchecked });
+    out.result(&result, text)
+}
+
+/// Fails if evidence names one of `members`. Returns how many pieces could not be checked.
+async fn check_innocence(members: &[ValidatorInfo], site: &Site) -> Result<usize> {
+    let record = Observer::new(site.network(), site.dialer()).evidence().await?;
+    let culprits = || record.charges.iter().flat_map(|charge| &charge.validators);
+    let guilty =
+        members.iter().filter(|it| culprits().any(|named| named.key == it.member.key.to_string()));
+    let guilty = listed(guilty.map(|member| &member.name));
+    ensure!(guilty.is_empty(), "evidence names {guilty}: a recovery must `--remove` them");
+    Ok(record.unchecked.len())
+}

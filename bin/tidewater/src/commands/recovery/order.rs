@@ -1,0 +1,103 @@
+//! `tidewater recovery order`: one governor's signature on a new era for its own ledger.
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use tidewater_gateway::Observer;
+use tidewater_ledger_client::Client;
+use tidewater_ledger_state::ScheduledRecovery;
+use tidewater_protocol::{Recovery, Submission};
+
+use super::Signing;
+use crate::change::Change;
+use crate::ledgers::Ledgers;
+use crate::online::persist;
+use crate::output::Output;
+use crate::place::Place;
+
+pub async fn run(
+    signing: &Signing,
+    ledgers: &Ledgers,
+    client: &Client,
+    place: &Place,
+    out: Output,
+) -> Result<()> {
+    let (file, genesis) = (&signing.plan, &ledgers.genesis);
+    let (mut plan, governor) = signing.open(genesis)?;
+    let (source, (committee, addresses)) = (governor.ledger, plan.committee()?);
+    committee.check_size(genesis.min_committee)?;
+
+    // A ledger that has lost blocks shows nothing but the proof of that, which spares it the delay.
+    let (current, scheduled, lost, mut text) = match ledgers.roster(source).await {
+        Ok(roster) => {
+            let change = Change::between(&roster.sitting_validators(), &plan.members);
+            (roster.era(), client.scheduled_recovery(source).await?, None, format!("{change}\n"))
+        }
+        Err(error) => {
+            let lost =
+                Observer::new(place.site()?.network(), &ledgers.dialer).lost_header(source).await;
+            let lost = lost.ok_or(error)?.proof().clone();
+            let text = format!(
+                "Ledger {source} has lost its blocks up to height {}. This gives them up for good.\n",
+                lost.header.height
+            );
+            (lost.header.era, None, Some(lost), text)
+        }
+    };
+    let era = plan.era(source, scheduled.map_or(current, |it| it.era).next());
+    let (epoch, approvals) = (plan.epoch, Vec::new());
+    let mut recovery = Recovery { source, era, epoch, committee, addresses, approvals };
+    if current >= era {
+        ensure!(lost.is_none(), "ledger {source} has used this plan's era: propose a new plan");
+        text.clear();
+    } else {
+        recovery.approvals = plan.sign(&governor, recovery.digest(genesis.network));
+        plan.save(file)?;
+        let (signed, needed) = (recovery.approvals.len(), governor.quorum);
+        if signed < needed {
+            text += &format!(
+                "Ledger {source}'s recovery has {signed} of the {needed} signatures that it needs. Pass {} on to another of its governors.",
+                file.display()
+            );
+            let result =
+                json!({ "ledger": source, "signed": signed, "needed": needed, "in_effect": false });
+            return out.result(&result, text);
+        }
+        let order = Submission::Recovery { recovery: recovery.clone(), lost };
+        ledgers.insist(source, order, signing.patience).await?;
+    }
+
+    let outcome = async || due_ms(&recovery, client).await;
+    let due_ms = persist(signing.patience.timeout, |_| true, outcome).await?;
+    text += &match due_ms {
+        Some(due_ms) => format!(
+            "The order is pending, and `tidewater health` shows everybody when era {era} begins: at {due_ms} ms of Unix time, or as soon as evidence freezes ledger {source}. Then"
+        ),
+        None => format!("Ledger {source} has begun era {era}. Now"),
+    };
+    let adopt = place
+        .suggest(&format!("recovery adopt {} --from {source} --key GOVERNOR_KEY", file.display()));
+    text += &format!(
+        " its messages wait until each other ledger's governors have adopted that:\n  {adopt}"
+    );
+    let in_effect = due_ms.is_none();
+    out.result(
+        &json!({ "ledger": source, "era": era, "in_effect": in_effect, "due_ms": due_ms }),
+        text,
+    )
+}
+
+/// When an order that the source has taken is due, or `None` if its era has begun.
+async fn due_ms(recovery: &Recovery, client: &Client) -> Result<Option<u64>> {
+    let Recovery { source, era, .. } = *recovery;
+    let is_ours =
+        |it: &ScheduledRecovery| (it.era, it.committee) == (era, recovery.committee.digest());
+    if let Some(scheduled) = client.scheduled_recovery(source).await?.filter(is_ours) {
+        return Ok(Some(scheduled.due_ms));
+    }
+    let current = client.tip(source).await?.header().era;
+    ensure!(
+        current == era,
+        "ledger {source} is in era {current}: another order has taken this one's place"
+    );
+    Ok(None)
+}

@@ -1,0 +1,123 @@
+//! A recovery as a file that goes from governor to governor: a committee, and the signatures so far.
+//!
+//! The file is not trusted to say what was signed. Each governor works the order out afresh from
+//! the ledgers, and counts only the signatures that are valid for that very order.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use tidewater_net::{ValidatorInfo, keyfile, versioned_toml};
+use tidewater_protocol::{
+    Addresses, Committee, Digest, Epoch, Era, Genesis, LedgerId, NetworkId, RecoveryProof,
+    Signature, SigningKey, VerifyingKey,
+};
+use tidewater_validator::Roster;
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Plan {
+    network: NetworkId,
+    pub epoch: Epoch,
+    pub members: Vec<ValidatorInfo>,
+    /// The era that each ledger's governors are signing for.
+    #[serde(default)]
+    eras: Vec<(LedgerId, Era)>,
+    #[serde(default)]
+    signatures: Vec<Signed>,
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Signed {
+    ledger: LedgerId,
+    governor: u16,
+    signature: Signature,
+}
+
+/// One of a ledger's governors, with the secret key.
+pub struct Governor {
+    pub ledger: LedgerId,
+    /// How many of them must sign.
+    pub quorum: usize,
+    index: u16,
+    key: SigningKey,
+    colleagues: Vec<VerifyingKey>,
+}
+
+impl Governor {
+    /// `ledger` is needed only for a key that governs several.
+    pub fn load(file: &Path, ledger: Option<LedgerId>, genesis: &Genesis) -> Result<Self> {
+        let key = keyfile::read_signing_key(file)?;
+        let wanted = genesis.ledger_ids().filter(|id| ledger.is_none_or(|ledger| ledger == *id));
+        let mut offices = wanted.filter_map(|ledger| {
+            let keys = &genesis.ledgers[ledger.index()];
+            let index = keys.governors.iter().position(|known| *known == key.verifying_key())?;
+            let (quorum, colleagues) = (keys.governor_quorum.into(), keys.governors.clone());
+            Some(Self { ledger, quorum, index: index as u16, key: key.clone(), colleagues })
+        });
+        let (office, file) = (offices.next(), file.display());
+        ensure!(offices.next().is_none(), "{file} governs several ledgers: name one with --ledger");
+        office.with_context(|| format!("{file} is not a governor's key"))
+    }
+}
+
+impl Plan {
+    pub fn new(network: NetworkId, epoch: Epoch, next: &[ValidatorInfo]) -> Self {
+        Self { network, epoch, members: next.to_vec(), eras: Vec::new(), signatures: Vec::new() }
+    }
+
+    pub fn load(file: &Path, genesis: &Genesis) -> Result<Self> {
+        let read = || anyhow::Ok(versioned_toml::from_str(&std::fs::read_to_string(file)?)?);
+        let plan: Self =
+            read().with_context(|| format!("cannot read the plan {}", file.display()))?;
+        ensure!(
+            plan.network == genesis.network,
+            "the plan is for another network, {}",
+            plan.network
+        );
+        Ok(plan)
+    }
+
+    pub fn save(&self, file: &Path) -> Result<()> {
+        let (text, draft) = (versioned_toml::to_string(self)?, file.with_added_extension("draft"));
+        let written = std::fs::write(&draft, text).and_then(|()| std::fs::rename(&draft, file));
+        written.with_context(|| format!("cannot write {}", file.display()))
+    }
+
+    pub fn committee(&self) -> Result<(Committee, Addresses)> {
+        ValidatorInfo::split(&self.members).context("the plan's members are no committee")
+    }
+
+    /// The era that this plan begins on `ledger`. The first of its governors to sign sets it to
+    /// `next`, so that a plan works once.
+    pub fn era(&mut self, ledger: LedgerId, next: Era) -> Era {
+        let known = self.eras.iter().find(|(of, _)| *of == ledger).map(|(_, era)| *era);
+        self.eras.extend(known.is_none().then_some((ledger, next)));
+        known.unwrap_or(next)
+    }
+
+    /// A ledger's last recovery, if it seated this plan's committee.
+    pub fn recovery_in<'a>(&self, roster: &'a Roster) -> Option<&'a RecoveryProof> {
+        roster.recovery().filter(|RecoveryProof { recovery, .. }| {
+            let members = self.members.iter().map(|it| &it.member);
+            recovery.epoch == self.epoch && recovery.committee.members().iter().eq(members)
+        })
+    }
+
+    /// Signs `order`, and returns all the approvals that the governor's ledger has given it.
+    pub fn sign(&mut self, by: &Governor, order: Digest) -> Vec<(u16, Signature)> {
+        let signature = by.key.sign_digest(&order);
+        let own = Signed { ledger: by.ledger, governor: by.index, signature };
+        if !self.signatures.contains(&own) {
+            self.signatures.push(own);
+        }
+        let approvals = self.signatures.iter().filter(|signed| {
+            let key = by.colleagues.get(usize::from(signed.governor));
+            signed.ledger == by.ledger
+                && key.is_some_and(|key| key.verify_raw(&order.0, &signed.signature).is_ok())
+        });
+        BTreeMap::from_iter(approvals.map(|it| (it.governor, it.signature))).into_iter().collect()
+    }
+}

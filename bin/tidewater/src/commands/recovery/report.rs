@@ -1,0 +1,132 @@
+//! What forgeries did to a lane, message by message and in all, for people and as JSON.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::Serialize;
+use tidewater_gateway::Contents;
+use tidewater_ledger_client::{Difference, Examination};
+use tidewater_ledger_state::{Body, Content};
+use tidewater_protocol::{Bytes, Height, Lane, MessageId};
+
+use crate::contents::described;
+use crate::table::Table;
+
+#[derive(Serialize)]
+pub struct Report {
+    lane: Lane,
+    applied: u64,
+    compared: u64,
+    differences: Vec<Row>,
+    /// By asset.
+    worth: BTreeMap<u16, Worth>,
+}
+
+#[derive(Serialize)]
+struct Row {
+    /// The destination's block that applied the forgery.
+    height: Height,
+    forged: Contents,
+    /// Why the destination refused the forgery, if it did.
+    refused: Option<String>,
+    /// The message that sent a refused forgery's value on to the source.
+    refund: Option<MessageId>,
+    displaced: Option<Contents>,
+}
+
+/// A forger's amounts can add up to more than any balance holds, so JSON has them as text.
+#[derive(Default, Serialize)]
+struct Worth {
+    /// Made from nothing, on the destination or by its refund.
+    #[serde(serialize_with = "as_text")]
+    forged: u128,
+    /// Burned on the source, and not yet made on the destination.
+    #[serde(serialize_with = "as_text")]
+    displaced: u128,
+}
+
+fn as_text<S: serde::Serializer>(amount: &u128, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_str(amount)
+}
+
+impl Report {
+    pub fn of(&Examination { lane, applied, compared, ref differences, .. }: &Examination) -> Self {
+        let (mut rows, mut worth) = (Vec::new(), BTreeMap::<_, Worth>::new());
+        for (&sequence, Difference { height, forged, refusal, displaced }) in differences {
+            let made_value = refusal.is_none_or(|refusal| refusal.refund.is_some());
+            if let Some((asset, amount)) = value(forged).filter(|_| made_value) {
+                worth.entry(asset).or_default().forged += amount;
+            }
+            if let Some((asset, amount)) = displaced.as_ref().and_then(value) {
+                worth.entry(asset).or_default().displaced += amount;
+            }
+            let id = MessageId { lane, sequence };
+            let contents = |body: &Bytes| Contents::of(id, body);
+            let refund = refusal.and_then(|refusal| refusal.refund);
+            rows.push(Row {
+                height: *height,
+                forged: contents(forged),
+                refused: refusal.map(|refusal| refusal.reason.to_string()),
+                refund: refund.map(|sequence| MessageId { lane: lane.reverse(), sequence }),
+                displaced: displaced.as_ref().map(contents),
+            });
+        }
+        Self { lane, applied, compared, differences: rows, worth }
+    }
+}
+
+fn value(body: &Bytes) -> Option<(u16, u128)> {
+    match Body::parse(body)?.content {
+        Content::Transfer { asset, amount, .. } | Content::Refund { asset, amount, .. } => {
+            Some((asset.0, amount.into()))
+        }
+        _ => None,
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { lane, applied, compared, differences, worth } = self;
+        let forged = differences.len();
+        writeln!(
+            f,
+            "Lane {lane}: {applied} applied, {compared} compared with the source's, {forged} forged."
+        )?;
+        if compared < applied {
+            writeln!(f, "The other {} are older than what the ledgers keep.", applied - compared)?;
+        }
+        differences.iter().try_for_each(|row| row.fmt(f))?;
+        let mut table = Table::new(["asset", "forged", "displaced"]);
+        for (asset, Worth { forged, displaced }) in worth {
+            table.row([u128::from(*asset), *forged, *displaced]);
+        }
+        if !worth.is_empty() {
+            write!(f, "\n{table}")?;
+        }
+        match forged {
+            0 => Ok(()),
+            _ => writeln!(
+                f,
+                "\nAn adoption applies the displaced messages. It does not undo the forged ones."
+            ),
+        }
+    }
+}
+
+impl fmt::Display for Row {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { height, forged, refused, refund, displaced } = self;
+        let words = |it: &Contents| described(it.message, it.body.as_ref());
+        writeln!(f, "\n{}, applied at height {height}", forged.message)?;
+        writeln!(f, "  forged:    {}", words(forged))?;
+        match (refused, refund) {
+            (Some(why), Some(refund)) => writeln!(f, "  refused:   {why}; refunded as {refund}")?,
+            (Some(why), None) => writeln!(f, "  refused:   {why}")?,
+            (None, _) => {}
+        }
+        match displaced {
+            Some(truth) => writeln!(f, "  displaced: {}", words(truth)),
+            None => writeln!(f, "  displaced: nothing yet; the source has not sent this number"),
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! `tidewater recovery trust`: an operator makes a recovery's committee the trust anchor of its nodes.
+//!
+//! No validator signs for a committee, and no relayer delivers under it, merely because a ledger's
+//! governors name it. So when a recovery replaces the committee, their operators have to say so.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use serde_json::json;
+use tidewater_deploy::Site;
+use tidewater_net::keyfile;
+use tidewater_validator::TrustAnchor;
+
+use super::plan::Plan;
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The plan
+    plan: PathBuf,
+    /// The vote key of each validator that you run. Without one, only this folder's commands, relayers and gateways trust the plan
+    #[arg(long, value_name = "FILE", num_args = 1..)]
+    key: Vec<PathBuf>,
+}
+
+pub fn run(Args { plan, key: keys }: &Args, site: &Site, out: Output) -> Result<()> {
+    let genesis = site.network().genesis();
+    let plan = Plan::load(plan, genesis)?;
+    let (committee, addresses) = plan.committee()?;
+    committee.check_size(genesis.min_committee)?;
+    let anchor = TrustAnchor { epoch: plan.epoch, committee, addresses };
+    keys.iter().try_for_each(|key| keyfile::read_vote_key(key).map(drop))?;
+    // A local network's relayers read the network file in their host's folder.
+    let host = site.local().ok().map(|host| Site::open(host.folder())).transpose()?;
+    let folders = host.iter().chain([site]).filter_map(|it| it.network().anchor_path());
+    for path in keys.iter().map(|key| TrustAnchor::path_beside(key)).chain(folders) {
+        anchor
+            .save(&path, genesis.network)
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    let (epoch, digest, validators) = (anchor.epoch, anchor.committee.digest(), keys.len());
+    let text = format!(
+        "This folder's commands, relayers and gateways, and {validators} validators, now trust committee {digest:.16}, of epoch {epoch}, and its successors. No restart is needed."
+    );
+    out.result(&json!({ "epoch": epoch, "committee": digest, "validators": validators }), text)
+}

@@ -1,0 +1,41 @@
+//! `tidewater relayer`: a courier. It needs nothing but the network's description, and anyone may run one.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use tidewater_net::Network;
+use tidewater_relayer::Config;
+
+use crate::process::on_threads;
+
+/// Enough to check six sources' certificates at once while a backlog is carried.
+const THREADS: usize = 6;
+/// What the connections to one ledger may take of those threads. A backlog needs about half of it.
+const CORES_PER_LEDGER: f64 = 2.0;
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub struct Args {
+    /// Its TOML file, as `tidewater init` writes it
+    #[arg(long, short, value_name = "FILE")]
+    config: Option<PathBuf>,
+
+    /// Only a network's description. Evidence is then kept in ./relayer-data
+    #[arg(long, value_name = "FILE")]
+    network: Option<PathBuf>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let config = match args.config {
+        Some(file) => Config::load(file)?,
+        None => Config::new(args.network.unwrap_or_default()),
+    };
+    let network = Network::load(&config.network)?;
+    on_threads(THREADS, async {
+        let dialer = config.dialer()?.with_cores_per_ledger(CORES_PER_LEDGER);
+        let (sources, destinations) =
+            tidewater_ledger_client::stand_ins(&network, &dialer, rand::random());
+        tidewater_relayer::run(config, sources, destinations).await?;
+        Ok(ExitCode::SUCCESS)
+    })
+}

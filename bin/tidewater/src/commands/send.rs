@@ -1,0 +1,188 @@
+//! `tidewater send`: one message to an account on another ledger.
+//!
+//! It returns once the message is final on its source, or with `--wait`, once a receipt proves the
+//! outcome of its very bytes. A message that was refused or displaced makes the command fail.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use serde_json::json;
+use tidewater_gateway::{MessageReceipt, Stage};
+use tidewater_ledger_state::{Action, Asset, MAX_DATA, Order, Payload};
+use tidewater_protocol::Bytes;
+
+use crate::address::Address;
+use crate::fate::Fate;
+use crate::online::{seconds, with_client};
+use crate::output::Output;
+use crate::place::{Place, check_ledger};
+use crate::sender::Sender;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    kind: Kind,
+
+    #[command(flatten)]
+    place: Place,
+}
+
+#[derive(clap::Subcommand)]
+enum Kind {
+    /// Move value: it is burned on the source and minted on the destination
+    Transfer {
+        /// How much
+        #[arg(long, display_order = 2)]
+        amount: u64,
+        /// Of which asset
+        #[arg(long, default_value = "0", display_order = 3)]
+        asset: Asset,
+        /// Words that travel with it
+        #[arg(long, default_value = "", hide_default_value = true, display_order = 4)]
+        memo: String,
+        #[command(flatten)]
+        envelope: Envelope,
+    },
+    /// Leave a notice, which its recipient reads with `tidewater notices`
+    Notice {
+        #[command(flatten)]
+        data: Data,
+        #[command(flatten)]
+        envelope: Envelope,
+    },
+    /// Run a contract
+    #[command(after_help = CALL_HELP)]
+    Call {
+        #[command(flatten)]
+        data: Data,
+        /// The most work that the contract may do. All of it counts against the lane's budget
+        #[arg(long, default_value_t = 100_000, display_order = 5)]
+        fuel: u32,
+        #[command(flatten)]
+        envelope: Envelope,
+    },
+}
+
+const CALL_HELP: &str = "Every ledger starts with the contract in crates/ledgers/reference/contracts/netting.wat, under the \
+first number after its funded accounts. `--hex 0100000000000000fa` declares a debt of 250 to it, and \
+`--hex 02` asks for the total, which comes back as a notice.";
+
+#[derive(clap::Args)]
+struct Envelope {
+    #[command(flatten)]
+    sender: Sender,
+
+    /// The recipient, on another ledger, as LEDGER/NUMBER
+    #[arg(long, value_name = "ACCOUNT", display_order = 1)]
+    to: Address,
+
+    /// Wait for the receipt from the destination
+    #[arg(long, display_order = 10)]
+    wait: bool,
+
+    /// Have it refused, and its value returned, unless it is applied within this time
+    #[arg(long, value_name = "SECONDS", value_parser = seconds, display_order = 11)]
+    expires_in: Option<Duration>,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+struct Data {
+    /// What it says
+    #[arg(long, display_order = 2)]
+    text: Option<String>,
+    /// The same, as bytes in hexadecimal
+    #[arg(long, display_order = 3)]
+    hex: Option<String>,
+    /// The same, from a file
+    #[arg(long, display_order = 4)]
+    file: Option<PathBuf>,
+}
+
+impl Data {
+    fn bytes(self) -> Result<Bytes> {
+        deliverable(match (self.hex, self.file) {
+            (Some(hex), _) => {
+                hex::decode(hex.trim_start_matches("0x")).context("--hex is not hexadecimal")?
+            }
+            (_, Some(file)) => {
+                std::fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?
+            }
+            _ => self.text.unwrap_or_default().into(),
+        })
+    }
+}
+
+fn deliverable(data: Vec<u8>) -> Result<Bytes> {
+    let size = data.len();
+    ensure!(size <= MAX_DATA, "{size} bytes are too many: a message carries at most {MAX_DATA}");
+    Ok(data.into())
+}
+
+pub fn run(args: Args, out: Output) -> Result<ExitCode> {
+    let (payload, Envelope { sender, to, wait, expires_in }) = match args.kind {
+        Kind::Transfer { amount, asset, memo, envelope } => {
+            (Payload::Transfer { asset, amount, memo: deliverable(memo.into())? }, envelope)
+        }
+        Kind::Notice { data, envelope } => (Payload::Notice { text: data.bytes()? }, envelope),
+        Kind::Call { data, fuel, envelope } => {
+            (Payload::Call { fuel, input: data.bytes()? }, envelope)
+        }
+    };
+    let now = SystemTime::UNIX_EPOCH.elapsed()?;
+    let expires_ms =
+        expires_in.map(|span| now.saturating_add(span).as_millis().try_into().unwrap_or(u64::MAX));
+    let granted = if let Payload::Call { fuel, .. } = payload { fuel } else { 0 };
+    let order = Order { destination: to.ledger, to: to.account, expires_ms, payload };
+    let source = sender.from.ledger;
+    ensure!(
+        to.ledger != source,
+        "messages go between ledgers: choose a recipient outside ledger {source}"
+    );
+
+    with_client(&args.place, async |site, client| {
+        check_ledger(site.network(), to.ledger)?;
+        let began = Instant::now();
+        let sent = sender.send(site, client, Action::Send(vec![order])).await?;
+        let (height, message) = (sent.accepted.height, sent.accepted.messages.first());
+        let bytes = message.context("the ledger sent no message")?;
+        let message = bytes.id;
+        let next = |command| args.place.suggest(&format!("{command} {message}"));
+        let mut text =
+            format!("Message {message} is final on ledger {source}, at height {height}.\n");
+
+        let mut fate = None;
+        if wait {
+            let late = |_| {
+                let (timeout, status) = (sender.timeout, next("status"));
+                anyhow!(
+                    "message {message} is final, but no receipt has come in {timeout:?}. Do not send it again: follow it with `{status}`"
+                )
+            };
+            let receipt = tokio::time::timeout(sender.timeout, client.receipt(bytes)).await;
+            let receipt = MessageReceipt::bound(&receipt.map_err(late)??);
+            let fate = fate.insert(Fate::of(message, &receipt.context("a stray receipt")?));
+            let took = began.elapsed().as_millis();
+            let advice = fate.advice_on_fuel(granted).map(|it| it + "\n").unwrap_or_default();
+            text += &format!(
+                "{fate}\n{advice}The receipt was checked after {took} ms. For a proof: {}",
+                next("proof")
+            );
+        } else {
+            text += &format!("Follow it with: {}", next("status"));
+        }
+        let stage = fate.as_ref().map_or(Stage::Final, Fate::stage);
+        let result = json!({
+            "message": message,
+            "stage": stage,
+            "transaction": sent.id.to_string(),
+            "nonce": sent.nonce,
+            "height": height,
+            "receipt": fate,
+        });
+        out.result(&result, text)?;
+        Ok(if stage == Stage::Refused { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+    })
+}

@@ -1,0 +1,122 @@
+//! `tidewater status`: how far a message or a transaction has come, and what it waits for.
+
+use std::process::ExitCode;
+
+use anyhow::{Result, anyhow};
+use tidewater_gateway::{Clock, Span, Stage, Status, Step, TransactionStatus, Waiting};
+use tidewater_ledger_client::Error;
+use tidewater_net::Unanswered;
+
+use crate::contents::described;
+use crate::fate::Fate;
+use crate::online::with_observer;
+use crate::output::Output;
+use crate::place::{Place, check_message};
+use crate::subject::Subject;
+use crate::table::{Table, listed};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A message, as SOURCE/DESTINATION/SEQUENCE, or a transaction, as LEDGER/HASH
+    #[arg(value_name = "MESSAGE|TRANSACTION", value_parser = Subject::parse)]
+    subject: Subject,
+
+    #[command(flatten)]
+    place: Place,
+}
+
+pub fn run(Args { subject, place }: Args, out: Output) -> Result<ExitCode> {
+    with_observer(&place, async |network, observer| match subject {
+        Subject::Message(message) => {
+            check_message(network, message)?;
+            let status = observer.status(message).await.map_err(not_yet(format!(
+                "there is no message {message} yet: `tidewater lanes` shows how many each lane has"
+            )))?;
+            out.result(&status, of_message(&status))
+        }
+        Subject::Transaction(id) => {
+            let status = observer.transaction_status(id).await;
+            let status = status.map_err(not_yet(format!(
+                "transaction {id:.16} is not final yet, and is not seen waiting"
+            )))?;
+            out.result(&status, of_transaction(&status))
+        }
+    })?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn not_yet(words: String) -> impl FnOnce(Error) -> anyhow::Error {
+    move |error| match error {
+        Error::Unanswered(Unanswered::NotYet) => anyhow!(words),
+        error => error.into(),
+    }
+}
+
+fn of_message(Status { message, stage, timeline, waiting, body, receipt, .. }: &Status) -> String {
+    let mut lines = vec![headline(&format!("message {message}"), *stage)];
+    lines.extend(match stage {
+        Stage::Displaced => Some(format!(
+            "Ledger {} applied another message under its number, so it has had no effect.",
+            message.lane.destination
+        )),
+        Stage::Pruned => Some("Too old to know: the record of its outcome is gone.".into()),
+        _ => None,
+    });
+    lines.extend(receipt.iter().map(|receipt| Fate::of(*message, receipt).to_string()));
+    lines.extend(body.iter().map(|body| format!("It is {}", described(*message, Some(body)))));
+    page(lines, *stage, waiting.as_ref(), timeline)
+}
+
+fn of_transaction(status: &TransactionStatus) -> String {
+    let TransactionStatus { transaction, stage, timeline, waiting, receipt } = status;
+    let mut lines = vec![headline(&format!("transaction {transaction:.18}"), *stage)];
+    if let Some(receipt) = receipt {
+        let ledger = receipt.ledger;
+        let names = |&Span { destination, start, end }| match end.saturating_sub(start) {
+            1 => format!("{ledger}/{destination}/{start}"),
+            _ => format!(
+                "{ledger}/{destination}/{start} to {ledger}/{destination}/{}",
+                end.saturating_sub(1)
+            ),
+        };
+        lines.push(match (&receipt.reason, receipt.created) {
+            (Some(reason), _) => format!("It was rejected: {reason}."),
+            (_, Some(number)) => format!("It made {ledger}/{number}."),
+            _ => format!("It sent {}.", listed(receipt.spans.iter().map(names))),
+        });
+    }
+    page(lines, *stage, waiting.as_ref(), timeline)
+}
+
+fn headline(subject: &str, stage: Stage) -> String {
+    match stage {
+        Stage::Unknown => format!("The stage of {subject} is unknown."),
+        _ => format!("{}{} is {}.", subject[..1].to_uppercase(), &subject[1..], word(stage)),
+    }
+}
+
+fn page(mut lines: Vec<String>, stage: Stage, why: Option<&Waiting>, timeline: &[Step]) -> String {
+    let lead = if stage == Stage::Unknown { "This command" } else { "It waits:" };
+    lines.extend(why.map(|it| format!("{lead} {}.", it.reason)));
+    let mut steps = Table::new(["stage", "ledger", "height", "time (UTC)", ""]).left_aligned();
+    for Step { stage, ledger, height, time_ms, clock } in timeline {
+        let height = height.map(|height| height.to_string()).unwrap_or_default();
+        let clock = match clock {
+            Clock::Block => "the block's time",
+            Clock::Replica => "by a replica's word",
+            Clock::Votes => "by the validators' word",
+            Clock::Bound => "or earlier",
+        };
+        steps.row([word(*stage), ledger.to_string(), height, time_of_day(*time_ms), clock.into()]);
+    }
+    format!("{}\n\n{steps}", lines.join("\n"))
+}
+
+fn word(stage: Stage) -> String {
+    format!("{stage:?}").to_lowercase()
+}
+
+fn time_of_day(time_ms: u64) -> String {
+    let (seconds, ms) = (time_ms / 1000, time_ms % 1000);
+    format!("{:02}:{:02}:{:02}.{ms:03}", seconds / 3600 % 24, seconds / 60 % 60, seconds % 60)
+}

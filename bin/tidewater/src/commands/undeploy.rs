@@ -1,0 +1,35 @@
+//! `tidewater undeploy`: removes a contract with its storage, and frees the quota that they took.
+
+use std::process::ExitCode;
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use tidewater_ledger_state::Action;
+
+use crate::address::Address;
+use crate::online::with_client;
+use crate::output::Output;
+use crate::place::Place;
+use crate::sender::Sender;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The contract, as LEDGER/NUMBER. Only the account that deployed it may remove it
+    contract: Address,
+
+    #[command(flatten)]
+    sender: Sender,
+
+    #[command(flatten)]
+    place: Place,
+}
+
+pub fn run(Args { contract, sender, place }: Args, out: Output) -> Result<ExitCode> {
+    ensure!(contract.ledger == sender.from.ledger, "{contract} is not on the ledger of --from");
+    with_client(&place, async |site, client| {
+        let sent = sender.send(site, client, Action::Remove { contract: contract.account }).await?;
+        let result = json!({ "contract": contract, "transaction": sent.id.to_string(), "nonce": sent.nonce, "height": sent.accepted.height });
+        out.result(&result, format!("Contract {contract} and its storage are removed."))?;
+        Ok(ExitCode::SUCCESS)
+    })
+}

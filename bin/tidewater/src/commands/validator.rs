@@ -1,0 +1,30 @@
+//! `tidewater validator`: one member of the committee, on one thread.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use tidewater_net::Network;
+use tidewater_validator::Config;
+
+use crate::process::on_one_thread;
+
+/// What the connections to one ledger may take of the thread, whatever its replicas send.
+const CORES_PER_LEDGER: f64 = 0.1;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Its TOML file, as `tidewater init` writes it
+    #[arg(long, short, value_name = "FILE")]
+    config: PathBuf,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let config = Config::load(&args.config)?;
+    let (network, dialer) = (Network::load(&config.network)?, config.dialer()?);
+    let dialer = dialer.with_cores_per_ledger(CORES_PER_LEDGER);
+    on_one_thread(async {
+        let (sources, _) = tidewater_ledger_client::stand_ins(&network, &dialer, rand::random());
+        tidewater_validator::run(config, sources).await?;
+        Ok(ExitCode::SUCCESS)
+    })
+}

@@ -1,0 +1,166 @@
+//! `tidewater verify`: checks a proof of a message and its outcome, with nothing but the network file.
+//!
+//! It succeeds only if the message was delivered, unless other outcomes are asked for.
+//! A transaction's receipt shows no delivery, so it never succeeds by default. Any ledger can sign
+//! an entry about any hash, so it succeeds only for the transaction, and so the ledger, that is named.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use tidewater_gateway::Contents;
+use tidewater_ledger_client::TransactionId;
+use tidewater_ledger_state::{
+    Attester, Entry, OutcomeProof, ProvenOutcome, Receipt, Rejection, Verdict, VerifiedOutcome,
+};
+use tidewater_protocol::{Bytes, Decode, Era};
+
+use crate::contents::described;
+use crate::output::Output;
+use crate::place::Place;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A file that `tidewater proof` wrote
+    file: PathBuf,
+
+    /// The outcomes for which the exit code is 0. Any other gives 3, and an invalid proof gives 1
+    #[arg(long, value_name = "OUTCOMES", value_delimiter = ',', default_value = "delivered")]
+    accept: Vec<Accept>,
+
+    /// The transaction that the file must be about, as LEDGER/HASH
+    #[arg(long, value_name = "ID", required_if_eq_any = [("accept", "accepted"), ("accept", "rejected")])]
+    transaction: Option<TransactionId>,
+
+    /// The description to trust [default: network.toml in --dir]
+    #[arg(long, value_name = "FILE")]
+    network: Option<PathBuf>,
+
+    #[command(flatten)]
+    place: Place,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Accept {
+    /// It took effect on its destination
+    Delivered,
+    /// It failed, and its value is back with its sender
+    Refunded,
+    /// It failed, with or without a refund
+    Failed,
+    /// It was sent, whatever became of it
+    Sent,
+    /// A transaction took effect on its own ledger
+    Accepted,
+    /// A transaction had no effect, and never will
+    Rejected,
+}
+
+impl Accept {
+    fn covers(self, outcome: ProvenOutcome) -> bool {
+        match self {
+            Self::Delivered => outcome == ProvenOutcome::Delivered,
+            Self::Refunded => matches!(outcome, ProvenOutcome::Refunded(_)),
+            Self::Failed => outcome.reason().is_some(),
+            Self::Sent => true,
+            Self::Accepted | Self::Rejected => false,
+        }
+    }
+}
+
+/// The exit code for a valid proof of an outcome that was not asked for.
+const OTHER_OUTCOME: u8 = 3;
+
+pub fn run(args: Args, out: Output) -> Result<ExitCode> {
+    let network = args.place.network(args.network.as_deref())?;
+    let file = args.file.display();
+    let bytes = std::fs::read(&args.file).with_context(|| format!("cannot read {file}"))?;
+    let bytes = Bytes::from(bytes);
+    if let Ok(receipt) = Receipt::from_bytes(bytes.clone()) {
+        receipt.verify(network.genesis()).with_context(|| format!("{file} proves nothing"))?;
+        return report_transaction(&receipt, &args, out);
+    }
+    ensure!(args.transaction.is_none(), "{file} is not a transaction's receipt");
+    let proof =
+        OutcomeProof::from_bytes(bytes).with_context(|| format!("{file} is not a proof"))?;
+    let VerifiedOutcome { message, outcome, attester } =
+        proof.verify(network.genesis()).with_context(|| format!("{file} proves nothing"))?;
+
+    let (checkpoint, signers, attestation) = match &attester {
+        Attester::Committee(certified) => {
+            let (checkpoint, signers) =
+                (certified.checkpoint().clone(), certified.certificate().signers.count());
+            let words = format!("Certified by {signers} validators (epoch {})", checkpoint.epoch);
+            (checkpoint, Some(signers), words)
+        }
+        Attester::Replicas(finality) => {
+            (finality.header().checkpoint(), None, "Signed by a quorum of its replicas".into())
+        }
+    };
+    let (contents, reason) = (Contents::of(message.id, &message.body), outcome.reason());
+    let rests_on_governors = signers.is_some() && checkpoint.era > Era(0);
+    let mut text = format!(
+        "Message {}: {outcome}{}.\nIt is {}\nSent by ledger {} at or before height {}. {attestation}, on network {:.16}.",
+        message.id,
+        reason.map(|reason| format!(" ({reason})")).unwrap_or_default(),
+        described(message.id, contents.body.as_ref()),
+        checkpoint.source,
+        checkpoint.height,
+        checkpoint.network,
+    );
+    if rests_on_governors {
+        text += &format!(
+            "\nThis rests on the word of ledger {}'s governors, who named that committee in a recovery (era {}).",
+            checkpoint.source, checkpoint.era
+        );
+    }
+    let result = json!({
+        "outcome": outcome.to_string(),
+        "reason": reason.map(|reason| reason.to_string()),
+        "network": checkpoint.network,
+        "height": checkpoint.height,
+        "era": checkpoint.era,
+        "rests_on_governors": rests_on_governors,
+        "epoch": checkpoint.epoch,
+        "signers": signers,
+        "contents": contents,
+    });
+    out.result(&result, text)?;
+    let is_accepted = args.accept.iter().any(|accept| accept.covers(outcome));
+    Ok(if is_accepted { ExitCode::SUCCESS } else { ExitCode::from(OTHER_OUTCOME) })
+}
+
+/// If `receipt` is a transaction's: its id, "accepted" or "rejected", and the reason for a rejection.
+pub fn transaction_outcome(receipt: &Receipt) -> Option<(TransactionId, &str, Option<&Rejection>)> {
+    let id = TransactionId::in_receipt(receipt)?;
+    Some(match &receipt.entry {
+        Entry::Transaction { verdict: Verdict::Rejected(why), .. } => (id, "rejected", Some(why)),
+        _ => (id, "accepted", None),
+    })
+}
+
+fn report_transaction(verified: &Receipt, args: &Args, out: Output) -> Result<ExitCode> {
+    let (id, outcome, reason) =
+        transaction_outcome(verified).context("this receipt is not a transaction's")?;
+    let (asked, header) = (args.transaction.unwrap_or(id), &verified.finality.header);
+    ensure!(id == asked, "this receipt is about {id}, and proves nothing about {asked}");
+    let text = format!(
+        "Transaction {id}: {outcome}{}.\nFinal on ledger {} at height {}. Signed by a quorum of its replicas, on network {:.16}.",
+        reason.map(|reason| format!(" ({reason})")).unwrap_or_default(),
+        header.ledger,
+        header.height,
+        header.network,
+    );
+    let result = json!({
+        "transaction": id.to_string(),
+        "outcome": outcome,
+        "reason": reason.map(ToString::to_string),
+        "network": header.network,
+        "ledger": header.ledger,
+        "height": header.height,
+    });
+    out.result(&result, text)?;
+    let shown = if reason.is_some() { Accept::Rejected } else { Accept::Accepted };
+    Ok(if args.accept.contains(&shown) { ExitCode::SUCCESS } else { ExitCode::from(OTHER_OUTCOME) })
+}

@@ -1,0 +1,175 @@
+//! Signs a transaction for an account, sends it, and waits until it is final.
+//!
+//! The nonce is the account's next, so that it leaves no gap. It changes only on proof that another
+//! transaction has used it. A nonce works once, so a command that is repeated with the same
+//! `--nonce` never pays twice, and reports what the first run did.
+//!
+//! A transaction expires when the command stops waiting for it, so none takes effect long after
+//! its sender gave up. Sending the same bytes after the deadline gets a receipt either way.
+
+use std::fs::{File, TryLockError};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use tidewater_deploy::Site;
+use tidewater_ledger_client::{Accepted, Client, Error, TransactionId};
+use tidewater_ledger_state::{Action, Body, Entry, Receipt, Transaction, Verdict};
+use tidewater_net::{Unanswered, keyfile, pb::Declined};
+use tidewater_protocol::SigningKey;
+use tokio::time::timeout;
+
+use crate::address::Address;
+use crate::deadline::Deadline;
+use crate::online::{persist, seconds};
+use crate::place::check_ledger;
+
+#[derive(clap::Args)]
+pub struct Sender {
+    /// The account that signs, as LEDGER/NUMBER
+    #[arg(long, value_name = "ACCOUNT", display_order = 0)]
+    pub from: Address,
+
+    /// Its key file [default: its key in the network's faucet]
+    #[arg(long, value_name = "FILE", display_order = 90)]
+    key: Option<PathBuf>,
+
+    /// The nonce to use. Repeating a command with the same one never pays twice [default: the account's next]
+    #[arg(long, display_order = 91)]
+    nonce: Option<u64>,
+
+    /// The ledger rejects the transaction after so many seconds, or after this Unix time in milliseconds [default: the timeout, or none with --nonce]
+    #[arg(long, value_name = "SECONDS|@UNIX_MS", value_parser = Deadline::parse, display_order = 93)]
+    deadline: Option<Deadline>,
+
+    /// How long to wait for each answer
+    #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = seconds, display_order = 92)]
+    pub timeout: Duration,
+}
+
+/// A transaction that is final and took effect.
+pub struct Sent {
+    pub id: TransactionId,
+    pub nonce: u64,
+    pub accepted: Accepted,
+}
+
+impl Sender {
+    pub async fn send(&self, site: &Site, client: &Client, action: Action) -> Result<Sent> {
+        let Address { ledger, account } = self.from;
+        check_ledger(site.network(), ledger)?;
+        let key = match &self.key {
+            Some(file) => keyfile::read_signing_key(file)?,
+            None => faucet_key(site, self.from)
+                .map_err(|why| anyhow!("{why}. Name the account's key with --key"))?,
+        };
+        let _lock = if self.nonce.is_none() { Some(self.lock_account(site).await?) } else { None };
+        let wallet = async || client.wallet(ledger, account, key.clone()).await;
+        let mut wallet = persist(self.timeout, may_pass, wallet).await?;
+        wallet.nonce = self.nonce.unwrap_or(wallet.nonce);
+        let mut losses = 0;
+        loop {
+            let deadline_ms = self.deadline_ms(client).await?;
+            let transaction = wallet.sign_with_deadline(action.clone(), deadline_ms)?;
+            let (id, nonce) = (TransactionId::of(&transaction), transaction.nonce());
+            let undecided = |_| {
+                let deadline =
+                    deadline_ms.map(|it| format!(" --deadline @{it}")).unwrap_or_default();
+                anyhow!(
+                    "cannot tell after {:?} whether the transaction is final, or will be. To see why, \
+                     run `tidewater status {id}`. To learn how it ends, repeat the command with \
+                     --nonce {nonce}{deadline}: that never pays twice",
+                    self.timeout
+                )
+            };
+            let note = |limit: String| {
+                eprintln!("The transaction waits, because {}.", limit.replace(char::is_control, ""))
+            };
+            let sending =
+                timeout(self.timeout, client.send_noting_limits(transaction.clone(), note));
+            let used = match sending.await.map_err(undecided)? {
+                Err(used @ Error::TurnedAway(Declined::NonceUsed, _)) => used,
+                Err(rejected @ Error::Rejected(_)) => {
+                    bail!("{rejected}. It had no effect. For a proof: tidewater proof {id}")
+                }
+                accepted => return Ok(Sent { id, nonce, accepted: accepted? }),
+            };
+            let rival = persist(self.timeout, may_pass, async || client.rival(&transaction).await);
+            let unknown = || format!("nonce {nonce} is used, and what used it cannot be shown");
+            let rival = rival.await.with_context(unknown)?.ok_or(used).with_context(unknown)?;
+            if self.nonce.is_some() {
+                return self.earlier_run(client, &transaction, rival).await;
+            }
+            losses += 1;
+            client.skip_taken_nonces(&mut wallet, losses).await.context("nothing was sent")?;
+        }
+    }
+
+    /// With `--nonce` there is none unless it is named, so that a repeated command signs the same bytes.
+    async fn deadline_ms(&self, client: &Client) -> Result<Option<u64>> {
+        let default = self.nonce.is_none().then_some(Deadline::After(self.timeout));
+        let Some(deadline) = self.deadline.or(default) else { return Ok(None) };
+        let tip = persist(self.timeout, may_pass, async || client.tip(self.from.ledger).await);
+        Ok(Some(deadline.unix_ms(tip.await.context("nothing was sent")?.header().time_ms)))
+    }
+
+    /// Makes commands for one account on this machine take turns. Two that read the same nonce and
+    /// say the same thing would sign one transaction, and both would report it as their own.
+    async fn lock_account(&self, site: &Site) -> Result<File> {
+        let (Address { ledger, account }, network) = (self.from, site.network().id());
+        let name = format!("tidewater-{network:.16}-{ledger}-{account}.lock");
+        let path = std::env::temp_dir().join(name);
+        let file = File::open(&path).or_else(|_| File::create(&path));
+        let file = file.with_context(|| format!("cannot open {}", path.display()))?;
+        let is_taken = |error: &_| matches!(error, TryLockError::WouldBlock);
+        let locked = persist(self.timeout, is_taken, async || file.try_lock()).await;
+        locked.context("another command is still sending from this account: nothing was sent")?;
+        Ok(file)
+    }
+
+    /// What an earlier run of this command did, whose transaction differs only in its expiry or deadline.
+    async fn earlier_run(
+        &self,
+        client: &Client,
+        ours: &Transaction,
+        rival: Receipt,
+    ) -> Result<Sent> {
+        let (header, nonce) = (rival.finality.header, ours.nonce());
+        let Entry::Transaction { id, verdict, .. } = rival.entry else { bail!("a stray receipt") };
+        let id = TransactionId { ledger: header.ledger, hash: id };
+        if let Verdict::Rejected(why) = &verdict {
+            bail!("nonce {nonce} was used by transaction {id}, which the ledger rejected: {why}");
+        }
+        if let (Verdict::Accepted(spans), [order]) = (&verdict, ours.orders())
+            && let ([span], [name]) = (&spans[..], &verdict.messages(ours)[..])
+            && span.sequences.end == name.sequence.next()
+        {
+            let head = header.outbound[name.lane.destination.index()];
+            let sent = persist(self.timeout, may_pass, async || client.sent(*name, head).await);
+            let unknown = || format!("nonce {nonce} sent message {name}, which cannot be read");
+            let message = sent.await.with_context(unknown)?.only_message()?;
+            let timeless = |body| Body { expires_ms: None, ..body };
+            if Body::parse(&message.body).map(timeless)
+                == Some(timeless(order.body(ours.account())))
+            {
+                let accepted = Accepted { height: header.height, messages: vec![message], verdict };
+                return Ok(Sent { id, nonce, accepted });
+            }
+        }
+        bail!(
+            "nonce {nonce} was used for something else, so this command sent nothing: \
+             see `tidewater status {id}`"
+        )
+    }
+}
+
+pub fn may_pass(error: &Error) -> bool {
+    matches!(error, Error::Unanswered(Unanswered::NotYet | Unanswered::Unavailable(_)))
+}
+
+/// The key of a genesis account.
+pub fn faucet_key(site: &Site, Address { ledger, account }: Address) -> Result<SigningKey> {
+    let funded = site.network().ledger(ledger).map_or(0, |info| info.accounts);
+    ensure!(account.0 < funded, "the faucet has keys only for accounts below {funded}");
+    Ok(site.faucet()?.key(ledger, account.0))
+}

@@ -1,0 +1,175 @@
+//! One replica's gRPC service, asked directly, in a small network of real processes.
+
+mod rig;
+
+use rig::{Desk, SMALL, eventually};
+use tidewater_ledger_state::{Block, Entry, Item, Receipt, entries_head};
+use tidewater_net::pb::{self, ledger_client::LedgerClient, lookup_request::Subject};
+use tidewater_net::tonic::Code;
+use tidewater_net::{Channel, Dialer, Network};
+use tidewater_protocol::{
+    Bytes, ConsistencyProof, Decode, Encode, Epoch, Era, Finality, Header, LedgerId, Recovery,
+    RecoveryProof, Submission, Term,
+};
+use tokio::runtime::Runtime;
+
+fn pay(desk: &Desk) {
+    desk.send("transfer --from 0/1 --to 1/2 --amount 1");
+}
+
+fn read<T: Decode>(bytes: &Bytes) -> T {
+    T::from_bytes(bytes.clone()).expect("canonical bytes")
+}
+
+fn header(finality: &Bytes) -> Header {
+    read::<Finality>(finality).header
+}
+
+/// Pays once, and returns a client of a replica of ledger 0 that has sealed the payment.
+fn connect(desk: &Desk, runtime: &Runtime) -> (Network, LedgerClient<Channel>) {
+    pay(desk);
+    let network = desk.site().network().clone();
+    let contact = &network.replica_contacts(LedgerId(0))[0];
+    let mut client =
+        runtime.block_on(async { LedgerClient::new(Dialer::anonymous().channel(contact)) });
+    eventually(|| {
+        let status = runtime.block_on(client.status(pb::StatusRequest {}));
+        status.is_ok_and(|status| header(&status.get_ref().finality).outbound[1].size == 1)
+    });
+    (network, client)
+}
+
+#[test]
+fn streams_lead_from_the_past_into_the_present_without_a_gap() {
+    let (desk, runtime) = (Desk::new(), Runtime::new().unwrap());
+    let _up = desk.up(SMALL);
+    let (_, mut client) = connect(&desk, &runtime);
+    let follow = client.follow(pb::FollowRequest { from_height: 1, with_blocks: false });
+    let mut blocks = runtime.block_on(follow).unwrap().into_inner();
+    let subscribe = client.checkpoints(pb::CheckpointsRequest { with_excerpts: true });
+    let mut checkpoints = runtime.block_on(subscribe).unwrap().into_inner();
+    (0..3).for_each(|_| pay(&desk));
+
+    let mut parent = None;
+    while parent.as_ref().is_none_or(|parent: &Header| parent.outbound[1].size < 4) {
+        let block = runtime.block_on(blocks.message()).unwrap().unwrap();
+        let (header, entries) = (header(&block.finality), block.entries.iter().map(read::<Entry>));
+        assert_eq!(entries_head(&Vec::from_iter(entries)), header.entries);
+        assert!(parent.map_or(header.height.0 == 1, |parent| parent.digest() == header.parent));
+        parent = Some(header);
+    }
+
+    let mut next = || runtime.block_on(checkpoints.message()).unwrap().unwrap();
+    let mut before = header(&next().finality);
+    while before.outbound[1].size < 4 {
+        let frame = next();
+        let after = header(&frame.finality);
+        assert_eq!(frame.previous, Some(before.height.0));
+        read::<ConsistencyProof>(&frame.growth[1])
+            .verify(&before.outbound[1], &after.outbound[1])
+            .unwrap();
+        before = after;
+    }
+}
+
+#[test]
+fn a_replica_proves_what_happened_and_survives_questions_about_what_never_could() {
+    let (desk, runtime) = (Desk::new(), Runtime::new().unwrap());
+    let _up = desk.up(SMALL);
+    let (network, mut client) = connect(&desk, &runtime);
+    runtime.block_on(async {
+        let account = client.account(pb::AccountRequest { account: 1 }).await.unwrap().into_inner();
+        let by_nonce = |account, nonce| Subject::Nonce(pb::AccountNonce { account, nonce });
+        let ask = |subject| pb::LookupRequest {
+            subject: Some(subject),
+            with_certificate: true,
+            ..Default::default()
+        };
+        let found =
+            client.lookup(ask(by_nonce(1, account.next_nonce - 1))).await.unwrap().into_inner();
+        let (finality, entry, path) =
+            (read(&found.finality), read(&found.entry), read(&found.path));
+        Receipt { finality, index: found.index, entry, path }.verify(network.genesis()).unwrap();
+
+        let inbound = |ledger| Subject::Inbound(pb::LanePlace { ledger, sequence: u64::MAX });
+        let unheard_of = Subject::TransactionId(vec![0; 32].into());
+        for subject in
+            [by_nonce(1, account.next_nonce), by_nonce(u64::MAX, 0), inbound(1), unheard_of]
+        {
+            assert_eq!(
+                client.lookup(ask(subject)).await.unwrap().get_ref().held(),
+                pb::Held::NotYet
+            );
+        }
+        for subject in [inbound(0), inbound(65_537), Subject::TransactionId("short".into())] {
+            assert_eq!(
+                client.lookup(ask(subject)).await.unwrap_err().code(),
+                Code::InvalidArgument
+            );
+        }
+
+        let far = u64::MAX;
+        let messages = |start, size| pb::ReadRequest {
+            destination: 1,
+            sequences: Some(pb::Span { start, end: far }),
+            size,
+            max_bytes: 0,
+        };
+        assert_eq!(client.read(messages(0, far)).await.unwrap_err().code(), Code::OutOfRange);
+        assert_eq!(client.read(messages(far, 1)).await.unwrap_err().code(), Code::InvalidArgument);
+        client.read(messages(0, 1)).await.unwrap();
+        assert_eq!(
+            client.final_at(pb::FinalAtRequest { height: far }).await.unwrap_err().code(),
+            Code::OutOfRange
+        );
+        let after = Some(pb::NoticePlace { height: far, source: u32::MAX, sequence: far });
+        client.notices(pb::NoticesRequest { account: far, after, limit: u32::MAX }).await.unwrap();
+        client.handovers(pb::HandoversRequest { from_epoch: far, era: None }).await.unwrap();
+        client.evidence(pb::EvidenceRequest { skip: far }).await.unwrap();
+        client.claim(pb::ClaimRequest { source: 1, size: far }).await.unwrap();
+
+        let junk = (0..9).map(|tag| pb::RelayRequest {
+            tag,
+            submission: vec![tag as u8; 40].into(),
+            bundle: vec![],
+        });
+        let mut verdicts = client.relay(futures::stream::iter(junk)).await.unwrap().into_inner();
+        for _ in 0..9 {
+            assert_eq!(verdicts.message().await.unwrap().unwrap().relayed(), pb::Relayed::Refused);
+        }
+    });
+    pay(&desk);
+}
+
+#[test]
+fn a_ledger_brings_a_recoverys_finality_back_into_its_books_unasked() {
+    let (desk, runtime) = (Desk::new(), Runtime::new().unwrap());
+    let _up = desk.up(&format!("{SMALL} --recovery-delay 0"));
+    let (network, mut client) = connect(&desk, &runtime);
+    let (genesis, ledger) = (network.genesis(), LedgerId(0));
+    let faucet = desk.site().faucet().unwrap();
+    let mut recovery = Recovery {
+        source: ledger,
+        era: Era(1),
+        epoch: Epoch(0),
+        committee: genesis.committee.clone(),
+        addresses: genesis.addresses.clone(),
+        approvals: Vec::new(),
+    };
+    for index in 0..genesis.ledgers[0].governor_quorum {
+        recovery.approve(genesis.network, index, &faucet.governor(ledger, index));
+    }
+    runtime.block_on(async {
+        let follow = client.follow(pb::FollowRequest { from_height: 0, with_blocks: true });
+        let mut blocks = follow.await.unwrap().into_inner();
+        let request = pb::RelayRequest { tag: 0, submission: Submission::Recovery { recovery, lost: None }.to_bytes(), bundle: vec![] };
+        let mut verdicts = client.relay(futures::stream::iter([request])).await.unwrap().into_inner();
+        assert_eq!(verdicts.message().await.unwrap().unwrap().relayed(), pb::Relayed::Taken);
+
+        let is_finality = |item: &Item| matches!(item, Item::Submission(it) if matches!(**it, Submission::Finality(_)));
+        while !read::<Block>(&blocks.message().await.unwrap().unwrap().block).items.iter().any(is_finality) {}
+        let reply = client.handovers(pb::HandoversRequest { from_epoch: 0, era: None }).await.unwrap().into_inner();
+        let term = Term::reached(genesis, ledger, &read::<RecoveryProof>(&reply.recovery).into()).unwrap();
+        assert_eq!(term.era(), Era(1));
+    });
+}

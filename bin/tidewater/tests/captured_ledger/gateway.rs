@@ -1,0 +1,69 @@
+//! A captured ledger tries to spoil what the gateway says about the rest of the network.
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use prost::Message;
+use tidewater_net::pb;
+use tidewater_protocol::*;
+
+use crate::capture::{Capture, encode, finalize};
+use crate::client::Gateway;
+
+/// Says that its newest header is `tip`, and that it has `acknowledged` messages on each lane.
+fn stand_at(capture: &Capture, tip: &Header, acknowledged: u64) {
+    let finality = finalize(&capture.keys, tip.clone()).to_bytes();
+    capture
+        .answer("Status", encode(pb::StatusReply { finality, ready: true, ..Default::default() }));
+    let lane = |source| pb::InboundLane { source, acknowledged, ..Default::default() };
+    let (height, lanes) = (tip.height.0, vec![lane(1), lane(2)]);
+    let update = encode(pb::InboundUpdate { height, lanes, certificates: Vec::new() });
+    capture.stream("Inbound", move |_| stream::iter([update.clone()]).chain(stream::pending()));
+}
+
+/// A header with a message that no validator was shown, and a time an hour after all before it.
+fn unshown_tip(capture: &Capture) -> Header {
+    let time_ms = capture.next_header().time_ms + 3_600_000;
+    let mut tip = Header { height: Height(1 << 40), time_ms, ..capture.tip.clone() };
+    tip.outbound[1].size += 1;
+    tip
+}
+
+/// Stands at such a tip, and takes `delay` to show each header before it.
+fn stand_far_ahead(capture: &Capture, delay: Duration) {
+    let (tip, signed, keys) = (unshown_tip(capture), capture.tip.clone(), capture.keys.clone());
+    stand_at(capture, &tip, 0);
+    capture.stream("FinalAt", move |asked| {
+        let height = Height(pb::FinalAtRequest::decode(asked).unwrap().height);
+        let like = if height <= signed.height { &signed } else { &tip };
+        let header = Header { height, time_ms: signed.time_ms, ..like.clone() };
+        let reply = encode(pb::FinalAtReply { finality: finalize(&keys, header).to_bytes() });
+        stream::once(tokio::time::sleep(delay)).map(move |()| reply.clone())
+    });
+}
+
+#[test]
+fn one_ledger_cannot_make_the_validators_look_behind() {
+    let capture = Capture::after(|_| {});
+    stand_far_ahead(&capture, Duration::ZERO);
+    capture.honest_payment();
+    let health = Gateway::of(&capture.up).get("/v1/health").ok();
+    assert_eq!(health["margin"], 1, "{:#}", health["validators"]);
+}
+
+#[test]
+fn one_ledger_cannot_keep_the_gateway_from_reporting_on_the_others() {
+    let capture = Capture::after(|_| {});
+    stand_far_ahead(&capture, Duration::from_secs(2));
+    let gateway = Gateway::of(&capture.up);
+    assert_eq!(gateway.get("/readyz").status, 200);
+    assert_eq!(gateway.get("/v1/health").ok()["ledgers"][1]["live"], true);
+}
+
+/// In a release build, a panic ends the process.
+#[test]
+fn a_header_from_the_end_of_time_does_not_crash_the_gateway() {
+    let capture = Capture::after(|desk| _ = desk.send("transfer --from 0/1 --to 1/2 --amount 5"));
+    stand_at(&capture, &Header { time_ms: u64::MAX, ..capture.tip.clone() }, 1);
+    assert_eq!(Gateway::of(&capture.up).get("/v1/messages/0/1/0").ok()["stage"], "applied");
+}

@@ -1,0 +1,114 @@
+//! A ledger whose every replica key is stolen claims to have rejected another ledger's payment.
+#![allow(clippy::unwrap_used)]
+
+use futures::stream::BoxStream;
+use tidewater_ledger_node::Config;
+use tidewater_ledger_state::{AccountId, Entry, Receipt, Rejection, Verdict, entries_head};
+use tidewater_net::pb::ledger_server::{Ledger, LedgerServer};
+use tidewater_net::tonic::{Request, Response, Status, Streaming, service::Routes};
+use tidewater_net::{async_trait, keyfile, listen, pb, serve};
+use tidewater_protocol::{Decode, Digest, Encode, Finality, Header, LedgerId, SigningKey};
+use tokio::runtime::Runtime;
+
+use crate::client::Gateway;
+use crate::rig::{Desk, SMALL};
+
+type Frames<T> = BoxStream<'static, Result<T, Status>>;
+type Reply<T> = Result<Response<T>, Status>;
+
+/// Answers every lookup with one receipt.
+struct Forger(Receipt);
+
+macro_rules! refusing {
+    ($($call:ident($question:ty) -> $answer:ty;)+) => {
+        #[async_trait]
+        impl Ledger for Forger {
+            type SubmitStream = Frames<pb::Declines>;
+            type FollowStream = Frames<pb::FinalBlock>;
+            type CheckpointsStream = Frames<pb::FinalCheckpoint>;
+            type RelayStream = Frames<pb::RelayVerdict>;
+            type InboundStream = Frames<pb::InboundUpdate>;
+
+            async fn lookup(&self, _: Request<pb::LookupRequest>) -> Reply<pb::LookupReply> {
+                let Receipt { finality, entry, path, .. } = &self.0;
+                let (finality, entry, path) = (finality.to_bytes(), entry.to_bytes(), path.to_bytes());
+                let held = pb::Held::Here.into();
+                Ok(Response::new(pb::LookupReply { held, finality, entry, path, ..Default::default() }))
+            }
+
+            $(async fn $call(&self, _: Request<$question>) -> Reply<$answer> {
+                Err(Status::unavailable("captured"))
+            })+
+        }
+    };
+}
+
+refusing! {
+    submit(Streaming<pb::Transactions>) -> Frames<pb::Declines>;
+    follow(pb::FollowRequest) -> Frames<pb::FinalBlock>;
+    checkpoints(pb::CheckpointsRequest) -> Frames<pb::FinalCheckpoint>;
+    final_at(pb::FinalAtRequest) -> pb::FinalAtReply;
+    consistency(pb::ConsistencyRequest) -> pb::ConsistencyReply;
+    read(pb::ReadRequest) -> pb::ReadReply;
+    handovers(pb::HandoversRequest) -> pb::HandoversReply;
+    account(pb::AccountRequest) -> pb::AccountReply;
+    balances(pb::BalancesRequest) -> pb::BalancesReply;
+    contract(pb::ContractRequest) -> pb::ContractReply;
+    notices(pb::NoticesRequest) -> pb::NoticesReply;
+    status(pb::StatusRequest) -> pb::StatusReply;
+    relay(Streaming<pb::RelayRequest>) -> Frames<pb::RelayVerdict>;
+    inbound(pb::InboundRequest) -> Frames<pb::InboundUpdate>;
+    claim(pb::ClaimRequest) -> pb::ClaimReply;
+    limits(pb::LimitsRequest) -> pb::LimitsReply;
+    evidence(pb::EvidenceRequest) -> pb::EvidenceReply;
+    trusted_certificates(pb::TrustedCertificatesRequest) -> pb::TrustedCertificatesReply;
+    chain_link(pb::ChainLinkRequest) -> pb::ChainLinkReply;
+}
+
+fn rejection(hash: Digest, header: Header, keys: &[SigningKey]) -> Receipt {
+    let verdict = Verdict::Rejected(Rejection::DeadlinePassed);
+    let entries = [Entry::Transaction { account: AccountId(1), nonce: 0, id: hash, verdict }];
+    let header = Header { entries: entries_head(&entries), ..header };
+    let signatures = (0..).zip(keys).map(|(index, key)| (index, header.sign(key))).collect();
+    Receipt::build(&Finality { header, signatures }, &entries, 0).unwrap()
+}
+
+#[test]
+fn a_captured_ledger_cannot_answer_for_another_ledgers_transaction() {
+    let (desk, runtime) = (Desk::new(), Runtime::new().unwrap());
+    let up = desk.up(SMALL);
+    let (gateway, site) = (Gateway::of(&up), desk.site());
+    let sent = desk.send("transfer --from 0/1 --to 1/2 --amount 5");
+    let id = sent["transaction"].as_str().unwrap();
+    let applied = gateway.get("/v1/messages/0/1/0/receipt").ok();
+    let applied = hex::decode(applied["receipt"].as_str().unwrap()).unwrap();
+    let header = Receipt::from_bytes(applied.into()).unwrap().finality.header;
+
+    desk.run("nodes stop ledger/1/0..3");
+    let keys = [0, 1, 2, 3].map(|index| {
+        let config = desk.host().config(format!("ledger/1/{index}").parse().unwrap());
+        keyfile::read_signing_key(&Config::load(&config).unwrap().key).unwrap()
+    });
+    let forged = rejection(id[id.len() - 64..].parse().unwrap(), header, &keys);
+    forged.verify(site.network().genesis()).unwrap();
+    for (key, replica) in
+        keys.into_iter().zip(&site.network().ledger(LedgerId(1)).unwrap().replicas)
+    {
+        let routes = Routes::new(LedgerServer::new(Forger(forged.clone())));
+        let listener =
+            runtime.block_on(async { listen(replica.address.parse().unwrap()).unwrap() });
+        runtime.spawn(async move { serve(listener, &key, routes).await });
+    }
+
+    for _ in 0..50 {
+        assert_eq!(gateway.get(&format!("/v1/transactions/{id}")).ok()["outcome"], "accepted");
+    }
+    assert_eq!(desk.run(&format!("proof {id}"))["outcome"], "accepted");
+    std::fs::write(desk.path("forged"), forged.to_bytes()).unwrap();
+    assert!(!desk.command("verify forged --accept rejected").output().unwrap().status.success());
+    desk.refuses(&format!("verify forged --accept rejected --transaction {id}"), "proves nothing");
+
+    // It cannot answer in the silence of the transaction's own ledger, either.
+    desk.run("nodes stop ledger/0/0..3");
+    gateway.get(&format!("/v1/transactions/{id}")).refused(503, "unavailable");
+}

@@ -1,0 +1,176 @@
+//! A client that has only HTTP, its own key and the genesis.
+
+use serde_json::{Value, json};
+use tidewater_ledger_client::{Client, MessageStatus};
+use tidewater_ledger_state::{
+    AccountId, Action, Entry, Order, OutcomeProof, Payload, ProvenOutcome, Receipt, Transaction,
+};
+use tidewater_net::{Dialer, Network};
+use tidewater_protocol::{Decode, LedgerId, SigningKey};
+
+use crate::client::Gateway;
+use crate::rig::{Desk, SMALL, eventually};
+
+fn decode<T: Decode>(field: &Value) -> T {
+    T::from_bytes(hex::decode(field.as_str().expect("hex")).expect("hex").into()).expect("a value")
+}
+
+fn notice(network: &Network, account: u64, nonce: u64, text: &str, key: &SigningKey) -> Value {
+    let payload = Payload::Notice { text: text.to_owned().into() };
+    let order = Order { destination: LedgerId(1), to: AccountId(9), expires_ms: None, payload };
+    let (account, action) = (AccountId(account), Action::Send(vec![order]));
+    let signed = Transaction::sign(network.id(), LedgerId(0), account, nonce, action, key);
+    json!({ "transaction": hex::encode(signed.expect("it fits").bytes()) })
+}
+
+#[test]
+fn every_outcome_can_be_checked_without_trusting_the_gateway() {
+    let desk = Desk::new();
+    let up = desk.up(SMALL);
+    let (gateway, key) = (Gateway::of(&up), SigningKey::from_seed([7; 32]));
+    let network = desk.site().network().clone();
+    let applicant = json!({ "ledger": 0, "key": key.verifying_key() });
+    let account = gateway.post("/v1/faucet/accounts", &applicant).ok()["account"].as_u64().unwrap();
+    let own = format!("/v1/ledgers/0/accounts/{account}");
+    assert_eq!(gateway.get(&own).ok()["balances"][0], 1_000_000);
+
+    let signed = notice(&network, account, 0, "hello", &key);
+    let sent = gateway.post("/v1/transactions", &signed).ok();
+    assert_eq!(sent["spans"], json!([{ "destination": 1, "start": 0, "end": 1 }]));
+    let proven = decode::<Receipt>(&sent["receipt"]).verify(network.genesis()).unwrap();
+    let id = decode::<Transaction>(&signed["transaction"]).id();
+    assert!(matches!(proven.entry(), Entry::Transaction { id: found, .. } if *found == id));
+    for again in [
+        gateway.post("/v1/transactions", &signed),
+        gateway.get(&format!("/v1/transactions/0/{id}")),
+        gateway.get(&format!("{own}/transactions/0")),
+    ] {
+        let again = again.ok();
+        assert_eq!((&again["height"], &again["spans"]), (&sent["height"], &sent["spans"]));
+    }
+
+    let rival = notice(&network, account, 0, "another", &key);
+    gateway.post("/v1/transactions", &rival).refused(409, "nonce-used");
+    let theft = notice(&network, 3, 0, "hello", &key);
+    gateway.post("/v1/transactions", &theft).refused(422, "turned-away");
+    let nobody = notice(&network, 9999, 0, "hello", &key);
+    gateway.post("/v1/transactions", &nobody).refused(422, "turned-away");
+
+    let receipt = gateway.get("/v1/messages/0/1/0/receipt?wait_ms=30000").ok();
+    decode::<Receipt>(&receipt["receipt"]).verify(network.genesis()).unwrap();
+    let proof = decode::<OutcomeProof>(&gateway.get("/v1/messages/0/1/0/proof").ok()["proof"]);
+    let proven = proof.verify(network.genesis()).unwrap();
+    assert!(proven.message.body.ends_with(b"hello") && proven.outcome == ProvenOutcome::Delivered);
+    let aggregate = gateway.get("/v1/messages/0/1/0/proof?aggregate=true").ok();
+    let aggregate = decode::<OutcomeProof>(&aggregate["proof"]);
+    assert_eq!(aggregate.verify(network.genesis()).unwrap().message, proven.message);
+    assert!(
+        matches!(aggregate, OutcomeProof::Certified(it) if it.delivery.certificate.is_aggregate())
+    );
+    assert_eq!(gateway.get("/v1/messages/0/1/0").ok()["body"]["data"], hex::encode("hello"));
+}
+
+#[test]
+fn a_reader_that_is_behind_gets_many_receipts_in_one_round_trip() {
+    let desk = Desk::new();
+    let _up = desk.up(SMALL);
+    (0..5).for_each(|_| _ = desk.send("transfer --from 0/1 --to 1/2 --amount 1"));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client =
+        runtime.block_on(async { Client::new(desk.site().network(), &Dialer::anonymous()) });
+    // A replica may be a block behind.
+    eventually(|| {
+        let found = runtime.block_on(client.lane_receipts("0/1/1".parse().unwrap()));
+        matches!(found, Ok(MessageStatus::Applied(receipts)) if receipts.len() == 4)
+    });
+}
+
+#[test]
+fn pages_and_streams_resume_where_they_left_off() {
+    let desk = Desk::new();
+    let up = desk.up(SMALL);
+    let gateway = &Gateway::of(&up);
+    let site = desk.site();
+    let key = site.faucet().unwrap().key(LedgerId(0), 3);
+    let send = |nonces: std::ops::Range<u64>| {
+        let signed = nonces.map(|nonce| notice(site.network(), 3, nonce, "hello", &key));
+        std::thread::scope(|scope| {
+            signed
+                .for_each(|it| _ = scope.spawn(move || gateway.post("/v1/transactions", &it).ok()))
+        })
+    };
+    let follow = |headers: &str, mut next: u64, end: u64| {
+        let mut receipts = gateway.send("GET /v1/lanes/0/1/receipts?from=0", headers, "").events();
+        while next < end {
+            let receipt = receipts.next().unwrap();
+            assert_eq!(receipt["start"], next);
+            next = receipt["end"].as_u64().unwrap();
+        }
+    };
+    send(0..40);
+    follow("", 0, 40);
+    // One by one, and more of them than a replica allows streams: each must give its own back.
+    (40..60).for_each(|nonce| send(nonce..nonce + 1));
+    follow("Last-Event-ID: 40\r\n", 40, 60);
+
+    for list in ["/v1/lanes/0/1/messages", "/v1/ledgers/1/accounts/9/notices"] {
+        let (mut seen, mut after) = (Vec::new(), String::new());
+        eventually(|| {
+            let page = gateway.get(&format!("{list}?limit=7{after}")).ok();
+            seen.extend(page["items"].as_array().unwrap().iter().map(|it| it["message"].clone()));
+            after = format!("&after={}", page["next"].as_str().unwrap());
+            seen.len() >= 60 && page["items"] == json!([])
+        });
+        assert_eq!(seen, Vec::from_iter((0..60).map(|number| format!("0/1/{number}"))));
+    }
+}
+
+#[test]
+fn every_error_has_one_shape_and_no_foreign_page_reaches_the_faucet() {
+    let desk = Desk::new();
+    let up = desk.up(SMALL);
+    let gateway = Gateway::of(&up);
+    for (path, status, kind) in [
+        ("/nowhere", 404, "not-found"),
+        ("/v1/messages/0/0/0", 404, "not-found"),
+        ("/v1/ledgers/0/accounts/999", 404, "not-found"),
+        ("/v1/messages/0/1/18446744073709551615", 404, "not-yet"),
+        ("/v1/messages/0/1/0/receipt?wait_ms=1", 404, "not-yet"),
+        ("/v1/messages/0/1/0/proof", 404, "not-yet"),
+        ("/v1/messages/0/1/x", 400, "malformed"),
+        ("/v1/evidence?limit=0", 400, "malformed"),
+        ("/v1/transactions", 405, "method"),
+    ] {
+        gateway.get(path).refused(status, kind);
+    }
+    gateway.post("/v1/transactions", &json!({ "transaction": "00" })).refused(400, "malformed");
+
+    let theft =
+        json!({ "source": 0, "from": 1, "destination": 1, "to": 2, "amount": 5 }).to_string();
+    let post = |headers| gateway.send("POST /v1/faucet/transfers", headers, &theft);
+    post("Host: evil.example\r\nContent-Type: application/json\r\n").refused(403, "forbidden");
+    for proxied in [
+        "Host: localhost\r\nContent-Type: application/json\r\nX-Forwarded-For: 203.0.113.7\r\n",
+        "Host: localhost\r\nContent-Type: application/json\r\nVia: 1.1 proxy\r\n",
+    ] {
+        post(proxied).refused(403, "forbidden");
+    }
+    post("Host: localhost\r\nContent-Type: text/plain\r\n").refused(400, "malformed");
+
+    assert!(gateway.get("/openapi.json").ok()["paths"]["/v1/transactions"]["post"].is_object());
+}
+
+#[test]
+fn equal_faucet_requests_each_pay_and_their_nonces_leave_no_gap() {
+    let desk = Desk::new();
+    let up = desk.up(SMALL);
+    let gateway = Gateway::of(&up);
+    desk.send("transfer --from 0/1 --to 1/2 --amount 1");
+    let transfer = json!({ "source": 0, "from": 1, "destination": 1, "to": 2, "amount": 5 });
+    let pay = || gateway.post("/v1/faucet/transfers", &transfer).ok()["nonce"].as_u64();
+    let mut nonces = std::thread::scope(|scope| {
+        [(); 4].map(|()| scope.spawn(pay)).map(|request| request.join().unwrap().unwrap())
+    });
+    nonces.sort_unstable();
+    assert_eq!(nonces, [1, 2, 3, 4]);
+}

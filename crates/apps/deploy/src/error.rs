@@ -1,0 +1,63 @@
+//! What can go wrong in making or starting a network, each with what to do about it.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use tidewater_net::keyfile::KeyError;
+use tidewater_net::{NetworkError, NodeName};
+
+/// The result of anything in this crate.
+pub type Result<T> = std::result::Result<T, Error>;
+
+/// Why a network could not be made, opened or started.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message is its documentation")]
+pub enum Error {
+    #[error("{}: {cause}", path.display())]
+    File { path: PathBuf, cause: Box<dyn std::error::Error + Send + Sync> },
+
+    #[error("{0}")]
+    Impossible(String),
+
+    #[error(transparent)]
+    Network(#[from] NetworkError),
+
+    #[error(transparent)]
+    Key(#[from] KeyError),
+
+    #[error("there is no network in {}: start one with `tidewater up`, or name its folder with --dir", .0.display())]
+    NoNetwork(PathBuf),
+
+    #[error("{} holds a network already: choose another folder, or remove this one if its keys and data may be lost", .0.display())]
+    Occupied(PathBuf),
+
+    #[error("{} holds no folder for the host `{name}`: copy hosts/{name} there from where `tidewater init` ran", folder.display())]
+    NoHost { folder: PathBuf, name: String },
+
+    #[error("the network in {} is running already: stop it first, or give this one another --dir", .0.display())]
+    Running(PathBuf),
+
+    #[error("{name} cannot listen on {address}: {cause}. Stop what holds the port, or change the address in {}", config.display())]
+    Port { name: NodeName, address: SocketAddr, config: PathBuf, cause: io::Error },
+
+    #[error("cannot listen on {address}: {cause}. Choose an address of this machine")]
+    Address { address: SocketAddr, cause: io::Error },
+
+    #[error("there are not {needed} free ports: stop another network, or make this one smaller")]
+    NoPorts { needed: usize },
+
+    #[error("{0} was never started")]
+    NeverStarted(NodeName),
+}
+
+/// Names the file that an error is about.
+pub trait At<T> {
+    fn at(self, path: impl AsRef<Path>) -> Result<T>;
+}
+
+impl<T, E: std::error::Error + Send + Sync + 'static> At<T> for std::result::Result<T, E> {
+    fn at(self, path: impl AsRef<Path>) -> Result<T> {
+        self.map_err(|cause| Error::File { path: path.as_ref().to_owned(), cause: cause.into() })
+    }
+}

@@ -1,0 +1,68 @@
+//! The keys of a network's genesis accounts and governors, all derived from one secret seed.
+//!
+//! Whoever holds the seed owns every account, so it belongs with the load and on no node's host.
+//! A network for real money has none: its ledgers' operators hand in public keys instead.
+
+use std::path::Path;
+
+use rayon::prelude::*;
+use tidewater_net::keyfile;
+use tidewater_protocol::{Digest, LedgerId, SigningKey};
+
+use crate::error::Result;
+use crate::files;
+
+const SEED_FILE: &str = "seed.key";
+
+/// The seed. It has no `Debug`, so that it cannot reach a log.
+#[derive(Clone)]
+pub struct Faucet {
+    seed: [u8; 32],
+}
+
+impl Faucet {
+    /// How many governors a ledger gets from the faucet.
+    pub const GOVERNORS: u16 = 3;
+
+    pub(crate) fn create(folder: &Path) -> Result<Self> {
+        let seed = rand::random();
+        files::private_folder(folder)?;
+        keyfile::write_signing_key(&folder.join(SEED_FILE), &SigningKey::from_seed(seed))?;
+        Ok(Self { seed })
+    }
+
+    pub(crate) fn open(folder: &Path) -> Result<Self> {
+        Ok(Self { seed: keyfile::read_signing_key(&folder.join(SEED_FILE))?.seed() })
+    }
+
+    /// A genesis account's key.
+    pub fn key(&self, ledger: LedgerId, account: u64) -> SigningKey {
+        SigningKey::from_seed(self.seed(ledger, account))
+    }
+
+    /// The seed of that key.
+    pub fn seed(&self, ledger: LedgerId, account: u64) -> [u8; 32] {
+        self.derive("tidewater/faucet/account", ledger, account)
+    }
+
+    /// The key of one of a ledger's governors.
+    pub fn governor(&self, ledger: LedgerId, index: u16) -> SigningKey {
+        SigningKey::from_seed(self.derive("tidewater/faucet/governor", ledger, index.into()))
+    }
+
+    /// The identity key with which the faucet's holder calls nodes. `init` lists it as a client's.
+    pub fn client(&self) -> SigningKey {
+        SigningKey::from_seed(self.derive("tidewater/faucet/client", LedgerId(0), 0))
+    }
+
+    /// The public keys of a ledger's first `count` accounts, end to end, made on every core.
+    pub(crate) fn public_keys(&self, ledger: LedgerId, count: u64) -> Vec<u8> {
+        let public = |account| self.key(ledger, account as u64).verifying_key().0;
+        (0..count as usize).into_par_iter().map(public).collect::<Vec<_>>().into_flattened()
+    }
+
+    fn derive(&self, purpose: &str, ledger: LedgerId, number: u64) -> [u8; 32] {
+        let input = [&self.seed[..], &ledger.0.to_be_bytes(), &number.to_be_bytes()].concat();
+        Digest::tagged(purpose, &input).0
+    }
+}

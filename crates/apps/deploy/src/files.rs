@@ -1,0 +1,30 @@
+//! Small files that survive a power loss, and errors that name them.
+
+use std::fs::{self, DirBuilder, File};
+use std::io::Write;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+
+use serde::de::DeserializeOwned;
+use tidewater_net::versioned_toml;
+
+use crate::error::{At, Result};
+
+pub fn write(path: &Path, content: impl AsRef<[u8]>) -> Result<()> {
+    let mut file = File::create(path).at(path)?;
+    file.write_all(content.as_ref()).and_then(|()| file.sync_all()).at(path)
+}
+
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    versioned_toml::from_str(&fs::read_to_string(path).at(path)?).at(path)
+}
+
+/// Makes a folder that only its owner can enter, inside one that exists.
+pub fn private_folder(path: &Path) -> Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path).at(path)
+}
+
+/// Gives a file that never changes a second name, at no cost where the file system allows.
+pub fn share(original: &Path, copy: &Path) -> Result<()> {
+    fs::hard_link(original, copy).or_else(|_| fs::copy(original, copy).map(drop)).at(copy)
+}

@@ -1,0 +1,170 @@
+//! Makes a network: its keys, its genesis, and a folder for each host.
+//!
+//! `network.toml` appears last and at once, so a folder that has it is whole. What an interrupted
+//! attempt left is cleared by the next. A finished network is never touched.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::path::Path;
+
+use tidewater_net::{
+    Description, LedgerInfo, Network, NodeName, ReplicaInfo, ValidatorInfo, keyfile,
+};
+use tidewater_protocol::{Digest, LedgerId, VerifyingKey};
+
+use crate::config::{self, ReplicaSettings};
+use crate::error::{At, Error, Result};
+use crate::faucet::Faucet;
+use crate::files;
+use crate::host::Host;
+use crate::node_keys::PublicKeys;
+use crate::site::{FAUCET_FOLDER, HOST_LABEL, HOSTS_FOLDER, NETWORK_FILE, Site, governor_key};
+use crate::topology::{HostPlan, Topology};
+
+/// What `network.toml` is called until the rest is there.
+const DRAFT_FILE: &str = "network.toml.unfinished";
+
+/// Makes the network that `topology` describes, in `folder`.
+pub fn init(topology: &Topology, folder: &Path) -> Result<Site> {
+    let _alone = clear(folder)?;
+    let faucet = Faucet::create(&folder.join(FAUCET_FOLDER))?;
+
+    let mut replicas: BTreeMap<NodeName, ReplicaInfo> = BTreeMap::new();
+    let mut validators: BTreeMap<NodeName, ValidatorInfo> = BTreeMap::new();
+    let mut relayers = topology.listed.clone();
+    for host in &topology.hosts {
+        let keys = match &host.public_keys {
+            Some(keys) => keys.clone(),
+            None => PublicKeys::make(
+                &folder.join(HOSTS_FOLDER).join(&host.name),
+                host.nodes.keys().copied(),
+            )?,
+        };
+        for (&name, place) in &host.nodes {
+            match name {
+                NodeName::Replica(..) => {
+                    drop(replicas.insert(name, keys.replica(name, &place.address)?))
+                }
+                NodeName::Validator(_) => {
+                    drop(validators.insert(name, keys.member(name, &place.address)?))
+                }
+                NodeName::Relayer(_) => relayers.push(keys.identity(name)?),
+            }
+        }
+    }
+
+    let ledger = |id| {
+        let own = replicas.range(NodeName::Replica(id, 0)..=NodeName::Replica(id, u16::MAX));
+        found_ledger(topology, id, own.map(|(_, info)| info.clone()).collect(), &faucet, folder)
+    };
+    let network = Network::new(Description {
+        relayers,
+        clients: vec![faucet.client().verifying_key()],
+        parameters: topology.parameters,
+        ledgers: topology.ledger_ids().into_iter().map(ledger).collect::<Result<_>>()?,
+        validators: validators.into_values().collect(),
+    })?;
+    let possessed = network.genesis().committee.check_possession();
+    possessed.map_err(|refusal| Error::Impossible(format!("a key is unsound: {refusal}")))?;
+
+    for host in &topology.hosts {
+        furnish(host, topology, &network, folder)?;
+    }
+    network.save(folder.join(DRAFT_FILE))?;
+    fs::rename(folder.join(DRAFT_FILE), folder.join(NETWORK_FILE)).at(folder)?;
+    File::open(folder).and_then(|folder| folder.sync_all()).at(folder)?;
+    Site::open(folder)
+}
+
+/// Takes a network back to an unfinished attempt, in one step, and clears that.
+pub fn unmake(folder: &Path, network: &Network) -> Result<()> {
+    let description = folder.join(NETWORK_FILE);
+    fs::rename(&description, folder.join(DRAFT_FILE)).at(&description)?;
+    let _alone = clear(folder)?;
+    let mut keys = network.ledgers().map(|ledger| Network::keys_path(&description, ledger));
+    keys.try_for_each(|file| fs::remove_file(&file).at(&file))
+}
+
+/// Readies `folder`, and returns the lock that keeps a second `init` out of it.
+fn clear(folder: &Path) -> Result<File> {
+    fs::create_dir_all(folder).at(folder)?;
+    let lock = File::open(folder).at(folder)?;
+    lock.try_lock().map_err(|_| Error::Running(folder.into()))?;
+
+    let draft = folder.join(DRAFT_FILE);
+    let made = [FAUCET_FOLDER, HOSTS_FOLDER].map(|part| folder.join(part));
+    if Site::exists(folder) || !draft.exists() && made.iter().any(|part| part.exists()) {
+        return Err(Error::Occupied(folder.into()));
+    }
+    for part in made.iter().filter(|part| part.exists()) {
+        fs::remove_dir_all(part).at(part)?;
+    }
+    files::write(&draft, "")?;
+    Ok(lock)
+}
+
+/// Writes a ledger's accounts and governors, from its operator's keys or else from the faucet's.
+fn found_ledger(
+    topology: &Topology,
+    id: LedgerId,
+    replicas: Vec<ReplicaInfo>,
+    faucet: &Faucet,
+    folder: &Path,
+) -> Result<LedgerInfo> {
+    let plan = topology.ledgers.get(&id).cloned().unwrap_or_default();
+    let share = topology.accounts.div_ceil(topology.ledger_ids().len() as u64);
+    let keys = match &plan.account_keys {
+        Some(file) => fs::read(file).at(file)?,
+        None => faucet.public_keys(id, share),
+    };
+    let (accounts, []) = keys.as_chunks::<{ size_of::<VerifyingKey>() }>() else {
+        return Err(Error::Impossible(format!("ledger {id}'s account keys are not 32 bytes each")));
+    };
+    files::write(&Network::keys_path(&folder.join(NETWORK_FILE), id), &keys)?;
+
+    let appoint = |index| {
+        let key = faucet.governor(id, index);
+        keyfile::write_signing_key(&governor_key(folder, id, index), &key)?;
+        Ok(key.verifying_key())
+    };
+    let governors = match plan.governors {
+        Some(governors) => governors,
+        None => (0..Faucet::GOVERNORS).map(appoint).collect::<Result<_>>()?,
+    };
+    let majority = u16::try_from(governors.len() / 2 + 1).unwrap_or(u16::MAX);
+    Ok(LedgerInfo {
+        accounts: accounts.len() as u64,
+        keys_digest: Digest::of(&keys),
+        max_payload: plan.max_payload.unwrap_or(LedgerInfo::MAX_PAYLOAD),
+        governor_quorum: plan.governor_quorum.unwrap_or(majority),
+        governors,
+        replicas,
+    })
+}
+
+/// Fills a host's folder with all but the secrets.
+fn furnish(plan: &HostPlan, topology: &Topology, network: &Network, site: &Path) -> Result<()> {
+    let host = Host::at(site.join(HOSTS_FOLDER).join(&plan.name));
+    let folder = host.folder();
+    fs::create_dir_all(folder.join("logs")).at(folder)?;
+    files::write(&folder.join(HOST_LABEL), format!("{}\n", plan.name))?;
+    network.save(folder.join(NETWORK_FILE))?;
+    files::write(&Network::pin_path(&folder.join(NETWORK_FILE)), format!("{}\n", network.id()))?;
+
+    let settings = ReplicaSettings {
+        retention_s: topology.retention_s,
+        proof_retention_s: topology.proof_retention_s,
+        timings: topology.timings,
+    };
+    for (&name, place) in &plan.nodes {
+        files::write(&host.config(name), config::text(name, place, settings))?;
+        if let NodeName::Replica(ledger, _) = name {
+            let [original, copy] =
+                [site, folder].map(|at| Network::keys_path(&at.join(NETWORK_FILE), ledger));
+            if !copy.exists() {
+                files::share(&original, &copy)?;
+            }
+        }
+    }
+    Ok(())
+}

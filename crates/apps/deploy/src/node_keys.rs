@@ -1,0 +1,96 @@
+//! Nodes' keys: the secret parts stay in their host's folder, and the public parts go into genesis.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use tidewater_net::{NodeName, ReplicaInfo, ValidatorInfo, keyfile, versioned_toml};
+use tidewater_protocol::{CompactSignature, Member, PublicKey, SigningKey, VerifyingKey, VoteKey};
+
+use crate::error::{At, Error, Result};
+use crate::files;
+use crate::host::stem;
+
+/// All that an operator hands in for a host's nodes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct PublicKeys(BTreeMap<NodeName, Public>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Public {
+    identity: VerifyingKey,
+    key: Option<PublicKey>,
+    batch_key: Option<VerifyingKey>,
+    possession: Option<CompactSignature>,
+}
+
+/// Where a node's identity key is, from its host's folder.
+pub fn identity_file(name: NodeName) -> String {
+    format!("keys/{}.identity.key", stem(name))
+}
+
+/// Where a validator's vote key is, from its host's folder.
+pub fn vote_file(name: NodeName) -> String {
+    format!("keys/{}.vote.key", stem(name))
+}
+
+impl PublicKeys {
+    /// Makes these nodes' secret keys in a host's folder. No key is overwritten.
+    pub fn make(host: &Path, names: impl IntoIterator<Item = NodeName>) -> Result<Self> {
+        std::fs::create_dir_all(host).at(host)?;
+        files::private_folder(&host.join("keys"))?;
+        let mut keys = BTreeMap::new();
+        for name in names {
+            let identity = SigningKey::from_seed(rand::random());
+            keyfile::write_signing_key(&host.join(identity_file(name)), &identity)?;
+            let votes = matches!(name, NodeName::Validator(_));
+            let vote = votes.then(|| VoteKey::from_seed(rand::random()));
+            if let Some(vote) = &vote {
+                keyfile::write_vote_key(&host.join(vote_file(name)), vote)?;
+            }
+            let public = Public {
+                identity: identity.verifying_key(),
+                key: vote.as_ref().map(VoteKey::public_key),
+                batch_key: vote.as_ref().map(|vote| vote.batch_key().verifying_key()),
+                possession: vote.as_ref().map(VoteKey::possession),
+            };
+            keys.insert(name, public);
+        }
+        Ok(Self(keys))
+    }
+
+    /// Writes the file that a topology's `public_keys` names.
+    pub fn save(&self, path: &Path) -> Result<()> {
+        files::write(path, versioned_toml::to_string(self).at(path)?)
+    }
+
+    /// A validator as a committee lists it.
+    pub fn member(&self, name: NodeName, address: &str) -> Result<ValidatorInfo> {
+        let Public { identity, key, batch_key, possession } = self.of(name)?.clone();
+        let ((key, batch_key), possession) =
+            key.zip(batch_key).zip(possession).ok_or_else(|| missing(name))?;
+        Ok(ValidatorInfo {
+            name,
+            member: Member { key, batch_key, possession, identity },
+            address: address.into(),
+        })
+    }
+
+    pub(crate) fn replica(&self, name: NodeName, address: &str) -> Result<ReplicaInfo> {
+        Ok(ReplicaInfo { identity: self.of(name)?.identity, address: address.into() })
+    }
+
+    pub(crate) fn identity(&self, name: NodeName) -> Result<VerifyingKey> {
+        Ok(self.of(name)?.identity)
+    }
+
+    fn of(&self, name: NodeName) -> Result<&Public> {
+        self.0.get(&name).ok_or_else(|| missing(name))
+    }
+}
+
+fn missing(name: NodeName) -> Error {
+    Error::Impossible(format!(
+        "the public keys handed in for {name}'s host lack its own: its operator makes them with `tidewater keys host`"
+    ))
+}

@@ -1,0 +1,203 @@
+//! Starts, signals and watches processes on this machine.
+//!
+//! None of them outlives the supervisor, even if its own process is killed and they are paused: they
+//! share a process group with a warden, which kills the group when a pipe from this process closes.
+//! Nothing is started again unasked: what to do about a death is the caller's decision.
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::io::{self, Read, Seek, SeekFrom};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+
+use parking_lot::Mutex;
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
+use tidewater_net::NodeName;
+
+use crate::error::{At, Error, Result};
+
+/// The kernel hangs up on an orphaned group that has a paused member, and the warden must outlast that.
+const WARDEN: &str = "trap '' HUP INT TERM; read -r _; kill -s KILL 0";
+
+/// How much of a dead process's log is searched for its last words.
+const TAIL_BYTES: u64 = 2048;
+const TAIL_LINES: usize = 6;
+
+/// How to start a process.
+#[derive(Clone, Debug)]
+pub struct Launch {
+    /// The executable.
+    pub program: PathBuf,
+    /// Its arguments.
+    pub args: Vec<OsString>,
+    /// The file to which its output is appended.
+    pub log: PathBuf,
+}
+
+/// A process that ended though nobody asked it to.
+#[derive(Clone, Debug)]
+pub struct Death {
+    /// Whose process it was.
+    pub name: NodeName,
+    /// How it ended.
+    pub status: ExitStatus,
+    /// The last lines of its log.
+    pub log_tail: String,
+}
+
+impl std::fmt::Display for Death {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{} died ({}). Its log ends:\n{}", self.name, self.status, self.log_tail)
+    }
+}
+
+/// The processes of one host. Dropping it kills them all.
+pub struct Supervisor {
+    warden: Child,
+    table: Mutex<Table>,
+}
+
+/// A child stays here until it is reaped, so its id cannot have passed to a stranger.
+#[derive(Default)]
+struct Table {
+    launches: BTreeMap<NodeName, Launch>,
+    running: BTreeMap<NodeName, Child>,
+    deaths: Vec<Death>,
+}
+
+impl Supervisor {
+    /// A supervisor of nothing yet.
+    pub fn new() -> Result<Self> {
+        let warden = Command::new("/bin/sh")
+            .args(["-c", WARDEN])
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .process_group(0)
+            .spawn()
+            .at("/bin/sh")?;
+        Ok(Self { warden, table: Mutex::default() })
+    }
+
+    /// Starts a node's process, in place of the one that it has.
+    pub fn start(&self, name: NodeName, launch: Launch) -> Result<()> {
+        self.kill(name);
+        if let Some(folder) = launch.log.parent() {
+            fs::create_dir_all(folder).at(folder)?;
+        }
+        let log = File::options().create(true).append(true).open(&launch.log).at(&launch.log)?;
+        let child = Command::new(&launch.program)
+            .args(&launch.args)
+            .stdin(Stdio::null())
+            .stdout(log.try_clone().at(&launch.log)?)
+            .stderr(log)
+            .process_group(Pid::from_child(&self.warden).as_raw_nonzero().get())
+            .spawn()
+            .at(&launch.program)?;
+        let mut table = self.table.lock();
+        table.launches.insert(name, launch);
+        if let Some(mut rival) = table.running.insert(name, child) {
+            end(&mut rival);
+        }
+        Ok(())
+    }
+
+    /// Starts a node again as it was last started.
+    pub fn restart(&self, name: NodeName) -> Result<()> {
+        let launch = self.table.lock().launches.get(&name).cloned();
+        self.start(name, launch.ok_or(Error::NeverStarted(name))?)
+    }
+
+    /// Kills a node's process, if it has one, and returns once its files and ports are free.
+    pub fn kill(&self, name: NodeName) {
+        let child = self.reaped().running.remove(&name);
+        if let Some(mut child) = child {
+            end(&mut child);
+        }
+    }
+
+    /// Freezes a node's process, if it has one.
+    pub fn pause(&self, name: NodeName) {
+        self.signal(name, Signal::STOP);
+    }
+
+    /// Lets a paused process go on.
+    pub fn resume(&self, name: NodeName) {
+        self.signal(name, Signal::CONT);
+    }
+
+    /// Whether every thread of a node's process has come to rest after a pause.
+    pub fn is_paused(&self, name: NodeName) -> bool {
+        let peek = WaitIdOptions::STOPPED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        let stopped = |child| waitid(WaitId::Pid(Pid::from_child(child)), peek);
+        matches!(self.table.lock().running.get(&name).map(stopped), Some(Ok(Some(_))))
+    }
+
+    /// The processes that are alive, paused or not.
+    pub fn pids(&self) -> BTreeMap<NodeName, u32> {
+        self.reaped().running.iter().map(|(name, child)| (*name, child.id())).collect()
+    }
+
+    /// Every process that has ended unasked and was not taken, oldest first.
+    pub fn unbidden(&self) -> Vec<Death> {
+        self.reaped().deaths.clone()
+    }
+
+    /// Like [`Self::unbidden`], but reports each death once.
+    pub fn take_unbidden(&self) -> Vec<Death> {
+        std::mem::take(&mut self.reaped().deaths)
+    }
+
+    /// Kills every process. A role has no gentler way to stop, and needs none.
+    pub fn stop(&self) {
+        let mut running = std::mem::take(&mut self.reaped().running);
+        for child in running.values_mut() {
+            let _ = child.kill();
+        }
+        running.values_mut().for_each(end);
+    }
+
+    fn signal(&self, name: NodeName, signal: Signal) {
+        if let Some(child) = self.table.lock().running.get(&name) {
+            // It fails only if the process has just died, which the next reaping reports.
+            let _ = kill_process(Pid::from_child(child), signal);
+        }
+    }
+
+    fn reaped(&self) -> parking_lot::MutexGuard<'_, Table> {
+        let mut table = self.table.lock();
+        let Table { launches, running, deaths } = &mut *table;
+        running.retain(|&name, child| {
+            let Ok(Some(status)) = child.try_wait() else { return true };
+            let log_tail = launches.get(&name).and_then(|launch| tail(&launch.log).ok());
+            deaths.push(Death { name, status, log_tail: log_tail.unwrap_or_default() });
+            false
+        });
+        table
+    }
+}
+
+impl Drop for Supervisor {
+    fn drop(&mut self) {
+        self.stop();
+        // Waiting closes the pipe first, which is the warden's cue.
+        let _ = self.warden.wait();
+    }
+}
+
+fn end(child: &mut Child) {
+    let _ = child.kill();
+    let _ = child.wait();
+}
+
+fn tail(log: &Path) -> io::Result<String> {
+    let mut file = File::open(log)?;
+    file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(TAIL_BYTES)))?;
+    let mut bytes = Vec::new();
+    file.take(TAIL_BYTES).read_to_end(&mut bytes)?;
+    let text = String::from_utf8_lossy(&bytes);
+    let lines: Vec<_> = text.lines().collect();
+    Ok(lines[lines.len().saturating_sub(TAIL_LINES)..].join("\n"))
+}

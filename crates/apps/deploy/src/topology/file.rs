@@ -1,0 +1,132 @@
+//! The topology file, as `packaging/topology.toml` explains it. Paths count from the file's folder.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::path::{Path, PathBuf};
+
+use serde::Deserialize;
+use tidewater_net::{NodeName, Parameters};
+use tidewater_protocol::LedgerId;
+
+use super::{HostPlan, LedgerPlan, Names, Placement, Shape, Topology};
+use crate::error::{Error, Result};
+use crate::files::read_toml;
+
+const FIRST_PORT: u16 = 7100;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct TopologyKeys {
+    accounts: Option<u64>,
+    retention_s: Option<u64>,
+    proof_retention_s: Option<u64>,
+    #[serde(default)]
+    timings: bool,
+    #[serde(default)]
+    parameters: Parameters,
+    host: Vec<HostKeys>,
+    #[serde(default)]
+    ledger: BTreeMap<u16, LedgerPlan>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct HostKeys {
+    name: String,
+    address: String,
+    listen: Option<IpAddr>,
+    metrics: Option<IpAddr>,
+    first_port: Option<u16>,
+    nodes: Vec<Names>,
+    public_keys: Option<PathBuf>,
+}
+
+impl Topology {
+    /// Reads and checks a topology file.
+    pub fn read(path: &Path) -> Result<Self> {
+        let keys: TopologyKeys = read_toml(path)?;
+        let flaw = |flaw: String| Error::File { path: path.into(), cause: flaw.into() };
+        let beside = |file: &PathBuf| path.parent().unwrap_or(path).join(file);
+
+        let mut hosts = Vec::new();
+        for host in &keys.host {
+            let public_keys = host.public_keys.as_ref().map(|file| read_toml(&beside(file)));
+            let (name, nodes) = (host.name.clone(), host.place().map_err(flaw)?);
+            hosts.push(HostPlan { name, nodes, public_keys: public_keys.transpose()? });
+        }
+        check_distinct(&hosts).map_err(flaw)?;
+
+        let ledgers = keys.ledger.into_iter().map(|(id, plan)| {
+            let account_keys = plan.account_keys.as_ref().map(beside);
+            (LedgerId(id), LedgerPlan { account_keys, ..plan })
+        });
+        let topology = Self {
+            hosts,
+            ledgers: ledgers.collect(),
+            accounts: keys.accounts.unwrap_or(Shape::default().accounts),
+            parameters: keys.parameters,
+            retention_s: keys.retention_s,
+            proof_retention_s: keys.proof_retention_s,
+            listed: Vec::new(),
+            timings: keys.timings,
+        };
+        topology.check().map_err(flaw)?;
+        Ok(topology)
+    }
+}
+
+impl HostKeys {
+    /// Each node takes two ports, in the order written: its own, and the next for its metrics.
+    fn place(&self) -> std::result::Result<BTreeMap<NodeName, Placement>, String> {
+        let name = &self.name;
+        let plain = |c: char| c.is_ascii_alphanumeric() || "-_.".contains(c);
+        if name.is_empty() || name.starts_with('.') || !name.chars().all(plain) {
+            return Err(format!("`{name}` cannot name a host: use letters, digits, - _ and ."));
+        }
+        let (machine, anywhere): (_, IpAddr) = match self.address.parse() {
+            Ok(IpAddr::V6(ip)) => (format!("[{ip}]"), Ipv6Addr::UNSPECIFIED.into()),
+            Ok(ip) if ip.is_loopback() => (ip.to_string(), ip),
+            _ if self.address.chars().all(plain) => {
+                (self.address.clone(), Ipv4Addr::UNSPECIFIED.into())
+            }
+            _ => return Err(format!("{name}'s `address` must be a name or an IP, with no port")),
+        };
+
+        let mut ports = self.first_port.unwrap_or(FIRST_PORT).max(1)..=u16::MAX;
+        let mut nodes = BTreeMap::new();
+        for &node in self.nodes.iter().flat_map(|names| &names.0) {
+            let Some((port, metrics)) = ports.next().zip(ports.next()) else {
+                return Err(format!("{name} runs out of ports: lower its `first_port`"));
+            };
+            let place = Placement {
+                address: format!("{machine}:{port}"),
+                listen: (self.listen.unwrap_or(anywhere), port).into(),
+                metrics: (self.metrics.unwrap_or(Ipv4Addr::LOCALHOST.into()), metrics).into(),
+            };
+            if nodes.insert(node, place).is_some() {
+                return Err(format!("{name} lists {node} twice"));
+            }
+        }
+        Ok(nodes)
+    }
+}
+
+fn check_distinct(hosts: &[HostPlan]) -> std::result::Result<(), String> {
+    let (mut names, mut homes, mut addresses) = (BTreeSet::new(), BTreeMap::new(), BTreeSet::new());
+    for HostPlan { name, nodes, .. } in hosts {
+        if !names.insert(name) {
+            return Err(format!("two hosts are called {name}"));
+        }
+        for (node, Placement { address, .. }) in nodes {
+            if let Some(other) = homes.insert(node, name) {
+                return Err(format!("{node} is on both {other} and {name}: one key, one process"));
+            }
+            if !addresses.insert(address) {
+                return Err(format!(
+                    "two nodes are at {address}: give {name} another `first_port`"
+                ));
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,179 @@
+//! Which nodes a network has, and where each listens. A local network is the case of one host.
+
+mod file;
+mod names;
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+use tidewater_net::{NodeName, Parameters};
+use tidewater_protocol::{LedgerId, VerifyingKey};
+
+pub use self::names::Names;
+use crate::error::{Error, Result};
+use crate::node_keys::PublicKeys;
+use crate::ports;
+
+/// The name of a local network's one host.
+pub const LOCAL: &str = "local";
+
+/// How many of each thing a network has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Shape {
+    /// Ledgers, numbered from 0.
+    pub ledgers: u16,
+    /// Processes in each ledger.
+    pub replicas: u16,
+    /// Seats in the committee.
+    pub validators: u16,
+    /// Relayers.
+    pub relayers: u16,
+    /// Funded accounts in all. Each ledger has an equal share, rounded up.
+    pub accounts: u64,
+}
+
+impl Default for Shape {
+    fn default() -> Self {
+        Self { ledgers: 6, replicas: 4, validators: 40, relayers: 3, accounts: 2_000_000 }
+    }
+}
+
+impl Shape {
+    /// Every node, in order.
+    pub fn nodes(self) -> Vec<NodeName> {
+        let of = |id| (0..self.replicas).map(move |index| NodeName::Replica(LedgerId(id), index));
+        let validators = (0..self.validators).map(NodeName::Validator);
+        let relayers = (0..self.relayers).map(NodeName::Relayer);
+        (0..self.ledgers).flat_map(of).chain(validators).chain(relayers).collect()
+    }
+}
+
+/// A network that is yet to be made.
+#[derive(Clone, Debug)]
+pub struct Topology {
+    /// The machines.
+    pub hosts: Vec<HostPlan>,
+    /// The ledgers whose operators brought their own keys. The faucet serves the others.
+    pub ledgers: BTreeMap<LedgerId, LedgerPlan>,
+    /// Funded accounts in all. Each ledger has an equal share, rounded up.
+    pub accounts: u64,
+    /// The ledgers' rules.
+    pub parameters: Parameters,
+    /// How long replicas keep what is acknowledged, if not for their default.
+    pub retention_s: Option<u64>,
+    /// How much longer they keep the nodes for consistency proofs, if not for their default.
+    pub proof_retention_s: Option<u64>,
+    /// Identity keys to list beside the relayers', so that nodes serve their holders apart from the public.
+    pub listed: Vec<VerifyingKey>,
+    /// Whether replicas record when each block became final and was stored.
+    pub timings: bool,
+}
+
+/// One machine.
+#[derive(Clone, Debug)]
+pub struct HostPlan {
+    /// What its folder is called.
+    pub name: String,
+    /// Its nodes.
+    pub nodes: BTreeMap<NodeName, Placement>,
+    /// Its nodes' public keys, if its operator made the secret ones.
+    pub public_keys: Option<PublicKeys>,
+}
+
+/// Where one node is found.
+#[derive(Clone, Debug)]
+pub struct Placement {
+    /// What others dial, as `host:port`.
+    pub address: String,
+    /// What it binds. A relayer binds nothing here.
+    pub listen: SocketAddr,
+    /// Where it serves its metrics.
+    pub metrics: SocketAddr,
+}
+
+/// What a ledger's operator may hand in.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LedgerPlan {
+    /// Its governors' keys.
+    pub governors: Option<Vec<VerifyingKey>>,
+    /// How many of them must agree: by default, a majority.
+    pub governor_quorum: Option<u16>,
+    /// A file of its genesis accounts' keys, 32 bytes each.
+    pub account_keys: Option<PathBuf>,
+    /// The longest memo, text or input that it takes: by default, 1 MiB.
+    pub max_payload: Option<u32>,
+}
+
+impl Topology {
+    /// A network on this machine. Its ports are free, and reserved until this process ends.
+    pub fn local(shape: Shape, ip: IpAddr) -> Result<Self> {
+        let names = shape.nodes();
+        let nodes = names.iter().copied().zip(Placement::free(ip, names.len())?).collect();
+        let topology = Self {
+            hosts: vec![HostPlan { name: LOCAL.into(), nodes, public_keys: None }],
+            ledgers: BTreeMap::new(),
+            accounts: shape.accounts,
+            parameters: Parameters::default(),
+            retention_s: None,
+            proof_retention_s: None,
+            listed: Vec::new(),
+            timings: false,
+        };
+        topology.check().map_err(Error::Impossible)?;
+        Ok(topology)
+    }
+
+    /// Every node with its place, in order.
+    pub fn nodes(&self) -> BTreeMap<NodeName, &Placement> {
+        self.hosts.iter().flat_map(|host| &host.nodes).map(|(&name, place)| (name, place)).collect()
+    }
+
+    /// The ledgers' ids, in order.
+    pub fn ledger_ids(&self) -> Vec<LedgerId> {
+        let of = |name| if let NodeName::Replica(id, 0) = name { Some(id) } else { None };
+        self.nodes().into_keys().filter_map(of).collect()
+    }
+
+    fn check(&self) -> std::result::Result<(), String> {
+        let nodes = self.nodes();
+        for &name in nodes.keys() {
+            let before = match name {
+                NodeName::Replica(LedgerId(id @ 1..), 0) => NodeName::Replica(LedgerId(id - 1), 0),
+                NodeName::Replica(id, index @ 1..) => NodeName::Replica(id, index - 1),
+                NodeName::Validator(number @ 1..) => NodeName::Validator(number - 1),
+                _ => continue,
+            };
+            if !nodes.contains_key(&before) {
+                return Err(format!("there is a {name} but no {before}: give that a host too"));
+            }
+        }
+        let ledgers = self.ledger_ids();
+        if let Some(stray) = self.ledgers.keys().find(|id| !ledgers.contains(id)) {
+            Err(format!("ledger {stray} has keys but no replicas"))
+        } else if ledgers.len() < 2 {
+            Err("a network needs at least two ledgers, each with at least one replica".into())
+        } else if !nodes.contains_key(&NodeName::Validator(0)) {
+            Err("a network needs at least one validator".into())
+        } else if self.accounts == 0 {
+            Err("a network needs at least one account".into())
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl Placement {
+    /// Places for `count` nodes on this machine.
+    pub(crate) fn free(ip: IpAddr, count: usize) -> Result<Vec<Self>> {
+        let reachable = if ip.is_unspecified() { Ipv4Addr::LOCALHOST.into() } else { ip };
+        let place = |&[port, metrics]: &[u16; 2]| Self {
+            address: SocketAddr::new(reachable, port).to_string(),
+            listen: (ip, port).into(),
+            metrics: (ip, metrics).into(),
+        };
+        Ok(ports::reserve_any(ip, 2 * count)?.as_chunks().0.iter().map(place).collect())
+    }
+}

@@ -1,0 +1,43 @@
+//! Several nodes under one name.
+
+use std::str::FromStr;
+
+use serde::Deserialize;
+use tidewater_net::NodeName;
+use tidewater_protocol::LedgerId;
+
+/// A name in which any number may be a range that includes both ends, like `ledger/0..5/3`.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Names(pub Vec<NodeName>);
+
+impl TryFrom<String> for Names {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+impl FromStr for Names {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let wrong = || format!("`{text}` is no name like ledger/0..5/3, validator/7 or relayer/0");
+        let numbers = |part: &str| {
+            let (first, last) = part.split_once("..").unwrap_or((part, part));
+            let range = first.parse::<u16>().ok().zip(last.parse().ok()).map(|(a, b)| a..=b);
+            range.filter(|range| !range.is_empty()).ok_or_else(wrong)
+        };
+        Ok(Self(match text.split('/').collect::<Vec<_>>()[..] {
+            ["validator", which] => numbers(which)?.map(NodeName::Validator).collect(),
+            ["relayer", which] => numbers(which)?.map(NodeName::Relayer).collect(),
+            ["ledger", ledgers, indices] => {
+                let indices = numbers(indices)?;
+                let of = |id| indices.clone().map(move |at| NodeName::Replica(LedgerId(id), at));
+                numbers(ledgers)?.flat_map(of).collect()
+            }
+            _ => return Err(wrong()),
+        }))
+    }
+}

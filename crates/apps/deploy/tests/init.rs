@@ -1,0 +1,128 @@
+//! From a topology to folders.
+
+use std::fs;
+use std::net::{Ipv4Addr, TcpListener};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use tidewater_deploy::{Error, PublicKeys, Shape, Site, Topology, init};
+use tidewater_net::NodeName;
+use tidewater_protocol::LedgerId;
+
+const SMALL: Shape = Shape { ledgers: 2, replicas: 4, validators: 4, relayers: 1, accounts: 9 };
+
+const TWO_HOSTS: &str = "accounts = 10
+[[host]]
+name = 'a'
+address = 'a.example.net'
+nodes = ['ledger/0/0..3', 'validator/0..1']
+[[host]]
+name = 'b'
+address = '2001:db8::2'
+nodes = ['ledger/1/0..3', 'validator/2..3', 'relayer/0']
+";
+
+fn local(folder: &Path) -> Result<Site, Error> {
+    init(&Topology::local(SMALL, Ipv4Addr::LOCALHOST.into())?, folder)
+}
+
+fn topology(folder: &Path, text: &str) -> Result<Topology, Error> {
+    fs::write(folder.join("topology.toml"), text).expect("the folder is writable");
+    Topology::read(&folder.join("topology.toml"))
+}
+
+#[test]
+fn the_faucet_holds_the_key_of_every_genesis_account() {
+    let folder = tempfile::tempdir().unwrap();
+    let site = local(folder.path()).unwrap();
+    let faucet = Site::open(folder.path()).unwrap().faucet().unwrap();
+    for ledger in site.network().ledgers() {
+        let keys = site.network().read_keys(&site.network_path(), ledger).unwrap();
+        let derived = (0..5).flat_map(|account| faucet.key(ledger, account).verifying_key().0);
+        assert_eq!(keys, derived.collect::<Vec<_>>());
+    }
+    assert_eq!(site.local().unwrap().nodes(), SMALL.nodes());
+}
+
+#[test]
+fn a_host_gets_its_own_secrets_and_no_others_and_its_folder_can_be_moved() {
+    let folder = tempfile::tempdir().unwrap();
+    let site = init(&topology(folder.path(), TWO_HOSTS).unwrap(), folder.path()).unwrap();
+    assert_eq!(site.network().replicas(LedgerId(1))[1].address, "[2001:db8::2]:7102");
+
+    let elsewhere = folder.path().join("elsewhere");
+    fs::rename(site.host("a").unwrap().folder(), &elsewhere).unwrap();
+    let moved = Site::open(&elsewhere).unwrap();
+    assert!(moved.host("a").is_ok() && moved.host("b").is_err() && moved.faucet().is_err());
+    moved.network().read_keys(&moved.network_path(), LedgerId(0)).unwrap();
+
+    let secrets: Vec<_> = fs::read_dir(elsewhere.join("keys")).unwrap().flatten().collect();
+    // Each validator has two keys and the record of its votes on successors.
+    assert_eq!(secrets.len(), 4 + 2 * 3);
+    for secret in secrets {
+        let name = secret.file_name().into_string().unwrap();
+        assert!(
+            ["ledger-0-", "validator-0.", "validator-1."].iter().any(|it| name.starts_with(it))
+        );
+        assert_eq!(secret.metadata().unwrap().permissions().mode() & 0o077, 0);
+    }
+}
+
+#[test]
+fn an_operator_who_hands_in_public_keys_shares_no_secret() {
+    let (theirs, ours) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let plan = topology(theirs.path(), TWO_HOSTS).unwrap().hosts.remove(1);
+    let keys = PublicKeys::make(theirs.path(), plan.nodes.into_keys()).unwrap();
+    keys.save(&ours.path().join("b.toml")).unwrap();
+
+    let text = format!("{TWO_HOSTS}public_keys = 'b.toml'");
+    let site = init(&topology(ours.path(), &text).unwrap(), ours.path()).unwrap();
+    assert!(!site.host("b").unwrap().folder().join("keys").exists());
+    let handed_in = keys.member(NodeName::Validator(3), "").unwrap();
+    assert_eq!(site.network().genesis().committee.members()[3].key, handed_in.member.key);
+}
+
+#[test]
+fn a_finished_network_is_never_overwritten_and_an_unfinished_one_is() {
+    let folder = tempfile::tempdir().unwrap();
+    let site = local(folder.path()).unwrap();
+    assert!(matches!(local(folder.path()), Err(Error::Occupied(_))));
+    fs::rename(site.network_path(), folder.path().join("network.toml.unfinished")).unwrap();
+    assert_ne!(local(folder.path()).unwrap().network().id(), site.network().id());
+}
+
+#[test]
+fn a_host_runs_once_and_only_on_free_ports() {
+    let folder = tempfile::tempdir().unwrap();
+    let host = local(folder.path()).unwrap().local().unwrap();
+    let occupancy = host.occupy().unwrap();
+    assert!(matches!(host.occupy(), Err(Error::Running(_))));
+    drop(occupancy);
+    let _squatter = TcpListener::bind(host.listen(NodeName::Validator(2)).unwrap()).unwrap();
+    assert!(matches!(host.occupy(), Err(Error::Port { name: NodeName::Validator(2), .. })));
+}
+
+#[test]
+fn a_mistake_in_a_topology_is_named() {
+    let folder = tempfile::tempdir().unwrap();
+    for (right, wrong, complaint) in [
+        ("validator/2..3", "validator/3", "a validator/3 but no validator/2"),
+        ("validator/2..3", "validator/1..3", "validator/1 is on both a and b"),
+        ("validator/2..3", "validators/2", "line 9"),
+        ("ledger/1/0..3", "relayer/1", "at least two ledgers"),
+        ("name = 'b'", "name = '../b'", "cannot name a host"),
+        ("2001:db8::2", "a.example.net", "two nodes are at a.example.net:7100"),
+        ("a.example.net", "a.example.net:80", "with no port"),
+        ("accounts", "acounts", "unknown field"),
+    ] {
+        let error = topology(folder.path(), &TWO_HOSTS.replace(right, wrong)).unwrap_err();
+        assert!(error.to_string().contains(complaint), "{wrong}: {error}");
+    }
+}
+
+#[test]
+fn the_example_topology_is_the_full_network() {
+    let example = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../packaging/topology.toml");
+    let nodes = Topology::read(&example).unwrap().nodes().into_keys().collect::<Vec<_>>();
+    assert_eq!(nodes, Shape::default().nodes());
+}

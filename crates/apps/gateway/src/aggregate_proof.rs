@@ -1,0 +1,39 @@
+//! Proves a message with one BLS aggregate, for a verifier to whom a list of signatures is too large
+//! or too costly. The gateway and `tidewater proof --aggregate` both use this.
+
+use tidewater_ledger_client::Error;
+use tidewater_ledger_state::OutcomeProof;
+use tidewater_net::Unanswered;
+use tidewater_protocol::{Delivery, Header, MessageId, MessageProof};
+use tidewater_validator::request_aggregate;
+
+use crate::{Observer, observer::sent};
+
+impl Observer {
+    /// A verified proof that the source sent the message with this id, under an aggregate of votes that
+    /// it asks the validators for. It works until the source prunes the message.
+    pub async fn prove_with_aggregate(&self, id: MessageId) -> Result<OutcomeProof, Error> {
+        let (genesis, to) = (self.network.genesis(), id.lane.destination);
+        let tip = self.client.tip_including(id).await?;
+        // Fails at once if the message has been pruned.
+        self.client.sent(id, tip.header().outbound[to.index()]).await?;
+
+        let unusable = |why: &str| Error::from(Unanswered::Unavailable(why.into()));
+        let roster = self.roster(id.lane.source, Some(tip.header())).await;
+        let validators = roster.validators(roster.epoch());
+        let validators = Vec::from_iter(validators.iter().map(|it| self.roll.channel(it)));
+        let source = &*self.ledgers[id.lane.source.index()].chain.source;
+        let includes = |header: &Header| sent(header, to) > id.sequence.0;
+        let sitting = (roster.epoch(), roster.sitting());
+        let certified = request_aggregate(genesis, source, includes, sitting, &validators).await?;
+
+        let head = certified.checkpoint().lane(to).ok_or_else(|| unusable("no such lane"))?;
+        let excerpt = self.client.sent(id, *head).await?;
+        let delivery = Delivery { certificate: certified.certificate().clone(), excerpt };
+        let proof = MessageProof::new(delivery, &roster.chain());
+        let proof = proof.filter(|it| it.verify(genesis).is_ok());
+        proof
+            .map(OutcomeProof::Certified)
+            .ok_or_else(|| unusable("a handover is not certified yet"))
+    }
+}

@@ -1,0 +1,89 @@
+//! What a message says, as JSON. Its sender chose the data, so that travels only as hex.
+
+use serde::Serialize;
+use tidewater_ledger_state::{Body, Content};
+use tidewater_protocol::{Lane, MessageId};
+use utoipa::ToSchema;
+
+/// What a message does.
+#[derive(Clone, Copy, Debug, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+#[expect(missing_docs, reason = "the books' `Content` explains them")]
+pub enum Kind {
+    Transfer,
+    Notice,
+    Call,
+    Refund,
+    Reply,
+    Announcement,
+}
+
+/// A message's body.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct MessageBody {
+    /// What it does.
+    pub kind: Kind,
+    /// The sender, on the lane's source.
+    pub from: u64,
+    /// The recipient, on the lane's destination.
+    pub to: u64,
+    /// The last block time at which it may take effect.
+    pub expires_ms: Option<u64>,
+    /// For a transfer or a refund.
+    pub asset: Option<u16>,
+    /// For a transfer or a refund.
+    pub amount: Option<u64>,
+    /// The message that a refund returns, or that a reply answers.
+    #[schema(value_type = Option<String>)]
+    pub of: Option<MessageId>,
+    /// The memo, text, input or reply, in hex.
+    #[serde(with = "hex")]
+    #[schema(value_type = String)]
+    pub data: Vec<u8>,
+}
+
+/// A message's name, and what it says.
+#[derive(Serialize, ToSchema)]
+pub struct Contents {
+    /// Its name.
+    #[schema(value_type = String)]
+    pub message: MessageId,
+    /// Null for bytes that no ledger can read.
+    pub body: Option<MessageBody>,
+}
+
+impl Contents {
+    /// Reads a message's bytes.
+    pub fn of(message: MessageId, bytes: &[u8]) -> Self {
+        Self { message, body: MessageBody::parse(message.lane, bytes) }
+    }
+}
+
+impl MessageBody {
+    /// None for bytes that no ledger can read.
+    pub(crate) fn parse(lane: Lane, bytes: &[u8]) -> Option<Self> {
+        let Body { from, to, expires_ms, content } = Body::parse(bytes)?;
+        let (kind, value, of) = match content {
+            Content::Transfer { asset, amount, .. } => {
+                (Kind::Transfer, Some((asset, amount)), None)
+            }
+            Content::Notice { .. } => (Kind::Notice, None, None),
+            Content::Call { .. } => (Kind::Call, None, None),
+            Content::Refund { of, asset, amount } => {
+                (Kind::Refund, Some((asset, amount)), Some(of))
+            }
+            Content::Reply { of, .. } => (Kind::Reply, None, Some(of)),
+            Content::Announcement(_) => (Kind::Announcement, None, None),
+        };
+        Some(Self {
+            kind,
+            from: from.0,
+            to: to.0,
+            expires_ms,
+            asset: value.map(|(asset, _)| asset.0),
+            amount: value.map(|(_, amount)| amount),
+            of: of.map(|sequence| MessageId { lane: lane.reverse(), sequence }),
+            data: content.data().to_vec(),
+        })
+    }
+}

@@ -1,0 +1,74 @@
+//! One ledger's final headers, and the block at which something first became true.
+//!
+//! A header holds its time and its lanes' counts, so every age and rate comes from here, and no
+//! record is kept for any message. Sees nothing that the ledger has pruned.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use parking_lot::Mutex;
+use tidewater_net::Source;
+use tidewater_protocol::{Era, Header, Height};
+
+const REMEMBERED: usize = 2048;
+
+pub struct Chain {
+    pub source: Arc<dyn Source>,
+    headers: Mutex<BTreeMap<Height, Arc<Header>>>,
+    era: Mutex<Era>,
+}
+
+impl Chain {
+    pub fn new(source: Arc<dyn Source>) -> Self {
+        Self { source, headers: Mutex::default(), era: Mutex::default() }
+    }
+
+    /// Forgets every header when a new era begins: the ledger may have lost or abandoned some.
+    pub fn on_tip(&self, tip: &Header) {
+        let mut era = self.era.lock();
+        if tip.era > *era {
+            *era = tip.era;
+            self.headers.lock().clear();
+        }
+    }
+
+    pub async fn at(&self, height: Height) -> Option<Arc<Header>> {
+        if let Some(header) = self.headers.lock().get(&height) {
+            return Some(header.clone());
+        }
+        let header = Arc::new(self.source.final_at(height).await.ok()?.header().clone());
+        let mut headers = self.headers.lock();
+        if headers.len() == REMEMBERED {
+            headers.clear();
+        }
+        headers.insert(height, header.clone());
+        Some(header)
+    }
+
+    /// The first block of which `holds`, if it does of `tip` and never ceases to once it has begun.
+    /// Where that block is pruned, the oldest that is not.
+    pub async fn first(
+        &self,
+        tip: &Arc<Header>,
+        holds: impl Fn(&Header) -> bool,
+    ) -> Option<Arc<Header>> {
+        let (mut before, mut first) = (0, holds(tip).then(|| tip.clone())?);
+        for header in self.headers.lock().range(..tip.height).rev().map(|(_, header)| header) {
+            if !holds(header) {
+                before = header.height.0;
+                break;
+            }
+            first = header.clone();
+        }
+        // Most answers are a block or two back, so the steps start short.
+        let mut step = 1u64;
+        while before + 1 < first.height.0 {
+            let probe = first.height.0.saturating_sub(step).max(before.midpoint(first.height.0));
+            match self.at(Height(probe)).await.filter(|header| holds(header)) {
+                Some(header) => first = header,
+                None => before = probe,
+            }
+            step = step.saturating_mul(2);
+        }
+        Some(first)
+    }
+}

@@ -1,0 +1,104 @@
+//! What a piece of evidence proves. It is made only by verifying.
+
+use serde::Serialize;
+use tidewater_net::NodeName;
+use tidewater_protocol::{
+    Attestation, Bytes, Conviction, Culprit, Digest, Encode, Evidence, Genesis, LedgerId, Offence,
+    OfflineEvidence, Refusal,
+};
+use tidewater_validator::Roster;
+use utoipa::ToSchema;
+
+/// One piece of evidence, and what it proves.
+#[derive(Clone, Serialize, ToSchema)]
+pub struct Charge {
+    /// The evidence's id.
+    #[schema(value_type = String)]
+    pub id: Digest,
+    /// The ledger whose checkpoints or headers it is about.
+    #[schema(value_type = u16)]
+    pub source: LedgerId,
+    /// The source's era. It freezes only lanes that are still in that era.
+    pub era: u64,
+    /// The epoch of the committee that it accuses.
+    pub epoch: u64,
+    /// The height at which they clash.
+    pub height: u64,
+    /// What happened: `equivocation`, `dispute`, `fork` or `guilty-committee`.
+    #[schema(value_type = String)]
+    pub offence: Offence,
+    /// What contradicts what.
+    pub kind: &'static str,
+    /// How.
+    pub clash: String,
+    /// The validators that it convicts.
+    pub validators: Vec<Guilty>,
+    /// The replicas that it convicts.
+    pub replicas: Vec<Guilty>,
+    /// Whether it is grave enough to freeze the source's lanes, until they are recovered.
+    pub freezes: bool,
+    /// The ledgers that have it on record.
+    #[schema(value_type = Vec<u16>)]
+    pub held_by: Vec<LedgerId>,
+    /// The `OfflineEvidence`, in hex.
+    #[serde(with = "hex")]
+    #[schema(value_type = String)]
+    pub evidence: Bytes,
+    #[serde(skip)]
+    conviction: Conviction,
+}
+
+/// A node that evidence convicts.
+#[derive(Clone, Serialize, ToSchema)]
+pub struct Guilty {
+    /// Its name.
+    pub name: String,
+    /// The key that signed, in hex.
+    pub key: String,
+}
+
+impl Charge {
+    /// Verifies the evidence and its chain.
+    pub fn new(offline: &OfflineEvidence, genesis: &Genesis) -> Result<Self, Refusal> {
+        let evidence = &offline.follow(genesis)?;
+        let conviction = evidence.verify(genesis)?;
+        let source = conviction.source();
+        let validator = |it: &Culprit| Guilty { name: it.name.clone(), key: it.key.to_string() };
+        let replicas = conviction.replicas().iter().map(|(index, key)| Guilty {
+            name: NodeName::Replica(source, *index).to_string(),
+            key: key.to_string(),
+        });
+        Ok(Self {
+            id: evidence.id(),
+            source,
+            era: conviction.era().0,
+            epoch: conviction.epoch().0,
+            height: conviction.height().0,
+            offence: conviction.offence(),
+            kind: kind(evidence),
+            clash: conviction.clash().to_string(),
+            validators: conviction.guilty().iter().map(validator).collect(),
+            replicas: replicas.collect(),
+            freezes: conviction.freezes(),
+            held_by: Vec::new(),
+            evidence: offline.to_bytes(),
+            conviction,
+        })
+    }
+
+    /// Whether the source's governors have begun a new era since.
+    pub fn is_overtaken(&self, roster: &Roster) -> bool {
+        self.conviction.era() < roster.era()
+    }
+}
+
+fn kind(evidence: &Evidence) -> &'static str {
+    use Attestation::{Certificate, Finality, Vote};
+    match (&evidence.first, &evidence.second) {
+        (Vote(_), Vote(_)) => "two votes",
+        (Certificate(_), Certificate(_)) => "two certificates",
+        (Finality(_), Finality(_)) => "two finality proofs",
+        (Vote(_), Certificate(_)) | (Certificate(_), Vote(_)) => "a vote and a certificate",
+        _ => "a certificate and a finality proof",
+    }
+}

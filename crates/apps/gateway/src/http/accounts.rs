@@ -1,0 +1,121 @@
+//! Routes about an account. No header commits to these answers, so they carry no proof.
+
+use axum::{Extension, Json};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewater_protocol::MessageId;
+use utoipa::{IntoParams, ToSchema};
+
+use super::{
+    Shared,
+    input::{AccountPath, Path, Query, unhex},
+    page::{Page, Paging},
+    problem::Answer,
+};
+
+/// An account or a contract.
+#[derive(Serialize, ToSchema)]
+pub struct Account {
+    ledger: u16,
+    account: u64,
+    /// The Ed25519 key that signs for it; a contract has none.
+    key: Option<String>,
+    /// By asset.
+    balances: Vec<u64>,
+    /// A nonce above all that it has used.
+    next_nonce: u64,
+}
+
+/// An account's key, balances and next nonce.
+#[utoipa::path(
+    get,
+    path = "/v1/ledgers/{ledger}/accounts/{account}",
+    params(AccountPath),
+    responses((status = OK, body = Account))
+)]
+pub async fn account(
+    Extension(gateway): Shared,
+    Path(path): Path<AccountPath>,
+) -> Answer<Json<Account>> {
+    let (ledger, account) = path.ids();
+    let found = gateway.observer.client.account(ledger, account).await?;
+    Ok(Json(Account {
+        ledger: ledger.0,
+        account: account.0,
+        key: found.key.map(|key| key.to_string()),
+        balances: found.balances,
+        next_nonce: found.next_nonce,
+    }))
+}
+
+/// A notice, or a contract's reply.
+#[derive(Serialize, ToSchema)]
+pub struct Notice {
+    /// The message that carried it.
+    message: String,
+    /// The block that applied it.
+    height: u64,
+    /// Its sender, on the message's source.
+    from: u64,
+    /// What it says, in hex.
+    data: String,
+}
+
+/// The notices that an account received, oldest first.
+#[utoipa::path(
+    get,
+    path = "/v1/ledgers/{ledger}/accounts/{account}/notices",
+    params(AccountPath, Paging),
+    responses((status = OK, body = Page<Notice>))
+)]
+pub async fn notices(
+    Extension(gateway): Shared,
+    Path(path): Path<AccountPath>,
+    Query(paging): Query<Paging>,
+) -> Answer<Json<Page<Notice>>> {
+    let (ledger, account) = path.ids();
+    let after = paging.after(|cursor| {
+        let (height, id) = cursor.split_once('-')?;
+        let (height, id) = (height.parse().ok()?, id.replace('-', "/").parse::<MessageId>().ok()?);
+        Some(tidewater_ledger_client::Notice { height, id, from: account, text: Bytes::new() })
+    })?;
+    let found = gateway.observer.client.notices(ledger, account, after.as_ref()).await?;
+    let items = found.into_iter().map(|it| {
+        let (message, height, data) = (it.id.to_string(), it.height.0, hex::encode(it.text));
+        let cursor = format!("{height}-{}", message.replace('/', "-"));
+        (cursor, Notice { message, height, from: it.from.0, data })
+    });
+    paging.page(items).map(Json)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Slot {
+    /// The key in the contract's storage, in hex.
+    #[param(pattern = "^([0-9a-fA-F]{2})*$")]
+    key: String,
+}
+
+/// What a contract has stored.
+#[derive(Serialize, ToSchema)]
+pub struct Stored {
+    /// In hex; null if nothing is stored under the key.
+    value: Option<String>,
+}
+
+/// A value in a contract's storage.
+#[utoipa::path(
+    get,
+    path = "/v1/ledgers/{ledger}/accounts/{account}/storage",
+    params(AccountPath, Slot),
+    responses((status = OK, body = Stored))
+)]
+pub async fn storage(
+    Extension(gateway): Shared,
+    Path(path): Path<AccountPath>,
+    Query(slot): Query<Slot>,
+) -> Answer<Json<Stored>> {
+    let ((ledger, contract), key) = (path.ids(), unhex("key", &slot.key)?);
+    let value = gateway.observer.client.storage(ledger, contract, key).await?;
+    Ok(Json(Stored { value: value.map(hex::encode) }))
+}

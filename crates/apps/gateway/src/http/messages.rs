@@ -1,0 +1,205 @@
+//! Routes about one message: its status, its receipt and its proof.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{
+    Extension, Json,
+    http::header::{CONTENT_DISPOSITION, CONTENT_TYPE},
+    response::IntoResponse,
+};
+use serde::{Deserialize, Serialize};
+use tidewater_ledger_client::{Error, MessageStatus};
+use tidewater_ledger_state::OutcomeProof;
+use tidewater_net::Unanswered;
+use tidewater_protocol::{Encode, Lane, MessageId};
+use tokio::time::{Instant, sleep};
+use utoipa::{IntoParams, ToSchema};
+
+use super::{
+    Gateway, Shared,
+    budgets::{Budget, LONGEST_QUEUEING, before},
+    input::{MessagePath, Path, Query},
+    problem::{Answer, Kind, Problem},
+};
+use crate::{MessageReceipt, Status, observer::applied, settlement::Settlement};
+
+/// How often one who waits looks again.
+pub const POLL: Duration = Duration::from_millis(25);
+const LONGEST_WAIT_MS: u64 = 30_000;
+
+/// How far a message has come, and what it waits for.
+#[utoipa::path(
+    get,
+    path = "/v1/messages/{source}/{destination}/{sequence}",
+    params(MessagePath),
+    responses((status = OK, body = Status))
+)]
+pub async fn status(
+    Extension(gateway): Shared,
+    Path(path): Path<MessagePath>,
+) -> Answer<Json<Status>> {
+    let id = path.on(&gateway.observer.network)?;
+    let absent = format!("there is no message {id} yet");
+    gateway.observer.status(id).await.map(Json).map_err(Problem::not_yet(absent))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Wait {
+    /// How long to wait for the message to be applied.
+    #[param(maximum = 30000)]
+    wait_ms: Option<u64>,
+    /// Give the receipt of whichever bytes took the number, without asking the source what it sent.
+    /// For a sender that compares the `excerpt` with its own message.
+    any_bytes: Option<bool>,
+}
+
+/// The receipt of a message, with the proof that it is about the message's own bytes.
+#[utoipa::path(
+    get,
+    path = "/v1/messages/{source}/{destination}/{sequence}/receipt",
+    params(MessagePath, Wait),
+    responses((status = OK, body = MessageReceipt))
+)]
+pub async fn receipt(
+    Extension(gateway): Shared,
+    Path(path): Path<MessagePath>,
+    Query(Wait { wait_ms, any_bytes }): Query<Wait>,
+) -> Answer<Json<MessageReceipt>> {
+    let id = path.on(&gateway.observer.network)?;
+    let wait = match wait_ms.unwrap_or_default() {
+        wait_ms @ ..=LONGEST_WAIT_MS => Duration::from_millis(wait_ms),
+        _ => return Err(Kind::Malformed.because(format!("`wait_ms` is at most {LONGEST_WAIT_MS}"))),
+    };
+    let look = || gateway.receipt(id, any_bytes.unwrap_or_default());
+    if wait.is_zero() {
+        let _place = gateway.budgets.take(Budget::Lane(id.lane), 1)?;
+        return Ok(Json(Box::pin(look()).await?));
+    }
+    let _place = gateway.budgets.take(Budget::Waiting(id.lane.destination), 1)?;
+    Ok(Json(gateway.once_applied(id, Budget::Wakeups, Some(wait), look).await?))
+}
+
+impl Gateway {
+    pub async fn receipt(&self, id: MessageId, any_bytes: bool) -> Result<MessageReceipt, Error> {
+        let status = match any_bytes {
+            true => self.observer.client.status(id).await?,
+            false => match self.observer.settlement(id).await? {
+                Settlement::Applied(bound) => MessageStatus::Applied(bound),
+                Settlement::Displaced => return Err(Error::Displaced(id)),
+                Settlement::Pending => MessageStatus::Pending,
+                Settlement::Pruned => MessageStatus::Pruned,
+            },
+        };
+        shown(id, status, MessageReceipt::bound)
+    }
+
+    /// The receipts from the one that covers a number on, for a reader of the whole lane.
+    pub async fn lane_receipts(&self, id: MessageId) -> Result<Vec<MessageReceipt>, Error> {
+        let found = self.observer.client.lane_receipts(id).await?;
+        shown(id, found, |receipts| receipts.iter().map(MessageReceipt::of).collect())
+    }
+
+    /// Waits through any outage, for `wait` or for ever, until `look` gives a final answer. It looks only
+    /// once the number has been applied, or the wait is over. The caller holds a place in the
+    /// destination's [`Budget::Waiting`].
+    pub async fn once_applied<T, F: Future<Output = Result<T, Error>>>(
+        self: &Arc<Self>,
+        id: MessageId,
+        queue: fn(Lane) -> Budget,
+        wait: Option<Duration>,
+        look: impl Fn() -> F,
+    ) -> Result<T, Error> {
+        let (destination, began) = (id.lane.destination, Instant::now());
+        let (until, queue_until) =
+            wait.map(|wait| (began + wait, began + LONGEST_QUEUEING)).unzip();
+        loop {
+            let tip = self.observer.last_tip(destination);
+            if tip.is_none_or(|tip| applied(&tip, id.lane.source) <= id.sequence.0) {
+                before(until, self.number_applied(id)).await;
+            }
+            // Boxed, so that a waiting client does not hold the memory of a lookup.
+            let lookup = async { Box::pin(look()).await };
+            match self.budgets.queue(queue(id.lane), queue_until, lookup).await {
+                Err(Error::NotApplied(_) | Error::Unanswered(Unanswered::Unavailable(_)))
+                    if until.is_none_or(|until| Instant::now() < until) => {}
+                answer => return answer,
+            }
+            sleep(POLL).await;
+        }
+    }
+}
+
+fn shown<R, T>(
+    id: MessageId,
+    status: MessageStatus<R>,
+    show: fn(&R) -> Option<T>,
+) -> Result<T, Error> {
+    match status {
+        MessageStatus::Pending => Err(Error::NotApplied(id)),
+        MessageStatus::Pruned => Err(Unanswered::Pruned.into()),
+        MessageStatus::Applied(receipt) => {
+            show(&receipt).ok_or_else(|| Unanswered::Unavailable("a stray receipt".into()).into())
+        }
+    }
+}
+
+/// Proof of a message and of its outcome so far, which anyone can check from the genesis.
+#[derive(Serialize, ToSchema)]
+pub struct Proof {
+    message: String,
+    /// The `OutcomeProof`, in hex.
+    proof: String,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ProofQuery {
+    /// Prove only that it was sent, under one BLS aggregate of a quorum's votes.
+    #[serde(default)]
+    aggregate: bool,
+}
+
+impl ProofQuery {
+    async fn prove(&self, gateway: &Gateway, id: MessageId) -> Result<OutcomeProof, Error> {
+        match self.aggregate {
+            true => gateway.observer.prove_with_aggregate(id).await,
+            false => gateway.observer.client.prove(id).await,
+        }
+    }
+}
+
+/// The proof of a message, and of as much of its outcome as can be shown now.
+#[utoipa::path(
+    get,
+    path = "/v1/messages/{source}/{destination}/{sequence}/proof",
+    params(MessagePath, ProofQuery),
+    responses((status = OK, body = Proof))
+)]
+pub async fn proof(
+    Extension(gateway): Shared,
+    Path(path): Path<MessagePath>,
+    Query(query): Query<ProofQuery>,
+) -> Answer<Json<Proof>> {
+    let id = path.on(&gateway.observer.network)?;
+    let proof = query.prove(&gateway, id).await?;
+    Ok(Json(Proof { message: id.to_string(), proof: hex::encode(proof.to_bytes()) }))
+}
+
+/// The same, as the file that `tidewater verify` reads.
+#[utoipa::path(
+    get,
+    path = "/v1/messages/{source}/{destination}/{sequence}/proof.bin",
+    params(MessagePath, ProofQuery),
+    responses((status = OK, content_type = "application/octet-stream"))
+)]
+pub async fn proof_file(
+    Extension(gateway): Shared,
+    Path(path): Path<MessagePath>,
+    Query(query): Query<ProofQuery>,
+) -> Answer<impl IntoResponse> {
+    let id = path.on(&gateway.observer.network)?;
+    let bytes = query.prove(&gateway, id).await?.to_bytes();
+    let file = format!("attachment; filename=\"{}.proof\"", id.to_string().replace('/', "-"));
+    Ok(([(CONTENT_TYPE, "application/octet-stream".into()), (CONTENT_DISPOSITION, file)], bytes))
+}

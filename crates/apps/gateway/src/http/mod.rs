@@ -1,0 +1,130 @@
+//! The HTTP gateway: the API of `docs/http.md`, the explorer's files, and the network's metrics.
+//!
+//! It bounds the requests and streams in progress, and how long and how large each may be. It speaks
+//! no TLS and does not ration connections, so in public it belongs behind a reverse proxy.
+
+mod accounts;
+mod budgets;
+mod counter;
+mod faucet;
+mod input;
+mod lanes;
+mod limits;
+mod messages;
+mod metrics;
+mod middleware;
+mod network;
+mod page;
+mod problem;
+mod transactions;
+mod waiters;
+mod web;
+
+use std::{io, sync::Arc};
+
+use axum::{
+    Extension, Json, extract::DefaultBodyLimit, middleware::from_fn_with_state, routing::get,
+    serve::ListenerExt,
+};
+use tidewater_deploy::Faucet;
+use tidewater_ledger_state::MAX_TRANSACTION;
+use tidewater_net::{Dialer, Network, RuntimeThread};
+use tokio::net::TcpListener;
+use utoipa::OpenApi;
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use self::{
+    budgets::Budgets,
+    counter::Counter,
+    faucet::Tap,
+    middleware::{Connections, admit},
+    problem::{Kind, Problem},
+    waiters::Waiters,
+};
+use crate::Observer;
+
+/// The largest transaction, in hex, with room for the JSON around it.
+const LARGEST_BODY: usize = 2 * MAX_TRANSACTION + 1024;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "Tidewater",
+        description = "Bytes are hex, times are Unix milliseconds, and ranges are half-open. Each \
+                       outcome carries its proof, so a client need not trust this gateway."
+    ),
+    components(schemas(Problem))
+)]
+struct Description;
+
+/// What the routes share, for as long as they are in use.
+struct Gateway {
+    observer: Observer,
+    counter: Counter,
+    tap: Option<Tap>,
+    budgets: Budgets,
+    waiters: Waiters,
+}
+
+type Shared = Extension<Arc<Gateway>>;
+
+impl Gateway {
+    fn new(network: &Network, dialer: &Dialer, faucet: Option<Faucet>) -> Self {
+        Self {
+            observer: Observer::new(network, dialer),
+            counter: Counter::default(),
+            tap: faucet.map(|faucet| Tap::new(faucet, network.ledgers().len())),
+            budgets: Budgets::default(),
+            waiters: Waiters::default(),
+        }
+    }
+}
+
+/// Serves `network` until it is dropped. A `faucet` is offered only on a loopback address.
+pub async fn serve(
+    listener: TcpListener,
+    network: Network,
+    dialer: Dialer,
+    faucet: Option<Faucet>,
+) -> io::Result<()> {
+    let is_private = listener.local_addr()?.ip().is_loopback();
+    let (faucet, downloads) = (faucet.filter(|_| is_private), RuntimeThread::start("downloads")?);
+    let connections = Connections::new(network, dialer, faucet, downloads.runtime().clone());
+    let (api, mut description) = api().split_for_parts();
+    problem::describe(&mut description);
+    let routes = api
+        .route("/openapi.json", get(Json(description)))
+        .merge(metrics::routes())
+        .merge(web::routes())
+        .fallback(async || Kind::NotFound.because("no such route: see /openapi.json"))
+        .method_not_allowed_fallback(async || Kind::Method.because("see /openapi.json"))
+        .layer(DefaultBodyLimit::max(LARGEST_BODY))
+        .layer(from_fn_with_state(connections, admit));
+    let listener = listener.tap_io(|connection| _ = connection.set_nodelay(true));
+    // Served directly, a router would be rebuilt for each connection, at a megabyte each.
+    axum::serve(listener, routes.into_make_service()).await
+}
+
+fn api() -> OpenApiRouter {
+    OpenApiRouter::with_openapi(Description::openapi())
+        .routes(routes!(network::network))
+        .routes(routes!(network::health))
+        .routes(routes!(network::history))
+        .routes(routes!(network::evidence))
+        .routes(routes!(transactions::submit))
+        .routes(routes!(transactions::transaction_by_id))
+        .routes(routes!(transactions::transaction_status))
+        .routes(routes!(transactions::transaction_by_nonce))
+        .routes(routes!(accounts::account))
+        .routes(routes!(accounts::notices))
+        .routes(routes!(accounts::storage))
+        .routes(routes!(messages::status))
+        .routes(routes!(messages::receipt))
+        .routes(routes!(messages::proof))
+        .routes(routes!(messages::proof_file))
+        .routes(routes!(lanes::messages))
+        .routes(routes!(lanes::receipts))
+        .routes(routes!(limits::limits))
+        .routes(routes!(faucet::open_account))
+        .routes(routes!(faucet::transfer))
+}

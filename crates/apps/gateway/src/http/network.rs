@@ -1,0 +1,77 @@
+//! Routes about the network as a whole.
+
+use axum::{Extension, Json};
+use serde::{Deserialize, Serialize};
+use tidewater_protocol::{Digest, Encode};
+use utoipa::{IntoParams, ToSchema};
+
+use super::{
+    Shared,
+    input::Query,
+    page::{Page, Paging},
+    problem::Answer,
+};
+use crate::{Charge, Health, history::Sample};
+
+/// What never changes.
+#[derive(Serialize, ToSchema)]
+pub struct Network {
+    /// What every signature covers.
+    id: String,
+    /// The `Genesis`, in hex. A copy from the gateway cannot serve to check the gateway.
+    genesis: String,
+    ledgers: usize,
+    /// How many accounts each ledger opened with, which is also its example contract's number.
+    accounts: Vec<u64>,
+    assets: u16,
+    /// Whether this gateway has a faucet.
+    faucet: bool,
+}
+
+/// The network's description.
+#[utoipa::path(get, path = "/v1/network", responses((status = OK, body = Network)))]
+pub async fn network(Extension(gateway): Shared) -> Json<Network> {
+    let (network, faucet) = (&gateway.observer.network, gateway.tap.is_some());
+    let description = network.description();
+    Json(Network {
+        id: network.id().to_string(),
+        genesis: hex::encode(network.genesis().to_bytes()),
+        ledgers: description.ledgers.len(),
+        accounts: description.ledgers.iter().map(|ledger| ledger.accounts).collect(),
+        assets: description.parameters.assets,
+        faucet,
+    })
+}
+
+/// The ledgers, lanes and validators, and how many more validators the network can lose.
+#[utoipa::path(get, path = "/v1/health", responses((status = OK, body = Health)))]
+pub async fn health(Extension(gateway): Shared) -> Json<Health> {
+    Json(Health::clone(&*gateway.observer.health().await))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Since {
+    /// Only samples after this time.
+    since_ms: Option<u64>,
+}
+
+/// Throughput and latency at each of the last 600 readings of the network's health.
+/// They are forgotten once the gateway has been idle for half a minute or so.
+#[utoipa::path(get, path = "/v1/history", params(Since), responses((status = OK, body = Vec<Sample>)))]
+pub async fn history(Extension(gateway): Shared, Query(since): Query<Since>) -> Json<Vec<Sample>> {
+    Json(gateway.observer.history.since(since.since_ms.unwrap_or_default()))
+}
+
+/// The evidence on the ledgers' records, in the order of its ids.
+#[utoipa::path(get, path = "/v1/evidence", params(Paging), responses((status = OK, body = Page<Charge>)))]
+pub async fn evidence(
+    Extension(gateway): Shared,
+    Query(paging): Query<Paging>,
+) -> Answer<Json<Page<Charge>>> {
+    let after = paging.after(|text| text.parse::<Digest>().ok())?;
+    let record = gateway.observer.evidence().await?;
+    let mut later = Vec::from_iter(record.charges.iter().filter(|charge| Some(charge.id) > after));
+    later.sort_by_key(|charge| charge.id);
+    paging.page(later.into_iter().map(|charge| (charge.id.to_string(), charge.clone()))).map(Json)
+}

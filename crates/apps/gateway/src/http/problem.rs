@@ -1,0 +1,145 @@
+//! The one shape of every error, as RFC 9457 has it.
+
+use std::time::Duration;
+
+use axum::{
+    Json,
+    http::{
+        StatusCode,
+        header::{CONTENT_TYPE, RETRY_AFTER},
+    },
+    response::{IntoResponse, Response},
+};
+use serde::Serialize;
+use tidewater_ledger_client::Error;
+use tidewater_net::{Unanswered, pb::Declined};
+use utoipa::{
+    ToSchema,
+    openapi::{Content, OpenApi, Ref, ResponseBuilder},
+};
+
+const MEDIA_TYPE: &str = "application/problem+json";
+
+pub type Answer<T> = Result<T, Problem>;
+
+#[derive(Clone, Copy)]
+pub enum Kind {
+    Malformed,
+    Forbidden,
+    NotFound,
+    NotYet,
+    Method,
+    NonceUsed,
+    Displaced,
+    Pruned,
+    TurnedAway,
+    Unavailable,
+}
+
+impl Kind {
+    pub fn because(self, detail: impl ToString) -> Problem {
+        let (status, kind, title) = match self {
+            Self::Malformed => (400, "/problems/malformed", "Malformed request"),
+            Self::Forbidden => (403, "/problems/forbidden", "Forbidden"),
+            Self::NotFound => (404, "/problems/not-found", "Not found"),
+            Self::NotYet => (404, "/problems/not-yet", "Not yet"),
+            Self::Method => (405, "/problems/method", "Method not allowed"),
+            Self::NonceUsed => (409, "/problems/nonce-used", "Nonce used"),
+            Self::Displaced => (409, "/problems/displaced", "Displaced"),
+            Self::Pruned => (410, "/problems/pruned", "Too old to know"),
+            Self::TurnedAway => (422, "/problems/turned-away", "Turned away"),
+            Self::Unavailable => (503, "/problems/unavailable", "Unavailable"),
+        };
+        Problem { kind, title, status, detail: detail.to_string(), retry_after_s: 1 }
+    }
+}
+
+/// Why a request failed.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Problem {
+    /// What a program should go by.
+    #[serde(rename = "type")]
+    kind: &'static str,
+    title: &'static str,
+    status: u16,
+    /// The values that caused it, for a person.
+    detail: String,
+    /// For the `Retry-After` header of a 503.
+    #[serde(skip)]
+    retry_after_s: u64,
+}
+
+impl Problem {
+    pub fn is(&self, kind: Kind) -> bool {
+        self.kind == kind.because("").kind
+    }
+
+    pub fn full() -> Self {
+        Kind::Unavailable.because("the gateway is full: try again shortly")
+    }
+
+    /// The ledger will take a transaction only later. The time is one replica's word, so it is capped.
+    pub fn limited(detail: String, retry_after: Duration) -> Self {
+        let retry_after_s = retry_after.as_millis().div_ceil(1000).clamp(1, 60) as u64;
+        let detail =
+            format!("cannot tell how the transaction ends: it must wait, because {detail}");
+        Self { retry_after_s, ..Kind::Unavailable.because(detail) }
+    }
+
+    /// Turns an error into its problem, with `detail` for what has not happened so far.
+    pub fn not_yet(detail: impl ToString) -> impl FnOnce(Error) -> Self {
+        move |error| match error {
+            Error::Unanswered(Unanswered::NotYet) => Kind::NotYet.because(detail),
+            error => error.into(),
+        }
+    }
+
+    /// The ledger proved an entry, but of another kind than was asked for.
+    pub fn stray_receipt() -> Self {
+        Kind::Unavailable.because("the ledger's receipt is of something else")
+    }
+}
+
+impl From<Error> for Problem {
+    fn from(error: Error) -> Self {
+        let kind = match error {
+            Error::UnknownLedger(_) | Error::UnknownAccount(..) => Kind::NotFound,
+            Error::NotApplied(_) | Error::Unanswered(Unanswered::NotYet) => Kind::NotYet,
+            Error::Unanswered(Unanswered::Pruned) | Error::TooOld(_) => Kind::Pruned,
+            Error::Displaced(_) => Kind::Displaced,
+            Error::Unanswered(Unanswered::Unavailable(_)) => Kind::Unavailable,
+            Error::TurnedAway(Declined::NonceUsed, _) => Kind::NonceUsed,
+            Error::TurnedAway(..) | Error::Rejected(_) | Error::WrongKey(..) => Kind::TurnedAway,
+            Error::Unsignable(_) => Kind::Malformed,
+        };
+        kind.because(error)
+    }
+}
+
+impl From<Unanswered> for Problem {
+    fn from(unanswered: Unanswered) -> Self {
+        Error::from(unanswered).into()
+    }
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        let status = StatusCode::from_u16(self.status).unwrap_or(StatusCode::SERVICE_UNAVAILABLE);
+        let retry = (status == StatusCode::SERVICE_UNAVAILABLE)
+            .then_some([(RETRY_AFTER, self.retry_after_s)]);
+        (status, retry, [(CONTENT_TYPE, MEDIA_TYPE)], Json(self)).into_response()
+    }
+}
+
+/// Says of every operation that it may fail, and in which shape.
+pub fn describe(description: &mut OpenApi) {
+    let failures = [("4XX", "See `type`"), ("503", "Cannot tell, or no room: ask again")];
+    let paths = description.paths.paths.values_mut();
+    for operation in paths.flat_map(|path| [&mut path.get, &mut path.post]).flatten() {
+        for (status, meaning) in failures {
+            let content = Content::new(Some(Ref::from_schema_name("Problem")));
+            let response = ResponseBuilder::new().description(meaning).content(MEDIA_TYPE, content);
+            operation.responses.responses.insert(status.into(), response.build().into());
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! Routes that take a signed transaction, and find its status and its receipt.
+
+use std::time::Duration;
+
+use axum::{Extension, Json};
+use serde::Deserialize;
+use tidewater_ledger_client::TransactionId;
+use tidewater_ledger_state::{AccountId, Receipt, Transaction};
+use tidewater_protocol::{Decode, Digest, LedgerId};
+use tokio::time::{Instant, sleep, timeout};
+use utoipa::{IntoParams, ToSchema};
+
+use super::{
+    Gateway, Shared,
+    budgets::{BYTES_A_PLACE, Budget, LONGEST_QUEUEING},
+    input::{Body, Path, unhex},
+    messages::POLL,
+    problem::{Answer, Kind, Problem},
+};
+use crate::{TransactionReceipt, TransactionStatus};
+
+/// Short of the deadline of every request, so that the answer can name the transaction.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// A transaction to be sent.
+#[derive(Deserialize, ToSchema)]
+pub struct Signed {
+    /// The `Transaction`, in hex.
+    #[schema(pattern = "^([0-9a-fA-F]{2})+$")]
+    transaction: String,
+}
+
+/// Sends a transaction, and answers once it is final. Sending the same bytes again is safe.
+#[utoipa::path(
+    post,
+    path = "/v1/transactions",
+    request_body = Signed,
+    responses((status = OK, body = TransactionReceipt))
+)]
+pub async fn submit(
+    Extension(gateway): Shared,
+    Body(signed): Body<Signed>,
+) -> Answer<Json<TransactionReceipt>> {
+    let transaction = Transaction::from_bytes(unhex("transaction", &signed.transaction)?);
+    drop(signed);
+    let malformed = |why| Kind::Malformed.because(format!("this is no transaction: {why}"));
+    let transaction = transaction.map_err(malformed)?;
+    // At a replica, a bad signature would use up the share of the key that all our clients have in common.
+    transaction
+        .verify(gateway.observer.network.id())
+        .map_err(|why| Kind::TurnedAway.because(why))?;
+    gateway.send(transaction).await.map(Json)
+}
+
+impl Gateway {
+    pub async fn send(&self, transaction: Transaction) -> Answer<TransactionReceipt> {
+        let client = &self.observer.client;
+        let (ledger, id) = (transaction.ledger(), TransactionId::of(&transaction));
+        self.observer.ledger(ledger)?;
+        let places = 1 + transaction.bytes().len() / BYTES_A_PLACE;
+        let _places = self.budgets.take(Budget::Submissions(ledger), places)?;
+        let advice = match transaction.deadline_ms() {
+            Some(_) => "send it again, which after its deadline gets a receipt either way",
+            None => "send it again. It has no deadline, so it may take effect at any time",
+        };
+        let undecided = |_| {
+            Kind::Unavailable
+                .because(format!("cannot tell whether transaction {id} is final: {advice}"))
+        };
+        let until = Instant::now() + LONGEST_QUEUEING;
+        timeout(PATIENCE, self.counter.hand_in(client, transaction)).await.map_err(undecided)??;
+        loop {
+            let lookup = async { Box::pin(client.transaction_by_id(id)).await };
+            match self.budgets.queue(Budget::Confirmations(ledger), Some(until), lookup).await {
+                Ok(receipt) => return shown(&receipt),
+                Err(_) if Instant::now() < until => sleep(POLL).await,
+                Err(_) => {
+                    let why =
+                        format!("transaction {id} is final, but its receipt is late: ask again");
+                    return Err(Kind::Unavailable.because(why));
+                }
+            }
+        }
+    }
+}
+
+fn shown(receipt: &Receipt) -> Answer<TransactionReceipt> {
+    TransactionReceipt::of(receipt).ok_or_else(Problem::stray_receipt)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub struct IdPath {
+    #[param(maximum = 65535, example = 0)]
+    ledger: u16,
+    /// The SHA-256 of the transaction's bytes.
+    #[param(value_type = String, pattern = "^[0-9a-fA-F]{64}$")]
+    hash: Digest,
+}
+
+impl IdPath {
+    fn id(&self) -> TransactionId {
+        TransactionId { ledger: LedgerId(self.ledger), hash: self.hash }
+    }
+}
+
+/// A transaction's receipt, from the ledger that its id names.
+#[utoipa::path(
+    get,
+    path = "/v1/transactions/{ledger}/{hash}",
+    params(IdPath),
+    responses((status = OK, body = TransactionReceipt))
+)]
+pub async fn transaction_by_id(
+    Extension(gateway): Shared,
+    Path(path): Path<IdPath>,
+) -> Answer<Json<TransactionReceipt>> {
+    let absent = "its ledger has not finalized this transaction yet";
+    let found = gateway.observer.client.transaction_by_id(path.id()).await;
+    shown(&found.map_err(Problem::not_yet(absent))?).map(Json)
+}
+
+/// Whether a transaction is submitted or final, since when, and what it waits for.
+#[utoipa::path(
+    get,
+    path = "/v1/transactions/{ledger}/{hash}/status",
+    params(IdPath),
+    responses((status = OK, body = TransactionStatus))
+)]
+pub async fn transaction_status(
+    Extension(gateway): Shared,
+    Path(path): Path<IdPath>,
+) -> Answer<Json<TransactionStatus>> {
+    let absent = "its ledger has not finalized this transaction yet, and it is not seen waiting";
+    gateway.observer.transaction_status(path.id()).await.map(Json).map_err(Problem::not_yet(absent))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub struct NoncePath {
+    #[param(maximum = 65535, example = 0)]
+    ledger: u16,
+    #[param(example = 7)]
+    account: u64,
+    #[param(example = 0)]
+    nonce: u64,
+}
+
+/// The receipt of whichever transaction used a nonce.
+#[utoipa::path(
+    get,
+    path = "/v1/ledgers/{ledger}/accounts/{account}/transactions/{nonce}",
+    params(NoncePath),
+    responses((status = OK, body = TransactionReceipt))
+)]
+pub async fn transaction_by_nonce(
+    Extension(gateway): Shared,
+    Path(NoncePath { ledger, account, nonce }): Path<NoncePath>,
+) -> Answer<Json<TransactionReceipt>> {
+    let found = gateway.observer.client.transaction(LedgerId(ledger), AccountId(account), nonce);
+    shown(&found.await?).map(Json)
+}

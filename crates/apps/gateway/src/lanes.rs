@@ -1,0 +1,160 @@
+//! Where every ledger and lane stands, from the ledgers' final headers.
+//!
+//! The two ends of a lane are read at slightly different moments, so a backlog is approximate while
+//! it flows. Ages compare the ledgers' clocks with ours.
+
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use serde::Serialize;
+use tidewater_protocol::{Height, Lane, LedgerId, faults};
+use tokio::time::timeout;
+use utoipa::ToSchema;
+
+use crate::{
+    Freeze, Observer, Paused,
+    observer::{STALE_MS, SURVEY_SEARCH, Standing, applied, sent},
+};
+
+/// Rates are measured over so many blocks: a second's worth under load.
+const RATE_BLOCKS: u64 = 20;
+
+/// The ledgers and their lanes, at one moment.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Lanes {
+    /// By id.
+    pub ledgers: Vec<LedgerHealth>,
+    /// By source, and then by destination.
+    pub lanes: Vec<LaneHealth>,
+}
+
+/// One ledger.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct LedgerHealth {
+    /// Its id.
+    pub ledger: u16,
+    /// Its newest final block, if it answers.
+    pub height: Option<u64>,
+    /// Whether it answers, and makes blocks.
+    pub live: bool,
+    /// The replicas that are silent, cut off from their peers or far behind, by their own word.
+    pub not_ready: Vec<u16>,
+    /// How many more replicas it can lose. At zero it has no spare.
+    pub margin: i64,
+}
+
+/// One lane. What a silent ledger would have said is null.
+#[derive(Clone, Debug, Default, Serialize, ToSchema)]
+pub struct LaneHealth {
+    /// The ledger that sends.
+    pub source: u16,
+    /// The ledger that applies.
+    pub destination: u16,
+    /// Messages that are final on the source.
+    pub sent: Option<u64>,
+    /// Messages that the destination has applied or refused.
+    pub applied: Option<u64>,
+    /// Messages that the source knows to be applied or refused.
+    pub acknowledged: Option<u64>,
+    /// Messages that wait. If the destination is silent, those that it has not acknowledged.
+    pub backlog: Option<u64>,
+    /// How long ago the block that sent the oldest of them was proposed.
+    pub oldest_ms: Option<u64>,
+    /// Messages applied a second.
+    pub rate: Option<f64>,
+    /// From the block that sent to the block that applied, for the newest message, if it is recent.
+    pub latency_ms: Option<u64>,
+    /// An era that its source has begun, and that its destination's governors have yet to adopt.
+    pub unadopted_era: Option<u64>,
+    /// Whether evidence has frozen it.
+    pub frozen: bool,
+    /// Why it is frozen.
+    pub freeze: Option<Freeze>,
+    /// Why its destination takes none of its messages for now, if it does not.
+    pub paused: Option<Paused>,
+}
+
+impl Observer {
+    /// The part of the network's health for which no validator is asked.
+    pub async fn lanes(&self) -> Lanes {
+        self.lanes_between(&self.standings().await).await
+    }
+
+    pub(crate) async fn lanes_between(&self, standings: &[Option<Standing>]) -> Lanes {
+        let ids = self.network.ledgers();
+        let of = |ledger: LedgerId| standings[ledger.index()].as_ref();
+        let lanes = ids.clone().flat_map(|source| {
+            let destinations = ids.clone().filter(move |it| *it != source);
+            destinations.map(move |destination| Lane { source, destination })
+        });
+        let lanes = Vec::from_iter(
+            lanes.map(|it| self.lane(it, of(it.source), of(it.destination), SURVEY_SEARCH)),
+        );
+        let ledger = async |ledger: LedgerId| {
+            let readiness = self.client.readiness(ledger).await.unwrap_or_default();
+            let not_ready = (0..).zip(&readiness).filter(|(_, ready)| !**ready).map(|it| it.0);
+            let not_ready = Vec::from_iter(not_ready);
+            LedgerHealth {
+                ledger: ledger.0,
+                height: of(ledger).map(|it| it.tip.height.0),
+                live: of(ledger).is_some_and(|it| it.block_age_ms() < STALE_MS),
+                margin: faults(readiness.len()) as i64 - not_ready.len() as i64,
+                not_ready,
+            }
+        };
+        let (ledgers, lanes) = join(join_all(ids.map(ledger)), join_all(lanes)).await;
+        Lanes { ledgers, lanes }
+    }
+
+    /// What is not found within `limit` is left out.
+    pub(crate) async fn lane(
+        &self,
+        lane: Lane,
+        from: Option<&Standing>,
+        to: Option<&Standing>,
+        limit: Duration,
+    ) -> LaneHealth {
+        let Lane { source, destination } = lane;
+        let mut health = LaneHealth {
+            source: source.0,
+            destination: destination.0,
+            sent: from.map(|it| sent(&it.tip, destination)),
+            applied: to.map(|it| applied(&it.tip, source)),
+            acknowledged: from.and_then(|it| it.inbound(destination)).map(|it| it.acknowledged),
+            unadopted_era: from.zip(to).and_then(|(from, to)| {
+                (to.inbound(source)?.era < from.tip.era).then_some(from.tip.era.0)
+            }),
+            frozen: to.and_then(|it| it.inbound(source)).is_some_and(|it| it.frozen),
+            paused: to.and_then(|it| it.inbound(source)?.paused).map(Paused::from),
+            ..Default::default()
+        };
+        let era = to.filter(|_| health.frozen).and_then(|it| it.tip.adopted.get(source.index()));
+        let freeze = async { self.freeze(lane, *era?, limit).await };
+        let cursor = health.applied.or(health.acknowledged);
+        health.backlog = health.sent.zip(cursor).map(|(sent, cursor)| sent.saturating_sub(cursor));
+        let times = async {
+            let (outbox, inbox) = self.ends(lane).ok()?;
+            let sent_ms = |number: u64| async move {
+                Some(outbox.first(&from?.tip, |it| sent(it, destination) > number).await?.time_ms)
+            };
+            let read_ms = to.or(from)?.read_ms;
+            health.oldest_ms = sent_ms(cursor?).await.map(|then| read_ms.saturating_sub(then));
+            if to?.block_age_ms() >= STALE_MS {
+                health.rate = Some(0.0);
+                return None;
+            }
+            let (tip, cursor) = (&to?.tip, cursor?);
+            let earlier = inbox.at(Height(tip.height.0.saturating_sub(RATE_BLOCKS).max(1))).await?;
+            let gained = cursor.saturating_sub(applied(&earlier, source));
+            let span_ms = tip.time_ms.saturating_sub(earlier.time_ms).max(1);
+            health.rate = Some(gained as f64 * 1000.0 / span_ms as f64);
+            let newest = cursor.checked_sub(1).filter(|_| gained > 0)?;
+            let applied_ms = inbox.first(tip, |it| applied(it, source) > newest).await?.time_ms;
+            health.latency_ms = Some(applied_ms.saturating_sub(sent_ms(newest).await?));
+            Some(())
+        };
+        let (freeze, _) = join(freeze, timeout(limit, times)).await;
+        health.freeze = freeze;
+        health
+    }
+}

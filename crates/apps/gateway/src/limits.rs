@@ -1,0 +1,121 @@
+//! Budgets, positions, caps and suspense accounts, as JSON. They are the word of f + 1 replicas.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use serde::Serialize;
+use tidewater_ledger_state::limits::{self, LaneSummary};
+use tidewater_protocol::{LedgerId, Pause};
+use tokio::time::timeout;
+use utoipa::ToSchema;
+
+use crate::Observer;
+use crate::observer::PATIENCE;
+
+/// Every lane's limits.
+#[derive(Clone, Debug, Default, Serialize, ToSchema)]
+pub struct Limits {
+    /// By destination, and then by source.
+    pub lanes: Vec<LaneLimits>,
+    /// By ledger, the limits on its own users, as a lane from itself that has no assets.
+    pub users: Vec<LaneLimits>,
+    /// The ledgers that did not answer, whose inbound lanes are left out.
+    pub silent: Vec<u16>,
+}
+
+/// The limits that one destination has on one source.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct LaneLimits {
+    /// The ledger that sends.
+    pub source: u16,
+    /// The ledger whose governors set the limits.
+    pub destination: u16,
+    /// Why the lane is paused, if it is.
+    pub paused: Option<Paused>,
+    /// The number that the governors' next order must have.
+    pub next_order: u64,
+    /// The bytes that the destination takes from the source each second, as messages cost them.
+    pub bytes_per_s: u64,
+    /// The fuel that it takes each second.
+    pub fuel_per_s: u64,
+    /// By asset.
+    pub assets: Vec<AssetLimits>,
+}
+
+/// One asset's position and limits.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct AssetLimits {
+    /// All that was credited from the source, less all that was debited and sent to it.
+    pub position: i128,
+    /// The highest position that a credit may lead to.
+    pub cap: u128,
+    /// The refunds from the source that were not credited, and that the governors have yet to pay out.
+    pub suspense: u128,
+    /// How much more the destination's own accounts may send to the source, under the source's cap.
+    pub reverse_room: u128,
+}
+
+/// Why a lane is paused.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct Paused {
+    /// For a program: `governors`, `unacknowledged_refunds` or `over_budget`.
+    pub cause: &'static str,
+    /// For a person.
+    pub reason: String,
+}
+
+impl From<Pause> for Paused {
+    fn from(pause: Pause) -> Self {
+        let cause = match pause {
+            Pause::Governors => "governors",
+            Pause::UnacknowledgedRefunds => "unacknowledged_refunds",
+            Pause::OverBudget => "over_budget",
+        };
+        Self { cause, reason: pause.to_string() }
+    }
+}
+
+impl LaneLimits {
+    fn of(destination: LedgerId, lane: LaneSummary) -> Self {
+        let asset = |it: limits::AssetLimits| AssetLimits {
+            position: it.position,
+            cap: it.cap,
+            suspense: it.suspense,
+            reverse_room: it.room(),
+        };
+        Self {
+            source: lane.source.0,
+            destination: destination.0,
+            paused: lane.pause.map(Paused::from),
+            next_order: lane.next_order,
+            bytes_per_s: lane.budget.bytes_per_s,
+            fuel_per_s: lane.budget.fuel_per_s,
+            assets: lane.assets.into_iter().map(asset).collect(),
+        }
+    }
+}
+
+impl Observer {
+    /// Every lane's limits, less than a second ago.
+    pub async fn limits(&self) -> Arc<Limits> {
+        let read = async {
+            let ask = |ledger| timeout(PATIENCE, self.client.limits(ledger));
+            let answers = join_all(self.network.ledgers().map(ask)).await;
+            let mut limits = Limits::default();
+            for (ledger, answer) in self.network.ledgers().zip(answers) {
+                match answer {
+                    Ok(Ok(lanes)) => {
+                        for lane in lanes {
+                            let is_own = lane.source == ledger;
+                            let list = if is_own { &mut limits.users } else { &mut limits.lanes };
+                            list.push(LaneLimits::of(ledger, lane));
+                        }
+                    }
+                    _ => limits.silent.push(ledger.0),
+                }
+            }
+            Arc::new(limits)
+        };
+        self.limits.or(read).await
+    }
+}

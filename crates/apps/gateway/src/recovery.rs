@@ -1,0 +1,44 @@
+//! The recoveries that ledgers' governors have ordered, while their delay runs.
+
+use futures::future::join_all;
+use serde::Serialize;
+use tidewater_ledger_state::ScheduledRecovery;
+use tidewater_protocol::{Digest, LedgerId};
+use tokio::time::timeout;
+use utoipa::ToSchema;
+
+use crate::{Observer, observer::PATIENCE};
+
+/// A recovery that will replace a ledger's committee, unless its governors order another.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct PendingRecovery {
+    /// The ledger.
+    pub ledger: u16,
+    /// The era that it will begin.
+    pub era: u64,
+    /// That era's first epoch.
+    pub epoch: u64,
+    /// The digest of that epoch's committee.
+    #[schema(value_type = String)]
+    pub committee: Digest,
+    /// When it takes effect, by the ledger's clock.
+    pub due_ms: u64,
+}
+
+impl Observer {
+    /// Those of the ledgers that answer.
+    pub(crate) async fn pending_recoveries(&self) -> Vec<PendingRecovery> {
+        let ask = async |ledger: LedgerId| {
+            let answer = timeout(PATIENCE, self.client.scheduled_recovery(ledger)).await;
+            let ScheduledRecovery { era, epoch, committee, due_ms } = answer.ok()?.ok()??;
+            Some(PendingRecovery {
+                ledger: ledger.0,
+                era: era.0,
+                epoch: epoch.0,
+                committee,
+                due_ms,
+            })
+        };
+        join_all(self.network.ledgers().map(ask)).await.into_iter().flatten().collect()
+    }
+}

@@ -1,0 +1,54 @@
+//! Whether the message that a destination applied under a number is the one that its source sent.
+
+use std::time::Duration;
+
+use tidewater_ledger_client::{Error, MessageStatus};
+use tidewater_ledger_state::BoundReceipt;
+use tidewater_net::Unanswered;
+use tidewater_protocol::{Excerpt, MessageId};
+use tokio::time::timeout;
+
+use crate::{Observer, observer::sent};
+
+/// How long the source may take to show its message.
+const SOURCE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// What became of the message that a source sent under a number.
+pub enum Settlement {
+    Pending,
+    Applied(Box<BoundReceipt>),
+    /// The destination applied bytes that the source does not have under that number.
+    Displaced,
+    Pruned,
+}
+
+impl Observer {
+    /// If the source cannot be asked, the answer is about the bytes that the destination applied,
+    /// which the receipt shows. On a frozen lane, where those may be forged, there is then no answer.
+    pub(crate) async fn settlement(&self, id: MessageId) -> Result<Settlement, Error> {
+        let applied = match self.client.status(id).await? {
+            MessageStatus::Applied(applied) => applied,
+            MessageStatus::Pending => return Ok(Settlement::Pending),
+            MessageStatus::Pruned => return Ok(Settlement::Pruned),
+        };
+        let silent = |_| Err(Unanswered::Unavailable("the source does not answer".into()).into());
+        match timeout(SOURCE_TIMEOUT, self.as_sent(id)).await.unwrap_or_else(silent) {
+            Ok(sent) if sent.run == applied.excerpt.run => Ok(Settlement::Applied(applied)),
+            Ok(_) | Err(Error::Unanswered(Unanswered::NotYet)) => Ok(Settlement::Displaced),
+            Err(error) => {
+                let lanes = self.client.inbound(id.lane.destination).await?;
+                let is_frozen = lanes.iter().any(|it| it.source == id.lane.source && it.frozen);
+                if is_frozen { Err(error) } else { Ok(Settlement::Applied(applied)) }
+            }
+        }
+    }
+
+    /// The source's message. "Not yet" only if the source has sent none under this number.
+    async fn as_sent(&self, id: MessageId) -> Result<Excerpt, Error> {
+        let (to, mut tip) = (id.lane.destination, self.tip(id.lane.source).await?);
+        if sent(&tip, to) <= id.sequence.0 {
+            tip = self.client.tip_including(id).await?.header().clone().into();
+        }
+        self.client.sent(id, tip.outbound[to.index()]).await
+    }
+}

@@ -1,0 +1,251 @@
+//! How far a message has come, and what it waits for.
+//!
+//! An outcome rests on a verified receipt of the message's own bytes. That there is none is the word
+//! of a quorum of the destination's replicas, or else the stage is unknown.
+//! `certified` and the reason for waiting are advice: they rest on what validators say of themselves.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::future::{join, join3};
+use serde::Serialize;
+use tidewater_ledger_client::Error;
+use tidewater_ledger_state::{BoundReceipt, Entry, Outcome, Reason};
+use tidewater_net::Unanswered;
+use tidewater_protocol::{Header, Height, MessageId};
+use utoipa::ToSchema;
+
+use crate::{
+    Cause, Clock, MessageBody, MessageReceipt, Observer, Stage, Step, Waiting,
+    observer::{Standing, now_ms, sent},
+    settlement::Settlement,
+    waiting::Signs,
+};
+
+/// A lane's first search asks some forty questions in a row, of replicas that may be far or busy.
+const SEARCH: Duration = Duration::from_secs(10);
+
+/// All that is known of a message.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct Status {
+    /// Its name.
+    #[schema(value_type = String)]
+    pub message: MessageId,
+    /// The transaction that sent it, unless that is pruned or out of reach. A refund or a reply has none.
+    pub transaction: Option<String>,
+    /// How far it has come.
+    pub stage: Stage,
+    /// Whether its source knows that it is settled. Null if the source does not answer.
+    pub acknowledged: Option<bool>,
+    /// The stages that it is known to have reached.
+    pub timeline: Vec<Step>,
+    /// Why it has not been applied yet, or why its stage is unknown.
+    pub waiting: Option<Waiting>,
+    /// What it says, unless that is pruned, out of reach or unreadable.
+    pub body: Option<MessageBody>,
+    /// The receipt that covers it.
+    pub receipt: Option<MessageReceipt>,
+}
+
+impl Status {
+    fn reach(&mut self, step: Step) {
+        if step.stage != Stage::Acknowledged {
+            self.stage = step.stage;
+        }
+        self.timeline.push(step);
+    }
+
+    fn cannot_tell(&mut self, why: Waiting) {
+        (self.stage, self.waiting) = (Stage::Unknown, Some(why));
+    }
+
+    fn settle(&mut self, bound: &BoundReceipt, certified_ms: Option<u64>) {
+        let receipt = &bound.receipt;
+        let (MessageId { lane, sequence }, header) = (self.message, &receipt.finality.header);
+        let Entry::Applied(applied) = &receipt.entry else { return };
+        let certified = Step::by(Stage::Certified, lane.source, header.time_ms);
+        let certified = certified.refined(Clock::Votes, certified_ms);
+        self.reach(Step { height: Some(applied.certified.0), ..certified });
+        self.reach(Step::at(stage_of(applied.outcome(sequence)), header));
+        self.receipt = MessageReceipt::bound(bound);
+        self.body = bound.excerpt.run.iter().find_map(|(_, it)| MessageBody::parse(lane, it));
+    }
+
+    /// What had happened by some time, had also by the time of any later step.
+    fn tighten(&mut self) {
+        let mut later_ms = u64::MAX;
+        for step in self.timeline.iter_mut().rev() {
+            if step.clock == Clock::Bound {
+                step.time_ms = step.time_ms.min(later_ms);
+            }
+            later_ms = step.time_ms;
+        }
+    }
+}
+
+fn stage_of(outcome: Outcome) -> Stage {
+    match outcome {
+        Outcome::Delivered => Stage::Applied,
+        Outcome::Failed(_) => Stage::Refused,
+    }
+}
+
+impl Observer {
+    /// Fails with "not yet" if there is no such message so far.
+    pub async fn status(&self, message: MessageId) -> Result<Status, Error> {
+        let MessageId { lane, sequence } = message;
+        self.ends(lane)?;
+        let (from, to) = (self.standing(lane.source), self.standing(lane.destination));
+        let (from, to, found) = join3(from, to, self.settlement(message)).await;
+        let is_settled = matches!(found, Ok(Settlement::Applied(_) | Settlement::Pruned));
+        let is_displaced = matches!(found, Ok(Settlement::Displaced));
+        let tip = match &from {
+            // A tip is shared for a moment, and the asker may have sent the message since.
+            Some(from) if sent(&from.tip, lane.destination) <= sequence.0 => {
+                match self.client.tip_including(message).await {
+                    Ok(tip) => Some(Arc::new(tip.header().clone())),
+                    Err(_) if is_settled || is_displaced => Some(from.tip.clone()),
+                    Err(error) => return Err(error),
+                }
+            }
+            from => from.as_ref().map(|it| it.tip.clone()),
+        };
+        let (block, body) = match &tip {
+            Some(tip) => self.origin(message, tip).await,
+            None if found.is_err() => {
+                return Err(Unanswered::Unavailable("neither ledger answers".into()).into());
+            }
+            None => (None, None),
+        };
+        let block = block.as_deref();
+        let submission = async {
+            let (block, id) = (block?, self.client.sender(message).await.ok()?);
+            Some((id.to_string(), self.submitted(id, block).await))
+        };
+        let voting = async { self.certified_ms(block?, tip.as_deref()?).await };
+        // It waits only if a quorum of its destination says so, and its source shows that it exists.
+        let is_waiting = is_displaced || tip.is_some() && matches!(found, Ok(Settlement::Pending));
+        let signs = async {
+            Some(is_waiting.then(|| self.signs(message, block, from.as_ref(), to.as_ref()))?.await)
+        };
+        let (submission, certified_ms, signs) = join3(submission, voting, signs).await;
+
+        let (transaction, submitted) = submission.unzip();
+        let reverse = from.as_ref().and_then(|it| it.inbound(lane.destination));
+        let waiting = signs.as_ref().map(|signs| signs.explain(message));
+        let mut status = Status {
+            message,
+            transaction,
+            stage: Stage::Unknown,
+            // What was acknowledged under a waiting message's number was a forgery.
+            acknowledged: reverse.map(|it| !is_waiting && it.acknowledged > sequence.0),
+            timeline: Vec::from_iter(submitted),
+            waiting: waiting.filter(|it| !is_displaced || it.cause == Cause::Frozen),
+            body,
+            receipt: None,
+        };
+        let by_now = |stage, ledger| Step::by(stage, ledger, now_ms());
+        if tip.is_some() || is_settled || is_displaced {
+            let step = block.map(|it| Step::at(Stage::Final, it));
+            status.reach(step.unwrap_or(by_now(Stage::Final, lane.source)));
+        }
+        match found {
+            Ok(Settlement::Applied(bound)) => status.settle(&bound, certified_ms),
+            Ok(Settlement::Displaced) => status.reach(by_now(Stage::Displaced, lane.destination)),
+            Ok(Settlement::Pruned) => status.reach(by_now(Stage::Pruned, lane.destination)),
+            _ if tip.is_none() => {
+                status.cannot_tell(Waiting::unknown("was sent", Cause::Source, lane.source, None));
+            }
+            Err(_) => {
+                let (cause, age_ms) = (Cause::Destination, to.as_ref().map(Standing::block_age_ms));
+                status.cannot_tell(Waiting::unknown(
+                    "was applied",
+                    cause,
+                    lane.destination,
+                    age_ms,
+                ));
+            }
+            _ if block.is_some() && signs.is_some_and(|it| it.shortfall.is_none()) => status
+                .reach(by_now(Stage::Certified, lane.source).refined(Clock::Votes, certified_ms)),
+            _ => {}
+        }
+        self.follow_back(&mut status, tip.as_ref()).await;
+        status.tighten();
+        Ok(status)
+    }
+
+    /// Adds what has come back to the source: the acknowledgement, and a refund.
+    async fn follow_back(&self, status: &mut Status, tip: Option<&Arc<Header>>) {
+        let (message, receipt) = (status.message, status.receipt.as_ref());
+        let refund = receipt.and_then(|it| it.refusal(message.sequence)?.refund);
+        if status.acknowledged == Some(true) {
+            let step = async { self.acknowledged(message, receipt?, tip?).await }.await;
+            status.reach(step.unwrap_or(Step::by(
+                Stage::Acknowledged,
+                message.lane.source,
+                now_ms(),
+            )));
+        }
+        let Some(refund) = refund else { return };
+        match self.settlement(refund).await {
+            Ok(Settlement::Applied(bound)) => {
+                let stage = match bound.outcome() {
+                    Ok((_, Outcome::Delivered)) => Stage::Refunded,
+                    Ok((_, Outcome::Failed(it))) if it.reason == Reason::Suspended => {
+                        Stage::Suspended
+                    }
+                    _ => return,
+                };
+                status.reach(Step::at(stage, &bound.receipt.finality.header));
+            }
+            Ok(Settlement::Pruned) => status.stage = Stage::Pruned,
+            Ok(_) => {}
+            Err(_) => {
+                let (source, age_ms) = (message.lane.source, tip.map(|_| 0));
+                status.cannot_tell(Waiting::unknown("was refunded", Cause::Source, source, age_ms));
+            }
+        }
+    }
+
+    /// The block that sent a message, and what it says. Where that block is pruned, so is the body.
+    async fn origin(
+        &self,
+        MessageId { lane, sequence }: MessageId,
+        tip: &Arc<Header>,
+    ) -> (Option<Arc<Header>>, Option<MessageBody>) {
+        let (chain, to) = (&self.ledgers[lane.source.index()].chain, lane.destination);
+        let block = async {
+            let first = chain.first(tip, |it| sent(it, to) > sequence.0).await?;
+            let before = Height(first.height.0.saturating_sub(1));
+            (before == Height(0) || chain.at(before).await.is_some()).then_some(first)
+        };
+        let body = async {
+            let head = *tip.outbound.get(to.index()).filter(|head| head.size > sequence.0)?;
+            let excerpt = chain.source.read(to, sequence..sequence.next(), head, 0).await.ok()?;
+            excerpt.run.iter().find_map(|(_, bytes)| MessageBody::parse(lane, bytes))
+        };
+        join(block, body).await
+    }
+
+    async fn signs(
+        &self,
+        MessageId { lane, .. }: MessageId,
+        block: Option<&Header>,
+        from: Option<&Standing>,
+        to: Option<&Standing>,
+    ) -> Signs {
+        let block_age_ms = to.map(Standing::block_age_ms);
+        let mut signs = Signs {
+            lane: self.lane(lane, from, to, SEARCH).await,
+            block_age_ms,
+            ..Signs::default()
+        };
+        if let Some(from) = from {
+            signs.is_off_chain = !self.roster(lane.source, Some(&from.tip)).await.is_on_chain();
+            signs.shortfall = self.shortfall(block.unwrap_or(&from.tip), &from.tip).await;
+        }
+        let lead_ms =
+            from.zip(to).map(|(from, to)| from.tip.time_ms.saturating_sub(to.tip.time_ms));
+        signs.clock_lead_ms = lead_ms.filter(|&ms| ms > self.network.genesis().max_clock_skew_ms);
+        signs
+    }
+}

@@ -1,0 +1,209 @@
+//! Why a message waits: of all that could hold it up, the one thing to mend first.
+//! This decides from what was seen, and sees nothing itself. Relayers are known only by their work.
+
+use indicatif::HumanCount;
+use serde::Serialize;
+use tidewater_protocol::{LedgerId, MessageId};
+use utoipa::ToSchema;
+
+use crate::{LaneHealth, observer::STALE_MS, votes::Shortfall};
+
+/// What holds a message up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    /// Evidence has frozen its lane.
+    Frozen,
+    /// Its source has begun an era that its destination's governors have yet to adopt, or has a
+    /// committee that this gateway's operator has not adopted.
+    Adoption,
+    /// Its destination has paused its lane.
+    Paused,
+    /// Its destination is unreachable, or makes no blocks.
+    Destination,
+    /// Its source is unreachable, or makes no block for its transaction.
+    Source,
+    /// Its source's clock is so far ahead that its destination does not take the certificates yet.
+    Clock,
+    /// Too few validators have voted for it.
+    Quorum,
+    /// Its lane is moving, and others are ahead of it.
+    Backlog,
+    /// It could be delivered, and is not.
+    Relayer,
+    /// Nothing: it is on its way.
+    InFlight,
+}
+
+/// Why a message waits, or why its stage is unknown.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct Waiting {
+    /// For a program.
+    pub cause: Cause,
+    /// For a person.
+    pub reason: String,
+}
+
+impl Waiting {
+    /// Of a transaction that no block holds yet.
+    pub(crate) fn for_a_block(ledger: LedgerId, block_age_ms: Option<u64>) -> Self {
+        let (cause, reason) = match stall("source", ledger, block_age_ms) {
+            Some(reason) => (Cause::Source, reason),
+            None => (Cause::InFlight, format!("on its way into a block of ledger {ledger}")),
+        };
+        Self { cause, reason }
+    }
+
+    /// For want of a quorum at one end of its lane, nobody can tell whether it `has_happened`.
+    pub(crate) fn unknown(
+        has_happened: &str,
+        cause: Cause,
+        ledger: LedgerId,
+        block_age_ms: Option<u64>,
+    ) -> Self {
+        let end = if cause == Cause::Source { "source" } else { "destination" };
+        let few = format!("too few replicas of ledger {ledger} answer");
+        let why = match (block_age_ms, stall(end, ledger, block_age_ms)) {
+            (None, Some(unreachable)) => unreachable,
+            (_, Some(stall)) => format!("{few}. As far as they know, {stall}"),
+            (_, None) => few,
+        };
+        Self { cause, reason: format!("cannot tell whether it {has_happened}: {why}") }
+    }
+}
+
+/// What is wrong with the ledger at one `end` of a lane, if anything is.
+fn stall(end: &str, ledger: LedgerId, block_age_ms: Option<u64>) -> Option<String> {
+    match block_age_ms {
+        None => Some(format!("{end} unreachable: ledger {ledger} does not answer")),
+        Some(..STALE_MS) => None,
+        Some(age_ms) => Some(format!("ledger {ledger} has made no block for {} s", age_ms / 1000)),
+    }
+}
+
+/// What was seen of a message that is not applied.
+#[derive(Default)]
+pub struct Signs {
+    pub lane: LaneHealth,
+    /// The age of the destination's newest block, if it answers.
+    pub block_age_ms: Option<u64>,
+    /// How far the source's block time is ahead of the destination's, if by more than is allowed.
+    pub clock_lead_ms: Option<u64>,
+    /// Whether the source's committee is not on this observer's chain of committees.
+    pub is_off_chain: bool,
+    pub shortfall: Option<Shortfall>,
+}
+
+impl Signs {
+    pub fn explain(&self, message: MessageId) -> Waiting {
+        let (cause, reason) = self.obstacle(message).unwrap_or_else(|| self.queue(message));
+        Waiting { cause, reason }
+    }
+
+    fn obstacle(&self, MessageId { lane, .. }: MessageId) -> Option<(Cause, String)> {
+        let (source, destination) = (lane.source, lane.destination);
+        if self.lane.frozen {
+            let cause = self.lane.freeze.as_ref().map_or("evidence".into(), |freeze| {
+                format!("{} (evidence {:.16})", freeze.cause, freeze.evidence)
+            });
+            let reason = format!("frozen by {cause}, until the governors recover the lane");
+            return Some((Cause::Frozen, reason));
+        }
+        if let Some(era) = self.lane.unadopted_era {
+            let reason = format!(
+                "ledger {source} has begun era {era}, which ledger {destination}'s governors have yet to adopt"
+            );
+            return Some((Cause::Adoption, reason));
+        }
+        if self.is_off_chain {
+            let reason = format!(
+                "ledger {source} has a committee that has not been adopted here. Validators and relayers serve it only once their own operators adopt it"
+            );
+            return Some((Cause::Adoption, reason));
+        }
+        if let Some(paused) = &self.lane.paused {
+            return Some((Cause::Paused, format!("lane {lane} is paused: {}", paused.reason)));
+        }
+        if let Some(reason) = stall("destination", destination, self.block_age_ms) {
+            return Some((Cause::Destination, reason));
+        }
+        if self.lane.sent.is_none() {
+            return Some(Cause::Source).zip(stall("source", source, None));
+        }
+        if let Some(seconds) = self.clock_lead_ms.map(|ms| ms / 1000) {
+            let reason =
+                format!("ledger {source}'s clock is {seconds} s ahead of ledger {destination}'s");
+            return Some((Cause::Clock, reason));
+        }
+        let Shortfall { votes, quorum, missing } = self.shortfall.as_ref()?;
+        Some((Cause::Quorum, format!("{votes} of {quorum} votes, missing {}", missing.join(", "))))
+    }
+
+    fn queue(&self, message: MessageId) -> (Cause, String) {
+        let ahead = message.sequence.0.saturating_sub(self.lane.applied.unwrap_or_default());
+        let (rate, oldest_ms) = (self.lane.rate.unwrap_or(0.0), self.lane.oldest_ms.unwrap_or(0));
+        let seconds = ahead as f64 / rate;
+        if rate > 0.0 && seconds >= 1.0 {
+            (Cause::Backlog, format!("behind {} others, about {seconds:.0} s", roughly(ahead)))
+        } else if rate == 0.0 && oldest_ms >= STALE_MS {
+            let waited = oldest_ms / 1000;
+            (Cause::Relayer, format!("no relayer is delivering: the lane has waited {waited} s"))
+        } else {
+            (Cause::InFlight, "on its way: nothing is seen to hold it up".into())
+        }
+    }
+}
+
+fn roughly(count: u64) -> String {
+    match count {
+        0..1_000_000 => HumanCount(count).to_string(),
+        _ => format!("{:.1} million", count as f64 / 1e6),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn flowing() -> Signs {
+        let lane = LaneHealth {
+            sent: Some(4_000_000),
+            applied: Some(100),
+            rate: Some(500_000.0),
+            oldest_ms: Some(600_000),
+            ..Default::default()
+        };
+        Signs { lane, block_age_ms: Some(50), ..Default::default() }
+    }
+
+    fn explain(signs: &Signs) -> Waiting {
+        signs.explain("0/1/3100100".parse().unwrap())
+    }
+
+    #[test]
+    fn a_backlog_is_told_with_its_length_and_its_time() {
+        assert_eq!(explain(&flowing()).reason, "behind 3.1 million others, about 6 s");
+        assert_eq!(flowing().explain("0/1/101".parse().unwrap()).cause, Cause::InFlight);
+    }
+
+    #[test]
+    fn each_graver_obstacle_hides_the_lesser_ones() {
+        let mut signs = flowing();
+        let mut worsen = |cause, change: fn(&mut Signs)| {
+            change(&mut signs);
+            assert_eq!(explain(&signs).cause, cause);
+        };
+        worsen(Cause::Relayer, |it| it.lane.rate = Some(0.0));
+        worsen(Cause::Quorum, |it| {
+            it.shortfall = Some(Shortfall { votes: 26, quorum: 27, missing: Vec::new() })
+        });
+        worsen(Cause::Clock, |it| it.clock_lead_ms = Some(60_000));
+        worsen(Cause::Source, |it| it.lane.sent = None);
+        worsen(Cause::Destination, |it| it.block_age_ms = Some(STALE_MS));
+        worsen(Cause::Destination, |it| it.block_age_ms = None);
+        worsen(Cause::Paused, |it| {
+            it.lane.paused = Some(tidewater_protocol::Pause::Governors.into())
+        });
+        worsen(Cause::Frozen, |it| it.lane.frozen = true);
+    }
+}

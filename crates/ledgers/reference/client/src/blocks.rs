@@ -1,0 +1,83 @@
+//! A ledger's final blocks in order, each with all its entries, checked against its finality proof.
+//! From a given height there is never a gap: the stream ends if the next block has been pruned.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use futures::stream::BoxStream;
+use tidewater_ledger_state::Entry;
+use tidewater_net::{MAX_FRAME, pb};
+use tidewater_protocol::{Decode, Final, Finality, Frontier, Height, leaf_hash};
+
+use crate::{
+    follow::{Feed, Opening, Position, follow},
+    miss::Miss,
+    replicas::{Replicas, Stub},
+};
+
+/// All that a final block did.
+#[derive(Clone, Debug)]
+pub struct FinalBlock {
+    /// Its header.
+    pub finality: Final,
+    /// Its outcomes.
+    pub entries: Vec<Entry>,
+}
+
+/// Without `from`, starts at the newest block, and may skip ahead once for each replica that
+/// proves a newer one: the first to answer may have been behind.
+pub fn blocks(replicas: Arc<Replicas>, from: Option<Height>) -> BoxStream<'static, FinalBlock> {
+    let next = from.map(|height| height.max(Height(1)));
+    let (at_newest, pruned) = Default::default();
+    follow(replicas.clone(), Blocks { replicas, next, at_newest, pruned })
+}
+
+struct Blocks {
+    replicas: Arc<Replicas>,
+    next: Option<Height>,
+    /// The replicas that were asked for their newest block, and have not yet been first with one.
+    at_newest: BTreeSet<usize>,
+    /// The replicas that say that they have pruned the next block.
+    pruned: BTreeSet<usize>,
+}
+
+impl Feed for Blocks {
+    type Raw = pb::FinalBlock;
+    type Item = FinalBlock;
+
+    fn open(&mut self, replica: usize, stub: Stub) -> Opening<pb::FinalBlock> {
+        let mut stub = stub.max_decoding_message_size(MAX_FRAME);
+        if self.next.is_none() {
+            self.at_newest.insert(replica);
+        }
+        let from_height = self.next.unwrap_or_default().0;
+        Box::pin(
+            async move { stub.follow(pb::FollowRequest { from_height, with_blocks: false }).await },
+        )
+    }
+
+    fn position(raw: &pb::FinalBlock) -> Result<Position, Miss> {
+        Ok(Finality::from_bytes(raw.finality.clone())?.header.position())
+    }
+
+    fn verify(&mut self, replica: usize, raw: pb::FinalBlock) -> Result<FinalBlock, Miss> {
+        let finality = Finality::from_bytes(raw.finality)?;
+        let height = finality.header.height;
+        Miss::unless(self.at_newest.remove(&replica) || self.next == Some(height), "a gap")?;
+        let finality = self.replicas.verify(&finality)?;
+        let mut tree = Frontier::new();
+        raw.entries.iter().for_each(|entry| tree.append(leaf_hash(entry)));
+        Miss::unless(tree.head() == finality.header().entries, "entries that are not the block's")?;
+        let entries = raw.entries.into_iter().map(Entry::from_bytes).collect::<Result<_, _>>()?;
+        self.next = Some(height.next());
+        self.pruned.clear();
+        Ok(FinalBlock { finality, entries })
+    }
+
+    fn ends_with(&mut self, replica: usize, miss: &Miss) -> bool {
+        self.at_newest.remove(&replica);
+        if matches!(miss, Miss::Pruned) {
+            self.pruned.insert(replica);
+        }
+        self.pruned.len() > self.replicas.len() - self.replicas.witnesses()
+    }
+}

@@ -1,0 +1,161 @@
+//! The SDK's front door: send a transaction, and follow its messages to their receipts.
+//! Waiting has no deadline of its own, since an outage may last: wrap a call in a timeout.
+
+use std::{slice, sync::Arc, time::Duration};
+
+use futures::stream::BoxStream;
+use tidewater_ledger_state::{AccountId, Entry, Receipt, Transaction, Verdict};
+use tidewater_net::{Dialer, Network, Unanswered};
+use tidewater_protocol::{Encode, Height, LedgerId, Message, SigningKey};
+use tokio::sync::mpsc::Receiver;
+
+use crate::{
+    Error, Event, Events, FinalBlock, Session, SessionOptions, TransactionId, Wallet,
+    blocks::blocks, replicas::Replicas,
+};
+
+/// The pause before a question that got no answer is asked again.
+pub const RETRY: Duration = Duration::from_millis(50);
+
+/// A transaction that is final, and took effect.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Accepted {
+    /// Its block.
+    pub height: Height,
+    /// The message that each of its orders became.
+    pub messages: Vec<Message>,
+    /// What the block says of it, such as the number of a new account.
+    pub verdict: Verdict,
+}
+
+/// A network, as its users see it. Cheap to clone.
+#[derive(Clone)]
+pub struct Client {
+    ledgers: Arc<[Arc<Replicas>]>,
+}
+
+impl Client {
+    /// Nothing is dialled until it is needed.
+    pub fn new(network: &Network, dialer: &Dialer) -> Self {
+        Self { ledgers: Replicas::of_all(network, dialer, rand::random()).into() }
+    }
+
+    pub(crate) fn ledger(&self, ledger: LedgerId) -> Result<&Arc<Replicas>, Error> {
+        self.ledgers.get(ledger.index()).ok_or(Error::UnknownLedger(ledger))
+    }
+
+    /// A wallet that starts at the account's next nonce, as of a quorum's newest block. A stale
+    /// nonce would turn a second, equal payment into a repetition of the first.
+    pub async fn wallet(
+        &self,
+        ledger: LedgerId,
+        account: AccountId,
+        key: SigningKey,
+    ) -> Result<Wallet, Error> {
+        let found = self.account(ledger, account).await?;
+        if found.key != Some(key.verifying_key()) {
+            return Err(Error::WrongKey(ledger, account));
+        }
+        let network = self.ledger(ledger)?.genesis.network;
+        Ok(Wallet { network, ledger, account, key, nonce: found.next_nonce })
+    }
+
+    /// A session for one ledger's transactions, over this client's connections.
+    /// It reports no receipts, and remembers what it sent until it is dropped.
+    pub fn session(&self, ledger: LedgerId) -> Result<(Session, Receiver<Events>), Error> {
+        self.session_with(ledger, SessionOptions::default())
+    }
+
+    /// The same, with other `options`.
+    pub fn session_with(
+        &self,
+        ledger: LedgerId,
+        options: SessionOptions,
+    ) -> Result<(Session, Receiver<Events>), Error> {
+        Ok(Session::among(slice::from_ref(self.ledger(ledger)?), options))
+    }
+
+    /// Sends a transaction until it is final or turned away.
+    /// Sending the same one again is always safe, and gives the same answer within the retention.
+    /// After that the answer is [`Error::TooOld`].
+    pub async fn send(&self, transaction: Transaction) -> Result<Accepted, Error> {
+        self.send_noting_limits(transaction, |_| {}).await
+    }
+
+    /// The same. Whenever the transaction must wait for a limit, `note` is told which, and for how long.
+    pub async fn send_noting_limits(
+        &self,
+        transaction: Transaction,
+        mut note: impl FnMut(String),
+    ) -> Result<Accepted, Error> {
+        let (session, mut events) = self.session(transaction.ledger())?;
+        let failed = |why: String| Error::from(Unanswered::Unavailable(why));
+        session.submit(transaction.clone(), 0).map_err(|busy| failed(busy.to_string()))?;
+        let mut outcome = None;
+        while outcome.is_none()
+            && let Some(batch) = events.recv().await
+        {
+            for event in batch.events {
+                match event {
+                    Event::Deferred { detail, .. } => note(detail),
+                    event => outcome = outcome.or(Some(event)),
+                }
+            }
+        }
+        match outcome {
+            Some(Event::Accepted { height, messages, verdict, .. }) => {
+                let bodies = transaction.orders().iter().map(|it| it.body(transaction.account()));
+                let named = messages.into_iter().zip(bodies);
+                let messages = named.map(|(id, body)| Message { id, body: body.to_bytes() });
+                Ok(Accepted { height, messages: messages.collect(), verdict })
+            }
+            Some(Event::TooOld { .. }) => Err(Error::TooOld(transaction.nonce())),
+            Some(Event::Rejected { reason, .. }) => Err(Error::Rejected(reason)),
+            Some(Event::TurnedAway { reason, detail, .. }) => {
+                Err(Error::TurnedAway(reason, detail))
+            }
+            _ => Err(failed("the session has ended".into())),
+        }
+    }
+
+    /// The verified receipt of whichever transaction used a nonce.
+    pub async fn transaction(
+        &self,
+        ledger: LedgerId,
+        account: AccountId,
+        nonce: u64,
+    ) -> Result<Receipt, Error> {
+        Ok(self.ledger(ledger)?.find_nonce(account, nonce).await?)
+    }
+
+    /// The verified receipt of the transaction with this id. Once a ledger has pruned anything, it
+    /// cannot tell an unknown id from a pruned one, unless the transaction is waiting for a block.
+    pub async fn transaction_by_id(&self, id: TransactionId) -> Result<Receipt, Error> {
+        let replicas = self.ledger(id.ledger)?;
+        let is_it =
+            |it: &Entry| matches!(*it, Entry::Transaction { id: hash, .. } if hash == id.hash);
+        match replicas.find(id.lookup(false), is_it).await {
+            Err(Unanswered::Pruned) => Ok(replicas.find(id.lookup(true), is_it).await?),
+            found => Ok(found?),
+        }
+    }
+
+    /// The verified receipt of another transaction that used this one's nonce. With it in hand,
+    /// this one can never take effect, and it is safe to sign the same action under a new nonce.
+    pub async fn rival(&self, transaction: &Transaction) -> Result<Option<Receipt>, Error> {
+        let (account, nonce) = (transaction.account(), transaction.nonce());
+        let receipt = self.transaction(transaction.ledger(), account, nonce).await?;
+        let is_other =
+            matches!(receipt.entry, Entry::Transaction { id, .. } if id != transaction.id());
+        Ok(is_other.then_some(receipt))
+    }
+
+    /// A ledger's final blocks: from the newest, or from a height with no gap until one is pruned.
+    pub fn blocks(
+        &self,
+        ledger: LedgerId,
+        from: Option<Height>,
+    ) -> Result<BoxStream<'static, FinalBlock>, Error> {
+        Ok(blocks(self.ledger(ledger)?.clone(), from))
+    }
+}

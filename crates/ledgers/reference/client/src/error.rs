@@ -1,0 +1,46 @@
+//! The one error of the SDK. "Failed", "not yet", "too old to know" and "cannot tell" are all different.
+
+use tidewater_ledger_state::{AccountId, Rejection};
+use tidewater_net::{Unanswered, pb::Declined};
+use tidewater_protocol::{LedgerId, Malformed, MessageId};
+
+/// Why a call of the SDK failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The network has no such ledger.
+    #[error("there is no ledger {0} in this network")]
+    UnknownLedger(LedgerId),
+    /// The ledger has no such account.
+    #[error("there is no account {1} on ledger {0}")]
+    UnknownAccount(LedgerId, AccountId),
+    /// The account has another key.
+    #[error("this key does not sign for account {1} on ledger {0}")]
+    WrongKey(LedgerId, AccountId),
+    /// The transaction cannot be encoded.
+    #[error("the transaction cannot be made: {0}")]
+    Unsignable(#[from] Malformed),
+    /// The transaction is final, and did nothing but use up its nonce.
+    #[error("the ledger rejected the transaction: {0}")]
+    Rejected(Rejection),
+    /// The transaction will get into no block.
+    #[error("the ledger turned the transaction away: {1}")]
+    TurnedAway(Declined, String),
+    /// The message has not been applied.
+    #[error("message {0} has not been applied yet: wait for its receipt")]
+    NotApplied(MessageId),
+    /// The destination applied other bytes under the message's number.
+    #[error(
+        "message {0} was displaced: its destination applied another message under that number. \
+         The lane was forged, or its source lost history"
+    )]
+    Displaced(MessageId),
+    /// The transaction's nonce is used, and the record of what used it has been pruned.
+    #[error(
+        "too old to know: nonce {0} is used, perhaps by this very transaction, and its record has \
+         been pruned. Check the balance before paying again"
+    )]
+    TooOld(u64),
+    /// The ledger gave no answer.
+    #[error(transparent)]
+    Unanswered(#[from] Unanswered),
+}

@@ -1,0 +1,316 @@
+//! Compares what a destination applied with what its sources sent, for the governors who must
+//! repair a forged lane.
+//!
+//! Rests on finality proofs alone, and on no certificate: the committee is the suspect.
+//! Cannot see what either ledger has pruned, and says how much that is.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryFutureExt, TryStreamExt, future::ready, stream};
+use tidewater_ledger_state::{Applied, Entry, Refused};
+use tidewater_net::{Source, Unanswered};
+use tidewater_protocol::{
+    ConsistencyProof, Delivery, Era, Excerpt, Header, Height, Lane, LedgerId, MemoryTree,
+    Resumption, Sequence, Submission, TreeHead,
+};
+use tokio::sync::OnceCell;
+
+use crate::{Client, Error, FinalBlock, stand_in::StandIn};
+
+const AT_ONCE: usize = 32;
+const READ_BYTES: usize = 4 << 20;
+
+/// A number under which a destination applied something that its source did not send.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Difference {
+    /// The destination's block that applied the forgery.
+    pub height: Height,
+    /// The forgery's body.
+    pub forged: Bytes,
+    /// Why the forgery had no effect there, if it had none. Its refund is forged value too.
+    pub refusal: Option<Refused>,
+    /// The body of the true message with that number, if the source has sent one.
+    pub displaced: Option<Bytes>,
+}
+
+/// What became of one lane.
+#[derive(Clone, Debug)]
+pub struct Examination {
+    /// The lane.
+    pub lane: Lane,
+    /// How many messages the destination has applied.
+    pub applied: u64,
+    /// How many of them were compared with the source's. The rest are older than a retention.
+    pub compared: u64,
+    /// Those that differ.
+    pub differences: BTreeMap<Sequence, Difference>,
+    /// The end of the greatest run that has been counted.
+    seen: Sequence,
+    /// The destination's tree from some number on, while all that it applied since then came under
+    /// heads that are not the source's.
+    suffix: Option<(Sequence, MemoryTree)>,
+}
+
+impl Examination {
+    fn new(lane: Lane, applied: u64) -> Self {
+        Self {
+            lane,
+            applied,
+            compared: 0,
+            differences: BTreeMap::new(),
+            seen: Sequence(0),
+            suffix: None,
+        }
+    }
+
+    /// The destination's tree, continued by the messages of `excerpt` before `end`.
+    fn extended(&mut self, excerpt: &Excerpt, end: Sequence) -> Option<(Sequence, MemoryTree)> {
+        let Excerpt { run, proof } = excerpt;
+        let (start, mut tree) = match self.suffix.take() {
+            Some((start, tree)) if (run.first().0..end.0).contains(&tree.size()) => (start, tree),
+            _ => (run.first(), MemoryTree::resume(proof.frontier(run.first().0)?)),
+        };
+        let added = run.split_at(end).0.skip_to(Sequence(tree.size()));
+        added.leaf_hashes().for_each(|leaf| tree.append(leaf));
+        Some((start, tree))
+    }
+
+    /// Takes in one finding. Of a number that was applied twice, the last time counts.
+    fn add(&mut self, finding: Finding) {
+        let Finding { sequences, differences, is_compared, excerpt } = finding;
+        self.suffix = excerpt.and_then(|excerpt| self.extended(&excerpt, sequences.end));
+        self.differences.extract_if(sequences.clone(), |_, _| true).for_each(drop);
+        let is_applied = |sequence: &Sequence| sequence.0 < self.applied;
+        self.differences.extend(differences.into_iter().filter(|(number, _)| is_applied(number)));
+        let unseen = sequences.start.max(self.seen).0..sequences.end.0.min(self.applied);
+        self.compared += if is_compared { unseen.end.saturating_sub(unseen.start) } else { 0 };
+        self.seen = sequences.end.max(self.seen);
+    }
+}
+
+/// What the entries of one delivery come to.
+struct Finding {
+    sequences: Range<Sequence>,
+    differences: Vec<(Sequence, Difference)>,
+    is_compared: bool,
+    /// The delivery's messages, if they came in the lane's current era under a false head.
+    excerpt: Option<Excerpt>,
+}
+
+impl Finding {
+    /// That all of `sequences` are true.
+    fn of(sequences: Range<Sequence>) -> Self {
+        Self { sequences, differences: Vec::new(), is_compared: true, excerpt: None }
+    }
+}
+
+struct Ends {
+    source: StandIn,
+    destination: StandIn,
+    /// The lane as the source has it now.
+    truth: TreeHead,
+    /// The era of the source that the destination is in.
+    adopted: Era,
+}
+
+impl Client {
+    /// Compares every message from `sources` that `destination` still remembers with what was sent.
+    /// It reads each of the destination's blocks once, however many sources there are.
+    pub async fn examine(
+        &self,
+        destination: LedgerId,
+        sources: &[LedgerId],
+    ) -> Result<Vec<Examination>, Error> {
+        let tip = self.tip(destination).await?.header().clone();
+        let (mut ends, mut examinations) = (Vec::new(), Vec::new());
+        for &source in sources {
+            let stand_in = |ledger| self.ledger(ledger).cloned().map(StandIn::new);
+            let truth = self.tip(source).await?.header().outbound[destination.index()];
+            ends.push(Ends {
+                source: stand_in(source)?,
+                destination: stand_in(destination)?,
+                truth,
+                adopted: tip.adopted[source.index()],
+            });
+            examinations
+                .push(Examination::new(Lane { source, destination }, tip.applied[source.index()]));
+        }
+
+        let oldest = self.oldest_block(destination, tip.height).await?;
+        let (length, mut last) = ((tip.height.0 + 1 - oldest.0) as usize, Height(0));
+        let blocks = self.blocks(destination, Some(oldest))?.take(length);
+        let findings = blocks.flat_map(|FinalBlock { finality, entries }| {
+            last = finality.header().height;
+            let (height, ends, mut lanes) = (last, &ends, BTreeMap::<_, Vec<_>>::new());
+            let eras = finality.header().adopted.clone();
+            for entry in entries {
+                if let Entry::Applied(applied) = entry
+                    && let Some(lane) = sources.iter().position(|it| *it == applied.source)
+                {
+                    lanes.entry(lane).or_default().push(applied);
+                }
+            }
+            stream::iter(lanes.into_iter().map(move |(lane, entries)| {
+                ends[lane]
+                    .judge(height, eras[sources[lane].index()], entries)
+                    .map_ok(move |findings| (lane, findings))
+            }))
+        });
+        let add = |(lane, findings): (usize, Vec<_>)| {
+            findings.into_iter().for_each(|finding| examinations[lane].add(finding));
+            ready(Ok(()))
+        };
+        findings.buffered(AT_ONCE).try_for_each(add).await?;
+        if last == tip.height { Ok(examinations) } else { Err(Unanswered::Pruned.into()) }
+    }
+
+    /// The pages that resume the examined lane, given its head `sent` in the recovery's header: where
+    /// the two trees part, as far back as both ledgers still hold them, or where that head ends.
+    pub async fn resumption(
+        &self,
+        examination: &Examination,
+        sent: TreeHead,
+    ) -> Result<Vec<Resumption>, Error> {
+        let Examination { lane, applied, suffix, .. } = examination;
+        let unknown = (Sequence(*applied), MemoryTree::new());
+        let (held_from, tree) =
+            suffix.as_ref().filter(|(_, tree)| tree.size() == *applied).unwrap_or(&unknown);
+        let source = StandIn::new(self.ledger(lane.source)?.clone());
+        let read = |it: Sequence| source.read(lane.destination, it..it.next(), sent, 0);
+
+        // A binary search over the trees. A list of forgeries would miss one that was passed over,
+        // which has no effect and still takes a true message's number.
+        let (mut shared, mut first) = (*held_from, Sequence(sent.size.min(*applied)));
+        while shared < first {
+            let probe = Sequence(shared.0.midpoint(first.0));
+            let have_parted = match read(probe).await {
+                Err(Unanswered::Pruned) => false,
+                excerpt => head_after(&excerpt?) != tree.head_at(probe.next().0),
+            };
+            if have_parted { first = probe } else { shared = probe.next() }
+        }
+        let prefix = if first.0 == sent.size {
+            Some((sent, ConsistencyProof::default()))
+        } else {
+            read(first).await?.prefix(&sent)
+        };
+        let resumption =
+            prefix.map(|(from, proof)| Resumption::at(from, proof, first.max(*held_from)));
+        let pages = resumption.and_then(|it| it.pages(tree, *applied));
+        Ok(pages.expect("the excerpt was verified, and the tree holds its suffix"))
+    }
+
+    async fn oldest_block(&self, ledger: LedgerId, tip: Height) -> Result<Height, Error> {
+        let (mut pruned, mut held, mut probe) = (0, tip.0, 1);
+        while pruned + 1 < held {
+            match self.blocks(ledger, Some(Height(probe)))?.next().await {
+                Some(_) => held = probe,
+                None => pruned = probe,
+            }
+            probe = pruned.midpoint(held);
+        }
+        Ok(Height(held))
+    }
+}
+
+/// The head of the lane up to the end of `excerpt`.
+fn head_after(Excerpt { run, proof }: &Excerpt) -> Option<TreeHead> {
+    let mut frontier = proof.frontier(run.first().0)?;
+    run.leaf_hashes().for_each(|leaf| frontier.append(leaf));
+    Some(frontier.head())
+}
+
+impl Ends {
+    /// Judges the lane's entries in one block. A forger chooses into how many entries a delivery falls,
+    /// so the block is fetched at most once, and each delivery is compared once. `era` is the source's
+    /// era that the destination was in after the block.
+    async fn judge(
+        &self,
+        height: Height,
+        era: Era,
+        entries: Vec<Applied>,
+    ) -> Result<Vec<Finding>, Unanswered> {
+        let to = Source::ledger(&self.destination);
+        let (mut entries, block) = (entries.into_iter().peekable(), OnceCell::new());
+        let mut findings = Vec::new();
+        while let Some(mut applied) = entries.next() {
+            let claimed = self.source.final_at(applied.certified).await;
+            // A header of a later era bears nothing out: a certificate for its lane was forged.
+            let bears_out =
+                |it: &Header| it.era <= self.adopted && it.outbound[to.index()] == applied.head;
+            if claimed.is_ok_and(|block| bears_out(block.header())) {
+                let Applied { mut sequences, head, .. } = applied;
+                while let Some(next) = entries.next_if(|it| it.head == head) {
+                    sequences.end = next.sequences.end;
+                }
+                findings.push(Finding::of(sequences));
+                continue;
+            }
+            // Bodies are fetched only for what came under a head that the source does not bear out.
+            let submissions =
+                block.get_or_try_init(|| self.destination.submissions(height)).await?;
+            let copies = submissions.iter().filter_map(|submission| match submission {
+                Submission::Delivery(it) if applied.is_carried_by(it, to) => Some(it),
+                _ => None,
+            });
+            // A faulty leader may add copies whose certificates name any era, and which were not applied.
+            let delivery = copies
+                .max_by_key(|it| it.certificate.checkpoint.era == era)
+                .ok_or_else(|| Unanswered::Unavailable("a block lacks its delivery".into()))?;
+            while let Some(next) = entries.next_if(|it| it.is_carried_by(delivery, to)) {
+                applied.sequences.end = next.sequences.end;
+                applied.refusals.extend(next.refusals);
+            }
+            let mut finding = self.compare(height, &applied, delivery).await?;
+            let is_current = [era, delivery.certificate.checkpoint.era] == [self.adopted; 2];
+            finding.excerpt = (is_current && finding.is_compared).then(|| delivery.excerpt.clone());
+            findings.push(finding);
+        }
+        Ok(findings)
+    }
+
+    /// Compares the messages of `applied`, as `delivery` has them, with those that were sent.
+    async fn compare(
+        &self,
+        height: Height,
+        applied: &Applied,
+        delivery: &Delivery,
+    ) -> Result<Finding, Unanswered> {
+        let mut finding = Finding::of(applied.sequences.clone());
+        let mut sent = match self.sent(delivery.lane().destination, applied.sequences.clone()).await
+        {
+            Err(Unanswered::Pruned) => return Ok(Finding { is_compared: false, ..finding }),
+            sent => sent?.into_iter(),
+        };
+        let run = &delivery.excerpt.run;
+        for (sequence, body) in run.iter().filter(|(it, _)| applied.sequences.contains(it)) {
+            let displaced = sent.next();
+            if displaced.as_deref() != Some(body) {
+                let (forged, refusal) =
+                    (Bytes::copy_from_slice(body), applied.refusal(sequence).copied());
+                finding
+                    .differences
+                    .push((sequence, Difference { height, forged, refusal, displaced }));
+            }
+        }
+        Ok(finding)
+    }
+
+    /// The bodies of as many of `sequences` as the source has sent.
+    async fn sent(
+        &self,
+        to: LedgerId,
+        sequences: Range<Sequence>,
+    ) -> Result<Vec<Bytes>, Unanswered> {
+        let mut wanted = sequences.start..sequences.end.min(Sequence(self.truth.size));
+        let mut bodies = Vec::new();
+        while !wanted.is_empty() {
+            let run = self.source.read(to, wanted.clone(), self.truth, READ_BYTES).await?.run;
+            bodies.extend(run.iter().map(|(_, body)| Bytes::copy_from_slice(body)));
+            wanted.start = run.end();
+        }
+        Ok(bodies)
+    }
+}

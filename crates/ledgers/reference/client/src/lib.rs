@@ -1,0 +1,60 @@
+//! The Rust SDK, and the stand-in ledger as a source and a destination.
+//! Nothing here believes a single replica: an answer is proven, or follows from the rules in
+//! `quorums.rs`, or is "cannot tell".
+//!
+//! - [`Client`] sends one transaction at a time, and reads. A [`Wallet`] signs for it.
+//! - [`Session`] sends a hundred thousand a second, and is what [`Client::send`] is made of.
+//! - [`stand_ins`] is the ledgers as validators and relayers know them.
+//!
+//! ```no_run
+//! use tidewater_ledger_state::{AccountId, Action, Asset, Order, Payload};
+//! use tidewater_ledger_client::Client;
+//! use tidewater_protocol::LedgerId;
+//! use tidewater_net::{Dialer, Network, keyfile};
+//!
+//! # async fn pay() -> Result<(), Box<dyn std::error::Error>> {
+//! let client = Client::new(&Network::load("network.toml")?, &Dialer::anonymous());
+//! let key = keyfile::read_signing_key("alice.key".as_ref())?;
+//! let mut alice = client.wallet(LedgerId(0), AccountId(7), key).await?;
+//!
+//! let payload = Payload::Transfer { asset: Asset(0), amount: 250, memo: "rent".into() };
+//! let order = Order { destination: LedgerId(3), to: AccountId(9), expires_ms: None, payload };
+//! let accepted = client.send(alice.sign(Action::Send(vec![order]))?).await?;
+//! let bound = client.receipt(&accepted.messages[0]).await?;
+//! println!("applied at height {}", bound.receipt.finality.header.height);
+//! # Ok(())
+//! # }
+//! ```
+
+mod blocks;
+mod checkpoints;
+mod client;
+mod distance;
+mod error;
+mod examination;
+mod follow;
+mod limits;
+mod lookup;
+mod miss;
+mod nonces;
+mod outcome;
+mod quorums;
+mod rate_limit;
+mod reads;
+mod replicas;
+mod session;
+mod stand_in;
+mod trace;
+mod transaction_id;
+mod wallet;
+
+pub use blocks::FinalBlock;
+pub use client::{Accepted, Client};
+pub use error::Error;
+pub use examination::{Difference, Examination};
+pub use lookup::MessageStatus;
+pub use reads::Notice;
+pub use session::{Busy, Event, Events, Session, SessionOptions};
+pub use stand_in::{StandIns, stand_ins};
+pub use transaction_id::TransactionId;
+pub use wallet::{Wallet, new_key};

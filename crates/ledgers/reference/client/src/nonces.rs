@@ -1,0 +1,66 @@
+//! Chooses nonces that leave no gaps, since each gap stays in the ledger's state.
+
+use futures::future::try_join_all;
+use tidewater_net::{Unanswered, pb};
+use tidewater_protocol::LedgerId;
+
+use crate::{Client, Error, Wallet, replicas::Stub};
+
+/// After losing this many races in a row, a signer takes the other to be a busy one.
+const FAIR_RACES: u32 = 3;
+/// How many pages of accounts are asked for at once, so that a distant ledger is read in few round trips.
+const PAGES_IN_FLIGHT: usize = 8;
+
+impl Client {
+    /// Moves a wallet on after a [`rival`](Self::rival) has taken its nonce, `losses` times in a row.
+    ///
+    /// A signer that sends more than once a block always has the account's next nonce in flight.
+    /// Against such a one, this goes ahead of it, and leaves a gap that the other soon fills.
+    pub async fn skip_taken_nonces(&self, wallet: &mut Wallet, losses: u32) -> Result<(), Error> {
+        let fresh = self.wallet(wallet.ledger, wallet.account, wallet.key.clone()).await?;
+        let passed = fresh.nonce.saturating_sub(wallet.nonce);
+        let lead = passed.saturating_mul(losses.saturating_sub(FAIR_RACES - 1).into());
+        wallet.nonce = wallet.nonce.max(fresh.nonce).saturating_add(lead);
+        Ok(())
+    }
+
+    /// The next nonce of each of a ledger's first `count` accounts, for one who signs for them all.
+    /// Each is one that f + 1 replicas have reached. Assumes that the accounts are at rest.
+    pub async fn next_nonces(&self, ledger: LedgerId, count: usize) -> Result<Vec<u64>, Error> {
+        let mut nonces = Vec::new();
+        while nonces.len() < count {
+            // One page tells how long the next ones are, so those are read together.
+            let page = self.nonce_page(ledger, nonces.len()).await?;
+            let length = page.len();
+            nonces.extend(page);
+            let firsts = (nonces.len()..count).step_by(length).take(PAGES_IN_FLIGHT);
+            for page in try_join_all(firsts.map(|first| self.nonce_page(ledger, first))).await? {
+                let is_regular = page.len() == length;
+                nonces.extend(page);
+                if !is_regular {
+                    break;
+                }
+            }
+        }
+        nonces.truncate(count);
+        Ok(nonces)
+    }
+
+    /// The next nonces of one or more accounts from `first` on.
+    async fn nonce_page(&self, ledger: LedgerId, first: usize) -> Result<Vec<u64>, Error> {
+        let replicas = self.ledger(ledger)?;
+        let request = pb::BalancesRequest { first: first as u64 };
+        let question = |mut stub: Stub| async move {
+            Ok(stub.balances(request).await?.into_inner().next_nonces)
+        };
+        let is_enough = |pages: &[Vec<u64>]| pages.len() >= replicas.quorums.quorum;
+        let pages = replicas.gather(question, is_enough).await?;
+        let nonces = Vec::from_iter((0..).map_while(|index| {
+            replicas.quorums.reached(pages.iter().filter_map(|page| page.get(index).copied()))
+        }));
+        if nonces.is_empty() {
+            return Err(Unanswered::Unavailable("too few replicas list them".into()).into());
+        }
+        Ok(nonces)
+    }
+}

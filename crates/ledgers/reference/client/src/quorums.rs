@@ -1,0 +1,95 @@
+//! The rules by which replicas' replies become a ledger's answer, when no reply proves itself. No I/O.
+//!
+//! At most f replicas lie, and any number may be stale. So f + 1 are enough for what stays true once
+//! it is true, and "no" or "this is the newest" takes a quorum: any two quorums share an honest
+//! replica, and a quorum signed whatever anybody was shown. With fewer the answer is
+//! [`Unanswered::Unavailable`], which means "cannot tell" and must never be shown as a "no".
+
+use tidewater_net::Unanswered;
+use tidewater_protocol::{faults, quorum};
+
+use crate::miss::Miss;
+
+/// The thresholds of one ledger.
+#[derive(Clone, Copy)]
+pub struct Quorums {
+    /// The fewest replicas among which one is honest.
+    pub witnesses: usize,
+    /// The fewest replicas among which one is honest and has signed any given final block.
+    pub quorum: usize,
+}
+
+impl Quorums {
+    pub fn of(replicas: usize) -> Self {
+        Self { witnesses: faults(replicas) + 1, quorum: quorum(replicas) }
+    }
+
+    /// The index of an answer that f + 1 replicas gave.
+    pub fn agreed<T: PartialEq>(self, answers: &[T]) -> Option<usize> {
+        let votes = |answer| answers.iter().filter(|other| *other == answer).count();
+        answers.iter().position(|answer| votes(answer) >= self.witnesses)
+    }
+
+    /// The greatest number that f + 1 replicas have reached.
+    pub fn reached(self, numbers: impl Iterator<Item = u64>) -> Option<u64> {
+        let mut numbers = Vec::from_iter(numbers);
+        numbers.sort_unstable();
+        numbers.into_iter().nth_back(self.witnesses - 1)
+    }
+
+    /// The answer when no replica had what was asked for. Even "pruned" needs a quorum's replies,
+    /// since it tells the asker to give up, and a silent replica may still have the record.
+    pub fn absence(self, misses: &[Miss]) -> Unanswered {
+        let count = |kind: fn(&Miss) -> bool| misses.iter().filter(|miss| kind(miss)).count();
+        let not_yet = count(|miss| matches!(miss, Miss::NotYet));
+        let pruned = count(|miss| matches!(miss, Miss::Pruned));
+        if not_yet >= self.quorum {
+            return Unanswered::NotYet;
+        }
+        if pruned >= self.witnesses && pruned + not_yet >= self.quorum {
+            return Unanswered::Pruned;
+        }
+        let failure = misses.iter().find_map(|miss| match miss {
+            Miss::Failed(why) => Some(why.clone()),
+            _ => None,
+        });
+        Unanswered::Unavailable(failure.unwrap_or_else(|| "too few replicas answer".into()))
+    }
+
+    /// What it means that a nonce's lookup found nothing, if `said_used` replicas had called the nonce
+    /// used **before the lookup began**. Only then has one honest replica said both, in that order.
+    pub fn used_nonce(self, said_used: usize, absence: &Unanswered) -> Option<UsedNonce> {
+        match absence {
+            Unanswered::NotYet if said_used >= self.quorum => Some(UsedNonce::Retired),
+            Unanswered::Pruned if said_used >= self.quorum => Some(UsedNonce::TooOld),
+            _ => None,
+        }
+    }
+}
+
+/// Why no receipt shows what used a nonce.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UsedNonce {
+    /// Nothing used it: it lay in a gap that the account left behind.
+    Retired,
+    /// The record has been pruned.
+    TooOld,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use Miss::{NotYet, Pruned};
+
+    #[test]
+    fn half_of_a_ledger_can_say_neither_no_nor_too_old() {
+        let four = Quorums::of(4);
+        for misses in [&[NotYet, NotYet][..], &[Pruned, Pruned], &[NotYet, NotYet, Pruned]] {
+            assert!(matches!(four.absence(misses), Unanswered::Unavailable(_)), "{misses:?}");
+        }
+        assert_eq!(four.absence(&[NotYet, Pruned, NotYet, NotYet]), Unanswered::NotYet);
+        assert_eq!(four.absence(&[Pruned, NotYet, Pruned]), Unanswered::Pruned);
+        assert_eq!(four.used_nonce(2, &Unanswered::NotYet), None);
+        assert_eq!(four.used_nonce(3, &Unanswered::NotYet), Some(UsedNonce::Retired));
+    }
+}

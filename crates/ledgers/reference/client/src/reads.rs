@@ -1,0 +1,195 @@
+//! Reads of a ledger's state. The header does not commit to the state, so these rest on f + 1
+//! replicas that agree. None is older than a block that anybody had been shown before the call.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::{
+    StreamExt,
+    future::join_all,
+    stream::{self, BoxStream},
+};
+use tidewater_ledger_state::{Account, AccountId, Body, ScheduledRecovery};
+use tidewater_net::{Inbound, InboundLane, Unanswered, pb};
+use tidewater_protocol::{
+    Decode, Final, Finality, Height, Lane, LedgerId, MessageId, Sequence, VerifyingKey,
+};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::{
+    Client, Error,
+    checkpoints::checkpoints,
+    client::RETRY,
+    miss::Miss,
+    replicas::{DEADLINE, Stub},
+    stand_in::inbound::inbound,
+};
+
+const PAGE: u32 = 256;
+const READINESS_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A notice, or a contract's reply, that an account received.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Notice {
+    /// The block that applied it.
+    pub height: Height,
+    /// The message that carried it.
+    pub id: MessageId,
+    /// Its sender, on the message's source.
+    pub from: AccountId,
+    /// What it says.
+    pub text: Bytes,
+}
+
+impl Notice {
+    fn read(destination: LedgerId, notice: pb::Notice) -> Option<Self> {
+        let (place, body) = (notice.place?, Body::parse(&notice.body)?);
+        let lane = Lane { source: LedgerId(place.source.try_into().ok()?), destination };
+        Some(Self {
+            height: Height(place.height),
+            id: MessageId { lane, sequence: Sequence(place.sequence) },
+            from: body.from,
+            text: notice.body.slice_ref(body.content.data()),
+        })
+    }
+
+    fn place(&self) -> pb::NoticePlace {
+        let (source, sequence) = (self.id.lane.source.0.into(), self.id.sequence.0);
+        pb::NoticePlace { height: self.height.0, source, sequence }
+    }
+}
+
+pub async fn read_account(
+    mut stub: Stub,
+    id: AccountId,
+) -> Result<(Height, Option<Account>), Miss> {
+    let reply = stub.account(pb::AccountRequest { account: id.0 }).await?.into_inner();
+    let key = VerifyingKey::from_bytes(reply.key).ok();
+    let found = Account { key, balances: reply.balances, next_nonce: reply.next_nonce };
+    Ok((Height(reply.height), reply.exists.then_some(found)))
+}
+
+impl Client {
+    /// The newest final block among the replicas that answer. The ledger may have come further.
+    pub async fn tip(&self, ledger: LedgerId) -> Result<Final, Error> {
+        Ok(self.ledger(ledger)?.tip().await?)
+    }
+
+    /// By replica, whether it answers in time and says that it is ready.
+    pub async fn readiness(&self, ledger: LedgerId) -> Result<Vec<bool>, Error> {
+        let replicas = self.ledger(ledger)?;
+        let is_ready = async |replica| {
+            let mut stub = replicas.stub(replica);
+            let reply = timeout(READINESS_TIMEOUT, stub.status(pb::StatusRequest {})).await;
+            reply.is_ok_and(|reply| reply.is_ok_and(|reply| reply.get_ref().ready))
+        };
+        Ok(join_all((0..replicas.len()).map(is_ready)).await)
+    }
+
+    /// Where each lane into a ledger stands, by source.
+    pub async fn inbound(&self, ledger: LedgerId) -> Result<Vec<InboundLane>, Error> {
+        let replicas = self.ledger(ledger)?;
+        let (mut news, mut lanes) = (inbound(replicas, &[]), BTreeMap::new());
+        let deadline = Instant::now() + DEADLINE;
+        while lanes.len() + 1 < replicas.genesis.ledgers.len() {
+            match timeout_at(deadline, news.next()).await {
+                Ok(Some(Inbound::Lane(lane))) if lane.source != ledger => {
+                    _ = lanes.insert(lane.source, lane)
+                }
+                Ok(Some(_)) => {}
+                _ => return Err(Unanswered::Unavailable("too few replicas answer".into()).into()),
+            }
+        }
+        Ok(lanes.into_values().collect())
+    }
+
+    /// The recovery that a ledger has accepted, and that waits for its delay to pass. It is a
+    /// warning, so a ledger without a quorum is asked too, and the answer may be stale.
+    pub async fn scheduled_recovery(
+        &self,
+        ledger: LedgerId,
+    ) -> Result<Option<ScheduledRecovery>, Error> {
+        let question = |mut stub: Stub| async move {
+            let reply = stub.status(pb::StatusRequest {}).await?.into_inner();
+            let scheduled = reply.scheduled_recovery.map(ScheduledRecovery::from_bytes);
+            Ok((Finality::from_bytes(reply.finality)?.header.height, scheduled.transpose()?))
+        };
+        Ok(self.ledger(ledger)?.agree_since_seen(question).await?)
+    }
+
+    /// An account's key, balances and next nonce.
+    pub async fn account(&self, ledger: LedgerId, account: AccountId) -> Result<Account, Error> {
+        let found = self.ledger(ledger)?.agree(|stub| read_account(stub, account)).await?;
+        found.ok_or(Error::UnknownAccount(ledger, account))
+    }
+
+    /// A nonce above all of an account's that this client has seen used. Others may have used it
+    /// since. It needs no quorum, so a transaction can be signed for a ledger that has stalled.
+    pub async fn unseen_nonce(&self, ledger: LedgerId, account: AccountId) -> Result<u64, Error> {
+        let found = self.ledger(ledger)?.agree_since_seen(|stub| read_account(stub, account));
+        Ok(found.await?.map_or(0, |found| found.next_nonce))
+    }
+
+    /// What a contract has stored under `key`.
+    pub async fn storage(
+        &self,
+        ledger: LedgerId,
+        contract: AccountId,
+        key: Bytes,
+    ) -> Result<Option<Bytes>, Error> {
+        let request = &pb::ContractRequest { contract: contract.0, key };
+        let question = |mut stub: Stub| async move {
+            let reply = stub.contract(request.clone()).await?.into_inner();
+            Ok((Height(reply.height), reply.exists.then_some(reply.value)))
+        };
+        self.ledger(ledger)?.agree(question).await?.ok_or(Error::UnknownAccount(ledger, contract))
+    }
+
+    /// One page of an account's notices, oldest first. An empty page ends them.
+    pub async fn notices(
+        &self,
+        ledger: LedgerId,
+        account: AccountId,
+        after: Option<&Notice>,
+    ) -> Result<Vec<Notice>, Error> {
+        let after = after.map(Notice::place);
+        let request = pb::NoticesRequest { account: account.0, after, limit: PAGE };
+        let question = |mut stub: Stub| async move {
+            let reply = stub.notices(request).await?.into_inner();
+            let page: Option<_> =
+                reply.notices.into_iter().map(|n| Notice::read(ledger, n)).collect();
+            Ok((
+                Height(reply.height),
+                page.ok_or_else(|| Miss::Failed("a malformed notice".into()))?,
+            ))
+        };
+        Ok(self.ledger(ledger)?.agree(question).await?)
+    }
+
+    /// An account's notices, oldest first, and then each new one, for ever.
+    pub fn follow_notices(
+        &self,
+        ledger: LedgerId,
+        account: AccountId,
+        after: Option<Notice>,
+    ) -> Result<BoxStream<'static, Notice>, Error> {
+        // Whatever applies a message is followed by a checkpoint, so each is a cue to look again.
+        let cues = checkpoints(self.ledger(ledger)?.clone(), false).ready_chunks(64);
+        let start = (self.clone(), cues, after, VecDeque::new());
+        let notices = stream::unfold(start, move |(client, mut cues, last, mut page)| async move {
+            while page.is_empty() {
+                match client.notices(ledger, account, last.as_ref()).await {
+                    Ok(none) if none.is_empty() => _ = cues.next().await?,
+                    Ok(more) => page.extend(more),
+                    Err(_) => tokio::time::sleep(RETRY).await,
+                }
+            }
+            let notice: Notice = page.pop_front()?;
+            Some((notice.clone(), (client, cues, Some(notice), page)))
+        });
+        Ok(notices.boxed())
+    }
+}

@@ -1,0 +1,80 @@
+//! Fetches proof of whether a receipt is about a session's own bytes, where the headers that the
+//! session has followed do not show it. A session keeps no message, only its lane's head.
+
+use std::{ops::Range, sync::Arc};
+
+use futures::future::join_all;
+use tidewater_ledger_state::{Entry, Receipt};
+use tidewater_net::{Source, Unanswered};
+use tidewater_protocol::{Message, MessageId, Sequence};
+
+use super::receipts::Anchored;
+use crate::{MessageStatus, replicas::Replicas, stand_in::StandIn};
+
+/// How many messages are compared one by one in one attempt, and how many bytes they may have.
+const COMPARED: u64 = 16;
+const COMPARED_BYTES: usize = 1 << 20;
+
+/// What a lookup has found out about some of our messages.
+pub enum Finding {
+    /// The receipt covers their numbers. Nothing was learned of its bytes.
+    Unproven(Receipt),
+    /// The receipt is about our bytes, for these numbers.
+    Proven(Receipt, Range<Sequence>),
+    Displaced(MessageId),
+    TooOld(MessageId),
+}
+
+/// Looks up the outcome of the first of `ours`, and of as many after it as is cheap.
+pub async fn look_up(
+    source: Arc<Replicas>,
+    destination: &Replicas,
+    ours: Anchored,
+) -> Vec<Finding> {
+    let Anchored { lane, sequences, anchor } = ours;
+    let first = MessageId { lane, sequence: sequences.start };
+    let receipt = match destination.find_number(first, false).await {
+        Ok(MessageStatus::Applied(mut receipts)) => receipts.remove(0),
+        Ok(MessageStatus::Pruned) => return vec![Finding::TooOld(first)],
+        Ok(MessageStatus::Pending) | Err(_) => return Vec::new(),
+    };
+    let Entry::Applied(applied) = &receipt.entry else { return Vec::new() };
+    let covered = sequences.start..sequences.end.min(applied.sequences.end);
+
+    // Both heads include these numbers. If one tree extends the other, they hold the same bytes.
+    let source = StandIn::new(source);
+    let (old, new) = (anchor.min(applied.head), anchor.max(applied.head));
+    if source.consistency(lane.destination, old, new).await.is_ok() {
+        return vec![Finding::Proven(receipt, covered)];
+    }
+
+    // Otherwise the lane may be forged, and a forged tree may hold some of our messages too.
+    let wanted = covered.start..covered.end.min(Sequence(covered.start.0 + COMPARED));
+    let sent = match source.read(lane.destination, wanted, anchor, COMPARED_BYTES).await {
+        Ok(sent) => sent.run,
+        Err(Unanswered::Pruned) => return vec![Finding::Unproven(receipt), Finding::TooOld(first)],
+        Err(_) => return vec![Finding::Unproven(receipt)],
+    };
+    let messages = sent.iter().map(|(sequence, body)| Message {
+        id: MessageId { lane, sequence },
+        body: sent.packed().slice_ref(body),
+    });
+    let messages = Vec::from_iter(messages);
+    join_all(messages.iter().map(|it| compare(destination, it)))
+        .await
+        .into_iter()
+        .flatten()
+        .collect()
+}
+
+async fn compare(destination: &Replicas, sent: &Message) -> Option<Finding> {
+    let MessageId { sequence, .. } = sent.id;
+    match destination.find_message(sent.id).await.ok()? {
+        MessageStatus::Applied(bound) if bound.excerpt.only_message().ok()? == *sent => {
+            Some(Finding::Proven(bound.receipt, sequence..sequence.next()))
+        }
+        MessageStatus::Applied(_) => Some(Finding::Displaced(sent.id)),
+        MessageStatus::Pruned => Some(Finding::TooOld(sent.id)),
+        MessageStatus::Pending => None,
+    }
+}

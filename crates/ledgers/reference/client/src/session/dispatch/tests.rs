@@ -1,0 +1,294 @@
+//! Four replicas, some of them faulty or overloaded, on a clock that the test moves.
+
+use tidewater_ledger_state::{AccountId, Action};
+use tidewater_protocol::{LedgerId, NetworkId, SigningKey};
+
+use super::*;
+
+const MS: Duration = Duration::from_millis(1);
+
+fn transaction(nonce: u64) -> Transaction {
+    let key = SigningKey::from_seed([1; 32]);
+    let action = Action::Open { key: key.verifying_key() };
+    Transaction::sign(NetworkId::default(), LedgerId(0), AccountId(0), nonce, action, &key).unwrap()
+}
+
+fn four_replicas() -> (Dispatch, Instant) {
+    let now = Instant::now();
+    let mut dispatch = Dispatch::new(4, Timing::new(15 * MS, Duration::ZERO), now);
+    (0..4).for_each(|replica| dispatch.on_link(replica, true));
+    (dispatch, now)
+}
+
+fn submit(dispatch: &mut Dispatch, nonce: u64) -> Digest {
+    dispatch.submit(PendingTransaction::of(transaction(nonce), nonce));
+    transaction(nonce).id()
+}
+
+/// Bytes that count for 512 against the credit.
+fn filler(tag: u64) -> PendingTransaction {
+    PendingTransaction::raw(tag.to_be_bytes().repeat(32).into(), tag)
+}
+
+/// How many transactions each replica is sent at `now`.
+fn sent(dispatch: &mut Dispatch, now: Instant) -> Vec<usize> {
+    dispatch.on_tick(now);
+    dispatch.flush(now).iter().map(Vec::len).collect()
+}
+
+fn decline(replica: usize, reason: Declined) -> Decline {
+    Decline { replica, reason, retry_after: Duration::ZERO }
+}
+
+#[test]
+fn a_transaction_goes_to_every_replica_and_again_only_when_too_few_have_it() {
+    let (mut dispatch, now) = four_replicas();
+    submit(&mut dispatch, 0);
+    assert_eq!(sent(&mut dispatch, now), [1; 4]);
+    [false, true, false].into_iter().for_each(|is_up| dispatch.on_link(2, is_up));
+    submit(&mut dispatch, 1);
+    assert_eq!(sent(&mut dispatch, now), [1, 1, 0, 1]);
+    dispatch.on_link(3, false);
+    dispatch.on_link(2, true);
+    assert_eq!(sent(&mut dispatch, now), [0, 0, 2, 0]);
+}
+
+#[test]
+fn one_replica_cannot_turn_a_transaction_away_but_two_can() {
+    let (mut dispatch, now) = four_replicas();
+    let id = submit(&mut dispatch, 0);
+    sent(&mut dispatch, now);
+    for _ in 0..3 {
+        assert!(dispatch.on_decline(&id, decline(0, Declined::BadSignature), now).is_none());
+    }
+    assert!(dispatch.on_decline(&id, decline(1, Declined::BadSignature), now).is_some());
+}
+
+#[test]
+fn beside_a_silent_replica_every_invalid_transaction_is_answered_at_once() {
+    for silent in 0..4 {
+        let (mut dispatch, start) = four_replicas();
+        let (mut waits, mut sendings) = (Vec::new(), 0);
+        for step in 0..1100 {
+            let now = start + 5 * step * MS;
+            (step < 1000).then(|| dispatch.submit(filler(step.into())));
+            dispatch.on_tick(now);
+            for (replica, batch) in dispatch.flush(now).into_iter().enumerate() {
+                sendings += batch.len();
+                for bytes in batch.iter().filter(|_| replica != silent) {
+                    let refusal = decline(replica, Declined::Malformed);
+                    let ended = dispatch.on_decline(&Digest::of(bytes), refusal, now);
+                    waits.extend(ended.map(|it| 5 * (u64::from(step) - it.tag)));
+                }
+            }
+        }
+        assert_eq!(waits.len(), 1000);
+        assert!(waits.iter().all(|ms| *ms == 0));
+        assert_eq!(sendings, 4000);
+    }
+}
+
+#[test]
+fn a_used_nonce_is_looked_up_only_if_no_block_explains_it() {
+    let (mut dispatch, now) = four_replicas();
+    let ids = [submit(&mut dispatch, 0), submit(&mut dispatch, 1)];
+    sent(&mut dispatch, now);
+    for id in &ids {
+        assert!(dispatch.on_decline(id, decline(0, Declined::NonceUsed), now).is_none());
+    }
+    dispatch.on_final(&ids[0], now).unwrap();
+    dispatch.on_tick(now + 1000 * MS);
+    assert_eq!(Vec::from_iter(std::iter::from_fn(|| dispatch.next_doubtful())), [transaction(1)]);
+}
+
+#[test]
+fn a_stalled_ledger_gets_the_least_credit_and_then_four_probes_a_second() {
+    let (mut dispatch, start) = four_replicas();
+    (0..50_000).for_each(|tag| dispatch.submit(filler(tag)));
+    assert_eq!(sent(&mut dispatch, start)[0], LEAST_CREDIT / 512);
+    for second in 1..20 {
+        assert_eq!(sent(&mut dispatch, start + 1000 * second * MS), [4; 4]);
+    }
+    assert_eq!(dispatch.resent, 4 * 19);
+}
+
+#[test]
+fn every_repeat_of_a_transaction_is_counted() {
+    let (mut dispatch, start) = four_replicas();
+    submit(&mut dispatch, 0);
+    let sendings: usize = (0..800).map(|tick| sent(&mut dispatch, start + 25 * tick * MS)[0]).sum();
+    assert_eq!((sendings, dispatch.resent), (9, 8));
+}
+
+/// One round trip to a ledger that takes so many transactions and has no room for the others.
+/// Returns how many it was offered, and how many it took.
+fn offer(dispatch: &mut Dispatch, room: usize, now: Instant) -> (usize, usize) {
+    dispatch.on_tick(now);
+    let ids = Vec::from_iter(dispatch.flush(now)[0].iter().map(|bytes| Digest::of(bytes)));
+    let (fitting, surplus) = ids.split_at(ids.len().min(room));
+    for (id, replica) in surplus.iter().flat_map(|id| [(id, 0), (id, 1)]) {
+        dispatch.on_decline(id, decline(replica, Declined::TryLater), now);
+    }
+    fitting.iter().for_each(|id| _ = dispatch.on_final(id, now));
+    (ids.len(), fitting.len())
+}
+
+#[test]
+fn a_ledger_that_takes_nothing_is_offered_four_a_second_and_all_the_rest_soon_after_it_recovers() {
+    let (mut dispatch, start) = four_replicas();
+    (0..1000).for_each(|tag| dispatch.submit(filler(tag)));
+    let offers = (0..12).map(|second| offer(&mut dispatch, 0, start + 1000 * second * MS).0);
+    assert_eq!(Vec::from_iter(offers)[1..], [4; 11]);
+    let rounds = (0..8).map(|round| offer(&mut dispatch, 1000, start + (12_000 + 50 * round) * MS));
+    assert_eq!(rounds.map(|(_, taken)| taken).sum::<usize>(), 1000);
+}
+
+#[test]
+fn a_ledger_that_stays_full_gets_few_transactions_twice() {
+    let (mut dispatch, start) = four_replicas();
+    (0..20_000).for_each(|tag| dispatch.submit(filler(tag)));
+    let rounds = (0..100).map(|round| offer(&mut dispatch, 100, start + 200 * round * MS));
+    let (offered, taken) = rounds.skip(20).fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+    assert!(offered < taken * 11 / 10 && taken == 80 * 100, "{taken} of {offered}");
+}
+
+#[test]
+fn a_faulty_replicas_advice_cannot_make_a_transaction_repeat_at_once() {
+    let (mut dispatch, now) = four_replicas();
+    let limited = submit(&mut dispatch, 0);
+    sent(&mut dispatch, now);
+    for (replica, retry_after) in [(0, MS), (1, 1000 * MS)] {
+        let refusal = Decline { replica, reason: Declined::TryLater, retry_after };
+        dispatch.on_decline(&limited, refusal, now);
+    }
+    assert_eq!(sent(&mut dispatch, now + 99 * MS), [0; 4]);
+}
+
+#[test]
+fn a_copy_does_not_overtake_a_transaction_that_waits_for_credit() {
+    let (mut dispatch, now) = four_replicas();
+    (0..LEAST_CREDIT as u64 / 512).for_each(|tag| dispatch.submit(filler(tag)));
+    submit(&mut dispatch, 0);
+    dispatch.send_copy(&transaction(0));
+    assert_eq!(sent(&mut dispatch, now), [LEAST_CREDIT / 512; 4]);
+    dispatch.on_final(&filler(0).id, now).unwrap();
+    assert_eq!(sent(&mut dispatch, now), [1, 1, 1, 2]);
+}
+
+#[test]
+fn a_pause_between_two_blocks_has_nothing_sent_twice() {
+    let (mut dispatch, start) = four_replicas();
+    submit(&mut dispatch, 0);
+    sent(&mut dispatch, start);
+    dispatch.on_block(start + 100 * MS);
+    assert!((4..100).all(|tick| sent(&mut dispatch, start + 25 * tick * MS) == [0; 4]));
+    assert_eq!(sent(&mut dispatch, start + 3000 * MS), [1; 4]);
+}
+
+#[test]
+fn a_ledger_that_gets_slower_and_slower_gets_nothing_twice() {
+    let (mut dispatch, start) = four_replicas();
+    let mut in_flight = VecDeque::new();
+    for tick in 0..400 {
+        let now = start + 25 * tick * MS;
+        while let Some((_, id)) = in_flight.pop_front_if(|(due, _)| *due <= now) {
+            dispatch.on_final(&id, now).unwrap();
+        }
+        in_flight.push_back((now + 5 * tick * MS, submit(&mut dispatch, tick.into())));
+        assert_eq!(sent(&mut dispatch, now), [1; 4]);
+    }
+}
+
+/// Offers so many transactions in each 10 ms to a ledger that makes 1,000 final in that time.
+/// Returns how many became final in the last second, and the longest that one of those took.
+fn overload(offered: u64) -> (usize, Duration) {
+    let (mut dispatch, start) = four_replicas();
+    let (mut queue, mut finals, mut longest) = (VecDeque::new(), 0, Duration::ZERO);
+    let mut submitted_weight = 0;
+    for step in 0..150 {
+        let now = start + 10 * step * MS;
+        for (id, sent) in queue.drain(..queue.len().min(1000)) {
+            dispatch.on_final(&id, now).unwrap();
+            (finals, longest) = (finals + usize::from(step >= 50), longest.max(now - sent));
+        }
+        dispatch.on_tick(now);
+        let tags = (0..offered).map(|number| u64::from(step) * offered + number);
+        let room = dispatch.covered_weight().saturating_sub(submitted_weight).div_ceil(512);
+        tags.take(room as usize).for_each(|tag| dispatch.submit(filler(tag).giving_up()));
+        submitted_weight += 512 * room.min(offered);
+        let batch = dispatch.flush(now).swap_remove(0);
+        assert_eq!(batch.len() as u64, room.min(offered), "what has credit is sent at once");
+        queue.extend(batch.iter().map(|bytes| (Digest::of(bytes), now)));
+    }
+    assert_eq!(dispatch.resent, 0);
+    (finals, longest)
+}
+
+#[test]
+fn an_overload_is_refused_at_once_and_costs_neither_throughput_nor_a_long_queue() {
+    for offered in [1000, 1500, 5000] {
+        let (finals, longest) = overload(offered);
+        assert_eq!(finals, 100_000);
+        assert!(longest <= 200 * MS, "{longest:?}");
+    }
+}
+
+#[test]
+fn only_two_busy_replicas_make_a_transaction_wait_or_give_up() {
+    let (mut dispatch, now) = four_replicas();
+    let patient = submit(&mut dispatch, 0);
+    dispatch.submit(PendingTransaction::of(transaction(1), 1).giving_up());
+    sent(&mut dispatch, now);
+    let ended = [0, 1].map(|replica| {
+        let busy = decline(replica, Declined::TryLater);
+        [patient, transaction(1).id()].map(|id| dispatch.on_decline(&id, busy, now).is_some())
+    });
+    assert_eq!(ended, [[false, false], [false, true]]);
+    assert_eq!(sent(&mut dispatch, now + 50 * MS), [0; 4]);
+    assert_eq!(sent(&mut dispatch, now + 100 * MS), [1; 4]);
+}
+
+#[test]
+fn a_rate_limited_transaction_waits_as_an_honest_replica_advises_and_holds_up_no_other() {
+    let (mut dispatch, now) = four_replicas();
+    let limited = submit(&mut dispatch, 0);
+    sent(&mut dispatch, now);
+    for (replica, retry_after) in [(0, Duration::MAX), (1, 1000 * MS)] {
+        let refusal = Decline { replica, reason: Declined::TryLater, retry_after };
+        dispatch.on_decline(&limited, refusal, now);
+    }
+    assert_eq!(dispatch.in_flight_weight, 0);
+    assert_eq!(sent(&mut dispatch, now + 999 * MS), [0; 4]);
+    assert_eq!(sent(&mut dispatch, now + 1000 * MS), [1; 4]);
+}
+
+#[test]
+fn a_transaction_that_goes_unanswered_is_sent_again_and_later_if_the_replicas_are_distant() {
+    for (round_trip, after_750_ms) in [(Duration::ZERO, [1; 4]), (220 * MS, [0; 4])] {
+        let (mut dispatch, start) = four_replicas();
+        dispatch.timing = Timing::new(15 * MS, round_trip);
+        submit(&mut dispatch, 0);
+        sent(&mut dispatch, start);
+        assert_eq!(sent(&mut dispatch, start + 750 * MS), after_750_ms);
+        assert_eq!(sent(&mut dispatch, start + 5000 * MS), [1; 4]);
+    }
+}
+
+#[test]
+fn on_a_narrow_ledger_what_gives_up_is_taken_for_no_more_than_a_second_ahead() {
+    let (mut dispatch, start) = four_replicas();
+    let (mut queue, mut submitted) = (VecDeque::new(), 0);
+    for step in 0..300 {
+        let now = start + 10 * step * MS;
+        for id in queue.drain(..queue.len().min(15)) {
+            dispatch.on_final(&id, now).unwrap();
+        }
+        dispatch.on_tick(now);
+        while 512 * submitted < dispatch.covered_weight() {
+            dispatch.submit(filler(submitted).giving_up());
+            submitted += 1;
+        }
+        queue.extend(dispatch.flush(now)[0].iter().map(|bytes| Digest::of(bytes)));
+        assert!((15..=1500).contains(&queue.len()), "{}", queue.len());
+    }
+}

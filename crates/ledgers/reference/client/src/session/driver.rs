@@ -1,0 +1,277 @@
+//! One ledger's part of a session: it moves bytes between the sockets and the two deciders,
+//! [`Dispatch`] and [`Receipts`], and looks up whatever happened in blocks that it did not see.
+
+use std::{
+    collections::HashSet,
+    mem::discriminant,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use futures::{
+    FutureExt, StreamExt,
+    future::BoxFuture,
+    stream::{self, FuturesUnordered},
+};
+use parking_lot::Mutex;
+use tidewater_ledger_state::{Receipt, Transaction};
+use tidewater_net::{
+    Resumed, SendQueue,
+    pb::{self, Declined},
+    resume,
+};
+use tidewater_protocol::{Digest, MessageId};
+use tokio::{
+    sync::mpsc,
+    time::{MissedTickBehavior, interval, sleep, sleep_until},
+};
+
+use super::{
+    Command, Counts, Events, SessionOptions,
+    binding::{self, Finding},
+    dispatch::{Dispatch, Timing},
+    receipts::Receipts,
+    settle::Settle,
+};
+use crate::{
+    FinalBlock, blocks::blocks, quorums::UsedNonce, reads::read_account, replicas::Replicas,
+};
+
+const TICK: Duration = Duration::from_millis(25);
+/// Sending waits this long at most for the first block, so that no outcome passes unseen.
+const WARM_UP: Duration = Duration::from_secs(1);
+const MAX_BATCH: usize = 256 << 10;
+const BACKLOG: usize = 64 << 20;
+const MAX_COMMANDS: usize = 16_384;
+const MAX_LOOKUPS: usize = 32;
+/// The pause after a lookup of messages that learned nothing.
+const LOOKUP_PAUSE: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Sought {
+    Transaction(Digest),
+    Message(MessageId),
+}
+
+/// What arrives that may settle something.
+enum News {
+    Block(FinalBlock),
+    Declines(usize, Vec<pb::Decline>),
+    NonceFound(Digest, Box<Result<Receipt, Option<UsedNonce>>>),
+    /// Whether the transaction's account is surely missing.
+    AccountFound(Digest, bool),
+    MessagesFound(MessageId, Vec<Finding>),
+}
+
+pub struct Driver {
+    replicas: Arc<Replicas>,
+    /// Every ledger of the session.
+    ledgers: Vec<Arc<Replicas>>,
+    dispatch: Dispatch,
+    receipts: Arc<Mutex<Receipts>>,
+    events: mpsc::Sender<Events>,
+    counts: Arc<Counts>,
+    options: SessionOptions,
+    queues: Vec<Arc<SendQueue<pb::Transactions>>>,
+    sought: HashSet<Sought>,
+    lookups: FuturesUnordered<BoxFuture<'static, News>>,
+}
+
+impl Driver {
+    pub fn new(
+        replicas: Arc<Replicas>,
+        ledgers: &[Arc<Replicas>],
+        receipts: Arc<Mutex<Receipts>>,
+        events: mpsc::Sender<Events>,
+        counts: Arc<Counts>,
+        options: SessionOptions,
+    ) -> Self {
+        let queues = (0..replicas.len()).map(|_| SendQueue::new(BACKLOG)).collect();
+        let timing = Timing::new(replicas.checkpoint_interval, Duration::ZERO);
+        let dispatch = Dispatch::new(replicas.len(), timing, Instant::now());
+        let (sought, lookups) = Default::default();
+        let ledgers = ledgers.to_vec();
+        Self {
+            replicas,
+            ledgers,
+            dispatch,
+            receipts,
+            events,
+            counts,
+            options,
+            queues,
+            sought,
+            lookups,
+        }
+    }
+
+    pub async fn run(mut self, mut inbox: mpsc::Receiver<Command>) {
+        let replicas = self.replicas.clone();
+        let mut blocks = stream::repeat(replicas).flat_map(|replicas| blocks(replicas, None));
+        let mut links =
+            stream::select_all(self.queues.iter().enumerate().map(|(replica, queue)| {
+                let (stub, queue) = (self.replicas.bulk_stub(replica), queue.clone());
+                let open = move || {
+                    let (mut stub, batches) = (stub.clone(), queue.drain());
+                    async move { stub.submit(batches).await }
+                };
+                resume(open).map(move |event| (replica, event))
+            }));
+        let mut ticks = interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (mut commands, mut warm_at) = (Vec::new(), Instant::now() + WARM_UP);
+        let mut flush_at = Instant::now();
+        loop {
+            let is_lingering = Instant::now() < flush_at;
+            // Blocks come before ticks: if we were slow ourselves, nothing is late until they are read.
+            tokio::select! {
+                biased;
+                Some(block) = blocks.next() => {
+                    warm_at = warm_at.min(Instant::now());
+                    self.report(News::Block(block)).await;
+                }
+                _ = ticks.tick() => self.on_tick(),
+                Some(found) = self.lookups.next() => self.report(found).await,
+                () = sleep_until(flush_at.into()), if is_lingering => {}
+                _ = inbox.recv_many(&mut commands, MAX_COMMANDS), if !is_lingering => if commands.is_empty() {
+                    return;
+                },
+                Some((replica, event)) = links.next() => match event {
+                    Resumed::Item(pb::Declines { declines }) => {
+                        self.report(News::Declines(replica, declines)).await;
+                    }
+                    Resumed::Opened => self.dispatch.on_link(replica, true),
+                    Resumed::Lost(_) => {
+                        self.queues[replica].clear();
+                        self.dispatch.on_link(replica, false);
+                    }
+                },
+            }
+            commands.drain(..).for_each(|command| self.on_command(command));
+            self.counts.covered_weight.store(self.dispatch.covered_weight(), Relaxed);
+            if warm_at <= Instant::now() && flush_at <= Instant::now() && self.flush() {
+                flush_at = Instant::now() + self.dispatch.timing.batching_delay;
+            }
+        }
+    }
+
+    fn on_command(&mut self, command: Command) {
+        match command {
+            Command::Submit(pending) if pending.bytes().len() < self.options.unqueued_bytes => {
+                self.dispatch.submit_unqueued(pending);
+            }
+            Command::Submit(pending) => self.dispatch.submit(pending),
+            Command::Copy(transaction) => self.dispatch.send_copy(&transaction),
+        }
+    }
+
+    /// Sends what can be sent, and says whether there was anything.
+    fn flush(&mut self) -> bool {
+        let outbox = self.dispatch.flush(Instant::now());
+        let has_sent = outbox.iter().any(|all| !all.is_empty());
+        for (queue, all) in self.queues.iter().zip(outbox) {
+            let mut all = all.into_iter();
+            while all.len() > 0 {
+                let (mut transactions, mut size) = (Vec::new(), 0);
+                while size < MAX_BATCH
+                    && let Some(bytes) = all.next()
+                {
+                    size += bytes.len() + size_of::<Bytes>();
+                    transactions.push(bytes);
+                }
+                queue.push(pb::Transactions { transactions }, size);
+            }
+        }
+        self.counts.resent.store(self.dispatch.resent, Relaxed);
+        has_sent
+    }
+
+    fn on_tick(&mut self) {
+        let round_trip = self.replicas.distances.round_trips().reach();
+        self.dispatch.timing = Timing::new(self.replicas.checkpoint_interval, round_trip);
+        self.dispatch.on_tick(Instant::now());
+        while self.has_room_for(Sought::Transaction(Digest::default()))
+            && let Some(transaction) = self.dispatch.next_doubtful()
+        {
+            let (replicas, id) = (self.replicas.clone(), transaction.id());
+            let said_used = self.dispatch.get(&id).map_or(0, |it| it.declined(Declined::NonceUsed));
+            self.seek(Sought::Transaction(id), async move {
+                let found = replicas.find_nonce(transaction.account(), transaction.nonce()).await;
+                let found = found.map_err(|absent| replicas.quorums.used_nonce(said_used, &absent));
+                News::NonceFound(id, found.into())
+            });
+        }
+        let unsettled: Vec<_> = self.receipts.lock().unsettled(self.replicas.ledger).collect();
+        for ours in unsettled {
+            let source = self.ledgers.iter().find(|it| it.ledger == ours.lane.source).cloned();
+            let (Some(source), destination) = (source, self.replicas.clone()) else { continue };
+            let first = MessageId { lane: ours.lane, sequence: ours.sequences.start };
+            self.seek(Sought::Message(first), async move {
+                let findings = binding::look_up(source, &destination, ours).await;
+                if findings.iter().all(|it| matches!(it, Finding::Unproven(_))) {
+                    sleep(LOOKUP_PAUSE).await;
+                }
+                News::MessagesFound(first, findings)
+            });
+        }
+    }
+
+    /// Each kind of lookup has its own budget, so that an unreachable source holds up no transaction.
+    fn has_room_for(&self, sought: Sought) -> bool {
+        let is_alike = |other: &&Sought| discriminant(*other) == discriminant(&sought);
+        self.sought.iter().filter(is_alike).count() < MAX_LOOKUPS
+    }
+
+    fn seek(&mut self, sought: Sought, lookup: impl Future<Output = News> + Send + 'static) {
+        if self.has_room_for(sought) && self.sought.insert(sought) {
+            self.lookups.push(lookup.boxed());
+        }
+    }
+
+    /// Events are sent under the lock that all ledgers share, so no receipt overtakes its acceptance.
+    async fn report(&mut self, news: News) {
+        let permit = self.events.clone().reserve_owned().await;
+        let mut settle = Settle::new(&mut self.dispatch, &self.replicas, Instant::now());
+        let mut doubtful = Vec::new();
+        match news {
+            News::Block(block) => settle.block(block),
+            News::Declines(replica, declines) => doubtful = settle.declines(replica, declines),
+            News::AccountFound(id, is_missing) => {
+                self.sought.remove(&Sought::Transaction(id));
+                if is_missing {
+                    settle.account_missing(id);
+                }
+            }
+            News::NonceFound(id, found) => {
+                self.sought.remove(&Sought::Transaction(id));
+                settle.nonce_found(id, *found);
+            }
+            News::MessagesFound(first, findings) => {
+                self.sought.remove(&Sought::Message(first));
+                settle.messages_found(findings);
+            }
+        }
+        let mut receipts = self.receipts.lock();
+        let told = settle.finish(&mut receipts);
+        let mut ended = told.events.iter().filter(|it| it.tag().is_some()).count();
+        if !self.options.resends_deferred {
+            ended += self.dispatch.drop_deferred();
+        }
+        self.counts.pending.fetch_sub(ended, Relaxed);
+        if let (Ok(permit), false) = (permit, told.events.is_empty()) {
+            permit.send(told);
+        }
+        drop(receipts);
+        doubtful.into_iter().for_each(|transaction| self.seek_account(transaction));
+    }
+
+    fn seek_account(&mut self, transaction: Transaction) {
+        let (replicas, id) = (self.replicas.clone(), transaction.id());
+        self.seek(Sought::Transaction(id), async move {
+            let found = replicas.agree(|stub| read_account(stub, transaction.account())).await;
+            let key = found.map(|account| account.and_then(|it| it.key));
+            News::AccountFound(id, key.is_ok_and(|key| key.as_ref() != Some(transaction.key())))
+        });
+    }
+}

@@ -1,0 +1,183 @@
+//! Sends any number of transactions, and reports what became of them and of their messages.
+//! Every outcome is proven by a final block, or else stated by f + 1 replicas.
+//! A session keeps nothing on disk: after a crash, submit the same transactions again.
+
+mod binding;
+mod dispatch;
+mod driver;
+mod event;
+mod receipts;
+mod settle;
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidewater_ledger_state::Transaction;
+use tidewater_net::{Dialer, Network};
+use tidewater_protocol::LedgerId;
+use tokio::{sync::mpsc, task::JoinSet};
+
+pub use self::event::{Event, Events};
+use self::{
+    dispatch::{LEAST_GIVING_UP_CREDIT, PendingTransaction},
+    driver::Driver,
+    receipts::Receipts,
+};
+use crate::replicas::Replicas;
+
+/// Batches of events that may wait for their reader. Beyond that the session waits.
+const UNREAD: usize = 4096;
+
+/// A session's bounds.
+#[derive(Clone, Copy, Debug)]
+pub struct SessionOptions {
+    /// How many transactions may await their outcome on each ledger.
+    pub max_pending: usize,
+    /// Whether a transaction is sent again after [`Event::Deferred`]. If not, that is its last event,
+    /// though it may still take effect.
+    pub resends_deferred: bool,
+    /// A transaction of fewer bytes waits for no credit, and so for no other transaction. This is for
+    /// a caller that sends for strangers, and bounds their number itself.
+    pub unqueued_bytes: usize,
+}
+
+impl Default for SessionOptions {
+    fn default() -> Self {
+        Self { max_pending: 2_000_000, resends_deferred: true, unqueued_bytes: 0 }
+    }
+}
+
+/// A transaction that the session did not take. No event follows.
+#[derive(Debug, thiserror::Error)]
+#[error("ledger {0} is unknown, or too many transactions await it: try later")]
+pub struct Busy(pub LedgerId);
+
+enum Command {
+    Submit(PendingTransaction),
+    Copy(Transaction),
+}
+
+#[derive(Default)]
+struct Counts {
+    pending: AtomicUsize,
+    resent: AtomicU64,
+    /// The total weight of all submissions, and how much of it the credit covers.
+    submitted_weight: AtomicU64,
+    covered_weight: AtomicU64,
+}
+
+struct Desk {
+    ledger: LedgerId,
+    commands: mpsc::Sender<Command>,
+    counts: Arc<Counts>,
+}
+
+/// The sending half of a session, which ends when its last clone is dropped.
+#[derive(Clone)]
+pub struct Session {
+    desks: Arc<[Desk]>,
+    options: SessionOptions,
+    _drivers: Arc<JoinSet<()>>,
+}
+
+impl Session {
+    /// Connects to every ledger. Call it inside a runtime, and keep reading the events.
+    pub fn start(
+        network: &Network,
+        dialer: &Dialer,
+        options: SessionOptions,
+    ) -> (Self, mpsc::Receiver<Events>) {
+        Self::among(&Replicas::of_all(network, dialer, rand::random()), options)
+    }
+
+    pub(crate) fn among(
+        ledgers: &[Arc<Replicas>],
+        options: SessionOptions,
+    ) -> (Self, mpsc::Receiver<Events>) {
+        let (events, reader) = mpsc::channel(UNREAD);
+        let receipts = Arc::new(Mutex::new(Receipts::default()));
+        let mut drivers = JoinSet::new();
+        let open = |replicas: &Arc<Replicas>| {
+            let (commands, inbox) = mpsc::channel(options.max_pending.max(1));
+            let covered_weight = AtomicU64::new(LEAST_GIVING_UP_CREDIT as u64);
+            let counts = Arc::new(Counts { covered_weight, ..Counts::default() });
+            let driver = Driver::new(
+                replicas.clone(),
+                ledgers,
+                receipts.clone(),
+                events.clone(),
+                counts.clone(),
+                options,
+            );
+            drivers.spawn(driver.run(inbox));
+            Desk { ledger: replicas.ledger, commands, counts }
+        };
+        let desks = ledgers.iter().map(open).collect();
+        (Self { desks, options, _drivers: Arc::new(drivers) }, reader)
+    }
+
+    /// Sends a transaction until it is final or turned away. Exactly one event with this [tag](Event::tag)
+    /// follows, and then receipts for its messages. Never blocks.
+    pub fn submit(&self, transaction: Transaction, tag: u64) -> Result<(), Busy> {
+        self.hand_in(transaction.ledger(), PendingTransaction::of(transaction, tag))
+    }
+
+    /// Like [`submit`](Self::submit), but it never waits for an overloaded ledger or a rate limit.
+    /// Without credit it is [`Busy`]. If the replicas say "try later", it is turned away. It may then
+    /// still take effect, at most once and not after its [deadline](Transaction::deadline_ms).
+    pub fn try_submit(&self, transaction: Transaction, tag: u64) -> Result<(), Busy> {
+        self.hand_in(transaction.ledger(), PendingTransaction::of(transaction, tag).giving_up())
+    }
+
+    /// Whether [`try_submit`](Self::try_submit) would find credit on `ledger`.
+    pub fn has_credit(&self, ledger: LedgerId) -> bool {
+        self.desk(ledger).is_some_and(|Desk { counts, .. }| {
+            counts.submitted_weight.load(Relaxed) < counts.covered_weight.load(Relaxed)
+        })
+    }
+
+    /// Like [`submit`](Self::submit), for bytes that need not be a transaction of that ledger.
+    pub fn submit_raw(&self, ledger: LedgerId, bytes: Bytes, tag: u64) -> Result<(), Busy> {
+        self.hand_in(ledger, PendingTransaction::raw(bytes, tag))
+    }
+
+    /// Sends a transaction once, to a replica that would not get it otherwise. No event follows.
+    pub fn submit_copy(&self, transaction: Transaction) {
+        if let Some(desk) = self.desk(transaction.ledger()) {
+            let _ = desk.commands.try_send(Command::Copy(transaction));
+        }
+    }
+
+    /// How many transactions await their outcome.
+    pub fn pending(&self) -> usize {
+        self.desks.iter().map(|desk| desk.counts.pending.load(Relaxed)).sum()
+    }
+
+    /// How often a transaction had to be sent again.
+    pub fn resent(&self) -> u64 {
+        self.desks.iter().map(|desk| desk.counts.resent.load(Relaxed)).sum()
+    }
+
+    fn desk(&self, ledger: LedgerId) -> Option<&Desk> {
+        self.desks.iter().find(|desk| desk.ledger == ledger)
+    }
+
+    fn hand_in(&self, ledger: LedgerId, pending: PendingTransaction) -> Result<(), Busy> {
+        let desk = self.desk(ledger).ok_or(Busy(ledger))?;
+        let (counts, weight) = (&desk.counts, pending.weight() as u64);
+        if pending.gives_up && !self.has_credit(ledger) {
+            return Err(Busy(ledger));
+        }
+        let has_room = counts.pending.fetch_add(1, Relaxed) < self.options.max_pending;
+        if has_room && desk.commands.try_send(Command::Submit(pending)).is_ok() {
+            counts.submitted_weight.fetch_add(weight, Relaxed);
+            return Ok(());
+        }
+        counts.pending.fetch_sub(1, Relaxed);
+        Err(Busy(ledger))
+    }
+}

@@ -1,0 +1,331 @@
+//! Which of a session's messages still await a receipt, and whether a receipt is of their bytes.
+//! No I/O. Two ledgers' blocks reach us in any order, so a receipt may come before its acceptance.
+//!
+//! Messages are kept as ranges, each with the lane head of the block that accepted it: its anchor.
+//! A receipt names the lane head under which it applied them. If both heads are in one unbroken
+//! chain of the source's headers, they are heads of one append-only tree, and the bytes are ours.
+//! That takes no hashing and no request. Whatever it does not settle is listed as
+//! [`unsettled`](Receipts::unsettled), for the session to fetch a proof.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+};
+
+use tidewater_ledger_state::Applied;
+use tidewater_protocol::{Digest, Header, Height, Lane, LedgerId, MessageId, Sequence, TreeHead};
+
+use super::Event;
+
+/// Beyond this much [`weight`] on a lane, early receipts are dropped, to be looked up if they prove to be ours.
+const MAX_EARLY: usize = 1 << 18;
+/// How many heads are kept though nothing awaited needs them, for acceptances that are learned late.
+const SPARE_HEADS: usize = 1024;
+/// How many ranges of one lane may be looked up at a time.
+const LOOKUPS_A_LANE: usize = 8;
+
+/// Consecutive messages of ours, and a head of the source's lane that includes them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Anchored {
+    pub lane: Lane,
+    pub sequences: Range<Sequence>,
+    pub anchor: TreeHead,
+}
+
+#[derive(Default)]
+struct Awaited {
+    /// Disjoint ranges by their start: each one's end and anchor.
+    ranges: BTreeMap<Sequence, (Sequence, TreeHead)>,
+    /// The lane's heads in the unbroken chain of the source's newest headers, by rising size.
+    heads: VecDeque<TreeHead>,
+    /// Receipts under a head that is larger than the newest of those.
+    early: VecDeque<(Height, Applied)>,
+    early_weight: usize,
+    /// The lane's applied count in the newest block seen of its destination.
+    applied: u64,
+}
+
+impl Awaited {
+    fn is_in_chain(&self, head: &TreeHead) -> bool {
+        let found = self.heads.binary_search_by_key(&head.size, |known| known.size);
+        found.is_ok_and(|index| self.heads[index] == *head)
+    }
+
+    fn sent(&self) -> u64 {
+        self.heads.back().map_or(0, |head| head.size)
+    }
+
+    /// Removes and returns the awaited parts of `within` whose anchor passes `accepts`.
+    /// Adjacent parts are joined.
+    fn take(
+        &mut self,
+        within: &Range<Sequence>,
+        accepts: impl Fn(&Self, &TreeHead) -> bool,
+    ) -> Vec<Range<Sequence>> {
+        let mut taken = Vec::<Range<Sequence>>::new();
+        let below_the_end = self.ranges.range(..within.end).rev();
+        let overlapping = below_the_end.take_while(|(_, (end, _))| *end > within.start);
+        let accepted = overlapping.filter(|(_, (_, anchor))| accepts(self, anchor));
+        let accepted = Vec::from_iter(accepted.map(|(start, rest)| (*start, *rest)));
+        for (start, (end, anchor)) in accepted.into_iter().rev().filter(|_| !within.is_empty()) {
+            let part = start.max(within.start)..end.min(within.end);
+            self.ranges.remove(&start);
+            let rests = [(start, (part.start, anchor)), (part.end, (end, anchor))];
+            self.ranges.extend(rests.into_iter().filter(|(start, (end, _))| start < end));
+            match taken.last_mut() {
+                Some(last) if last.end == part.start => last.end = part.end,
+                _ => taken.push(part),
+            }
+        }
+        taken
+    }
+
+    /// Reports our messages in `applied` that the chain of headers binds to it.
+    fn settle(&mut self, lane: Lane, height: Height, applied: &Applied, events: &mut Vec<Event>) {
+        let is_in_chain = self.is_in_chain(&applied.head);
+        let is_bound = |this: &Self, anchor: &TreeHead| {
+            *anchor == applied.head || is_in_chain && this.is_in_chain(anchor)
+        };
+        let ours = self.take(&applied.sequences, is_bound);
+        events.extend(ours.into_iter().map(|ours| receipts(lane, ours, height, applied)));
+    }
+}
+
+/// A receipt's size, counted in the items of its lists.
+fn weight(applied: &Applied) -> usize {
+    16 + applied.refusals.len() + applied.replies.len() + applied.burned.len()
+}
+
+fn receipts(lane: Lane, sequences: Range<Sequence>, height: Height, applied: &Applied) -> Event {
+    let first = applied.refusals.partition_point(|r| r.sequence < sequences.start);
+    let ours = applied.refusals[first..].iter().take_while(|r| r.sequence < sequences.end);
+    let refusals = ours.map(|refused| (refused.sequence, refused.reason)).collect();
+    Event::Receipts { lane, sequences, height, refusals }
+}
+
+#[derive(Default)]
+pub struct Receipts {
+    lanes: BTreeMap<Lane, Awaited>,
+    /// The digest of each ledger's newest header.
+    newest: BTreeMap<LedgerId, Digest>,
+}
+
+impl Receipts {
+    /// These messages are ours.
+    pub fn expect(&mut self, Anchored { lane, sequences, anchor }: Anchored) {
+        let ranges = &mut self.lanes.entry(lane).or_default().ranges;
+        match ranges.range_mut(..=sequences.start).next_back() {
+            Some((_, (end, known))) if *end >= sequences.start && *known == anchor => {
+                *end = sequences.end.max(*end);
+            }
+            _ => _ = ranges.insert(sequences.start, (sequences.end, anchor)),
+        }
+    }
+
+    pub fn on_applied(&mut self, at: &Header, applied: Applied, events: &mut Vec<Event>) {
+        // A captured destination can name any source.
+        if applied.source.index() >= at.applied.len() {
+            return;
+        }
+        let lane = Lane { source: applied.source, destination: at.ledger };
+        let awaited = self.lanes.entry(lane).or_default();
+        awaited.settle(lane, at.height, &applied, events);
+        if applied.head.size > awaited.sent() {
+            awaited.early_weight += weight(&applied);
+            awaited.early.push_back((at.height, applied));
+            while awaited.early_weight > MAX_EARLY
+                && let Some((_, oldest)) = awaited.early.pop_front()
+            {
+                awaited.early_weight -= weight(&oldest);
+            }
+        }
+    }
+
+    /// A fetched proof has shown that `applied` is about our bytes, for these `sequences` of it.
+    pub fn on_proven(
+        &mut self,
+        at: &Header,
+        applied: &Applied,
+        sequences: &Range<Sequence>,
+        events: &mut Vec<Event>,
+    ) {
+        let lane = Lane { source: applied.source, destination: at.ledger };
+        let ours = self.lanes.entry(lane).or_default().take(sequences, |_, _| true);
+        events.extend(ours.into_iter().map(|ours| receipts(lane, ours, at.height, applied)));
+    }
+
+    /// All that this block accepted and applied has been told.
+    pub fn on_block(&mut self, header: &Header, events: &mut Vec<Event>) {
+        let is_unbroken = self.newest.insert(header.ledger, header.digest()) == Some(header.parent);
+        for (other, (head, applied)) in (0..).zip(header.outbound.iter().zip(&header.applied)) {
+            let lane = Lane { source: header.ledger, destination: LedgerId(other) };
+            self.lanes.entry(lane.reverse()).or_default().applied = *applied;
+            let awaited = self.lanes.entry(lane).or_default();
+            if !is_unbroken {
+                awaited.heads.clear();
+            }
+            if awaited.heads.back() == Some(head) {
+                continue;
+            }
+            awaited.heads.push_back(*head);
+            let first_awaited = awaited.ranges.keys().next().map_or(u64::MAX, |first| first.0);
+            while awaited.heads.len() > SPARE_HEADS && awaited.heads[0].size <= first_awaited {
+                awaited.heads.pop_front();
+            }
+            let (due, early) = std::mem::take(&mut awaited.early)
+                .into_iter()
+                .partition(|(_, early)| early.head.size <= head.size);
+            awaited.early = early;
+            for (height, applied) in due {
+                awaited.early_weight -= weight(&applied);
+                awaited.settle(lane, height, &applied, events);
+            }
+        }
+    }
+
+    /// On each lane to `destination`, our first messages whose numbers it has applied, in a block
+    /// that we missed or under a head that the source's headers do not bear out.
+    pub fn unsettled(&self, destination: LedgerId) -> impl Iterator<Item = Anchored> {
+        let inbound = self.lanes.iter().filter(move |(lane, _)| lane.destination == destination);
+        inbound.flat_map(|(&lane, awaited)| {
+            let applied = awaited.ranges.range(..Sequence(awaited.applied)).take(LOOKUPS_A_LANE);
+            applied.map(move |(&start, &(end, anchor))| Anchored {
+                lane,
+                sequences: start..end,
+                anchor,
+            })
+        })
+    }
+
+    /// Stops waiting for a message. Returns whether it was awaited.
+    pub fn abandon(&mut self, id: MessageId) -> bool {
+        let awaited = self.lanes.entry(id.lane).or_default();
+        !awaited.take(&(id.sequence..id.sequence.next()), |_, _| true).is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_ledger_state::{Reason, Refused};
+
+    use super::*;
+
+    const LANE: Lane = Lane { source: LedgerId(0), destination: LedgerId(1) };
+
+    fn head(size: u64) -> TreeHead {
+        TreeHead { size, root: Digest::default() }
+    }
+
+    fn header(ledger: LedgerId, count: u64) -> Header {
+        let (network, height, parent, block, entries, epoch, committee, era) = Default::default();
+        Header {
+            outbound: vec![head(count); 2],
+            applied: vec![count; 2],
+            adopted: vec![era; 2],
+            era,
+            time_ms: 0,
+            next: None,
+            is_checkpoint: true,
+            network,
+            ledger,
+            height,
+            parent,
+            block,
+            entries,
+            epoch,
+            committee,
+        }
+    }
+
+    /// Accepts `sequences` in a source block that follows the last one seen, and ends with them.
+    fn accept(receipts: &mut Receipts, sequences: Range<u64>, events: &mut Vec<Event>) {
+        let parent = receipts.newest.get(&LANE.source).copied().unwrap_or_default();
+        let (anchor, header) = (head(sequences.end), header(LANE.source, sequences.end));
+        let sequences = Sequence(sequences.start)..Sequence(sequences.end);
+        receipts.expect(Anchored { lane: LANE, sequences, anchor });
+        receipts.on_block(&Header { parent, ..header }, events);
+    }
+
+    fn applied(sequences: Range<u64>, head: TreeHead) -> Applied {
+        Applied {
+            source: LANE.source,
+            sequences: Sequence(sequences.start)..Sequence(sequences.end),
+            certified: Height(1),
+            head,
+            refusals: vec![Refused {
+                sequence: Sequence(3),
+                reason: Reason::Expired,
+                refund: None,
+            }],
+            replies: Vec::new(),
+            burned: Vec::new(),
+        }
+    }
+
+    fn unsettled(receipts: &mut Receipts, applied: u64) -> Vec<u64> {
+        receipts.on_block(&header(LANE.destination, applied), &mut Vec::new());
+        receipts.unsettled(LANE.destination).map(|it| it.sequences.start.0).collect()
+    }
+
+    fn summary(events: Vec<Event>) -> Vec<(Range<u64>, usize)> {
+        let summary = |event| match event {
+            Event::Receipts { sequences, refusals, .. } => {
+                (sequences.start.0..sequences.end.0, refusals.len())
+            }
+            other => panic!("{other:?}"),
+        };
+        events.into_iter().map(summary).collect()
+    }
+
+    #[test]
+    fn only_our_messages_get_receipts_and_only_once() {
+        let (mut receipts, mut events) = (Receipts::default(), Vec::new());
+        for range in [1..2, 2..4, 6..9] {
+            accept(&mut receipts, range, &mut events);
+        }
+        for range in [2..7, 2..7, 0..9] {
+            receipts.on_applied(&header(LANE.destination, 9), applied(range, head(9)), &mut events);
+        }
+        assert_eq!(summary(events), [(2..4, 1), (6..7, 0), (1..2, 0), (7..9, 0)]);
+    }
+
+    #[test]
+    fn a_receipt_waits_for_its_acceptance_and_for_the_header_with_its_head() {
+        let (mut receipts, mut events) = (Receipts::default(), Vec::new());
+        receipts.on_applied(&header(LANE.destination, 4), applied(0..4, head(4)), &mut events);
+        accept(&mut receipts, 1..2, &mut events);
+        assert!(events.is_empty());
+        accept(&mut receipts, 3..4, &mut events);
+        assert_eq!(summary(events), [(1..2, 0), (3..4, 1)]);
+        assert!(receipts.lanes[&LANE].early.is_empty());
+    }
+
+    #[test]
+    fn a_receipt_in_a_block_that_we_never_saw_is_known_to_be_missing() {
+        let mut receipts = Receipts::default();
+        accept(&mut receipts, 5..8, &mut Vec::new());
+        assert_eq!(unsettled(&mut receipts, 5), [0; 0]);
+        assert_eq!(unsettled(&mut receipts, 6), [5]);
+    }
+
+    #[test]
+    fn a_receipt_under_a_head_that_the_source_never_had_settles_nothing() {
+        let (mut receipts, mut events) = (Receipts::default(), Vec::new());
+        accept(&mut receipts, 0..2, &mut events);
+        let forged = TreeHead { size: 2, root: Digest::of(b"other bytes") };
+        receipts.on_applied(&header(LANE.destination, 2), applied(0..2, forged), &mut events);
+        assert!(events.is_empty());
+        assert_eq!(unsettled(&mut receipts, 2), [0]);
+    }
+
+    #[test]
+    fn a_head_from_after_a_break_in_the_chain_settles_nothing_from_before_it() {
+        let (mut receipts, mut events) = (Receipts::default(), Vec::new());
+        accept(&mut receipts, 0..2, &mut events);
+        receipts.on_block(&header(LANE.source, 4), &mut events);
+        accept(&mut receipts, 4..5, &mut events);
+        receipts.on_applied(&header(LANE.destination, 5), applied(0..5, head(5)), &mut events);
+        assert_eq!(summary(events), [(4..5, 0)]);
+        assert_eq!(unsettled(&mut receipts, 5), [0]);
+    }
+}

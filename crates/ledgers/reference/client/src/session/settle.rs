@@ -1,0 +1,178 @@
+//! Turns what a ledger has proven, or enough of its replicas have said, into a session's events.
+//! Assumes that blocks and receipts have been verified.
+
+use std::time::{Duration, Instant};
+
+use tidewater_ledger_state::{Applied, Entry, Receipt, Transaction, Verdict};
+use tidewater_net::pb::{self, Declined};
+use tidewater_protocol::{Digest, Header, Lane};
+
+use super::{
+    Event, Events,
+    binding::Finding,
+    dispatch::{Decline, Dispatch, PendingTransaction},
+    receipts::{Anchored, Receipts},
+};
+use crate::{FinalBlock, quorums::UsedNonce, replicas::Replicas};
+
+pub struct Settle<'a> {
+    dispatch: &'a mut Dispatch,
+    replicas: &'a Replicas,
+    now: Instant,
+    events: Vec<Event>,
+    notes: Vec<Note>,
+}
+
+/// News for [`Receipts`]. All ledgers share those, so it is gathered first and told at once.
+enum Note {
+    Accepted(Anchored),
+    Applied(Box<(Header, Applied)>),
+    EndOfBlock(Box<Header>),
+    Found(Box<Finding>),
+}
+
+impl<'a> Settle<'a> {
+    pub fn new(dispatch: &'a mut Dispatch, replicas: &'a Replicas, now: Instant) -> Self {
+        Self { dispatch, replicas, now, events: Vec::new(), notes: Vec::new() }
+    }
+
+    pub fn finish(self, receipts: &mut Receipts) -> Events {
+        let Self { mut events, notes, .. } = self;
+        for note in notes {
+            match note {
+                Note::Accepted(ours) => receipts.expect(ours),
+                Note::Applied(it) => receipts.on_applied(&it.0, it.1, &mut events),
+                Note::EndOfBlock(header) => receipts.on_block(&header, &mut events),
+                Note::Found(finding) => on_finding(*finding, receipts, &mut events),
+            }
+        }
+        Events { at: Instant::now(), events }
+    }
+
+    pub fn block(&mut self, block: FinalBlock) {
+        let header = block.finality.header();
+        self.dispatch.on_block(self.now);
+        block.entries.into_iter().for_each(|entry| self.entry(header, entry));
+        self.notes.push(Note::EndOfBlock(header.clone().into()));
+    }
+
+    /// Returns the transactions whose account should be looked up. A liar and a stale replica may
+    /// both miss a new account, so until then "unknown account" counts only as "try later".
+    pub fn declines(&mut self, replica: usize, declines: Vec<pb::Decline>) -> Vec<Transaction> {
+        let mut doubtful = Vec::new();
+        for decline in declines {
+            let Ok(id) = decline.id[..].try_into().map(Digest) else { continue };
+            let (reason, retry_after) =
+                (decline.reason(), Duration::from_millis(decline.retry_after_ms));
+            let is_unknown = reason == Declined::UnknownAccount;
+            let reason = if is_unknown { Declined::TryLater } else { reason };
+            let refusal = Decline { replica, reason, retry_after };
+            let was_deferred = self.dispatch.deferred(&id).is_some();
+            if let Some(pending) = self.dispatch.on_decline(&id, refusal, self.now) {
+                self.turn_away(pending, reason, &decline.detail);
+            } else if let Some(pending) = self.dispatch.deferred(&id).filter(|_| !was_deferred) {
+                let event =
+                    |tag| Event::Deferred { tag, detail: decline.detail.clone(), retry_after };
+                self.events.extend(pending.tags().map(event));
+            } else if is_unknown
+                && let Some(pending) = self.dispatch.get(&id)
+                && pending.declined(reason) >= self.replicas.witnesses()
+            {
+                doubtful.extend(pending.transaction().cloned());
+            }
+        }
+        doubtful
+    }
+
+    /// Learns that as of a quorum's newest block, the key of transaction `id` has no such account.
+    pub fn account_missing(&mut self, id: Digest) {
+        if let Some(pending) = self.dispatch.remove(&id) {
+            self.turn_away(pending, Declined::Invalid, "there is no such account with this key");
+        }
+    }
+
+    /// Learns who used the nonce of transaction `id`.
+    pub fn nonce_found(&mut self, id: Digest, found: Result<Receipt, Option<UsedNonce>>) {
+        let detail = match found {
+            Ok(Receipt { finality, entry, .. }) => {
+                self.entry(&finality.header, entry);
+                "another transaction has used this nonce"
+            }
+            Err(Some(UsedNonce::TooOld)) => {
+                let ledger = self.replicas.ledger;
+                let pending = self.dispatch.remove(&id);
+                let tags = pending.iter().flat_map(PendingTransaction::tags);
+                return self.events.extend(tags.map(|tag| Event::TooOld { tag, ledger }));
+            }
+            Err(Some(UsedNonce::Retired)) => "the nonce is retired",
+            Err(None) => return,
+        };
+        if let Some(pending) = self.dispatch.remove(&id) {
+            self.turn_away(pending, Declined::NonceUsed, detail);
+        }
+    }
+
+    pub fn messages_found(&mut self, findings: Vec<Finding>) {
+        self.notes.extend(findings.into_iter().map(|finding| Note::Found(finding.into())));
+    }
+
+    fn entry(&mut self, header: &Header, entry: Entry) {
+        match entry {
+            Entry::Applied(applied) => {
+                self.notes.push(Note::Applied((header.clone(), applied).into()))
+            }
+            Entry::Transaction { id, verdict, .. } => {
+                if let Some(pending) = self.dispatch.on_final(&id, self.now) {
+                    self.verdict(header, pending, verdict);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn verdict(&mut self, header: &Header, pending: PendingTransaction, verdict: Verdict) {
+        let (ledger, height) = (header.ledger, header.height);
+        if let Verdict::Accepted(spans) = &verdict {
+            for span in spans {
+                let lane = Lane { source: ledger, destination: span.destination };
+                let Some(&anchor) = header.outbound.get(span.destination.index()) else { continue };
+                let sequences = span.sequences.clone();
+                self.notes.push(Note::Accepted(Anchored { lane, sequences, anchor }));
+            }
+        }
+        let verdicts = std::iter::repeat_n(verdict, pending.tags().count());
+        self.events.extend(pending.tags().zip(verdicts).map(|(tag, verdict)| match verdict {
+            Verdict::Rejected(reason) => Event::Rejected { tag, ledger, height, reason },
+            verdict => {
+                let messages = pending.transaction().map(|sent| verdict.messages(sent));
+                let messages = messages.unwrap_or_default();
+                Event::Accepted { tag, ledger, height, messages, verdict }
+            }
+        }));
+    }
+
+    fn turn_away(&mut self, pending: PendingTransaction, reason: Declined, detail: &str) {
+        let ledger = self.replicas.ledger;
+        let event = |tag| Event::TurnedAway { tag, ledger, reason, detail: detail.to_owned() };
+        self.events.extend(pending.tags().map(event));
+    }
+}
+
+fn on_finding(finding: Finding, receipts: &mut Receipts, events: &mut Vec<Event>) {
+    let (receipt, proven) = match finding {
+        Finding::Unproven(receipt) => (receipt, None),
+        Finding::Proven(receipt, sequences) => (receipt, Some(sequences)),
+        Finding::Displaced(id) => {
+            return events.extend(receipts.abandon(id).then_some(Event::Displaced(id)));
+        }
+        Finding::TooOld(id) => {
+            return events.extend(receipts.abandon(id).then_some(Event::ReceiptTooOld(id)));
+        }
+    };
+    if let Receipt { finality, entry: Entry::Applied(applied), .. } = receipt {
+        if let Some(sequences) = proven {
+            receipts.on_proven(&finality.header, &applied, &sequences, events);
+        }
+        receipts.on_applied(&finality.header, applied, events);
+    }
+}

@@ -1,0 +1,68 @@
+//! What a message's source knows of it: who sent it, when that arrived, and when it was acknowledged.
+//! The receipts are verified. A time of arrival is a replica's own word.
+
+use tidewater_ledger_state::{Entry, Receipt, Span, Verdict};
+use tidewater_net::{
+    Unanswered,
+    pb::{self, ACKNOWLEDGEMENT_BLOCKS, lookup_request::Subject},
+};
+use tidewater_protocol::{Height, MessageId};
+
+use crate::{Client, Error, TransactionId, lookup::about, replicas::Stub};
+
+fn outbound(MessageId { lane, sequence }: MessageId) -> pb::LanePlace {
+    pb::LanePlace { ledger: lane.destination.0.into(), sequence: sequence.0 }
+}
+
+impl Client {
+    /// The id of the transaction that sent a message. A refund or a reply has none, and is "not yet".
+    pub async fn sender(&self, message: MessageId) -> Result<TransactionId, Error> {
+        let MessageId { lane, sequence } = message;
+        let has_it =
+            |it: &Span| it.destination == lane.destination && it.sequences.contains(&sequence);
+        let sent_it = |entry: &Entry| matches!(entry, Entry::Transaction { verdict: Verdict::Accepted(spans), .. } if spans.iter().any(has_it));
+        let request = about(Subject::Outbound(outbound(message)));
+        let receipt = self.ledger(lane.source)?.find(request, sent_it).await?;
+        Ok(TransactionId::in_receipt(&receipt).ok_or(Unanswered::NotYet)?)
+    }
+
+    /// When a transaction, waiting or final, first reached a replica that still remembers it.
+    pub async fn arrived_ms(&self, id: TransactionId) -> Option<u64> {
+        self.arrivals(id).await.into_iter().min()
+    }
+
+    /// The same, if f + 1 replicas, and so an honest one, say that it has reached them.
+    pub async fn surely_arrived_ms(&self, id: TransactionId) -> Option<u64> {
+        let arrivals = self.arrivals(id).await;
+        let is_vouched = arrivals.len() >= self.ledger(id.ledger).ok()?.witnesses();
+        arrivals.into_iter().min().filter(|_| is_vouched)
+    }
+
+    async fn arrivals(&self, id: TransactionId) -> Vec<u64> {
+        let Ok(replicas) = self.ledger(id.ledger) else { return Vec::new() };
+        let question = |mut stub: Stub| async move {
+            Ok(stub.lookup(id.lookup(true)).await?.into_inner().arrived_ms)
+        };
+        replicas.gather(question, |_| false).await.into_iter().flatten().flatten().collect()
+    }
+
+    /// The receipt of the first block of its source, from `first` to `last`, that acknowledged a
+    /// message. A lying replica can pass a later one off as the first.
+    pub async fn acknowledgement(
+        &self,
+        message: MessageId,
+        first: Height,
+        last: Height,
+    ) -> Result<Receipt, Error> {
+        let replicas = self.ledger(message.lane.source)?;
+        for from_height in (first.0..=last.0).step_by(ACKNOWLEDGEMENT_BLOCKS as usize) {
+            let request = about(Subject::Acknowledged(outbound(message)));
+            let covers = |entry: &Entry| matches!(*entry, Entry::Acknowledged { source, count, .. } if source == message.lane.destination && message.sequence.0 < count);
+            match replicas.find(pb::LookupRequest { from_height, ..request }, covers).await {
+                Err(Unanswered::NotYet) => {}
+                found => return Ok(found?),
+            }
+        }
+        Err(Unanswered::NotYet.into())
+    }
+}

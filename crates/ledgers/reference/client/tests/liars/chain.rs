@@ -1,0 +1,70 @@
+//! A ledger's books and history with no consensus: a block is final as soon as it is made.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidewater_ledger_state::{Afresh, Block, Books, Charter, Entry, Item};
+use tidewater_protocol::{
+    Excerpt, Finality, Genesis, Lane, LedgerId, MemoryTree, Run, RunBuilder, Sequence, testing,
+};
+use tokio::sync::watch;
+
+pub type Record = (Finality, Vec<Entry>);
+
+pub struct Chain {
+    pub books: Mutex<Books>,
+    /// From height 1.
+    pub history: watch::Sender<Vec<Record>>,
+    /// The bodies of the messages to the one other ledger.
+    outbox: Mutex<Vec<Bytes>>,
+    lane: Lane,
+    /// The batches that were delivered to it.
+    pub delivered: Mutex<Vec<Excerpt>>,
+    /// How many late replicas have said "not yet".
+    pub denials: watch::Sender<usize>,
+}
+
+impl Chain {
+    pub fn new(genesis: &Genesis, ledger: LedgerId, keys: Bytes) -> Arc<Self> {
+        let chain = Self {
+            books: Mutex::new(Books::new(Charter::new(genesis.clone(), ledger, keys))),
+            history: watch::Sender::default(),
+            outbox: Mutex::default(),
+            delivered: Mutex::default(),
+            denials: watch::Sender::default(),
+            lane: Lane { source: ledger, destination: LedgerId(1 - ledger.0) },
+        };
+        chain.finalize(Vec::new());
+        Arc::new(chain)
+    }
+
+    pub fn finalize(&self, items: Vec<Item>) {
+        let mut books = self.books.lock();
+        let last = books.header().clone();
+        let (parent, height) = (last.block, last.height.next());
+        let block = Block { parent, height, cut: true, items, ..Block::default() };
+        self.delivered.lock().extend(block.deliveries().map(|it| it.excerpt.clone()));
+        let executed = books.execute(&block, &mut Afresh(last.network));
+        let runs = executed.sent.iter().filter(|run| run.lane().destination != last.ledger);
+        let bodies = runs.flat_map(Run::iter);
+        self.outbox.lock().extend(bodies.map(|(_, body)| Bytes::copy_from_slice(body)));
+        let record = (testing::finalize(&executed.header), executed.entries);
+        self.history.send_modify(|history| history.push(record));
+    }
+
+    pub fn tip(&self) -> Finality {
+        self.history.borrow().last().expect("a first block").0.clone()
+    }
+
+    pub fn run(&self, start: u64, end: u64) -> Run {
+        let mut run = RunBuilder::new(self.lane, Sequence(start));
+        self.outbox.lock()[start as usize..end as usize].iter().for_each(|body| _ = run.push(body));
+        run.finish()
+    }
+
+    pub fn tree(&self) -> MemoryTree {
+        let size = self.outbox.lock().len() as u64;
+        if size == 0 { MemoryTree::new() } else { self.run(0, size).leaf_hashes().collect() }
+    }
+}

@@ -1,0 +1,269 @@
+//! A replica's API over a [`Chain`], honest or not.
+
+use std::{future::pending, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{
+    FutureExt, StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use tidewater_ledger_state::{
+    Account, AccountId, Entry, Item, Receipt, Transaction, TurnedAway, Verdict,
+};
+use tidewater_net::{
+    async_trait,
+    pb::{self, Declined, ledger_server::Ledger, lookup_request::Subject},
+    tonic::{Request, Response, Status, Streaming},
+};
+use tidewater_protocol::{
+    Decode, Digest, Encode, Excerpt, Finality, Height, InclusionProver, LedgerId, Sequence, testing,
+};
+use tokio::time::sleep;
+
+use crate::chain::{Chain, Record};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Conduct {
+    Honest,
+    /// Refuses connections.
+    Dead,
+    /// Takes calls, and answers none.
+    Mute,
+    /// Drops what is submitted to it.
+    Censor,
+    /// Refuses what is submitted to it, and alters all that it serves.
+    Forger,
+    /// Has pruned every entry. All replicas have.
+    Pruned,
+    /// Has seen no block since the first. So many replicas have not, and the others are dead.
+    CutOff(u16),
+    /// Lies by serving the first block, as does an honest replica that is cut off. The other two
+    /// are [`Slow`](Self::Slow).
+    Stale,
+    /// Answers each read with one message, and grants no claim. The other three are [`Slow`](Self::Slow).
+    Starver,
+    /// Honest, and answers late.
+    Slow,
+    /// Honest, and slow to answer lookups. The other three are [`Late`](Self::Late).
+    Early,
+    /// Honest, and executes the newest blocks only after all three of its kind have been asked about
+    /// them. Its "not yet" then arrives after what it says next.
+    Late,
+}
+
+#[derive(Clone)]
+pub struct Replica(pub Arc<Chain>, pub Conduct);
+
+type Reply<T> = Result<Response<T>, Status>;
+type Replies<T> = BoxStream<'static, Result<T, Status>>;
+
+impl Replica {
+    async fn reply<T>(&self, reply: T) -> Reply<T> {
+        if self.1 == Conduct::Slow {
+            sleep(Duration::from_millis(300)).await;
+        }
+        if self.1 == Conduct::Mute { pending().await } else { Ok(Response::new(reply)) }
+    }
+
+    async fn caught_up(self) {
+        if self.1 == Conduct::Late {
+            _ = self.0.denials.subscribe().wait_for(|count| *count == 3).await;
+        }
+    }
+
+    fn finality(&self, finality: &Finality) -> Bytes {
+        let mut finality = finality.clone();
+        finality.header.time_ms += u64::from(self.1 == Conduct::Forger);
+        finality.to_bytes()
+    }
+
+    fn records(&self, from: u64) -> BoxStream<'static, Record> {
+        let history = self.0.history.subscribe();
+        let from = if from == 0 { history.borrow().len() } else { from as usize };
+        let records = stream::unfold((history, from - 1), |(mut history, index)| async move {
+            let record = history.wait_for(|all| all.len() > index).await.ok()?[index].clone();
+            Some((record, (history, index + 1)))
+        });
+        records.boxed()
+    }
+
+    fn admit(&self, bytes: &Bytes) -> Result<Item, Declined> {
+        let transaction = Transaction::from_bytes(bytes.clone()).or(Err(Declined::Malformed))?;
+        let books = self.0.books.lock();
+        transaction.verify(books.header().network).or(Err(Declined::BadSignature))?;
+        match books.admits(&transaction) {
+            Ok(()) if self.1 != Conduct::Forger => Ok(Item::Transaction(transaction)),
+            Err(TurnedAway::NonceUsed { .. }) => Err(Declined::NonceUsed),
+            Err(TurnedAway::UnknownAccount { .. }) => Err(Declined::UnknownAccount),
+            _ => Err(Declined::Invalid),
+        }
+    }
+
+    fn take(&self, batch: pb::Transactions) -> pb::Declines {
+        let (mut items, mut declines) = (Vec::new(), Vec::new());
+        for bytes in batch.transactions.iter().filter(|_| self.1 != Conduct::Censor) {
+            match self.admit(bytes) {
+                Ok(item) => items.push(item),
+                Err(reason) => {
+                    let id = Digest::of(bytes).to_bytes();
+                    declines.push(pb::Decline { id, reason: reason.into(), ..Default::default() });
+                }
+            }
+        }
+        if self.1 != Conduct::Stale {
+            self.0.finalize(items);
+        }
+        pb::Declines { declines }
+    }
+
+    fn find(&self, subject: &Subject) -> pb::LookupReply {
+        if self.1 == Conduct::Pruned {
+            return pb::LookupReply { held: pb::Held::Pruned.into(), ..Default::default() };
+        }
+        let is_it = |entry: &Entry| match (subject, entry) {
+            _ if self.1 == Conduct::Forger => true,
+            (Subject::Nonce(wanted), Entry::Transaction { account, nonce, .. }) => {
+                (wanted.account, wanted.nonce) == (account.0, *nonce)
+            }
+            (Subject::Inbound(wanted), Entry::Applied(applied)) => {
+                applied.sequences.contains(&Sequence(wanted.sequence))
+            }
+            _ => false,
+        };
+        let found = self.0.history.borrow().iter().find_map(|(finality, entries)| {
+            Receipt::build(finality, entries, entries.iter().position(is_it)?)
+        });
+        let Some(Receipt { finality, index, entry, path }) = found else {
+            return pb::LookupReply { finality: self.0.tip().to_bytes(), ..Default::default() };
+        };
+        let excerpt = match (subject, &entry) {
+            (Subject::Inbound(wanted), Entry::Applied(applied)) => {
+                let batches = self.0.delivered.lock();
+                let prover = batches.iter().find_map(|it| InclusionProver::new(it, applied.head));
+                prover.and_then(|it| it.prove(Sequence(wanted.sequence))).map(|it| it.to_bytes())
+            }
+            _ => None,
+        };
+        let excerpt = excerpt.unwrap_or_default();
+        let (finality, entry, path) = (finality.to_bytes(), entry.to_bytes(), path.to_bytes());
+        let held = pb::Held::Here.into();
+        pb::LookupReply { held, finality, entry, index, path, excerpt, ..Default::default() }
+    }
+}
+
+/// Implements the calls that are given, and refuses those that are only named.
+macro_rules! serving {
+    ({ $($served:item)* } $($call:ident($request:ty) -> $reply:ty;)*) => {
+        #[async_trait]
+        impl Ledger for Replica {
+            type SubmitStream = Replies<pb::Declines>;
+            type FollowStream = Replies<pb::FinalBlock>;
+            type CheckpointsStream = Replies<pb::FinalCheckpoint>;
+            type RelayStream = Replies<pb::RelayVerdict>;
+            type InboundStream = Replies<pb::InboundUpdate>;
+            $($served)*
+            $(async fn $call(&self, _: Request<$request>) -> Reply<$reply> {
+                Err(Status::unimplemented(stringify!($call)))
+            })*
+        }
+    };
+}
+
+serving! {{
+    async fn submit(&self, batches: Request<Streaming<pb::Transactions>>) -> Reply<Self::SubmitStream> {
+        let (this, late) = (self.clone(), self.clone());
+        let batches = batches.into_inner().and_then(move |batch| late.clone().caught_up().map(|()| Ok(batch)));
+        self.reply(batches.map_ok(move |batch| this.take(batch)).boxed()).await
+    }
+
+    async fn follow(&self, request: Request<pb::FollowRequest>) -> Reply<Self::FollowStream> {
+        let forges = self.1 == Conduct::Forger;
+        let blocks = self.records(request.get_ref().from_height).map(move |(finality, mut entries)| {
+            if let (true, Some(Entry::Transaction { verdict, .. })) = (forges, entries.first_mut()) {
+                *verdict = Verdict::Opened(AccountId(0));
+            }
+            let entries = entries.iter().map(Encode::to_bytes).collect();
+            Ok(pb::FinalBlock { finality: finality.to_bytes(), entries, ..Default::default() })
+        });
+        self.reply(blocks.boxed()).await
+    }
+
+    async fn checkpoints(&self, _: Request<pb::CheckpointsRequest>) -> Reply<Self::CheckpointsStream> {
+        let (this, is_checkpoint) = (self.clone(), |record: &Record| record.0.header.is_checkpoint);
+        let newest = self.0.history.borrow().iter().rposition(is_checkpoint).unwrap_or(0);
+        let records = self.records(newest as u64 + 1).filter(move |r| std::future::ready(is_checkpoint(r)));
+        let checkpoints = records.map(move |(finality, _)| {
+            let (height, finality) = (finality.header.height.0, this.finality(&finality));
+            Ok(pb::FinalCheckpoint { height, finality, ..Default::default() })
+        });
+        self.reply(checkpoints.boxed()).await
+    }
+
+    async fn final_at(&self, request: Request<pb::FinalAtRequest>) -> Reply<pb::FinalAtReply> {
+        let record = self.0.history.borrow().get(request.get_ref().height as usize - 1).cloned();
+        let finality = self.finality(&record.ok_or(Status::out_of_range("not yet"))?.0);
+        self.reply(pb::FinalAtReply { finality }).await
+    }
+
+    /// Only slow replicas hold a handover's certificate, and a forger shows it unheld.
+    async fn handovers(&self, _: Request<pb::HandoversRequest>) -> Reply<pb::HandoversReply> {
+        let mut source = testing::Testnet::new(4, 2).source(LedgerId(0));
+        let handover = source.hand_over(&testing::committee(1..5)).to_bytes();
+        let shows_it = matches!(self.1, Conduct::Slow | Conduct::Forger);
+        let certified = Vec::from_iter(shows_it.then_some(handover));
+        self.reply(pb::HandoversReply { certified, ..Default::default() }).await
+    }
+
+    async fn consistency(&self, _: Request<pb::ConsistencyRequest>) -> Reply<pb::ConsistencyReply> {
+        Err(Status::out_of_range("not yet"))
+    }
+
+    async fn read(&self, request: Request<pb::ReadRequest>) -> Reply<pb::ReadReply> {
+        let span = request.get_ref().sequences.unwrap_or_default();
+        let end = if self.1 == Conduct::Starver { span.start + 1 } else { span.end };
+        let end = end.min(request.get_ref().size);
+        let run = self.0.run(span.start + u64::from(self.1 == Conduct::Forger), end);
+        let excerpt = Excerpt::build(&self.0.tree(), run, request.get_ref().size);
+        self.reply(pb::ReadReply { excerpt: excerpt.expect("held").to_bytes() }).await
+    }
+
+    async fn claim(&self, request: Request<pb::ClaimRequest>) -> Reply<pb::ClaimReply> {
+        let all = pb::Span { start: 0, end: request.get_ref().size };
+        let granted = (self.1 != Conduct::Starver).then_some(all);
+        Ok(Response::new(pb::ClaimReply { granted }))
+    }
+
+    async fn lookup(&self, request: Request<pb::LookupRequest>) -> Reply<pb::LookupReply> {
+        if self.1 == Conduct::Early {
+            sleep(Duration::from_secs(3)).await;
+        } else if self.1 == Conduct::Late && *self.0.denials.borrow() < 3 {
+            self.0.denials.send_modify(|count| *count += 1);
+            self.clone().caught_up().await;
+            sleep(Duration::from_millis(500)).await;
+            return self.reply(pb::LookupReply::default()).await;
+        }
+        self.reply(self.find(request.get_ref().subject.as_ref().expect("a subject"))).await
+    }
+
+    async fn account(&self, request: Request<pb::AccountRequest>) -> Reply<pb::AccountReply> {
+        let found = self.0.books.lock().account(AccountId(request.get_ref().account));
+        let Height(height) = self.0.tip().header.height;
+        let Some(Account { mut balances, key, .. }) = found else {
+            return self.reply(pb::AccountReply { height, ..Default::default() }).await;
+        };
+        balances[0] += u64::from(self.1 == Conduct::Forger);
+        let key = key.expect("no contract").to_bytes();
+        self.reply(pb::AccountReply { height, exists: true, balances, key, ..Default::default() }).await
+    }
+}
+    balances(pb::BalancesRequest) -> pb::BalancesReply;
+    contract(pb::ContractRequest) -> pb::ContractReply;
+    notices(pb::NoticesRequest) -> pb::NoticesReply;
+    status(pb::StatusRequest) -> pb::StatusReply;
+    relay(Streaming<pb::RelayRequest>) -> Self::RelayStream;
+    inbound(pb::InboundRequest) -> Self::InboundStream;
+    limits(pb::LimitsRequest) -> pb::LimitsReply;
+    evidence(pb::EvidenceRequest) -> pb::EvidenceReply;
+    trusted_certificates(pb::TrustedCertificatesRequest) -> pb::TrustedCertificatesReply;
+    chain_link(pb::ChainLinkRequest) -> pb::ChainLinkReply;
+}

@@ -1,0 +1,129 @@
+//! Two ledgers on loopback. Replica 0 of each has a given conduct, and the other three are honest.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewater_ledger_state::{AccountId, Action, Asset, Item, Order, Payload, Transaction};
+use tidewater_net::{
+    Description, LedgerInfo, Network, Parameters, ReplicaInfo, listen,
+    pb::ledger_server::LedgerServer, serve, tonic::service::Routes,
+};
+use tidewater_protocol::{Delivery, Digest, Excerpt, LedgerId, SigningKey, Submission, testing};
+use tokio::{net::TcpListener, task::JoinSet};
+
+use crate::{
+    chain::Chain,
+    replica::{Conduct, Replica},
+};
+
+pub const ACCOUNTS: u64 = 8;
+
+pub struct World {
+    pub network: Network,
+    pub chains: [Arc<Chain>; 2],
+    _servers: JoinSet<()>,
+}
+
+pub fn owner() -> SigningKey {
+    SigningKey::from_seed([7; 32])
+}
+
+fn describe(ledger: LedgerId, listeners: &[TcpListener], conduct: Conduct) -> LedgerInfo {
+    let replica = |(index, listener): (u16, &TcpListener)| ReplicaInfo {
+        identity: testing::replica_key(ledger, index).verifying_key(),
+        address: match (index, conduct) {
+            (0, Conduct::Dead) => "127.0.0.1:1".into(),
+            (_, Conduct::CutOff(replicas)) if index >= replicas => "127.0.0.1:1".into(),
+            _ => listener.local_addr().expect("an address").to_string(),
+        },
+    };
+    LedgerInfo {
+        accounts: ACCOUNTS,
+        keys_digest: Digest::default(),
+        max_payload: LedgerInfo::MAX_PAYLOAD,
+        governors: (0..2).map(|i| testing::governor_key(ledger, i).verifying_key()).collect(),
+        governor_quorum: 2,
+        replicas: (0..).zip(listeners).map(replica).collect(),
+    }
+}
+
+impl World {
+    pub fn start(conduct: Conduct) -> Self {
+        let port = |_| listen(([127, 0, 0, 1], 0).into()).expect("a free port");
+        let ledgers = [0, 1].map(|ledger| (LedgerId(ledger), [0; 4].map(port)));
+        let description = Description {
+            clients: Vec::new(),
+            relayers: Vec::new(),
+            parameters: Parameters::default(),
+            ledgers: ledgers.iter().map(|(id, ports)| describe(*id, ports, conduct)).collect(),
+            validators: tidewater_net::ValidatorInfo::join(
+                &testing::committee(0..4),
+                &testing::addresses(&testing::committee(0..4)),
+            ),
+        };
+        let network = Network::new(description).expect("a valid network");
+        let keys = Bytes::from(owner().verifying_key().0.repeat(ACCOUNTS as usize));
+        let mut servers = JoinSet::new();
+        let chains = ledgers.map(|(ledger, listeners)| {
+            let chain = Chain::new(network.genesis(), ledger, keys.clone());
+            for (index, listener) in (0..).zip(listeners) {
+                let replica = Replica(
+                    match conduct {
+                        Conduct::CutOff(_) => Chain::new(network.genesis(), ledger, keys.clone()),
+                        Conduct::Stale if index < 2 => {
+                            Chain::new(network.genesis(), ledger, keys.clone())
+                        }
+                        _ => chain.clone(),
+                    },
+                    match (index, conduct) {
+                        (0, _) | (1, Conduct::Stale) | (_, Conduct::Pruned) => conduct,
+                        (2.., Conduct::Stale) | (_, Conduct::Starver) => Conduct::Slow,
+                        (_, Conduct::Early) => Conduct::Late,
+                        _ => Conduct::Honest,
+                    },
+                );
+                servers.spawn(async move {
+                    let key = testing::replica_key(ledger, index);
+                    let routes = Routes::new(LedgerServer::new(replica));
+                    serve(listener, &key, routes).await.expect("a thread");
+                });
+            }
+            chain
+        });
+        Self { network, chains, _servers: servers }
+    }
+
+    /// From an account of ledger 0 to account `to` of ledger 1.
+    pub fn transfer(&self, from: u64, nonce: u64, to: u64, amount: u64) -> Transaction {
+        let payload = Payload::Transfer { asset: Asset(0), amount, memo: Bytes::new() };
+        let order =
+            Order { destination: LedgerId(1), to: AccountId(to), expires_ms: None, payload };
+        let action = Action::Send(vec![order]);
+        Transaction::sign(self.network.id(), LedgerId(0), AccountId(from), nonce, action, &owner())
+            .expect("a small transaction")
+    }
+
+    /// Carries all that ledger 0 has sent to ledger 1.
+    pub fn deliver(&self) {
+        self.deliver_from(&self.chains[0]);
+    }
+
+    /// Another history of ledger 0, in which these transactions are all that happened.
+    pub fn other_history(&self, transactions: Vec<Transaction>) -> Arc<Chain> {
+        let keys = Bytes::from(owner().verifying_key().0.repeat(ACCOUNTS as usize));
+        let chain = Chain::new(self.network.genesis(), LedgerId(0), keys);
+        chain.finalize(transactions.into_iter().map(Item::Transaction).collect());
+        chain
+    }
+
+    pub fn deliver_from(&self, source: &Chain) {
+        let destination = &self.chains[1];
+        let checkpoint = source.tip().header.checkpoint();
+        let size = checkpoint.outbound[1].size;
+        let delivery = Delivery {
+            certificate: testing::certify(&checkpoint, &self.network.genesis().committee),
+            excerpt: Excerpt::build(&source.tree(), source.run(0, size), size).expect("held"),
+        };
+        destination.finalize(vec![Submission::Delivery(delivery).into()]);
+    }
+}

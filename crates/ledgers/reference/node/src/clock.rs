@@ -1,0 +1,89 @@
+//! The ledger's time, and the time by which it prunes. Pure: every clock reading is an argument.
+//!
+//! Header time never falls, so a ledger that once leaps ahead cannot come back. Its time is therefore
+//! the median of its replicas' clocks only while the validators' median agrees with that.
+
+use std::collections::VecDeque;
+
+use tidewater_protocol::faults;
+
+/// The median of the clocks of a group of `size`, as an offset from ours. It is `None` unless
+/// 2f + 1 of them were read, because only then does it lie between two honest clocks.
+pub fn median_offset_ms(mut offsets_ms: Vec<i64>, size: usize) -> Option<i64> {
+    offsets_ms.sort_unstable();
+    (offsets_ms.len() > 2 * faults(size)).then(|| offsets_ms[offsets_ms.len() / 2])
+}
+
+/// The offset `own_ms`, unless it differs from the validators' by more than the skew: then theirs.
+pub fn corrected_ms(own_ms: i64, validators_ms: Option<i64>, skew_ms: u64) -> i64 {
+    validators_ms.filter(|theirs| theirs.abs_diff(own_ms) > skew_ms).unwrap_or(own_ms)
+}
+
+/// Measures the age of blocks by this process's own elapsed time, which no clock setting changes.
+/// A process therefore prunes nothing until it has run for one retention.
+pub struct RetentionTimer {
+    retention_ms: u64,
+    /// Readings of the elapsed time, and the newest block's time at each. Oldest first.
+    samples: VecDeque<(u64, u64)>,
+    expired_ms: Option<u64>,
+}
+
+/// So many samples cover one retention.
+const SAMPLES: u64 = 1000;
+
+impl RetentionTimer {
+    pub fn new(retention_ms: u64) -> Self {
+        Self { retention_ms, samples: VecDeque::new(), expired_ms: None }
+    }
+
+    /// Notes the newest block's time. Returns the latest time that pruning may take for the present:
+    /// every block that is a retention older than it has been held here for a retention.
+    pub fn latest_present_ms(&mut self, monotonic_ms: u64, block_ms: u64) -> u64 {
+        let age_ms = |&(then_ms, _): &(u64, u64)| monotonic_ms.saturating_sub(then_ms);
+        if self.samples.back().is_none_or(|last| age_ms(last) > self.retention_ms / SAMPLES) {
+            self.samples.push_back((monotonic_ms, block_ms));
+        }
+        while let Some((_, then)) = self.samples.pop_front_if(|it| age_ms(it) >= self.retention_ms)
+        {
+            self.expired_ms = Some(then);
+        }
+        // Later blocks may have the very same time, so only earlier times are safe.
+        self.expired_ms.map_or(0, |it| it.saturating_add(self.retention_ms).saturating_sub(1))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOUR_MS: i64 = 3_600_000;
+
+    #[test]
+    fn thirteen_liars_cannot_move_the_median_of_any_quorum_beyond_the_honest_clocks() {
+        for (lie, honest) in [(i64::MAX, 14), (i64::MIN, 14), (HOUR_MS, 27)] {
+            let offsets = (0..honest).chain([lie; 13]).collect();
+            assert!((0..honest).contains(&median_offset_ms(offsets, 40).unwrap()));
+        }
+        assert_eq!(median_offset_ms(vec![HOUR_MS; 26], 40), None);
+    }
+
+    #[test]
+    fn a_clock_is_corrected_only_beyond_the_skew() {
+        assert_eq!(corrected_ms(0, Some(2000), 2000), 0);
+        assert_eq!(corrected_ms(0, Some(-HOUR_MS), 2000), -HOUR_MS);
+        assert_eq!(corrected_ms(HOUR_MS, Some(5), 2000), 5);
+        assert_eq!(corrected_ms(7, None, 2000), 7);
+    }
+
+    #[test]
+    fn a_leap_of_block_time_prunes_nothing_before_its_retention_has_elapsed() {
+        let (retention_ms, leap_ms) = (600_000, HOUR_MS as u64);
+        let mut timer = RetentionTimer::new(retention_ms);
+        for now_ms in (0..3 * retention_ms).step_by(1000) {
+            let time_of = |at_ms| 1 + if at_ms < 45_000 { at_ms } else { at_ms + leap_ms };
+            let present_ms = timer.latest_present_ms(now_ms, time_of(now_ms));
+            let expected = now_ms.checked_sub(retention_ms).map_or(0, |then| time_of(then) - 1);
+            assert_eq!(present_ms.saturating_sub(retention_ms), expected);
+        }
+    }
+}

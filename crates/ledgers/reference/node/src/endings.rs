@@ -1,0 +1,44 @@
+//! Brings the finality proof of each handover and recovery back into the books, which keep it for ever: the store
+//! prunes, and the proof cannot be part of the block that it proves.
+
+use std::sync::Arc;
+
+use tidewater_protocol::Submission;
+
+use crate::node::Node;
+
+/// Offers the proofs that the books lack, after each block until they have them all.
+pub async fn keep_finality(node: Arc<Node>) {
+    let (mut tip, mut kept) = (node.tip.subscribe(), Default::default());
+    tip.mark_changed();
+    while tip.changed().await.is_ok() {
+        let ended = tip
+            .borrow_and_update()
+            .as_ref()
+            .map(|tip| (tip.finality.header().era, tip.finality.header().next_epoch()));
+        let Some(ended) = ended.filter(|ended| *ended > kept) else { continue };
+        let offering = node.clone();
+        if node.workers.run(move || offer(&offering)).await == 0 {
+            kept = ended;
+        }
+    }
+}
+
+/// Returns how many proofs are lacking.
+fn offer(node: &Node) -> usize {
+    let trust = node.books.read().trust().clone();
+    let endings = trust.endings().iter().map(|it| (&it.header, &it.finality));
+    let starts = trust.recoveries().iter().map(|it| (&it.header, &it.finality));
+    let lacking = Vec::from_iter(endings.chain(starts).filter(|(_, finality)| finality.is_none()));
+    for (header, _) in &lacking {
+        match node.stored_proof(header.height) {
+            Ok(Some(proof)) => {
+                _ = node.pool.lock().hold(Submission::Finality(proof.proof().clone()))
+            }
+            Ok(None) => {}
+            Err(failure) => node.fail(failure),
+        }
+    }
+    node.stirred.notify_one();
+    lacking.len()
+}

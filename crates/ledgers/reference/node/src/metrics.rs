@@ -1,0 +1,159 @@
+//! What a replica tells its operator, read off its tip a few times a second,
+//! and what it has refused since it started.
+
+use std::fmt::Debug;
+use std::sync::atomic::AtomicU64;
+
+use tidewater_ledger_state::{Entry, Verdict};
+use tidewater_net::{Counter, Gauge, Labelled, Metrics};
+use tokio::sync::broadcast::error::RecvError;
+
+use crate::timing::TIMERS;
+use crate::{Hold, Replica};
+
+/// A count for each variant of an enum, under the variant's name.
+#[derive(Clone, Default)]
+pub struct Reasons(Labelled<Counter>);
+
+impl Reasons {
+    pub fn count(&self, reason: &impl Debug) {
+        let name = format!("{reason:?}").chars().take_while(char::is_ascii_alphanumeric).collect();
+        self.0.get_or_create(&vec![("reason", name)]).inc();
+    }
+}
+
+pub async fn report(replica: Replica, metrics: Metrics) {
+    tokio::join!(
+        standing(&replica, &metrics),
+        refusals(&replica, &metrics),
+        limits(&replica, &metrics),
+        condition(&replica, &metrics),
+        consensus(&replica, &metrics)
+    );
+}
+
+/// What holds whether or not the replica has caught up.
+async fn condition(replica: &Replica, metrics: &Metrics) {
+    let repairing =
+        metrics.gauge("storage_repairing", "Whether a damaged store awaits its replacement");
+    let passes = metrics.counter("storage_scrub_passes", "Times that the whole store was checked");
+    let lost = metrics.gauge(
+        "ledger_blocks_lost",
+        "Whether the ledger made a block final that no running replica has",
+    );
+    let clock = metrics.gauge(
+        "clock_error_ms",
+        "How far the clock is ahead of the validators', if beyond the skew",
+    );
+    loop {
+        lost.set(matches!(replica.hold(), Some(Hold::Restored(_))).into());
+        clock.set(replica.clock_error_ms());
+        repairing.set(replica.store().salvageable().is_some().into());
+        passes.inc_by(replica.node.progress.lock().scrub_passes - passes.get());
+        tokio::time::sleep(TIMERS.metrics_interval).await;
+    }
+}
+
+async fn consensus(replica: &Replica, metrics: &Metrics) {
+    let overloaded = metrics.gauge("ledger_overloaded", "Whether the ledger cannot keep up");
+    let leader = metrics.gauge("ledger_leader", "The replica that leads the current view");
+    let view = metrics.gauge("ledger_view", "The current view. Each has another leader");
+    let failed = metrics.counter("ledger_failed_views", "Views that timed out without a block");
+    let skipped = metrics.labelled::<Gauge>("leader_skipped", "Whether a replica loses its turns");
+    let timeout = metrics.gauge("view_timeout_ms", "How long a view may be overdue");
+    let limit = metrics.gauge("block_limit_bytes", "The size to which its own blocks have shrunk");
+    let peers = &replica.node.peers;
+    loop {
+        tokio::time::sleep(TIMERS.metrics_interval).await;
+        overloaded.set(replica.is_overloaded().into());
+        let pacemaker = replica.node.pacemaker.lock();
+        leader.set(pacemaker.leader().into());
+        view.set(pacemaker.view() as i64);
+        failed.inc_by(pacemaker.failed_views - failed.get());
+        timeout.set(pacemaker.timeout().as_millis() as i64);
+        limit.set(pacemaker.block_size().limit() as i64);
+        for index in peers.others().chain([peers.me()]) {
+            let is_skipped = pacemaker.skipped().contains(&index);
+            skipped.get_or_create(&vec![("replica", index.to_string())]).set(is_skipped.into());
+        }
+    }
+}
+
+async fn limits(replica: &Replica, metrics: &Metrics) {
+    let amount = |name, help| metrics.labelled::<Gauge<f64, AtomicU64>>(name, help);
+    let position = amount("lane_position", "Value credited from the source, less value sent to it");
+    let cap = amount("lane_position_cap", "The highest position that a credit may lead to");
+    let suspense = amount("lane_suspense", "Refunds from the source that await a pay-out");
+    let paused = metrics.labelled::<Gauge>("lane_paused", "Whether the lane is paused");
+    loop {
+        tokio::time::sleep(TIMERS.metrics_interval).await;
+        // A block that is executing has the books, and this thread must not wait for it.
+        let lanes = replica.node.books.try_read().map(|books| books.limit_summaries());
+        for lane in lanes.into_iter().flatten().filter(|it| it.source != replica.node.ledger) {
+            let source = ("source", lane.source.to_string());
+            paused.get_or_create(&vec![source.clone()]).set(lane.pause.is_some().into());
+            for (asset, summary) in lane.assets.iter().enumerate() {
+                let labels = vec![source.clone(), ("asset", asset.to_string())];
+                position.get_or_create(&labels).set(summary.position as f64);
+                cap.get_or_create(&labels).set(summary.cap as f64);
+                suspense.get_or_create(&labels).set(summary.suspense as f64);
+            }
+        }
+    }
+}
+
+/// Blocks that the replica leaps over when it catches up are not counted.
+async fn refusals(replica: &Replica, metrics: &Metrics) {
+    let help = "False submissions, by reason. One that lost a race is not false";
+    metrics.register("submissions_refused", help, replica.refused.0.clone());
+    let help = "Transactions that were told to try later, by the limit that they met";
+    metrics.register("transactions_rate_limited", help, replica.rate_limited.0.clone());
+    let refused =
+        Reasons(metrics.labelled("messages_refused", "Messages with no effect, by reason"));
+    let rejected =
+        Reasons(metrics.labelled("transactions_rejected", "Final rejections, by reason"));
+    let mut blocks = replica.sealed();
+    loop {
+        let block = match blocks.recv().await {
+            Ok(block) => block,
+            Err(RecvError::Lagged(_)) => continue,
+            Err(RecvError::Closed) => return,
+        };
+        for entry in &block.executed.entries {
+            match entry {
+                Entry::Applied(it) => it.refusals.iter().for_each(|it| refused.count(&it.reason)),
+                Entry::Transaction { verdict: Verdict::Rejected(why), .. } => rejected.count(why),
+                _ => {}
+            }
+        }
+    }
+}
+
+async fn standing(replica: &Replica, metrics: &Metrics) {
+    let height = metrics.gauge("ledger_height", "The newest block with a finality proof");
+    let pending = metrics.gauge("pending_transactions", "Transactions that wait for a block");
+    let sent = metrics.labelled::<Gauge>("lane_sent", "Messages sent, by destination");
+    let unacknowledged =
+        metrics.labelled::<Gauge>("lane_unacknowledged", "Messages sent and not acknowledged");
+    let applied = metrics.labelled::<Gauge>("lane_applied", "Messages applied, by source");
+    let frozen = metrics.labelled::<Gauge>("lane_frozen", "Whether evidence has frozen the lane");
+    let tip = replica.tip();
+    loop {
+        tokio::time::sleep(TIMERS.metrics_interval).await;
+        let tip = tip.borrow().clone();
+        metrics.set_ready(replica.is_ready() && !replica.is_overloaded());
+        pending.set(replica.pending() as i64);
+        let Some(tip) = tip else { continue };
+        let header = tip.finality.header();
+        height.set(header.height.0 as i64);
+        for lane in tip.inbound.iter().filter(|lane| lane.source != header.ledger) {
+            let to = vec![("destination", lane.source.to_string())];
+            let from = vec![("source", lane.source.to_string())];
+            let size = header.outbound[lane.source.index()].size;
+            sent.get_or_create(&to).set(size as i64);
+            unacknowledged.get_or_create(&to).set(size.saturating_sub(lane.acknowledged) as i64);
+            applied.get_or_create(&from).set(lane.cursor.0 as i64);
+            frozen.get_or_create(&from).set(lane.frozen.into());
+        }
+    }
+}

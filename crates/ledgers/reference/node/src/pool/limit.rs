@@ -1,0 +1,168 @@
+//! What one block may hold. A replica does not vote for a larger one.
+//!
+//! Promises that a block which fits can be sent with its finality proof in one frame, and that a
+//! leader can demand no more checking than one relayer's submission could.
+
+use tidewater_ledger_state::{Block, Item};
+use tidewater_protocol::{Delivery, Encode, Excerpt, Run, Submission};
+
+/// A block's whole encoding, with the messages that its outline leaves out. This bounds its size.
+/// The other limits bound the work of checking it.
+pub const BLOCK_BYTES: usize = 24 << 20;
+const _: () = assert!(2 * BLOCK_BYTES < tidewater_net::MAX_FRAME);
+/// Submissions: each may cost a signature check of a millisecond or more.
+pub const SUBMISSIONS: usize = 96;
+/// Bytes of transactions. No single one is larger.
+pub const TRANSACTION_BYTES: usize = 4 << 20;
+/// The [`weight`] of delivered messages, which each lane's first delivery may exceed.
+pub const DELIVERY_BYTES: usize = 12 << 20;
+/// The weight of the largest delivery that is admitted, so that no lane can take a block from the others.
+pub const LARGEST_DELIVERY: usize = DELIVERY_BYTES / 3;
+/// No valid message takes fewer bytes in a run.
+const SMALLEST_MESSAGE: usize = 22;
+/// Bytes of backlog that leaders have proposed and not yet executed. All else waits behind them.
+/// Three blocks' worth keeps the vote, the disk and execution busy at once.
+pub const PENDING_DELIVERY_BYTES: usize = 3 * DELIVERY_BYTES;
+/// Handovers, evidence and the like, which hold committees, whose keys are slow to check.
+const RARE: usize = 32;
+/// Their bytes, which the first may exceed: a few handovers' worth.
+const RARE_BYTES: usize = 64 << 10;
+/// The size of the largest.
+pub const RARE_SIZE: usize = tidewater_protocol::MAX_SUBMISSION_BYTES;
+
+/// A run's bytes, or more if its messages are shorter than any valid one: each is hashed and recorded.
+pub fn weight(run: &Run) -> usize {
+    run.packed().len().max(SMALLEST_MESSAGE * run.len())
+}
+
+/// Whether `block` keeps to all of these.
+pub fn fits(block: &Block) -> bool {
+    let (mut transaction_bytes, mut submissions) = (0, 0);
+    let mut rare = Vec::new();
+    for item in &block.items {
+        submissions += usize::from(matches!(item, Item::Submission(_)));
+        match item {
+            Item::Transaction(transaction) => transaction_bytes += transaction.bytes().len(),
+            Item::Submission(submission) => match &**submission {
+                Submission::Delivery(_) | Submission::Acknowledgement(_) => {}
+                _ => rare.push(item),
+            },
+        }
+    }
+    submissions <= SUBMISSIONS
+        && transaction_bytes <= TRANSACTION_BYTES
+        && size(block) <= BLOCK_BYTES
+        && rare_prefix(rare.iter().copied()).count() == rare.len()
+}
+
+/// The length of a block's encoding.
+pub fn size(block: &Block) -> usize {
+    let Block { greetings, items, .. } = block;
+    let head = Block { greetings: greetings.clone(), ..Block::default() };
+    head.to_bytes().len() + items.iter().map(item_size).sum::<usize>()
+}
+
+/// The length of an item's encoding, found without copying transactions or messages.
+pub fn item_size(item: &Item) -> usize {
+    match (item, item.delivery()) {
+        (Item::Transaction(transaction), _) => 1 + transaction.bytes().len(),
+        (_, Some(Delivery { certificate, excerpt: Excerpt { run, proof } })) => {
+            let tags_and_length = (0u8, 0u8, 0u32);
+            let rest = (tags_and_length, certificate, run.lane(), run.first(), proof);
+            rest.to_bytes().len() + run.packed().len()
+        }
+        (_, None) => item.to_bytes().len(),
+    }
+}
+
+/// Drops a block's last items, until it is no larger than [`BLOCK_BYTES`].
+pub fn truncate(block: &mut Block) {
+    let mut bytes = size(block);
+    while bytes > BLOCK_BYTES
+        && let Some(item) = block.items.pop()
+    {
+        bytes -= item_size(&item);
+    }
+}
+
+/// As many of the first of these rare submissions as one block may hold.
+pub fn rare_prefix<'a>(rare: impl Iterator<Item = &'a Item>) -> impl Iterator<Item = &'a Item> {
+    let mut bytes = 0;
+    rare.take(RARE).take_while(move |item| {
+        let limit = if bytes == 0 { RARE_SIZE + 1 } else { RARE_BYTES };
+        bytes += item.to_bytes().len();
+        bytes <= limit
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_ledger_state::{AccountId, Action, Transaction};
+    use tidewater_protocol::testing::Testnet;
+    use tidewater_protocol::{
+        BatchPath, CertificateSignature, Epoch, Era, LedgerId, MAX_MEMBERS, Seat, Signature,
+        SignatureGroup, SigningKey,
+    };
+
+    use super::*;
+
+    fn block_of(submission: &Submission, copies: usize) -> Block {
+        Block { items: vec![submission.clone().into(); copies], ..Block::default() }
+    }
+
+    #[test]
+    fn a_block_holds_no_more_transactions_or_submissions_than_its_limits() {
+        let (key, code) = (SigningKey::from_seed([1; 32]), vec![0; 200_000].into());
+        let (network, action) = (Default::default(), Action::Deploy { code });
+        let large = Transaction::sign(network, LedgerId(0), AccountId(0), 0, action, &key).unwrap();
+        let most = TRANSACTION_BYTES / large.bytes().len();
+        let block =
+            |copies| Block { items: vec![large.clone().into(); copies], ..Block::default() };
+        assert!(fits(&block(most)) && !fits(&block(most + 1)));
+        let mut greeted = Block { greetings: vec![1, 2], ..block(200) };
+        assert_eq!(size(&greeted), greeted.to_bytes().len());
+        truncate(&mut greeted);
+        assert_eq!(greeted.items.len(), BLOCK_BYTES / (1 + large.bytes().len()));
+
+        let mut source = Testnet::new(4, 2).source(LedgerId(1));
+        let checkpoint = source.cut().checkpoint();
+        let small = Submission::Acknowledgement(source.certify(&checkpoint));
+        assert!(fits(&block_of(&small, SUBMISSIONS)) && !fits(&block_of(&small, SUBMISSIONS + 1)));
+    }
+
+    #[test]
+    fn a_leader_cannot_fill_a_block_with_committees() {
+        let next = Testnet::new(40, 1).genesis.committee;
+        let recovery = Testnet::new(4, 2).recovery(LedgerId(0), Era(1), Epoch(0), &next);
+        let recovery = Submission::Recovery { recovery, lost: None };
+        assert!(fits(&block_of(&recovery, 6)));
+        assert!(!fits(&block_of(&recovery, 12)));
+    }
+
+    #[test]
+    fn a_leader_cannot_make_a_block_too_large_to_pass_on() {
+        let mut source = Testnet::new(4, 2).source(LedgerId(1));
+        (0..16).for_each(|_| _ = source.send(LedgerId(0), &[0; 64 << 10]));
+        let checkpoint = source.cut().checkpoint();
+        let mebibyte = Submission::Delivery(source.delivery(&checkpoint, LedgerId(0), 0..16));
+        assert!(fits(&block_of(&mebibyte, 23)));
+        let mut block = block_of(&mebibyte, 24);
+        assert!(!fits(&block) && size(&block) == block.to_bytes().len());
+        truncate(&mut block);
+        assert_eq!(block.items.len(), 23);
+    }
+
+    #[test]
+    fn false_certificates_count_towards_a_blocks_size() {
+        let mut source = Testnet::new(4, 2).source(LedgerId(1));
+        let checkpoint = source.cut().checkpoint();
+        let mut certificate = source.certify(&checkpoint);
+        let group = SignatureGroup {
+            path: BatchPath(vec![Default::default(); 6]),
+            signatures: vec![(Seat(0), Signature([0; 64]))],
+        };
+        certificate.signature = CertificateSignature::Batch(vec![group; MAX_MEMBERS]);
+        let block = block_of(&Submission::Acknowledgement(certificate), SUBMISSIONS);
+        assert!(!fits(&block) && size(&block) == block.to_bytes().len());
+    }
+}

@@ -1,0 +1,271 @@
+//! A replica as a process: its configuration, its folder and its sockets.
+//!
+//! A store that turns out to be damaged is quarantined, and the replica starts again to rebuild it.
+
+use std::fs::OpenOptions;
+use std::io::{self, Write};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewater_ledger_state::Charter;
+use tidewater_ledger_store::{Disk, Folder, Options, Store};
+use tidewater_net::pb::diagnostics_server::DiagnosticsServer;
+use tidewater_net::tonic::service::Routes;
+use tidewater_net::{
+    Access, Class, Dialer, Limits, Listing, Mesh, Metrics, Network, Proxy, PublicAccess, Runtimes,
+    keyfile, serve_on, stored, versioned_toml,
+};
+use tidewater_protocol::{LedgerId, Member, SigningKey};
+use tokio::runtime::{Builder, Runtime};
+
+use crate::host::Host;
+use crate::{Failure, Journal, Links, Replica, Setup, Timings};
+
+/// A replica's TOML file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The network's description. The ledger's file of account keys lies beside it.
+    pub network: PathBuf,
+    /// Which ledger this is a replica of.
+    pub ledger: LedgerId,
+    /// The replica's secret key, which says which replica it is.
+    pub key: PathBuf,
+    /// The folder that holds all of its data.
+    pub data: PathBuf,
+    /// Where nodes and listed clients reach it.
+    pub listen: SocketAddr,
+    /// Where everybody else does.
+    #[serde(default)]
+    pub public: PublicAccess,
+    /// Where it serves its metrics and health.
+    pub metrics: Option<SocketAddr>,
+    /// For how long receipts, notices and acknowledged messages are kept.
+    #[serde(default = "Config::default_retention_s")]
+    pub retention_s: u64,
+    /// For how much longer the nodes for consistency proofs are kept: a week unless it is set.
+    /// A validator that stays away for longer abstains on this ledger until the next epoch.
+    pub proof_retention_s: Option<u64>,
+    /// A file that gets a line for each block: its height, when it was final, when it was on disk.
+    pub timings: Option<PathBuf>,
+    /// Starts without asking the validators. This is for a ledger whose committee is gone for good.
+    /// If the data is in fact old, the ledger forks and is frozen.
+    #[serde(default)]
+    pub skip_validator_checks: bool,
+    /// A proxy through which to reach other nodes.
+    pub proxy: Option<Proxy>,
+}
+
+impl Config {
+    /// Ten minutes.
+    pub fn default_retention_s() -> u64 {
+        600
+    }
+
+    /// Reads the file, whose paths are relative to its own folder.
+    pub fn load(file: &Path) -> Result<Self, Failure> {
+        let read =
+            || versioned_toml::from_str(&std::fs::read_to_string(file)?).map_err(io::Error::other);
+        let mut config: Self = read().map_err(|error| Failure::File(file.into(), error))?;
+        let paths = [&mut config.network, &mut config.key, &mut config.data];
+        for path in paths.into_iter().chain(&mut config.timings) {
+            *path = file.with_file_name("").join(&*path);
+        }
+        Ok(config)
+    }
+}
+
+/// What stands between a replica and its sockets. The defaults are an ordinary replica's.
+pub trait Front {
+    /// The way out to the peers.
+    fn links(&self, mesh: Mesh) -> Arc<dyn Links> {
+        Arc::new(mesh)
+    }
+
+    /// What is served to clients.
+    fn routes(&self, replica: Replica) -> Routes {
+        Routes::new(crate::service(replica))
+    }
+}
+
+struct Plain;
+
+impl Front for Plain {}
+
+impl Links for Mesh {
+    fn send(&self, peer: u16, class: Class, frame: Bytes) {
+        Mesh::send(self, peer, class, frame);
+    }
+
+    fn withdraw(&self, frame: &Bytes) {
+        Mesh::withdraw(self, frame);
+    }
+}
+
+/// Runs a replica until it fails.
+pub fn run(config: &Config) -> Failure {
+    run_with(config, &Plain)
+}
+
+/// Runs a replica behind another front than its own.
+pub fn run_with(config: &Config, front: &impl Front) -> Failure {
+    match Process::prepare(config) {
+        Ok(process) => process.run(front),
+        Err(failure) => failure,
+    }
+}
+
+struct Process<'a> {
+    config: &'a Config,
+    network: Network,
+    charter: Charter,
+    key: SigningKey,
+    disk: Arc<dyn Disk>,
+}
+
+impl<'a> Process<'a> {
+    fn prepare(config: &'a Config) -> Result<Self, Failure> {
+        let network = Network::load(&config.network)?;
+        let key = keyfile::read_signing_key(&config.key)?;
+        let keys = network.read_keys(&config.network, config.ledger)?;
+        let rules = network.description().parameters;
+        let mut charter = Charter::new((**network.genesis()).clone(), config.ledger, keys);
+        charter.assets = rules.assets;
+        charter.opening_balance = rules.opening_balance;
+        charter.lane_limit = rules.lane_limit;
+        charter.limits.cap = rules.limits.cap.into();
+        charter.limits.budget = rules.limits.budget();
+        charter.state_bytes = rules.state_bytes;
+        charter.state_quota = rules.state_quota;
+        charter.max_payloads =
+            network.description().ledgers.iter().map(|it| it.max_payload as usize).collect();
+        charter.checkpoint_ms = rules.checkpoint_ms.get();
+        charter.snapshots.ms = rules.snapshot_ms;
+        let disk = Arc::new(Folder::open(config.data.join("store"))?);
+        Ok(Self { config, network, charter, key, disk })
+    }
+
+    fn run(&self, front: &impl Front) -> Failure {
+        loop {
+            // Dropping a runtime waits for every thread, so nothing is still writing after it.
+            let Err(failure) = match SocketThreads::start() {
+                Ok(threads) => threads.peers.block_on(self.serve(front, &threads)),
+                Err(error) => return Failure::Threads(error),
+            };
+            if !failure.is_damage() {
+                return failure;
+            }
+            stored::DAMAGE.inc();
+            tracing::error!(%failure, "the store is damaged; rebuilding it from what is intact and from the peers");
+            if let Err(error) = Store::quarantine(&*self.disk) {
+                return error.into();
+            }
+        }
+    }
+
+    async fn serve(
+        &self,
+        front: &impl Front,
+        threads: &SocketThreads,
+    ) -> Result<std::convert::Infallible, Failure> {
+        let Self { config, network, charter, key, disk } = self;
+        let contacts = network.replica_contacts(config.ledger);
+        let me = contacts.iter().position(|contact| contact.identity == key.verifying_key());
+        let me = me.ok_or(Failure::ForeignKey(config.ledger))? as u16;
+        let listen = |at| {
+            let _there = threads.handshakes.enter();
+            tidewater_net::listen(at).map_err(|error| Failure::Listen(at, error))
+        };
+        let (listener, watched) = (listen(config.listen)?, config.metrics.map(listen).transpose()?);
+
+        let mut options = Options::new(network.id(), config.ledger, network.ledgers().len() as u16);
+        options.retention_ms = config.retention_s.saturating_mul(1000);
+        if let Some(seconds) = config.proof_retention_s {
+            options.proof_retention_ms = seconds.saturating_mul(1000);
+        }
+        // Both versions are checked before either folder is changed.
+        Store::check_versions(disk.clone(), options)?;
+        let votes = config.data.join("engine");
+        let journal = Journal::open(&Folder::open(&votes)?).map_err(|e| Failure::File(votes, e))?;
+        if journal.was_damaged() {
+            stored::DAMAGE.inc();
+            tracing::error!("the journal of votes is damaged; rejoining as with an older one");
+        }
+        let store = Store::open(disk.clone(), options)?;
+        let dialer = Dialer::new(key).through(config.proxy.clone());
+        let (mesh, inbox, peer_service) = Mesh::start(&dialer, contacts, me);
+        let runtimes = Runtimes {
+            clients: threads.clients.handle().clone(),
+            nodes: threads.nodes.handle().clone(),
+            peers: threads.peers.handle().clone(),
+            peer_throttles: mesh.turns(),
+        };
+        let (charter, links, timings) = (charter.clone(), front.links(mesh), timings(config)?);
+        let validators = (!config.skip_validator_checks).then(|| Arc::new(dialer.clone()) as _);
+        let setup =
+            Setup { charter, key: key.clone(), store, journal, links, inbox, validators, timings };
+        let (replica, failure) = Replica::start(Host::new(), setup)?;
+
+        let there = threads.nodes.enter();
+        if let Some(listener) = watched {
+            let metrics = Metrics::new();
+            tokio::spawn(crate::metrics::report(replica.clone(), metrics.clone()));
+            tokio::spawn(metrics.serve(listener));
+        }
+        let routes = front.routes(replica.clone()).add_service(peer_service);
+        let routes = routes.add_service(DiagnosticsServer::new(replica.clone()));
+        let (network, key) = (network.clone(), key.clone());
+        let listing = move |identity: &_| {
+            let is_theirs = |member: &Member| member.identity == *identity;
+            // One that has left must still sign its handover, and see it final before it erases its key.
+            let has_sat =
+                || replica.books().trust().committees().flat_map(|it| it.members()).any(is_theirs);
+            network.listing(identity).or_else(|| has_sat().then_some(Listing::Node))
+        };
+        let access = Access { listing, public: config.public, limits: Limits::default() };
+        let serving = async move { serve_on(listener, &key, routes, access, runtimes).await };
+        let serving = threads.handshakes.spawn(serving);
+        drop(there);
+        tokio::select! {
+            failure = failure => Err(failure),
+            Ok(Err(error)) = serving => Err(Failure::Listen(config.listen, error)),
+        }
+    }
+}
+
+/// One thread for each class of caller, so that no class can delay another.
+/// The engine, signatures and the disk have their own.
+struct SocketThreads {
+    peers: Runtime,
+    /// For validators and listed relayers.
+    nodes: Runtime,
+    /// For listed clients. The server starts the public's thread itself.
+    clients: Runtime,
+    handshakes: Runtime,
+}
+
+impl SocketThreads {
+    fn start() -> io::Result<Self> {
+        let start = |name| {
+            Builder::new_multi_thread().worker_threads(1).thread_name(name).enable_all().build()
+        };
+        Ok(Self {
+            peers: start("peers")?,
+            nodes: start("nodes")?,
+            clients: start("clients")?,
+            handshakes: start("handshakes")?,
+        })
+    }
+}
+
+fn timings(config: &Config) -> Result<Timings, Failure> {
+    let Some(path) = &config.timings else { return Ok(Box::new(|_, _, _| {})) };
+    let file = OpenOptions::new().create(true).append(true).open(path);
+    let file = file.map_err(|error| Failure::File(path.clone(), error))?;
+    Ok(Box::new(move |height, final_us, stored_us| {
+        let _ = (&file).write_all(format!("{} {final_us} {stored_us}\n", height.0).as_bytes());
+    }))
+}

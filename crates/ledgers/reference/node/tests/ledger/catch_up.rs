@@ -1,0 +1,80 @@
+//! A replica that was away fetches what it missed from peers that may withhold or alter it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use tidewater_ledger_node::frame::{Answer, Frame};
+use tidewater_ledger_store::transfer::Response;
+
+use crate::rig::{Rig, play};
+
+/// Keeps replica 3 down during a few payments, and says in how many milliseconds it then shows them.
+async fn return_ms(rig: &mut Rig) -> u64 {
+    rig.pay_through(0).await;
+    rig.crash(3).await;
+    for _ in 0..8 {
+        rig.pay_through(0).await;
+    }
+    rig.start(3).await;
+    let started_ms = rig.now_ms();
+    rig.pay_through(0).await;
+    rig.now_ms() - started_ms
+}
+
+#[test]
+fn a_peer_that_never_answers_for_blocks_does_not_delay_catching_up() {
+    for silent in 0..3 {
+        play(async |rig| {
+            rig.tamper(move |from, _, frame| {
+                let is_blocks = matches!(frame, Frame::Answer(_, Answer::Transfer(_)));
+                (from != silent || !is_blocks).then_some(frame)
+            });
+            assert!(return_ms(rig).await <= 500);
+        });
+    }
+}
+
+#[test]
+fn entries_that_the_header_does_not_commit_to_make_no_transaction_be_skipped() {
+    play(async |rig| {
+        rig.tamper(|_, _, mut frame| {
+            if let Frame::Answer(_, Answer::Transfer(Response::Blocks(blocks))) = &mut frame {
+                blocks.iter_mut().for_each(|past| past.entries.clear());
+            }
+            Some(frame)
+        });
+        assert!(return_ms(rig).await <= 500);
+    });
+}
+
+#[test]
+fn a_replica_that_is_far_behind_does_not_ask_for_its_finality_proofs_singly() {
+    play(async |rig| {
+        rig.pay_through(0).await;
+        rig.crash(3).await;
+        rig.pay_through(0).await;
+        // It hears the proposals and the decisions, but cannot execute them yet.
+        let missed = rig.replica(0).store().committed();
+        rig.tamper(move |_, to, frame| {
+            use Frame::{Answer as Answered, Block, Signature};
+            let is_lost = matches!(frame, Answered(..) | Signature { .. })
+                || matches!(&frame, Block(block) if block.height <= missed);
+            (to != 3 || !is_lost).then_some(frame)
+        });
+        rig.start(3).await;
+        for _ in 0..90 {
+            let transfer = rig.transfer();
+            rig.replica(0).submit(vec![transfer.clone()]).await;
+            rig.replica(1).submit(vec![transfer]).await;
+            rig.sleep(40).await;
+        }
+        let proofs = Arc::new(AtomicUsize::new(0));
+        let sent = proofs.clone();
+        rig.tamper(move |_, _, frame| {
+            sent.fetch_add(matches!(frame, Frame::Proof(_)).into(), Relaxed);
+            Some(frame)
+        });
+        rig.pay_through(0).await;
+        assert!(proofs.load(Relaxed) <= 3 * 48, "{proofs:?}");
+    });
+}

@@ -1,0 +1,41 @@
+//! A replica returns with an empty disk to a ledger that cannot go on without it.
+
+use std::sync::mpsc::channel;
+
+use commonware_codec::DecodeExt;
+use commonware_consensus::Viewable;
+use commonware_consensus::simplex::scheme::ed25519::Scheme;
+use commonware_consensus::simplex::types::Vote;
+use commonware_cryptography::sha256;
+use tidewater_ledger_node::Channel;
+use tidewater_ledger_node::frame::Frame;
+
+use crate::rig::play;
+
+/// After the last vote that a peer saw, it may have entered the next view, and approved a block in the
+/// one after that before its log was synced. Each replica is dead in turn, so each view has a live leader once.
+#[test]
+fn a_replica_that_lost_its_votes_abstains_through_every_view_in_which_it_may_have_voted() {
+    for dead in 0..3 {
+        play(async move |rig| {
+            let (cast, votes) = channel();
+            rig.tamper(move |from, _, frame| {
+                if let (3, Frame::Engine(Channel::Votes, vote)) = (from, &frame) {
+                    let vote = Vote::<Scheme, sha256::Digest>::decode(vote.clone()).unwrap();
+                    let _ = cast.send((vote.view().get(), matches!(vote, Vote::Notarize(_))));
+                }
+                Some(frame)
+            });
+            rig.pay_through(0).await;
+            rig.crash(3).await;
+            rig.crash(dead).await;
+            let last_seen = votes.try_iter().map(|(view, _)| view).max().unwrap();
+
+            rig.wipe(3);
+            rig.start(3).await;
+            rig.pay_through((dead + 1) % 3).await;
+            let approved = votes.try_iter().filter(|(_, approves)| *approves).map(|it| it.0).min();
+            assert!(approved > Some(last_seen + 2), "view {approved:?}, after {last_seen}");
+        });
+    }
+}

@@ -1,0 +1,235 @@
+//! A ledger that starts as a whole asks the validators whether it has lost blocks, and for the time.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::UNIX_EPOCH;
+
+use commonware_codec::DecodeExt;
+use commonware_consensus::simplex::scheme::ed25519::Scheme;
+use commonware_consensus::simplex::types::Vote;
+use commonware_cryptography::sha256;
+use commonware_runtime::deterministic::Context;
+use commonware_runtime::{Clock, Supervisor};
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tidewater_ledger_node::frame::{Answer, Frame};
+use tidewater_ledger_node::{Channel, Hold, Validators};
+use tidewater_net::{Contact, pb};
+use tidewater_protocol::{Checkpoint, Encode, Final, Height, LedgerId, VerifyingKey};
+
+use crate::rig::{Rig, play};
+
+const HOUR_MS: u64 = 3_600_000;
+
+/// Four validators, of whom one claims to have signed a far height, and has a clock far ahead.
+pub struct Committee {
+    clock: Context,
+    liar: VerifyingKey,
+    state: Mutex<State>,
+}
+
+#[derive(Clone, Default)]
+struct State {
+    signed: Option<Final>,
+    /// They have restarted, and have only their write-ahead logs.
+    lack_proofs: bool,
+    are_down: bool,
+}
+
+impl Validators for Committee {
+    fn latest(
+        &self,
+        validator: &Contact,
+        _: LedgerId,
+    ) -> BoxFuture<'static, Option<pb::LatestReply>> {
+        let State { signed: proof, lack_proofs, are_down } = self.state.lock().clone();
+        let mut signed = proof.as_ref().map(|it| it.header().checkpoint());
+        let mut clock_ms =
+            self.clock.current().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
+        if validator.identity == self.liar {
+            signed = signed.map(|it| Checkpoint { height: Height(u64::MAX), ..it });
+            clock_ms += 100 * HOUR_MS;
+        }
+        let finality = proof.filter(|_| !lack_proofs).map(|it| it.proof().to_bytes());
+        let signed = signed.map(|it| it.to_bytes());
+        let reply = pb::LatestReply { signed, finality, clock_ms, retired: false };
+        Box::pin(async move { (!are_down).then_some(reply) })
+    }
+}
+
+/// Makes a payment, which the validators certify, and stops the ledger.
+async fn pay_and_stop(rig: &mut Rig) -> Arc<Committee> {
+    rig.pay_through(0).await;
+    let signed = rig.replica(0).tip().borrow().as_ref().map(|tip| tip.finality.clone());
+    for index in 0..4 {
+        rig.crash(index).await;
+    }
+    let liar = rig.network.genesis.committee.members()[0].identity;
+    let state = Mutex::new(State { signed, ..State::default() });
+    let committee = Committee { clock: rig.context.child("committee"), liar, state };
+    rig.committee.insert(Arc::new(committee)).clone()
+}
+
+async fn start_all(rig: &mut Rig) {
+    for index in 0..4 {
+        rig.start(index).await;
+    }
+}
+
+#[test]
+fn a_ledger_that_was_restored_or_wiped_signs_nothing_until_one_replica_brings_the_newer_data() {
+    for (is_wiped, lack_proofs) in [(false, false), (true, false), (false, true)] {
+        play(async |rig| {
+            pay_and_stop(rig).await;
+            let backups = [0, 1, 2, 3].map(|index| rig.backup(index));
+            start_all(rig).await;
+            pay_and_stop(rig).await.state.lock().lack_proofs = lack_proofs;
+            let newest = rig.backup(3);
+            for (index, backup) in backups.into_iter().enumerate() {
+                if is_wiped { rig.wipe(index) } else { rig.restore(index, backup) }
+            }
+            start_all(rig).await;
+            rig.sleep(1000).await;
+            let committed = rig.replica(0).store().committed();
+            rig.sleep(20_000).await;
+            for replica in (0..4).map(|index| rig.replica(index)) {
+                assert!(
+                    replica.tip().borrow().is_none() && replica.store().committed() == committed
+                );
+                assert_eq!(replica.hold().unwrap() == Hold::AwaitsValidators, lack_proofs);
+            }
+
+            rig.crash(3).await;
+            rig.restore(3, newest);
+            rig.start(3).await;
+            rig.pay_through(3).await;
+        });
+    }
+}
+
+#[test]
+fn restored_replicas_keep_the_blocks_that_the_intact_one_signed_and_has_no_proof_of() {
+    play(async |rig| {
+        pay_and_stop(rig).await;
+        let backups = [0, 1, 2].map(|index| rig.backup(index));
+        start_all(rig).await;
+        pay_and_stop(rig).await;
+        start_all(rig).await;
+        rig.pay_through(3).await;
+        rig.tamper(|_, to, frame| {
+            let seals = matches!(frame, Frame::Signature { .. } | Frame::Proof(_));
+            (to != 3 || !seals).then_some(frame)
+        });
+        rig.sleep(500).await;
+        let store = rig.replica(3).store();
+        let height = store.committed();
+        assert!(store.finality(height).unwrap().here().is_none());
+        let signed = store.header(height).unwrap().here();
+        for index in 0..4 {
+            rig.crash(index).await;
+        }
+
+        rig.tamper(|_, _, frame| Some(frame));
+        (0..).zip(backups).for_each(|(index, backup)| rig.restore(index, backup));
+        start_all(rig).await;
+        rig.pay_through(0).await;
+        assert_eq!(rig.replica(0).store().header(height).unwrap().here(), signed);
+        rig.pay_through(3).await;
+    });
+}
+
+/// Lets the replicas from `first` on vote for a while, but learn of no decision. Returns the newest
+/// block that replica 0 has shown by then.
+async fn hide_decisions_from(rig: &Rig, first: u16) -> Final {
+    rig.tamper(move |_, to, frame| {
+        let decides = match &frame {
+            Frame::Engine(Channel::Votes, vote) => {
+                matches!(
+                    Vote::<Scheme, sha256::Digest>::decode(vote.clone()),
+                    Ok(Vote::Finalize(_))
+                )
+            }
+            Frame::Engine(..) | Frame::Proof(_) | Frame::Answer(_, Answer::Transfer(_)) => true,
+            _ => false,
+        };
+        (to < first || !decides).then_some(frame)
+    });
+    rig.sleep(250).await;
+    rig.replica(0).tip().borrow().as_ref().unwrap().finality.clone()
+}
+
+#[test]
+fn restored_replicas_keep_a_shown_block_even_if_the_intact_one_learnt_no_later_decision() {
+    play(async |rig| {
+        pay_and_stop(rig).await;
+        let backups = [0, 1, 2].map(|index| rig.backup(index));
+        start_all(rig).await;
+        rig.pay_through(3).await;
+        // From here on, every finality proof holds replica 3's signature.
+        rig.crash(2).await;
+        rig.pay_through(3).await;
+        let shown = hide_decisions_from(rig, 3).await;
+        for index in [0, 1, 3] {
+            rig.crash(index).await;
+        }
+
+        rig.tamper(|_, _, frame| Some(frame));
+        (0..).zip(backups).for_each(|(index, backup)| rig.restore(index, backup));
+        start_all(rig).await;
+        rig.pay_through(0).await;
+        let kept = rig.replica(0).store().header(shown.header().height).unwrap().here();
+        assert_eq!(kept.as_ref(), Some(shown.header()));
+    });
+}
+
+#[test]
+fn a_ledger_restarts_without_the_only_replica_that_learnt_the_newest_decisions() {
+    play(async |rig| {
+        let committee = pay_and_stop(rig).await;
+        start_all(rig).await;
+        rig.pay_through(0).await;
+        let shown = hide_decisions_from(rig, 1).await;
+        committee.state.lock().signed = Some(shown);
+        for index in 0..4 {
+            rig.crash(index).await;
+        }
+
+        rig.tamper(|_, _, frame| Some(frame));
+        for index in 1..4 {
+            rig.start(index).await;
+        }
+        rig.sleep(10_000).await;
+        assert!(rig.replica(1).hold().is_none(), "{:?}", rig.replica(1).hold());
+        rig.pay_through(1).await;
+    });
+}
+
+#[test]
+fn a_single_replica_restarts_without_the_validators_even_if_its_ledger_needs_it() {
+    play(async |rig| {
+        let committee = pay_and_stop(rig).await;
+        start_all(rig).await;
+        rig.pay_through(0).await;
+        committee.state.lock().are_down = true;
+        rig.crash(3).await;
+        rig.start(3).await;
+        rig.pay_through(3).await;
+        rig.crash(2).await;
+        rig.crash(3).await;
+        rig.start(3).await;
+        rig.pay_through(3).await;
+    });
+}
+
+#[test]
+fn a_ledger_keeps_the_validators_time_when_all_its_replicas_agree_on_another() {
+    play(async |rig| {
+        pay_and_stop(rig).await;
+        rig.fast_ms.store(HOUR_MS, Relaxed);
+        start_all(rig).await;
+        rig.sleep(3000).await;
+        rig.pay_through(0).await;
+        let tip = rig.replica(0).tip().borrow().clone().unwrap();
+        assert!(tip.finality.header().time_ms.abs_diff(rig.now_ms()) < 2000);
+    });
+}

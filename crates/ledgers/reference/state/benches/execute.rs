@@ -1,0 +1,102 @@
+//! What the books cost on one core, with a third of a million accounts and the cryptography of
+//! deliveries already done, as it is by the time that a replica executes a block.
+
+use criterion::{BatchSize, Criterion, Throughput};
+use tidewater_ledger_state::*;
+use tidewater_protocol::{testing::Testnet, *};
+
+const ACCOUNTS: u64 = 333_334;
+const MESSAGES: u64 = 100_000;
+const SOURCE: LedgerId = LedgerId(0);
+const DESTINATION: LedgerId = LedgerId(1);
+
+struct Checked(Certified, Proven);
+
+impl Verifier for Checked {
+    fn signed(&mut self, _: &Transaction) -> bool {
+        false
+    }
+
+    fn certify(&mut self, _: &Certificate, _: &Committee) -> Result<Certified, Refusal> {
+        Ok(self.0.clone())
+    }
+
+    fn prove(&mut self, _: &Delivery) -> Result<Proven, Refusal> {
+        Ok(self.1.clone())
+    }
+}
+
+/// Two blocks of `count` messages. The first copies the pages that a fresh clone shares.
+fn backlog(
+    net: &Testnet,
+    count: u64,
+    message: impl Fn(u64) -> (u64, Payload),
+) -> [(Block, Checked); 2] {
+    let mut source = net.source(SOURCE);
+    for (to, payload) in (0..2 * count).map(message) {
+        let order =
+            Order { destination: DESTINATION, to: AccountId(to), expires_ms: None, payload };
+        source.send(DESTINATION, &order.body(AccountId(0)).to_bytes());
+    }
+    let checkpoint = source.cut().checkpoint();
+    [0..count, count..2 * count].map(|range| {
+        let delivery = source.delivery(&checkpoint, DESTINATION, range);
+        let certified = delivery.certificate.verify(&net.genesis.committee).expect("certified");
+        let block = Block {
+            items: vec![Submission::Delivery(delivery.clone()).into()],
+            ..Block::default()
+        };
+        (block, Checked(certified, delivery.prove().expect("proven")))
+    })
+}
+
+fn main() {
+    let mut criterion = Criterion::default().sample_size(20).configure_from_args();
+    let net = Testnet::new(4, 2);
+    let books = Books::new(Charter::new(
+        net.genesis.clone(),
+        DESTINATION,
+        vec![0; 32 * ACCOUNTS as usize].into(),
+    ));
+    let memo = Bytes::from(vec![0; 64]);
+    let transfer = |n| {
+        (
+            n * 7919 % ACCOUNTS,
+            Payload::Transfer { asset: Asset(n as u16 % 4), amount: 1, memo: memo.clone() },
+        )
+    };
+    let call = |fuel| (ACCOUNTS, Payload::Call { fuel, input: netting::declare(1, &memo) });
+
+    let mut group = criterion.benchmark_group("apply");
+    let mut busy = books.clone();
+    for (name, [mut first, mut second]) in
+        [
+            ("transfers", backlog(&net, MESSAGES, transfer)),
+            ("calls", backlog(&net, MESSAGES / 10, |_| call(netting::FUEL))),
+            ("calls without fuel", backlog(&net, MESSAGES, |_| call(1))),
+            (
+                "one call in twenty",
+                backlog(&net, MESSAGES, |n| {
+                    if n % 20 == 0 { call(netting::FUEL) } else { transfer(n) }
+                }),
+            ),
+        ]
+    {
+        busy = books.clone();
+        busy.execute(&first.0, &mut first.1);
+        let count = busy.header().applied[SOURCE.index()];
+        let mut warm = || {
+            let mut books = books.clone();
+            books.execute(&first.0, &mut first.1);
+            books
+        };
+        group.throughput(Throughput::Elements(count)).bench_function(name, |bencher| {
+            let execute = |books: &mut Books| books.execute(&second.0, &mut second.1);
+            bencher.iter_batched_ref(&mut warm, execute, BatchSize::PerIteration);
+        });
+    }
+    group.finish();
+    criterion.bench_function("clone", |bencher| bencher.iter(|| busy.clone()));
+    criterion.bench_function("snapshot", |bencher| bencher.iter(|| busy.snapshot()));
+    criterion.final_summary();
+}

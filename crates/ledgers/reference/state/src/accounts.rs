@@ -1,0 +1,164 @@
+//! Balances, keys and nonces. Value appears only by `mint` and vanishes only by `burn`, and both
+//! are counted, so that over a network: held + burned - minted = opening, for every asset.
+
+use std::ops::Range;
+
+use tidewater_protocol::{Encode, Malformed, Reader, VerifyingKey};
+
+use crate::quotas::ACCOUNT_BYTES;
+use crate::{AccountId, Asset, Charter, MAX_GAPS, nonces::Nonces, paged::Paged};
+
+/// Where all of one asset on one ledger came from and went.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Totals {
+    /// The sum of the balances at genesis.
+    pub opening: u128,
+    /// The sum of the balances now.
+    pub held: u128,
+    /// All that transfers have taken away.
+    pub burned: u128,
+    /// All that transfers and refunds have brought.
+    pub minted: u128,
+}
+
+#[derive(Clone)]
+pub(crate) struct Accounts {
+    /// How many have their key in the charter.
+    founders: usize,
+    /// The keys of the others. A contract has none.
+    created: Paged<Option<VerifyingKey>>,
+    nonces: Paged<Nonces>,
+    assets: Vec<Holdings>,
+}
+
+#[derive(Clone)]
+struct Holdings {
+    balances: Paged<u64>,
+    burned: u128,
+    minted: u128,
+}
+
+impl Accounts {
+    pub fn new(charter: &Charter) -> Self {
+        let founders = charter.accounts() as usize;
+        let balances = Paged::filled(charter.opening_balance, founders);
+        Self {
+            founders,
+            created: Paged::filled(None, 0),
+            nonces: Paged::filled(Nonces::default(), founders),
+            assets: vec![Holdings { balances, burned: 0, minted: 0 }; charter.assets.into()],
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.nonces.len()
+    }
+
+    /// Creates an account with `key`, or a contract's without. The quotas bound their number.
+    pub fn create(&mut self, key: Option<VerifyingKey>) -> AccountId {
+        let account = AccountId(self.len() as u64);
+        self.created.push(key);
+        self.nonces.push(Nonces::default());
+        self.assets.iter_mut().for_each(|holdings| holdings.balances.push(0));
+        account
+    }
+
+    pub fn key(&self, charter: &Charter, account: AccountId) -> Option<VerifyingKey> {
+        charter.key(account).or_else(|| self.created_key(account))
+    }
+
+    /// Whether the account exists and is no contract. For a founder this reads no memory.
+    pub fn has_key(&self, account: AccountId) -> bool {
+        account.index() < self.founders || self.created_key(account).is_some()
+    }
+
+    fn created_key(&self, account: AccountId) -> Option<VerifyingKey> {
+        *self.created.get(account.index().checked_sub(self.founders)?)?
+    }
+
+    pub fn nonces(&self, account: AccountId) -> Option<&Nonces> {
+        self.nonces.get(account.index())
+    }
+
+    pub fn gaps(&self, account: AccountId) -> usize {
+        self.nonces(account).map_or(0, Nonces::gaps)
+    }
+
+    /// Assumes that the nonce is unused. Beyond `max_gaps`, the lowest gap counts as used.
+    pub fn use_nonce(&mut self, account: AccountId, nonce: u64, max_gaps: usize, time_ms: u64) {
+        if let Some(nonces) = self.nonces.get_mut(account.index()) {
+            nonces.mark(nonce..nonce + 1, max_gaps, time_ms);
+        }
+    }
+
+    pub fn balance(&self, account: AccountId, asset: Asset) -> Option<u64> {
+        self.assets.get(asset.index())?.balances.get(account.index()).copied()
+    }
+
+    /// Assumes that the account holds `amount`.
+    pub fn burn(&mut self, account: AccountId, asset: Asset, amount: u64) {
+        let holdings = &mut self.assets[asset.index()];
+        *holdings.balances.get_mut(account.index()).expect("the balance was checked") -= amount;
+        holdings.burned += u128::from(amount);
+    }
+
+    /// `None`, and no change, if there is no such balance or it would overflow.
+    #[inline]
+    pub fn mint(&mut self, account: AccountId, asset: Asset, amount: u64) -> Option<()> {
+        let holdings = self.assets.get_mut(asset.index())?;
+        let balance = holdings.balances.get_mut(account.index())?;
+        *balance = balance.checked_add(amount)?;
+        holdings.minted += u128::from(amount);
+        Some(())
+    }
+
+    pub fn totals(&self, charter: &Charter) -> Vec<Totals> {
+        let opening = u128::from(charter.opening_balance) * self.founders as u128;
+        let totals = self.assets.iter().map(|Holdings { balances, burned, minted }| {
+            let held = balances.iter().copied().map(u128::from).sum();
+            Totals { opening, held, burned: *burned, minted: *minted }
+        });
+        totals.collect()
+    }
+
+    /// Writes what differs from genesis.
+    pub fn save(&self, charter: &Charter, out: &mut Vec<u8>) {
+        Vec::from_iter(self.created.iter()).encode(out);
+        let used = self.nonces.iter().enumerate().flat_map(|(index, nonces)| {
+            nonces.ranges().map(move |range| (AccountId(index as u64), range))
+        });
+        Vec::from_iter(self.nonces.iter().flat_map(Nonces::gap_times_ms)).encode(out);
+        Vec::from_iter(used).encode(out);
+        for holdings in &self.assets {
+            let opening = |index| if index < self.founders { charter.opening_balance } else { 0 };
+            let changed = holdings.balances.iter().enumerate();
+            let changed = changed.filter(|&(index, balance)| *balance != opening(index));
+            let changed = changed.map(|(index, balance)| (AccountId(index as u64), *balance));
+            (holdings.burned, holdings.minted, Vec::from_iter(changed)).encode(out);
+        }
+    }
+
+    pub fn load(charter: &Charter, reader: &mut Reader) -> Result<Self, Malformed> {
+        const INVALID: Malformed = Malformed::Invalid("account");
+        let mut accounts = Self::new(charter);
+        for key in
+            reader.list(charter.contracts.len() + (charter.state_bytes / ACCOUNT_BYTES) as usize)?
+        {
+            accounts.create(key);
+        }
+        let mut gap_times_ms = reader.read::<Vec<u64>>()?.into_iter();
+        for (account, used) in reader.read::<Vec<(AccountId, Range<u64>)>>()? {
+            let nonces = accounts.nonces.get_mut(account.index());
+            let ascends = |nonces: &&mut Nonces| nonces.next() <= used.start && !used.is_empty();
+            let time_ms = if used.start == 0 { 0 } else { gap_times_ms.next().ok_or(INVALID)? };
+            nonces.filter(ascends).ok_or(INVALID)?.mark(used, MAX_GAPS, time_ms);
+        }
+        for holdings in &mut accounts.assets {
+            (holdings.burned, holdings.minted) = reader.read()?;
+            for (account, balance) in reader.read::<Vec<(AccountId, u64)>>()? {
+                *holdings.balances.get_mut(account.index()).ok_or(INVALID)? = balance;
+            }
+        }
+        Ok(accounts)
+    }
+}

@@ -1,0 +1,175 @@
+//! What a message says. A body is read in place, without allocating, and any bytes at all may
+//! arrive as one: a committee that has been bought can certify anything.
+
+use tidewater_protocol::{Announcement, Budget, Encode, MAX_BODY, Sequence};
+
+use crate::budget::{Answer, MessageCost};
+use crate::{AccountId, Asset, MAX_FUEL};
+
+/// The longest memo, notice or call input that any ledger may take: 1 MiB. With its fields, such a body is deliverable.
+pub const MAX_DATA: usize = MAX_BODY - 64;
+
+/// A message between two accounts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Body<'a> {
+    /// The sender, on the lane's source, which has checked its signature.
+    pub from: AccountId,
+    /// The recipient, on the lane's destination.
+    pub to: AccountId,
+    /// The last block time at which the message may take effect.
+    pub expires_ms: Option<u64>,
+    /// What it does.
+    pub content: Content<'a>,
+}
+
+/// What a message does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "each variant's line explains its fields")]
+pub enum Content<'a> {
+    /// Mints `amount`, which the source has burned.
+    Transfer { asset: Asset, amount: u64, memo: &'a [u8] },
+    /// Is kept for the recipient to read.
+    Notice { text: &'a [u8] },
+    /// Runs a contract. At most `hops` further messages may follow from this one, in a chain.
+    Call { fuel: u32, hops: u8, input: &'a [u8] },
+    /// Returns the value of message `of` on the reverse lane, a transfer that was refused.
+    Refund { of: Sequence, asset: Asset, amount: u64 },
+    /// Answers message `of` on the reverse lane. It is a notice, and to a contract also a call.
+    Reply { of: Sequence, fuel: u32, hops: u8, data: &'a [u8] },
+    /// Announces a limit that its sender's governors have set on the reverse lane.
+    Announcement(Announcement),
+}
+
+impl<'a> Body<'a> {
+    /// The message that carries an announcement. It is from and to no account.
+    pub fn announcing(announcement: Announcement) -> Self {
+        let (nobody, content) = (AccountId(u64::MAX), Content::Announcement(announcement));
+        Self { from: nobody, to: nobody, expires_ms: None, content }
+    }
+
+    /// Reads a body. `None` if the bytes are not one.
+    #[inline]
+    pub fn parse(bytes: &'a [u8]) -> Option<Self> {
+        let mut fields = Fields(bytes);
+        let from = AccountId(fields.u64()?);
+        let to = AccountId(fields.u64()?);
+        let expires_ms = match fields.u8()? {
+            0 => None,
+            1 => Some(fields.u64()?),
+            _ => return None,
+        };
+        Some(Self { from, to, expires_ms, content: fields.content()? })
+    }
+}
+
+impl Encode for Body<'_> {
+    #[inline]
+    fn encode(&self, out: &mut Vec<u8>) {
+        (self.from, self.to, self.expires_ms).encode(out);
+        match self.content {
+            Content::Transfer { asset, amount, .. } => (0u8, asset, amount).encode(out),
+            Content::Notice { .. } => 1u8.encode(out),
+            Content::Call { fuel, hops, .. } => (2u8, fuel, hops).encode(out),
+            Content::Refund { of, asset, amount } => (3u8, of, asset, amount).encode(out),
+            Content::Reply { of, fuel, hops, .. } => (4u8, of, fuel, hops).encode(out),
+            Content::Announcement(announcement) => (5u8, announcement).encode(out),
+        }
+        out.extend_from_slice(self.content.data());
+    }
+}
+
+impl<'a> Content<'a> {
+    /// Whether it is listed among its recipient's notices, once it has taken effect.
+    pub fn is_notice(&self) -> bool {
+        matches!(self, Self::Notice { .. } | Self::Reply { .. })
+    }
+
+    /// What it counts for against its lane's budget, at both ends.
+    #[inline]
+    pub fn cost(&self) -> MessageCost {
+        let answer = match self {
+            Self::Transfer { .. } => Answer::Refund,
+            Self::Call { .. } => Answer::Reply,
+            _ => Answer::None,
+        };
+        MessageCost::new(self.data().len() as u64, self.fuel().into(), answer)
+    }
+
+    /// The most fuel that it can burn.
+    #[inline]
+    pub fn fuel(&self) -> u32 {
+        match *self {
+            Self::Call { fuel, .. } | Self::Reply { fuel, .. } => fuel.min(MAX_FUEL),
+            _ => 0,
+        }
+    }
+
+    /// The memo, text, input or reply: the rest of the body, after the fixed fields.
+    pub fn data(&self) -> &'a [u8] {
+        match *self {
+            Self::Transfer { memo: data, .. }
+            | Self::Notice { text: data }
+            | Self::Call { input: data, .. }
+            | Self::Reply { data, .. } => data,
+            Self::Refund { .. } | Self::Announcement(_) => &[],
+        }
+    }
+}
+
+struct Fields<'a>(&'a [u8]);
+
+impl<'a> Fields<'a> {
+    #[inline]
+    fn content(mut self) -> Option<Content<'a>> {
+        Some(match self.u8()? {
+            0 => Content::Transfer { asset: self.asset()?, amount: self.u64()?, memo: self.0 },
+            1 => Content::Notice { text: self.0 },
+            2 => Content::Call { fuel: self.u32()?, hops: self.u8()?, input: self.0 },
+            3 => {
+                let (of, asset, amount) = (Sequence(self.u64()?), self.asset()?, self.u64()?);
+                self.0.is_empty().then_some(Content::Refund { of, asset, amount })?
+            }
+            4 => {
+                let (of, fuel, hops) = (Sequence(self.u64()?), self.u32()?, self.u8()?);
+                Content::Reply { of, fuel, hops, data: self.0 }
+            }
+            5 => {
+                let announcement = self.announcement()?;
+                self.0.is_empty().then_some(Content::Announcement(announcement))?
+            }
+            _ => return None,
+        })
+    }
+
+    fn announcement(&mut self) -> Option<Announcement> {
+        Some(match self.u8()? {
+            0 => {
+                Announcement::Cap { asset: self.asset()?.0, cap: u128::from_be_bytes(self.take()?) }
+            }
+            1 => Announcement::Budget(Budget { bytes_per_s: self.u64()?, fuel_per_s: self.u64()? }),
+            _ => return None,
+        })
+    }
+
+    fn take<const N: usize>(&mut self) -> Option<[u8; N]> {
+        let (field, rest) = self.0.split_first_chunk()?;
+        self.0 = rest;
+        Some(*field)
+    }
+
+    fn u8(&mut self) -> Option<u8> {
+        self.take().map(u8::from_be_bytes)
+    }
+
+    fn asset(&mut self) -> Option<Asset> {
+        self.take().map(u16::from_be_bytes).map(Asset)
+    }
+
+    fn u32(&mut self) -> Option<u32> {
+        self.take().map(u32::from_be_bytes)
+    }
+
+    fn u64(&mut self) -> Option<u64> {
+        self.take().map(u64::from_be_bytes)
+    }
+}

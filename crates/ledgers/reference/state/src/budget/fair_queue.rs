@@ -1,0 +1,235 @@
+//! One rate, shared among sponsors by weighted max-min fairness. Callers wait outside, and retry.
+//!
+//! A leaky bucket bounds the total. Its level is counted in *steps*, and gives the *fair rate*, as
+//! in core-stateless fair queueing (Stoica, Shenker and Zhang, 1998): up to [`FREE_STEPS`] anything
+//! is admitted, and each further step halves the rate. Every sponsor has a token bucket with its
+//! weight times that rate, and a depth of [`BURST_S`] seconds. Greedy sponsors thus raise the level
+//! until their rates add up to the whole, and a sponsor below its share still fits.
+//!
+//! Nothing is admitted above the last step, so the bound holds however many sponsors ask. While the
+//! level is within the free steps, no sponsor's use is recorded.
+
+use hashbrown::HashMap;
+use tidewater_protocol::{Decode, Encode, Malformed, Reader};
+
+/// A step is so many milliseconds of the rate, or more if the largest amount needs that.
+const STEP_MS: u64 = 64;
+/// The largest amount fits in these, so a sponsor who is alone gets the whole rate.
+const FREE_STEPS: u64 = 8;
+const LAST_STEP: u64 = 28;
+/// The peak falls so many times more slowly than the level.
+const PEAK_LAG: u64 = 16;
+/// A sponsor may take so many seconds of its share at once.
+const BURST_S: u64 = 64;
+/// Debts are divided by weights, and kept with so many binary places.
+const FRACTION_BITS: u32 = 16;
+
+/// The most that a queue with this rate and largest amount admits at once.
+pub(super) fn burst(per_s: u64, largest: u64) -> u64 {
+    LAST_STEP * step(per_s, largest)
+}
+
+fn step(per_s: u64, largest: u64) -> u64 {
+    (per_s * STEP_MS / 1000).max(largest.div_ceil(FREE_STEPS))
+}
+
+#[derive(Clone)]
+pub(super) struct FairQueue {
+    /// At least 1, and at most `Budget::MAX_PER_S`.
+    pub per_s: u64,
+    largest: u64,
+    /// What was admitted, and the rate has yet to pay for, in thousandths.
+    level: u64,
+    /// The highest recent level, which sets the fair rate. The level itself falls far between two
+    /// large amounts, and would forgive their senders before the next could be told from them.
+    peak: u64,
+    /// By sponsor: what its fair rate has yet to pay for, divided by its weight. Nothing depends on the order.
+    debts: HashMap<u64, u64>,
+}
+
+impl FairQueue {
+    pub fn new(per_s: u64, largest: u64) -> Self {
+        Self { per_s, largest, level: 0, peak: 0, debts: HashMap::new() }
+    }
+
+    /// In thousandths, as the level is.
+    fn step(&self) -> u64 {
+        1000 * step(self.per_s, self.largest)
+    }
+
+    /// The depth of a sponsor's bucket at the last free step.
+    fn deepest(&self) -> u64 {
+        (BURST_S * self.per_s.max(self.largest)) << FRACTION_BITS
+    }
+
+    fn level_with(&self, amount: u64) -> u64 {
+        self.level.saturating_add(amount.saturating_mul(1000))
+    }
+
+    fn is_free(&self, amount: u64) -> bool {
+        amount == 0 || self.level_with(amount) <= FREE_STEPS * self.step()
+    }
+
+    fn debt_with(&self, sponsor: u64, weight: u16, amount: u64) -> u64 {
+        let share = amount.saturating_mul(1 << FRACTION_BITS).div_ceil(weight.max(1).into());
+        self.debts.get(&sponsor).map_or(share, |debt| debt.saturating_add(share))
+    }
+
+    /// Lets `ms` pass.
+    pub fn advance(&mut self, ms: u64) {
+        let drained = self.per_s.saturating_mul(ms);
+        self.peak = self.peak.max(self.level).saturating_sub(drained / PEAK_LAG);
+        self.level = self.level.saturating_sub(drained);
+        if !self.debts.is_empty() {
+            let halvings = (self.peak / self.step()).clamp(FREE_STEPS, LAST_STEP);
+            let depth = self.deepest() >> (halvings - FREE_STEPS);
+            let paid = (depth / (BURST_S * 1000)).max(1).saturating_mul(ms);
+            self.debts.retain(|_, debt| {
+                *debt = debt.saturating_sub(paid);
+                *debt > 0
+            });
+            self.debts.shrink_to(4 * self.debts.len());
+        }
+    }
+
+    /// The milliseconds until `amount` would be admitted if nobody else sent anything: 0 if it is now.
+    #[inline]
+    pub fn wait_ms(&self, sponsor: u64, weight: impl FnOnce() -> u16, amount: u64) -> u64 {
+        if self.is_free(amount) {
+            return 0;
+        }
+        // This is the level after admission, so whoever is admitted leaves room for all with less debt.
+        let ceiling = self.ceiling(self.debt_with(sponsor, weight(), amount));
+        self.level_with(amount).saturating_sub(ceiling).div_ceil(self.per_s)
+    }
+
+    /// The highest level at which a sponsor's bucket is deep enough for `debt`, which is not 0.
+    fn ceiling(&self, debt: u64) -> u64 {
+        let (deepest, step) = (self.deepest(), self.step());
+        let Some(halvings) = (deepest / debt).checked_ilog2() else { return FREE_STEPS * step };
+        // Between two halvings, the logarithm is a straight line.
+        let rest = u128::from((deepest >> halvings) - debt) * u128::from(step) / u128::from(debt);
+        ((FREE_STEPS + u64::from(halvings)) * step + rest as u64).min(LAST_STEP * step)
+    }
+
+    /// Counts `amount`. Assumes that it need not wait.
+    #[inline]
+    pub fn charge(&mut self, sponsor: u64, weight: impl FnOnce() -> u16, amount: u64) {
+        if !self.is_free(amount) {
+            self.debts.insert(sponsor, self.debt_with(sponsor, weight(), amount));
+        }
+        self.level = self.level_with(amount);
+    }
+}
+
+impl Encode for FairQueue {
+    fn encode(&self, out: &mut Vec<u8>) {
+        let mut debts = Vec::from_iter(&self.debts);
+        debts.sort_unstable();
+        (self.per_s, self.largest, self.level, self.peak, debts).encode(out);
+    }
+}
+
+impl Decode for FairQueue {
+    fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+        let (per_s, largest, level, peak, debts): (_, _, _, _, Vec<(u64, u64)>) = reader.read()?;
+        let valid = 1..=super::Budget::MAX_PER_S;
+        if !valid.contains(&per_s) || !valid.contains(&largest) {
+            return Err(Malformed::Invalid("budget"));
+        }
+        Ok(Self { per_s, largest, level, peak, debts: debts.into_iter().collect() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const RATE: u64 = 4 << 20;
+    const LARGEST: u64 = 6 << 20;
+
+    fn offer(queue: &mut FairQueue, sponsor: u64, weight: u16, amount: u64) -> bool {
+        let is_admitted = queue.wait_ms(sponsor, || weight, amount) == 0;
+        if is_admitted {
+            queue.charge(sponsor, || weight, amount);
+        }
+        is_admitted
+    }
+
+    /// What each greedy sponsor, given as its weight and its amount, gets in a second after ten minutes.
+    fn shares(sponsors: &[(u16, u64)]) -> Vec<u64> {
+        let (mut queue, mut got) = (FairQueue::new(RATE, LARGEST), vec![0; sponsors.len()]);
+        for tick in 0..24_000 {
+            queue.advance(50);
+            for (sponsor, &(weight, amount)) in sponsors.iter().enumerate() {
+                while offer(&mut queue, sponsor as u64, weight, amount) {
+                    got[sponsor] += if tick < 12_000 { 0 } else { amount };
+                }
+            }
+        }
+        got.into_iter().map(|it| it / 600).collect()
+    }
+
+    fn is_near(found: u64, expected: u64) -> bool {
+        found.abs_diff(expected) < expected / 8
+    }
+
+    #[test]
+    fn a_sponsor_who_is_alone_gets_the_whole_rate() {
+        for amount in [10_000, 1 << 20, LARGEST] {
+            let got = shares(&[(1, amount)]);
+            assert!(is_near(got[0], RATE), "{got:?} in amounts of {amount}");
+        }
+    }
+
+    #[test]
+    fn greedy_sponsors_get_shares_by_their_weights_whatever_their_sizes() {
+        let sponsors = [(1, 5000), (1, 1 << 20), (2, 60_000), (4, 9000), (12, 200_000)];
+        let got = shares(&sponsors);
+        let is_fair = |(&(weight, _), &got)| is_near(got, RATE * u64::from(weight) / 20);
+        assert!(sponsors.iter().zip(&got).all(is_fair), "{got:?}");
+    }
+
+    #[test]
+    fn a_sponsor_below_its_share_never_waits_behind_thousands_of_greedy_ones() {
+        for amount in [400, 20_000, 1 << 20] {
+            let mut queue = FairQueue::new(RATE, LARGEST);
+            for tick in 0..1200 {
+                queue.advance(50);
+                (1..=3000).for_each(|sponsor| _ = offer(&mut queue, sponsor, 1, amount));
+                assert!(tick % 20 > 0 || offer(&mut queue, 0, 1, 500), "{amount} at {tick}");
+                assert!(offer(&mut queue, 3001, 1000, 20_000), "{amount} at {tick}");
+            }
+        }
+    }
+
+    #[test]
+    fn nothing_is_remembered_of_sponsors_while_the_rate_is_not_contended() {
+        let mut queue = FairQueue::new(RATE, LARGEST);
+        for sponsor in 0..100_000 {
+            queue.advance(u64::from(sponsor % 250 == 0) * 40);
+            assert!(offer(&mut queue, sponsor, 1, 500));
+        }
+        assert!(queue.debts.is_empty());
+    }
+
+    proptest! {
+        #[test]
+        fn no_interval_has_more_than_the_rate_and_one_burst(
+            per_s in prop_oneof![1..2000u64, 1..1u64 << 26],
+            offers in prop::collection::vec((0..3u64, any::<u64>(), any::<u16>(), 0..=LARGEST, 0..20u32), 0..2000),
+        ) {
+            let (mut queue, mut ahead) = (FairQueue::new(per_s, LARGEST), 0u64);
+            for (ms, sponsor, weight, amount, halvings) in offers {
+                queue.advance(ms);
+                ahead = ahead.saturating_sub(per_s * ms);
+                if offer(&mut queue, sponsor, weight, amount >> halvings) {
+                    ahead += 1000 * (amount >> halvings);
+                }
+                prop_assert!(ahead <= 1000 * burst(per_s, LARGEST));
+            }
+        }
+    }
+}

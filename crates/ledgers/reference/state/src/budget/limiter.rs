@@ -1,0 +1,166 @@
+//! How a source keeps within its destinations' budgets, and within its own.
+//!
+//! There is a budget for each ledger: that of the lane to it, and in the source's own place that
+//! of the work which its users cause at home. Each has a fair queue for bytes and one for fuel.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use tidewater_protocol::{Budget, Decode, Encode, LedgerId, Malformed, Reader};
+
+use super::{Cost, fair_queue::FairQueue};
+
+/// A limit that passes with time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message is its documentation")]
+pub enum Limit {
+    #[error("its sponsor's share of the {per_s} bytes a second that ledger {ledger} takes")]
+    Bytes { ledger: LedgerId, per_s: u64 },
+    #[error("its sponsor's share of the {per_s} fuel a second that ledger {ledger} takes")]
+    Fuel { ledger: LedgerId, per_s: u64 },
+    #[error("the backlog that may wait for ledger {ledger}")]
+    Backlog { ledger: LedgerId },
+    #[error("the gaps that its sender may leave in its nonces, until lower nonces are used")]
+    NonceGaps,
+}
+
+/// A send must wait. Nothing was counted, and it may be tried again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("it exceeds {limit}: try again in {retry_after_ms} ms")]
+pub struct OverLimit {
+    /// The limit that was met.
+    pub limit: Limit,
+    /// When it would be admitted, if nobody else sent anything.
+    pub retry_after_ms: u64,
+}
+
+/// A source's budgets, and how much of them is in use.
+#[derive(Clone)]
+pub struct Limiter {
+    /// Bytes and fuel, by ledger.
+    queues: Vec<(FairQueue, FairQueue)>,
+    /// The sponsors whose weight is not 1.
+    weights: Arc<BTreeMap<u64, u16>>,
+}
+
+impl Limiter {
+    /// A limiter for `source`, one of `ledgers`, all of which start with `budget`.
+    /// One send costs the source itself at most `largest_at_home`.
+    pub fn new(source: LedgerId, ledgers: usize, budget: Budget, largest_at_home: Cost) -> Self {
+        let queues = (0..ledgers).map(|ledger| {
+            let largest = if ledger == source.index() { largest_at_home } else { Cost::LARGEST };
+            let bytes = FairQueue::new(budget.bytes_per_s, largest.bytes);
+            (bytes, FairQueue::new(budget.fuel_per_s, largest.fuel))
+        });
+        Self { queues: queues.collect(), weights: Arc::default() }
+    }
+
+    /// How many ledgers it has budgets for.
+    pub fn ledgers(&self) -> usize {
+        self.queues.len()
+    }
+
+    /// What `ledger` takes from this source, as it last announced.
+    ///
+    /// # Panics
+    /// If there is no such ledger.
+    pub fn budget(&self, ledger: LedgerId) -> Budget {
+        let (bytes, fuel) = &self.queues[ledger.index()];
+        Budget { bytes_per_s: bytes.per_s, fuel_per_s: fuel.per_s }
+    }
+
+    /// The budget of which the lane to `ledger` may queue [`BACKLOG_S`](super::BACKLOG_S) seconds.
+    /// The backlog is on the disk of `source`, so an announcement cannot raise it above both the
+    /// budget in `genesis` and the one that the source's governors have set for its own users.
+    pub fn backlog_budget(&self, source: LedgerId, ledger: LedgerId, genesis: Budget) -> Budget {
+        let (announced, own) = (self.budget(ledger), self.budget(source));
+        Budget {
+            bytes_per_s: announced.bytes_per_s.min(own.bytes_per_s.max(genesis.bytes_per_s)),
+            fuel_per_s: announced.fuel_per_s.min(own.fuel_per_s.max(genesis.fuel_per_s)),
+        }
+    }
+
+    /// Takes note of a new budget. `None` if it is invalid, or there is no such ledger.
+    pub fn set_budget(&mut self, ledger: LedgerId, budget: Budget) -> Option<()> {
+        let (bytes, fuel) = self.queues.get_mut(ledger.index()).filter(|_| budget.is_valid())?;
+        (bytes.per_s, fuel.per_s) = (budget.bytes_per_s, budget.fuel_per_s);
+        Some(())
+    }
+
+    /// How many shares of a contended budget `sponsor` gets.
+    pub fn weight(&self, sponsor: u64) -> u16 {
+        weight(&self.weights, sponsor)
+    }
+
+    /// Sets that weight.
+    pub fn set_weight(&mut self, sponsor: u64, weight: u16) {
+        match weight {
+            ..=1 => Arc::make_mut(&mut self.weights).remove(&sponsor),
+            _ => Arc::make_mut(&mut self.weights).insert(sponsor, weight),
+        };
+    }
+
+    /// Takes the budgets and weights of `other`, and keeps its own counts.
+    pub fn copy_settings(&mut self, other: &Self) {
+        self.weights = other.weights.clone();
+        for (own, other) in self.queues.iter_mut().zip(&other.queues) {
+            (own.0.per_s, own.1.per_s) = (other.0.per_s, other.1.per_s);
+        }
+    }
+
+    /// Lets `ms` pass.
+    pub fn advance(&mut self, ms: u64) {
+        for (bytes, fuel) in &mut self.queues {
+            bytes.advance(ms);
+            fuel.advance(ms);
+        }
+    }
+
+    /// Whether `sponsor` may spend all of `costs` now. They name each ledger once at most, and
+    /// those that do not exist are ignored. This reads a few numbers, and changes nothing.
+    pub fn check(&self, sponsor: u64, costs: &[(LedgerId, Cost)]) -> Result<(), OverLimit> {
+        let (weight, mut longest) = (|| self.weight(sponsor), None::<OverLimit>);
+        for &(ledger, cost) in costs {
+            let Some((bytes, fuel)) = self.queues.get(ledger.index()) else { continue };
+            for (queue, amount, limit) in [
+                (bytes, cost.bytes, Limit::Bytes { ledger, per_s: bytes.per_s }),
+                (fuel, cost.fuel, Limit::Fuel { ledger, per_s: fuel.per_s }),
+            ] {
+                let retry_after_ms = queue.wait_ms(sponsor, weight, amount);
+                if retry_after_ms > longest.map_or(0, |it| it.retry_after_ms) {
+                    longest = Some(OverLimit { limit, retry_after_ms });
+                }
+            }
+        }
+        longest.map_or(Ok(()), Err)
+    }
+
+    /// Counts `costs` if [`check`](Self::check) allows them.
+    pub fn admit(&mut self, sponsor: u64, costs: &[(LedgerId, Cost)]) -> Result<(), OverLimit> {
+        self.check(sponsor, costs)?;
+        let weight = || weight(&self.weights, sponsor);
+        for (ledger, cost) in costs {
+            if let Some((bytes, fuel)) = self.queues.get_mut(ledger.index()) {
+                bytes.charge(sponsor, weight, cost.bytes);
+                fuel.charge(sponsor, weight, cost.fuel);
+            }
+        }
+        Ok(())
+    }
+}
+
+fn weight(weights: &BTreeMap<u64, u16>, sponsor: u64) -> u16 {
+    weights.get(&sponsor).copied().unwrap_or(1)
+}
+
+impl Encode for Limiter {
+    fn encode(&self, out: &mut Vec<u8>) {
+        (&self.queues, Vec::from_iter(&*self.weights)).encode(out);
+    }
+}
+
+impl Decode for Limiter {
+    fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+        let (queues, weights): (_, Vec<(u64, u16)>) = reader.read()?;
+        Ok(Self { queues, weights: Arc::new(weights.into_iter().collect()) })
+    }
+}

@@ -1,0 +1,21 @@
+//! One cost for a message, and one budget for a lane (docs/ledger.md, "Budgets").
+//!
+//! A destination's governors set the [`Budget`] of each source. Both ends price a message with
+//! [`MessageCost::new`]. The source keeps within the budget with a [`Limiter`], which shares it
+//! among sponsors, and stops at a full [`Backlog`]. The destination checks that with a [`Meter`],
+//! which allows all that those two can let through. So only a dishonest source is ever paused.
+//!
+//! The module knows no accounts, contracts or blocks, does no I/O and reads no clock. A sponsor is
+//! any number by which the embedding ledger groups its senders.
+
+mod backlog;
+mod cost;
+mod fair_queue;
+mod limiter;
+mod meter;
+
+pub use backlog::{BACKLOG_S, Backlog};
+pub use cost::{Answer, Cost, MessageCost, REPLY_BYTE_FUEL};
+pub use limiter::{Limit, Limiter, OverLimit};
+pub use meter::Meter;
+pub use tidewater_protocol::Budget;

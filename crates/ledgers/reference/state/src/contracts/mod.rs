@@ -1,0 +1,97 @@
+//! WebAssembly contracts; `docs/contracts.md` tells their authors what they may do.
+//! A contract reaches its own storage and one outgoing message, and no balance, cursor or
+//! committee. Its time, memory and storage are bounded, and a failed call changes nothing.
+
+mod host;
+mod host_failure;
+mod prices;
+mod program;
+mod storage;
+mod validation;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use tidewater_protocol::{Encode, Malformed, Reader};
+
+pub(crate) use host::{Host, Outgoing};
+pub use prices::deploy_fuel;
+pub(crate) use program::Program;
+pub use program::{InvalidContract, MAX_CODE, assemble};
+use storage::Storage;
+
+use crate::AccountId;
+
+/// The most fuel that one call may have. A unit is about one instruction.
+pub const MAX_FUEL: u32 = 1_000_000;
+
+/// A deployed contract.
+#[derive(Clone)]
+pub struct Contract {
+    /// The account that deployed it, and that alone may remove it.
+    pub(crate) owner: AccountId,
+    pub(crate) program: Arc<Program>,
+    pub(crate) storage: Storage,
+}
+
+impl Contract {
+    /// Its WebAssembly module.
+    pub fn code(&self) -> &Bytes {
+        &self.program.code
+    }
+
+    /// What it takes of its sponsor's quota.
+    pub(crate) fn state_bytes(&self) -> u64 {
+        self.program.memory_bytes + self.storage.size()
+    }
+
+    /// What it has stored under `key`.
+    pub fn get(&self, key: &[u8]) -> Option<&Bytes> {
+        self.storage.get(key)
+    }
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Contracts(BTreeMap<AccountId, Contract>);
+
+impl Contracts {
+    pub fn install(&mut self, account: AccountId, owner: AccountId, program: Program) {
+        let (program, storage) = (Arc::new(program), Storage::default());
+        self.0.insert(account, Contract { owner, program, storage });
+    }
+
+    /// Removes a contract, if it is `owner`'s.
+    pub fn remove(&mut self, account: AccountId, owner: AccountId) -> Option<Contract> {
+        self.get(account).filter(|contract| contract.owner == owner)?;
+        self.0.remove(&account)
+    }
+
+    pub fn get(&self, account: AccountId) -> Option<&Contract> {
+        self.0.get(&account)
+    }
+
+    pub fn get_mut(&mut self, account: AccountId) -> Option<&mut Contract> {
+        self.0.get_mut(&account)
+    }
+
+    pub fn save(&self, out: &mut Vec<u8>) {
+        let contracts = self.0.iter().map(|(account, contract)| {
+            (account, contract.owner, contract.code(), Vec::from_iter(contract.storage.pairs()))
+        });
+        Vec::from_iter(contracts).encode(out);
+    }
+
+    pub fn load(reader: &mut Reader) -> Result<Self, Malformed> {
+        let mut contracts = BTreeMap::new();
+        for (account, owner, code, pairs) in
+            reader.read::<Vec<(_, _, Bytes, Vec<(Bytes, Bytes)>)>>()?
+        {
+            let program = Program::compile(&code).map_err(|_| Malformed::Invalid("contract"))?;
+            // Copies, so that one small value does not keep the whole snapshot in memory.
+            let copy = |bytes: Bytes| Bytes::copy_from_slice(&bytes);
+            let storage = pairs.into_iter().map(|(key, value)| (copy(key), copy(value))).collect();
+            contracts.insert(account, Contract { owner, program: Arc::new(program), storage });
+        }
+        Ok(Self(contracts))
+    }
+}

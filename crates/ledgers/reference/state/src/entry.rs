@@ -1,0 +1,205 @@
+//! The outcomes of a block. Its header commits to them, so each can be proved by a receipt.
+//! What changed nothing leaves no entry: a used nonce, a bad signature, a stale delivery.
+
+use std::ops::Range;
+
+use tidewater_protocol::{
+    Delivery, Digest, Epoch, Height, Lane, LedgerId, LimitChange, MessageId, Sequence, TreeHead,
+    canonical,
+};
+
+use crate::{AccountId, Reason, Rejection, Transaction};
+
+/// One outcome.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Entry {
+    /// A transaction used up its nonce.
+    Transaction {
+        /// Its account.
+        account: AccountId,
+        /// Its nonce.
+        nonce: u64,
+        /// Its id.
+        id: Digest,
+        /// How it ended.
+        verdict: Verdict,
+    },
+    /// Consecutive messages of an inbound lane were applied.
+    Applied(Applied),
+    /// This ledger handed over to another committee, at this height.
+    HandedOver {
+        /// The epoch that begins with the next block.
+        epoch: Epoch,
+        /// The digest of its committee.
+        committee: Digest,
+    },
+    /// This ledger followed another's handover, or adopted its recovery.
+    Followed {
+        /// The other ledger.
+        source: LedgerId,
+        /// The epoch that it is now known to be in.
+        epoch: Epoch,
+    },
+    /// Evidence was put on record.
+    Convicted {
+        /// The ledger whose checkpoints or headers it is about.
+        source: LedgerId,
+        /// The evidence's id.
+        evidence: Digest,
+    },
+    /// Evidence froze the lane from `source`.
+    Frozen {
+        /// The ledger from which nothing more is applied.
+        source: LedgerId,
+    },
+    /// A certificate said that more of the lane to `source` has been applied, so that may be pruned.
+    Acknowledged {
+        /// The ledger that is said to have applied them.
+        source: LedgerId,
+        /// The height of its checkpoint.
+        certified: Height,
+        /// How many messages, in all.
+        count: u64,
+    },
+    /// This ledger's governors changed its limits on the lane from `source`.
+    LimitsChanged {
+        /// The ledger that sends on the lane.
+        source: LedgerId,
+        /// The number of their order.
+        number: u64,
+        /// What it did.
+        change: LimitChange,
+    },
+}
+
+canonical!(enum Entry {
+    0 => Transaction { account, nonce, id, verdict },
+    1 => Applied(applied),
+    2 => HandedOver { epoch, committee },
+    3 => Followed { source, epoch },
+    4 => Convicted { source, evidence },
+    5 => Frozen { source },
+    6 => Acknowledged { source, certified, count },
+    7 => LimitsChanged { source, number, change },
+});
+
+/// How a transaction ended.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// All its messages were sent: one span for each destination used, in ascending order.
+    Accepted(Vec<Span>),
+    /// The contract has this number.
+    Deployed(AccountId),
+    /// The account has this number.
+    Opened(AccountId),
+    /// The contract with this number is gone.
+    Removed(AccountId),
+    /// Nothing was done, and under this nonce nothing ever will be.
+    Rejected(Rejection),
+}
+
+canonical!(enum Verdict {
+    0 => Accepted(spans), 1 => Deployed(contract), 2 => Opened(account), 3 => Rejected(why),
+    4 => Removed(contract)
+});
+
+/// The numbers that a transaction's messages to one destination got, in the order given.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Span {
+    /// The destination.
+    pub destination: LedgerId,
+    /// The numbers.
+    pub sequences: Range<Sequence>,
+}
+
+canonical!(struct Span { destination, sequences });
+
+impl Verdict {
+    /// The name of each order's message, if this is the verdict that accepted `transaction`.
+    pub fn messages(&self, transaction: &Transaction) -> Vec<MessageId> {
+        let Self::Accepted(spans) = self else { return Vec::new() };
+        let mut spans = spans.clone();
+        let ids = transaction.orders().iter().filter_map(|order| {
+            let span = spans.iter_mut().find(|span| span.destination == order.destination)?;
+            let sequence = span.sequences.start;
+            span.sequences.start = sequence.next();
+            let lane = Lane { source: transaction.ledger(), destination: order.destination };
+            Some(MessageId { lane, sequence })
+        });
+        ids.collect()
+    }
+}
+
+/// What became of consecutive inbound messages. All that are not refused succeeded.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Applied {
+    /// The ledger that sent them.
+    pub source: LedgerId,
+    /// Their numbers. A delivery's last entry ends at the new cursor, and so is empty if its last
+    /// message had been applied before an adoption.
+    pub sequences: Range<Sequence>,
+    /// The height of the checkpoint that they came under.
+    pub certified: Height,
+    /// The lane's head in that checkpoint.
+    pub head: TreeHead,
+    /// Those that had no effect, in ascending order.
+    pub refusals: Vec<Refused>,
+    /// Each call that made its contract send a message, and that message, in ascending order.
+    pub replies: Vec<(Sequence, MessageId)>,
+    /// Each call that succeeded, and the fuel that it burned, in ascending order.
+    pub burned: Vec<(Sequence, u32)>,
+}
+
+canonical!(struct Applied { source, sequences, certified, head, refusals, replies, burned });
+
+impl Applied {
+    /// Whether `delivery`, if it proves itself, holds these very messages to `destination`.
+    /// It may still be a copy under false signatures, which execution skipped.
+    pub fn is_carried_by(&self, delivery: &Delivery, destination: LedgerId) -> bool {
+        let (checkpoint, range) = (&delivery.certificate.checkpoint, delivery.range());
+        delivery.lane() == Lane { source: self.source, destination }
+            && checkpoint.height == self.certified
+            && checkpoint.lane(destination) == Some(&self.head)
+            && range.start <= self.sequences.start
+            && self.sequences.end <= range.end
+    }
+
+    /// The outcome of message `sequence`, which is one of these.
+    pub fn outcome(&self, sequence: Sequence) -> Outcome {
+        self.refusal(sequence).map_or(Outcome::Delivered, |refused| Outcome::Failed(*refused))
+    }
+
+    /// Why message `sequence` was refused, if it was.
+    pub fn refusal(&self, sequence: Sequence) -> Option<&Refused> {
+        let found = self.refusals.binary_search_by_key(&sequence, |refused| refused.sequence);
+        self.refusals.get(found.ok()?)
+    }
+
+    /// The message that call `sequence` made its contract send, if any.
+    pub fn reply(&self, sequence: Sequence) -> Option<MessageId> {
+        let found = self.replies.binary_search_by_key(&sequence, |(call, _)| *call);
+        self.replies.get(found.ok()?).map(|(_, reply)| *reply)
+    }
+}
+
+/// A message that took its number and had no effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Refused {
+    /// Its number.
+    pub sequence: Sequence,
+    /// Why.
+    pub reason: Reason,
+    /// For a transfer, the number of the refund on the reverse lane.
+    pub refund: Option<Sequence>,
+}
+
+canonical!(struct Refused { sequence, reason, refund });
+
+/// What a destination did with a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// It had its effect.
+    Delivered,
+    /// It had no effect.
+    Failed(Refused),
+}

@@ -1,0 +1,107 @@
+//! Credits under the caps, the suspense account, and the governors' orders (docs/limits.md).
+//! Every balance that another ledger raises is raised here.
+
+use tidewater_protocol::{LedgerId, LimitChange, LimitOrder, Refusal};
+
+use super::Execution;
+use crate::accounts::Accounts;
+use crate::limits::Limits;
+use crate::quotas::Quotas;
+use crate::{AccountId, Asset, Body, Charter, Entry, Reason};
+
+/// As [`Limits::check_order`]. Besides, a pay-out's account must be able to take it, and the ledger
+/// must be able to hold all quotas.
+pub(crate) fn check_limit_order(
+    charter: &Charter,
+    limits: &Limits,
+    accounts: &Accounts,
+    quotas: &Quotas,
+    order: &LimitOrder,
+) -> Result<bool, Refusal> {
+    let is_new = limits.check_order(order, &charter.genesis)?;
+    if is_new && let LimitChange::SetShares { shares } = &order.change {
+        let (sponsors, mut quotas) =
+            (charter.accounts() + charter.contracts.len() as u64, quotas.clone());
+        for share in shares {
+            if share.sponsor >= sponsors || share.weight == 0 {
+                return Err(Refusal::InvalidShare { account: share.sponsor });
+            }
+            quotas.grant(AccountId(share.sponsor), share.quota);
+        }
+        if let excess @ 1.. = quotas.excess() {
+            return Err(Refusal::QuotasTooLarge { excess });
+        }
+    }
+    if is_new && let LimitChange::PayOut { asset, to, amount } = order.change {
+        let balance = accounts.balance(AccountId(to), Asset(asset));
+        let fits = balance.is_some_and(|balance| balance.checked_add(amount).is_some());
+        if !fits || !accounts.has_key(AccountId(to)) {
+            return Err(Refusal::InvalidPayee { account: to });
+        }
+    }
+    Ok(is_new)
+}
+
+impl Execution<'_> {
+    /// Credits value from `source`, unless that would pass its cap. Assumes that the asset exists.
+    #[inline]
+    pub(super) fn credit(
+        &mut self,
+        source: LedgerId,
+        to: AccountId,
+        asset: Asset,
+        amount: u64,
+    ) -> Result<(), Reason> {
+        let limits = self.limits.asset_mut(source, asset.0);
+        if !limits.allows(amount) {
+            return Err(Reason::OverCap);
+        }
+        self.accounts.mint(to, asset, amount).ok_or(Reason::Overflow)?;
+        limits.record_credit(amount);
+        Ok(())
+    }
+
+    /// Credits a refund. One that cannot be credited cannot be sent back either, so its value goes
+    /// to the suspense account.
+    pub(super) fn credit_refund(
+        &mut self,
+        source: LedgerId,
+        to: AccountId,
+        asset: Asset,
+        amount: u64,
+    ) -> Result<(), Reason> {
+        // Only a forged refund can name no balance.
+        self.accounts.balance(to, asset).ok_or(Reason::Malformed)?;
+        self.credit(source, to, asset, amount).map_err(|_| {
+            self.limits.asset_mut(source, asset.0).suspend(amount);
+            Reason::Suspended
+        })
+    }
+
+    pub(super) fn execute_limit_order(&mut self, order: &LimitOrder) {
+        if check_limit_order(self.charter, self.limits, self.accounts, self.quotas, order)
+            != Ok(true)
+        {
+            return;
+        }
+        self.limits.execute_order(order, &self.charter.genesis);
+        let (source, number, change) = (order.lane.source, order.number, order.change.clone());
+        if let LimitChange::PayOut { asset, to, amount } = change {
+            self.accounts.mint(AccountId(to), Asset(asset), amount).expect("the payee was checked");
+        }
+        if let LimitChange::SetShares { shares } = &change {
+            for share in shares {
+                self.rate_limiter.budgets.set_weight(share.sponsor, share.weight);
+                self.quotas.grant(AccountId(share.sponsor), share.quota);
+            }
+        }
+        if let LimitChange::SetBudget(budget) = change
+            && source == self.charter.ledger
+        {
+            self.rate_limiter.budgets.set_budget(source, budget).expect("the budget was checked");
+        } else if let Some(announcement) = change.announcement() {
+            self.outbox.send(source, &Body::announcing(announcement));
+        }
+        self.effects.entries.push(Entry::LimitsChanged { source, number, change });
+    }
+}

@@ -1,0 +1,62 @@
+//! What a ledger has at stake with one other ledger in one asset: the position, the cap that bounds
+//! it, the suspense account, and the other ledger's cap, from which the room for sending follows.
+
+use tidewater_protocol::{MAX_CAP, canonical};
+
+/// The limits for one other ledger and one asset.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AssetLimits {
+    /// All that was credited from the other ledger, less all that was debited here and sent to it.
+    pub position: i128,
+    /// The highest position that a transfer or refund may lead to.
+    pub cap: u128,
+    /// The refunds that were not credited, less what the governors have paid out.
+    pub suspense: u128,
+    /// The other ledger's cap on this one, as it last announced it.
+    pub announced_cap: u128,
+}
+
+canonical!(struct AssetLimits { position, cap, suspense, announced_cap });
+
+impl AssetLimits {
+    pub(super) fn new(cap: u128) -> Self {
+        Self { position: 0, cap, suspense: 0, announced_cap: cap }
+    }
+
+    pub(super) fn is_valid(&self) -> bool {
+        self.cap.max(self.announced_cap) <= MAX_CAP
+    }
+
+    /// Whether crediting `amount` would keep the position within the cap.
+    #[inline]
+    pub fn allows(&self, amount: u64) -> bool {
+        self.position.saturating_add(amount.into()) <= self.cap as i128
+    }
+
+    /// How much more this ledger may send without passing the other's cap: that cap, less what it
+    /// sent and did not get back, plus the transfers from there that it credited.
+    ///
+    /// A refund in suspense has come back too, though it is not in the position.
+    #[inline]
+    pub fn room(&self) -> u128 {
+        self.announced_cap.saturating_add(self.suspense).saturating_add_signed(self.position)
+    }
+
+    /// Records that an account here was credited with value from the other ledger.
+    #[inline]
+    pub fn record_credit(&mut self, amount: u64) {
+        self.position = self.position.saturating_add(amount.into());
+    }
+
+    /// Records that `amount` was debited from an account here and sent to the other ledger.
+    /// Nothing else lowers a position: in particular, returning a refused transfer does not.
+    #[inline]
+    pub fn record_debit(&mut self, amount: u128) {
+        self.position = self.position.saturating_sub_unsigned(amount);
+    }
+
+    /// Records a refund that no account was credited with.
+    pub fn suspend(&mut self, amount: u64) {
+        self.suspense = self.suspense.saturating_add(amount.into());
+    }
+}

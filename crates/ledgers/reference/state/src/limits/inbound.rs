@@ -1,0 +1,71 @@
+//! The limits on one inbound lane: each asset's cap, the budget and the governors' pause.
+
+use tidewater_protocol::{Digest, LimitChange, Pause, canonical};
+
+use super::{AssetLimits, LimitsConfig};
+use crate::budget::Meter;
+
+/// The limits on the lane from one source.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct InboundLimits {
+    pub(super) assets: Vec<AssetLimits>,
+    /// Whether the governors have paused the lane.
+    is_paused: bool,
+    pub(crate) meter: Meter,
+    next_order: u64,
+    last_order: Digest,
+}
+
+canonical!(struct InboundLimits { assets, is_paused, meter, next_order, last_order });
+
+impl InboundLimits {
+    pub(super) fn new(config: LimitsConfig, assets: u16) -> Self {
+        Self {
+            assets: vec![AssetLimits::new(config.cap); assets.into()],
+            is_paused: false,
+            meter: Meter::new(config.budget),
+            next_order: 0,
+            last_order: Digest::default(),
+        }
+    }
+
+    /// Each asset's position and limits.
+    pub fn assets(&self) -> &[AssetLimits] {
+        &self.assets
+    }
+
+    /// Why the lane is paused, if it is. The ledger applies none of its messages meanwhile.
+    pub fn pause(&self) -> Option<Pause> {
+        let is_flooded = self.meter.is_overdrawn().then_some(Pause::OverBudget);
+        self.is_paused.then_some(Pause::Governors).or(is_flooded)
+    }
+
+    /// The number that the governors' next order must have.
+    pub fn next_order(&self) -> u64 {
+        self.next_order
+    }
+
+    /// The digest of their last order, or zeros.
+    pub fn last_order(&self) -> Digest {
+        self.last_order
+    }
+
+    /// Executes an order that has been checked.
+    pub(super) fn execute(&mut self, change: &LimitChange, order: Digest) {
+        (self.next_order, self.last_order) = (self.next_order + 1, order);
+        match *change {
+            LimitChange::SetCap { asset, cap } => self.assets[usize::from(asset)].cap = cap,
+            LimitChange::SetBudget(budget) => self.meter.set_budget(budget),
+            LimitChange::SetShares { .. } => {}
+            LimitChange::Pause => self.is_paused = true,
+            LimitChange::Resume => self.is_paused = false,
+            // It is a credit like any other. Left out of the position, it would let the source
+            // credit the same value once more.
+            LimitChange::PayOut { asset, amount, .. } => {
+                let limits = &mut self.assets[usize::from(asset)];
+                limits.suspense -= u128::from(amount);
+                limits.record_credit(amount);
+            }
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! Limits on the value that each other ledger can create here (docs/limits.md).
+//!
+//! For each source and asset there is a position with a cap. A transfer that would exceed it is
+//! refused, and such a refund goes to a suspense account. The ledger that embeds this module moves
+//! the balances: the module knows no accounts, does no I/O and reads no clock.
+
+mod asset;
+mod inbound;
+mod summary;
+
+use tidewater_protocol::{
+    Announcement, Budget, Genesis, Lane, LedgerId, LimitChange, LimitOrder, MAX_CAP, MAX_SHARES,
+    Pause, Refusal, canonical,
+};
+
+pub use asset::AssetLimits;
+pub use inbound::InboundLimits;
+pub use summary::LaneSummary;
+
+use crate::budget::{Backlog, Limiter};
+
+/// The limits with which every lane and asset starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LimitsConfig {
+    /// The highest position that a credit may lead to.
+    pub cap: u128,
+    /// What a ledger takes from each source, and from its own users.
+    pub budget: Budget,
+}
+
+impl Default for LimitsConfig {
+    fn default() -> Self {
+        Self { cap: 1_000_000_000_000, budget: Budget::default() }
+    }
+}
+
+/// One ledger's limits.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Limits {
+    ledger: LedgerId,
+    /// By source. In the ledger's own place, only the budget and the count of orders are used.
+    inbound: Vec<InboundLimits>,
+    /// By destination.
+    pub(crate) backlogs: Vec<Backlog>,
+}
+
+canonical!(struct Limits { ledger, inbound, backlogs });
+
+impl Limits {
+    /// The limits at genesis of `ledger`, one of `ledgers`.
+    pub fn new(config: LimitsConfig, ledger: LedgerId, ledgers: usize, assets: u16) -> Self {
+        Self {
+            ledger,
+            inbound: vec![InboundLimits::new(config, assets); ledgers],
+            backlogs: vec![Backlog::default(); ledgers],
+        }
+    }
+
+    /// Whether decoded limits are for so many ledgers and assets, with caps and budgets that are valid.
+    pub fn is_well_formed(&self, ledgers: usize, assets: u16) -> bool {
+        let inbound = |lane: &InboundLimits| {
+            lane.assets().len() == assets.into()
+                && lane.assets().iter().all(AssetLimits::is_valid)
+                && lane.meter.budget().is_valid()
+        };
+        [self.inbound.len(), self.backlogs.len()] == [ledgers; 2]
+            && self.inbound.iter().all(inbound)
+    }
+
+    /// The limits on the lane from `source`, if there is such a lane.
+    pub fn inbound(&self, source: LedgerId) -> Option<&InboundLimits> {
+        self.inbound.get(source.index()).filter(|_| source != self.ledger)
+    }
+
+    /// The same, to change them.
+    ///
+    /// # Panics
+    /// If there is no such ledger.
+    #[inline]
+    pub fn inbound_mut(&mut self, source: LedgerId) -> &mut InboundLimits {
+        &mut self.inbound[source.index()]
+    }
+
+    /// What is at stake with the ledger `other` in `asset`.
+    ///
+    /// # Panics
+    /// If there is no such ledger or asset.
+    #[inline]
+    pub fn asset_mut(&mut self, other: LedgerId, asset: u16) -> &mut AssetLimits {
+        &mut self.inbound[other.index()].assets[usize::from(asset)]
+    }
+
+    /// Takes note of a limit that `destination` has announced. `None` if it cannot be one.
+    pub fn on_announcement(
+        &mut self,
+        destination: LedgerId,
+        announcement: Announcement,
+        limiter: &mut Limiter,
+    ) -> Option<()> {
+        match announcement {
+            Announcement::Cap { asset, cap } => {
+                let limits = self.inbound_mut(destination).assets.get_mut(usize::from(asset))?;
+                (cap <= MAX_CAP).then(|| limits.announced_cap = cap)
+            }
+            Announcement::Budget(budget) => limiter.set_budget(destination, budget),
+        }
+    }
+
+    /// The limits on `source`, which may be the ledger itself, as it reports them.
+    pub(crate) fn summary(&self, source: LedgerId, pause: Option<Pause>) -> LaneSummary {
+        let lane = &self.inbound[source.index()];
+        let assets = self.inbound(source).map_or_else(Vec::new, |lane| lane.assets().to_vec());
+        let (next_order, budget) = (lane.next_order(), lane.meter.budget());
+        LaneSummary { source, pause, next_order, budget, assets }
+    }
+
+    /// Whether `order` is the next for its lane, and valid. False if it is the one last executed.
+    pub fn check_order(&self, order: &LimitOrder, genesis: &Genesis) -> Result<bool, Refusal> {
+        let Lane { source, destination } = order.lane;
+        let suits_lane = match order.change {
+            LimitChange::SetBudget(_) => true,
+            LimitChange::SetShares { .. } => source == destination,
+            _ => source != destination,
+        };
+        let lane = self.inbound.get(source.index());
+        let lane = lane.filter(|_| destination == self.ledger && suits_lane);
+        let lane = lane.ok_or(Refusal::WrongLane { found: order.lane })?;
+        if lane.last_order() == order.digest(genesis.network) {
+            return Ok(false);
+        }
+        // An order works only under the lane's next number, so none can be replayed.
+        if order.number != lane.next_order() {
+            return Err(Refusal::OrderNumber { found: order.number, expected: lane.next_order() });
+        }
+        let limits = |asset| lane.assets().get(usize::from(asset)).ok_or(Refusal::InvalidLimit);
+        match order.change {
+            LimitChange::SetCap { asset, cap } => {
+                if cap > MAX_CAP || limits(asset).is_err() {
+                    return Err(Refusal::InvalidLimit);
+                }
+            }
+            // Governors can pay out only what refunds have put in.
+            LimitChange::PayOut { asset, amount, .. } => {
+                let suspense = limits(asset)?.suspense;
+                if suspense < amount.into() {
+                    return Err(Refusal::SuspenseTooLow { amount, suspense });
+                }
+            }
+            LimitChange::SetBudget(budget) => {
+                budget.is_valid().then_some(()).ok_or(Refusal::InvalidLimit)?;
+            }
+            LimitChange::SetShares { ref shares } => {
+                (shares.len() <= MAX_SHARES).then_some(()).ok_or(Refusal::InvalidLimit)?;
+            }
+            LimitChange::Pause | LimitChange::Resume => {}
+        }
+        order.verify(genesis).map(|()| true)
+    }
+
+    /// Executes an order that [`check_order`](Self::check_order) has just allowed. The ledger
+    /// credits a pay-out's account, gives sponsors their shares, and sends the change's announcement.
+    pub fn execute_order(&mut self, order: &LimitOrder, genesis: &Genesis) {
+        self.inbound_mut(order.lane.source).execute(&order.change, order.digest(genesis.network));
+    }
+}

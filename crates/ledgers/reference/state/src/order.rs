@@ -1,0 +1,65 @@
+//! What an account asks its ledger to send. The ledger adds the sender, so nobody can name another.
+
+use bytes::Bytes;
+use tidewater_protocol::{LedgerId, canonical};
+
+use crate::{AccountId, Asset, Body, Content};
+
+/// How many messages may follow from one call, as contracts answer and call each other.
+pub const MAX_HOPS: u8 = 4;
+
+/// One message to be sent.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Order {
+    /// Any ledger but the sender's own.
+    pub destination: LedgerId,
+    /// The recipient there.
+    pub to: AccountId,
+    /// The last block time on the destination at which the message may take effect.
+    pub expires_ms: Option<u64>,
+    /// What it does.
+    pub payload: Payload,
+}
+
+canonical!(struct Order { destination, to, expires_ms, payload });
+
+/// The kinds of message that an account can send.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "each variant's line explains its fields")]
+pub enum Payload {
+    /// Moves `amount` of `asset` to the recipient.
+    Transfer { asset: Asset, amount: u64, memo: Bytes },
+    /// Leaves `text` for the recipient.
+    Notice { text: Bytes },
+    /// Runs the recipient, a contract, on `input` until it returns or has burned `fuel`.
+    Call { fuel: u32, input: Bytes },
+}
+
+canonical!(enum Payload {
+    0 => Transfer { asset, amount, memo }, 1 => Notice { text }, 2 => Call { fuel, input }
+});
+
+impl Payload {
+    /// The memo, text or input.
+    pub fn data(&self) -> &Bytes {
+        match self {
+            Self::Transfer { memo: data, .. }
+            | Self::Notice { text: data }
+            | Self::Call { input: data, .. } => data,
+        }
+    }
+}
+
+impl Order {
+    /// The message that this order becomes when `from` gives it.
+    pub fn body(&self, from: AccountId) -> Body<'_> {
+        let content = match self.payload {
+            Payload::Transfer { asset, amount, ref memo } => {
+                Content::Transfer { asset, amount, memo }
+            }
+            Payload::Notice { ref text } => Content::Notice { text },
+            Payload::Call { fuel, ref input } => Content::Call { fuel, hops: MAX_HOPS, input },
+        };
+        Body { from, to: self.to, expires_ms: self.expires_ms, content }
+    }
+}

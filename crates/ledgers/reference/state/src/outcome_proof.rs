@@ -1,0 +1,249 @@
+//! Proofs of what became of one message, checked offline from genesis (ledger.md, "Outcome proofs").
+//!
+//! A [`Receipt`] names messages by number only, and a forged or restored source can give one number
+//! to two messages. Its entry also holds the lane head under which they were applied, so an
+//! inclusion proof under that head binds the receipt to the message's bytes.
+
+use tidewater_protocol::{
+    Certified, Decode, Encode, Excerpt, Final, Finality, Genesis, Malformed, Message, MessageId,
+    MessageProof, Reader, Refusal, canonical,
+};
+
+use crate::{Body, Content, Entry, Outcome, Reason, Receipt};
+
+const VERSION: u8 = 2;
+
+/// Why a proof of an outcome proves nothing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OutcomeError {
+    /// A signature or a Merkle proof does not verify.
+    #[error(transparent)]
+    Invalid(#[from] Refusal),
+    /// The receipt is of something else.
+    #[error("the receipt does not cover message {0}")]
+    WrongEntry(MessageId),
+    /// The refund does not return this message's value to its sender.
+    #[error("message {0} is not this message's refund, or was refused")]
+    WrongRefund(MessageId),
+}
+
+/// A destination's receipt, with one of the messages that it covers.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BoundReceipt {
+    /// The message, with its inclusion proof under the lane head in the receipt.
+    pub excerpt: Excerpt,
+    /// The receipt of the block that applied its number.
+    pub receipt: Receipt,
+}
+
+canonical!(struct BoundReceipt { excerpt, receipt });
+
+impl BoundReceipt {
+    /// The message, and what its destination did with it.
+    pub fn verify(&self, genesis: &Genesis) -> Result<(Message, Outcome), OutcomeError> {
+        self.receipt.verify(genesis)?;
+        self.outcome()
+    }
+
+    /// The same, for a caller that has verified the receipt itself.
+    pub fn outcome(&self) -> Result<(Message, Outcome), OutcomeError> {
+        let message = self.excerpt.only_message().map_err(Refusal::from)?;
+        let id @ MessageId { lane, sequence } = message.id;
+
+        // The receipt is the destination's, and covers the message's number.
+        let Entry::Applied(applied) = &self.receipt.entry else {
+            return Err(OutcomeError::WrongEntry(id));
+        };
+        let covers = applied.source == lane.source && applied.sequences.contains(&sequence);
+        if self.receipt.finality.header.ledger != lane.destination || !covers {
+            return Err(OutcomeError::WrongEntry(id));
+        }
+        // These bytes had that number in the tree from which the destination applied it.
+        self.excerpt.verify(&applied.head)?;
+        Ok((message, applied.outcome(sequence)))
+    }
+}
+
+/// What a proof shows to have become of a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ProvenOutcome {
+    /// It took effect on its destination.
+    Delivered,
+    /// It had no effect, and its value is back with its sender.
+    Refunded(Reason),
+    /// It had no effect, and its refund went to the source's suspense account.
+    RefundSuspended(Reason),
+    /// It had no effect, and its refund was sent. The proof does not show that it arrived.
+    RefundNotShown(Reason),
+    /// It had no effect, and carried no value.
+    Failed(Reason),
+    /// It was sent. The proof shows nothing more.
+    Sent,
+}
+
+impl std::fmt::Display for ProvenOutcome {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(match self {
+            Self::Delivered => "delivered",
+            Self::Refunded(_) => "failed and refunded",
+            Self::RefundSuspended(_) => "failed, refund in suspense",
+            Self::RefundNotShown(_) => "failed, refund not shown",
+            Self::Failed(_) => "failed, nothing to refund",
+            Self::Sent => "sent, outcome not shown",
+        })
+    }
+}
+
+impl ProvenOutcome {
+    /// Why the message failed, if it did.
+    pub fn reason(self) -> Option<Reason> {
+        match self {
+            Self::Refunded(why)
+            | Self::RefundSuspended(why)
+            | Self::RefundNotShown(why)
+            | Self::Failed(why) => Some(why),
+            _ => None,
+        }
+    }
+}
+
+/// The file that `tidewater proof` writes: one message, and as much of its outcome as was known.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "proofs are handled one at a time")]
+pub enum OutcomeProof {
+    /// The message is final on its source.
+    Sent {
+        /// A final header of the source.
+        finality: Finality,
+        /// The message, with its inclusion proof under that header.
+        excerpt: Excerpt,
+    },
+    /// The committee certified the message, and its destination recorded an outcome.
+    Settled {
+        /// The message, under the certificate with which it was delivered.
+        certified: MessageProof,
+        /// The destination's receipt.
+        receipt: Receipt,
+        /// If a transfer failed and its refund has arrived, the source's receipt for that.
+        refund: Option<BoundReceipt>,
+    },
+    /// The committee certified the message. `tidewater proof --aggregate` writes this.
+    Certified(MessageProof),
+}
+
+/// Who attests that a message was sent.
+#[derive(Clone, Debug)]
+pub enum Attester {
+    /// A quorum of the source's replicas.
+    Replicas(Final),
+    /// A quorum of the committee.
+    Committee(Certified),
+}
+
+/// What a verified [`OutcomeProof`] says.
+#[derive(Clone, Debug)]
+pub struct VerifiedOutcome {
+    /// The message.
+    pub message: Message,
+    /// What became of it.
+    pub outcome: ProvenOutcome,
+    /// Who attests that it was sent.
+    pub attester: Attester,
+}
+
+impl OutcomeProof {
+    /// Checks every part, and that all are about the same bytes.
+    pub fn verify(&self, genesis: &Genesis) -> Result<VerifiedOutcome, OutcomeError> {
+        match self {
+            Self::Sent { finality, excerpt } => {
+                let message = excerpt.only_message().map_err(Refusal::from)?;
+                excerpt.verify_under(&finality.header.checkpoint())?;
+                let attester = Attester::Replicas(finality.verify(genesis)?);
+                Ok(VerifiedOutcome { message, outcome: ProvenOutcome::Sent, attester })
+            }
+            Self::Certified(proof) => {
+                let (message, certified) = proof.verify(genesis)?;
+                let attester = Attester::Committee(certified);
+                Ok(VerifiedOutcome { message, outcome: ProvenOutcome::Sent, attester })
+            }
+            Self::Settled { certified, receipt, refund } => {
+                let attester = Attester::Committee(certified.verify(genesis)?.1);
+                let bound = BoundReceipt {
+                    excerpt: certified.delivery.excerpt.clone(),
+                    receipt: receipt.clone(),
+                };
+                let (message, outcome) = bound.verify(genesis)?;
+                let outcome = with_refund(&message, outcome, refund.as_ref(), genesis)?;
+                Ok(VerifiedOutcome { message, outcome, attester })
+            }
+        }
+    }
+}
+
+fn with_refund(
+    message: &Message,
+    outcome: Outcome,
+    refund: Option<&BoundReceipt>,
+    genesis: &Genesis,
+) -> Result<ProvenOutcome, OutcomeError> {
+    let Some(refund) = refund else {
+        return Ok(match outcome {
+            Outcome::Delivered => ProvenOutcome::Delivered,
+            Outcome::Failed(it) if it.refund.is_some() => ProvenOutcome::RefundNotShown(it.reason),
+            Outcome::Failed(it) => ProvenOutcome::Failed(it.reason),
+        });
+    };
+    let (returned, arrival) = refund.verify(genesis)?;
+    let wrong = OutcomeError::WrongRefund(returned.id);
+    let Outcome::Failed(refused) = outcome else { return Err(wrong) };
+    // The refund has the number that the destination gave it, and the bytes that return this
+    // message's value to its sender.
+    let is_due = returned.id.lane == message.id.lane.reverse()
+        && refused.refund == Some(returned.id.sequence)
+        && refund_of(message).is_some_and(|due| Body::parse(&returned.body) == Some(due));
+    match arrival {
+        Outcome::Delivered if is_due => Ok(ProvenOutcome::Refunded(refused.reason)),
+        Outcome::Failed(it) if is_due && it.reason == Reason::Suspended => {
+            Ok(ProvenOutcome::RefundSuspended(refused.reason))
+        }
+        _ => Err(wrong),
+    }
+}
+
+fn refund_of(transfer: &Message) -> Option<Body<'static>> {
+    let Body { from, to, content, .. } = Body::parse(&transfer.body)?;
+    let Content::Transfer { asset, amount, .. } = content else { return None };
+    let content = Content::Refund { of: transfer.id.sequence, asset, amount };
+    Some(Body { from: to, to: from, expires_ms: None, content })
+}
+
+impl Encode for OutcomeProof {
+    fn encode(&self, out: &mut Vec<u8>) {
+        VERSION.encode(out);
+        match self {
+            Self::Sent { finality, excerpt } => (0u8, finality, excerpt).encode(out),
+            Self::Settled { certified, receipt, refund } => {
+                (1u8, certified, receipt, refund).encode(out);
+            }
+            Self::Certified(proof) => (2u8, proof).encode(out),
+        }
+    }
+}
+
+impl Decode for OutcomeProof {
+    fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+        if reader.read::<u8>()? != VERSION {
+            return Err(Malformed::Invalid("version of the proof file"));
+        }
+        match reader.read::<u8>()? {
+            0 => Ok(Self::Sent { finality: reader.read()?, excerpt: reader.read()? }),
+            1 => Ok(Self::Settled {
+                certified: reader.read()?,
+                receipt: reader.read()?,
+                refund: reader.read()?,
+            }),
+            2 => reader.read().map(Self::Certified),
+            _ => Err(Malformed::Invalid("kind of proof")),
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! How much lasting state each sponsor holds: accounts, contracts, their storage, and nonce gaps.
+//! The weights are upper bounds on what each takes in memory and in a snapshot.
+//!
+//! A quota is a promise, so the quotas never add up to more than the ledger holds. Up to half of
+//! that is divided equally among the sponsors. An eighth is promised to nobody: a sponsor may borrow
+//! from it for as long as there is any. The governors grant the rest.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use tidewater_protocol::{Encode, Malformed, Reader};
+
+use crate::{AccountId, Charter, Rejection};
+
+/// An account or a contract's number, with its first [`FREE_GAPS`] gaps. A number is never reused.
+pub(crate) const ACCOUNT_BYTES: u64 = 512;
+/// Each further gap in an account's nonces.
+pub(crate) const GAP_BYTES: u64 = 64;
+/// The gaps that an account may leave even when its sponsor's quota is used up.
+pub(crate) const FREE_GAPS: usize = 8;
+
+#[derive(Clone)]
+pub(crate) struct Quotas {
+    /// The quota that every sponsor has.
+    equal: u64,
+    /// The most that a sponsor may hold by borrowing.
+    most: u64,
+    /// What may be borrowed in all, and what is.
+    spare: u64,
+    borrowed: u64,
+    /// What the governors may grant beyond the equal quotas.
+    grantable: u64,
+    /// The quotas that were set, none below `equal`.
+    granted: Arc<BTreeMap<AccountId, u64>>,
+    /// By sponsor, for those who hold anything.
+    used: Arc<BTreeMap<AccountId, u64>>,
+}
+
+impl Quotas {
+    pub fn new(charter: &Charter) -> Self {
+        let sponsors = charter.accounts() + charter.contracts.len() as u64;
+        let (most, spare) = (charter.state_quota, charter.state_bytes / 8);
+        let equal = most.min(charter.state_bytes / 2 / sponsors.max(1));
+        let grantable = charter.state_bytes - spare - equal * sponsors;
+        let (granted, used) = Default::default();
+        let mut quotas = Self { equal, most, spare, borrowed: 0, grantable, granted, used };
+        // The charter's contracts serve everybody, so they do not depend on borrowing.
+        let each = most.min(equal + grantable / charter.contracts.len().max(1) as u64);
+        (charter.accounts()..sponsors).for_each(|contract| quotas.grant(AccountId(contract), each));
+        quotas
+    }
+
+    pub fn used(&self, sponsor: AccountId) -> u64 {
+        self.used.get(&sponsor).copied().unwrap_or(0)
+    }
+
+    /// What the sponsor may hold whatever others do.
+    pub fn quota(&self, sponsor: AccountId) -> u64 {
+        self.granted.get(&sponsor).copied().unwrap_or(self.equal)
+    }
+
+    fn borrowed_by(&self, sponsor: AccountId) -> u64 {
+        self.used(sponsor).saturating_sub(self.quota(sponsor))
+    }
+
+    /// How much more the sponsor may hold now.
+    pub fn free(&self, sponsor: AccountId) -> u64 {
+        let (used, quota) = (self.used(sponsor), self.quota(sponsor));
+        let lendable = self.most.saturating_sub(used.max(quota));
+        quota.saturating_sub(used) + lendable.min(self.spare.saturating_sub(self.borrowed))
+    }
+
+    /// Whether the sponsor has room for `needed` more bytes.
+    pub fn check(&self, sponsor: AccountId, needed: u64) -> Result<(), Rejection> {
+        let free = self.free(sponsor);
+        if needed > free { Err(Rejection::OverQuota { needed, free }) } else { Ok(()) }
+    }
+
+    /// Records that something of the sponsor's has gone from `before` to `after` bytes.
+    pub fn resize(&mut self, sponsor: AccountId, before: u64, after: u64) {
+        if before != after {
+            self.borrowed -= self.borrowed_by(sponsor);
+            match self.used(sponsor).saturating_sub(before) + after {
+                0 => Arc::make_mut(&mut self.used).remove(&sponsor),
+                used => Arc::make_mut(&mut self.used).insert(sponsor, used),
+            };
+            self.borrowed += self.borrowed_by(sponsor);
+        }
+    }
+
+    /// Sets the sponsor's quota, which is never below the equal one. The caller checks the [`excess`](Self::excess).
+    pub fn grant(&mut self, sponsor: AccountId, quota: u64) {
+        self.borrowed -= self.borrowed_by(sponsor);
+        match quota {
+            0 => Arc::make_mut(&mut self.granted).remove(&sponsor),
+            _ => Arc::make_mut(&mut self.granted).insert(sponsor, quota.max(self.equal)),
+        };
+        self.borrowed += self.borrowed_by(sponsor);
+    }
+
+    /// By how much the quotas, and what is held beyond them, exceed their parts of the ledger.
+    pub fn excess(&self) -> u64 {
+        let granted = self.granted.values().map(|quota| quota - self.equal);
+        let granted = granted.fold(0, u64::saturating_add).saturating_sub(self.grantable);
+        granted.saturating_add(self.borrowed.saturating_sub(self.spare))
+    }
+
+    pub fn save(&self, out: &mut Vec<u8>) {
+        (Vec::from_iter(&*self.granted), Vec::from_iter(&*self.used)).encode(out);
+    }
+
+    pub fn load(charter: &Charter, reader: &mut Reader) -> Result<Self, Malformed> {
+        let [granted, used]: [Vec<(AccountId, u64)>; 2] = [reader.read()?, reader.read()?];
+        let total = used.iter().try_fold(0u64, |total, (_, used)| total.checked_add(*used));
+        total.filter(|total| *total <= charter.state_bytes).ok_or(Malformed::Invalid("quotas"))?;
+        let mut quotas = Self { granted: Arc::default(), ..Self::new(charter) };
+        granted.into_iter().for_each(|(sponsor, quota)| quotas.grant(sponsor, quota));
+        used.into_iter().for_each(|(sponsor, used)| quotas.resize(sponsor, 0, used));
+        Ok(quotas)
+    }
+}

@@ -1,0 +1,119 @@
+//! Makes and checks many transactions' signatures, which are most of what a transaction costs.
+//!
+//! Promises the verdicts of [`Transaction::verify`]. Where the processor has AVX-512 it asks a second
+//! library, which works on eight signatures at once. Assumes that both keep to ZIP-215, and trusts
+//! the second with nothing but the stand-in's accounts. See journal/throughput.md.
+
+use commonware_codec::{Copying, DecodeExt, EncodeFixed};
+use commonware_cryptography::{BatchEntry, BatchVerifier};
+use commonware_cryptography_curve25519::signing::{self, Signature, VerifyingKey};
+use commonware_parallel::Sequential;
+use rand_chacha::ChaCha20Rng;
+use rand_chacha::rand_core::SeedableRng;
+use tidewater_protocol::{self as proof, Digest, NetworkId, SigningKey, verify_batch};
+
+use crate::Transaction;
+use crate::transaction::framed;
+
+/// The library puts a namespace's length before what is signed: that is the leading zero byte.
+const NAMESPACE: &[u8] = b"";
+/// Fewer signatures are checked sooner one by one.
+const LEAST_BATCH: usize = 6;
+
+/// An account's secret key.
+pub trait AccountKey {
+    /// The public half.
+    fn public(&self) -> proof::VerifyingKey;
+    /// Signs a zero byte and the digest.
+    fn sign_transaction(&self, digest: Digest) -> proof::Signature;
+}
+
+impl AccountKey for SigningKey {
+    fn public(&self) -> proof::VerifyingKey {
+        self.verifying_key()
+    }
+
+    fn sign_transaction(&self, digest: Digest) -> proof::Signature {
+        self.sign_raw(&framed(digest))
+    }
+}
+
+/// Makes the same signatures as the [`SigningKey`] of its seed, in half the time with AVX-512.
+#[derive(Clone)]
+pub struct QuickKey(signing::SigningKey);
+
+impl QuickKey {
+    /// The key with this RFC 8032 seed.
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(signing::SigningKey::decode(Copying(&seed)).expect("any 32 bytes decode"))
+    }
+}
+
+impl AccountKey for QuickKey {
+    fn public(&self) -> proof::VerifyingKey {
+        proof::VerifyingKey(self.0.verifying_key().encode_fixed())
+    }
+
+    fn sign_transaction(&self, digest: Digest) -> proof::Signature {
+        proof::Signature(self.0.sign(NAMESPACE, &digest.0).encode_fixed())
+    }
+}
+
+/// That a key signed a digest.
+struct Claim {
+    key: VerifyingKey,
+    digest: Digest,
+    signature: Signature,
+}
+
+impl Claim {
+    fn of(network: NetworkId, transaction: &Transaction) -> Self {
+        let (key, digest, signature) = transaction.claim(network);
+        Self {
+            key: VerifyingKey::decode(Copying(&key.0)).expect("any 32 bytes decode"),
+            digest,
+            signature: Signature::decode(Copying(&signature.0)).expect("any 64 bytes decode"),
+        }
+    }
+
+    fn holds(&self) -> bool {
+        self.key.verify(NAMESPACE, &self.digest.0, &self.signature)
+    }
+
+    fn entry(&self) -> BatchEntry<'_, VerifyingKey> {
+        let Self { key: public_key, digest, signature } = self;
+        BatchEntry { namespace: NAMESPACE, message: &digest.0, public_key, signature }
+    }
+}
+
+impl Transaction {
+    /// Says of each transaction whether [`verify`](Self::verify) accepts it, in much less time.
+    pub fn verify_batch(network: NetworkId, transactions: &[Self]) -> Vec<bool> {
+        if !has_avx512() {
+            let claims = transactions.iter().map(|each| each.claim(network));
+            let claims = claims.map(|(key, digest, signature)| (key, framed(digest), signature));
+            return verify_batch(&Vec::from_iter(claims));
+        }
+        let claims = Vec::from_iter(transactions.iter().map(|each| Claim::of(network, each)));
+        let all_hold = claims.len() >= LEAST_BATCH && {
+            let mut weights = weights(network, transactions);
+            VerifyingKey::verify_batch(&mut weights, &claims, |_, it| it.entry(), &Sequential)
+        };
+        claims.iter().map(|claim| all_hold || claim.holds()).collect()
+    }
+}
+
+/// Without it the second library is the slower.
+fn has_avx512() -> bool {
+    #[cfg(target_arch = "x86_64")]
+    return is_x86_feature_detected!("avx512ifma") && is_x86_feature_detected!("avx512vl");
+    #[cfg(not(target_arch = "x86_64"))]
+    false
+}
+
+/// They come from every byte of the batch, so a forger must fix it before learning them.
+fn weights(network: NetworkId, transactions: &[Transaction]) -> ChaCha20Rng {
+    let ids = transactions.iter().flat_map(|transaction| transaction.id().0);
+    let transcript = Vec::from_iter(network.0.0.into_iter().chain(ids));
+    ChaCha20Rng::from_seed(Digest::tagged("tidewater/transactions/1", &transcript).0)
+}

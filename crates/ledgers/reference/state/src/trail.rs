@@ -1,0 +1,19 @@
+//! The ledger's lane to itself, which holds the block digest of each of its checkpoints.
+//!
+//! Promises that one checkpoint's trail extends another's only if its block descends from the other's.
+//! So a validator, which checks that every lane extends what it signed, keeps to one branch of a fork.
+//! Nothing on it is ever delivered, and so it counts as acknowledged at once.
+
+use tidewater_protocol::{Frontier, Header, Lane, MessageId, Run, RunBuilder, Sequence};
+
+/// Adds the block of `header` to the trail, and the trail's new head to `header`.
+pub(crate) fn extend(frontiers: &mut [Frontier], header: &mut Header) -> Run {
+    let lane = Lane { source: header.ledger, destination: header.ledger };
+    let trail = &mut frontiers[header.ledger.index()];
+    let id = MessageId { lane, sequence: Sequence(trail.size()) };
+    trail.append(id.leaf_hash(&header.block.0));
+    header.outbound[header.ledger.index()] = trail.head();
+    let mut run = RunBuilder::new(lane, id.sequence);
+    run.push(&header.block.0);
+    run.finish()
+}

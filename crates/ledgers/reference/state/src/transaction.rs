@@ -1,0 +1,235 @@
+//! An account's signed instruction. It takes effect whole or not at all, and at most once.
+//! Decoding checks only its shape: the signature and the books have their own say.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewater_protocol::{
+    Decode, Digest, Encode, LedgerId, Malformed, NetworkId, Reader, Refusal, Signature,
+    VerifyingKey,
+};
+
+use crate::cost::{Costs, costs};
+use crate::{AccountId, AccountKey, Order, budget::Cost};
+
+/// The size of the largest transaction. It has room for the largest message and little more, since
+/// a transaction is not split and the payments behind it on its lanes wait for it.
+pub const MAX_TRANSACTION: usize = 1280 << 10;
+/// The most messages that one transaction may send.
+pub const MAX_ORDERS: usize = 8192;
+
+const TAG: &[u8] = b"tidewater/transaction/1";
+
+/// What a transaction does.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Sends one message or more.
+    Send(Vec<Order>),
+    /// Creates a contract.
+    Deploy {
+        /// A WebAssembly module.
+        code: Bytes,
+    },
+    /// Creates an empty account.
+    Open {
+        /// The key that will sign for it.
+        key: VerifyingKey,
+    },
+    /// Removes a contract that this account deployed, with its storage, and frees their quota.
+    Remove {
+        /// The contract.
+        contract: AccountId,
+    },
+}
+
+impl Encode for Action {
+    fn encode(&self, out: &mut Vec<u8>) {
+        match self {
+            Self::Send(orders) => (0u8, orders).encode(out),
+            Self::Deploy { code } => (1u8, code).encode(out),
+            Self::Open { key } => (2u8, key).encode(out),
+            Self::Remove { contract } => (3u8, contract).encode(out),
+        }
+    }
+}
+
+impl Decode for Action {
+    fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+        match reader.read()? {
+            0 => reader.list(MAX_ORDERS).map(Self::Send),
+            1 => Ok(Self::Deploy { code: reader.read()? }),
+            2 => Ok(Self::Open { key: reader.read()? }),
+            3 => Ok(Self::Remove { contract: reader.read()? }),
+            tag => Err(Malformed::UnknownTag(tag)),
+        }
+    }
+}
+
+/// A transaction and its bytes. Cloning is cheap.
+#[derive(Clone, Debug)]
+pub struct Transaction(Arc<Fields>);
+
+/// Those that the mempool reads come first, so that they share two cache lines.
+#[derive(Debug)]
+#[repr(C)]
+struct Fields {
+    id: Digest,
+    account: AccountId,
+    nonce: u64,
+    bytes: Bytes,
+    costs: Costs,
+    action: Action,
+    deadline_ms: Option<u64>,
+    key: VerifyingKey,
+    ledger: LedgerId,
+}
+
+impl Transaction {
+    /// Signs `action` for `account`. Each nonce works once, and they may be used in any order.
+    /// Fails only if the transaction would be too large.
+    pub fn sign(
+        network: NetworkId,
+        ledger: LedgerId,
+        account: AccountId,
+        nonce: u64,
+        action: Action,
+        key: &impl AccountKey,
+    ) -> Result<Self, Malformed> {
+        Self::sign_with_deadline(network, ledger, account, nonce, None, action, key)
+    }
+
+    /// The same, with a [deadline](Self::deadline_ms).
+    pub fn sign_with_deadline(
+        network: NetworkId,
+        ledger: LedgerId,
+        account: AccountId,
+        nonce: u64,
+        deadline_ms: Option<u64>,
+        action: Action,
+        key: &impl AccountKey,
+    ) -> Result<Self, Malformed> {
+        let mut bytes = Vec::with_capacity(256);
+        (ledger, account, nonce, key.public(), deadline_ms, action).encode(&mut bytes);
+        key.sign_transaction(signed_digest(network, &bytes)).encode(&mut bytes);
+        Self::from_bytes(bytes.into())
+    }
+
+    /// Checks that [`key`](Self::key) signed this for `network`.
+    pub fn verify(&self, network: NetworkId) -> Result<(), Refusal> {
+        let (key, digest, signature) = self.claim(network);
+        key.verify_raw(&framed(digest), &signature)
+    }
+
+    pub(crate) fn claim(&self, network: NetworkId) -> (VerifyingKey, Digest, Signature) {
+        let (unsigned, signature) = self.0.bytes.split_last_chunk().expect("it was decoded");
+        (self.0.key, signed_digest(network, unsigned), Signature(*signature))
+    }
+
+    /// The SHA-256 of all its bytes.
+    pub fn id(&self) -> Digest {
+        self.0.id
+    }
+
+    /// The ledger that holds the account.
+    pub fn ledger(&self) -> LedgerId {
+        self.0.ledger
+    }
+
+    /// The account that acts.
+    pub fn account(&self) -> AccountId {
+        self.0.account
+    }
+
+    /// The number that the account uses up.
+    pub fn nonce(&self) -> u64 {
+        self.0.nonce
+    }
+
+    /// The key that is said to have signed. It travels along so that checking needs no state.
+    pub fn key(&self) -> &VerifyingKey {
+        &self.0.key
+    }
+
+    /// The last block time, in Unix milliseconds, at which it can take effect. A later block rejects
+    /// it, so sending it again then gets a receipt that proves whether it ever took effect.
+    pub fn deadline_ms(&self) -> Option<u64> {
+        self.0.deadline_ms
+    }
+
+    /// What it does.
+    pub fn action(&self) -> &Action {
+        &self.0.action
+    }
+
+    /// The messages that it sends, if any.
+    pub fn orders(&self) -> &[Order] {
+        match &self.0.action {
+            Action::Send(orders) => orders,
+            Action::Deploy { .. } | Action::Open { .. } | Action::Remove { .. } => &[],
+        }
+    }
+
+    /// What it counts for against the budget of each destination, and of its own ledger.
+    pub fn costs(&self) -> &[(LedgerId, Cost)] {
+        &self.0.costs
+    }
+
+    /// Its canonical bytes.
+    pub fn bytes(&self) -> &Bytes {
+        &self.0.bytes
+    }
+}
+
+/// [`Digest::tagged`] of the network's id and `unsigned`, without copying them together.
+fn signed_digest(network: NetworkId, unsigned: &[u8]) -> Digest {
+    Digest::of_parts(&[&[TAG.len() as u8], TAG, &network.0.0, unsigned])
+}
+
+/// What Ed25519 is given: a zero byte and the digest, which is the form that a batch can check.
+pub(crate) fn framed(digest: Digest) -> [u8; 33] {
+    let mut message = [0; 33];
+    message[1..].copy_from_slice(&digest.0);
+    message
+}
+
+impl PartialEq for Transaction {
+    fn eq(&self, other: &Self) -> bool {
+        self.id() == other.id()
+    }
+}
+
+impl Eq for Transaction {}
+
+impl Encode for Transaction {
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice(self.bytes());
+    }
+
+    fn to_bytes(&self) -> Bytes {
+        self.bytes().clone()
+    }
+}
+
+impl Decode for Transaction {
+    fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+        let start = reader.position();
+        let (ledger, account, nonce, key, deadline_ms, action) = reader.read()?;
+        reader.read::<Signature>()?;
+        let bytes = reader.since(start);
+        if bytes.len() > MAX_TRANSACTION {
+            return Err(Malformed::TooLong { found: bytes.len(), limit: MAX_TRANSACTION });
+        }
+        let (id, costs) = (Digest::of(&bytes), costs(ledger, bytes.len(), &action));
+        Ok(Self(Arc::new(Fields {
+            ledger,
+            account,
+            nonce,
+            key,
+            deadline_ms,
+            action,
+            bytes,
+            id,
+            costs,
+        })))
+    }
+}

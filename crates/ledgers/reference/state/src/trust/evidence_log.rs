@@ -1,0 +1,54 @@
+//! The evidence that a ledger has recorded.
+//!
+//! A piece is kept only if it proves something that no earlier piece did, so a validator that
+//! equivocates at every height takes one place for each source. Each source has its own budget of
+//! bytes, so evidence about one never crowds out evidence about another.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use tidewater_protocol::{Conviction, Digest, Encode, Evidence, canonical};
+
+/// Beyond this many bytes about one source, only essential evidence is kept.
+const MAX_BYTES_PER_SOURCE: u64 = 1 << 20;
+
+#[derive(Clone, Default)]
+pub(super) struct EvidenceLog {
+    pub evidence: Vec<Evidence>,
+    /// The bytes used, by source.
+    bytes: Vec<u64>,
+    /// The [`Conviction::findings`] of all that was kept.
+    findings: BTreeSet<Digest>,
+}
+
+canonical!(struct EvidenceLog { evidence, bytes, findings });
+
+impl EvidenceLog {
+    /// Keeps `evidence` if it proves something new and fits, and says whether it did.
+    ///
+    /// Essential evidence is kept regardless. The caller must bound how often that happens.
+    pub fn record(
+        self: &mut Arc<Self>,
+        evidence: &Evidence,
+        conviction: &Conviction,
+        is_essential: bool,
+    ) -> bool {
+        let source = conviction.source().index();
+        let bytes = self.bytes.get(source).unwrap_or(&0) + evidence.to_bytes().len() as u64;
+        let is_new = conviction.findings().any(|finding| !self.findings.contains(&finding));
+        let is_wanted = is_essential || (is_new && bytes <= MAX_BYTES_PER_SOURCE);
+        if !is_wanted || self.evidence.contains(evidence) {
+            return false;
+        }
+        let log = Arc::make_mut(self);
+        log.evidence.push(evidence.clone());
+        log.bytes.resize(log.bytes.len().max(source + 1), 0);
+        log.bytes[source] = bytes;
+        log.findings.extend(conviction.findings());
+        true
+    }
+
+    /// Whether the log shows the same offence of the same committee already.
+    pub fn has_offence(&self, conviction: &Conviction) -> bool {
+        self.findings.contains(&conviction.summary())
+    }
+}

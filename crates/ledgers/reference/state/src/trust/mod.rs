@@ -1,0 +1,377 @@
+//! Whom a ledger trusts: a light client for each source, its own committee, and the evidence.
+//! Only submissions change any of it, never a transaction or a message. A refusal changes nothing.
+
+mod evidence_log;
+mod tenure;
+
+use std::sync::Arc;
+
+use tidewater_protocol::{
+    Addresses, Admission, Adoption, Attestation, Certificate, Certified, Chain, Checkpoint,
+    Committee, Delivery, Encode, Epoch, Era, Evidence, Handover, Header, Lane, LedgerId,
+    LightClient, Malformed, Offence, Proven, Reader, Refusal, Sequence, Submission,
+};
+
+use crate::{Applied, Block, Charter, Entry, Verifier};
+use evidence_log::EvidenceLog;
+use tenure::Tenure;
+pub use tenure::{Ending, EraStart, ScheduledRecovery};
+
+/// The part of the books that judges submissions. Cloning is cheap.
+#[derive(Clone)]
+pub struct Trust {
+    charter: Arc<Charter>,
+    /// By source. The ledger's own place is filled by one that never moves.
+    clients: Vec<LightClient>,
+    /// The size of each outbound lane when the last block ended.
+    sent: Vec<u64>,
+    tenure: Tenure,
+    evidence_log: Arc<EvidenceLog>,
+    /// The time of the last block with evidence that extends the retention.
+    disputed_ms: Option<u64>,
+    /// Whether the block in hand has such evidence.
+    extends_retention: bool,
+}
+
+impl Trust {
+    pub(crate) fn new(charter: Arc<Charter>) -> Self {
+        let Charter { genesis, ledger: destination, .. } = &*charter;
+        let lanes = genesis.ledger_ids().map(|source| Lane { source, destination: *destination });
+        Self {
+            clients: lanes.map(|lane| LightClient::new(genesis, lane)).collect(),
+            sent: vec![0; genesis.ledgers.len()],
+            tenure: Tenure::default(),
+            evidence_log: Arc::default(),
+            disputed_ms: None,
+            extends_retention: false,
+            charter,
+        }
+    }
+
+    /// The light client of the lane from `source`, if there is such a lane.
+    pub fn light_client(&self, source: LedgerId) -> Option<&LightClient> {
+        self.clients.get(source.index()).filter(|_| source != self.charter.ledger)
+    }
+
+    /// Every light client, by source. The one in this ledger's own place never moves.
+    pub fn light_clients(&self) -> &[LightClient] {
+        &self.clients
+    }
+
+    /// This ledger's era.
+    pub fn era(&self) -> Era {
+        self.tenure.era()
+    }
+
+    /// How each of this ledger's eras but the first began, oldest first.
+    pub fn recoveries(&self) -> &[EraStart] {
+        &self.tenure.recoveries
+    }
+
+    /// The recovery that waits for its delay to pass.
+    pub fn scheduled_recovery(&self) -> Option<ScheduledRecovery> {
+        self.tenure.scheduled_recovery()
+    }
+
+    /// The epoch of this ledger's next block.
+    pub fn epoch(&self) -> Epoch {
+        self.tenure.epoch()
+    }
+
+    /// The committee that answers for this ledger's next block.
+    pub fn committee(&self) -> &Committee {
+        self.tenure.committee(self.epoch(), &self.charter.genesis)
+    }
+
+    /// That committee, and those that it has succeeded in this era.
+    pub fn committees(&self) -> impl Iterator<Item = &Committee> {
+        self.tenure.committees(&self.charter.genesis)
+    }
+
+    /// Where the members of the sitting committee listen.
+    pub fn addresses(&self) -> &Addresses {
+        self.tenure.addresses(&self.charter.genesis)
+    }
+
+    /// How each of this ledger's past epochs ended, in all eras.
+    pub fn endings(&self) -> &[Ending] {
+        &self.tenure.endings
+    }
+
+    /// The evidence on record, oldest first.
+    pub fn evidence(&self) -> &[Evidence] {
+        &self.evidence_log.evidence
+    }
+
+    /// Whether a recovery may still need old messages, because at `time_ms` or later this ledger's
+    /// outbound lanes were frozen or recovered, or its committee was convicted.
+    pub fn is_disputed_since(&self, time_ms: u64) -> bool {
+        self.disputed_ms >= Some(time_ms)
+            || self.recoveries().last().is_some_and(|start| start.header.time_ms >= time_ms)
+    }
+
+    /// The certificate in `block` under which `applied` took effect. A leader can pad its block with
+    /// copies under false signatures, so wherever there is a choice it is verified.
+    pub fn certificate_of<'a>(
+        &self,
+        applied: &Applied,
+        block: &'a Block,
+    ) -> Option<&'a Certificate> {
+        let Charter { genesis, ledger, .. } = &*self.charter;
+        let carriers = block.deliveries().filter(|it| applied.is_carried_by(it, *ledger));
+        let certificates = Vec::from_iter(carriers.map(|delivery| &delivery.certificate));
+        let chain = self.light_client(applied.source)?.chain();
+        let is_valid = |certificate: &&Certificate| {
+            let mut committees = chain.committees().chain([&genesis.committee]);
+            committees.any(|committee| certificate.verify(committee).is_ok())
+        };
+        let (last, others) = certificates.split_last()?;
+        others.iter().copied().find(is_valid).or(Some(last))
+    }
+
+    /// Checks that `submission` does not come too early for a block at `now_ms`. No cryptography.
+    pub fn check_time(&self, submission: &Submission, now_ms: u64) -> Result<(), Refusal> {
+        match submission {
+            Submission::CommitteeChange(it) => self.tenure.check_rate(it.proposal.epoch, now_ms),
+            other => other.check_time(&self.charter.genesis, now_ms),
+        }
+    }
+
+    /// Whether `submission` would change anything if it came first in the next block.
+    pub fn wants(
+        &self,
+        submission: &Submission,
+        verifier: &mut impl Verifier,
+    ) -> Result<bool, Refusal> {
+        self.clone().apply(submission, verifier, &mut Vec::new())
+    }
+
+    /// Whether `evidence` claims to freeze a lane that is open, by committees that this ledger knows.
+    /// No cryptography.
+    pub fn would_freeze_if_valid(&self, evidence: &Evidence) -> bool {
+        let Some(client) = self.light_client(evidence.source()) else { return false };
+        let is_vote = |it: &Attestation| matches!(it, Attestation::Vote(_));
+        !(client.is_frozen() || is_vote(&evidence.first) || is_vote(&evidence.second))
+            && evidence.first.checkpoint().era == client.era()
+            && client.check_evidence(evidence) == Ok(true)
+    }
+
+    /// The one link that seated the committee of `epoch` in an `era` of `source`: the handover before
+    /// it, or the era's recovery if it is the first epoch or an earlier one. Of another ledger, only
+    /// the era that this one has adopted is known.
+    pub fn chain_link(&self, source: LedgerId, era: Era, epoch: Epoch) -> Option<Chain> {
+        let before = Epoch(epoch.0.wrapping_sub(1));
+        let (recovery, handover) = match self.light_client(source).map(LightClient::chain) {
+            Some(chain) => (chain.recovery.clone(), chain.ending(era, before).cloned()),
+            None if source != self.charter.ledger => return None,
+            None => (self.tenure.recovery(era), self.tenure.handover(era, before)),
+        };
+        let start = Chain { recovery, handovers: Vec::new() };
+        let is_first = start.start().0 == era && epoch <= start.start().1;
+        handover.map(|it| vec![it].into()).or(is_first.then_some(start))
+    }
+
+    /// Acts on all but a delivery, which it only checks. Says whether there was anything to do.
+    pub(crate) fn apply(
+        &mut self,
+        submission: &Submission,
+        verifier: &mut impl Verifier,
+        entries: &mut Vec<Entry>,
+    ) -> Result<bool, Refusal> {
+        let charter = self.charter.clone();
+        let Charter { genesis, ledger, .. } = &*charter;
+        match submission {
+            Submission::Delivery(delivery) => Ok(self.check(delivery, verifier)?.is_some()),
+            Submission::Acknowledgement(certificate) => {
+                self.acknowledge(certificate, verifier, entries)
+            }
+            Submission::Handover(handover) if handover.source() != *ledger => {
+                self.follow(handover, entries)
+            }
+            Submission::Handover(Handover { certificate, .. }) => {
+                self.tenure.keep_certificate(certificate, genesis, verifier)
+            }
+            Submission::Finality(finality) => self.tenure.keep_finality(finality, genesis),
+            Submission::Evidence(evidence) => self.convict(evidence, entries),
+            Submission::CommitteeChange(change) => self.tenure.change(change, genesis),
+            Submission::Recovery { recovery, lost } => {
+                expect_ledger(recovery.source, *ledger)?;
+                self.tenure.recover(recovery, lost.as_ref(), genesis)
+            }
+            Submission::EraEnded(proof) => {
+                self.client(proof.recovery.source)?.end_era(proof, genesis)
+            }
+            Submission::Adoption(adoption) => self.adopt(adoption, entries),
+            // It changes no trust: `Limits::check_order` judges it.
+            Submission::LimitOrder(_) => Ok(false),
+        }
+    }
+
+    /// Verifies a delivery that holds the awaited message. Any other costs no cryptography.
+    pub(crate) fn check(
+        &self,
+        delivery: &Delivery,
+        verifier: &mut impl Verifier,
+    ) -> Result<Option<(Proven, Certified)>, Refusal> {
+        let lane = delivery.lane();
+        let client = self.light_client(lane.source).filter(|client| client.lane() == lane);
+        let client = client.ok_or(Refusal::WrongLane { found: lane })?;
+        let Admission::Fresh(_) = client.place(delivery.range()) else { return Ok(None) };
+        let committee = client.committee_for(&delivery.certificate.checkpoint)?;
+        let certified = verifier.certify(&delivery.certificate, committee)?;
+        let proven = verifier.prove(delivery)?;
+        client.check(&proven, &certified)?;
+        Ok(Some((proven, certified)))
+    }
+
+    /// Moves the cursor to `end`, within a delivery that has just passed [`check`](Self::check).
+    /// Returns the entry for what its certificate acknowledged, if that is news.
+    pub(crate) fn advance(
+        &mut self,
+        end: Sequence,
+        proven: &Proven,
+        certified: &Certified,
+    ) -> Option<Entry> {
+        let source = proven.run().lane().source.index();
+        let client = &mut self.clients[source];
+        client.admit_before(end, proven, certified).expect("the delivery was checked");
+        // A count beyond what was sent acknowledges nothing, and is no reason to block the lane.
+        acknowledge(client, certified, self.tenure.era(), self.sent[source]).ok()?
+    }
+
+    fn acknowledge(
+        &mut self,
+        certificate: &Certificate,
+        verifier: &mut impl Verifier,
+        entries: &mut Vec<Entry>,
+    ) -> Result<bool, Refusal> {
+        let checkpoint = &certificate.checkpoint;
+        let applied = checkpoint.applied.get(self.charter.ledger.index());
+        let sent = self.sent.get(checkpoint.source.index()).copied().unwrap_or(0);
+        let era = self.era();
+        let is_of_another_era =
+            checkpoint.adopted.get(self.charter.ledger.index()).is_some_and(|it| *it != era);
+        let client = self.client(checkpoint.source)?;
+        if is_of_another_era || applied.is_some_and(|applied| *applied <= client.acknowledged()) {
+            return Ok(false);
+        }
+        let certified = verifier.certify(certificate, client.committee_for(checkpoint)?)?;
+        Ok(acknowledge(client, &certified, era, sent)?.map(|entry| entries.push(entry)).is_some())
+    }
+
+    fn follow(&mut self, handover: &Handover, entries: &mut Vec<Entry>) -> Result<bool, Refusal> {
+        let source = handover.source();
+        let client = self.client(source)?;
+        if (handover.era(), handover.epoch()) < (client.era(), client.epoch()) {
+            return Ok(false);
+        }
+        client.follow(handover)?;
+        entries.push(Entry::Followed { source, epoch: client.epoch() });
+        Ok(true)
+    }
+
+    fn adopt(&mut self, adoption: &Adoption, entries: &mut Vec<Entry>) -> Result<bool, Refusal> {
+        let (charter, source) = (self.charter.clone(), adoption.proof.recovery.source);
+        let client = self.client(source)?;
+        if !client.needs(adoption) {
+            return Ok(false);
+        }
+        client.adopt(adoption, &charter.genesis)?;
+        if !adoption.resumption.is_last_page() {
+            return Ok(true);
+        }
+        entries.push(Entry::Followed { source, epoch: client.epoch() });
+        // A fork of the new era may have come before its adoption.
+        let (client, era) = (&mut self.clients[source.index()], adoption.proof.recovery.era);
+        let mut recorded = (self.evidence_log.evidence.iter())
+            .filter(|it| it.is_fork() && it.source() == source && it.first.checkpoint().era == era)
+            .filter_map(|evidence| evidence.verify(&charter.genesis).ok());
+        entries.extend(recorded.any(|it| client.freeze(&it)).then_some(Entry::Frozen { source }));
+        Ok(true)
+    }
+
+    fn convict(&mut self, evidence: &Evidence, entries: &mut Vec<Entry>) -> Result<bool, Refusal> {
+        if !self.check_evidence(evidence)? {
+            return Ok(false);
+        }
+        let conviction = evidence.verify(&self.charter.genesis)?;
+        let source = conviction.source();
+        let froze = self.client(source).is_ok_and(|client| client.freeze(&conviction));
+        let disgraced = source == self.charter.ledger && self.tenure.disgrace(&conviction);
+        // A dispute may have frozen the lane first. Governors still need the names that follow.
+        // That is one piece for each committee that this ledger has followed, and so keeps already.
+        let convicts = conviction.offence() == Offence::GuiltyCommittee
+            && !self.evidence_log.has_offence(&conviction);
+        let convicts_ours = convicts
+            && conviction.committee() == self.committee().digest()
+            && self.light_client(source).map_or(self.era(), LightClient::era) == conviction.era();
+        let is_essential = froze || disgraced || convicts;
+        let filed = self.evidence_log.record(evidence, &conviction, is_essential);
+        // What another ledger can cause by itself must not make this one keep more.
+        self.extends_retention |= disgraced || convicts_ours;
+        entries.extend(filed.then(|| Entry::Convicted { source, evidence: evidence.id() }));
+        entries.extend(froze.then_some(Entry::Frozen { source }));
+        Ok(filed || froze || disgraced)
+    }
+
+    /// As [`LightClient::check_evidence`]. About itself, a ledger knows the committees of every era.
+    fn check_evidence(&self, evidence: &Evidence) -> Result<bool, Refusal> {
+        let subject @ Checkpoint { source, era, epoch, .. } = evidence.subject();
+        match self.light_client(source) {
+            Some(client) => client.check_evidence(evidence),
+            None if source != self.charter.ledger => Err(Refusal::UnknownLedger { ledger: source }),
+            None if evidence.is_fork() => Ok(true),
+            None if self.tenure.has_seated(&subject, &self.charter.genesis) => Ok(true),
+            None => Err(Refusal::UnknownCommittee { era, epoch }),
+        }
+    }
+
+    fn client(&mut self, source: LedgerId) -> Result<&mut LightClient, Refusal> {
+        let client = self.clients.get_mut(source.index()).filter(|_| source != self.charter.ledger);
+        client.ok_or(Refusal::UnknownLedger { ledger: source })
+    }
+
+    /// Makes `header` the first of an era, or a handover, if one is due.
+    pub(crate) fn close(&mut self, header: &mut Header) {
+        self.tenure.close(header, &self.charter.genesis);
+    }
+
+    /// Takes note of the finished `header`.
+    pub(crate) fn record(&mut self, header: &Header) {
+        self.sent = header.outbound.iter().map(|head| head.size).collect();
+        self.tenure.record(header);
+        if std::mem::take(&mut self.extends_retention) {
+            self.disputed_ms = Some(header.time_ms);
+        }
+    }
+
+    pub(crate) fn save(&self, out: &mut Vec<u8>) {
+        (&self.clients, &self.sent, &self.tenure, &self.evidence_log).encode(out);
+        self.disputed_ms.encode(out);
+    }
+
+    pub(crate) fn load(charter: Arc<Charter>, reader: &mut Reader) -> Result<Self, Malformed> {
+        let (clients, sent, tenure, evidence_log): (Vec<_>, Vec<_>, _, _) = reader.read()?;
+        let fits = [clients.len(), sent.len()] == [charter.genesis.ledgers.len(); 2];
+        let (disputed_ms, extends_retention) = (reader.read()?, false);
+        let trust =
+            Self { charter, clients, sent, tenure, evidence_log, disputed_ms, extends_retention };
+        fits.then_some(trust).ok_or(Malformed::Invalid("number of lanes"))
+    }
+}
+
+/// The entry lets whoever comes later compare the count with what the other ledger finalized.
+fn acknowledge(
+    client: &mut LightClient,
+    by: &Certified,
+    era: Era,
+    sent: u64,
+) -> Result<Option<Entry>, Refusal> {
+    let is_news = client.acknowledge(by, era, sent)?;
+    let (source, certified) = (client.lane().source, by.checkpoint().height);
+    Ok(is_news.then(|| Entry::Acknowledged { source, certified, count: client.acknowledged() }))
+}
+
+fn expect_ledger(found: LedgerId, expected: LedgerId) -> Result<(), Refusal> {
+    (found == expected).then_some(()).ok_or(Refusal::WrongLedger { found, expected })
+}

@@ -1,0 +1,314 @@
+//! This ledger's own eras and epochs: which committee answers for it, and every one that ever did.
+//! A block ends at most one epoch. Each handover and recovery is kept for ever with what proves it,
+//! since that cannot be made again.
+
+use tidewater_protocol::{
+    Addresses, Certificate, Checkpoint, Committee, CommitteeChange, Conviction, Digest, Epoch, Era,
+    Finality, Genesis, Handover, Header, Height, MAX_MEMBERS, Recovery, RecoveryProof, Refusal,
+    canonical,
+};
+
+use crate::Verifier;
+
+/// How many seats the committees that a ledger takes on in one day may have between them: some 400
+/// changes among 40 validators. Each is kept for ever, here and at every destination. A guilty quorum
+/// can make true changes without end, which freezes nothing, so this bounds how fast those states grow.
+const SEATS_PER_DAY: usize = 16 * MAX_MEMBERS;
+const DAY_MS: u64 = 86_400_000;
+
+/// The end of one of this ledger's epochs, and as much of its proof as has come back in blocks.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Ending {
+    /// The epoch's last header.
+    pub header: Header,
+    /// The validators' decision that ended the epoch.
+    pub change: CommitteeChange,
+    /// The header's finality proof, once a replica has submitted it.
+    pub finality: Option<Finality>,
+    certificate: Option<Certificate>,
+}
+
+canonical!(struct Ending { header, change, finality, certificate });
+
+impl Ending {
+    /// The committee of the next epoch.
+    pub fn next(&self) -> &Committee {
+        &self.change.proposal.next
+    }
+
+    /// Whether the outgoing committee's certificate is still missing.
+    pub fn awaits_certificate(&self) -> bool {
+        self.certificate.is_none()
+    }
+
+    /// The handover for others to follow, once it is complete.
+    pub fn handover(&self) -> Option<Handover> {
+        Some(Handover::certified(self.certificate.clone()?, self.next().clone()))
+    }
+}
+
+/// The beginning of one of this ledger's eras.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EraStart {
+    /// The governors' order.
+    pub recovery: Recovery,
+    /// The era's first header.
+    pub header: Header,
+    /// That header's finality proof, once a replica has submitted it.
+    pub finality: Option<Finality>,
+}
+
+canonical!(struct EraStart { recovery, header, finality });
+
+/// A recovery that this ledger has accepted, and that waits for its delay to pass.
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct PendingRecovery {
+    recovery: Recovery,
+    /// The block time from which it takes effect. Unset only within the block that accepts it.
+    due_ms: Option<u64>,
+}
+
+canonical!(struct PendingRecovery { recovery, due_ms });
+
+/// What a ledger shows everybody of its pending recovery.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ScheduledRecovery {
+    /// The era that it will begin.
+    pub era: Era,
+    /// That era's first epoch.
+    pub epoch: Epoch,
+    /// The digest of that epoch's committee.
+    pub committee: Digest,
+    /// The block time from which it takes effect.
+    pub due_ms: u64,
+}
+
+canonical!(struct ScheduledRecovery { era, epoch, committee, due_ms });
+
+#[derive(Clone, Default)]
+pub(super) struct Tenure {
+    /// Of all eras, oldest first.
+    pub endings: Vec<Ending>,
+    /// Oldest first.
+    pub recoveries: Vec<EraStart>,
+    pending: Option<PendingRecovery>,
+    /// The change by which the block in hand ends the epoch.
+    chosen: Option<CommitteeChange>,
+    /// Whether evidence has frozen this ledger's outbound lanes in this era.
+    pub is_disgraced: bool,
+    /// The last block's height.
+    height: Height,
+}
+
+canonical!(struct Tenure { endings, recoveries, pending, chosen, is_disgraced, height });
+
+impl Tenure {
+    pub fn era(&self) -> Era {
+        self.recoveries.last().map_or(Era(0), |start| start.recovery.era)
+    }
+
+    pub fn scheduled_recovery(&self) -> Option<ScheduledRecovery> {
+        let PendingRecovery { recovery: Recovery { era, epoch, committee, .. }, due_ms } =
+            self.pending.as_ref()?;
+        Some(ScheduledRecovery {
+            era: *era,
+            epoch: *epoch,
+            committee: committee.digest(),
+            due_ms: (*due_ms)?,
+        })
+    }
+
+    /// The endings of the current era.
+    fn current_endings(&self) -> &[Ending] {
+        &self.endings[self.endings.partition_point(|ending| ending.header.era < self.era())..]
+    }
+
+    fn first_epoch(&self) -> Epoch {
+        self.recoveries.last().map_or(Epoch(0), |start| start.recovery.epoch)
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        Epoch(self.first_epoch().0 + self.current_endings().len() as u64)
+    }
+
+    /// The committee of `epoch`, which has begun in the current era.
+    pub fn committee<'a>(&'a self, epoch: Epoch, genesis: &'a Genesis) -> &'a Committee {
+        let first = self.recoveries.last().map_or(&genesis.committee, |it| &it.recovery.committee);
+        let begun_by = self.current_endings().iter().rfind(|ending| ending.header.epoch < epoch);
+        begun_by.map_or(first, Ending::next)
+    }
+
+    /// Whether the committee that `checkpoint` names has answered for this ledger in that era and epoch.
+    pub fn has_seated(&self, checkpoint: &Checkpoint, genesis: &Genesis) -> bool {
+        let recoveries = self.recoveries.iter().map(|it| &it.header);
+        let recovered = recoveries.map(|it| (it.era, it.epoch, it.committee));
+        let later = self
+            .endings
+            .iter()
+            .map(|it| (it.header.era, it.header.epoch.next(), it.next().digest()));
+        let mut terms =
+            recovered.chain(later).chain([(Era(0), Epoch(0), genesis.committee.digest())]);
+        terms.any(|term| term == (checkpoint.era, checkpoint.epoch, checkpoint.committee))
+    }
+
+    /// The committees of the current era, the newest first.
+    pub fn committees<'a>(&'a self, genesis: &'a Genesis) -> impl Iterator<Item = &'a Committee> {
+        let first = self.committee(self.first_epoch(), genesis);
+        self.current_endings().iter().rev().map(Ending::next).chain([first])
+    }
+
+    /// The recovery that began `era`, once its proof is complete.
+    pub fn recovery(&self, era: Era) -> Option<RecoveryProof> {
+        let start = self.recoveries.iter().find(|it| it.recovery.era == era)?;
+        Some(RecoveryProof { recovery: start.recovery.clone(), finality: start.finality.clone()? })
+    }
+
+    /// The handover that ended `epoch` of `era`, once it is complete.
+    pub fn handover(&self, era: Era, epoch: Epoch) -> Option<Handover> {
+        self.endings.iter().find(|it| (it.header.era, it.header.epoch) == (era, epoch))?.handover()
+    }
+
+    /// Where the members of the sitting committee listen.
+    pub fn addresses<'a>(&'a self, genesis: &'a Genesis) -> &'a Addresses {
+        let first = self.recoveries.last().map_or(&genesis.addresses, |it| &it.recovery.addresses);
+        self.current_endings().last().map_or(first, |ending| &ending.change.proposal.addresses)
+    }
+
+    /// Takes note of a conviction about this ledger, and says whether it is the first to freeze.
+    pub fn disgrace(&mut self, conviction: &Conviction) -> bool {
+        let is_current = conviction.era() == self.era();
+        conviction.freezes() && is_current && !std::mem::replace(&mut self.is_disgraced, true)
+    }
+
+    /// Checks that a block at `now_ms` may end `epoch`. A recovery starts a new count.
+    pub fn check_rate(&self, epoch: Epoch, now_ms: u64) -> Result<(), Refusal> {
+        let is_recent = |it: &&Ending| now_ms.saturating_sub(it.header.time_ms) < DAY_MS;
+        let recent = self.current_endings().iter().rev().take_while(is_recent);
+        let seats = recent.map(|ending| ending.next().len()).sum();
+        let may_end = epoch != self.epoch() || seats < SEATS_PER_DAY;
+        may_end.then_some(()).ok_or(Refusal::ChangesTooFast { seats })
+    }
+
+    /// Has the block in hand end the epoch by `change`. Says whether that epoch was still to end.
+    pub fn change(&mut self, change: &CommitteeChange, genesis: &Genesis) -> Result<bool, Refusal> {
+        let (found, current) = (change.proposal.epoch, self.epoch());
+        if found > current {
+            return Err(Refusal::EpochAhead { found, current });
+        }
+        if found < current || self.chosen.is_some() {
+            return Ok(false);
+        }
+        change.verify(genesis, self.committee(current, genesis))?;
+        self.chosen = Some(change.clone());
+        Ok(true)
+    }
+
+    /// Makes `recovery` the pending one, and says whether that changed anything. An order for a
+    /// greater era replaces a pending one, and has a delay of its own.
+    pub fn recover(
+        &mut self,
+        recovery: &Recovery,
+        lost: Option<&Finality>,
+        genesis: &Genesis,
+    ) -> Result<bool, Refusal> {
+        let pending = self.pending.as_ref().map(|pending| pending.recovery.era);
+        let is_waiting = pending == Some(recovery.era) && lost.is_none();
+        // Eras only rise, so no order can be replayed.
+        if recovery.era <= self.era() || Some(recovery.era) < pending || is_waiting {
+            return Ok(false);
+        }
+        recovery.verify(genesis)?;
+        if let Some(lost @ Finality { header, .. }) = lost {
+            // No block can hold a header that comes after it, unless the ledger has been set back.
+            let is_ahead = (header.era, header.height) > (self.era(), self.height);
+            if header.ledger != recovery.source || !is_ahead || header.era >= recovery.era {
+                return Err(Refusal::NothingLost { found: header.height });
+            }
+            lost.verify(genesis)?;
+        }
+        let due_ms = lost.map(|_| 0);
+        self.pending = Some(PendingRecovery { recovery: recovery.clone(), due_ms });
+        Ok(true)
+    }
+
+    /// Makes `header` the first of a new era if a recovery is due, or else a handover if the block
+    /// chose one.
+    pub fn close(&mut self, header: &mut Header, genesis: &Genesis) {
+        let delayed_ms = header.time_ms.saturating_add(genesis.recovery_delay_ms);
+        // A committee that still works is replaced only after a delay in which others can see that.
+        let is_due = |pending: &mut PendingRecovery| {
+            *pending.due_ms.get_or_insert(delayed_ms) <= header.time_ms || self.is_disgraced
+        };
+        if let Some(PendingRecovery { recovery, .. }) = self.pending.take_if(is_due) {
+            (header.era, header.epoch) = (recovery.era, recovery.epoch);
+            header.committee = recovery.committee.digest();
+            (self.chosen, self.is_disgraced) = (None, false);
+            self.recoveries.push(EraStart { recovery, header: header.clone(), finality: None });
+        }
+        header.next = self.chosen.as_ref().map(|change| change.proposal.next.digest());
+    }
+
+    /// Keeps the finished `header`, if it begins an era or ends an epoch.
+    pub fn record(&mut self, header: &Header) {
+        self.height = header.height;
+        if let Some(start) = self.recoveries.last_mut()
+            && start.header.height == header.height
+        {
+            start.header = header.clone();
+        }
+        if let Some(change) = self.chosen.take() {
+            let header = header.clone();
+            self.endings.push(Ending { header, change, finality: None, certificate: None });
+        }
+    }
+
+    /// Keeps the certificate of one of our handovers, and says whether it was missing.
+    pub fn keep_certificate(
+        &mut self,
+        certificate: &Certificate,
+        genesis: &Genesis,
+        verifier: &mut impl Verifier,
+    ) -> Result<bool, Refusal> {
+        let checkpoint = &certificate.checkpoint;
+        if checkpoint.era != self.era() {
+            return Err(Refusal::OtherEra { found: checkpoint.era, current: self.era() });
+        }
+        let (found, current) = (checkpoint.epoch, self.epoch());
+        let ends = |it: &Ending| (it.header.era, it.header.epoch) == (checkpoint.era, found);
+        let index = self.endings.iter().rposition(ends);
+        let index = index.ok_or(Refusal::EpochAhead { found, current })?;
+        // No light client follows a batch certificate, and the one that is kept is never replaced.
+        if self.endings[index].header.checkpoint() != *checkpoint || !certificate.is_aggregate() {
+            return Err(Refusal::NotAHandover);
+        }
+        if !self.endings[index].awaits_certificate() {
+            return Ok(false);
+        }
+        verifier.certify(certificate, self.committee(found, genesis))?;
+        self.endings[index].certificate = Some(certificate.clone());
+        Ok(true)
+    }
+
+    /// Keeps the finality proof of one of our handovers or recoveries, and says whether it was missing.
+    pub fn keep_finality(
+        &mut self,
+        finality: &Finality,
+        genesis: &Genesis,
+    ) -> Result<bool, Refusal> {
+        let endings = self.endings.iter_mut().map(|it| (&it.header, &mut it.finality));
+        let starts = self.recoveries.iter_mut().map(|it| (&it.header, &mut it.finality));
+        let Some((_, kept)) = endings.chain(starts).find(|(it, _)| **it == finality.header) else {
+            let (found, current) = (finality.header.epoch, self.epoch());
+            return Err(match finality.header.height > self.height {
+                true => Refusal::EpochAhead { found, current },
+                false => Refusal::NotAHandover,
+            });
+        };
+        if kept.is_some() {
+            return Ok(false);
+        }
+        finality.verify(genesis)?;
+        *kept = Some(finality.clone());
+        Ok(true)
+    }
+}

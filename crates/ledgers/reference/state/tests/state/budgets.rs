@@ -1,0 +1,250 @@
+//! Governors set budgets and shares. An honest source keeps to them, and only another is paused.
+
+use tidewater_ledger_state::budget::{BACKLOG_S, Limit};
+use tidewater_ledger_state::*;
+use tidewater_protocol::*;
+
+use crate::contracts::deploy;
+use crate::fair_shares::{next, notice};
+use crate::limits::signed;
+use crate::network::*;
+
+const SMALL: Budget = Budget { bytes_per_s: 10_000, fuel_per_s: 10_000 };
+
+impl Network {
+    /// The next order of the governors of `destination`, about its lane from `source`.
+    pub fn next_order(
+        &self,
+        source: LedgerId,
+        destination: LedgerId,
+        change: LimitChange,
+    ) -> LimitOrder {
+        let lanes = self.of(destination).limit_summaries();
+        let number = lanes.iter().find(|it| it.source == source).expect("a lane").next_order;
+        let order = LimitOrder::new(Lane { source, destination }, number, change);
+        let Submission::LimitOrder(order) = signed(self, destination, 2, order) else { panic!() };
+        order
+    }
+
+    pub fn set_budget(&mut self, source: LedgerId, destination: LedgerId, budget: Budget) {
+        let order = self.next_order(source, destination, LimitChange::SetBudget(budget));
+        assert_eq!(self.execute(destination, Submission::LimitOrder(order)).entries.len(), 1);
+    }
+
+    fn set_share(&mut self, sponsor: AccountId, weight: u16, quota: u64) -> Result<bool, Refusal> {
+        let shares = vec![Share { sponsor: sponsor.0, weight, quota }];
+        let order = self.next_order(A, A, LimitChange::SetShares { shares });
+        let checked = self.of(A).check_limit_order(&order);
+        let executed = self.execute(A, Submission::LimitOrder(order));
+        assert_eq!(executed.entries.len(), usize::from(checked.is_ok()));
+        checked
+    }
+
+    fn budget(&self, source: LedgerId, destination: LedgerId) -> Budget {
+        self.of(source).rate_limiter().budgets().budget(destination)
+    }
+}
+
+#[test]
+fn a_budget_is_announced_to_its_source_alone_and_a_ledgers_own_to_nobody() {
+    let mut net = Network::new();
+    net.set_budget(A, B, SMALL);
+    net.set_budget(C, C, SMALL);
+    assert_eq!((net.budget(A, B), net.sent(B, A), net.sent(B, C)), (Budget::default(), 1, 0));
+    assert_eq!(reasons(&net.carry(B, A)), []);
+    let budgets =
+        [(A, B), (A, C), (A, A), (B, A), (C, C)].map(|(from, to)| net.budget(from, to) == SMALL);
+    assert_eq!(budgets, [true, false, false, false, true]);
+    assert_eq!((net.sent(A, B), net.sent(C, A), net.sent(C, B)), (0, 0, 0));
+}
+
+#[test]
+fn an_order_that_does_not_suit_its_lane_or_an_impossible_budget_changes_nothing() {
+    let mut net = Network::new();
+    let zero = Budget { bytes_per_s: 0, ..SMALL };
+    let shares = LimitChange::SetShares { shares: Vec::new() };
+    for (source, change) in
+        [(A, shares), (B, LimitChange::Pause), (A, LimitChange::SetBudget(zero))]
+    {
+        let order = net.next_order(source, B, change);
+        assert_eq!(net.execute(B, Submission::LimitOrder(order)).entries, []);
+    }
+    let bodies = [zero, Budget { fuel_per_s: u64::MAX, ..SMALL }].map(|budget| {
+        let content = Content::Announcement(Announcement::Budget(budget));
+        Body { from: NOBODY, to: NOBODY, expires_ms: None, content }.to_bytes()
+    });
+    let forged = Submission::Delivery(net.forge(&bodies));
+    assert_eq!(reasons(&net.execute(B, forged)), [Reason::Malformed; 2]);
+}
+
+#[test]
+fn a_captured_source_is_paused_beyond_its_budget_and_goes_on_at_that_rate() {
+    let mut net = Network::with(|charter| charter.limits.budget.bytes_per_s = 1000);
+    let flood = net.forge(&vec![notice(MAX_DATA).body(ALICE).to_bytes(); 100]);
+    let head = flood.certificate.checkpoint.outbound[B.index()];
+    let prover = InclusionProver::new(&flood.excerpt, head).unwrap();
+    let mut offer_next = |ms| {
+        net.time_ms += ms;
+        let excerpt = prover.prove(Sequence(net.cursor(A, B))).unwrap();
+        net.execute(B, Submission::Delivery(Delivery { excerpt, ..flood.clone() }));
+        (net.cursor(A, B), net.of(B).pause(A))
+    };
+    // Two backlogs are 4 MB at this rate, and the bursts that an honest source may have are 84 MiB.
+    let stood = std::iter::repeat_with(|| offer_next(0)).nth(95);
+    assert_eq!(stood, Some((89, Some(Pause::OverBudget))));
+    assert_eq!(offer_next(1_050_000), (90, Some(Pause::OverBudget)));
+    assert_eq!(offer_next(1000), (90, Some(Pause::OverBudget)));
+}
+
+#[test]
+fn a_captured_source_is_paused_for_the_fuel_that_it_burns_and_not_for_what_it_grants() {
+    let mut net = Network::with(|charter| charter.limits.budget.fuel_per_s = 1);
+    let [idle, burner] = ["", "(loop br 0)"].map(|code| deploy(&mut net, B, code));
+    let calls =
+        [idle, burner].map(|to| vec![call(B, to, MAX_FUEL, "").body(ALICE).to_bytes(); 500]);
+    let flood = Submission::Delivery(net.forge(&calls.concat()));
+    (0..8).for_each(|_| _ = net.execute(B, flood.clone()));
+    assert!((724..=774).contains(&net.cursor(A, B)), "{}", net.cursor(A, B));
+    assert_eq!(net.of(B).pause(A), Some(Pause::OverBudget));
+}
+
+/// The lane to B has a budget 20 times that of the lane back, which carries the replies.
+#[test]
+fn users_who_fill_both_lanes_in_every_outage_make_neither_pause() {
+    let mut net = Network::new();
+    let replier = deploy(&mut net, B, "(call $reply (i32.const 0) (i32.const 58000))");
+    net.set_budget(A, B, Budget { bytes_per_s: 20_000, ..Budget::default() });
+    net.set_budget(B, A, Budget { bytes_per_s: 1000, ..Budget::default() });
+    _ = (net.carry(B, A), net.carry(A, B));
+    for _ in 0..4 {
+        let (start_ms, calls) =
+            (net.time_ms, Action::Send(vec![call(B, replier, MAX_FUEL, ""); 16]));
+        let told = loop {
+            net.time_ms += 50_000;
+            net.send(B, [order(A, BOB, notice(50_000).payload)]);
+            let greedy = next(&net, ALICE, calls.clone());
+            match net.of(A).admits(&greedy) {
+                Err(TurnedAway::OverLimit(over))
+                    if over.limit == (Limit::Backlog { ledger: B }) =>
+                {
+                    break over;
+                }
+                _ => _ = net.execute(A, greedy),
+            }
+        };
+        assert!(net.time_ms - start_ms >= 1000 * BACKLOG_S && told.retry_after_ms > 0);
+        let is_waiting = |net: &Network, (from, to)| net.cursor(from, to) < net.sent(from, to);
+        while is_waiting(&net, (A, B)) || is_waiting(&net, (B, A)) {
+            for (source, destination) in [(A, B), (B, A)] {
+                if is_waiting(&net, (source, destination)) {
+                    net.carry(source, destination);
+                }
+                assert_eq!(net.of(destination).pause(source), None);
+                net.execute(source, Submission::Acknowledgement(net.certificate(destination)));
+            }
+        }
+    }
+    assert!(net.sent(B, A) > 2000, "most calls are answered: {}", net.sent(B, A));
+}
+
+#[test]
+fn no_user_can_fill_a_lane_in_an_outage_of_twelve_minutes() {
+    let net = Network::new();
+    let mut limiter = net.of(A).rate_limiter().clone();
+    let (cheapest, payment) =
+        (Action::Send(vec![notice(0); 1000]), Action::Send(vec![transfer(B, BOB, 1)]));
+    let attacks =
+        Vec::from_iter((10..60).map(|it| net.sign(A, AccountId(it), 0, cheapest.clone())));
+    let (payment, mut queued) = (next(&net, ALICE, payment), 0);
+    for _ in 0..12 * 60 * 20 {
+        limiter.advance(50);
+        queued += 1 + 1000 * attacks.iter().filter(|it| limiter.admit(it).is_ok()).count() as u64;
+        assert_eq!(limiter.admit(&payment), Ok(()));
+    }
+    assert!((15_000_000..net.of(A).charter().lane_limit).contains(&queued), "{queued}");
+}
+
+#[test]
+fn a_weight_gives_its_sponsor_that_many_shares() {
+    let mut net = Network::with(|charter| charter.keys = keys(10));
+    assert_eq!(net.set_share(BOB, 7, 0), Ok(true));
+    let mut limiter = net.of(A).rate_limiter().clone();
+    let greedy = Vec::from_iter(
+        (0..10).map(|it| next(&net, AccountId(it), Action::Send(vec![notice(50_000)]))),
+    );
+    let mut got = [0; 10];
+    for _ in 0..6000 {
+        limiter.advance(50);
+        for _ in 0..3 {
+            greedy
+                .iter()
+                .zip(&mut got)
+                .for_each(|(it, got)| *got += u64::from(limiter.admit(it).is_ok()));
+        }
+    }
+    assert!((6 * got[0]..8 * got[0]).contains(&got[1]), "{got:?}");
+}
+
+#[test]
+fn governors_cannot_promise_more_state_than_the_ledger_holds_or_take_back_what_is_in_use() {
+    let mut net = Network::with(|charter| charter.state_bytes = 40 << 10);
+    // Five sponsors have 4 KiB each and 5 KiB are spare. The example contract has the other 15.
+    assert_eq!(net.set_share(BOB, 1, 5 << 10), Err(Refusal::QuotasTooLarge { excess: 1 << 10 }));
+    assert_eq!(net.set_share(NETTING, 1, 0), Ok(true));
+    assert_eq!(net.set_share(ALICE, 1, 19 << 10), Ok(true));
+    (0..20).for_each(|_| {
+        assert!(matches!(crate::fair_shares::open(&mut net, ALICE), Verdict::Opened(_)))
+    });
+    assert_eq!(net.set_share(ALICE, 1, 0), Err(Refusal::QuotasTooLarge { excess: 1 << 10 }));
+    assert_eq!(net.set_share(AccountId(5), 1, 0), Err(Refusal::InvalidShare { account: 5 }));
+    assert_eq!(net.set_share(BOB, 0, 0), Err(Refusal::InvalidShare { account: 1 }));
+}
+
+/// Signs nothing, and believes every transaction.
+struct Credulous(Afresh);
+
+impl Verifier for Credulous {
+    fn signed(&mut self, _: &Transaction) -> bool {
+        true
+    }
+
+    fn certify(&mut self, certificate: &Certificate, by: &Committee) -> Result<Certified, Refusal> {
+        self.0.certify(certificate, by)
+    }
+
+    fn prove(&mut self, delivery: &Delivery) -> Result<Proven, Refusal> {
+        self.0.prove(delivery)
+    }
+}
+
+#[test]
+fn a_bank_whose_governors_allow_it_opens_a_million_customers() {
+    let mut net = Network::with(|charter| charter.keys = keys(333_334));
+    assert_eq!(net.set_share(ALICE, 1, 512_000_000), Ok(true));
+    let template = next(&net, ALICE, Action::Open { key: key(BOB).verifying_key() });
+    let opening = |nonce: u64| {
+        let mut bytes = template.bytes().to_vec();
+        bytes[10..18].copy_from_slice(&nonce.to_be_bytes());
+        Item::from(Transaction::from_bytes(bytes.into()).unwrap())
+    };
+    let (mut books, mut verifier) = (net.of(A).clone(), Credulous(net.verifier()));
+    for number in 0..250 {
+        let items = (4000 * number..4000 * (number + 1)).map(opening).collect();
+        let block = Block { time_ms: 2000 + 250 * number, items, ..Block::default() };
+        books.execute(&block, &mut verifier);
+    }
+    assert_eq!(books.state_bytes(ALICE), 512_000_000);
+    assert!(books.account(AccountId(333_334 + 1_000_000)).is_some());
+}
+
+#[test]
+fn a_leader_that_dates_its_blocks_ahead_gains_its_users_no_budget() {
+    let mut net = Network::with(|charter| charter.limits.budget.fuel_per_s = 50_000_000);
+    let calls = Action::Send(vec![call(B, NETTING, MAX_FUEL, ""); 4]);
+    // For 60 s, one block in four has a later time than its parent.
+    for block in 0..4000 {
+        net.time_ms += if block % 4 == 0 { 60 } else { 0 };
+        net.execute(A, next(&net, ALICE, calls.clone()));
+    }
+    assert!((3000..3100).contains(&net.sent(A, B)), "{} million fuel", net.sent(A, B));
+}

@@ -1,0 +1,306 @@
+//! No account, and no group of accounts, can take a lane or the ledger's state from the others.
+
+use tidewater_ledger_state::budget::{Limit, OverLimit};
+use tidewater_ledger_state::*;
+use tidewater_protocol::*;
+
+use crate::contracts::deploy;
+use crate::network::*;
+
+const HOSTILE: std::ops::Range<u64> = 10..60;
+
+/// Ledgers with 60 funded accounts.
+fn crowded() -> Network {
+    Network::with(|charter| charter.keys = keys(60))
+}
+
+pub fn notice(bytes: usize) -> Order {
+    order(B, BOB, Payload::Notice { text: vec![0; bytes].into() })
+}
+
+pub fn next(net: &Network, account: AccountId, action: Action) -> Transaction {
+    net.sign(A, account, net.of(A).account(account).expect("it exists").next_nonce, action)
+}
+
+pub fn act(net: &mut Network, account: AccountId, action: Action) -> Verdict {
+    verdict(&net.execute(A, next(net, account, action))).clone()
+}
+
+pub fn open(net: &mut Network, creator: AccountId) -> Verdict {
+    let number = (0..).map(AccountId).find(|it| net.of(A).account(*it).is_none());
+    act(net, creator, Action::Open { key: key(number.expect("endless")).verifying_key() })
+}
+
+/// For five seconds the hostile accounts send `attack` in every block, ahead of Alice's `payment`.
+/// Checks that none of hers waits, and returns how many of theirs were taken.
+fn contend(attack: &[Order], payment: &[Order]) -> u64 {
+    let (net, mut taken) = (crowded(), 0);
+    let mut limiter = net.of(A).rate_limiter().clone();
+    let sign = |account, orders: &[Order]| next(&net, account, Action::Send(orders.to_vec()));
+    let attacks = Vec::from_iter(HOSTILE.map(|account| sign(AccountId(account), attack)));
+    for _ in 0..250 {
+        limiter.advance(20);
+        taken += attacks.iter().filter(|it| limiter.admit(it).is_ok()).count() as u64;
+        assert_eq!(limiter.admit(&sign(ALICE, payment)), Ok(()));
+    }
+    taken
+}
+
+#[test]
+fn fifty_funded_accounts_share_the_byte_rate_and_refuse_no_payer() {
+    let taken = contend(&[notice(1 << 20), notice(200 << 10)], &vec![transfer(B, BOB, 1); 50]);
+    assert!((16..=19).contains(&taken), "{taken} times 1.2 MiB");
+}
+
+#[test]
+fn fifty_funded_accounts_share_a_lanes_fuel_and_refuse_no_caller() {
+    let honest = call(B, NETTING, netting::FUEL, "");
+    let taken = contend(&vec![call(B, NETTING, MAX_FUEL, ""); 8], &[honest.clone(), honest]);
+    assert!((6..=8).contains(&taken), "{taken} times 8 million");
+}
+
+/// `account` sends `action` in one block until it is told to wait. Returns the one that must.
+fn exhaust(net: &mut Network, account: AccountId, action: &Action) -> Transaction {
+    let first = net.of(A).account(account).expect("it exists").next_nonce;
+    let all = (first..first + 40).map(|nonce| net.sign(A, account, nonce, action.clone()));
+    net.execute_block(A, true, all.map(Item::from).collect());
+    next(net, account, action.clone())
+}
+
+#[test]
+fn an_occasional_large_message_gets_through_while_others_use_up_the_budget() {
+    let (net, large) = (crowded(), Action::Send(vec![notice(MAX_DATA)]));
+    let mut limiter = net.of(A).rate_limiter().clone();
+    let attacks = Vec::from_iter(HOSTILE.map(|it| next(&net, AccountId(it), large.clone())));
+    let occasional = next(&net, ALICE, large);
+    let mut fits_after_a_block = || {
+        limiter.advance(20);
+        attacks.iter().for_each(|it| _ = limiter.admit(it));
+        limiter.check(&occasional).is_ok()
+    };
+    (0..1500).for_each(|_| _ = fits_after_a_block());
+    assert!((0..15).any(|_| fits_after_a_block()), "it goes before the next of theirs");
+}
+
+#[test]
+fn an_occasional_large_message_is_delivered_at_once_beside_one_sender_who_takes_all_it_can() {
+    let (mut net, greedy) = (crowded(), AccountId(HOSTILE.start));
+    let large = Action::Send(vec![notice(MAX_DATA)]);
+    let waiting = exhaust(&mut net, greedy, &large);
+    assert!(net.of(A).admits(&waiting).is_err());
+    let before = net.sent(A, B);
+    assert!(matches!(act(&mut net, ALICE, large), Verdict::Accepted(_)));
+    assert_eq!(applied(&net.carry(A, B)).sequences.end, Sequence(before + 1));
+}
+
+#[test]
+fn a_transaction_over_a_budget_keeps_its_nonce_and_is_told_the_limit_and_the_time() {
+    let mut net = crowded();
+    let burn = |destination| Action::Send(vec![call(destination, NETTING, MAX_FUEL, ""); 16]);
+    act(&mut net, ALICE, burn(B));
+    let second = next(&net, ALICE, burn(B));
+    let limit = Limit::Fuel { ledger: B, per_s: 8_000_000 };
+    assert_eq!(net.of(A).admits(&second), Err(OverLimit { limit, retry_after_ms: 500 }.into()));
+    assert_eq!(net.of(A).admits(&next(&net, ALICE, burn(C))), Ok(()));
+    net.time_ms += 499;
+    assert_eq!(net.execute(A, second.clone()).entries, []);
+    net.time_ms += 1;
+    assert!(matches!(verdict(&net.execute(A, second)), Verdict::Accepted(_)));
+}
+
+#[test]
+fn one_transaction_has_bounded_fuel() {
+    let net = crowded();
+    let greedy = next(&net, ALICE, Action::Send(vec![call(B, NETTING, MAX_FUEL, ""); 17]));
+    assert!(matches!(net.of(A).admits(&greedy), Err(TurnedAway::TooMuchTotalFuel { .. })));
+}
+
+#[test]
+fn rejected_transactions_and_deployments_count_against_the_budgets() {
+    let overdraft = vec![notice(MAX_DATA), notice(200 << 10), transfer(B, BOB, u64::MAX)];
+    for action in [Action::Send(overdraft), Action::Deploy { code: vec![0; MAX_CODE].into() }] {
+        let mut net = crowded();
+        assert!(matches!(act(&mut net, ALICE, action.clone()), Verdict::Rejected(_)));
+        // It takes from the common budget exactly what its admission would.
+        let mut charged = crowded().of(A).rate_limiter().clone();
+        charged.admit(&next(&crowded(), ALICE, action.clone())).unwrap();
+        let room_for_others = |mut limiter: RateLimiter| {
+            let small = |it| next(&net, AccountId(it), Action::Send(vec![notice(10_000)]));
+            let calls = Vec::from_iter(HOSTILE.map(small));
+            calls.iter().cycle().take(5000).filter(|it| limiter.admit(it).is_ok()).count()
+        };
+        let untouched = room_for_others(crowded().of(A).rate_limiter().clone());
+        let left = room_for_others(net.of(A).rate_limiter().clone());
+        assert!(left < untouched && left == room_for_others(charged), "{left} of {untouched}");
+        exhaust(&mut net, ALICE, &action);
+        let again = net.of(A).admits(&next(&net, ALICE, action));
+        assert!(matches!(again, Err(TurnedAway::OverLimit(_))), "{again:?}");
+    }
+}
+
+#[test]
+fn fresh_accounts_have_only_their_sponsors_share() {
+    let mut net = crowded();
+    let Verdict::Opened(child) = open(&mut net, ALICE) else { panic!() };
+    let Verdict::Opened(grandchild) = open(&mut net, child) else { panic!() };
+    let large = || Action::Send(vec![notice(100 << 10)]);
+    exhaust(&mut net, child, &large());
+    for relative in [ALICE, grandchild] {
+        assert!(net.of(A).admits(&next(&net, relative, large())).is_err());
+    }
+    assert_eq!(net.of(A).admits(&next(&net, BOB, large())), Ok(()));
+}
+
+#[test]
+fn a_source_takes_no_payload_above_its_destinations_maximum() {
+    let net = Network::with(|charter| charter.max_payloads[B.index()] = 64 << 10);
+    let admits = |order| net.of(A).admits(&next(&net, ALICE, Action::Send(vec![order])));
+    assert_eq!(admits(notice(64 << 10)), Ok(()));
+    assert_eq!(
+        admits(notice(1 << 20)),
+        Err(TurnedAway::TooLarge { found: 1 << 20, limit: 64 << 10 })
+    );
+    assert_eq!(admits(Order { destination: C, ..notice(1 << 20) }), Ok(()));
+}
+
+#[test]
+fn a_group_of_accounts_has_one_quota_of_contracts_and_gets_it_back() {
+    let mut net = crowded();
+    let deploy = || Action::Deploy { code: netting::code() };
+    let Verdict::Opened(child) = open(&mut net, ALICE) else { panic!() };
+    let verdicts = Vec::from_iter((0..20).map(|_| act(&mut net, child, deploy())));
+    let Verdict::Deployed(contract) = verdicts[0] else { panic!() };
+    assert!(matches!(verdicts[19], Verdict::Rejected(Rejection::OverQuota { .. })));
+    assert!(matches!(
+        act(&mut net, ALICE, deploy()),
+        Verdict::Rejected(Rejection::OverQuota { .. })
+    ));
+    assert!(matches!(act(&mut net, BOB, deploy()), Verdict::Deployed(_)));
+
+    for (account, contract) in [(BOB, contract), (child, AccountId(60)), (child, ALICE)] {
+        let theft = act(&mut net, account, Action::Remove { contract });
+        assert_eq!(theft, Verdict::Rejected(Rejection::NotOwner));
+    }
+    assert_eq!(act(&mut net, child, Action::Remove { contract }), Verdict::Removed(contract));
+    assert!(matches!(act(&mut net, ALICE, deploy()), Verdict::Deployed(_)));
+    net.send(B, [call(A, contract, netting::FUEL, netting::report())]);
+    assert_eq!(reasons(&net.carry(B, A)), [Reason::WrongRecipient]);
+}
+
+#[test]
+fn storage_counts_against_the_deployers_quota_until_it_is_removed() {
+    let mut net = Network::with(|charter| charter.state_quota = 1 << 20);
+    let code = costly_modules::storage_filler().code;
+    let Verdict::Deployed(contract) = act(&mut net, BOB, Action::Deploy { code }) else { panic!() };
+    net.send(B, vec![call(A, contract, 20_000, ""); 10]);
+    assert_eq!(reasons(&net.carry(B, A)), [Reason::Trapped; 3]);
+    assert!((900_000..=1 << 20).contains(&net.of(A).state_bytes(BOB)));
+    act(&mut net, BOB, Action::Remove { contract });
+    assert_eq!(net.of(A).state_bytes(BOB), 512);
+}
+
+#[test]
+fn accounts_and_nonce_gaps_count_against_the_quota_and_a_filled_gap_is_given_back() {
+    let mut net = Network::with(|charter| charter.state_quota = 512 + 2 * 64);
+    assert!(matches!(open(&mut net, ALICE), Verdict::Opened(_)));
+    assert_eq!(
+        open(&mut net, ALICE),
+        Verdict::Rejected(Rejection::OverQuota { needed: 512, free: 128 })
+    );
+    let pay = |net: &mut Network, nonce| {
+        net.execute(A, net.sign(A, ALICE, nonce, Action::Send(vec![transfer(B, BOB, 1)])))
+    };
+    // Eight gaps are free and two fit in the quota.
+    (0..10).for_each(|gap| _ = pay(&mut net, 3 + 2 * gap));
+    assert_eq!((net.of(A).has_used(ALICE, 2), net.of(A).state_bytes(ALICE)), (false, 640));
+    // One more must wait until the lowest is old.
+    pay(&mut net, 100);
+    assert_eq!([2, 100].map(|nonce| net.of(A).has_used(ALICE, nonce)), [false; 2]);
+    net.time_ms += GAP_LIFETIME_MS;
+    pay(&mut net, 100);
+    assert_eq!((net.of(A).has_used(ALICE, 2), net.of(A).state_bytes(ALICE)), (true, 640));
+    pay(&mut net, 4);
+    assert_eq!(net.of(A).state_bytes(ALICE), 576);
+}
+
+/// One account on each ledger sends all the fuel that it may on every lane, to contracts that pass it on to the lane from B to C.
+#[test]
+fn calls_that_contracts_pass_on_pile_up_on_no_lane() {
+    let mut net = Network::with(|charter| charter.limits.budget.fuel_per_s = 50_000_000);
+    let pass_to = |ledger: LedgerId, contract: AccountId| {
+        format!(
+            "(call $call (i32.const {}) (i64.const {contract}) (i32.const 0) (i32.const 0))",
+            ledger.0
+        )
+    };
+    let endless = deploy(&mut net, C, "(loop br 0)");
+    let on_b = deploy(&mut net, B, &pass_to(C, endless));
+    let [on_a, on_c] = [A, C].map(|ledger| deploy(&mut net, ledger, &pass_to(B, on_b)));
+    let lanes =
+        [(A, B, on_b), (A, C, on_c), (B, A, on_a), (B, C, endless), (C, A, on_a), (C, B, on_b)];
+    for _ in 0..120 {
+        net.time_ms += 25;
+        for ledger in [A, B, C] {
+            let nonce = net.of(ledger).account(ALICE).unwrap().next_nonce;
+            let mut items = Vec::new();
+            for (number, &(source, destination, contract)) in (0..).zip(&lanes) {
+                let waiting = net.cursor(source, destination)..net.sent(source, destination);
+                if source == ledger {
+                    let calls = Action::Send(vec![call(destination, contract, MAX_FUEL, ""); 2]);
+                    items.push(net.sign(ledger, ALICE, nonce + number, calls).into());
+                } else if destination == ledger && !waiting.is_empty() {
+                    items.push(net.delivery(source, destination, waiting).into());
+                }
+            }
+            net.execute_block(ledger, true, items);
+        }
+    }
+    let waiting = lanes.map(|(from, to, _)| net.sent(from, to) - net.cursor(from, to));
+    assert!(net.sent(B, C) > 150 && waiting.iter().all(|&calls| calls < 40), "{waiting:?}");
+}
+
+#[test]
+fn the_shares_of_many_accounts_do_not_add_up_to_unbounded_fuel() {
+    let net = crowded();
+    let mut limiter = net.of(A).rate_limiter().clone();
+    let sign =
+        |account, fuel| net.sign(A, account, 0, Action::Send(vec![call(B, NETTING, fuel, "")]));
+    let attacks = Vec::from_iter((100..300).map(|account| sign(AccountId(account), 250_000)));
+    let mut fuel_in_20_s = || {
+        let blocks = (0..400).map(|_| {
+            limiter.advance(50);
+            attacks.iter().filter(|it| limiter.admit(it).is_ok()).count() as u64 * 250_000
+        });
+        let fuel: u64 = blocks.sum();
+        assert_eq!(limiter.admit(&sign(ALICE, netting::FUEL)), Ok(()));
+        fuel
+    };
+    let [_, fuel] = [fuel_in_20_s(), fuel_in_20_s()];
+    assert!(fuel < 21 * Budget::default().fuel_per_s, "{fuel}");
+}
+
+#[test]
+fn the_shares_of_many_accounts_do_not_add_up_to_unbounded_bytes() {
+    let net = crowded();
+    let mut limiter = net.of(A).rate_limiter().clone();
+    let sign = |account, bytes| net.sign(A, account, 0, Action::Send(vec![notice(bytes)]));
+    let attacks = Vec::from_iter((100..300).map(|account| sign(AccountId(account), 20_000)));
+    let payment = sign(ALICE, 500);
+    let mut bytes_in_20_s = || {
+        let blocks = (0..400).map(|_| {
+            limiter.advance(50);
+            let taken = attacks.iter().filter(|it| limiter.admit(it).is_ok()).count() as u64;
+            assert_eq!(limiter.admit(&payment), Ok(()));
+            taken * 20_000
+        });
+        blocks.sum::<u64>()
+    };
+    let [_, bytes] = [bytes_in_20_s(), bytes_in_20_s()];
+    assert!(bytes < 21 * Budget::default().bytes_per_s, "{bytes}");
+}
+
+#[test]
+fn the_smallest_transaction_counts_for_no_less_than_its_size() {
+    let smallest = next(&crowded(), ALICE, Action::Send(vec![notice(0)]));
+    assert!(smallest.costs()[0].1.bytes >= smallest.bytes().len() as u64);
+}

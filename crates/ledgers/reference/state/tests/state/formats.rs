@@ -1,0 +1,67 @@
+//! The bytes of transactions, entries and blocks.
+
+use proptest::prelude::*;
+use tidewater_ledger_state::*;
+use tidewater_protocol::*;
+
+use crate::network::*;
+
+/// Whatever decodes has no second spelling.
+fn is_canonical<T: Decode + Encode>(bytes: &Bytes) -> bool {
+    T::from_bytes(bytes.clone()).map_or(true, |value| value.to_bytes() == bytes)
+}
+
+#[test]
+fn the_bytes_are_those_that_the_specification_shows() {
+    let specification: String =
+        include_str!("../../../../../../docs/ledger.md").split_whitespace().collect();
+    let mut net = Network::new();
+    let transaction = net.sign(A, BOB, 7, Action::Send(vec![transfer(B, AccountId(9), 250)]));
+    let sent = net.execute(A, transaction.clone());
+    let examples = [
+        net.keys.genesis.network.to_bytes(),
+        transaction.to_bytes(),
+        transaction.orders()[0].body(BOB).to_bytes(),
+        sent.entries[0].to_bytes(),
+        net.carry(A, B).entries[0].to_bytes(),
+    ];
+    let spelled =
+        examples.map(|bytes| String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}"))));
+    assert!(spelled.iter().all(|example| specification.contains(example)), "{spelled:#?}");
+}
+
+#[test]
+fn a_block_survives_its_encoding_and_its_digest_covers_every_field() {
+    let mut net = Network::new();
+    net.send(A, [transfer(B, BOB, 1)]);
+    let transaction = net.sign(B, ALICE, 0, Action::Deploy { code: netting::code() });
+    let block = Block {
+        items: vec![transaction.into(), net.delivery(A, B, 0..1).into()],
+        ..Block::default()
+    };
+    assert_eq!(Block::from_bytes(block.to_bytes()).unwrap(), block);
+    let changes: [fn(&mut Block); 7] = [
+        |block| block.parent.0[0] = 1,
+        |block| block.height.0 = 1,
+        |block| block.view = 1,
+        |block| block.time_ms = 1,
+        |block| block.cut = true,
+        |block| block.greetings.push(0),
+        |block| block.items.reverse(),
+    ];
+    for change in changes {
+        let mut changed = block.clone();
+        change(&mut changed);
+        assert_ne!(changed.digest(), block.digest());
+    }
+}
+
+proptest! {
+    #[test]
+    fn no_bytes_panic_a_decoder_or_spell_a_value_twice(bytes in prop::collection::vec(prop_oneof![6 => Just(0u8), 3 => 1..5u8, 1 => any::<u8>()], 0..160)) {
+        let bytes = Bytes::from(bytes);
+        prop_assert!(Body::parse(&bytes).is_none_or(|body| body.to_bytes() == bytes));
+        prop_assert!(is_canonical::<Order>(&bytes) && is_canonical::<Entry>(&bytes));
+        prop_assert!(is_canonical::<Block>(&bytes) && is_canonical::<Receipt>(&bytes));
+    }
+}

@@ -1,0 +1,231 @@
+//! `vectors/outcome_proofs.json`, which must match byte for byte. `TIDEWATER_BLESS=1` rewrites it.
+
+use serde_json::{Value, json};
+use tidewater_ledger_state::*;
+use tidewater_protocol::testing::{certify_by, finalize, finalize_by, fuzz};
+use tidewater_protocol::*;
+
+use crate::network::*;
+
+const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../../vectors/outcome_proofs.json");
+
+fn receipt(executed: &Executed, index: usize) -> Receipt {
+    Receipt::build(&finalize(&executed.header), &executed.entries, index).expect("an entry")
+}
+
+/// A receipt that a quorum of replicas signed, though their books never made it.
+fn fabricated(model: &Receipt, change: impl FnOnce(&mut Header, &mut Applied)) -> Receipt {
+    let (mut header, mut entry) = (model.finality.header.clone(), model.entry.clone());
+    let Entry::Applied(applied) = &mut entry else { unreachable!() };
+    change(&mut header, applied);
+    header.entries = MemoryTree::from_iter([leaf_hash(&entry.to_bytes())]).head();
+    Receipt::build(&finalize(&header), &[entry], 0).expect("an entry")
+}
+
+fn delivery(net: &Network, source: LedgerId, destination: LedgerId, number: u64) -> Delivery {
+    let Submission::Delivery(delivery) = net.delivery(source, destination, number..number + 1)
+    else {
+        unreachable!()
+    };
+    delivery
+}
+
+fn settled(delivery: &Delivery, receipt: &Receipt, refund: Option<&BoundReceipt>) -> OutcomeProof {
+    OutcomeProof::Settled {
+        certified: MessageProof { chain: Chain::EMPTY, delivery: delivery.clone() },
+        receipt: receipt.clone(),
+        refund: refund.cloned(),
+    }
+}
+
+/// A case of the file, and its outcome or the name of its refusal.
+fn case(about: &str, bytes: Bytes) -> (Value, String) {
+    let proof = OutcomeProof::from_bytes(bytes.clone()).map_err(Refusal::from);
+    let verified =
+        proof.map_err(OutcomeError::from).and_then(|it| it.verify(&fuzz::network().genesis));
+    let bytes = hex::encode(bytes);
+    match verified {
+        Ok(VerifiedOutcome { message, outcome, .. }) => {
+            let valid = json!({
+                "id": message.id.to_string(),
+                "body": hex::encode(message.body),
+                "outcome": outcome.to_string(),
+                "reason": outcome.reason().map(|reason| format!("{reason:?}")),
+            });
+            (json!({ "about": about, "bytes": bytes, "valid": valid }), outcome.to_string())
+        }
+        Err(error) => {
+            let text = match error {
+                OutcomeError::Invalid(refusal) => format!("{refusal:?}"),
+                other => format!("{other:?}"),
+            };
+            let name = String::from_iter(text.chars().take_while(char::is_ascii_alphabetic));
+            (json!({ "about": about, "bytes": bytes, "refused": name }), name)
+        }
+    }
+}
+
+#[test]
+fn outcome_proofs_keep_their_bytes_and_verdicts() {
+    let mut net = Network::under(fuzz::network(), |_| {});
+    let notice = order(B, NOBODY, Payload::Notice { text: "lost".into() });
+    let payments = [(BOB, 5), (NOBODY, 6), (NOBODY, 7), (BOB, 200)];
+    let orders = payments.map(|(to, amount)| transfer(B, to, amount));
+    let finality = finalize(&net.send(A, orders.into_iter().chain([notice])).header);
+    let [paid, astray, _, over_cap, lost] = [0, 1, 2, 3, 4].map(|it| delivery(&net, A, B, it));
+    net.govern(LimitChange::SetCap { asset: 0, cap: 100 });
+    let applied = &receipt(&net.carry(A, B), 0);
+    let excerpts = [1, 2, 3].map(|number| delivery(&net, B, A, number).excerpt);
+    let returned = &receipt(&net.carry(B, A), 0);
+    let [refund, anothers, third] =
+        &excerpts.map(|excerpt| BoundReceipt { excerpt, receipt: returned.clone() });
+
+    // B's cap falls below its position, so the refund of its own transfer goes to suspense.
+    net.govern(LimitChange::SetCap { asset: 0, cap: 0 });
+    net.send(B, [transfer(A, NOBODY, 1), transfer(A, NOBODY, 2)]);
+    let returning = delivery(&net, B, A, 5);
+    let turned_back = &receipt(&net.carry(B, A), 0);
+    let excerpts = [5, 6].map(|number| delivery(&net, A, B, number).excerpt);
+    let arrival = receipt(&net.carry(A, B), 0);
+    let [suspended, anothers_suspended] =
+        &excerpts.map(|excerpt| BoundReceipt { excerpt, receipt: arrival.clone() });
+
+    let sent = |it: &Delivery| OutcomeProof::Sent {
+        finality: finality.clone(),
+        excerpt: it.excerpt.clone(),
+    };
+    let mut twin = net.keys.source(A);
+    (0..6).for_each(|_| _ = twin.send(B, &transfer(B, BOB, 900).body(ALICE).to_bytes()));
+    let checkpoint = twin.cut().checkpoint();
+    let twin = twin.delivery(&checkpoint, B, 0..1);
+    let mut unsigned = applied.clone();
+    unsigned.finality.signatures.pop();
+    let mut altered = applied.clone();
+    let Entry::Applied(entry) = &mut altered.entry else { unreachable!() };
+    entry.refusals.clear();
+    let certified = |it: &Delivery| {
+        OutcomeProof::Certified(MessageProof { chain: Chain::EMPTY, delivery: it.clone() })
+    };
+    let mut uncertified = paid.clone();
+    uncertified.certificate =
+        certify_by(&paid.certificate.checkpoint, &net.keys.genesis.committee, 0..2);
+    let unfinal = OutcomeProof::Sent {
+        finality: finalize_by(&finality.header, 0..2),
+        excerpt: paid.excerpt.clone(),
+    };
+    let mut unsigned_refund = refund.clone();
+    unsigned_refund.receipt.finality.signatures.pop();
+    let renumbered = |to| fabricated(applied, |_, it| it.refusals[0].refund = Some(Sequence(to)));
+    let dropped = BoundReceipt {
+        receipt: fabricated(&arrival, |_, it| it.refusals[0].reason = Reason::Malformed),
+        ..suspended.clone()
+    };
+    let (mut elsewhere, body) = (net.keys.source(B), refund.excerpt.only_message().unwrap().body);
+    (0..2).for_each(|_| _ = elsewhere.send(C, &body));
+    let misdirected = BoundReceipt {
+        excerpt: elsewhere.excerpt(C, 1..2, 2),
+        receipt: fabricated(returned, |header, it| {
+            (header.ledger, it.head) = (C, elsewhere.tree(C).head());
+        }),
+    };
+    let proofs = [
+        ("a final message", sent(&paid), "sent, outcome not shown"),
+        ("a credited transfer", settled(&paid, applied, None), "delivered"),
+        ("a refused transfer", settled(&astray, applied, None), "failed, refund not shown"),
+        (
+            "a refused transfer and its refund",
+            settled(&astray, applied, Some(refund)),
+            "failed and refunded",
+        ),
+        ("a refused notice", settled(&lost, applied, None), "failed, nothing to refund"),
+        (
+            "a transfer over the cap and its refund",
+            settled(&over_cap, applied, Some(third)),
+            "failed and refunded",
+        ),
+        (
+            "a refund that went to suspense",
+            settled(&returning, turned_back, Some(suspended)),
+            "failed, refund in suspense",
+        ),
+        ("other bytes under a final header", sent(&twin), "WrongRoot"),
+        (
+            "other certified bytes with the receipt's number",
+            settled(&twin, applied, None),
+            "WrongRoot",
+        ),
+        ("the source's receipt for that number", settled(&paid, returned, None), "WrongEntry"),
+        ("a receipt that two replicas signed", settled(&paid, &unsigned, None), "TooFewSigners"),
+        ("a receipt without its refusals", settled(&astray, &altered, None), "WrongRoot"),
+        (
+            "another transfer's refund in suspense",
+            settled(&returning, turned_back, Some(anothers_suspended)),
+            "WrongRefund",
+        ),
+        ("another transfer's refund", settled(&astray, applied, Some(anothers)), "WrongRefund"),
+        ("a refund of what was delivered", settled(&paid, applied, Some(refund)), "WrongRefund"),
+        ("a certified message", certified(&paid), "sent, outcome not shown"),
+        ("a message that two validators signed", certified(&uncertified), "TooFewSigners"),
+        ("the same with a true receipt", settled(&uncertified, applied, None), "TooFewSigners"),
+        ("a header that two replicas signed", unfinal, "TooFewSigners"),
+        (
+            "a refund's receipt that two replicas signed",
+            settled(&astray, applied, Some(&unsigned_refund)),
+            "TooFewSigners",
+        ),
+        (
+            "a receipt for later numbers",
+            settled(&paid, &fabricated(applied, |_, it| it.sequences.start.0 = 1), None),
+            "WrongEntry",
+        ),
+        (
+            "a receipt for another source",
+            settled(&paid, &fabricated(applied, |_, it| it.source = C), None),
+            "WrongEntry",
+        ),
+        (
+            "a third ledger's receipt",
+            settled(&paid, &fabricated(applied, |it, _| it.ledger = C), None),
+            "WrongEntry",
+        ),
+        (
+            "a refund's bytes under another number",
+            settled(&astray, &renumbered(2), Some(refund)),
+            "WrongRefund",
+        ),
+        (
+            "other bytes under a refund's number",
+            settled(&astray, &renumbered(2), Some(anothers)),
+            "WrongRefund",
+        ),
+        (
+            "a refund that its ledger dropped",
+            settled(&returning, turned_back, Some(&dropped)),
+            "WrongRefund",
+        ),
+        (
+            "a refund that went to a third ledger",
+            settled(&astray, applied, Some(&misdirected)),
+            "WrongRefund",
+        ),
+    ];
+    let newer = [&[3], &sent(&paid).to_bytes()[1..]].concat();
+    let inputs = proofs.map(|(about, proof, verdict)| (about, proof.to_bytes(), verdict));
+    let mut cases = Vec::new();
+    for (about, bytes, expected) in
+        inputs.into_iter().chain([("version 3", newer.into(), "Malformed")])
+    {
+        let (case, verdict) = case(about, bytes);
+        assert_eq!(verdict, expected, "{about}");
+        cases.push(case);
+    }
+
+    let text = serde_json::to_string_pretty(&cases).expect("JSON") + "\n";
+    if std::env::var_os("TIDEWATER_BLESS").is_some() {
+        std::fs::write(FILE, &text).expect("the folder is writable");
+    }
+    assert!(
+        std::fs::read_to_string(FILE).is_ok_and(|it| it == text),
+        "the bytes of {FILE} have changed"
+    );
+}

@@ -1,0 +1,372 @@
+//! No ledger loses more to another than the limits that its own governors set.
+
+use proptest::prelude::*;
+use tidewater_ledger_state::limits::{AssetLimits, LimitsConfig};
+use tidewater_ledger_state::*;
+use tidewater_protocol::*;
+
+use crate::accountability::recover;
+use crate::network::*;
+
+const LANE: Lane = Lane { source: A, destination: B };
+
+fn network(cap: u128) -> Network {
+    Network::with(|it| it.limits.cap = cap)
+}
+
+fn body(to: AccountId, content: Content) -> Bytes {
+    Body { from: ALICE, to, expires_ms: None, content }.to_bytes()
+}
+
+fn pay(to: AccountId, amount: u64) -> Bytes {
+    body(to, Content::Transfer { asset: Asset(0), amount, memo: b"forged" })
+}
+
+fn refund(amount: u64) -> Bytes {
+    body(BOB, Content::Refund { of: Sequence(0), asset: Asset(0), amount })
+}
+
+fn set_cap(cap: u128) -> LimitChange {
+    LimitChange::SetCap { asset: 0, cap }
+}
+
+fn pay_out(to: AccountId, amount: u64) -> LimitChange {
+    LimitChange::PayOut { asset: 0, to: to.0, amount }
+}
+
+pub fn signed(net: &Network, by: LedgerId, governors: u16, mut order: LimitOrder) -> Submission {
+    for index in 0..governors {
+        order.approve(net.keys.genesis.network, index, &testing::governor_key(by, index));
+    }
+    Submission::LimitOrder(order)
+}
+
+impl Network {
+    /// Delivers to B what a captured A claims to have sent.
+    fn mint(&mut self, bodies: &[Bytes]) -> Executed {
+        self.execute(B, Submission::Delivery(self.forge(bodies)))
+    }
+
+    /// B's governors change the limits on the lane from A.
+    pub fn govern(&mut self, change: LimitChange) -> Executed {
+        let number = self.of(B).limits().inbound(A).expect("a lane").next_order();
+        self.execute(B, signed(self, B, 2, LimitOrder::new(LANE, number, change)))
+    }
+
+    /// What `ledger` has at stake with `other` in asset 0.
+    pub fn limits(&self, ledger: LedgerId, other: LedgerId) -> AssetLimits {
+        self.of(ledger).limits().inbound(other).expect("a lane").assets()[0]
+    }
+
+    /// Delivers what is waiting on a lane, if anything is, and returns the reasons of the refusals.
+    fn flush(&mut self, source: LedgerId, destination: LedgerId) -> Vec<Reason> {
+        let is_waiting = self.cursor(source, destination) < self.sent(source, destination);
+        if is_waiting { reasons(&self.carry(source, destination)) } else { Vec::new() }
+    }
+
+    /// A recovers, and B reopens the lane from its start, where it has applied `leaves`.
+    fn adopt(&mut self, leaves: &MemoryTree) -> Executed {
+        let recovery = recover(self, A, &testing::committee(4..8));
+        let adoption = testing::adoption(B, &recovery, self.resumption(0, leaves));
+        self.execute(B, Submission::Adoption(adoption))
+    }
+}
+
+#[test]
+fn with_the_defaults_a_captured_ledger_mints_no_more_than_the_cap() {
+    let mut net = Network::new();
+    let bodies = Vec::from_iter((0..100).flat_map(|_| [pay(BOB, 1 << 36), refund(1 << 36)]));
+    assert_eq!(reasons(&net.mint(&bodies)), [Reason::OverCap, Reason::Suspended].repeat(93));
+    assert_eq!(net.balance(B, BOB) - OPENING, 14 << 36);
+    assert_eq!((net.limits(B, A).position, net.limits(B, A).suspense), (14 << 36, 93 << 36));
+    assert_eq!(net.of(B).pause(A), None);
+}
+
+#[test]
+fn bouncing_a_refused_transfer_does_not_raise_the_cap() {
+    let mut net = network(100);
+    let bodies = [pay(NOBODY, 900), pay(BOB, 100), pay(BOB, 900), pay(BOB, 1)];
+    assert_eq!(
+        reasons(&net.mint(&bodies)),
+        [Reason::UnknownRecipient, Reason::OverCap, Reason::OverCap]
+    );
+    assert_eq!(
+        (net.sent(B, A), net.limits(B, A).position, net.balance(B, BOB)),
+        (3, 100, OPENING + 100)
+    );
+}
+
+#[test]
+fn a_transfer_over_a_lowered_cap_is_refunded_and_smaller_ones_go_on() {
+    let mut net = network(1000);
+    net.send(A, [90, 50, 5].map(|amount| transfer(B, BOB, amount)));
+    net.govern(set_cap(100));
+    assert_eq!(reasons(&net.carry(A, B)), [Reason::OverCap]);
+    net.carry(B, A);
+    assert_eq!((net.balance(A, ALICE), net.balance(B, BOB)), (OPENING - 95, OPENING + 95));
+    assert_eq!((net.limits(A, B).room(), net.in_flight()), (5, 0));
+}
+
+#[test]
+fn a_source_learns_the_cap_refuses_beyond_its_room_and_regains_it_with_value_that_comes_back() {
+    let mut net = Network::new();
+    net.govern(set_cap(100));
+    net.carry(B, A);
+    let over =
+        |room| Verdict::Rejected(Rejection::OverCap { destination: B, asset: Asset(0), room });
+    assert_eq!(verdict(&net.send(A, [transfer(B, BOB, 60), transfer(B, BOB, 41)])), &over(100));
+    net.send(A, [transfer(B, BOB, 70), transfer(B, NOBODY, 30), transfer(C, BOB, 500)]);
+    assert_eq!(verdict(&net.send(A, [transfer(B, BOB, 1)])), &over(0));
+
+    net.carry(A, B);
+    net.send(B, [transfer(A, BOB, 45), transfer(A, NOBODY, 200)]);
+    net.carry(B, A);
+    assert_eq!(verdict(&net.send(A, [transfer(B, BOB, 76)])), &over(75));
+    net.send(A, [transfer(B, BOB, 75)]);
+    assert_eq!(reasons(&net.carry(A, B)), []);
+    net.carry(A, C);
+    assert_eq!((net.limits(B, A).position, net.in_flight()), (100, 0));
+}
+
+#[test]
+fn a_refund_over_the_cap_stays_in_suspense_until_the_governors_pay_it_out() {
+    let mut net = network(1000);
+    net.send(A, [transfer(B, BOB, 90)]);
+    net.carry(A, B);
+    net.govern(set_cap(60));
+    net.send(B, [transfer(A, NOBODY, 40)]);
+    net.carry(B, A);
+    let arrival = net.carry(A, B);
+    let refused = Refused { sequence: Sequence(1), reason: Reason::Suspended, refund: None };
+    assert_eq!(applied(&arrival).refusals, [refused]);
+    assert_eq!((net.balance(B, ALICE), net.limits(B, A).suspense), (OPENING - 40, 40));
+    assert_eq!((net.in_flight(), net.limits(B, A).room()), (40, 1090));
+
+    net.govern(set_cap(1000));
+    let other_asset = LimitChange::PayOut { asset: 1, to: ALICE.0, amount: 1 };
+    for invalid in [pay_out(ALICE, 41), pay_out(NOBODY, 1), pay_out(NETTING, 1), other_asset] {
+        assert_eq!(net.govern(invalid).entries, []);
+    }
+    assert_eq!(net.balance(B, ALICE), OPENING - 40);
+
+    net.govern(set_cap(0));
+    net.govern(pay_out(ALICE, 40));
+    assert_eq!(net.govern(pay_out(ALICE, 1)).entries, []);
+    let limits = net.limits(B, A);
+    assert_eq!((limits.position, limits.suspense, limits.room()), (90, 0, 1090));
+    assert_eq!((net.balance(B, ALICE), net.in_flight()), (OPENING, 0));
+}
+
+#[test]
+fn a_pay_out_cannot_overflow_a_balance() {
+    let mut net = network(0);
+    net.mint(&[refund(u64::MAX)]);
+    assert_eq!(net.govern(pay_out(BOB, u64::MAX)).entries, []);
+    assert_eq!(net.limits(B, A).suspense, u64::MAX.into());
+}
+
+#[test]
+fn an_announcement_changes_only_the_room_for_sending_to_the_announcer() {
+    let mut net = network(100);
+    let announce =
+        |asset, cap| body(NOBODY, Content::Announcement(Announcement::Cap { asset, cap }));
+    let bodies = [announce(99, 1), announce(0, u128::MAX), announce(0, MAX_CAP), pay(BOB, 101)];
+    assert_eq!(
+        reasons(&net.mint(&bodies)),
+        [Reason::Malformed, Reason::Malformed, Reason::OverCap]
+    );
+    assert_eq!([A, C].map(|other| net.limits(B, other).room()), [MAX_CAP, 100]);
+}
+
+#[test]
+fn a_pause_stops_deliveries_until_the_governors_resume() {
+    let mut net = Network::new();
+    net.govern(LimitChange::Pause);
+    net.send(A, [transfer(B, BOB, 1)]);
+    assert_eq!(net.carry(A, B).entries, []);
+    net.govern(LimitChange::Resume);
+    net.carry(A, B);
+    assert_eq!(net.balance(B, BOB), OPENING + 1);
+}
+
+#[test]
+fn caps_positions_and_suspense_accounts_survive_an_adoption() {
+    let mut net = network(1000);
+    net.govern(set_cap(100));
+    net.send(A, [20, 5].map(|amount| transfer(B, BOB, amount)));
+    let forged = net.forge(&[pay(ALICE, 90), refund(50)]);
+    net.execute(B, Submission::Delivery(forged.clone()));
+    let before = net.limits(B, A);
+    net.adopt(&forged.excerpt.run.leaf_hashes().collect());
+    assert_eq!((net.cursor(A, B), net.limits(B, A)), (0, before));
+    assert_eq!((before.position, before.suspense), (90, 50));
+    assert_eq!(reasons(&net.carry(A, B)), [Reason::OverCap]);
+}
+
+#[test]
+fn a_refused_transfer_that_comes_again_after_an_adoption_is_not_credited_or_refunded_again() {
+    let mut net = network(1000);
+    net.govern(set_cap(100));
+    net.send(A, [90, 50].map(|amount| transfer(B, BOB, amount)));
+    let Submission::Delivery(delivery) = net.delivery(A, B, 0..2) else { unreachable!() };
+    net.carry(A, B);
+    net.adopt(&delivery.excerpt.run.leaf_hashes().collect());
+    net.govern(set_cap(999));
+    net.send(A, [transfer(B, BOB, 1)]);
+    net.carry(A, B);
+    net.carry(B, A);
+    assert_eq!(
+        (net.limits(B, A).position, net.balance(B, BOB), net.in_flight()),
+        (91, OPENING + 91, 0)
+    );
+}
+
+#[test]
+fn only_a_quorum_of_the_destinations_governors_gives_an_order_and_it_works_once() {
+    let mut net = Network::new();
+    let pause = |lane, number| LimitOrder::new(lane, number, LimitChange::Pause);
+    for invalid in [
+        signed(&net, A, 3, pause(LANE, 0)),
+        signed(&net, B, 1, pause(LANE, 0)),
+        signed(&net, B, 2, pause(LANE, 1)),
+        signed(&net, C, 2, pause(Lane { source: A, destination: C }, 0)),
+        signed(&net, B, 2, LimitOrder::new(LANE, 0, set_cap(MAX_CAP + 1))),
+        signed(&net, B, 2, LimitOrder::new(LANE, 0, LimitChange::SetCap { asset: 99, cap: 1 })),
+    ] {
+        assert_eq!(net.execute(B, invalid).entries, []);
+    }
+    let valid = signed(&net, B, 2, pause(LANE, 0));
+    net.execute(B, valid.clone());
+    assert_eq!(net.of(B).pause(A), Some(Pause::Governors));
+    net.govern(LimitChange::Resume);
+    assert_eq!(net.execute(B, valid).entries, []);
+    assert_eq!(net.of(B).pause(A), None);
+}
+
+#[test]
+fn a_source_that_never_acknowledges_cannot_fill_the_reverse_lane_with_refunds() {
+    let mut net = Network::with(|charter| charter.lane_limit = 5);
+    net.mint(&vec![pay(NOBODY, 1); 100]);
+    assert_eq!((net.sent(B, A), net.of(B).pause(A)), (11, Some(Pause::UnacknowledgedRefunds)));
+}
+
+#[test]
+fn three_accounts_that_fill_the_caps_pause_no_lane_and_stop_no_other_asset() {
+    let mut net = Network::with(|charter| charter.limits.cap = 3000);
+    let ring = [(A, B), (B, C), (C, A)];
+    // One sum goes round until the caps are full, and once more. Then come transfers of nothing.
+    let rounds = [(500, 1); 7].into_iter().chain([(0, 1000); 10]);
+    for (amount, count) in rounds {
+        for (source, destination) in ring {
+            net.time_ms += 1000;
+            net.send(source, vec![transfer(destination, ALICE, amount); count]);
+            net.flush(source, destination);
+        }
+    }
+    for (source, destination) in ring {
+        assert_eq!(net.of(destination).pause(source), None);
+        assert_eq!(net.cursor(source, destination), 10_006);
+        let other = Payload::Transfer { asset: Asset(1), amount: 5, memo: Bytes::new() };
+        net.send(source, [order(destination, BOB, other)]);
+        net.carry(source, destination);
+        assert_eq!(net.of(destination).account(BOB).unwrap().balances[1], OPENING + 5);
+    }
+    assert_eq!(net.in_flight(), 0);
+}
+
+#[test]
+fn a_payroll_of_large_sums_is_paid_in_full_up_to_the_default_cap() {
+    let opening = LimitsConfig::default().cap as u64;
+    let mut net = Network::with(|charter| charter.opening_balance = opening);
+    for _ in 0..100 {
+        let sent = net.send(A, [transfer(B, BOB, opening / 100)]);
+        assert!(matches!(verdict(&sent), Verdict::Accepted(_)), "{:?}", verdict(&sent));
+    }
+    net.carry(A, B);
+    assert_eq!(net.balance(B, BOB), 2 * opening);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(32))]
+
+    #[test]
+    fn whatever_users_send_and_however_late_it_arrives_honest_ledgers_never_meet_a_cap(
+        steps in prop::collection::vec((any::<bool>(), 0..4u8, 0..150u64), 1..60),
+    ) {
+        let mut net = network(200);
+        let drain = [(true, 3, 0), (false, 3, 0), (true, 3, 0)];
+        for (is_forward, kind, amount) in steps.into_iter().chain(drain) {
+            let (source, destination) = if is_forward { (A, B) } else { (B, A) };
+            match kind {
+                0 | 1 => _ = net.send(source, [transfer(destination, ALICE, amount)]),
+                2 => _ = net.send(source, [transfer(destination, NOBODY, amount)]),
+                _ => {
+                    let reasons = net.flush(source, destination);
+                    prop_assert!(reasons.iter().all(|it| *it == Reason::UnknownRecipient));
+                }
+            }
+        }
+        // At rest, the room is exactly what the cap leaves.
+        prop_assert_eq!(net.in_flight(), 0);
+        prop_assert_eq!(net.limits(A, B).room() as i128, 200 - net.limits(B, A).position);
+    }
+
+    #[test]
+    fn whatever_a_captured_ledger_sends_it_gains_at_most_the_cap(
+        messages in prop::collection::vec((0..3u8, 0..90u64), 1..40),
+        waits in prop::collection::vec(0..36_000_000u64, 1..8),
+    ) {
+        let mut net = network(300);
+        let bodies = Vec::from_iter(messages.into_iter().map(|(kind, amount)| match kind {
+            0 => pay(BOB, amount),
+            1 => pay(NOBODY, amount),
+            _ => refund(amount),
+        }));
+        let mut sent = Vec::new();
+        for wait_ms in [0].into_iter().chain(waits) {
+            net.time_ms += wait_ms;
+            sent.extend_from_slice(&bodies);
+            net.mint(&sent);
+            let gained = net.balance(B, BOB) - OPENING;
+            prop_assert!(gained <= 300);
+            prop_assert_eq!(net.limits(B, A).position, gained.into());
+            prop_assert_eq!(net.cursor(A, B), sent.len() as u64);
+        }
+    }
+}
+
+#[test]
+fn stored_limits_of_another_shape_or_with_an_impossible_value_are_refused() {
+    let stored = |config| limits::Limits::new(config, B, 3, 2);
+    let usual = LimitsConfig::default();
+    assert!(stored(usual).is_well_formed(3, 2));
+    assert!(!stored(usual).is_well_formed(4, 2) && !stored(usual).is_well_formed(3, 1));
+    assert!(stored(LimitsConfig { cap: MAX_CAP, ..usual }).is_well_formed(3, 2));
+    assert!(!stored(LimitsConfig { cap: MAX_CAP + 1, ..usual }).is_well_formed(3, 2));
+    let budget = Budget { bytes_per_s: 0, ..usual.budget };
+    assert!(!stored(LimitsConfig { budget, ..usual }).is_well_formed(3, 2));
+}
+
+#[test]
+fn an_order_that_was_just_executed_is_redundant_and_the_greatest_cap_is_allowed() {
+    let mut net = Network::new();
+    let mut order = LimitOrder::new(LANE, 0, set_cap(MAX_CAP));
+    net.execute(B, signed(&net, B, 2, order.clone()));
+    assert_eq!(net.limits(B, A).cap, MAX_CAP);
+    assert_eq!(net.of(B).limits().check_order(&order, &net.keys.genesis), Ok(false));
+    order.change = set_cap(1);
+    assert!(net.of(B).limits().check_order(&order, &net.keys.genesis).is_err());
+}
+
+#[test]
+fn only_a_sponsor_that_exists_gets_a_share_and_none_has_a_weight_of_zero() {
+    let mut net = Network::new();
+    let charter = net.of(B).charter().clone();
+    let sponsors = charter.accounts() + charter.contracts.len() as u64;
+    let executed = [(sponsors, 1), (0, 0), (sponsors - 1, 1)].map(|(sponsor, weight)| {
+        let shares = vec![Share { sponsor, weight, quota: 1 << 20 }];
+        let order = net.next_order(B, B, LimitChange::SetShares { shares });
+        net.execute(B, Submission::LimitOrder(order)).entries.len()
+    });
+    assert_eq!(executed, [0, 0, 1]);
+}

@@ -1,0 +1,167 @@
+//! What an account can have its own ledger do, and the receipt for it.
+
+use tidewater_ledger_state::*;
+use tidewater_protocol::{testing::finalize, testing::finalize_by, *};
+
+use crate::network::*;
+
+#[test]
+fn a_transaction_sent_twice_pays_once() {
+    let mut net = Network::new();
+    let transaction = net.sign(A, ALICE, 7, Action::Send(vec![transfer(B, BOB, 10)]));
+    let twice = vec![transaction.clone().into(), transaction.clone().into()];
+    assert_eq!(net.execute_block(A, true, twice).entries.len(), 1);
+    assert_eq!(net.execute(A, transaction.clone()).entries, []);
+    assert_eq!(net.of(A).admits(&transaction), Err(TurnedAway::NonceUsed { nonce: 7 }));
+    assert_eq!(net.balance(A, ALICE), OPENING - 10);
+}
+
+#[test]
+fn after_its_deadline_a_transaction_gets_a_receipt_that_it_never_took_effect() {
+    let net = Network::new();
+    let (network, mut books) = (net.keys.genesis.network, net.of(A).clone());
+    let [timely, late] = [0, 1].map(|nonce| {
+        let action = Action::Send(vec![transfer(B, BOB, 10)]);
+        Transaction::sign_with_deadline(network, A, ALICE, nonce, Some(5000), action, &key(ALICE))
+            .unwrap()
+    });
+    let mut execute = |time_ms, items: &[&Transaction]| {
+        let items = items.iter().map(|it| Item::from((*it).clone())).collect();
+        books.execute(&Block { time_ms, items, ..Block::default() }, &mut net.verifier())
+    };
+    assert!(matches!(verdict(&execute(5000, &[&timely])), Verdict::Accepted(_)));
+    execute(5001, &[]);
+    let executed = execute(4000, &[&timely, &late]);
+    assert_eq!(executed.entries.len(), 1);
+    assert_eq!(*verdict(&executed), Verdict::Rejected(Rejection::DeadlinePassed));
+    assert_eq!(executed.header.outbound[B.index()].size, 1, "a leader cannot set the time back");
+}
+
+#[test]
+fn nonces_may_come_in_any_order() {
+    let mut net = Network::new();
+    for nonce in [5, 0, 9, 4, 1] {
+        net.execute(A, net.sign(A, ALICE, nonce, Action::Send(vec![transfer(B, BOB, 1)])));
+    }
+    assert_eq!(net.sent(A, B), 5);
+    assert_eq!(net.of(A).account(ALICE).unwrap().next_nonce, 10);
+}
+
+#[test]
+fn thousands_of_messages_go_together_and_each_has_its_name() {
+    let mut net = Network::new();
+    let orders = (0..5000).map(|n| transfer([B, C][n % 2], BOB, u64::from(n < 1000)));
+    let transaction = net.sign(A, ALICE, 0, Action::Send(orders.collect()));
+    let ids = verdict(&net.execute(A, transaction.clone())).messages(&transaction);
+    assert_eq!([ids[0], ids[4999]].map(|id| id.to_string()), ["0/1/0", "0/2/2499"]);
+    assert_eq!((net.balance(A, ALICE), net.in_flight()), (0, 1000));
+}
+
+#[test]
+fn an_overdraft_in_the_last_message_sends_none_and_is_for_good() {
+    let mut net = Network::new();
+    for last in [OPENING, u64::MAX] {
+        let executed = net.send(A, [transfer(B, BOB, 1), transfer(C, BOB, last)]);
+        let overdraft = Rejection::Overdraft { asset: Asset(0), balance: OPENING };
+        assert_eq!(
+            (verdict(&executed), &executed.sent[..]),
+            (&Verdict::Rejected(overdraft), &[][..])
+        );
+    }
+    assert_eq!(net.balance(A, ALICE), OPENING);
+    assert!(net.of(A).has_used(ALICE, 0));
+}
+
+#[test]
+fn a_forger_cannot_spend_or_use_up_a_nonce() {
+    let mut net = Network::new();
+    let (network, action) = (net.keys.genesis.network, Action::Send(vec![transfer(B, BOB, 1)]));
+    let sign = |network, ledger, key| {
+        Transaction::sign(network, ledger, ALICE, 0, action.clone(), &key).unwrap()
+    };
+    let mut forged = vec![
+        sign(network, A, key(BOB)),
+        sign(NetworkId::default(), A, key(ALICE)),
+        sign(network, C, key(ALICE)),
+    ];
+    let honest = sign(network, A, key(ALICE));
+    forged.extend((0..honest.bytes().len()).filter_map(|at| {
+        let mut bytes = honest.bytes().to_vec();
+        bytes[at] ^= 1;
+        Transaction::from_bytes(bytes.into()).ok()
+    }));
+    assert_eq!(
+        net.execute_block(A, true, forged.into_iter().map(Item::from).collect()).entries,
+        []
+    );
+    net.execute(A, honest);
+    assert_eq!(net.sent(A, B), 1);
+}
+
+#[test]
+fn what_could_not_be_delivered_is_turned_away() {
+    let net = Network::new();
+    let admits = |orders| net.of(A).admits(&net.sign(A, ALICE, 0, Action::Send(orders)));
+    let notice = |len| order(B, BOB, Payload::Notice { text: vec![0; len].into() });
+    let gold = Payload::Transfer { asset: Asset(9), amount: 1, memo: Bytes::new() };
+    assert_eq!(admits(vec![]), Err(TurnedAway::Empty));
+    for destination in [A, LedgerId(3)] {
+        assert_eq!(
+            admits(vec![transfer(destination, BOB, 1)]),
+            Err(TurnedAway::NoLane { destination })
+        );
+    }
+    assert_eq!(
+        admits(vec![order(B, BOB, gold)]),
+        Err(TurnedAway::UnknownAsset { asset: Asset(9) })
+    );
+    assert!(matches!(
+        admits(vec![call(B, NETTING, MAX_FUEL + 1, "")]),
+        Err(TurnedAway::TooMuchFuel { .. })
+    ));
+    assert!(matches!(admits(vec![notice(MAX_DATA + 1)]), Err(TurnedAway::TooLarge { .. })));
+    assert_eq!(admits(vec![notice(MAX_DATA)]), Ok(()));
+}
+
+#[test]
+fn an_opened_account_receives_and_spends() {
+    let mut net = Network::new();
+    let carol = AccountId(5);
+    let opened = net.act(B, Action::Open { key: key(carol).verifying_key() });
+    assert_eq!(verdict(&opened), &Verdict::Opened(carol));
+    net.send(A, [transfer(B, carol, 30)]);
+    net.carry(A, B);
+    net.execute(B, net.sign(B, carol, 0, Action::Send(vec![transfer(C, BOB, 20)])));
+    assert_eq!((net.balance(B, carol), net.in_flight()), (10, 20));
+}
+
+#[test]
+fn a_receipt_proves_its_own_entry_and_no_other() {
+    let mut net = Network::new();
+    let send = |nonce| net.sign(A, ALICE, nonce, Action::Send(vec![transfer(B, BOB, 1)])).into();
+    let Executed { header, entries, .. } = net.execute_block(A, true, (0..5).map(send).collect());
+    let receipt = Receipt::build(&finalize(&header), &entries, 3).unwrap();
+    let receipt = Receipt::from_bytes(receipt.to_bytes()).unwrap();
+    assert_eq!(receipt.verify(&net.keys.genesis).unwrap().entry(), &entries[3]);
+    for doctored in [
+        Receipt { entry: entries[2].clone(), ..receipt.clone() },
+        Receipt { index: 2, ..receipt.clone() },
+        Receipt { index: u64::MAX, ..receipt.clone() },
+        Receipt { finality: finalize_by(&header, 0..2), ..receipt },
+    ] {
+        assert!(doctored.verify(&net.keys.genesis).is_err());
+    }
+}
+
+#[test]
+fn a_transaction_cannot_be_replayed_on_another_network_or_ledger() {
+    let mut net = Network::new();
+    let payment = || Action::Send(vec![transfer(C, BOB, 1)]);
+    let abroad =
+        Transaction::sign(NetworkId(Digest::of(b"another")), A, ALICE, 0, payment(), &key(ALICE));
+    assert_eq!(net.execute(A, abroad.unwrap()).entries, []);
+    let here = net.sign(A, ALICE, 0, payment());
+    assert_eq!(net.of(B).admits(&here), Err(TurnedAway::WrongLedger { found: A, expected: B }));
+    assert_eq!(net.execute(B, here.clone()).entries, []);
+    assert!(matches!(verdict(&net.execute(A, here)), Verdict::Accepted(_)));
+}

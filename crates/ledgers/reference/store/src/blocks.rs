@@ -1,0 +1,199 @@
+//! Every block that the replica kept, final or not, written once. Commits point into this log.
+//!
+//! A segment's name holds the greatest height in all the segments before it. That tells a start
+//! how far back recent blocks can be, and pruning which segments no commit points at.
+//! Assumes that a kept block's height was checked: an absurd one would stop both from forgetting.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use tidewater_ledger_state::Block;
+use tidewater_protocol::{Digest, Encode, Height, canonical};
+
+use crate::log::Log;
+use crate::volume::{Kind, Volume};
+use crate::{Error, Result};
+
+/// For so many heights after it is settled, a block can still be found by its digest,
+/// after a restart too: until it has a finality proof, a peer can ask for it in no other way.
+const RECENT: u64 = 256;
+
+/// A frame begins with its block's height and digest, so that a start decodes no block.
+const LABEL: usize = 8 + 32;
+
+/// Where a block was kept.
+#[derive(Clone, Copy, Debug)]
+pub struct Place {
+    segment: u64,
+    offset: u64,
+}
+
+canonical!(struct Place { segment, offset });
+
+pub struct Blocks {
+    volume: Volume,
+    segment_bytes: u64,
+    writer: Mutex<Writer>,
+    /// For each segment's number, the greatest height before it.
+    segments: RwLock<BTreeMap<u64, u64>>,
+    recent: RwLock<BTreeMap<Digest, (Height, Place)>>,
+}
+
+#[derive(Default)]
+struct Writer {
+    log: Option<Log>,
+    segment: u64,
+    highest: u64,
+}
+
+impl Blocks {
+    pub fn open(volume: Volume, segment_bytes: u64, committed: Height) -> Result<Self> {
+        let names = volume.list::<2>(Kind::Blocks)?;
+        if let Some(pair) = names.windows(2).find(|pair| pair[0][0] + 1 != pair[1][0]) {
+            let name = volume.name(Kind::Blocks, &pair[1]);
+            return Err(Error::corrupt(&name, "the segment before it is missing"));
+        }
+        let (mut writer, mut recent) = (Writer::default(), BTreeMap::new());
+        for &[segment, highest_before] in names.iter().rev() {
+            let frames = volume.open(&volume.name(Kind::Blocks, &[segment, highest_before]))?;
+            writer.highest = writer.highest.max(highest_before);
+            let visit = |offset, mut payload: Bytes| {
+                payload.truncate(LABEL);
+                let (height, digest): (Height, Digest) = frames.decode(payload)?;
+                writer.highest = writer.highest.max(height.0);
+                recent.insert(digest, (height, Place { segment, offset }));
+                Ok(())
+            };
+            if writer.log.is_none() {
+                writer.log = Some(Log::recover(frames.clone(), visit)?);
+                writer.segment = segment;
+            } else {
+                Log::replay(&frames, visit)?;
+            }
+            if highest_before <= committed.0.saturating_sub(RECENT) {
+                break;
+            }
+        }
+        let segments = RwLock::new(names.into_iter().map(Into::into).collect());
+        let (writer, recent) = (Mutex::new(writer), RwLock::new(recent));
+        Ok(Self { volume, segment_bytes, writer, segments, recent })
+    }
+
+    /// Opens a damaged log for reading. Only the blocks above `sealed` can be found by digest.
+    pub fn salvage(volume: Volume, sealed: Height) -> Result<Self> {
+        let (names, mut recent) = (volume.list::<2>(Kind::Blocks)?, BTreeMap::new());
+        for &[segment, highest_before] in names.iter().rev() {
+            let frames = volume.open(&volume.name(Kind::Blocks, &[segment, highest_before]))?;
+            Log::salvage(&frames, |offset, mut payload| {
+                payload.truncate(LABEL);
+                if let Ok((height, digest)) = frames.decode::<(Height, Digest)>(payload)
+                    && height > sealed
+                {
+                    recent.insert(digest, (height, Place { segment, offset }));
+                }
+            })?;
+            if highest_before <= sealed.0 {
+                break;
+            }
+        }
+        let segments = RwLock::new(names.into_iter().map(Into::into).collect());
+        let (writer, recent) = (Mutex::default(), RwLock::new(recent));
+        Ok(Self { volume, segment_bytes: 0, writer, segments, recent })
+    }
+
+    pub fn volume(&self) -> &Volume {
+        &self.volume
+    }
+
+    pub fn keep<'a>(&self, blocks: impl IntoIterator<Item = &'a Block>) -> Result<()> {
+        let is_new = |(digest, _): &(Digest, &Block)| self.place(digest).is_none();
+        let digested = blocks.into_iter().map(|block| (block.digest(), block));
+        let new: Vec<_> = digested.filter(is_new).collect();
+        if new.is_empty() {
+            return Ok(());
+        }
+        let writer = &mut *self.writer.lock();
+        // Another thread may have kept them while this one waited.
+        let new: Vec<_> = new.into_iter().filter(is_new).collect();
+        if new.is_empty() {
+            return Ok(());
+        }
+        let highest_before = writer.highest;
+        let log = match &mut writer.log {
+            Some(log) if log.end() < self.segment_bytes => log,
+            full => {
+                // The next segment then takes this one's memory. See journal/backlog.md.
+                full.iter().for_each(|full| full.frames.retire());
+                let name = self.volume.name(Kind::Blocks, &[writer.segment + 1, highest_before]);
+                let draft = Log::draft(&self.volume, &name)?;
+                writer.segment += 1;
+                full.insert(draft)
+            }
+        };
+        let mut places = Vec::with_capacity(new.len());
+        for (digest, block) in new {
+            let offset = log.push_with(|payload| {
+                let runs = block.deliveries().map(|it| it.excerpt.run.packed().len());
+                payload.reserve(runs.sum::<usize>() * 9 / 8);
+                (block.height, digest).encode(payload);
+                block.encode(payload);
+            });
+            writer.highest = writer.highest.max(block.height.0);
+            places.push((digest, (block.height, Place { segment: writer.segment, offset })));
+        }
+        log.sync()?;
+        self.segments.write().entry(writer.segment).or_insert(highest_before);
+        self.recent.write().extend(places);
+        Ok(())
+    }
+
+    pub fn place(&self, digest: &Digest) -> Option<Place> {
+        self.recent.read().get(digest).map(|&(_, place)| place)
+    }
+
+    pub fn read(&self, place: Place, digest: &Digest) -> Result<Block> {
+        let lost = || Error::corrupt("the block log", format!("block {digest} is missing"));
+        let highest_before = *self.segments.read().get(&place.segment).ok_or_else(lost)?;
+        let name = self.volume.name(Kind::Blocks, &[place.segment, highest_before]);
+        let (_, found, block): (Height, Digest, Block) =
+            self.volume.open(&name)?.get(place.offset)?;
+        if found == *digest { Ok(block) } else { Err(lost()) }
+    }
+
+    /// The blocks above a height, lowest first.
+    pub fn above(&self, height: Height) -> Result<Vec<Block>> {
+        self.read_above(height).collect()
+    }
+
+    /// The same, without those that cannot be read.
+    pub fn intact_above(&self, height: Height) -> Vec<Block> {
+        self.read_above(height).flatten().collect()
+    }
+
+    fn read_above(&self, height: Height) -> impl Iterator<Item = Result<Block>> {
+        let mut found: Vec<_> = self.recent.read().clone().into_iter().collect();
+        found.retain(|(_, (kept, _))| *kept > height);
+        found.sort_by_key(|(_, (kept, _))| *kept);
+        found.into_iter().map(|(digest, (_, place))| self.read(place, &digest))
+    }
+
+    pub fn settle(&self, committed: Height) {
+        self.recent.write().retain(|_, (height, _)| committed.0.saturating_sub(height.0) < RECENT);
+    }
+
+    /// Removes the segments that hold only blocks below `oldest`.
+    pub fn prune(&self, oldest: Height) -> Result<()> {
+        loop {
+            let front: Vec<_> =
+                self.segments.read().iter().take(2).map(|(&n, &h)| [n, h]).collect();
+            let [first, [_, highest]] = front[..] else { return Ok(()) };
+            if highest >= oldest.0 {
+                return Ok(());
+            }
+            self.recent.write().retain(|_, (_, place)| place.segment != first[0]);
+            self.segments.write().remove(&first[0]);
+            self.volume.remove(&self.volume.name(Kind::Blocks, &first))?;
+        }
+    }
+}

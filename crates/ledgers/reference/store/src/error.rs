@@ -1,0 +1,72 @@
+//! Why the store cannot do as it was asked. That it lacks something is no error: see `Held`.
+
+use std::io;
+use std::path::PathBuf;
+
+use tidewater_protocol::{Height, LedgerId, NetworkId};
+
+/// The result of anything that touches the disk.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// A reason for the replica to stop.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each message explains its fields")]
+pub enum Error {
+    /// Data that had been synced is gone or changed. See [`crate::Store::quarantine`].
+    #[error("{file} is corrupt ({problem})")]
+    Corrupt { file: String, problem: String },
+    /// Damage keeps appearing faster than it is repaired.
+    #[error(
+        "the disk is failing: four damaged stores already await repair. Copy the folder to a sound \
+         disk, and move its `damaged-*` files away if the ledger's other replicas are healthy"
+    )]
+    FailingDisk,
+    /// The folder is sound, and somebody else's.
+    #[error("this folder holds ledger {ledger} of network {network}; choose another folder")]
+    Foreign { network: NetworkId, ledger: LedgerId },
+    /// The data was written by another release.
+    #[error(
+        "{what} has version {found}, and this release reads version {known}. Nothing was changed: \
+         run the release that wrote it"
+    )]
+    UnknownVersion { what: &'static str, found: u16, known: u16 },
+    /// Two processes were given one folder.
+    #[error("another process is using {folder}; stop it or choose another folder")]
+    Locked { folder: PathBuf },
+    /// The operating system refused.
+    #[error("the disk failed at {file}: {cause}")]
+    Disk { file: String, cause: io::Error },
+    /// An earlier failure left the disk in an unknown state.
+    #[error("the store writes nothing after a failure ({cause}); start the replica again")]
+    Poisoned { cause: String, is_corruption: bool },
+    /// The caller skipped a step.
+    #[error("height {height} is out of order: {missing}")]
+    OutOfOrder { height: Height, missing: &'static str },
+    /// The caller's header contradicts what is stored.
+    #[error("the header at height {height} is not the one that this store's history leads to")]
+    Diverged { height: Height },
+}
+
+impl Error {
+    pub(crate) fn corrupt(file: &str, problem: impl ToString) -> Self {
+        Self::Corrupt { file: file.to_owned(), problem: problem.to_string() }
+    }
+
+    pub(crate) fn disk(file: &str, cause: io::Error) -> Self {
+        Self::Disk { file: file.to_owned(), cause }
+    }
+
+    /// The store reads only what it knows that it wrote, so a missing byte is a lost one.
+    pub(crate) fn reading(file: &str, cause: io::Error) -> Self {
+        match cause.kind() {
+            io::ErrorKind::NotFound => Self::corrupt(file, "it is missing"),
+            io::ErrorKind::UnexpectedEof => Self::corrupt(file, "it is too short"),
+            _ => Self::disk(file, cause),
+        }
+    }
+
+    /// Whether the cure is to quarantine the store and rebuild it.
+    pub fn is_corruption(&self) -> bool {
+        matches!(self, Self::Corrupt { .. } | Self::Poisoned { is_corruption: true, .. })
+    }
+}

@@ -1,0 +1,141 @@
+//! A file of checksummed frames. A frame that reads back is the one that was written there.
+//!
+//! ```text
+//! length: u32 | durable: u64 | CRC of the payload: u32 | CRC of the above: u32 | payload
+//! ```
+//! `durable` is how much of the file had been synced when the frame was written. The header's CRC
+//! also covers the store's secret salt, the file's name and the frame's offset, so neither a frame
+//! from elsewhere nor one that a stranger hid in a message passes for one of this file's.
+//! CRCs catch accidents: they are no defence against someone who can write to the disk.
+
+use std::sync::Arc;
+
+use bytes::{Buf, BufMut, Bytes};
+use crc32fast::Hasher;
+use tidewater_protocol::Decode;
+
+use crate::volume::Volume;
+use crate::{Error, File, Result};
+
+/// The bytes that a frame adds to its payload.
+pub const OVERHEAD: usize = 20;
+
+/// Lengths above this are held against the file's before memory is set aside for them.
+const MODEST: usize = 1 << 20;
+
+#[derive(Clone)]
+pub struct Frames {
+    pub volume: Volume,
+    pub name: String,
+    file: Arc<dyn File>,
+    key: Hasher,
+}
+
+pub struct FrameHeader {
+    pub length: usize,
+    pub durable: u64,
+    checksum: u32,
+}
+
+impl FrameHeader {
+    pub fn matches(&self, payload: &[u8]) -> bool {
+        crc32fast::hash(payload) == self.checksum
+    }
+}
+
+impl Frames {
+    pub fn new(volume: Volume, name: &str, file: Arc<dyn File>, salt: u64) -> Self {
+        let mut key = Hasher::new();
+        key.update(&salt.to_be_bytes());
+        key.update(name.as_bytes());
+        Self { volume, name: name.to_owned(), file, key }
+    }
+
+    /// Fills in the header of a frame that will be written at `offset`.
+    pub fn close(&self, frame: &mut [u8], offset: u64, durable: u64) {
+        let (header, payload) = frame.split_at_mut(OVERHEAD);
+        let (fields, check) = header.split_at_mut(OVERHEAD - 4);
+        let mut cursor = &mut *fields;
+        cursor.put_u32(u32::try_from(payload.len()).expect("blocks are far below 4 GiB"));
+        cursor.put_u64(durable);
+        cursor.put_u32(crc32fast::hash(payload));
+        check.copy_from_slice(&self.check(offset, fields).to_be_bytes());
+    }
+
+    /// The header that `bytes` begin with, if one was written at `offset`.
+    pub fn header(&self, offset: u64, bytes: &[u8]) -> Option<FrameHeader> {
+        let mut cursor = bytes.get(..OVERHEAD)?;
+        let (length, durable) = (cursor.get_u32() as usize, cursor.get_u64());
+        let (checksum, check) = (cursor.get_u32(), cursor.get_u32());
+        (length > 0 && durable <= offset && check == self.check(offset, &bytes[..OVERHEAD - 4]))
+            .then_some(FrameHeader { length, durable, checksum })
+    }
+
+    fn check(&self, offset: u64, fields: &[u8]) -> u32 {
+        let mut hasher = self.key.clone();
+        hasher.update(&offset.to_be_bytes());
+        hasher.update(fields);
+        hasher.finalize()
+    }
+
+    /// The payload of the frame at `offset`, and where the next frame begins.
+    pub fn payload(&self, offset: u64) -> Result<(Bytes, u64)> {
+        let header = self.header(offset, &self.bytes(offset, OVERHEAD)?);
+        let header = header.ok_or_else(|| self.damaged(offset))?;
+        let start = offset + OVERHEAD as u64;
+        let payload = self.bytes(start, header.length)?;
+        if !header.matches(&payload) {
+            return Err(self.damaged(offset));
+        }
+        Ok((payload, start + header.length as u64))
+    }
+
+    pub fn get<T: Decode>(&self, offset: u64) -> Result<T> {
+        self.decode(self.payload(offset)?.0)
+    }
+
+    pub fn decode<T: Decode>(&self, payload: Bytes) -> Result<T> {
+        T::from_bytes(payload).map_err(|malformed| Error::corrupt(&self.name, malformed))
+    }
+
+    pub fn damaged(&self, offset: u64) -> Error {
+        Error::corrupt(&self.name, format!("the frame at byte {offset} is damaged"))
+    }
+
+    /// Bytes as they are, unchecked.
+    pub fn bytes(&self, offset: u64, length: usize) -> Result<Bytes> {
+        let absurd = offset > u64::MAX / 4;
+        if absurd || length > MODEST && offset + length as u64 > self.size()? {
+            return Err(self.damaged(offset));
+        }
+        let mut buffer = vec![0; length];
+        self.file.read(offset, &mut buffer).map_err(|cause| Error::reading(&self.name, cause))?;
+        Ok(buffer.into())
+    }
+
+    pub fn size(&self) -> Result<u64> {
+        self.file.size().map_err(|cause| Error::reading(&self.name, cause))
+    }
+
+    pub fn write(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.volume.change(&self.name, |_| self.file.write(offset, bytes))
+    }
+
+    /// Drops all from `size` on, and syncs the rest: what a killed process wrote may be readable
+    /// and not yet durable.
+    pub fn cut(&self, size: u64) -> Result<()> {
+        if self.size()? < size {
+            return Err(Error::corrupt(&self.name, "it is too short"));
+        }
+        self.volume.change(&self.name, |_| self.file.truncate(size))?;
+        self.sync()
+    }
+
+    pub fn retire(&self) {
+        self.file.retire();
+    }
+
+    pub fn sync(&self) -> Result<()> {
+        self.volume.change(&self.name, |_| self.file.sync())
+    }
+}

@@ -1,0 +1,117 @@
+//! History, outbox and snapshots that belong together. A restore replaces all three at once.
+//!
+//! Each is sound by itself when it opens. Here they are held against each other, since a copy of
+//! a live folder can catch them at different moments.
+
+use tidewater_protocol::{Frontier, Header, Height, Lane, LedgerId};
+
+use crate::history::History;
+use crate::outbox::{self, LaneLog, Mark};
+use crate::snapshots::{Manifest, Pace, Snapshots};
+use crate::volume::{LASTING, Volume};
+use crate::{Error, Held, Options, Result};
+
+pub struct Generation {
+    pub volume: Volume,
+    pub history: History,
+    /// By destination.
+    pub lanes: Vec<LaneLog>,
+    pub snapshots: Snapshots,
+}
+
+impl Generation {
+    pub fn open(volume: Volume, options: Options) -> Result<Self> {
+        let history = History::open(volume.clone(), options)?;
+        let snapshots = Snapshots::open(volume.clone())?;
+        let corrupt = |problem| Error::corrupt("the folder", problem);
+        let lanes = (0..options.ledgers)
+            .map(|destination| Lane { source: options.ledger, destination: LedgerId(destination) });
+        let marks = match snapshots.newest() {
+            Some(newest) => newest.marks()?,
+            None if volume.generation == LASTING + 1 && history.view().oldest() == Height(1) => {
+                lanes.clone().map(|lane| Mark::at(lane, Frontier::new())).collect()
+            }
+            None => return Err(corrupt("neither a snapshot nor the first block is there")),
+        };
+        if !marks.iter().map(|mark| mark.run.lane()).eq(lanes) {
+            return Err(corrupt("the snapshot has other lanes than the ledger"));
+        }
+        let open = |mark| LaneLog::open(volume.clone(), options.segment_bytes, mark);
+        let lanes = marks.into_iter().map(open).collect::<Result<_>>()?;
+
+        let generation = Self { volume, history, lanes, snapshots };
+        for snapshot in generation.snapshots.kept() {
+            let Manifest { height, header, acknowledged, .. } = &snapshot.manifest;
+            let stored = generation.history.view().stored(*height)?.here();
+            let commit =
+                stored.map(|stored| stored.commit).filter(|at| at.header.digest() == *header);
+            let commit = commit.ok_or_else(|| corrupt("the history does not reach a snapshot"))?;
+            let mut lanes = generation.needed(&commit.header, acknowledged);
+            if lanes.any(|(lane, needed)| lane.oldest() > needed) {
+                return Err(corrupt("unacknowledged messages are missing"));
+            }
+        }
+        Ok(generation)
+    }
+
+    /// Opens what is intact of a damaged generation, on a read-only volume.
+    pub fn salvage(volume: Volume, options: Options) -> Result<Self> {
+        let history = History::salvage(volume.clone(), options)?;
+        let snapshots = Snapshots::salvage(volume.clone())?;
+        let open = |mark| LaneLog::open(volume.clone(), options.segment_bytes, mark);
+        let lane = |destination: u16| {
+            let newest_first = snapshots.kept().into_iter().rev();
+            let marks =
+                newest_first.filter_map(|it| it.marks().ok()?.into_iter().nth(destination.into()));
+            let lane = Lane { source: options.ledger, destination: LedgerId(destination) };
+            marks.flat_map(open).next().map_or_else(|| open(Mark::at(lane, Frontier::new())), Ok)
+        };
+        let lanes = (0..options.ledgers).map(lane).collect::<Result<_>>()?;
+        Ok(Self { volume, history, lanes, snapshots })
+    }
+
+    /// For each lane, the first message that a replica at this header must hold.
+    fn needed(
+        &self,
+        header: &Header,
+        acknowledged: &[u64],
+    ) -> impl Iterator<Item = (&LaneLog, u64)> {
+        let counts = header.outbound.iter().zip(acknowledged);
+        self.lanes.iter().zip(counts.map(|(head, &count)| outbox::first_needed(count, head.size)))
+    }
+
+    pub fn sync_lanes(&self) -> Result<Vec<Mark>> {
+        self.lanes.iter().map(LaneLog::sync).collect()
+    }
+
+    pub fn save_snapshot(&self, height: Height, books: &[u8]) -> Result<()> {
+        if self.snapshots.newest().is_some_and(|newest| newest.manifest.height >= height) {
+            return Ok(());
+        }
+        let Held::Here(stored) = self.history.view().stored(height)? else {
+            return Err(Error::OutOfOrder { height, missing: "its commit" });
+        };
+        let (header, acknowledged) = (stored.commit.header, stored.commit.acknowledged);
+        if self.lanes.iter().zip(&header.outbound).any(|(lane, head)| lane.size() < head.size) {
+            return Err(Error::OutOfOrder { height, missing: "its replay" });
+        }
+        // Replay begins after the snapshot, so a seal that was lost before it would never be made again.
+        self.history.sync()?;
+        let manifest = Manifest::new(height, header.digest(), acknowledged, books);
+        self.snapshots.save(&manifest, books, &self.sync_lanes()?, Pace::Leisurely)
+    }
+
+    /// History goes once it is older than both the horizon and the older snapshot. A message goes
+    /// once the history of its acknowledgement has.
+    pub fn prune(&self, horizon_ms: u64) -> Result<()> {
+        let Some(older) = self.snapshots.kept().into_iter().next() else { return Ok(()) };
+        self.history.prune(older.manifest.height, horizon_ms)?;
+        let view = self.history.view();
+        match view.stored(view.oldest())?.map(|stored| stored.commit) {
+            Held::Here(oldest) if oldest.header.time_ms <= horizon_ms => self
+                .needed(&oldest.header, &oldest.acknowledged)
+                .try_for_each(|(lane, needed)| lane.prune(needed, horizon_ms)),
+            _ => Ok(()),
+        }
+    }
+}

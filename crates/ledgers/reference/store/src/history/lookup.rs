@@ -1,0 +1,159 @@
+//! Questions to the history as it stood at one moment. None of them holds up a commit.
+//!
+//! A transaction is sought in each segment's index, newest first, so a miss costs one search for
+//! each segment kept. Messages need no index: the headers count them.
+
+use std::sync::Arc;
+
+use tidewater_ledger_state::{AccountId, Entry};
+use tidewater_protocol::{Digest, Header, Height, LedgerId, Sequence};
+
+use super::segment::{Segment, Signatures, Stored};
+use super::{Key, partition_point};
+use crate::{Held, Notice, Notices, Result};
+
+#[derive(Clone)]
+pub struct View {
+    pub(super) segments: Arc<Vec<Arc<Segment>>>,
+    pub committed: Height,
+    /// The digest of the newest header.
+    pub tip: Option<Digest>,
+    pub first_unsealed: Height,
+}
+
+impl Default for View {
+    fn default() -> Self {
+        Self {
+            segments: Arc::default(),
+            committed: Height(0),
+            tip: None,
+            first_unsealed: Height(1),
+        }
+    }
+}
+
+impl View {
+    pub fn oldest(&self) -> Height {
+        self.segments.first().map_or(Height(1), |segment| segment.first)
+    }
+
+    /// The segment that holds a height, and all later ones.
+    fn from(&self, height: Height) -> &[Arc<Segment>] {
+        let begun = self.segments.partition_point(|segment| segment.first <= height);
+        &self.segments[begun.saturating_sub(1)..]
+    }
+
+    pub fn stored(&self, height: Height) -> Result<Held<Stored>> {
+        match self.from(height).first() {
+            _ if height > self.committed => Ok(Held::NotYet),
+            Some(segment) if segment.first <= height => segment.stored(height).map(Held::Here),
+            _ => Ok(Held::Pruned),
+        }
+    }
+
+    pub fn signatures(&self, height: Height) -> Result<Option<Signatures>> {
+        self.from(height).iter().find_map(|s| s.signatures(height).transpose()).transpose()
+    }
+
+    pub fn find(&self, key: Key) -> Result<Held<Height>> {
+        let found = self.segments.iter().rev().find_map(|s| s.find(key).transpose()).transpose()?;
+        Ok(match found.map(Height) {
+            Some(height) if height <= self.committed => Held::Here(height),
+            None if self.oldest() > Height(1) => Held::Pruned,
+            _ => Held::NotYet,
+        })
+    }
+
+    /// A recovery can move a lane's cursor back, and then it is the last application that counts.
+    pub fn find_applied(&self, source: LedgerId, sequence: Sequence) -> Result<Held<Height>> {
+        let past = |at: &Header| at.applied.get(source.index()).is_some_and(|&n| n > sequence.0);
+        let covers = |entry: &Entry| matches!(entry, Entry::Applied(at) if at.source == source && at.sequences.contains(&sequence));
+        let Some(found) = self.crossing(self.oldest(), past)? else { return Ok(Held::NotYet) };
+        let later = Key::followed(source, found)..=Key::followed(source, self.committed);
+        for segment in self.from(found).iter().rev() {
+            for height in segment.search(later.clone(), usize::MAX)?.into_iter().rev().map(Height) {
+                let stored = segment.stored(height)?;
+                if !past(&stored.commit.header) {
+                    return Ok(self.crossing(height, past)?.map_or(Held::NotYet, Held::Here));
+                } else if stored.outcomes()?.entries.iter().any(covers) {
+                    return Ok(Held::Here(height));
+                }
+            }
+        }
+        Ok(self.unless_inherited(found))
+    }
+
+    /// Like [`Self::find_applied`], as things stood before the last handover followed by `height`.
+    pub fn find_applied_earlier(
+        &self,
+        source: LedgerId,
+        sequence: Sequence,
+        height: Height,
+    ) -> Result<Held<Height>> {
+        let followed = Key::followed(source, Height(0))..=Key::followed(source, height);
+        for segment in self.segments.iter().rev() {
+            if let Some(&last) = segment.search(followed.clone(), usize::MAX)?.last() {
+                let then = Self { committed: Height(last - 1), ..self.clone() };
+                let is_held = last > self.oldest().0;
+                return if is_held {
+                    then.find_applied(source, sequence)
+                } else {
+                    Ok(Held::Pruned)
+                };
+            }
+        }
+        Ok(Held::Pruned)
+    }
+
+    pub fn find_sent(&self, to: LedgerId, sequence: Sequence) -> Result<Held<Height>> {
+        let past = |at: &Header| at.outbound.get(to.index()).is_some_and(|n| n.size > sequence.0);
+        let found = self.crossing(self.oldest(), past)?;
+        Ok(found.map_or(Held::NotYet, |found| self.unless_inherited(found)))
+    }
+
+    /// If the newest header is `past` something, a height at which it came to be, or else `start`.
+    fn crossing(&self, start: Height, past: impl Fn(&Header) -> bool) -> Result<Option<Height>> {
+        let before = |height| {
+            Ok(!self.stored(Height(height))?.here().is_some_and(|at| past(&at.commit.header)))
+        };
+        // Most questions are about the last few blocks, so the search widens from the tip.
+        let (mut low, mut high) = (self.committed.0, self.committed.0);
+        while !before(low)? {
+            if low <= start.0 {
+                return Ok(Some(start));
+            }
+            (low, high) = (low.saturating_sub(3 * (self.committed.0 - low) + 1).max(start.0), low);
+        }
+        (low < high).then(|| partition_point(low + 1..high, before).map(Height)).transpose()
+    }
+
+    /// The oldest header, which is beyond the retention, also counts all that was pruned.
+    fn unless_inherited(&self, found: Height) -> Held<Height> {
+        if found == self.oldest() && found > Height(1) { Held::Pruned } else { Held::Here(found) }
+    }
+
+    pub fn notices(
+        &self,
+        account: AccountId,
+        after: Option<Notice>,
+        limit: usize,
+    ) -> Result<Notices> {
+        let start = after.map_or(Height(0), |notice| notice.height);
+        let keys = Key::notice(account, start)..=Key::notice(account, self.committed.max(start));
+        let mut notices = Vec::new();
+        'segments: for segment in self.from(start) {
+            for height in segment.search(keys.clone(), limit.saturating_add(1))? {
+                if notices.len() >= limit || height > self.committed.0 {
+                    break 'segments;
+                }
+                let height = Height(height);
+                let all = segment.stored(height)?.outcomes()?.notices.into_iter();
+                let own = all.filter(|&(to, _)| to == account).map(|(_, id)| Notice { height, id });
+                notices.extend(own.filter(|&notice| Some(notice) > after));
+            }
+        }
+        notices.sort_unstable();
+        notices.truncate(limit);
+        Ok(Notices { since: self.oldest(), notices })
+    }
+}

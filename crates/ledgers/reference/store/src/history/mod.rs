@@ -1,0 +1,217 @@
+//! What each final block did, for consecutive heights from the oldest kept to the newest.
+//!
+//! A commit is visible only once it is durable. A start reads the newest segment, and any whose
+//! index had not been filed yet, however long the history is.
+
+mod index;
+mod lookup;
+mod open;
+mod rows;
+mod segment;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use tidewater_ledger_state::{Block, Executed};
+use tidewater_protocol::{Finality, Height};
+
+pub use self::index::Key;
+pub use self::lookup::View;
+use self::segment::{Commit, Index, Pen, Segment};
+pub use self::segment::{Outcomes, Stored};
+use crate::blocks::Place;
+use crate::log::Log;
+use crate::volume::Volume;
+use crate::{Error, Held, Options, Result};
+
+/// Indexes are filed in the background. If so many are still in memory, a commit does it.
+const MOST_UNFILED: usize = 4;
+
+pub struct History {
+    volume: Volume,
+    options: Options,
+    active: Mutex<Option<Active>>,
+    /// Held while anything but the newest segment changes.
+    upkeep: Mutex<()>,
+    view: RwLock<View>,
+}
+
+struct Active {
+    log: Log,
+    segment: Arc<Segment>,
+    began_ms: u64,
+}
+
+/// A sealed height that a peer supplied, verified.
+pub struct Fetched {
+    pub finality: Finality,
+    pub block: Block,
+    pub outcomes: Outcomes,
+    pub acknowledged: Vec<u64>,
+}
+
+impl History {
+    pub fn view(&self) -> View {
+        self.view.read().clone()
+    }
+
+    /// Commits the next heights with one sync. The caller has checked their order.
+    pub fn append(&self, batch: &[(&Executed, Place)], decision: &Bytes) -> Result<()> {
+        let (Some((first, _)), Some((last, _))) = (batch.first(), batch.last()) else {
+            return Ok(());
+        };
+        let mut active = self.active.lock();
+        let is_new = !active.as_ref().is_some_and(|now| self.has_room(now, first.header.time_ms));
+        let active = match &mut *active {
+            Some(active) if !is_new => active,
+            full => {
+                full.as_mut().map(|full| full.log.sync()).transpose()?;
+                let index = Index::Memory(Default::default());
+                let segment = Arc::new(Segment::new(&self.volume, first.header.height, index));
+                let log = Log::draft(&self.volume, &segment.name)?;
+                full.insert(Active { log, segment, began_ms: first.header.time_ms })
+            }
+        };
+        let first_unsealed = self.view.read().first_unsealed;
+        let mut pen = Pen { log: &mut active.log, rows: Vec::new() };
+        for &(executed, place) in batch {
+            let Executed { header, entries, notices, acknowledged, .. } = executed;
+            let (header, acknowledged, kept) = (header.clone(), acknowledged.clone(), Some(place));
+            let decision = decision.clone();
+            let mut commit =
+                Commit { header, acknowledged, first_unsealed, kept, outcomes: 0, decision };
+            pen.commit(&mut commit, entries, notices);
+        }
+        pen.log.sync()?;
+        active.segment.extend(pen.rows);
+
+        let mut view = self.view.write();
+        view.committed = last.header.height;
+        view.tip = Some(last.header.digest());
+        if is_new {
+            Arc::make_mut(&mut view.segments).push(active.segment.clone());
+            let lagging =
+                view.segments.iter().rev().nth(MOST_UNFILED).is_some_and(|s| !s.is_filed());
+            drop(view);
+            if lagging {
+                self.file_indexes()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Segments end by age too, or a quiet ledger would outstay its retention.
+    fn has_room(&self, active: &Active, time_ms: u64) -> bool {
+        active.log.end() < self.options.segment_bytes / 4
+            && time_ms.saturating_sub(active.began_ms) <= (self.options.retention_ms / 4).max(1000)
+    }
+
+    pub fn seal(&self, finality: &Finality) -> Result<()> {
+        let height = finality.header.height;
+        let mut active = self.active.lock();
+        let sealed = self.volume.read(|| {
+            let view = self.view();
+            view.stored(height)?.try_map(|stored| Ok((stored, view.signatures(height)?.is_some())))
+        })?;
+        let active = match (sealed, &mut *active) {
+            (Held::Here((stored, _)), _) if stored.commit.header != finality.header => {
+                return Err(Error::Diverged { height });
+            }
+            (Held::Here((_, false)), Some(active)) => active,
+            (Held::NotYet, _) => return Err(Error::OutOfOrder { height, missing: "its commit" }),
+            _ => return Ok(()),
+        };
+        let mut pen = Pen { log: &mut active.log, rows: Vec::new() };
+        pen.seal(height, finality.signatures.clone());
+        pen.log.flush()?;
+        active.segment.extend(pen.rows);
+        self.pass_seals()
+    }
+
+    /// Makes the seals since the last commit durable.
+    pub fn sync(&self) -> Result<()> {
+        self.active.lock().as_mut().map_or(Ok(()), |active| active.log.sync())
+    }
+
+    /// Moves `first_unsealed` over the heights that are sealed or pruned.
+    fn pass_seals(&self) -> Result<()> {
+        let reached = self.volume.read(|| {
+            let view = self.view();
+            let mut next = view.first_unsealed.max(view.oldest());
+            while next <= view.committed && view.signatures(next)?.is_some() {
+                next.0 += 1;
+            }
+            Ok(next)
+        })?;
+        let mut view = self.view.write();
+        view.first_unsealed = view.first_unsealed.max(reached);
+        Ok(())
+    }
+
+    /// Writes a whole segment of heights, given oldest first, that no open history has yet.
+    pub fn write_segment(volume: &Volume, heights: &[Fetched]) -> Result<Option<Arc<Segment>>> {
+        let Some(oldest) = heights.first() else { return Ok(None) };
+        let index = Index::Memory(Default::default());
+        let segment = Segment::new(volume, oldest.finality.header.height, index);
+        let mut pen = Pen { log: &mut Log::draft(volume, &segment.name)?, rows: Vec::new() };
+        for Fetched { finality, block, outcomes, acknowledged } in heights {
+            let (header, acknowledged) = (finality.header.clone(), acknowledged.clone());
+            let (first_unsealed, decision) = (header.height, Bytes::new());
+            let mut commit =
+                Commit { header, acknowledged, first_unsealed, kept: None, outcomes: 0, decision };
+            pen.commit(&mut commit, &outcomes.entries, &outcomes.notices);
+            pen.block(block);
+            pen.seal(finality.header.height, finality.signatures.clone());
+            pen.log.sync_if_burdened()?;
+        }
+        pen.log.sync()?;
+        segment.extend(pen.rows);
+        Ok(Some(Arc::new(segment)))
+    }
+
+    /// Puts older heights in front, unless pruning has moved the front away from them.
+    pub fn prepend(&self, heights: &[Fetched]) -> Result<bool> {
+        let _upkeep = self.upkeep.lock();
+        let end = self.view().oldest();
+        if heights.last().is_some_and(|last| last.finality.header.height.0 + 1 == end.0)
+            && let Some(segment) = Self::write_segment(&self.volume, heights)?
+        {
+            segment.file_index(end)?;
+            Arc::make_mut(&mut self.view.write().segments).insert(0, segment);
+            return Ok(true);
+        }
+        Ok(false)
+    }
+
+    pub fn file_indexes(&self) -> Result<()> {
+        let _upkeep = self.upkeep.lock();
+        self.view().segments.windows(2).try_for_each(|pair| pair[0].file_index(pair[1].first))
+    }
+
+    /// Removes the segments that lie wholly below `needed` and ended by `horizon_ms`.
+    pub fn prune(&self, needed: Height, horizon_ms: u64) -> Result<()> {
+        let _upkeep = self.upkeep.lock();
+        for pair in self.view().segments.windows(2) {
+            let (old, next) = (&pair[0], &pair[1]);
+            if next.first > needed || next.stored(next.first)?.commit.header.time_ms > horizon_ms {
+                break;
+            }
+            Arc::make_mut(&mut self.view.write().segments).remove(0);
+            old.remove(next.first)?;
+            self.pass_seals()?;
+        }
+        Ok(())
+    }
+}
+
+/// The first number in the range that is not `before`, where all that are come first.
+fn partition_point(range: Range<u64>, before: impl Fn(u64) -> Result<bool>) -> Result<u64> {
+    let Range { mut start, mut end } = range;
+    while start < end {
+        let middle = start.midpoint(end);
+        if before(middle)? { start = middle + 1 } else { end = middle }
+    }
+    Ok(start)
+}

@@ -1,0 +1,98 @@
+//! Finds the history that is on disk, and refuses one with a hole in it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::{Mutex, RwLock};
+use tidewater_protocol::Height;
+
+use super::segment::{Commit, Index, Landmark, Scan, Segment};
+use super::{Active, History, Key, View};
+use crate::log::Log;
+use crate::volume::{Kind, Volume};
+use crate::{Error, Options, Result};
+
+impl History {
+    pub fn open(volume: Volume, options: Options) -> Result<Self> {
+        let firsts: Vec<u64> = volume.list::<1>(Kind::History)?.concat();
+        let mut ends: BTreeMap<u64, u64> =
+            volume.list::<2>(Kind::Index)?.into_iter().map(Into::into).collect();
+        let mut segments = Vec::new();
+        for pair in firsts.windows(2) {
+            let (index, end) = match ends.remove(&pair[0]) {
+                Some(end) => (Index::File(volume.name(Kind::Index, &[pair[0], end])), end),
+                None => rebuild_index(&volume, pair[0])?,
+            };
+            let segment = Segment::new(&volume, Height(pair[0]), index);
+            if end != pair[1] {
+                return Err(Error::corrupt(&segment.name, "the segment after it is missing"));
+            }
+            segment.file_index(Height(end))?;
+            segments.push(Arc::new(segment));
+        }
+        // An index is filed only once a later segment is durable, and is removed before its own.
+        if let Some(orphan) = ends.pop_first() {
+            let name = volume.name(Kind::Index, &<[u64; 2]>::from(orphan));
+            return Err(Error::corrupt(&name, "history that it follows or precedes is missing"));
+        }
+
+        let mut view = View::default();
+        let mut active = None;
+        if let Some(&first) = firsts.last() {
+            let (recovered, newest) = recover(&volume, Height(first))?;
+            segments.push(recovered.segment.clone());
+            active = Some(recovered);
+            view = View {
+                segments: Arc::new(segments),
+                committed: newest.header.height,
+                tip: Some(newest.header.digest()),
+                first_unsealed: newest.first_unsealed,
+            };
+        }
+        let (active, view) = (Mutex::new(active), RwLock::new(view));
+        let history = Self { volume, options, active, upkeep: Mutex::new(()), view };
+        history.pass_seals()?;
+        Ok(history)
+    }
+
+    /// Opens a damaged history for reading by height. It trusts no index file, and may have holes.
+    pub fn salvage(volume: Volume, options: Options) -> Result<Self> {
+        let (mut view, mut segments) = (View::default(), Vec::new());
+        for first in volume.list::<1>(Kind::History)?.concat() {
+            let (file, mut rows) =
+                (volume.open(&volume.name(Kind::History, &[first]))?, Vec::new());
+            Log::salvage(&file, |offset, payload| match Landmark::read(&file, payload) {
+                Some(Landmark::Commit(height)) => {
+                    view.committed = view.committed.max(height);
+                    rows.push((Key::commit(height), offset));
+                }
+                Some(Landmark::Seal(height)) => {
+                    view.first_unsealed = view.first_unsealed.max(height.next());
+                    rows.push((Key::seal(height), offset));
+                }
+                None => {}
+            })?;
+            let segment = Segment::new(&volume, Height(first), Index::Memory(Default::default()));
+            segment.extend(rows);
+            segments.push(Arc::new(segment));
+        }
+        let view = RwLock::new(View { segments: Arc::new(segments), ..view });
+        Ok(Self { volume, options, active: Mutex::default(), upkeep: Mutex::default(), view })
+    }
+}
+
+fn rebuild_index(volume: &Volume, first: u64) -> Result<(Index, u64)> {
+    let (file, mut scan) = (volume.open(&volume.name(Kind::History, &[first]))?, Scan::default());
+    Log::replay(&file, |offset, payload| scan.visit(&file, offset, payload))?;
+    let newest = scan.newest.ok_or_else(|| file.damaged(0))?;
+    Ok((Index::Memory(scan.rows), newest.header.height.0.saturating_add(1)))
+}
+
+fn recover(volume: &Volume, first: Height) -> Result<(Active, Commit)> {
+    let (file, mut scan) = (volume.open(&volume.name(Kind::History, &[first.0]))?, Scan::default());
+    let log = Log::recover(file.clone(), |offset, payload| scan.visit(&file, offset, payload))?;
+    let newest = scan.newest.ok_or_else(|| file.damaged(0))?;
+    let segment = Arc::new(Segment::new(volume, first, Index::Memory(scan.rows)));
+    let began_ms = segment.stored(first)?.commit.header.time_ms;
+    Ok((Active { log, segment, began_ms }, newest))
+}

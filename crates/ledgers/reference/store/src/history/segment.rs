@@ -1,0 +1,244 @@
+//! One file of history, for a run of heights, and what its frames mean.
+//!
+//! A height is its outcomes followed by its commit; only the commit makes it count. Its seal
+//! comes later, and may land in a later segment.
+
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+use tidewater_ledger_state::{AccountId, Block, Entry};
+use tidewater_protocol::{Encode, Header, Height, MessageId, Signature, canonical};
+
+use super::index::{self, Key};
+use super::rows::{Row, Rows};
+use crate::blocks::Place;
+use crate::frame::Frames;
+use crate::log::Log;
+use crate::volume::{Kind, Volume};
+use crate::{Error, Result};
+
+// Each frame's first byte.
+const OUTCOMES: u8 = 0;
+const COMMIT: u8 = 1;
+const SEAL: u8 = 2;
+const BLOCK: u8 = 3;
+
+pub type Signatures = Vec<(u16, Signature)>;
+
+#[derive(Clone)]
+pub struct Commit {
+    pub header: Header,
+    /// How much of each outbound lane was acknowledged, at least.
+    pub acknowledged: Vec<u64>,
+    /// All heights below this had been sealed.
+    pub first_unsealed: Height,
+    /// The block's place in the block log, unless it came from a peer along with its outcomes.
+    pub kept: Option<Place>,
+    /// The offset of the outcomes. A block that was not kept follows the commit.
+    pub outcomes: u64,
+    /// The consensus engine's proof that this block or a descendant is final. It may be empty.
+    pub decision: Bytes,
+}
+
+canonical!(struct Commit { header, acknowledged, first_unsealed, kept, outcomes, decision });
+
+pub struct Outcomes {
+    pub entries: Vec<Entry>,
+    pub notices: Vec<(AccountId, MessageId)>,
+}
+
+canonical!(struct Outcomes { entries, notices });
+
+/// The rows that find a height's outcomes.
+fn rows(
+    entries: &[Entry],
+    notices: &[(AccountId, MessageId)],
+    height: Height,
+) -> impl Iterator<Item = Row> {
+    let entries = entries.iter().flat_map(move |entry| match *entry {
+        Entry::Transaction { account, nonce, id, .. } => {
+            [Some(Key::nonce(account, nonce)), Some(Key::transaction(&id))]
+        }
+        Entry::Followed { source, .. } => [Some(Key::followed(source, height)), None],
+        _ => [None, None],
+    });
+    let notices = notices.iter().map(move |&(account, _)| Key::notice(account, height));
+    entries.flatten().chain(notices).map(move |key| (key, height.0))
+}
+
+/// Adds frames to a segment's log, and gathers the rows that will find them.
+pub struct Pen<'a> {
+    pub log: &'a mut Log,
+    pub rows: Vec<Row>,
+}
+
+impl Pen<'_> {
+    fn frame(&mut self, kind: u8, value: &impl Encode) -> u64 {
+        self.log.push_with(|payload| {
+            payload.push(kind);
+            value.encode(payload);
+        })
+    }
+
+    pub fn commit(
+        &mut self,
+        commit: &mut Commit,
+        entries: &[Entry],
+        notices: &[(AccountId, MessageId)],
+    ) {
+        commit.outcomes = self.frame(OUTCOMES, &(entries, notices));
+        let offset = self.frame(COMMIT, commit);
+        self.rows.push((Key::commit(commit.header.height), offset));
+        self.rows.extend(rows(entries, notices, commit.header.height));
+    }
+
+    pub fn block(&mut self, block: &Block) {
+        self.frame(BLOCK, block);
+    }
+
+    pub fn seal(&mut self, height: Height, signatures: Signatures) {
+        let offset = self.frame(SEAL, &(height, signatures));
+        self.rows.push((Key::seal(height), offset));
+    }
+}
+
+/// Remakes a segment's index from its frames.
+#[derive(Default)]
+pub struct Scan {
+    pub rows: Rows,
+    pub newest: Option<Commit>,
+    outcomes: Option<Outcomes>,
+}
+
+impl Scan {
+    pub fn visit(&mut self, file: &Frames, offset: u64, payload: Bytes) -> Result<()> {
+        let value = payload.slice(1..);
+        match payload[0] {
+            OUTCOMES => self.outcomes = Some(file.decode(value)?),
+            COMMIT => {
+                // A copy, since the newest commit must not keep the whole file in memory.
+                let commit: Commit = file.decode(Bytes::copy_from_slice(&value))?;
+                let height = commit.header.height;
+                self.rows.extend([(Key::commit(height), offset)]);
+                let outcomes = self.outcomes.take().ok_or(file.damaged(offset))?;
+                self.rows.extend(rows(&outcomes.entries, &outcomes.notices, height));
+                self.newest = Some(commit);
+            }
+            SEAL => {
+                let (height, _): (Height, Signatures) = file.decode(value)?;
+                self.rows.extend([(Key::seal(height), offset)]);
+            }
+            BLOCK => {}
+            _ => return Err(file.damaged(offset)),
+        }
+        Ok(())
+    }
+}
+
+/// A frame that is looked up by its height.
+pub enum Landmark {
+    Commit(Height),
+    Seal(Height),
+}
+
+impl Landmark {
+    pub fn read(file: &Frames, payload: Bytes) -> Option<Self> {
+        let value = payload.slice(1..);
+        match payload[0] {
+            COMMIT => Some(Self::Commit(file.decode::<Commit>(value).ok()?.header.height)),
+            SEAL => Some(Self::Seal(file.decode::<(Height, Signatures)>(value).ok()?.0)),
+            _ => None,
+        }
+    }
+}
+
+pub enum Index {
+    Memory(Rows),
+    File(String),
+}
+
+pub struct Segment {
+    volume: Volume,
+    pub first: Height,
+    pub name: String,
+    index: RwLock<Index>,
+}
+
+impl Segment {
+    pub fn new(volume: &Volume, first: Height, index: Index) -> Self {
+        let name = volume.name(Kind::History, &[first.0]);
+        Self { volume: volume.clone(), first, name, index: RwLock::new(index) }
+    }
+
+    pub fn extend(&self, new: Vec<Row>) {
+        if let Index::Memory(rows) = &mut *self.index.write() {
+            rows.extend(new);
+        }
+    }
+
+    pub fn is_filed(&self) -> bool {
+        matches!(*self.index.read(), Index::File(_))
+    }
+
+    /// Moves the index of a segment that ends before `end`, and no longer grows, to its file.
+    pub fn file_index(&self, end: Height) -> Result<()> {
+        let name = self.volume.name(Kind::Index, &[self.first.0, end.0]);
+        match &*self.index.read() {
+            Index::Memory(rows) => index::write(&self.volume, &name, &rows.all())?,
+            Index::File(_) => return Ok(()),
+        }
+        *self.index.write() = Index::File(name);
+        Ok(())
+    }
+
+    pub fn remove(&self, end: Height) -> Result<()> {
+        self.volume.remove(&self.volume.name(Kind::Index, &[self.first.0, end.0]))?;
+        self.volume.remove(&self.name)
+    }
+
+    pub fn search(&self, keys: RangeInclusive<Key>, limit: usize) -> Result<Vec<u64>> {
+        let name = match &*self.index.read() {
+            Index::Memory(rows) => return Ok(rows.search(keys, limit)),
+            Index::File(name) => name.clone(),
+        };
+        index::search(&self.volume.open(&name)?, keys, limit)
+    }
+
+    pub fn find(&self, key: Key) -> Result<Option<u64>> {
+        Ok(self.search(key..=key, 1)?.pop())
+    }
+
+    pub fn signatures(&self, height: Height) -> Result<Option<Signatures>> {
+        let Some(offset) = self.find(Key::seal(height))? else { return Ok(None) };
+        let (_, (_, signatures)): (u8, (Height, _)) = self.volume.open(&self.name)?.get(offset)?;
+        Ok(Some(signatures))
+    }
+
+    pub fn stored(&self, height: Height) -> Result<Stored> {
+        let lost = || Error::corrupt(&self.name, format!("height {height} is missing"));
+        let offset = self.find(Key::commit(height))?.ok_or_else(lost)?;
+        let file = self.volume.open(&self.name)?;
+        let (payload, next) = file.payload(offset)?;
+        let commit: Commit = file.decode(payload.slice(1..))?;
+        if commit.header.height == height { Ok(Stored { commit, file, next }) } else { Err(lost()) }
+    }
+}
+
+/// A commit that has been read, and the way to the rest of its height.
+pub struct Stored {
+    pub commit: Commit,
+    file: Frames,
+    next: u64,
+}
+
+impl Stored {
+    pub fn outcomes(&self) -> Result<Outcomes> {
+        Ok(self.file.get::<(u8, Outcomes)>(self.commit.outcomes)?.1)
+    }
+
+    /// The block, where the commit points at none in the block log.
+    pub fn fetched_block(&self) -> Result<Block> {
+        Ok(self.file.get::<(u8, Block)>(self.next)?.1)
+    }
+}

@@ -1,0 +1,75 @@
+//! The one file that says whose data this is, and which generation of it counts.
+//!
+//! Replacing it is the single step that installs a restored generation. Its version is that of
+//! every file in the folder, since their checksums depend on its salt and no other folder's file
+//! can pass among them. Nothing can be read without the salt, so the file holds two copies.
+
+use tidewater_protocol::{LedgerId, NetworkId, canonical};
+
+use crate::log::{DRAFT, Log};
+use crate::volume::{self, Kind, LASTING, Volume};
+use crate::{Error, Options, Result};
+
+/// Each frame of the file begins with the version, in every release.
+const VERSION: u16 = 5;
+const COPIES: usize = 2;
+
+#[derive(Clone, Copy)]
+pub struct Identity {
+    network: NetworkId,
+    ledger: LedgerId,
+    pub salt: u64,
+    pub generation: u64,
+}
+
+canonical!(struct Identity { network, ledger, salt, generation });
+
+impl Identity {
+    /// Reads the identity, or gives one to a folder that holds no store.
+    pub fn establish(root: &Volume, options: &Options) -> Result<Self> {
+        let (names, name) = (root.names()?, root.name(Kind::Identity, &[]));
+        let (network, ledger) = (options.network, options.ledger);
+        if !names.iter().any(|name| volume::parse(name).is_some()) {
+            let salt = root.change(&name, |disk| Ok(disk.salt()))?;
+            let identity = Self { network, ledger, salt, generation: LASTING + 1 };
+            return identity.save(root).map(|()| identity);
+        }
+        let found = Self::salvage(root, options)?;
+        Log::replay(&root.open(&name)?, |_, _| Ok(()))?;
+        // A killed process may have left names that are visible and not yet durable.
+        root.sync()?;
+        let is_draft = |name: &&String| name.strip_suffix(DRAFT).and_then(volume::parse).is_some();
+        names.iter().filter(is_draft).try_for_each(|name| root.remove(name))?;
+        Ok(found)
+    }
+
+    /// Reads any intact copy of the identity, and changes nothing.
+    pub fn salvage(root: &Volume, options: &Options) -> Result<Self> {
+        let (file, mut intact) = (root.open(&root.name(Kind::Identity, &[]))?, None);
+        Log::salvage(&file, |_, payload| _ = intact.get_or_insert(payload))?;
+        let payload = intact.ok_or_else(|| file.damaged(0))?;
+        match file.decode(payload.slice(..payload.len().min(2)))? {
+            VERSION => {}
+            found => {
+                return Err(Error::UnknownVersion { what: "the store", found, known: VERSION });
+            }
+        }
+        let found: Self = file.decode(payload.slice(2..))?;
+        if (found.network, found.ledger) != (options.network, options.ledger) {
+            return Err(Error::Foreign { network: found.network, ledger: found.ledger });
+        }
+        Ok(found)
+    }
+
+    pub fn with_generation(self, generation: u64) -> Self {
+        Self { generation, ..self }
+    }
+
+    pub fn save(&self, root: &Volume) -> Result<()> {
+        let mut log = Log::draft(root, &root.name(Kind::Identity, &[]))?;
+        for _ in 0..COPIES {
+            log.push(&(VERSION, self));
+        }
+        log.sync()
+    }
+}

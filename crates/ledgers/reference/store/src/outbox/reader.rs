@@ -1,0 +1,239 @@
+//! Builds one excerpt or consistency proof, from memory where it can and from disk where it must.
+//! Holds no lock while it reads or hashes.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Buf;
+use tidewater_protocol::{ConsistencyProof, Digest, Excerpt, Frontier, Nodes, Run, Sequence};
+
+use super::LaneLog;
+use super::archive::{self, ArchiveChunk, CHUNK_PAGES, ChunkFile, ChunkNodes};
+use super::lane::chunk_name;
+use super::page::{self, LEVEL, MESSAGES, Page};
+use crate::frame::Frames;
+use crate::{Error, Held, Result};
+
+pub struct Reader<'a> {
+    log: &'a LaneLog,
+    /// The segment last read: its first page, its `pages` and its `offsets`.
+    segment: RefCell<Option<(u64, Frames, Frames)>>,
+    rehashed: RefCell<BTreeMap<u64, Page>>,
+    /// The archive's chunks that were read, by their first page.
+    expanded: RefCell<BTreeMap<u64, ChunkNodes>>,
+    /// Why a node was missing, which [`Nodes`] has no way to say.
+    failure: Cell<Option<Error>>,
+}
+
+/// The first of a page's two frames, and where the second is.
+struct Top {
+    before: Frontier,
+    crown: Vec<Digest>,
+    boundaries: u64,
+    file: Frames,
+    bodies: u64,
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(log: &'a LaneLog) -> Self {
+        let (rehashed, expanded) = Default::default();
+        Self { log, segment: None.into(), rehashed, expanded, failure: None.into() }
+    }
+
+    pub fn excerpt(&self, range: Range<u64>, size: u64, max_bytes: usize) -> Result<Held<Excerpt>> {
+        let Range { start, end } = range.start..range.end.min(size);
+        if start >= end || size > self.log.size() {
+            return Ok(Held::NotYet);
+        } else if start < self.log.oldest() {
+            return Ok(Held::Pruned);
+        }
+        let (mut parts, mut next, mut room) = (Vec::new(), start, max_bytes);
+        while next < end {
+            let rest = self.run(next / MESSAGES)?.skip_to(Sequence(next));
+            let fitting = rest.iter().take_while(|(sequence, body)| {
+                let fits = sequence.0 < end && (4 + body.len() <= room || sequence.0 == start);
+                room = room.saturating_sub(4 + body.len());
+                fits
+            });
+            next += fitting.count() as u64;
+            let (part, left_out) = rest.split_at(Sequence(next));
+            parts.push(part);
+            if !left_out.is_empty() {
+                break;
+            }
+        }
+        let packed: Vec<_> = parts.iter().map(|part| &part.packed()[..]).collect();
+        let run = page::joined(self.log.lane, Sequence(start), &packed);
+        self.built(Excerpt::build(self, run, size))
+    }
+
+    pub fn consistency(&self, old: u64, new: u64) -> Result<Held<ConsistencyProof>> {
+        if old > new || new > self.log.size() {
+            return Ok(Held::NotYet);
+        }
+        match (ConsistencyProof::build(self, old, new), self.failure.take()) {
+            (Some(proof), _) => Ok(Held::Here(proof)),
+            (None, Some(failure)) => Err(failure),
+            // Older than the archive, or a size that no block ended with.
+            (None, None) if old < self.log.oldest() => Ok(Held::Pruned),
+            (None, None) => Err(self.lost()),
+        }
+    }
+
+    /// Reduces full pages, which are still held, to a chunk of the archive.
+    pub fn reduce(&self, pages: Range<u64>, pruned_ms: u64) -> Result<ArchiveChunk> {
+        let (before, mut subtrees) = (self.top(pages.start)?.before, Vec::new());
+        for number in pages {
+            for (level, index) in archive::subtrees_of(number, self.top(number)?.boundaries) {
+                subtrees.push((level, self.find(level, index)?.ok_or_else(|| self.lost())?));
+            }
+            self.rehashed.borrow_mut().clear();
+        }
+        Ok(ArchiveChunk { before, subtrees, pruned_ms })
+    }
+
+    /// A chunk that ends just before page `end`, for a peer. It comes from the archive or from the
+    /// pages themselves.
+    pub fn chunk_before(&self, end: u64) -> Result<Held<ArchiveChunk>> {
+        let (first, oldest) = (end.saturating_sub(CHUNK_PAGES), self.log.oldest() / MESSAGES);
+        if end > self.log.size() / MESSAGES {
+            return Ok(Held::NotYet);
+        } else if end > oldest {
+            return self.reduce(first.max(oldest)..end, u64::MAX).map(Held::Here);
+        }
+        let file = end.checked_sub(1).and_then(|last| self.chunk_file(last));
+        match file.filter(|file| file.pages.start < end) {
+            Some(file) => Ok(Held::Here(self.chunk(&file)?.slice(first..end))),
+            None => Ok(Held::Pruned),
+        }
+    }
+
+    /// A chunk with no pages, at the oldest size from which the lane proves consistency.
+    pub fn archive_start(&self) -> Result<ArchiveChunk> {
+        let oldest = self.log.oldest() / MESSAGES;
+        let before = match (self.chunk_file(0), self.nearest(oldest)) {
+            (Some(file), _) => self.chunk(&file)?.before,
+            (None, page) if page.number() == oldest => page.before.clone(),
+            (None, _) => self.top(oldest)?.before,
+        };
+        Ok(ArchiveChunk { before, subtrees: Vec::new(), pruned_ms: u64::MAX })
+    }
+
+    /// Where a full page ends in its file.
+    pub fn end_of(&self, number: u64) -> Result<u64> {
+        let top = self.top(number)?;
+        Ok(top.file.payload(top.bodies)?.1)
+    }
+
+    fn built<T>(&self, proof: Option<T>) -> Result<Held<T>> {
+        proof.map(Held::Here).ok_or_else(|| self.failure.take().unwrap_or_else(|| self.lost()))
+    }
+
+    fn lost(&self) -> Error {
+        Error::corrupt("the outbox", format!("a page of lane {} is missing", self.log.lane))
+    }
+
+    /// The page itself if it is in memory, and otherwise the oldest one that is.
+    fn nearest(&self, number: u64) -> Arc<Page> {
+        let tail = self.log.tail.read();
+        let oldest = tail.open.number() - tail.recent.len() as u64;
+        tail.recent.get(number.saturating_sub(oldest) as usize).unwrap_or(&tail.open).clone()
+    }
+
+    fn run(&self, number: u64) -> Result<Run> {
+        match self.nearest(number) {
+            page if page.number() == number => Ok(page.run.clone()),
+            _ => self.bodies(&self.top(number)?),
+        }
+    }
+
+    fn bodies(&self, top: &Top) -> Result<Run> {
+        let run: Run = top.file.get(top.bodies)?;
+        let whole = run.first().0 == top.before.size() && run.len() as u64 == MESSAGES;
+        if whole { Ok(run) } else { Err(self.lost()) }
+    }
+
+    fn top(&self, number: u64) -> Result<Top> {
+        let first = {
+            let segments = &self.log.tail.read().segments;
+            let begun = segments.partition_point(|&first| first <= number);
+            segments[begun.checked_sub(1).ok_or_else(|| self.lost())?]
+        };
+        let mut segment = self.segment.borrow_mut();
+        let (_, file, offsets) = match &mut *segment {
+            Some(open) if open.0 == first => open,
+            other => {
+                let [file, offsets] = self.log.names(first).map(|name| self.log.volume.open(&name));
+                other.insert((first, file?, offsets?))
+            }
+        };
+        // An offset needs no checksum of its own: a wrong one leads to no frame, or another page's.
+        let (payload, bodies) = file.payload(offsets.bytes((number - first) * 8, 8)?.get_u64())?;
+        let (before, crown, boundaries): (Frontier, _, _) = file.decode(payload)?;
+        if before.size() != number * MESSAGES {
+            return Err(self.lost());
+        }
+        Ok(Top { before, crown, boundaries, file: file.clone(), bodies })
+    }
+
+    /// The oldest chunk that ends after the page.
+    fn chunk_file(&self, number: u64) -> Option<ChunkFile> {
+        let archive = &self.log.tail.read().archive;
+        archive.get(archive.partition_point(|file| file.pages.end <= number)).cloned()
+    }
+
+    fn chunk(&self, file: &ChunkFile) -> Result<ArchiveChunk> {
+        let volume = &self.log.volume;
+        volume.open(&chunk_name(volume, self.log.lane, file))?.get(0)
+    }
+
+    fn find_archived(&self, number: u64, level: u8, index: u64) -> Result<Option<Digest>> {
+        let Some(file) = self.chunk_file(number) else { return Ok(None) };
+        let mut expanded = self.expanded.borrow_mut();
+        let nodes = match expanded.entry(file.pages.start) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(new) => {
+                new.insert(self.chunk(&file)?.expand().ok_or_else(|| self.lost())?)
+            }
+        };
+        Ok(nodes.node(level, index))
+    }
+
+    fn find(&self, level: u8, index: u64) -> Result<Option<Digest>> {
+        let number = page::last_leaf(level, index) / MESSAGES;
+        let nearest = self.nearest(number);
+        if nearest.number() == number {
+            return Ok(nearest.node(level, index));
+        } else if let Some(peak) = nearest.before.node(level, index) {
+            return Ok(Some(peak));
+        } else if let Some(page) = self.rehashed.borrow().get(&number) {
+            return Ok(page.node(level, index));
+        }
+        // Of the pruned part, most proofs need only its peaks, which the oldest page knows.
+        let oldest = self.log.oldest() / MESSAGES;
+        if number < oldest {
+            // A page that is in memory may not be on disk, and its peaks were tried above.
+            let on_disk = (oldest < nearest.number()).then(|| self.top(oldest)).transpose()?;
+            return match on_disk.and_then(|top| top.before.node(level, index)) {
+                None => self.find_archived(number, level, index),
+                peak => Ok(peak),
+            };
+        }
+        let top = self.top(number)?;
+        if let Some(height) = level.checked_sub(LEVEL) {
+            return Ok(top.crown.get(usize::from(height)).copied());
+        }
+        let mut page = Page::new(self.log.lane, top.before.clone());
+        page.extend(&self.bodies(&top)?);
+        Ok(self.rehashed.borrow_mut().entry(number).or_insert(page).node(level, index))
+    }
+}
+
+impl Nodes for Reader<'_> {
+    fn node(&self, level: u8, index: u64) -> Option<Digest> {
+        self.find(level, index).map_err(|error| self.failure.set(Some(error))).ok()?
+    }
+}

@@ -1,0 +1,146 @@
+//! Damaged stores, kept until their replacement is complete.
+//!
+//! A store in which damage is found is renamed to `damaged-N.*`, and a new one is built beside it by
+//! state transfer. Every intact frame of the old one is still served, to this replica's own transfer
+//! and to its peers'. So a ledger recovers from damage on any number of replicas, as long as each
+//! block and snapshot chunk that it needs is intact on one of them.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tidewater_protocol::Height;
+
+use crate::blocks::Blocks;
+use crate::disk::ReadOnly;
+use crate::generation::Generation;
+use crate::identity::Identity;
+use crate::outbox::LaneLog;
+use crate::volume::{self, LASTING, Volume};
+use crate::{Disk, Error, Held, Options, Result, Store};
+
+const PREFIX: &str = "damaged-";
+
+/// A disk that is damaged this often before one repair has ended is failing, and must not fill up.
+const MOST_QUARANTINED: usize = 4;
+
+/// What can still be read of one damaged store.
+pub struct Quarantined {
+    number: u64,
+    /// `None` if even its identity is lost.
+    pub store: Option<Store>,
+}
+
+/// How far the quarantined stores of a replica reach.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Salvageable {
+    /// The newest height that has a finality proof.
+    pub sealed: Height,
+    /// The newest snapshot whose manifest is intact.
+    pub snapshot: Height,
+}
+
+fn prefix(number: u64) -> String {
+    format!("{PREFIX}{number}.")
+}
+
+fn numbers(names: &[String]) -> BTreeSet<u64> {
+    let number = |name: &String| name.strip_prefix(PREFIX)?.split_once('.')?.0.parse().ok();
+    names.iter().filter_map(number).collect()
+}
+
+impl Quarantined {
+    /// Opens every quarantined store on the disk, newest first.
+    pub fn open_all(disk: &Arc<dyn Disk>, options: Options) -> Result<Vec<Arc<Self>>> {
+        let names = Volume::new(disk.clone()).names()?;
+        let open = |number| {
+            let root =
+                Volume::new(Arc::new(ReadOnly { disk: disk.clone(), prefix: prefix(number) }));
+            Arc::new(Self { number, store: salvage(root, options).ok() })
+        };
+        Ok(numbers(&names).into_iter().rev().map(open).collect())
+    }
+
+    /// Whether `store` holds all that this one does, except what has outlived its retention.
+    fn is_replaced_by(&self, store: &Store, horizon_ms: u64) -> Result<bool> {
+        let Some(old) = &self.store else { return Ok(true) };
+        let is_old_enough = store.oldest() <= old.oldest()
+            || matches!(store.header(store.oldest())?, Held::Here(it) if it.time_ms <= horizon_ms);
+        let old_ms = horizon_ms.saturating_sub(store.options.proof_retention_ms / 2);
+        let has_archive = |(new, old): (&LaneLog, &LaneLog)| {
+            new.oldest_archived_page() <= old.oldest_archived_page()
+                || old.size() == 0
+                || new.is_archived_back_to(old_ms)
+        };
+        let has_archives = store.current().lanes.iter().zip(&old.current().lanes).all(has_archive);
+        Ok(is_old_enough && has_archives && store.first_unsealed() > old.committed())
+    }
+}
+
+fn salvage(root: Volume, options: Options) -> Result<Store> {
+    let identity = Identity::salvage(&root, &options)?;
+    let current = Generation::salvage(root.with(identity.generation, identity.salt), options)?;
+    let sealed = Height(current.history.view().first_unsealed.0 - 1);
+    let blocks = Blocks::salvage(root.with(LASTING, identity.salt), sealed)?;
+    Ok(Store::assemble(options, identity, root, blocks, current))
+}
+
+impl Store {
+    /// Quarantines a damaged store, so that the next [`Self::open`] begins its replacement.
+    /// Nothing is removed. No store may be open on the disk.
+    pub fn quarantine(disk: &dyn Disk) -> Result<()> {
+        let failed = |cause| Error::disk("the folder", cause);
+        let names = disk.list().map_err(failed)?;
+        let mut live: Vec<_> = names.iter().filter(|name| volume::parse(name).is_some()).collect();
+        // The identity goes first, so that a store that is half renamed does not open.
+        let is_identity = |name: &&String| name.starts_with("identity");
+        live.sort_by_key(|name| !is_identity(name));
+
+        let earlier = numbers(&names);
+        let is_free = |number| !live.iter().any(|name| names.contains(&(prefix(number) + name)));
+        let number = match earlier.last() {
+            // A crash interrupted the last renaming.
+            Some(&last) if !live.iter().any(is_identity) && is_free(last) => last,
+            _ if earlier.len() >= MOST_QUARANTINED => return Err(Error::FailingDisk),
+            last => last.map_or(1, |last| last + 1),
+        };
+        live.into_iter().try_for_each(|name| {
+            disk.rename(name, &(prefix(number) + name)).and_then(|()| disk.sync()).map_err(failed)
+        })
+    }
+
+    /// What the quarantined stores can supply, or `None` if no repair is under way.
+    pub fn salvageable(&self) -> Option<Salvageable> {
+        let quarantined = self.quarantined.read();
+        let stores = || quarantined.iter().flat_map(|it| &it.store);
+        (!quarantined.is_empty()).then(|| Salvageable {
+            sealed: Height(stores().map(|it| it.first_unsealed().0 - 1).max().unwrap_or(0)),
+            snapshot: stores().filter_map(Self::snapshot_height).max().unwrap_or_default(),
+        })
+    }
+
+    /// Takes over the blocks that have no finality proof yet. The replica may have voted for them,
+    /// and they cannot be fetched by height.
+    pub(crate) fn keep_unsealed_of_quarantined(&self) -> Result<()> {
+        for old in self.quarantined.read().iter().flat_map(|it| &it.store) {
+            self.keep_blocks(&old.blocks.intact_above(self.committed()))?;
+        }
+        Ok(())
+    }
+
+    /// Removes the quarantined stores that this one has replaced, and says whether that ended the
+    /// repair. Call it only once the replica has caught up with its ledger.
+    pub fn discard_replaced(&self, now_ms: u64) -> Result<bool> {
+        let quarantined = self.quarantined.read().clone();
+        for old in &quarantined {
+            if old.is_replaced_by(self, self.horizon_ms(now_ms))? {
+                // The seals that the replacement relies on are not durable until now.
+                self.current().history.sync()?;
+                self.quarantined.write().retain(|it| it.number != old.number);
+                let mut names = self.root.names()?;
+                names.retain(|name| name.starts_with(&prefix(old.number)));
+                names.iter().try_for_each(|name| self.root.remove(name))?;
+            }
+        }
+        Ok(!quarantined.is_empty() && self.quarantined.read().is_empty())
+    }
+}

@@ -1,0 +1,185 @@
+//! All that can be asked of the store, from any thread.
+//! An answer is what was committed, or says why it is absent, or is an error: never a guess.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use tidewater_ledger_state::{AccountId, Block};
+use tidewater_protocol::{ConsistencyProof, Digest, Excerpt, Finality, Header, Height};
+use tidewater_protocol::{LedgerId, Sequence};
+
+use crate::history::{Key, Stored, View};
+use crate::outbox::Reader;
+use crate::{Held, Notice, Notices, Record, Result, Store};
+
+impl Store {
+    /// The newest durable height: 0 before the first commit.
+    pub fn committed(&self) -> Height {
+        self.current().history.view().committed
+    }
+
+    /// The oldest height that is held, or will be.
+    pub fn oldest(&self) -> Height {
+        self.current().history.view().oldest()
+    }
+
+    /// The lowest height, from [`Self::oldest`] on, that has no finality proof.
+    pub fn first_unsealed(&self) -> Height {
+        self.current().history.view().first_unsealed
+    }
+
+    /// The height of the newest snapshot, without reading it.
+    pub fn snapshot_height(&self) -> Option<Height> {
+        self.current().snapshots.newest().map(|snapshot| snapshot.manifest.height)
+    }
+
+    /// The newest snapshot of the books.
+    pub fn latest_snapshot(&self) -> Result<Option<(Height, Bytes)>> {
+        self.root.read(|| {
+            let newest = self.current().snapshots.newest();
+            newest.map(|snapshot| Ok((snapshot.manifest.height, snapshot.books()?))).transpose()
+        })
+    }
+
+    /// The kept blocks above the last commit, lowest first.
+    pub fn unsettled_blocks(&self) -> Result<Vec<Block>> {
+        self.root.read(|| self.blocks.above(self.committed()))
+    }
+
+    /// A block that was kept and is unsettled or recent, or else the last committed.
+    pub fn block(&self, digest: &Digest) -> Result<Option<Block>> {
+        self.ask(|view| match self.blocks.place(digest) {
+            Some(place) => self.blocks.read(place, digest).map(Some),
+            None => {
+                let tip = view.stored(view.committed)?.here();
+                let tip = tip.filter(|tip| tip.commit.header.block == *digest);
+                tip.map(|tip| self.block_of(&tip)).transpose()
+            }
+        })
+    }
+
+    /// The final block at a height.
+    pub fn block_at(&self, height: Height) -> Result<Held<Block>> {
+        self.ask(|view| view.stored(height)?.try_map(|stored| self.block_of(&stored)))
+    }
+
+    /// The header at a height.
+    pub fn header(&self, height: Height) -> Result<Held<Header>> {
+        self.ask(|view| Ok(view.stored(height)?.map(|stored| stored.commit.header)))
+    }
+
+    /// The decision that was committed with the block at a height. It may be empty.
+    pub fn decision(&self, height: Height) -> Result<Held<Bytes>> {
+        self.ask(|view| Ok(view.stored(height)?.map(|stored| stored.commit.decision)))
+    }
+
+    /// The finality proof at a height, which is `NotYet` until it is sealed.
+    pub fn finality(&self, height: Height) -> Result<Held<Finality>> {
+        self.ask(|view| {
+            let stored = view.stored(height)?;
+            stored.and_then(|stored| Ok(sealed(view, &stored)?.map_or(Held::NotYet, Held::Here)))
+        })
+    }
+
+    /// What the block at a height did.
+    pub fn record(&self, height: Height) -> Result<Held<Record>> {
+        self.ask(|view| {
+            view.stored(height)?.try_map(|stored| {
+                let (finality, entries) = (sealed(view, &stored)?, stored.outcomes()?.entries);
+                Ok(Record { header: stored.commit.header, finality, entries })
+            })
+        })
+    }
+
+    /// The height that used a nonce. Once any history is gone, a miss is `Pruned`: only the books
+    /// know whether the nonce was ever used.
+    pub fn find_transaction(&self, account: AccountId, nonce: u64) -> Result<Held<Height>> {
+        self.ask(|view| view.find(Key::nonce(account, nonce)))
+    }
+
+    /// The height with a transaction's entry. Once any history is gone, a miss is `Pruned`.
+    pub fn find_transaction_id(&self, id: &Digest) -> Result<Held<Height>> {
+        self.ask(|view| view.find(Key::transaction(id)))
+    }
+
+    /// The height that applied an inbound message.
+    pub fn find_applied(&self, source: LedgerId, sequence: Sequence) -> Result<Held<Height>> {
+        self.ask(|view| view.find_applied(source, sequence))
+    }
+
+    /// The height that applied an inbound message which the cursor only passed over at `passed`,
+    /// on its way back from a recovery.
+    pub fn find_applied_earlier(
+        &self,
+        source: LedgerId,
+        sequence: Sequence,
+        passed: Height,
+    ) -> Result<Held<Height>> {
+        self.ask(|view| view.find_applied_earlier(source, sequence, passed))
+    }
+
+    /// The height that put a message in an outbound lane.
+    pub fn find_sent(&self, destination: LedgerId, sequence: Sequence) -> Result<Held<Height>> {
+        self.ask(|view| view.find_sent(destination, sequence))
+    }
+
+    /// The first `limit` of an account's notices that come after one.
+    pub fn notices(
+        &self,
+        account: AccountId,
+        after: Option<Notice>,
+        limit: usize,
+    ) -> Result<Notices> {
+        self.ask(|view| view.notices(account, after, limit))
+    }
+
+    /// The start of `range`, proven in the lane as it was at `size`: as many messages as fit in
+    /// `max_bytes`, and at least one. A range with none of that lane's messages is `NotYet`.
+    pub fn excerpt(
+        &self,
+        destination: LedgerId,
+        range: Range<Sequence>,
+        size: u64,
+        max_bytes: usize,
+    ) -> Result<Held<Excerpt>> {
+        self.ask_lane(destination, |lane| lane.excerpt(range.start.0..range.end.0, size, max_bytes))
+    }
+
+    /// The proof that a lane at size `new` extends itself at size `old`.
+    pub fn consistency(
+        &self,
+        destination: LedgerId,
+        old: u64,
+        new: u64,
+    ) -> Result<Held<ConsistencyProof>> {
+        self.ask_lane(destination, |lane| lane.consistency(old, new))
+    }
+
+    fn block_of(&self, stored: &Stored) -> Result<Block> {
+        match stored.commit.kept {
+            Some(place) => self.blocks.read(place, &stored.commit.header.block),
+            None => stored.fetched_block(),
+        }
+    }
+
+    fn ask<T>(&self, query: impl Fn(&View) -> Result<T>) -> Result<T> {
+        self.root.read(|| query(&self.current().history.view()))
+    }
+
+    pub(crate) fn ask_lane<T>(
+        &self,
+        destination: LedgerId,
+        query: impl Fn(Reader) -> Result<Held<T>>,
+    ) -> Result<Held<T>> {
+        self.root.read(|| match self.current().lanes.get(destination.index()) {
+            Some(lane) => query(Reader::new(lane)),
+            None => Ok(Held::NotYet),
+        })
+    }
+}
+
+fn sealed(view: &View, stored: &Stored) -> Result<Option<Finality>> {
+    let header = &stored.commit.header;
+    let signatures = view.signatures(header.height)?;
+    Ok(signatures.map(|signatures| Finality { header: header.clone(), signatures }))
+}

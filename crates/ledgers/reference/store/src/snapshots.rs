@@ -1,0 +1,179 @@
+//! The two newest snapshots of the books. Each appears whole or not at all.
+//!
+//! A file is the manifest, the chunks, and the lanes' marks, a frame each. The manifest and the
+//! chunks are the same on every honest replica. The marks are this one's own.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+use tidewater_ledger_state::SNAPSHOT_VERSION;
+use tidewater_protocol::{Digest, Height, MAX_LEDGERS, canonical};
+
+use crate::frame::{Frames, OVERHEAD};
+use crate::log::Log;
+use crate::outbox::Mark;
+use crate::volume::{Kind, Volume};
+use crate::{Error, Result};
+
+/// A peer that is fetching the older one has until the next is saved.
+pub const KEPT: usize = 2;
+
+const CHUNK_BYTES: usize = 256 << 10;
+
+/// All replicas on a machine save at about the same moment. Pausing after each chunk leaves room
+/// for their blocks, and the limit on the sum ends each save long before the next is due.
+const PAUSE: Duration = Duration::from_millis(80);
+const ALL_PAUSES: Duration = Duration::from_secs(6);
+
+/// Whether anyone is waiting for a snapshot to be saved.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Pace {
+    Hurried,
+    Leisurely,
+}
+
+/// All that must be believed about a snapshot. Its chunks and its lanes then prove themselves.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Manifest {
+    /// The last block that it includes.
+    pub height: Height,
+    /// The digest of that block's header.
+    pub header: Digest,
+    /// How much of each outbound lane had been acknowledged.
+    pub acknowledged: Vec<u64>,
+    /// Its length in bytes.
+    pub length: u64,
+    /// The digest of each 256 KiB.
+    pub chunks: Vec<Digest>,
+}
+
+canonical!(struct Manifest { height, header, acknowledged <= MAX_LEDGERS, length, chunks });
+
+impl Manifest {
+    pub(crate) fn new(
+        height: Height,
+        header: Digest,
+        acknowledged: Vec<u64>,
+        books: &[u8],
+    ) -> Self {
+        let chunks = books.chunks(CHUNK_BYTES).map(Digest::of).collect();
+        Self { height, header, acknowledged, length: books.len() as u64, chunks }
+    }
+}
+
+#[derive(Clone)]
+pub struct Snapshot {
+    pub manifest: Manifest,
+    file: Frames,
+    first_chunk: u64,
+}
+
+impl Snapshot {
+    fn open(volume: &Volume, height: u64) -> Result<Self> {
+        let file = volume.open(&volume.name(Kind::Snapshot, &[height]))?;
+        let (manifest, first_chunk) = file.payload(0)?;
+        Ok(Self { manifest: file.decode(manifest)?, file, first_chunk })
+    }
+
+    pub fn chunk(&self, index: u32) -> Result<Option<Bytes>> {
+        let offset = self.first_chunk + u64::from(index) * (OVERHEAD + CHUNK_BYTES) as u64;
+        let exists = (index as usize) < self.manifest.chunks.len();
+        exists.then(|| Ok(self.file.payload(offset)?.0)).transpose()
+    }
+
+    pub fn books(&self) -> Result<Bytes> {
+        let mut books = Vec::new();
+        for index in 0.. {
+            let Some(chunk) = self.chunk(index)? else { break };
+            books.extend_from_slice(&chunk);
+        }
+        Ok(books.into())
+    }
+
+    pub fn marks(&self) -> Result<Vec<Mark>> {
+        let frames = (self.manifest.chunks.len() * OVERHEAD) as u64;
+        self.file.get((self.first_chunk + frames).saturating_add(self.manifest.length))
+    }
+}
+
+/// Fails unless this release can read the state that begins with these bytes.
+pub fn check_version(state: &[u8]) -> Result<()> {
+    let known = SNAPSHOT_VERSION.into();
+    match state.first().map(|&version| version.into()) {
+        Some(found) if found != known => {
+            Err(Error::UnknownVersion { what: "a snapshot", found, known })
+        }
+        _ => Ok(()),
+    }
+}
+
+pub struct Snapshots {
+    volume: Volume,
+    /// Oldest first.
+    kept: RwLock<Vec<Snapshot>>,
+}
+
+impl Snapshots {
+    pub fn open(volume: Volume) -> Result<Self> {
+        let heights = volume.list::<1>(Kind::Snapshot)?.concat();
+        let kept = heights.into_iter().map(|height| Snapshot::open(&volume, height));
+        let snapshots = Self { kept: RwLock::new(kept.collect::<Result<_>>()?), volume };
+        snapshots.remove_surplus().map(|()| snapshots)
+    }
+
+    /// Opens those whose manifests are intact, and removes none.
+    pub fn salvage(volume: Volume) -> Result<Self> {
+        let heights = volume.list::<1>(Kind::Snapshot)?.concat();
+        let kept = heights.into_iter().flat_map(|height| Snapshot::open(&volume, height));
+        Ok(Self { kept: RwLock::new(kept.collect()), volume })
+    }
+
+    /// Fails if an intact snapshot is of a version that this release cannot read.
+    pub fn check_versions(&self) -> Result<()> {
+        let mut beginnings = self.kept().into_iter().filter_map(|it| it.chunk(0).ok()?);
+        beginnings.try_for_each(|chunk| check_version(&chunk))
+    }
+
+    pub fn kept(&self) -> Vec<Snapshot> {
+        self.kept.read().clone()
+    }
+
+    pub fn newest(&self) -> Option<Snapshot> {
+        self.kept.read().last().cloned()
+    }
+
+    /// Saves a snapshot newer than any other. The lanes have been synced up to their marks.
+    pub fn save(
+        &self,
+        manifest: &Manifest,
+        books: &[u8],
+        marks: &[Mark],
+        pace: Pace,
+    ) -> Result<()> {
+        self.volume.sync()?;
+        let name = self.volume.name(Kind::Snapshot, &[manifest.height.0]);
+        let mut log = Log::draft(&self.volume, &name)?;
+        log.push(manifest);
+        for chunk in books.chunks(CHUNK_BYTES) {
+            log.push_with(|payload| payload.extend_from_slice(chunk));
+            log.sync_if_burdened()?;
+            if pace == Pace::Leisurely && chunk.len() == CHUNK_BYTES {
+                self.volume.pause(PAUSE.min(ALL_PAUSES.div_f64(manifest.chunks.len() as f64)));
+            }
+        }
+        log.push(&marks);
+        log.sync()?;
+        let snapshot = Snapshot::open(&self.volume, manifest.height.0)?;
+        self.kept.write().push(snapshot);
+        self.remove_surplus()
+    }
+
+    fn remove_surplus(&self) -> Result<()> {
+        while self.kept.read().len() > KEPT {
+            let old = self.kept.write().remove(0);
+            self.volume.remove(&old.file.name)?;
+        }
+        Ok(())
+    }
+}

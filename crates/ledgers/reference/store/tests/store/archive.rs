@@ -1,0 +1,67 @@
+//! Consistency proofs from checkpoints whose messages were pruned.
+
+use futures::executor::block_on;
+use tidewater_ledger_store::transfer::{backfill_archive, restore};
+use tidewater_ledger_store::{Held, Store};
+use tidewater_protocol::Sequence;
+
+use crate::chain::*;
+use crate::peers::Conduct::*;
+use crate::peers::Three;
+
+/// When all of the chain has outlived the retention.
+const LATER_MS: u64 = 100_000;
+
+/// Whether the store has the proof between the lane's heads at two heights. It must be valid.
+fn proves(store: &Store, old: u64, new: u64) -> bool {
+    let (old, new) = (head(old, PARTNER), head(new, PARTNER));
+    let proof = store.consistency(PARTNER, old.size, new.size).unwrap().here();
+    proof.inspect(|proof| proof.verify(&old, &new).unwrap()).is_some()
+}
+
+fn assert_proves_all_without_the_first_message(store: &Store) {
+    let first = store.excerpt(PARTNER, Sequence(0)..Sequence(1), 1, 100).unwrap();
+    assert_eq!(first, Held::Pruned);
+    for (old, new) in (1..=HEIGHTS).flat_map(|new| (1..=new).map(move |old| (old, new))) {
+        assert!(proves(store, old, new), "from height {old} to {new}");
+    }
+}
+
+#[test]
+fn every_checkpoint_is_proved_consistent_with_every_later_one_after_pruning_and_a_crash() {
+    let (disk, store) = played(35);
+    disk.crash(0);
+    drop(store);
+    let store = start(&disk).unwrap();
+    play(&store, HEIGHTS).unwrap();
+    store.prune(LATER_MS).unwrap();
+    assert_proves_all_without_the_first_message(&store);
+    disk.crash(0);
+    assert_proves_all_without_the_first_message(&start(&disk).unwrap());
+}
+
+#[test]
+fn the_nodes_for_proofs_go_after_their_own_retention() {
+    // A new start, since the pages of so short a lane would all stay in memory.
+    let store = start(&played(HEIGHTS).0).unwrap();
+    store.prune(LATER_MS).unwrap();
+    store.prune(LATER_MS + options().proof_retention_ms).unwrap();
+    assert_proves_all_without_the_first_message(&store);
+    store.prune(LATER_MS + options().proof_retention_ms + 1).unwrap();
+    assert!(!proves(&store, 1, HEIGHTS) && proves(&store, 55, HEIGHTS));
+}
+
+#[test]
+fn the_proofs_outlive_the_loss_of_every_disk_in_turn_though_a_peer_lies() {
+    let (_, mut veteran) = played(HEIGHTS);
+    veteran.prune(LATER_MS).unwrap();
+    for liar in [Boaster, Tamperer(1), Tamperer(2), Silent] {
+        let (_, store) = played(0);
+        let peers = Three::new(&veteran, [liar, Honest, Honest]);
+        block_on(restore(&store, &peers, &GENESIS, 0)).unwrap().unwrap();
+        assert!(!proves(&store, 1, HEIGHTS));
+        block_on(backfill_archive(&store, &peers, &GENESIS, 0, LATER_MS)).unwrap();
+        assert_proves_all_without_the_first_message(&store);
+        veteran = store;
+    }
+}

@@ -1,0 +1,93 @@
+//! Asks a store everything, and holds each answer against the chain. An error is passed on, and
+//! a wrong answer panics.
+
+use tidewater_ledger_state::{AccountId, Entry};
+use tidewater_ledger_store::{Held, Notice, Result, Store};
+use tidewater_protocol::{Height, LedgerId, Sequence};
+
+use crate::chain::{ACCOUNTS, PARTNER, STUCK, head, step};
+
+pub fn audit(store: &Store) -> Result<()> {
+    let committed = store.committed().0;
+    assert_eq!(store.first_unsealed(), Height(committed + 1));
+    assert_eq!(store.header(Height(committed + 1))?, Held::NotYet);
+    if let Some((height, books)) = store.latest_snapshot()? {
+        assert_eq!(Some(books), step(height.0).snapshot);
+    }
+    (1..=committed).try_for_each(|height| history(store, height))?;
+    (0..ACCOUNTS).try_for_each(|account| notices(store, AccountId(account)))?;
+    [PARTNER, STUCK].into_iter().filter(|_| committed > 0).try_for_each(|to| lane(store, to))
+}
+
+fn history(store: &Store, height: u64) -> Result<()> {
+    let (step, oldest) = (step(height), store.oldest().0);
+    let held = if height >= oldest { Held::Here(Height(height)) } else { Held::Pruned };
+    assert_eq!(store.block_at(Height(height))?, held.map(|_| step.block.clone()));
+    let record = store.record(Height(height))?.map(|record| (record.finality, record.entries));
+    assert_eq!(record, held.map(|_| (Some(step.finality.clone()), step.executed.entries.clone())));
+
+    let counted = if height > oldest || oldest == 1 { held } else { Held::Pruned };
+    for entry in &step.executed.entries {
+        match entry {
+            Entry::Transaction { account, nonce, id, .. } => {
+                assert_eq!(store.find_transaction(*account, *nonce)?, held);
+                assert_eq!(store.find_transaction_id(id)?, held);
+            }
+            Entry::Applied(applied) => {
+                assert_eq!(store.find_applied(applied.source, applied.sequences.start)?, counted);
+            }
+            _ => {}
+        }
+    }
+    for run in &step.executed.sent {
+        assert_eq!(store.find_sent(run.lane().destination, Sequence(run.end().0 - 1))?, counted);
+    }
+    Ok(())
+}
+
+fn notices(store: &Store, account: AccountId) -> Result<()> {
+    let mut expected = Vec::new();
+    for height in store.oldest().0..=store.committed().0 {
+        let own = step(height).executed.notices.iter().filter(|(to, _)| *to == account);
+        expected.extend(own.map(|&(_, id)| Notice { height: Height(height), id }));
+    }
+    let mut found = Vec::new();
+    loop {
+        let page = store.notices(account, found.last().copied(), 5)?;
+        assert_eq!(page.since, store.oldest());
+        found.extend(&page.notices);
+        if page.notices.len() < 5 {
+            break;
+        }
+    }
+    assert_eq!(found, expected);
+    Ok(())
+}
+
+/// Only what was acknowledged may be missing, and only from the front.
+fn lane(store: &Store, to: LedgerId) -> Result<()> {
+    let committed = store.committed().0;
+    let (tip, mut begun) = (head(committed, to), false);
+    let acknowledged = step(committed).executed.acknowledged[to.index()];
+    for height in 1..=committed {
+        let then = head(height, to);
+        match store.consistency(to, then.size, tip.size)? {
+            Held::Here(proof) => proof.verify(&then, &tip).unwrap(),
+            absent => assert!(absent == Held::Pruned && then.size < acknowledged),
+        }
+        for run in step(height).executed.sent.iter().filter(|run| run.lane().destination == to) {
+            for under in [then, tip] {
+                match store.excerpt(to, run.range(), under.size, usize::MAX)? {
+                    Held::Here(excerpt) => {
+                        assert_eq!((&excerpt.run, excerpt.verify(&under)), (run, Ok(())));
+                        begun = true;
+                    }
+                    absent => {
+                        assert!(absent == Held::Pruned && !begun && run.first().0 < acknowledged)
+                    }
+                }
+            }
+        }
+    }
+    Ok(())
+}

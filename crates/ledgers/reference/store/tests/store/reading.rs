@@ -1,0 +1,106 @@
+//! What a reader is given at the edges: of a range, of the retention, of memory, of a recovery.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use tidewater_ledger_state::{Applied, Block, Entry};
+use tidewater_ledger_store::{Held, MemoryDisk};
+use tidewater_protocol::{Epoch, Frontier, Height, Lane, LedgerId, MAX_BODY, RunBuilder, Sequence};
+
+use crate::chain::*;
+
+#[test]
+fn an_excerpt_keeps_to_its_bytes_and_no_range_upsets_it() {
+    let (disk, _) = played(HEIGHTS);
+    disk.restart();
+    let (store, tip) = (start(&disk).unwrap(), head(HEIGHTS, PARTNER));
+    let read = |start, end, size, bytes| {
+        store.excerpt(PARTNER, Sequence(start)..Sequence(end), size, bytes)
+    };
+    for (start, bytes) in [(0, 0), (63, 100), (64, 5_000), (1_000, 20_000)] {
+        let excerpt = read(start, u64::MAX, tip.size, bytes).unwrap().here().unwrap();
+        let length = excerpt.run.packed().len();
+        assert!(excerpt.run.len() == 1 || length <= bytes && length + 100 > bytes);
+        excerpt.verify(&tip).unwrap();
+    }
+    for (start, end, size) in [(5, 5, 9), (9, 5, 9), (9, 10, 9), (0, 1, u64::MAX), (u64::MAX, 0, 0)]
+    {
+        assert_eq!(read(start, end, size, 100).unwrap(), Held::NotYet);
+    }
+    assert_eq!(store.consistency(PARTNER, 1, u64::MAX).unwrap(), Held::NotYet);
+    assert_eq!(store.consistency(LedgerId(9), 0, 0).unwrap(), Held::NotYet);
+}
+
+#[test]
+fn readers_that_race_with_pruning_get_the_truth_or_pruned() {
+    let (store, done) = (&start(&MemoryDisk::new()).unwrap(), &AtomicBool::new(false));
+    let read = move || {
+        for height in (1..=HEIGHTS).cycle().take_while(|_| !done.load(Ordering::Relaxed)) {
+            let block = store.block_at(Height(height)).unwrap().here();
+            assert!(block.is_none_or(|block| block == step(height).block));
+            let tip = head(height, PARTNER);
+            let excerpt =
+                store.excerpt(PARTNER, Sequence(tip.size / 2)..Sequence(tip.size), tip.size, 999);
+            assert!(excerpt.unwrap().here().is_none_or(|excerpt| excerpt.verify(&tip).is_ok()));
+        }
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(read);
+        scope.spawn(read);
+        let played = (1..=HEIGHTS).try_for_each(|to| play(store, to).and(store.prune(u64::MAX)));
+        done.store(true, Ordering::Relaxed);
+        played.unwrap();
+    });
+}
+
+#[test]
+fn after_a_recovery_moves_a_cursor_back_the_last_application_is_the_one_found() {
+    let (_, store) = played(1);
+    let (mut executed, mut last_applied) = (step(1).executed.clone(), Vec::new());
+    executed.sent.clear();
+    for height in 2..=HEIGHTS {
+        let header = &mut executed.header;
+        let block = Block { height: Height(height), time_ms: height * 1000, ..Block::default() };
+        (header.parent, header.block) = (header.digest(), block.digest());
+        (header.height, header.time_ms) = (block.height, block.time_ms);
+        executed.entries.clear();
+        if height % 13 == 0 {
+            executed.entries.push(Entry::Followed { source: PARTNER, epoch: Epoch(height) });
+            last_applied.truncate(last_applied.len() - [0, 2, 20, 0, 30][height as usize / 13]);
+        }
+        let first = last_applied.len() as u64;
+        last_applied.extend([Height(height); 3]);
+        header.applied[PARTNER.index()] = first + 3;
+        let (sequences, head) = (Sequence(first)..Sequence(first + 3), header.entries);
+        let (source, certified, refusals, replies) = (PARTNER, Height(1), vec![], vec![]);
+        let applied =
+            Applied { source, sequences, certified, head, refusals, replies, burned: vec![] };
+        executed.entries.push(Entry::Applied(applied));
+        store.keep_block(&block).and(store.commit(&executed)).unwrap();
+
+        for sequence in 0..200 {
+            let expected = last_applied.get(sequence).map_or(Held::NotYet, |&at| Held::Here(at));
+            assert_eq!(store.find_applied(PARTNER, Sequence(sequence as u64)).unwrap(), expected);
+        }
+    }
+}
+
+#[test]
+fn a_backlog_larger_than_the_memory_for_it_is_proven_across_disk_and_memory() {
+    let (_, store) = played(0);
+    let (lane, mut tree) = (Lane { source: LedgerId(0), destination: STUCK }, Frontier::new());
+    let mut executed = step(1).executed.clone();
+    let mut run = RunBuilder::new(lane, Sequence(0));
+    (0..700_usize).for_each(|n| _ = run.push(&vec![n as u8; n * 97 % MAX_BODY]));
+    let run = run.finish();
+    run.leaf_hashes().for_each(|leaf| tree.append(leaf));
+    (executed.sent, executed.header.outbound[STUCK.index()]) = (vec![run], tree.head());
+    store.keep_block(&step(1).block).and(store.commit(&executed)).unwrap();
+
+    let mut next = Sequence(0);
+    while let Held::Here(excerpt) = store.excerpt(STUCK, next..Sequence(700), 700, 3 << 20).unwrap()
+    {
+        assert_eq!((excerpt.run.first(), excerpt.verify(&tree.head())), (next, Ok(())));
+        next = excerpt.run.end();
+    }
+    assert_eq!(next, Sequence(700));
+}

@@ -1,0 +1,272 @@
+//! A small network whose keys are known to all, for tests. The same calls always give the same
+//! bytes. It signs whatever it is asked to, true or not, and panics when misused.
+//!
+//! ```
+//! # use tidewater_protocol::{testing::Testnet, *};
+//! let net = Testnet::new(4, 2);
+//! let mut source = net.source(LedgerId(0));
+//! source.send(LedgerId(1), b"hello");
+//! let checkpoint = source.cut().checkpoint();
+//! let delivery = source.delivery(&checkpoint, LedgerId(1), 0..1);
+//!
+//! let mut client = LightClient::new(&net.genesis, delivery.lane());
+//! let certified = delivery.certificate.verify(client.committee_for(&checkpoint)?)?;
+//! let admission = client.admit(&delivery.prove()?, &certified)?;
+//! assert_eq!(admission, Admission::Fresh(Sequence(0)..Sequence(1)));
+//! # Ok::<(), Refusal>(())
+//! ```
+
+mod destination;
+pub mod fuzz;
+mod source;
+
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+use alloc::{format, vec};
+use std::sync::Mutex;
+
+pub use destination::{NOW_MS, Outcome, submit};
+pub use source::TestSource;
+
+use crate::*;
+
+const REPLICAS: u16 = 4;
+const GOVERNORS: u16 = 3;
+
+/// The number of every key that [`member`] has made, since a committee holds no names.
+static NUMBERS: Mutex<BTreeMap<PublicKey, u16>> = Mutex::new(BTreeMap::new());
+
+fn number_of(member: &Member) -> u16 {
+    NUMBERS.lock().expect("no test panics while it holds the lock")[&member.key]
+}
+
+fn seed(name: &str) -> [u8; 32] {
+    Digest::tagged("tidewater/testing", name.as_bytes()).0
+}
+
+/// The vote key of validator `number`, which need not be a founder.
+pub fn vote_key(number: u16) -> VoteKey {
+    VoteKey::from_seed(seed(&format!("validator/{number}")))
+}
+
+/// The connection key of validator `number`.
+pub fn identity_key(number: u16) -> SigningKey {
+    SigningKey::from_seed(seed(&format!("identity/{number}")))
+}
+
+/// The key of one of a ledger's four replicas.
+pub fn replica_key(ledger: LedgerId, index: u16) -> SigningKey {
+    SigningKey::from_seed(seed(&format!("ledger/{ledger}/{index}")))
+}
+
+/// The key of one of a ledger's three governors, of whom two are needed.
+pub fn governor_key(ledger: LedgerId, index: u16) -> SigningKey {
+    SigningKey::from_seed(seed(&format!("governor/{ledger}/{index}")))
+}
+
+/// Validator `number`.
+pub fn member(number: u16) -> Member {
+    let member = Member::new(&vote_key(number), identity_key(number).verifying_key());
+    NUMBERS.lock().expect("no test panics while it holds the lock").insert(member.key, number);
+    member
+}
+
+/// Addresses for `committee`, at which nothing listens. Its members are numbered as in [`member`].
+pub fn addresses(committee: &Committee) -> Addresses {
+    let address = |number| Address { number, endpoint: format!("validator-{number}.test:7000") };
+    Addresses(committee.members().iter().map(number_of).map(address).collect())
+}
+
+/// The signature over `digest` of the first seats that make a quorum.
+pub fn quorum_signature(committee: &Committee, digest: &Digest) -> QuorumSignature {
+    let seats = committee.seats().take(committee.quorum());
+    let signed: Vec<_> = seats.map(|seat| (seat, key_in(committee, seat).sign(digest))).collect();
+    QuorumSignature::aggregate(committee, signed.iter().map(|(seat, it)| (*seat, it)))
+        .expect("a quorum")
+}
+
+/// The proposal that `next` succeed `sitting`, the committee of `epoch`.
+pub fn proposal(epoch: Epoch, sitting: &Committee, next: &Committee) -> Proposal {
+    Proposal { epoch, sitting: sitting.digest(), next: next.clone(), addresses: addresses(next) }
+}
+
+/// `proposal`, approved for ever by a quorum of `sitting`.
+pub fn approve(network: NetworkId, proposal: Proposal, sitting: &Committee) -> ApprovedProposal {
+    approve_until(u64::MAX, network, proposal, sitting)
+}
+
+/// The same, until `expires_ms`.
+pub fn approve_until(
+    expires_ms: u64,
+    network: NetworkId,
+    proposal: Proposal,
+    sitting: &Committee,
+) -> ApprovedProposal {
+    let digest = ApprovedProposal::approval_digest(proposal.digest(network), expires_ms);
+    ApprovedProposal { proposal, expires_ms, approvals: quorum_signature(sitting, &digest) }
+}
+
+/// `proposal`, decided by a quorum of `sitting`.
+pub fn decide(network: NetworkId, proposal: Proposal, sitting: &Committee) -> CommitteeChange {
+    let digest = CommitteeChange::commit_digest(proposal.digest(network), 0);
+    CommitteeChange { proposal, attempt: 0, commits: quorum_signature(sitting, &digest) }
+}
+
+/// The committee of the validators with these numbers.
+pub fn committee(numbers: impl IntoIterator<Item = u16>) -> Committee {
+    Committee::new(numbers.into_iter().map(member).collect()).expect("distinct numbers")
+}
+
+/// The vote key of the member in `seat`.
+pub fn key_in(committee: &Committee, seat: Seat) -> VoteKey {
+    vote_key(number_of(&committee.members()[seat.index()]))
+}
+
+/// The vote of the member in `seat`.
+pub fn vote(checkpoint: &Checkpoint, committee: &Committee, seat: u16) -> Vote {
+    Vote::sign(checkpoint.clone(), Seat(seat), &key_in(committee, Seat(seat)))
+}
+
+/// The certificate of the first seats that make a quorum.
+pub fn certify(checkpoint: &Checkpoint, committee: &Committee) -> Certificate {
+    certify_by(checkpoint, committee, 0..committee.quorum() as u16)
+}
+
+/// The sum of the votes of `seats`, however few.
+pub fn certify_by(
+    checkpoint: &Checkpoint,
+    committee: &Committee,
+    seats: impl IntoIterator<Item = u16>,
+) -> Certificate {
+    let votes: Vec<_> = seats.into_iter().map(|seat| vote(checkpoint, committee, seat)).collect();
+    let votes = votes.iter().map(|vote| (vote.seat, &vote.signature));
+    Certificate::from_votes(checkpoint.clone(), committee, votes).expect("a seat")
+}
+
+/// The batch vote of the member in `seat`, for a batch that holds `others` after `checkpoint`.
+pub fn batch_vote(
+    checkpoint: &Checkpoint,
+    others: &[Checkpoint],
+    committee: &Committee,
+    seat: u16,
+) -> Vote {
+    let entries = [checkpoint].into_iter().chain(others).map(|it| (it.clone(), Seat(seat)));
+    Vote::sign_batch(&Vec::from_iter(entries), &key_in(committee, Seat(seat))).swap_remove(0)
+}
+
+/// The batch votes of `seats`, however few. Each seat's batch holds `seat % 3` other checkpoints.
+pub fn certify_in_batches(
+    checkpoint: &Checkpoint,
+    committee: &Committee,
+    seats: impl IntoIterator<Item = u16>,
+) -> Certificate {
+    let others = [1, 2].map(|id| Checkpoint { source: LedgerId(100 + id), ..checkpoint.clone() });
+    let vote = |seat| batch_vote(checkpoint, &others[..usize::from(seat % 3)], committee, seat);
+    let votes: Vec<_> = seats.into_iter().map(vote).collect();
+    let votes = votes.iter().map(|vote| (vote.seat, &vote.signature));
+    Certificate::from_votes(checkpoint.clone(), committee, votes).expect("a seat")
+}
+
+/// The finality proof of the first three replicas.
+pub fn finalize(header: &Header) -> Finality {
+    finalize_by(header, 0..3)
+}
+
+/// The signatures of `replicas`, however few.
+pub fn finalize_by(header: &Header, replicas: impl IntoIterator<Item = u16>) -> Finality {
+    let sign = |index| (index, header.sign(&replica_key(header.ledger, index)));
+    Finality { header: header.clone(), signatures: replicas.into_iter().map(sign).collect() }
+}
+
+/// An adoption that two of the destination's governors approved.
+pub fn adoption(destination: LedgerId, proof: &RecoveryProof, resumption: Resumption) -> Adoption {
+    let mut adoption = Adoption::new(destination, proof.clone(), resumption);
+    (0..2).for_each(|index| adoption.approve(index, &governor_key(destination, index)));
+    adoption
+}
+
+/// A network of founders numbered from 0.
+#[derive(Clone, Debug)]
+pub struct Testnet {
+    /// Its root of trust.
+    pub genesis: Genesis,
+}
+
+impl Testnet {
+    /// A network of so many validators and ledgers. A committee may shrink to four.
+    pub fn new(validators: u16, ledgers: u16) -> Self {
+        let keys = |ledger| LedgerKeys {
+            replicas: (0..REPLICAS).map(|i| replica_key(ledger, i).verifying_key()).collect(),
+            governors: (0..GOVERNORS).map(|i| governor_key(ledger, i).verifying_key()).collect(),
+            governor_quorum: 2,
+        };
+        let committee = committee(0..validators);
+        let genesis = Genesis {
+            network: NetworkId(Digest(seed("network"))),
+            addresses: addresses(&committee),
+            committee,
+            ledgers: (0..ledgers).map(LedgerId).map(keys).collect(),
+            max_clock_skew_ms: 2000,
+            recovery_delay_ms: 24 * 3_600_000,
+            min_committee: validators.min(4),
+            handover_deadline_ms: 7 * 24 * 3_600_000,
+        };
+        Self { genesis }
+    }
+
+    /// A ledger at height 0 that has sent nothing.
+    pub fn source(&self, ledger: LedgerId) -> TestSource {
+        let ledgers = self.genesis.ledgers.len();
+        let header = Header {
+            network: self.genesis.network,
+            ledger,
+            height: Height(0),
+            parent: Digest::default(),
+            time_ms: 0,
+            block: Digest::default(),
+            entries: TreeHead::empty(),
+            era: Era(0),
+            epoch: Epoch(0),
+            committee: self.genesis.committee.digest(),
+            next: None,
+            outbound: vec![TreeHead::empty(); ledgers],
+            applied: vec![0; ledgers],
+            adopted: vec![Era(0); ledgers],
+            is_checkpoint: false,
+        };
+        TestSource {
+            applied: header.applied.clone(),
+            header,
+            committees: vec![((Era(0), Epoch(0)), self.genesis.committee.clone())],
+            lanes: vec![Default::default(); ledgers],
+        }
+    }
+
+    /// The change from `sitting`, the committee of `epoch`, to `next`.
+    pub fn change(&self, epoch: Epoch, sitting: &Committee, next: &Committee) -> CommitteeChange {
+        decide(self.genesis.network, proposal(epoch, sitting, next), sitting)
+    }
+
+    /// A recovery that two of the source's governors approved.
+    pub fn recovery(
+        &self,
+        source: LedgerId,
+        era: Era,
+        epoch: Epoch,
+        committee: &Committee,
+    ) -> Recovery {
+        recovery(self.genesis.network, source, (era, epoch), committee)
+    }
+}
+
+fn recovery(
+    network: NetworkId,
+    source: LedgerId,
+    (era, epoch): (Era, Epoch),
+    committee: &Committee,
+) -> Recovery {
+    let (addresses, committee) = (addresses(committee), committee.clone());
+    let mut recovery = Recovery { source, era, epoch, committee, addresses, approvals: Vec::new() };
+    (0..2).for_each(|index| recovery.approve(network, index, &governor_key(source, index)));
+    recovery
+}

@@ -1,0 +1,95 @@
+//! Attacks on who must sign, and how many.
+
+use tidewater_protocol::testing::fuzz::LANE;
+use tidewater_protocol::testing::{certify, certify_by, committee};
+use tidewater_protocol::*;
+
+use super::{NET, Target};
+use crate::world::{TO, changed, forge, name};
+
+#[test]
+fn wormhole_outsiders_cannot_bring_their_own_committee() {
+    let mut target = Target::new();
+    let outsiders = committee(100..140);
+    let theirs = changed(&target.checkpoint, |c| c.committee = outsiders.digest());
+    target.refuses("WrongCommittee", |d| d.certificate = certify(&theirs, &outsiders));
+    target.refuses("BadSignature", |d| d.certificate = certify(&target.checkpoint, &outsiders));
+
+    // Nor does it help if a careless caller verifies the certificate against them.
+    let certificate = certify(&theirs, &outsiders);
+    let certified = certificate.verify(&outsiders).unwrap();
+    let proven = Delivery { certificate, ..target.honest }.prove().unwrap();
+    assert!(matches!(
+        target.client.admit(&proven, &certified),
+        Err(Refusal::WrongCommittee { .. })
+    ));
+}
+
+#[test]
+fn ronin_nothing_less_than_a_quorum_will_do() {
+    let target = Target::new();
+    let short = certify_by(&target.checkpoint, &NET.genesis.committee, 0..26);
+    assert_eq!(
+        short.verify(&NET.genesis.committee),
+        Err(Refusal::TooFewSigners { found: 26, needed: 27 })
+    );
+    target.refuses("TooFewSigners", |d| d.certificate.signers = Signers::none(40));
+    assert_eq!(Committee::new(vec![]), Err(Refusal::CommitteeSize { found: 0 }));
+    assert_eq!(Committee::from_bytes(0u32.to_bytes()), Err(Malformed::Invalid("committee")));
+    assert!((1..=MAX_MEMBERS).all(|n| 2 * quorum(n) - n > faults(n) && 3 * faults(n) < n));
+}
+
+#[test]
+fn ronin_a_mistaken_genesis_makes_no_quorum_of_zero() {
+    let genesis = changed(&NET.genesis, |genesis| {
+        genesis.ledgers[0].governor_quorum = 0;
+        genesis.ledgers[0].replicas.clear();
+    });
+    assert_eq!(genesis.check(), Err(Refusal::UnsoundLedger { ledger: LedgerId(0) }));
+    let unsigned = testing::finalize_by(&Target::new().source.header, []);
+    assert_eq!(unsigned.verify(&genesis), Err(Refusal::TooFewSigners { found: 0, needed: 1 }));
+    let recovery = changed(&NET.recovery(LedgerId(0), Era(1), Epoch(0), &committee(0..4)), |r| {
+        r.approvals.truncate(1)
+    });
+    assert_eq!(recovery.verify(&genesis), Err(Refusal::TooFewSigners { found: 1, needed: 2 }));
+}
+
+#[test]
+fn a_valid_certificate_vouches_for_no_other_root_at_its_height() {
+    let mut target = Target::new();
+    let mut fork = forge(&NET.source(LANE.source), 3);
+    let false_checkpoint = fork.cut().checkpoint();
+    let certificate = changed(&target.honest.certificate, |c| c.checkpoint = false_checkpoint);
+    assert_ne!(certificate.id(), target.honest.certificate.id());
+
+    let certified = target.honest.certificate.verify(&NET.genesis.committee).unwrap();
+    let proven = Delivery { certificate, excerpt: fork.excerpt(TO, 0..3, 3) }.prove().unwrap();
+    assert_eq!(target.client.admit(&proven, &certified), Err(Refusal::WrongCheckpoint));
+}
+
+#[test]
+fn no_minority_can_change_the_committee() {
+    let (genesis, sitting) = (&NET.genesis, &NET.genesis.committee);
+    let decided = NET.change(Epoch(0), sitting, &committee(1..5));
+    assert_eq!(decided.verify(genesis, sitting), Ok(()));
+    let refusal = |change: fn(&mut CommitteeChange)| {
+        name(&changed(&decided, change).verify(genesis, sitting).unwrap_err())
+    };
+    assert_eq!(refusal(|it| it.commits.signers.0[0] &= !1), "TooFewSigners");
+    assert_eq!(refusal(|it| it.commits.signers.0.push(1)), "BitmapLength");
+    assert_eq!(refusal(|it| it.attempt = 1), "BadSignature");
+    assert_eq!(refusal(|it| it.proposal.epoch = Epoch(1)), "BadSignature");
+    assert_eq!(refusal(|it| it.proposal.next = committee(2..6)), "BadSignature");
+    assert_eq!(refusal(|it| it.proposal.addresses.0[0].endpoint.push('0')), "BadSignature");
+    let elsewhere = Genesis { network: NetworkId::default(), ..genesis.clone() };
+    assert_eq!(decided.verify(&elsewhere, sitting), Err(Refusal::BadSignature));
+}
+
+#[test]
+fn a_signature_counts_only_for_the_committee_that_its_checkpoint_names() {
+    let (checkpoint, outsiders) = (Target::new().checkpoint, committee(100..104));
+    let refusal =
+        Refusal::WrongCommittee { found: checkpoint.committee, expected: outsiders.digest() };
+    assert_eq!(testing::vote(&checkpoint, &outsiders, 0).verify(&outsiders), Err(refusal.clone()));
+    assert_eq!(certify(&checkpoint, &outsiders).verify(&outsiders), Err(refusal));
+}

@@ -1,0 +1,306 @@
+//! Finding evidence: every lie is reduced to something that convicts, and no truth is.
+
+use std::sync::LazyLock;
+
+use proptest::prelude::*;
+use tidewater_protocol::testing::fuzz::{LANE, network};
+use tidewater_protocol::testing::{
+    Testnet, certify, certify_by, committee, finalize, finalize_by, member, vote,
+};
+use tidewater_protocol::*;
+
+use crate::world::{TO, changed, forge, seats, send, source};
+
+static NET: LazyLock<Testnet> = LazyLock::new(network);
+
+/// The conviction, as a stranger who is handed the evidence's bytes reaches it.
+fn convict(
+    a: impl Into<Attestation>,
+    b: impl Into<Attestation>,
+    handovers: &[Handover],
+    excerpts: &[Excerpt],
+) -> Option<Conviction> {
+    let (a, b) = (a.into(), b.into());
+    let handovers = &handovers.to_vec().into();
+    let found = OfflineEvidence::find(&NET.genesis, a.clone(), b.clone(), handovers, excerpts);
+    assert_eq!(
+        found.is_some(),
+        OfflineEvidence::find(&NET.genesis, b, a, handovers, excerpts).is_some()
+    );
+    found.map(|(evidence, _)| {
+        OfflineEvidence::from_bytes(evidence.to_bytes()).unwrap().verify(&NET.genesis).unwrap()
+    })
+}
+
+#[test]
+fn nothing_in_an_honest_history_convicts_anyone() {
+    let mut source = source(&NET, 3);
+    let (mut attestations, mut handovers, mut excerpts) =
+        (Vec::<Attestation>::new(), vec![], vec![]);
+    for epoch in 0..4 {
+        for sent in [0, 2] {
+            send(&mut source, sent);
+            let header = source.cut();
+            let size = source.tree(TO).size();
+            attestations.push(source.certify(&header.checkpoint()).into());
+            attestations.push(vote(&header.checkpoint(), source.committee(), 1).into());
+            attestations.push(finalize(&header).into());
+            attestations.push(finalize_by(&header, 1..4).into());
+            excerpts.push(source.excerpt(TO, 1..size, size));
+        }
+        let next = committee(epoch..epoch + 4);
+        match epoch {
+            1 => attestations.push(source.recover(&next).finality.into()),
+            _ => handovers.push(source.hand_over(&next)),
+        }
+    }
+    attestations.extend(handovers.iter().map(Handover::attestation));
+    for (i, a) in attestations.iter().enumerate() {
+        for b in &attestations[i..] {
+            assert_eq!(convict(a.clone(), b.clone(), &handovers, &excerpts), None);
+        }
+    }
+}
+
+#[test]
+fn a_retired_committee_at_its_successors_height_is_convicted_by_its_own_handover() {
+    let mut source = source(&NET, 3);
+    let mut lingering = forge(&source, 1);
+    let handovers = [source.hand_over(&committee(10..14)), source.hand_over(&committee(20..24))];
+    lingering.header.height = source.header.height;
+    let (truth, lie) = (source.cut().checkpoint(), lingering.cut().checkpoint());
+    let lie = certify_by(&lie, &NET.genesis.committee, 2..7);
+    let conviction = convict(source.certify(&truth), lie, &handovers, &[]).unwrap();
+    assert_eq!((conviction.clash(), seats(&conviction)), (&Clash::PastHandover, vec![2, 3, 4]));
+}
+
+#[test]
+fn two_committees_for_one_epoch_convict_the_committee_that_named_both() {
+    let mut source = source(&NET, 3);
+    let mut fork = source.clone();
+    let usurpers = committee(100..104);
+    let handovers = [source.hand_over(&committee(10..14)), fork.hand_over(&usurpers)];
+    let (truth, lie) = (source.cut().checkpoint(), fork.cut().checkpoint());
+    let conviction = convict(source.certify(&truth), fork.certify(&lie), &handovers, &[]).unwrap();
+    assert_eq!((conviction.epoch(), conviction.freezes()), (Epoch(0), true));
+    assert!(
+        conviction.guilty().iter().all(|c| NET.genesis.committee.seat_of(&c.key) == Some(c.seat))
+    );
+}
+
+#[test]
+fn a_forged_handover_is_disputed_by_the_sources_next_header() {
+    let mut source = source(&NET, 3);
+    let mut fork = source.clone();
+    let forged = [fork.hand_over(&committee(100..104))];
+    let accepted = fork.cut().checkpoint();
+    source.header.height = Height(50);
+    let quiet = changed(&source.cut(), |header| header.is_checkpoint = false);
+    let conviction = convict(fork.certify(&accepted), finalize(&quiet), &forged, &[]).unwrap();
+    assert_eq!((seats(&conviction), conviction.offence()), (vec![], Offence::Dispute));
+}
+
+#[test]
+fn a_forgery_at_a_far_height_is_convicted_as_soon_as_the_source_contradicts_it() {
+    let mut source = source(&NET, 3);
+    let mut fork = forge(&source, 100);
+    fork.header.height = Height(u64::MAX - 1);
+    let checkpoint = fork.cut().checkpoint();
+    let Delivery { certificate, excerpt } = fork.delivery(&checkpoint, TO, 3..103);
+    let so_far = [excerpt.clone(), source.excerpt(TO, 0..3, 3)];
+    assert_eq!(convict(certificate.clone(), finalize(&source.cut()), &[], &so_far), None);
+
+    let clash = |header: &Header, excerpts: &[Excerpt]| {
+        convict(certificate.clone(), finalize(header), &[], excerpts).unwrap().clash().clone()
+    };
+    let mut busy_elsewhere = source.clone();
+    busy_elsewhere.send(LedgerId(2), b"anything");
+    assert_eq!(clash(&busy_elsewhere.cut(), &[]), Clash::LaneShrank { destination: LedgerId(2) });
+
+    send(&mut source, 1);
+    assert!(matches!(clash(&source.cut(), &[excerpt]), Clash::LanesDiverge { size: 4, .. }));
+}
+
+#[test]
+fn a_second_header_for_a_certified_height_freezes_its_source_and_names_no_validator() {
+    let founders = &NET.genesis.committee;
+    let header = source(&NET, 3).cut();
+    let second = finalize_by(&changed(&header, |header| header.time_ms += 1), 1..4);
+    assert_eq!(convict(vote(&header.checkpoint(), founders, 6), second.clone(), &[], &[]), None);
+
+    let dispute =
+        convict(certify(&header.checkpoint(), founders), second.clone(), &[], &[]).unwrap();
+    let fork = convict(finalize(&header), second, &[], &[]).unwrap();
+    assert_eq!([dispute.offence(), fork.offence()], [Offence::Dispute, Offence::Fork]);
+    assert!(dispute.replicas().is_empty());
+    assert_eq!(fork.replicas().iter().map(|(index, _)| *index).collect::<Vec<_>>(), [1, 2]);
+    for conviction in [dispute, fork] {
+        assert!(conviction.guilty().is_empty());
+        assert!(LightClient::new(&NET.genesis, LANE).freeze(&conviction));
+    }
+}
+
+#[test]
+fn a_handover_at_a_height_that_never_comes_is_convicted_once_the_sources_clock_passes_it() {
+    let mut source = source(&NET, 3);
+    let mut fork = source.clone();
+    (fork.header.height, fork.header.time_ms) = (Height(1 << 60), 2000);
+    let forged = fork.hand_over(&committee(100..107)).attestation();
+    let mut at = |time_ms| {
+        source.header.time_ms = time_ms;
+        let truth = source.cut().checkpoint();
+        convict(forged.clone(), source.certify(&truth), &[], &[])
+    };
+    assert_eq!(at(2000), None);
+    let conviction = at(2001).unwrap();
+    assert_eq!((conviction.clash(), seats(&conviction)), (&Clash::TimeFell, vec![0, 1, 2, 3, 4]));
+}
+
+#[test]
+fn a_validator_who_signed_an_abandoned_branch_may_serve_on_the_recovered_one() {
+    let founders = &NET.genesis.committee;
+    let mut kept = source(&NET, 3);
+    let mut abandoned = forge(&kept, 5);
+    abandoned.header.height = Height(1);
+    let recovery = kept.recover(founders);
+    let (before, after) = (abandoned.cut().checkpoint(), kept.cut().checkpoint());
+    assert_eq!(before.height, after.height);
+
+    let (before, after) = (vote(&before, founders, 0), vote(&after, founders, 0));
+    let evidence = OfflineEvidence {
+        first: before.into(),
+        second: after.into(),
+        clash: Clash::SameHeight,
+        chain: recovery.into(),
+    };
+    assert_eq!(evidence.verify(&NET.genesis), Err(Refusal::NoClash));
+}
+
+#[test]
+fn a_forged_committee_cannot_put_an_honest_name_on_a_guilty_key() {
+    let forged = Committee::new([100, 0, 101, 102].map(member).to_vec()).unwrap();
+    let mut source = source(&NET, 1);
+    let handovers = [source.hand_over(&forged)];
+    let one = source.cut().checkpoint();
+    let other = changed(&one, |checkpoint| checkpoint.block = Digest::default());
+    let named = |seat, number| {
+        let sign = |c: &Checkpoint| Vote::sign(c.clone(), Seat(seat), &testing::vote_key(number));
+        convict(sign(&one), sign(&other), &handovers, &[]).unwrap().guilty()[0].name.clone()
+    };
+    assert_eq!(named(0, 100), format!("key/{:.16}", member(100).key));
+    assert_eq!(named(1, 0), "validator/0");
+}
+
+#[test]
+fn evidence_freezes_only_its_own_source_and_only_against_more_than_f() {
+    let founders = &NET.genesis.committee;
+    let one = source(&NET, 1).cut().checkpoint();
+    let other = changed(&one, |checkpoint| checkpoint.block = Digest::default());
+    let single = convict(certify(&one, founders), vote(&other, founders, 0), &[], &[]).unwrap();
+    let many = convict(certify(&one, founders), certify(&other, founders), &[], &[]).unwrap();
+    let mut client = LightClient::new(&NET.genesis, LANE);
+    assert!(!client.freeze(&single) && client.freeze(&many) && client.is_frozen());
+    assert!(!LightClient::new(&NET.genesis, Lane { source: LedgerId(2), ..LANE }).freeze(&many));
+}
+
+#[test]
+fn exactly_f_culprits_freeze_nothing() {
+    let net = Testnet::new(4, 2);
+    let one = source(&net, 1).cut().checkpoint();
+    let other = changed(&one, |checkpoint| checkpoint.block = Digest::default());
+    let [a, b] = [one, other].map(|checkpoint| vote(&checkpoint, &net.genesis.committee, 0));
+    let (_, conviction) = OfflineEvidence::find(&net.genesis, a, b, &Chain::EMPTY, &[]).unwrap();
+    assert_eq!((conviction.guilty().len(), conviction.freezes()), (faults(4), false));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn one_differing_message_under_each_head_convicts(
+        shared in 0..70u64,
+        [truths, lies] in [1..70u64, 1..70u64],
+        [before, after] in [0..70u64, 1..70u64],
+    ) {
+        let mut source = source(&NET, shared);
+        let mut fork = forge(&source, lies);
+        send(&mut source, truths);
+        let excerpts = [
+            fork.excerpt(TO, before.min(shared)..shared + after.min(lies), shared + lies),
+            source.excerpt(TO, shared..shared + 1, shared + truths),
+        ];
+        // The longer lane is at the greater height, so that only the messages give the lie away.
+        if lies > truths { &mut fork } else { &mut source }.cut();
+        let (truth, lie) = (source.cut().checkpoint(), fork.cut().checkpoint());
+        let conviction = convict(source.certify(&truth), fork.certify(&lie), &[], &excerpts).unwrap();
+        let diverge = matches!(conviction.clash(), Clash::LanesDiverge { .. });
+        prop_assert!(diverge && conviction.freezes());
+    }
+}
+
+/// An accuser chooses the clash, so each must fail on true checkpoints, even where nothing has changed.
+#[test]
+fn no_clash_that_an_accuser_can_name_holds_between_true_certificates() {
+    let mut source = source(&NET, 3);
+    let certificates = [0, 0, 2].map(|count| {
+        send(&mut source, count);
+        let checkpoint = source.cut().checkpoint();
+        source.certify(&checkpoint)
+    });
+    let whole =
+        Prefix { root: source.tree(TO).head_at(3).unwrap().root, proof: Default::default() };
+    let clashes = [
+        Clash::SameHeight,
+        Clash::PastHandover,
+        Clash::TimeFell,
+        Clash::EpochsDisagree,
+        Clash::AppliedFell { source: TO },
+        Clash::LaneShrank { destination: TO },
+        Clash::LanesDiverge { destination: TO, size: 3, first: whole.clone(), second: whole },
+    ];
+    for (a, b) in certificates.iter().flat_map(|a| certificates.iter().map(move |b| (a, b))) {
+        for clash in clashes.clone() {
+            let (first, second) = (a.clone().into(), b.clone().into());
+            let committee = Some(NET.genesis.committee.clone());
+            let accusation = Evidence { first, second, clash, committee };
+            assert_eq!(accusation.verify(&NET.genesis), Err(Refusal::NoClash));
+        }
+    }
+}
+
+#[test]
+fn an_offence_is_told_apart_by_its_source_and_committee_and_not_by_its_height() {
+    let conviction = |ledger, height, epoch, seat| {
+        let (mut one, sitting) = (NET.source(LedgerId(ledger)).cut().checkpoint(), committee(0..4));
+        (one.height, one.epoch, one.committee) = (Height(height), Epoch(epoch), sitting.digest());
+        let [a, b] = [changed(&one, |it| it.time_ms += 1), one].map(|it| vote(&it, &sitting, seat));
+        Evidence::find(&NET.genesis, a, b, Some(&sitting), &[]).unwrap().1
+    };
+    let first = conviction(1, 5, 0, 0);
+    assert_eq!((first.source(), first.height()), (LedgerId(1), Height(5)));
+    let news = [(1, 6, 0, 0), (1, 5, 0, 1), (1, 5, 1, 0), (0, 5, 0, 0)].map(|(a, b, c, d)| {
+        conviction(a, b, c, d)
+            .findings()
+            .filter(|it| first.findings().all(|old| old != *it))
+            .count()
+    });
+    assert_eq!(news, [0, 1, 2, 2]);
+}
+
+#[test]
+fn evidence_about_no_ledger_or_with_another_number_of_lanes_is_refused() {
+    let sitting = &NET.genesis.committee;
+    let truth = source(&NET, 3).cut().checkpoint();
+    let verdict = |pair: [&Checkpoint; 2]| {
+        let [first, second] = pair.map(|it| certify(it, sitting).into());
+        let committee = Some(sitting.clone());
+        Evidence { first, second, clash: Clash::SameHeight, committee }.verify(&NET.genesis)
+    };
+    let lie = changed(&truth, |it| it.time_ms += 1);
+    let padded = changed(&truth, |it| it.outbound.push(TreeHead::empty()));
+    let [a, b] = [&truth, &lie].map(|it| changed(it, |it| it.source = LedgerId(99)));
+    assert!(verdict([&truth, &lie]).is_ok());
+    assert!(
+        [[&truth, &padded], [&padded, &truth], [&a, &b]].iter().all(|it| verdict(*it).is_err())
+    );
+}

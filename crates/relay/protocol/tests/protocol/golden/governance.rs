@@ -1,0 +1,142 @@
+//! `vectors/approvals.json`, `vectors/committee_changes.json` and `vectors/limit_orders.json`. Which signatures make a decision.
+
+use serde_json::json;
+use tidewater_protocol::testing::fuzz::{LANE, network};
+use tidewater_protocol::testing::{
+    approve, approve_until, committee, decide, governor_key, proposal,
+};
+use tidewater_protocol::*;
+
+use super::{Cases, pin};
+use crate::world::changed;
+
+#[test]
+fn approvals_keep_their_bytes_and_verdicts() {
+    let net = network();
+    let (id, sitting) = (net.genesis.network, &net.genesis.committee);
+    let mut cases = Cases::new(|bytes| {
+        let approved = ApprovedProposal::from_bytes(bytes)?;
+        approved.verify(&net.genesis, sitting)?;
+        Ok(
+            json!({ "proposal_digest": approved.proposal.digest(id), "expires_ms": approved.expires_ms }),
+        )
+    });
+    let proposed = proposal(Epoch(0), sitting, &committee(3..7));
+    let good = approve_until(1_800_000_000_000, id, proposed.clone(), sitting);
+    let with = |change: fn(&mut ApprovedProposal)| changed(&good, change);
+    let commits = decide(id, proposed, sitting).commits;
+
+    cases.valid("five of seven approve", &good);
+    cases.refused("four of seven", "TooFewSigners", &with(|it| it.approvals.signers.0[0] &= !1));
+    cases.refused("a later expiry", "BadSignature", &with(|it| it.expires_ms += 1));
+    cases.refused("another epoch", "BadSignature", &with(|it| it.proposal.epoch = Epoch(1)));
+    cases.refused(
+        "commit votes in place of approvals",
+        "BadSignature",
+        &changed(&good, |it| it.approvals = commits.clone()),
+    );
+    pin("approvals.json", cases.cases.into());
+}
+
+#[test]
+fn committee_changes_keep_their_bytes_and_verdicts() {
+    let net = network();
+    let (id, sitting) = (net.genesis.network, &net.genesis.committee);
+    let mut cases = Cases::new(|bytes| {
+        let change = CommitteeChange::from_bytes(bytes)?;
+        change.verify(&net.genesis, sitting)?;
+        let proposal = change.proposal;
+        Ok(json!({ "proposal_digest": proposal.digest(id), "next": proposal.next.digest() }))
+    });
+    let proposed = proposal(Epoch(0), sitting, &committee(3..7));
+    let good = decide(id, proposed.clone(), sitting);
+    let with = |change: fn(&mut CommitteeChange)| changed(&good, change);
+    let approvals = approve(id, proposed.clone(), sitting).approvals;
+    let unreachable = changed(&proposed, |it| _ = it.addresses.0.pop());
+
+    cases.valid("five of seven commit", &good);
+    cases.refused("four of seven", "TooFewSigners", &with(|it| it.commits.signers.0[0] &= !1));
+    cases.refused("a long bitmap", "BitmapLength", &with(|it| it.commits.signers.0.push(0)));
+    cases.refused(
+        "approvals in place of commit votes",
+        "BadSignature",
+        &changed(&good, |it| it.commits = approvals.clone()),
+    );
+    cases.refused("another attempt", "BadSignature", &with(|it| it.attempt = 1));
+    cases.refused("another epoch", "BadSignature", &with(|it| it.proposal.epoch = Epoch(1)));
+    cases.refused(
+        "another successor",
+        "BadSignature",
+        &with(|it| it.proposal.next = committee(0..4)),
+    );
+    cases.refused(
+        "another address",
+        "BadSignature",
+        &with(|it| it.proposal.addresses.0[0].endpoint.push('0')),
+    );
+    cases.refused(
+        "another network",
+        "BadSignature",
+        &decide(NetworkId::default(), proposed, sitting),
+    );
+    cases.refused(
+        "decided by its own members",
+        "WrongCommittee",
+        &net.change(Epoch(0), &committee(3..7), &committee(3..7)),
+    );
+    cases.refused(
+        "three members",
+        "CommitteeTooSmall",
+        &net.change(Epoch(0), sitting, &committee(0..3)),
+    );
+    cases.refused("a member without an address", "BadAddresses", &decide(id, unreachable, sitting));
+    pin("committee_changes.json", cases.cases.into());
+}
+
+#[test]
+fn limit_orders_keep_their_bytes_and_verdicts() {
+    let genesis = network().genesis;
+    let mut cases = Cases::new(|bytes| {
+        let order = LimitOrder::from_bytes(bytes)?;
+        order.verify(&genesis)?;
+        Ok(json!({ "digest": order.digest(genesis.network) }))
+    });
+    let signed_by = |ledger, network, change| {
+        let mut order = LimitOrder::new(LANE, 3, change);
+        (0..2).for_each(|index| order.approve(network, index, &governor_key(ledger, index)));
+        order
+    };
+    let signed = |change| signed_by(LANE.destination, genesis.network, change);
+    let pause = signed(LimitChange::Pause);
+    let with = |change: fn(&mut LimitOrder)| changed(&pause, change);
+
+    cases.valid("a cap", &signed(LimitChange::SetCap { asset: 1, cap: MAX_CAP }));
+    cases.valid("a pause", &pause);
+    cases.valid("a resumption", &signed(LimitChange::Resume));
+    cases.valid("a pay-out", &signed(LimitChange::PayOut { asset: 1, to: 7, amount: 250 }));
+    cases.refused("one governor", "TooFewSigners", &with(|it| it.approvals.truncate(1)));
+    cases.refused(
+        "one governor twice",
+        "SignersOutOfOrder",
+        &with(|it| it.approvals[1] = it.approvals[0]),
+    );
+    cases.refused("another number", "BadSignature", &with(|it| it.number += 1));
+    cases.refused("another source", "BadSignature", &with(|it| it.lane.source = LedgerId(2)));
+    cases.refused("another change", "BadSignature", &with(|it| it.change = LimitChange::Resume));
+    cases.refused(
+        "no such destination",
+        "UnknownLedger",
+        &with(|it| it.lane.destination = LedgerId(3)),
+    );
+    cases.refused(
+        "the source's governors",
+        "BadSignature",
+        &signed_by(LANE.source, genesis.network, LimitChange::Resume),
+    );
+    cases.refused(
+        "another network",
+        "BadSignature",
+        &signed_by(LANE.destination, NetworkId::default(), LimitChange::Resume),
+    );
+    pin("limit_orders.json", cases.cases.into());
+}

@@ -1,0 +1,76 @@
+//! A lane's newest messages, as they came with their checkpoints.
+//! Assumes that each excerpt was verified under the head that it came with.
+//! Forgets by age and by size: what is forgotten has to be read again.
+
+use std::{collections::VecDeque, time::Duration};
+
+use crate::timing::TIMERS;
+use tidewater_protocol::{Excerpt, Run, Sequence, TreeHead};
+
+const MAX_BYTES: usize = 2 * 1024 * 1024;
+
+#[derive(Debug)]
+struct Piece {
+    excerpt: Excerpt,
+    head: TreeHead,
+    arrived: Duration,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Recent {
+    pieces: VecDeque<Piece>,
+    bytes: usize,
+}
+
+impl Recent {
+    /// Keeps an excerpt that ends where its lane does.
+    pub fn keep(&mut self, now: Duration, excerpt: Excerpt, head: TreeHead) {
+        if excerpt.run.end().0 == head.size {
+            self.bytes += excerpt.run.packed().len();
+            self.pieces.push_back(Piece { excerpt, head, arrived: now });
+        }
+    }
+
+    pub fn forget(&mut self, now: Duration, cursor: Sequence) {
+        while let Some(oldest) = self.pieces.front() {
+            let stale = oldest.arrived + TIMERS.message_cache_lifetime <= now
+                || oldest.excerpt.run.end() <= cursor;
+            if !stale && self.bytes <= MAX_BYTES {
+                break;
+            }
+            self.bytes -= oldest.excerpt.run.packed().len();
+            self.pieces.pop_front();
+        }
+    }
+
+    /// Where the unbroken stretch of held messages that ends at `head` begins.
+    pub fn reach(&self, head: &TreeHead) -> Sequence {
+        self.back_from(head).last().map_or(Sequence(head.size), |excerpt| excerpt.run.first())
+    }
+
+    /// That stretch as one excerpt, without the pieces that lie wholly before `from`.
+    ///
+    /// A range that ends where its tree does is proven by the frontier at its start alone, so the
+    /// first piece's proof holds under every later head, and joining costs no hashing.
+    pub fn join(&self, from: Sequence, head: &TreeHead) -> Option<Excerpt> {
+        let wanted = self.back_from(head).take_while(|excerpt| excerpt.run.end() > from);
+        let mut pieces: Vec<_> = wanted.collect();
+        pieces.reverse();
+        let first = *pieces.first()?;
+        if pieces.len() == 1 {
+            return Some(first.clone());
+        }
+        let packed: Vec<&[u8]> = pieces.iter().map(|piece| &piece.run.packed()[..]).collect();
+        let run = Run::from_packed(first.run.lane(), first.run.first(), packed.concat().into());
+        Some(Excerpt { run: run.ok()?, proof: first.proof.clone() })
+    }
+
+    fn back_from(&self, head: &TreeHead) -> impl Iterator<Item = &Excerpt> {
+        let pieces = self.pieces.iter().rev().skip_while(move |piece| piece.head != *head);
+        pieces.scan(Sequence(head.size), |end, Piece { excerpt, .. }| {
+            let adjoins = excerpt.run.end() == *end;
+            *end = excerpt.run.first();
+            adjoins.then_some(excerpt)
+        })
+    }
+}

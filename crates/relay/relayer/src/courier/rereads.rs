@@ -1,0 +1,82 @@
+//! A token bucket for reading one lane's messages a second time.
+//!
+//! A destination decides when uploads count as lost, so a captured one could have its sources read
+//! without end. First reads are free and earn as much again, and time earns [`BYTES_PER_S`].
+
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+use tidewater_protocol::Sequence;
+
+use super::backlog::MAX_BYTES_IN_FLIGHT;
+
+const BYTES_PER_S: i64 = 2 << 20;
+/// Enough to lose everything that is in flight four times in a row.
+const MOST_CREDIT: i64 = 4 * MAX_BYTES_IN_FLIGHT as i64;
+/// Beyond so many ranges, the gap between the lowest two counts as read.
+const MAX_RANGES: usize = 1024;
+
+#[derive(Debug)]
+pub(super) struct Rereads {
+    /// Disjoint ranges that have been read: each one's end, by its start.
+    read: BTreeMap<Sequence, Sequence>,
+    credit: i64,
+    credited_at: Duration,
+}
+
+impl Default for Rereads {
+    fn default() -> Self {
+        let credit = MAX_BYTES_IN_FLIGHT as i64;
+        Self { read: BTreeMap::new(), credit, credited_at: Duration::ZERO }
+    }
+}
+
+impl Rereads {
+    /// Whether `sequences` may be read now.
+    pub fn allows(&self, now: Duration, sequences: &Range<Sequence>) -> bool {
+        self.credit_at(now) >= 0 || !self.was_read(sequences)
+    }
+
+    /// Records that `sequences` have been read, and had so many `bytes`.
+    pub fn record(&mut self, now: Duration, sequences: Range<Sequence>, bytes: usize) {
+        let earned = if self.was_read(&sequences) { -(bytes as i64) } else { bytes as i64 };
+        (self.credit, self.credited_at) = (self.credit_at(now) + earned, now);
+        let Range { mut start, mut end } = sequences;
+        while let Some((&first, &last)) = self.read.range(..=end).next_back()
+            && last >= start
+        {
+            self.read.remove(&first);
+            (start, end) = (start.min(first), end.max(last));
+        }
+        self.read.insert(start, end);
+        if self.read.len() > MAX_RANGES
+            && let Some(((first, _), (_, last))) = self.read.pop_first().zip(self.read.pop_first())
+        {
+            self.read.insert(first, last);
+        }
+    }
+
+    fn was_read(&self, sequences: &Range<Sequence>) -> bool {
+        self.read.range(..sequences.end).next_back().is_some_and(|(_, end)| *end > sequences.start)
+    }
+
+    fn credit_at(&self, now: Duration) -> i64 {
+        let elapsed_ms = now.saturating_sub(self.credited_at).as_millis() as i64;
+        MOST_CREDIT.min(self.credit + elapsed_ms * BYTES_PER_S / 1000)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn repeated_reads_wait_for_credit_and_first_reads_never_do() {
+        let (mut rereads, now) = (Rereads::default(), Duration::ZERO);
+        let range = |start, end| Sequence(start)..Sequence(end);
+        [range(20, 30), range(0, 10)].into_iter().for_each(|it| rereads.record(now, it, 0));
+        rereads.record(now, range(5, 10), MAX_BYTES_IN_FLIGHT + (1 << 20));
+        assert!(!rereads.allows(now, &range(9, 12)) && !rereads.allows(now, &range(15, 21)));
+        assert!(rereads.allows(now, &range(10, 20)) && rereads.allows(now, &range(30, 40)));
+        assert!(rereads.allows(Duration::from_secs(1), &range(0, 30)));
+    }
+}

@@ -1,0 +1,78 @@
+//! A relayer's files: one for each piece of evidence. Each is synced, and appears whole.
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    path::{Path, PathBuf},
+};
+
+use tidewater_net::stored;
+use tidewater_protocol::Evidence;
+use tokio::task::spawn_blocking;
+
+use super::Error;
+
+const VERSION: u16 = 2;
+const EXTENSION: &str = "evidence";
+
+pub(super) struct Folder(PathBuf);
+
+impl Folder {
+    pub fn open(path: &Path) -> Result<Self, Error> {
+        fs::create_dir_all(path).map_err(Error::file(path))?;
+        Ok(Self(path.into()))
+    }
+
+    /// A damaged piece is passed over: the ledgers have it, or the monitor finds it again.
+    pub fn evidence(&self) -> Result<Vec<Evidence>, Error> {
+        let mut pieces = Vec::new();
+        for entry in fs::read_dir(&self.0).map_err(Error::file(&self.0))? {
+            let path = entry.map_err(Error::file(&self.0))?.path();
+            if path.extension().is_some_and(|extension| extension == EXTENSION) {
+                pieces
+                    .extend(stored::read::<Evidence>(&path, VERSION).map_err(Error::file(&path))?);
+            }
+        }
+        Ok(pieces)
+    }
+
+    pub async fn keep(&self, evidence: &Evidence) -> Result<(), Error> {
+        let (folder, bytes) = (self.0.clone(), stored::encode(VERSION, evidence));
+        let path = folder.join(format!("{}.{EXTENSION}", evidence.id()));
+        let write = move || {
+            let draft = path.with_extension("draft");
+            let mut file = File::create(&draft)?;
+            file.write_all(&bytes)?;
+            file.sync_all()?;
+            fs::rename(draft, path)?;
+            File::open(folder)?.sync_all()
+        };
+        spawn_blocking(write).await.map_err(|_| Error::Ended)?.map_err(Error::file(&self.0))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_protocol::{LedgerId, testing::Testnet};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn evidence_survives_a_restart() {
+        let (net, dir) = (Testnet::new(4, 2), tempfile::tempdir().unwrap());
+        let [a, b] = [b"a", b"b"].map(|body| {
+            let mut source = net.source(LedgerId(0));
+            source.send(LedgerId(1), body);
+            let checkpoint = source.cut().checkpoint();
+            source.certify(&checkpoint)
+        });
+        let (evidence, _) =
+            Evidence::find(&net.genesis, a, b, Some(&net.genesis.committee), &[]).unwrap();
+        let folder = Folder::open(dir.path()).unwrap();
+        folder.keep(&evidence).await.unwrap();
+        fs::write(dir.path().join("torn.evidence"), b"torn").unwrap();
+
+        let folder = Folder::open(dir.path()).unwrap();
+        assert_eq!(folder.evidence().unwrap(), [evidence]);
+    }
+}

@@ -1,0 +1,185 @@
+//! A relayer's process: tasks that listen to the network, and one each for the courier with its vote
+//! collector, each monitor and the evidence.
+//! Nothing that a monitor or the evidence does can hold up the courier.
+
+mod carrying;
+mod committee_changes;
+mod config;
+mod filing;
+mod folder;
+mod fork_detector;
+mod listening;
+mod meters;
+mod monitor;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+pub use config::{Config, Error};
+use folder::Folder;
+use futures::FutureExt;
+use meters::Meters;
+use parking_lot::Mutex;
+use tidewater_net::{CpuShare, Destination, Finalized, InboundLane, Network, Source, listen};
+use tidewater_protocol::{
+    Certificate, Certified, Evidence, Genesis, Handover, LedgerId, RecoveryProof,
+};
+use tidewater_validator::{Roster, SharedChain};
+use tokio::{
+    sync::{mpsc, watch},
+    task::JoinSet,
+};
+
+use crate::Monitor;
+
+/// What reading one destination's cursors and evidence may take. It can send them at any rate.
+const CORES_PER_DESTINATION: f64 = 0.2;
+
+/// Something that the courier or a monitor should know.
+#[derive(Clone)]
+enum News {
+    Finalized(Finalized),
+    Certified(Certified),
+    Handover(Box<Handover>),
+    Recovery(Box<RecoveryProof>),
+    Lane(LedgerId, InboundLane),
+    Accepted(Box<Certificate>),
+}
+
+impl News {
+    /// The ledger that it is about: the source, unless it concerns all of a destination's lanes.
+    fn source(&self) -> LedgerId {
+        match self {
+            Self::Finalized(it) => it.finality.header().ledger,
+            Self::Certified(it) => it.checkpoint().source,
+            Self::Handover(it) => it.source(),
+            Self::Recovery(it) => it.recovery.source,
+            Self::Lane(_, it) => it.source,
+            Self::Accepted(it) => it.checkpoint.source,
+        }
+    }
+}
+
+/// How far one source has come.
+struct Progress {
+    roster: watch::Sender<Roster>,
+    /// Locked only briefly. It is told nothing unless the source is served.
+    monitor: Mutex<Monitor>,
+}
+
+/// What all tasks share.
+struct Context {
+    genesis: Arc<Genesis>,
+    chain: SharedChain,
+    sources: Vec<Arc<dyn Source>>,
+    /// The sources that this relayer carries and watches. Of the others it follows only the committees.
+    served: Vec<LedgerId>,
+    destinations: Vec<Arc<dyn Destination>>,
+    progress: Vec<Progress>,
+    folder: Folder,
+    meters: Meters,
+    courier: mpsc::Sender<News>,
+    /// For each served source.
+    monitors: BTreeMap<LedgerId, mpsc::Sender<News>>,
+    /// Unverified, and it may repeat.
+    evidence: mpsc::Sender<Evidence>,
+}
+
+impl Context {
+    fn source(&self, ledger: LedgerId) -> &Arc<dyn Source> {
+        &self.sources[ledger.index()]
+    }
+
+    fn destination(&self, ledger: LedgerId) -> &Arc<dyn Destination> {
+        &self.destinations[ledger.index()]
+    }
+
+    /// A monitor that has fallen behind misses it, and finds what matters by polling.
+    fn tell_monitor(&self, news: News) {
+        self.monitors.get(&news.source()).inspect(|it| _ = it.try_send(news));
+    }
+
+    async fn tell_courier(&self, news: News) {
+        if self.served.contains(&news.source()) {
+            self.courier.send(news).await.ok();
+        }
+    }
+
+    async fn tell_both(&self, news: News) {
+        self.tell_monitor(news.clone());
+        self.tell_courier(news).await;
+    }
+}
+
+/// Runs a relayer until its disk fails. Give it a runtime with several threads.
+///
+/// # Panics
+/// Unless `sources` and `destinations` each hold every ledger of the network, in order.
+pub async fn run(
+    config: Config,
+    sources: Vec<Arc<dyn Source>>,
+    destinations: Vec<Arc<dyn Destination>>,
+) -> Result<(), Error> {
+    let network = Network::load(&config.network)?;
+    let genesis = network.genesis().clone();
+    assert!(sources.iter().map(|source| source.ledger()).eq(genesis.ledger_ids()));
+    assert!(destinations.iter().map(|destination| destination.ledger()).eq(genesis.ledger_ids()));
+    let served = config.served(&genesis)?;
+    let (folder, meters) = (Folder::open(&config.data)?, Meters::new());
+    let progress = |source| Progress {
+        roster: watch::Sender::new(Roster::new(genesis.clone(), source)),
+        monitor: Mutex::new(Monitor::new(genesis.clone(), source)),
+    };
+    let progress = genesis.ledger_ids().map(progress).collect();
+    let (courier, for_courier) = mpsc::channel(1024);
+    let (monitors, for_monitors): (Vec<_>, Vec<_>) =
+        served.iter().map(|_| mpsc::channel(1024)).unzip();
+    let monitors = served.iter().copied().zip(monitors).collect();
+    // Senders take turns, so a ledger that shows much evidence delays a monitor's by a piece or two.
+    let (evidence, for_filing) = mpsc::channel(1);
+    let context = Context {
+        chain: SharedChain::of(&network),
+        genesis,
+        sources,
+        served,
+        destinations,
+        progress,
+        folder,
+        meters,
+        courier,
+        monitors,
+        evidence,
+    };
+    let context = Arc::new(context);
+
+    let mut tasks = JoinSet::new();
+    if let Some(address) = config.metrics {
+        let serving = context.meters.all.clone().serve(listen(address).map_err(Error::Metrics)?);
+        tasks.spawn(serving.map(|result| result.map_err(Error::Metrics)));
+    }
+    // In one task, so that the courier gets all of a round's certificates before it makes its bundles.
+    let collecting = listening::to_committee(context.clone(), config.dialer()?);
+    let carrying = carrying::carry(context.clone(), for_courier);
+    tasks.spawn(async {
+        tokio::select! {
+            () = collecting => Ok(()),
+            () = carrying => Ok(()),
+        }
+    });
+    let (chain, dialer) = (context.chain.clone(), config.dialer()?);
+    tasks.spawn(async move { chain.follow_validators(&dialer).map(Ok).await });
+    tasks.spawn(filing::file(context.clone(), for_filing));
+    for (&source, news) in context.served.iter().zip(for_monitors) {
+        tasks.spawn(monitor::run(context.clone(), source, news).map(Ok));
+    }
+    for ledger in context.genesis.ledger_ids() {
+        tasks.spawn(committee_changes::submit_to(context.clone(), ledger).map(Ok));
+        tasks.spawn(listening::to_source(context.clone(), ledger).map(Ok));
+        let listening = listening::to_destination(context.clone(), ledger);
+        tasks.spawn(CpuShare::of_cores(CORES_PER_DESTINATION).run(listening).map(Ok));
+    }
+    tracing::info!(network = %context.genesis.network, "relaying");
+    match tasks.join_next().await {
+        Some(Ok(Err(error))) => Err(error),
+        _ => Err(Error::Ended),
+    }
+}

@@ -1,0 +1,236 @@
+//! Runs one source's [`Monitor`]: shows it the source's newest header and what each destination relies
+//! on, both at a fixed rate, and fetches what it asks for.
+//!
+//! Each source has its own task and queue, and each lane its own polling, so that none can crowd out
+//! another. The task works in rounds, so that news on its way to the courier wakes nobody else.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tidewater_net::{Destination, HANDOVERS_PER_PAGE, Handovers, Relayed, Source, Unanswered};
+use tidewater_protocol::{
+    Certificate, Certified, Checkpoint, Committee, Epoch, Era, Evidence, Final, Handover, Lane,
+    LedgerId, RecoveryProof, Submission,
+};
+use tokio::{
+    sync::mpsc,
+    task::{JoinSet, spawn_blocking},
+    time::{Instant, sleep},
+};
+
+use super::{Context, News, Progress, filing};
+use crate::timing::TIMERS;
+use crate::{Detection, EvidenceInputs, EvidenceRequest, Monitor};
+
+pub(super) async fn run(context: Arc<Context>, source: LedgerId, news: mpsc::Receiver<News>) {
+    let monitor = &context.progress[source.index()].monitor;
+    let destinations = context.genesis.ledger_ids().filter(|it| *it != source);
+    let lanes = destinations.map(|destination| poll_lane(&context, Lane { source, destination }));
+    let poll_source = poll_source(&context, source);
+    tokio::join!(work(&context, source, monitor, news), join_all(lanes), poll_source);
+}
+
+/// Shows the monitor the source's newest header and newest recovery, and tells the destinations of
+/// that recovery. Neither waits for the source's handovers to be read.
+async fn poll_source(context: &Context, source: LedgerId) {
+    let Progress { monitor, roster } = &context.progress[source.index()];
+    let (mut era, mut announcing) = (Era(0), JoinSet::new());
+    loop {
+        if let Ok(newest) = context.source(source).newest().await {
+            let mut known = roster.borrow().recovery().filter(|it| it.recovery.era > era).cloned();
+            if known.is_none() && newest.header().era > era {
+                let shown = context.source(source).handovers(Epoch(u64::MAX)).await;
+                known = shown.unwrap_or_default().recoveries.pop();
+            }
+            if let Some(proof) = known.filter(|it| it.recovery.era > era) {
+                era = proof.recovery.era;
+                monitor.lock().on_recovery(era);
+                announcing.shutdown().await;
+                for ledger in context.genesis.ledger_ids().filter(|it| *it != source) {
+                    let destination = context.destination(ledger).clone();
+                    announcing.spawn(announce_recovery(destination, proof.clone()));
+                }
+            }
+            monitor.lock().on_newest(&newest);
+        }
+        sleep(TIMERS.source_poll).await;
+    }
+}
+
+/// Tells `destination` that a source has left its era, until it knows that or has adopted the new one.
+async fn announce_recovery(destination: Arc<dyn Destination>, proof: RecoveryProof) {
+    while destination.submit(Submission::EraEnded(proof.clone())).await != Relayed::Redundant {
+        sleep(TIMERS.idle_handover_poll).await;
+    }
+}
+
+async fn work(
+    context: &Arc<Context>,
+    source: LedgerId,
+    monitor: &Mutex<Monitor>,
+    mut news: mpsc::Receiver<News>,
+) {
+    let mut roster = context.progress[source.index()].roster.subscribe();
+    roster.mark_changed();
+    let (started, mut requests) = (Instant::now(), JoinSet::new());
+    // For each destination, the task that offers it the newest evidence against what it relies on.
+    let mut offers = BTreeMap::new();
+    loop {
+        let found = {
+            let (now, mut monitor) = (started.elapsed(), monitor.lock());
+            if roster.has_changed().unwrap_or(false) {
+                monitor.on_roster(roster.borrow_and_update().clone());
+            }
+            for _ in 0..news.len() {
+                match news.try_recv() {
+                    Ok(News::Finalized(it)) => monitor.on_finalized(&it),
+                    Ok(News::Certified(it)) => monitor.on_certified(now, it),
+                    Ok(News::Accepted(it)) => monitor.on_accepted(now, *it),
+                    _ => {}
+                }
+            }
+            while let Some(Ok((request, inputs))) = requests.try_join_next() {
+                monitor.on_inputs(now, &request, inputs);
+            }
+            for request in monitor.poll(now) {
+                requests.spawn(fetch(context.source(source).clone(), request));
+            }
+            monitor.take_evidence()
+        };
+        for Detection { evidence, conviction, destination } in found {
+            // A freeze must not depend on the store, which may be full, or not know the committee.
+            if let Some(destination) = destination {
+                let mut task = JoinSet::new();
+                task.spawn(filing::offer(context, destination, &evidence, &conviction));
+                offers.insert(destination, task);
+            }
+            file(context, evidence).await;
+        }
+        sleep(TIMERS.monitor_interval).await;
+    }
+}
+
+/// Passes `evidence` to the store, unless a ledger may have invented its committee.
+pub(super) async fn file(context: &Context, evidence: Evidence) {
+    let progress = context.progress.get(evidence.source().index());
+    if progress.is_some_and(|it| it.monitor.lock().vouches_for(&evidence)) {
+        context.evidence.send(evidence).await.ok();
+    }
+}
+
+/// Shows the monitor, again and again, the certificates that a lane's destination relies on. This is
+/// what finds a forgery that no running relayer saw, or that one saw and forgot.
+async fn poll_lane(context: &Context, lane @ Lane { source, destination }: Lane) {
+    let progress = &context.progress[source.index()];
+    for round in 0.. {
+        // The first forged handover is no later than the true ones' end, so no others are read.
+        let end = progress.roster.borrow().handovers().len() + 1;
+        let first = round % end.div_ceil(HANDOVERS_PER_PAGE) * HANDOVERS_PER_PAGE;
+        let page = first..end.min(first + HANDOVERS_PER_PAGE);
+        let trusted = context.destination(destination).trusted_certificates(source, page).await;
+        let mut new_keys = 0;
+        for certificate in trusted.unwrap_or_default() {
+            complete_handover(context, source, &certificate).await;
+            show(context, lane, certificate, &mut new_keys).await;
+        }
+        sleep(TIMERS.destination_poll.max(TIMERS.new_key_pause * new_keys)).await;
+    }
+}
+
+/// Verifies one certificate for the monitor. Counts the keys that only the destination vouches for.
+async fn show(
+    context: &Context,
+    lane: Lane,
+    certificate: Certificate,
+    new_keys: &mut u32,
+) -> Option<()> {
+    let (monitor, checkpoint) =
+        (&context.progress[lane.source.index()].monitor, &certificate.checkpoint);
+    monitor.lock().wants(Some(lane.destination), checkpoint).then_some(())?;
+    let known = {
+        let monitor = monitor.lock();
+        monitor.committee(checkpoint).or(monitor.disputed_committee(checkpoint)).cloned()
+    };
+    // A true certificate costs no new keys, so true handovers to large committees delay nothing.
+    if known.is_none()
+        && let Ok(truth) = context.source(lane.source).final_at(checkpoint.height).await
+        && truth.header().checkpoint() == *checkpoint
+    {
+        return None;
+    }
+    let followed = followed(context, lane, checkpoint).await?;
+    let committee = known.filter(|known| *known == followed).unwrap_or_else(|| {
+        *new_keys += followed.len() as u32;
+        followed
+    });
+    let certified = verify(certificate, committee.clone()).await?;
+    monitor.lock().on_trusted(Some(lane.destination), certified, committee);
+    Some(())
+}
+
+/// The committee that the lane's destination has followed in the era and epoch of `checkpoint`.
+async fn followed(context: &Context, lane: Lane, checkpoint: &Checkpoint) -> Option<Committee> {
+    let Checkpoint { era, epoch, .. } = *checkpoint;
+    let link = context.destination(lane.destination).chain_link(lane.source, era, epoch).await;
+    let link = link.ok()?.filter(|it| !it.handovers.is_empty() || it.start() == (era, epoch))?;
+    Some(link.committees().next().unwrap_or(&context.genesis.committee).clone())
+}
+
+/// Gives the source a certificate that it awaits, and that a quorum has shown only to a destination.
+/// The other ledgers can then follow that handover, and judge evidence against its committee.
+async fn complete_handover(
+    context: &Context,
+    source: LedgerId,
+    certificate: &Certificate,
+) -> Option<()> {
+    let checkpoint = &certificate.checkpoint;
+    let (committee, next) = {
+        let roster = context.progress[source.index()].roster.borrow();
+        let awaited = roster.awaited().find(|it| it.finality.header().checkpoint() == *checkpoint);
+        (roster.committee(checkpoint.epoch)?.clone(), awaited?.next.clone())
+    };
+    certificate.is_aggregate().then_some(())?;
+    verify(certificate.clone(), committee).await?;
+    let handover = Submission::Handover(Handover::certified(certificate.clone(), next));
+    context.destination(source).submit(handover).await;
+    Some(())
+}
+
+async fn verify(certificate: Certificate, committee: Committee) -> Option<Certified> {
+    spawn_blocking(move || certificate.verify(&committee)).await.ok()?.ok()
+}
+
+async fn fetch(
+    source: Arc<dyn Source>,
+    request: EvidenceRequest,
+) -> (EvidenceRequest, EvidenceInputs) {
+    let reads = request.reads.iter().cloned();
+    let reads = reads.map(|(to, sequences, head)| source.read(to, sequences, head, 0));
+    let height = request.suspect.checkpoint().height;
+    let (finality, read) = tokio::join!(source.final_at(height), join_all(reads));
+    let is_last_word = |read: &Result<_, _>| matches!(read, Ok(_) | Err(Unanswered::Pruned));
+    // Nobody signs height 0.
+    let never_comes = finality == Err(Unanswered::Pruned) || height.0 == 0;
+    let needs_ending = never_comes && request.needs_ending;
+    let ending = match needs_ending {
+        true => ending(&*source, request.suspect.checkpoint().epoch).await,
+        false => None,
+    };
+    let inputs = EvidenceInputs {
+        pruned: never_comes && read.iter().all(is_last_word) && ending.is_some() == needs_ending,
+        ending,
+        finality: finality.ok(),
+        read: read.into_iter().flatten().collect(),
+    };
+    (request, inputs)
+}
+
+/// The header that ended `epoch` in the source's current era. A source keeps it for ever.
+async fn ending(source: &dyn Source, epoch: Epoch) -> Option<Final> {
+    let Handovers { certified, awaited, .. } = source.handovers(epoch).await.ok()?;
+    match certified.iter().find(|it| it.epoch() == epoch) {
+        Some(handover) => source.final_at(handover.height()).await.ok(),
+        None => awaited.into_iter().map(|it| it.finality).find(|it| it.header().epoch == epoch),
+    }
+}

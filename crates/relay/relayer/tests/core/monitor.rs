@@ -1,0 +1,453 @@
+//! Every false certificate that a destination accepts becomes evidence, and no true one does.
+
+use std::{sync::Arc, time::Duration};
+
+use tidewater_net::{AwaitedHandover, Finalized, Handovers};
+use tidewater_protocol::{
+    testing::{TestSource, Testnet, certify_by, committee, finalize, finalize_by, vote},
+    *,
+};
+use tidewater_relayer::{Detection, Dossier, EvidenceInputs, Monitor};
+use tidewater_validator::Roster;
+
+const TO: LedgerId = LedgerId(1);
+
+/// A monitor on a source with seven validators, of whom five make a quorum.
+struct Post {
+    net: Testnet,
+    source: TestSource,
+    headers: Vec<Header>,
+    monitor: Monitor,
+    now: Duration,
+    /// The source has pruned the headers below this height.
+    pruned: Height,
+    requests: usize,
+    /// What happens in each round, after the requests are made and before they are answered.
+    meanwhile: fn(&mut Self),
+}
+
+impl Post {
+    fn new() -> Self {
+        let net = Testnet::new(7, 2);
+        let (source, monitor) =
+            (net.source(LedgerId(0)), Monitor::new(Arc::new(net.genesis.clone()), LedgerId(0)));
+        let (headers, pruned) = (Vec::new(), Height(0));
+        let (now, meanwhile) = (Duration::ZERO, |_: &mut Self| {});
+        Self { net, source, headers, monitor, now, pruned, requests: 0, meanwhile }
+    }
+
+    fn cut(&mut self, messages: u8) -> Header {
+        (0..messages).for_each(|body| _ = self.source.send(TO, &[body]));
+        self.source.header.time_ms += 1000;
+        self.headers.push(self.source.cut());
+        self.source.header.clone()
+    }
+
+    fn finalize(&mut self, messages: u8) -> Header {
+        let header = self.cut(messages);
+        let finality = finalize(&header).verify(&self.net.genesis).unwrap();
+        self.monitor.on_finalized(&Finalized { finality, growth: None, excerpts: Vec::new() });
+        header
+    }
+
+    fn certify(&mut self, messages: u8) -> Certificate {
+        let checkpoint = self.finalize(messages).checkpoint();
+        let certificate = self.source.certify(&checkpoint);
+        self.monitor.on_certified(self.now, certificate.verify(self.source.committee()).unwrap());
+        certificate
+    }
+
+    /// Seats 2 to 6 certify a lane with false messages, `leap` heights ahead, and `TO` accepts it.
+    fn forge(&mut self, messages: u64, leap: u64) -> Certificate {
+        let mut fork = self.source.clone();
+        (0..messages).for_each(|_| _ = fork.send(TO, b"forged"));
+        fork.header.height.0 += leap;
+        fork.header.time_ms += 500;
+        certify_by(&fork.cut().checkpoint(), fork.committee(), 2..7)
+    }
+
+    fn show(&mut self, certificate: Certificate) {
+        self.monitor.on_accepted(self.now, certificate);
+    }
+
+    /// `destination` says that it relies on `certificate`, and has followed `committee`.
+    fn rely(&mut self, destination: LedgerId, certificate: &Certificate, committee: &Committee) {
+        let certified = certificate.verify(committee).unwrap();
+        self.monitor.on_trusted(Some(destination), certified, committee.clone());
+    }
+
+    fn proven(&self, header: &Header) -> Final {
+        finalize(header).verify(&self.net.genesis).unwrap()
+    }
+
+    /// What two seconds of answering its requests bring, each piece verified.
+    fn evidence(&mut self) -> Vec<Conviction> {
+        let found = self.detections();
+        found.iter().map(|it| it.evidence.verify(&self.net.genesis).unwrap()).collect()
+    }
+
+    fn detections(&mut self) -> Vec<Detection> {
+        for _ in 0..40 {
+            self.now += Duration::from_millis(50);
+            if let Some(newest) = self.headers.last() {
+                self.monitor.on_newest(&self.proven(newest));
+            }
+            let requests = self.monitor.poll(self.now);
+            (self.meanwhile)(self);
+            for request in requests {
+                self.requests += 1;
+                let height = request.suspect.checkpoint().height;
+                let pruned = height < self.pruned;
+                let header = self.headers.iter().find(|it| it.height == height && !pruned);
+                let read = request.reads.iter().map(|(to, range, head)| {
+                    self.source.excerpt(*to, range.start.0..range.end.0, head.size)
+                });
+                let inputs = EvidenceInputs {
+                    finality: header.map(|it| self.proven(it)),
+                    ending: None,
+                    read: read.collect(),
+                    pruned,
+                };
+                self.monitor.on_inputs(self.now, &request, inputs);
+            }
+        }
+        self.monitor.take_evidence()
+    }
+
+    /// The seats that the one new piece of evidence names.
+    fn guilty(&mut self) -> Vec<u16> {
+        let [conviction] = &self.evidence()[..] else { panic!("not exactly one piece") };
+        assert!(conviction.freezes());
+        conviction.guilty().iter().map(|culprit| culprit.seat.0).collect()
+    }
+}
+
+#[test]
+fn true_certificates_raise_no_request() {
+    let mut post = Post::new();
+    let certificate = post.certify(3);
+    post.show(certify_by(&certificate.checkpoint, post.source.committee(), 2..7));
+    assert_eq!((post.evidence().len(), post.requests), (0, 0));
+}
+
+#[test]
+fn a_true_certificate_that_was_missed_is_cleared_by_one_request() {
+    let mut post = Post::new();
+    let checkpoint = post.cut(3).checkpoint();
+    post.certify(3);
+    for _ in 0..2 {
+        post.show(post.source.certify(&checkpoint));
+        assert_eq!((post.evidence().len(), post.requests), (0, 1));
+    }
+}
+
+#[test]
+fn a_certificate_short_of_a_quorum_accuses_nobody() {
+    let mut post = Post::new();
+    let forged = post.forge(1, 0);
+    post.certify(3);
+    post.show(certify_by(&forged.checkpoint, post.source.committee(), 5..7));
+    assert_eq!((post.evidence().len(), post.requests), (0, 0));
+}
+
+#[test]
+fn two_certificates_are_preferred_and_name_only_those_who_signed_both() {
+    let mut post = Post::new();
+    let forged = post.forge(1, 0);
+    post.certify(3);
+    post.show(forged);
+    assert_eq!(post.guilty(), [2, 3, 4]);
+}
+
+#[test]
+fn a_forgery_is_disputed_by_finality_alone_and_convicted_when_a_true_certificate_comes() {
+    let mut post = Post::new();
+    let forged = post.forge(2, 0);
+    post.finalize(1);
+    post.show(forged);
+    assert!(post.guilty().is_empty());
+    post.certify(5);
+    assert_eq!(post.guilty(), [2, 3, 4]);
+    let requests = post.requests;
+    assert_eq!((post.evidence().len(), post.requests), (0, requests));
+}
+
+#[test]
+fn a_true_certificate_that_only_another_destination_holds_names_the_guilty() {
+    let mut post = Post::new();
+    let (forged, committee) = (post.forge(2, 0), post.source.committee().clone());
+    let truth = post.finalize(1).checkpoint();
+    assert!(!post.monitor.wants(Some(LedgerId(2)), &truth));
+    post.rely(TO, &forged, &committee);
+    assert!(post.guilty().is_empty());
+    post.rely(LedgerId(2), &post.source.certify(&truth), &committee);
+    assert_eq!(post.guilty(), [2, 3, 4]);
+}
+
+#[test]
+fn a_forgery_far_in_the_future_is_convicted_by_the_next_true_certificate() {
+    let mut post = Post::new();
+    post.certify(3);
+    let forged = post.forge(1000, 1 << 40);
+    post.show(forged);
+    assert!(post.evidence().is_empty());
+    post.certify(2);
+    assert_eq!(post.guilty(), [2, 3, 4]);
+}
+
+#[test]
+fn a_forgery_from_before_the_monitor_began_is_convicted() {
+    let mut post = Post::new();
+    let forged = post.forge(1, 0);
+    post.cut(3);
+    post.certify(3);
+    post.show(forged);
+    assert_eq!(post.guilty(), [2, 3, 4]);
+}
+
+#[test]
+fn a_forgery_at_a_pruned_height_is_convicted_and_a_true_certificate_there_is_asked_about_once() {
+    let mut post = Post::new();
+    let truth = post.cut(1).checkpoint();
+    let forged = post.forge(1, 0);
+    post.cut(3);
+    post.pruned = post.certify(3).checkpoint.height;
+    for _ in 0..2 {
+        post.show(post.source.certify(&truth));
+        assert_eq!((post.evidence().len(), post.requests), (0, 1));
+    }
+    post.show(forged);
+    assert_eq!(post.guilty(), [2, 3, 4]);
+}
+
+#[test]
+fn a_far_forgery_against_an_idle_source_is_disputed_by_a_header_that_is_no_checkpoint() {
+    let mut post = Post::new();
+    post.certify(3);
+    let forged = post.forge(1, 1 << 60);
+    post.cut(0);
+    post.show(forged);
+    let [dispute] = &post.evidence()[..] else { panic!("not exactly one piece") };
+    assert_eq!((dispute.offence(), dispute.clash()), (Offence::Dispute, &Clash::TimeFell));
+}
+
+#[test]
+fn certificates_from_the_far_future_do_not_crowd_out_one_that_was_accepted() {
+    let mut post = Post::new();
+    post.certify(3);
+    let forged = post.forge(1000, 1 << 60);
+    // The decoys do not contradict each other, which would convict their signers.
+    for number in 0..40 {
+        let (height, time_ms) = (Height(u64::MAX - number), u64::MAX - number);
+        let decoy = Checkpoint { height, time_ms, ..forged.checkpoint.clone() };
+        post.show(certify_by(&decoy, post.source.committee(), 2..7));
+    }
+    assert!(post.evidence().is_empty());
+    post.show(forged);
+    post.cut(0);
+    assert!(post.guilty().is_empty());
+}
+
+#[test]
+fn certificates_of_an_invented_epoch_do_not_crowd_out_the_handover_that_invented_it() {
+    let mut post = Post::new();
+    post.certify(3);
+    let (mut fork, members) = (post.source.clone(), post.source.committee().clone());
+    let handover = fork.hand_over(&members);
+    let mut client =
+        LightClient::new(&post.net.genesis, Lane { source: LedgerId(0), destination: TO });
+    client.follow(&handover).unwrap();
+    post.show(handover.certificate);
+    fork.header.time_ms = 0;
+    for _ in 0..16 {
+        fork.send(TO, b"forged");
+        let decoy = fork.cut().checkpoint();
+        assert!(client.committee_for(&decoy).is_ok(), "a destination accepts it");
+        post.show(fork.certify(&decoy));
+    }
+    post.meanwhile = |post| _ = post.cut(0);
+    (0..20).for_each(|_| _ = post.finalize(0));
+    assert!(post.evidence().iter().any(Conviction::freezes));
+}
+
+#[test]
+fn a_forgery_at_height_zero_is_convicted_though_the_source_moves_during_each_request() {
+    let mut post = Post::new();
+    let forged = Checkpoint { height: Height(0), ..post.forge(1, 0).checkpoint };
+    post.pruned = post.certify(3).checkpoint.height;
+    post.show(certify_by(&forged, post.source.committee(), 2..7));
+    post.meanwhile = |post| _ = post.certify(1);
+    assert_eq!(post.guilty(), [2, 3, 4]);
+}
+
+#[test]
+fn a_stream_of_harmless_certificates_with_early_times_does_not_starve_a_forgery() {
+    let mut post = Post::new();
+    post.source.header.height = Height(1 << 20);
+    post.pruned = post.certify(3).checkpoint.height;
+    post.meanwhile = |post| {
+        let truth = post.cut(0).checkpoint();
+        // Each has a pruned height of its own, since two at one height would convict their signers.
+        let first = 16 * (truth.height.0 - post.pruned.0);
+        for height in (first..first + 16).map(Height) {
+            let decoy = Checkpoint { height, time_ms: 0, ..truth.clone() };
+            post.show(certify_by(&decoy, post.source.committee(), 2..7));
+        }
+    };
+    assert!(post.evidence().is_empty());
+    let forged = post.forge(1, 0);
+    post.show(forged);
+    assert!(post.evidence().iter().any(Conviction::freezes));
+}
+
+#[test]
+fn a_forgery_by_a_committee_that_only_its_destination_knows_freezes_that_lane() {
+    let (mut post, puppets) = (Post::new(), committee(100..104));
+    post.certify(3);
+    let mut fork = post.source.clone();
+    let mut client =
+        LightClient::new(&post.net.genesis, Lane { source: LedgerId(0), destination: TO });
+    (0..3).for_each(|_| client.follow(&fork.hand_over(&puppets)).unwrap());
+    fork.send(TO, b"forged");
+    let forged = fork.cut().checkpoint();
+    post.rely(TO, &fork.certify(&forged), &puppets);
+    post.cut(0);
+    let [found] = &post.detections()[..] else { panic!("not exactly one piece") };
+    assert!(found.destination == Some(TO) && client.freeze(&found.conviction));
+    assert!(!post.monitor.vouches_for(&found.evidence), "it would take room in the store");
+}
+
+#[test]
+fn a_captured_destination_that_invents_suspects_cannot_crowd_out_anothers_forgery() {
+    let (mut post, puppets) = (Post::new(), committee(100..104));
+    post.certify(3);
+    let forged = post.forge(1, 1 << 60);
+    for time_ms in 0..40 {
+        let decoy =
+            Checkpoint { time_ms, committee: puppets.digest(), ..forged.checkpoint.clone() };
+        post.rely(LedgerId(2), &testing::certify(&decoy, &puppets), &puppets);
+    }
+    post.rely(TO, &forged, &post.source.committee().clone());
+    post.cut(0);
+    assert!(post.detections().iter().any(|it| it.destination == Some(TO)));
+}
+
+#[test]
+fn a_forged_handover_at_a_pruned_height_is_disputed_by_the_true_one_that_has_no_certificate() {
+    let (mut post, next) = (Post::new(), committee(1..8));
+    let founders = post.source.committee().clone();
+    let forged = post.source.clone().hand_over(&committee(100..104));
+    post.cut(0);
+    post.source.hand_over(&next);
+    let finality = post.proven(&post.source.header);
+    post.pruned = post.cut(0).height;
+    post.rely(TO, &forged.certificate, &founders);
+    assert!(post.evidence().is_empty(), "no header of the next epoch conflicts with it");
+
+    let mut roster = Roster::new(Arc::new(post.net.genesis.clone()), LedgerId(0));
+    let changes = vec![post.net.change(Epoch(0), &founders, &next)];
+    let awaited = vec![AwaitedHandover { finality, next }];
+    roster.update(Handovers { changes, awaited, ..Handovers::default() });
+    post.monitor.on_roster(roster);
+    post.rely(TO, &forged.certificate, &founders);
+    assert!(post.guilty().is_empty());
+}
+
+#[test]
+fn a_forked_source_convicts_its_replicas_and_no_validator() {
+    let mut post = Post::new();
+    let mut fork = post.source.clone();
+    post.finalize(2);
+    (0..3).for_each(|_| _ = fork.send(TO, b"other"));
+    fork.cut();
+    let finality = finalize_by(&fork.cut(), 1..4).verify(&post.net.genesis).unwrap();
+    let excerpts = vec![fork.excerpt(TO, 2..3, 3)];
+    post.monitor.on_finalized(&Finalized { finality, growth: None, excerpts });
+    let [conviction] = &post.evidence()[..] else { panic!("not exactly one piece") };
+    assert_eq!((conviction.replicas().len(), conviction.guilty().len()), (2, 0));
+}
+
+#[test]
+fn a_dossier_takes_one_piece_for_a_validator_who_lies_at_every_height() {
+    let (mut post, mut dossier) = (Post::new(), Dossier::default());
+    for seat in [6, 6, 5, 6] {
+        let (forged, truth) = (post.forge(1, 0).checkpoint, post.cut(1).checkpoint());
+        let [a, b] = [forged, truth].map(|it| vote(&it, post.source.committee(), seat));
+        let (evidence, conviction) =
+            Evidence::find(&post.net.genesis, a, b, Some(post.source.committee()), &[]).unwrap();
+        dossier.file(&evidence, &conviction);
+    }
+    assert_eq!(dossier.pieces().len(), 2);
+}
+
+/// Two attestations for the next height of `source`.
+fn conflict(net: &Testnet, source: &TestSource, offence: Offence) -> (Evidence, Conviction) {
+    let header = source.clone().cut();
+    let lie = source.certify(&Checkpoint { block: Digest::default(), ..header.checkpoint() });
+    let first = match offence {
+        Offence::Dispute => finalize(&header).into(),
+        _ => source.certify(&header.checkpoint()).into(),
+    };
+    let committee = Some(source.committee().clone());
+    let evidence = Evidence { first, second: lie.into(), clash: Clash::SameHeight, committee };
+    let conviction = evidence.verify(&net.genesis).unwrap();
+    assert_eq!(conviction.offence(), offence);
+    (evidence, conviction)
+}
+
+#[test]
+fn a_replaced_committee_cannot_use_up_the_room_for_evidence_of_the_next_era() {
+    let (net, mut dossier) = (Testnet::new(4, 2), Dossier::default());
+    let mut source = net.source(LedgerId(0));
+    let members = net.genesis.committee.members();
+    for number in 0..260 {
+        // The same keys under another identity make another committee.
+        let identity = testing::identity_key(100 + number).verifying_key();
+        let changed = [Member { identity, ..members[0].clone() }];
+        let next = Committee::new([&changed, &members[1..]].concat()).unwrap();
+        let mut invented = source.clone();
+        invented.hand_over(&next);
+        let (evidence, conviction) = conflict(&net, &invented, Offence::GuiltyCommittee);
+        dossier.file(&evidence, &conviction);
+    }
+    assert!(dossier.pieces().len() < 260);
+    source.recover(&committee(4..8));
+    let (evidence, conviction) = conflict(&net, &source, Offence::GuiltyCommittee);
+    assert!(dossier.file(&evidence, &conviction));
+}
+
+#[test]
+fn the_largest_evidence_fits_in_a_submission() {
+    let net = Testnet::new(4, 2);
+    let largest = committee(0..MAX_MEMBERS as u16);
+    let header = Header { committee: largest.digest(), ..net.source(LedgerId(0)).cut() };
+    // Each signer has a longest path of its own.
+    let [first, second] = [1, 2].map(|time_ms| {
+        let checkpoint = Checkpoint { time_ms, ..header.checkpoint() };
+        let votes = Vec::from_iter(largest.seats().map(|seat| {
+            let other = Checkpoint { height: Height(seat.0.into()), ..header.checkpoint() };
+            let batch = [checkpoint.clone()].into_iter().chain(vec![other; MAX_BATCH - 1]);
+            let batch = Vec::from_iter(batch.map(|it| (it, seat)));
+            Vote::sign_batch(&batch, &testing::vote_key(seat.0)).swap_remove(0)
+        }));
+        let votes = votes.iter().map(|vote| (vote.seat, &vote.signature));
+        Certificate::from_votes(checkpoint, &largest, votes).unwrap()
+    });
+    let (evidence, _) = Evidence::find(&net.genesis, first, second, Some(&largest), &[]).unwrap();
+    assert!((1 << 19..MAX_SUBMISSION_BYTES / 2).contains(&evidence.to_bytes().len()));
+}
+
+#[test]
+fn a_captured_source_and_its_governors_get_a_bounded_number_of_bytes_in_a_dossier() {
+    let (net, mut dossier) = (Testnet::new(4, 2), Dossier::default());
+    let mut source = net.source(LedgerId(0));
+    let (founders, large) = (committee(0..4), committee(0..MAX_MEMBERS as u16));
+    for _ in 0..400 {
+        source.recover(&founders);
+        // Only the conviction is verified here, since a large committee is slow to sign.
+        let (evidence, conviction) = conflict(&net, &source, Offence::Dispute);
+        dossier.file(&Evidence { committee: Some(large.clone()), ..evidence }, &conviction);
+    }
+    let bytes: usize = dossier.pieces().iter().map(|(it, _)| it.to_bytes().len()).sum();
+    assert!((1..=16 << 20).contains(&bytes), "{bytes}");
+}

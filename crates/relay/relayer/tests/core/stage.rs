@@ -1,0 +1,283 @@
+//! One lane between two ledgers, and couriers that race on it. Every call takes `latency` each way.
+//! The destination is a real light client behind a replica's window and claims.
+
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+use tidewater_net::{Finalized, InboundLane, Relayed};
+use tidewater_protocol::{
+    testing::{TestSource, Testnet, finalize},
+    *,
+};
+use tidewater_relayer::{Courier, Errand, Grant, Reading};
+
+pub const LANE: Lane = Lane { source: LedgerId(0), destination: LedgerId(1) };
+pub const STEP: Duration = Duration::from_millis(5);
+const CHUNK: u64 = 4096;
+const WINDOW: u64 = 32 * CHUNK;
+const OVERDUE: Duration = Duration::from_millis(400);
+const SLOW_BLOCK: Duration = Duration::from_millis(1200);
+
+enum Event {
+    Arrives(usize, Errand),
+    Read(usize, Reading, Excerpt),
+    Grant(usize, Grant),
+    Verdict(usize, Range<Sequence>, Relayed),
+    Standing(InboundLane),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Mood {
+    Honest,
+    Down,
+    /// Takes uploads, and tells every claimer that there is nothing to carry.
+    Stingy,
+    /// Applies only one held delivery in each `SLOW_BLOCK`.
+    Slow,
+}
+
+pub struct Stage {
+    net: Testnet,
+    pub source: TestSource,
+    pub client: LightClient,
+    pub couriers: Vec<Courier>,
+    pub mood: Mood,
+    pub paused: Option<tidewater_protocol::Pause>,
+    pub latency: Duration,
+    pub now: Duration,
+    /// Everything that was uploaded.
+    pub uploads: Vec<Submission>,
+    pub reads: usize,
+    cut_at: u64,
+    held: Vec<(Proven, Certified)>,
+    claimed: BTreeMap<u64, Duration>,
+    events: Vec<(Duration, Event)>,
+    reported: Option<InboundLane>,
+}
+
+impl Stage {
+    pub fn new(couriers: usize) -> Self {
+        let net = Testnet::new(4, 2);
+        let mut stage = Self {
+            source: net.source(LANE.source),
+            client: LightClient::new(&net.genesis, LANE),
+            couriers: (0..couriers).map(|_| Courier::new(&net.genesis)).collect(),
+            mood: Mood::Honest,
+            paused: None,
+            latency: STEP,
+            now: Duration::ZERO,
+            uploads: Vec::new(),
+            reads: 0,
+            cut_at: 0,
+            held: Vec::new(),
+            claimed: BTreeMap::new(),
+            events: Vec::new(),
+            reported: None,
+            net,
+        };
+        stage.run(4 * STEP);
+        stage
+    }
+
+    /// Sends messages and makes a checkpoint, of which nobody has heard yet.
+    pub fn cut(&mut self, messages: u64) -> (Finalized, Certified) {
+        for number in 0..messages {
+            self.source.send(LANE.destination, &number.to_be_bytes());
+        }
+        let header = self.source.cut();
+        let size = self.size();
+        let gained = std::mem::replace(&mut self.cut_at, size)..size;
+        let streamed = (1..=5_000).contains(&messages);
+        let excerpts = streamed.then(|| self.source.excerpt(LANE.destination, gained, size));
+        let finality = finalize(&header).verify(&self.net.genesis).unwrap();
+        let certificate = self.source.certify(&header.checkpoint());
+        let certified = certificate.verify(self.source.committee()).unwrap();
+        (Finalized { finality, growth: None, excerpts: excerpts.into_iter().collect() }, certified)
+    }
+
+    /// Sends messages, and tells every courier of their checkpoint and its certificate.
+    pub fn publish(&mut self, messages: u64) {
+        let (finalized, certified) = self.cut(messages);
+        for courier in &mut self.couriers {
+            courier.on_finalized(self.now, finalized.clone());
+            courier.on_certified(self.now, certified.clone());
+        }
+        self.poll();
+    }
+
+    pub fn size(&self) -> u64 {
+        self.source.tree(LANE.destination).size()
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.client.cursor().0 == self.size()
+    }
+
+    pub fn deliveries(&self) -> impl Iterator<Item = &Delivery> {
+        self.uploads.iter().filter_map(|upload| match upload {
+            Submission::Delivery(delivery) => Some(delivery),
+            _ => None,
+        })
+    }
+
+    pub fn ranges(&self) -> Vec<Range<u64>> {
+        self.deliveries().map(|it| it.range().start.0..it.range().end.0).collect()
+    }
+
+    pub fn uploaded_messages(&self) -> u64 {
+        self.ranges().into_iter().map(|range| range.end - range.start).sum()
+    }
+
+    pub fn run(&mut self, span: Duration) {
+        let end = self.now + span;
+        while self.now < end {
+            self.now += STEP;
+            let due: Vec<_> = self.events.extract_if(.., |(at, _)| *at <= self.now).collect();
+            due.into_iter().for_each(|(_, event)| self.play(event));
+            if self.now.as_millis().is_multiple_of(SLOW_BLOCK.as_millis()) {
+                self.apply(1);
+            }
+            self.report();
+            self.poll();
+        }
+    }
+
+    /// How long it takes until every message is applied.
+    pub fn drain(&mut self) -> Duration {
+        let began = self.now;
+        while !self.is_drained() {
+            assert!(
+                self.now < began + Duration::from_secs(60),
+                "stuck at {}",
+                self.client.cursor()
+            );
+            self.run(STEP);
+        }
+        self.now - began
+    }
+
+    fn poll(&mut self) {
+        for (index, courier) in self.couriers.iter_mut().enumerate() {
+            for errand in courier.poll(self.now) {
+                if let Errand::Bundle { deliveries, .. } = &errand {
+                    self.uploads.extend(deliveries.iter().cloned().map(Submission::Delivery));
+                }
+                if let Errand::Submit(_, submission) = &errand {
+                    self.uploads.push((**submission).clone());
+                }
+                self.events.push((self.now + self.latency, Event::Arrives(index, errand)));
+            }
+        }
+    }
+
+    /// What the destination's replicas do with an upload. An honest one is never invalid.
+    pub fn take(&mut self, submission: Submission) {
+        let certify = |client: &LightClient, certificate: &Certificate| {
+            certificate.verify(client.committee_for(&certificate.checkpoint)?)
+        };
+        match submission {
+            Submission::Delivery(delivery) => {
+                let near = delivery.range().start.0 < self.client.cursor().0 + WINDOW;
+                let certified = certify(&self.client, &delivery.certificate).ok().filter(|_| near);
+                let proven = delivery.prove().unwrap();
+                self.held.extend(certified.map(|certified| (proven, certified)));
+                self.held.sort_by_key(|(proven, _)| proven.run().first());
+                if self.mood != Mood::Slow {
+                    self.apply(usize::MAX);
+                }
+            }
+            Submission::Acknowledgement(certificate) => {
+                let certified = certify(&self.client, &certificate).unwrap();
+                self.client.acknowledge(&certified, Era(0), u64::MAX).unwrap();
+            }
+            Submission::Handover(handover) => self.client.follow(&handover).unwrap(),
+            other => panic!("a courier carries no {other:?}"),
+        }
+    }
+
+    fn apply(&mut self, mut deliveries: usize) {
+        self.held.retain(|(proven, certified)| {
+            let admission = (deliveries > 0).then(|| self.client.admit(proven, certified));
+            deliveries -= usize::from(matches!(admission, Some(Ok(Admission::Fresh(_)))));
+            matches!(admission, None | Some(Ok(Admission::Gap { .. })))
+        });
+    }
+
+    fn verdict(&self, range: &Range<Sequence>) -> Relayed {
+        let first = range.start.max(self.client.cursor());
+        let mut runs = self.held.iter().map(|(proven, _)| proven.run());
+        let is_held = runs.any(|run| run.first() <= first && range.end <= run.end());
+        if is_held || range.end <= first { Relayed::Redundant } else { Relayed::Taken }
+    }
+
+    pub fn grant(&mut self, size: u64) -> Grant {
+        let cursor = self.client.cursor().0;
+        let starts = (cursor / CHUNK * CHUNK..size.min(cursor + WINDOW)).step_by(CHUNK as usize);
+        let is_held = |start| self.held.iter().any(|(proven, _)| proven.run().first().0 == start);
+        let is_free = |start| self.claimed.get(&start).is_none_or(|at| *at + OVERDUE <= self.now);
+        match (self.mood, starts.into_iter().find(|start| is_free(*start) && !is_held(*start))) {
+            (Mood::Down, _) => Grant::Unanswered,
+            (Mood::Stingy, _) | (_, None) => Grant::Nothing,
+            (Mood::Honest | Mood::Slow, Some(start)) => {
+                self.claimed.entry(start).or_insert(self.now);
+                Grant::Chunk(Sequence(start.max(cursor))..Sequence(size.min(start + CHUNK)))
+            }
+        }
+    }
+
+    fn play(&mut self, event: Event) {
+        let answer = match event {
+            Event::Arrives(_, Errand::Bundle { deliveries, .. }) => {
+                if self.mood != Mood::Down {
+                    deliveries.into_iter().for_each(|it| self.take(Submission::Delivery(it)));
+                }
+                return;
+            }
+            Event::Arrives(_, Errand::Submit(..)) if self.mood == Mood::Down => return,
+            Event::Arrives(from, Errand::Submit(_, submission)) => {
+                let Submission::Delivery(delivery) = &*submission else {
+                    return self.take(*submission);
+                };
+                let verdict =
+                    Event::Verdict(from, delivery.range(), self.verdict(&delivery.range()));
+                self.take(*submission);
+                verdict
+            }
+            Event::Verdict(to, range, verdict) => {
+                return self.couriers[to].on_verdict(LANE, &range, &verdict);
+            }
+            Event::Arrives(from, Errand::Claim { size, .. }) => {
+                Event::Grant(from, self.grant(size))
+            }
+            Event::Arrives(from, Errand::Read(reading)) => {
+                self.reads += 1;
+                let range = reading.sequences.start.0..reading.sequences.end.0;
+                let excerpt = self.source.excerpt(LANE.destination, range, reading.head.size);
+                Event::Read(from, reading, excerpt)
+            }
+            Event::Read(to, reading, excerpt) => {
+                return self.couriers[to].on_read(self.now, reading, Some(excerpt));
+            }
+            Event::Grant(to, grant) => return self.couriers[to].on_claim(self.now, LANE, grant),
+            Event::Standing(standing) => {
+                let couriers = self.couriers.iter_mut();
+                return couriers.for_each(|it| it.on_inbound(LANE.destination, standing));
+            }
+        };
+        self.events.push((self.now + self.latency, answer));
+    }
+
+    fn report(&mut self) {
+        let standing = (self.mood != Mood::Down).then(|| InboundLane {
+            source: LANE.source,
+            cursor: self.client.cursor(),
+            era: self.client.era(),
+            epoch: self.client.epoch(),
+            acknowledged: self.client.acknowledged(),
+            frozen: self.client.is_frozen(),
+            paused: self.paused,
+        });
+        if std::mem::replace(&mut self.reported, standing) != standing {
+            self.events.extend(standing.map(|it| (self.now + self.latency, Event::Standing(it))));
+        }
+    }
+}

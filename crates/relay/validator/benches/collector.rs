@@ -1,0 +1,49 @@
+//! What one certificate of 27 out of 40 costs a collector, with and without attackers.
+#![allow(missing_docs)]
+
+use std::time::Duration;
+
+use criterion::{BatchSize::SmallInput, Criterion, criterion_group, criterion_main};
+use tidewater_protocol::{Epoch, LedgerId, Seat, Vote, testing};
+use tidewater_validator::Collector;
+
+fn collect(collector: &mut Collector, votes: &[Vote]) {
+    for vote in votes {
+        collector.on_vote(vote.seat, vote.clone());
+        collector.poll(Duration::ZERO);
+    }
+    assert_eq!(collector.height(), votes.last().map(|vote| vote.checkpoint.height));
+}
+
+fn certificates(criterion: &mut Criterion) {
+    let network = testing::Testnet::new(40, 6);
+    let (genesis, mut source) = (&network.genesis, network.source(LedgerId(0)));
+    let mut votes = |garbage: u16| -> Vec<_> {
+        let checkpoint = source.cut().checkpoint();
+        let key = |seat| testing::vote_key(if seat < garbage { 100 + seat } else { seat });
+        (0..40).map(|seat| Vote::sign(checkpoint.clone(), Seat(seat), &key(seat))).collect()
+    };
+    let (honest, first, later) = (votes(0), votes(13), votes(13));
+    let fresh = || Collector::new(genesis, LedgerId(0), Epoch(0), genesis.committee.clone());
+    let wary = || {
+        let mut collector = fresh();
+        collect(&mut collector, &first);
+        collector
+    };
+
+    criterion.bench_function("checking 27 votes singly", |bencher| {
+        bencher.iter(|| honest[..27].iter().all(|vote| vote.verify(&genesis.committee).is_ok()));
+    });
+    criterion.bench_function("40 honest votes", |bencher| {
+        bencher.iter_batched_ref(fresh, |collector| collect(collector, &honest), SmallInput);
+    });
+    criterion.bench_function("13 garbage votes first, the first time", |bencher| {
+        bencher.iter_batched_ref(fresh, |collector| collect(collector, &first), SmallInput);
+    });
+    criterion.bench_function("13 garbage votes first, later", |bencher| {
+        bencher.iter_batched_ref(wary, |collector| collect(collector, &later), SmallInput);
+    });
+}
+
+criterion_group!(benches, certificates);
+criterion_main!(benches);

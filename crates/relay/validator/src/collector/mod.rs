@@ -1,0 +1,244 @@
+//! Turns one committee's votes on one source into certificates.
+//!
+//! Promises a certificate for the highest checkpoint that a quorum has validly signed, usually for one
+//! signature check, in bounded memory, whatever the other seats send.
+//! Assumes that the caller knows which seat each vote came from, since a bad vote is held against it.
+//! Certifies nothing that a higher certificate already covers, unless that shows a fork.
+
+mod ballots;
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use crate::timing::TIMERS;
+use ballots::{Ballot, Ballots, SHELF};
+use tidewater_protocol::{
+    Certificate, Certified, CheckpointSignature, Committee, Epoch, Genesis, Height, LedgerId,
+    NetworkId, Seat, Vote,
+};
+
+/// What a collector found. Every signature in it was verified.
+#[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "outcomes are few, and are not stored")]
+pub enum Outcome {
+    /// A certificate higher than any before.
+    Certified(Certified),
+    /// Two certificates for one height.
+    Fork(Certified, Certified),
+    /// One validator's two votes for one height. Each seat is accused once at most.
+    Equivocation(Vote, Vote),
+    /// Honest validators have voted, but not on one height: ask them all to sign the source's tip.
+    Stalled,
+}
+
+/// What a collector has learned about one seat.
+#[derive(Clone, Debug, Default)]
+struct Record {
+    highest: Option<Height>,
+    /// Its votes are set aside, and looked at only when nothing moves without them.
+    suspect: bool,
+    /// It was a suspect once, so it is the first to be checked when an aggregate fails.
+    offended: bool,
+    /// A height at which it seems to contradict itself.
+    disputed: Option<Height>,
+    accused: bool,
+}
+
+/// Collects the votes of one epoch of one source.
+#[derive(Debug)]
+pub struct Collector {
+    network: NetworkId,
+    ledgers: usize,
+    source: LedgerId,
+    epoch: Epoch,
+    committee: Committee,
+    records: BTreeMap<Seat, Record>,
+    ballots: Ballots,
+    /// Ballots that hold a quorum of votes and have changed since the last poll.
+    ripe: BTreeSet<Ballot>,
+    certified: BTreeMap<Height, (Ballot, Certified)>,
+    forked: bool,
+    waiting_since: Option<Duration>,
+}
+
+impl Collector {
+    /// A collector for the votes that `committee` casts on `source` during `epoch`.
+    pub fn new(genesis: &Genesis, source: LedgerId, epoch: Epoch, committee: Committee) -> Self {
+        Self {
+            network: genesis.network,
+            ledgers: genesis.ledgers.len(),
+            source,
+            epoch,
+            records: committee.seats().map(|seat| (seat, Record::default())).collect(),
+            committee,
+            ballots: Ballots::default(),
+            ripe: BTreeSet::new(),
+            certified: BTreeMap::new(),
+            forked: false,
+            waiting_since: None,
+        }
+    }
+
+    /// Files a vote that arrived from `from`, with no cryptography. Call [`Self::poll`] afterwards.
+    pub fn on_vote(&mut self, from: Seat, vote: Vote) {
+        let checkpoint = &vote.checkpoint;
+        let belongs = vote.seat == from
+            && (checkpoint.network, checkpoint.source) == (self.network, self.source)
+            && (checkpoint.epoch, checkpoint.committee) == (self.epoch, self.committee.digest())
+            && checkpoint.adopted.len() == checkpoint.applied.len()
+            && checkpoint.check_lane_count(self.ledgers).is_ok();
+        let certified = self.height();
+        let Some(record) = self.records.get_mut(&from).filter(|_| belongs) else { return };
+        let Some(ballot @ (height, _)) = self.ballots.cast(vote, certified) else { return };
+        record.highest = record.highest.max(Some(height));
+        if self.ballots.cast_by(from, height).count() > 1 {
+            record.disputed = Some(height);
+        }
+        if self.ballots.size(ballot) >= self.committee.quorum() {
+            self.ripe.insert(ballot);
+        }
+    }
+
+    /// Does the cryptography that the votes so far call for. Polling seldom skips heights, and is cheaper.
+    pub fn poll(&mut self, now: Duration) -> Vec<Outcome> {
+        let mut outcomes = Vec::new();
+        let overdue = self.deadline().is_some_and(|deadline| deadline <= now);
+        if overdue {
+            self.hear_suspects();
+        }
+        let before = self.height();
+        while let Some(ballot) = self.ripe.pop_last() {
+            if Some(ballot.0) > self.height() {
+                outcomes.extend(self.advance(ballot).map(Outcome::Certified));
+            }
+            outcomes.extend(self.fork_at(ballot.0));
+        }
+        outcomes.extend(self.settle_a_dispute());
+
+        let advanced = self.height() > before;
+        if overdue && !advanced {
+            outcomes.push(Outcome::Stalled);
+        }
+        let ahead = self.records.values().filter(|record| record.highest > self.height()).count();
+        let since = self.waiting_since.filter(|_| !advanced && !overdue).unwrap_or(now);
+        self.waiting_since = (ahead > self.committee.faults()).then_some(since);
+        outcomes
+    }
+
+    /// When to poll again even if no vote arrives.
+    pub fn deadline(&self) -> Option<Duration> {
+        self.waiting_since.map(|since| since + TIMERS.certificate_timeout)
+    }
+
+    /// The height of the newest certificate.
+    pub fn height(&self) -> Option<Height> {
+        self.certified.keys().next_back().copied()
+    }
+
+    /// The seats whose votes are set aside because one was invalid.
+    pub fn suspects(&self) -> impl Iterator<Item = Seat> {
+        self.records.iter().filter(|(_, record)| record.suspect).map(|(seat, _)| *seat)
+    }
+
+    /// How many votes it holds.
+    pub fn held(&self) -> usize {
+        self.ballots.len()
+    }
+
+    fn advance(&mut self, ballot: Ballot) -> Option<Certified> {
+        let certified = self.certify(ballot)?;
+        self.certified.insert(ballot.0, (ballot, certified.clone()));
+        if self.certified.len() > SHELF {
+            self.certified.pop_first();
+        }
+        Some(certified)
+    }
+
+    /// Combines the votes first and verifies once. Only a failure costs a check for each vote.
+    fn certify(&mut self, ballot: Ballot) -> Option<Certified> {
+        loop {
+            let trusted = |vote: &&Vote| !self.records[&vote.seat].suspect;
+            let votes =
+                choose(self.ballots.votes(ballot).filter(trusted), self.committee.quorum())?;
+            let checkpoint = votes.first()?.checkpoint.clone();
+            let signatures = votes.iter().map(|vote| (vote.seat, &vote.signature));
+            let certificate = Certificate::from_votes(checkpoint, &self.committee, signatures);
+            if let Ok(certified) = certificate.and_then(|made| made.verify(&self.committee)) {
+                return Some(certified);
+            }
+            let (offenders, others): (Vec<_>, Vec<_>) =
+                votes.iter().map(|vote| vote.seat).partition(|seat| self.records[seat].offended);
+            if self.all_valid(ballot, offenders) && self.all_valid(ballot, others) {
+                return None;
+            }
+        }
+    }
+
+    /// Checks each of these seats' votes alone, and trusts or suspects each seat accordingly.
+    fn all_valid(&mut self, ballot: Ballot, seats: Vec<Seat>) -> bool {
+        let mut all_valid = true;
+        for seat in seats {
+            let Some(vote) = self.ballots.vote(ballot, seat) else { continue };
+            let valid = vote.verify(&self.committee).is_ok();
+            let record = self.records.entry(seat).or_default();
+            record.suspect = !valid;
+            if !valid {
+                record.offended = true;
+                self.ballots.withdraw(ballot, seat);
+                all_valid = false;
+            }
+        }
+        all_valid
+    }
+
+    /// A suspect may have been repaired since, and be needed now.
+    fn hear_suspects(&mut self) {
+        let ballot = self.ballots.highest_with(self.committee.quorum());
+        if let Some(ballot) = ballot.filter(|ballot| Some(ballot.0) > self.height()) {
+            self.all_valid(ballot, self.suspects().collect());
+            self.ripe.insert(ballot);
+        }
+    }
+
+    fn fork_at(&mut self, height: Height) -> Option<Outcome> {
+        let full = |ballot: &Ballot| self.ballots.size(*ballot) >= self.committee.quorum();
+        let rivals: Vec<_> = self.ballots.at(height).filter(full).collect();
+        let (false, &[one, other, ..]) = (self.forked, rivals.as_slice()) else { return None };
+        let fork = Outcome::Fork(self.certify(one)?, self.certify(other)?);
+        self.forked = true;
+        Some(fork)
+    }
+
+    /// One for each poll, so that accusations never hold up certificates for long.
+    fn settle_a_dispute(&mut self) -> Option<Outcome> {
+        let mut open = self.records.iter_mut().filter(|(_, it)| !it.accused && !it.suspect);
+        let (seat, height) = open.find_map(|(seat, it)| Some((*seat, it.disputed.take()?)))?;
+        let ballots: Vec<_> = self.ballots.at(height).collect();
+        if !ballots.into_iter().all(|ballot| self.all_valid(ballot, vec![seat])) {
+            return None;
+        }
+        let mut votes = self.ballots.cast_by(seat, height).cloned();
+        let outcome = Outcome::Equivocation(votes.next()?, votes.next()?);
+        self.records.entry(seat).or_default().accused = true;
+        Some(outcome)
+    }
+}
+
+/// The votes for a certificate, if a quorum are of one kind. Every verifier pays for each batch
+/// vote, so it takes no more of them than a quorum, and prefers those that share a batch.
+fn choose<'a>(votes: impl Iterator<Item = &'a Vote>, quorum: usize) -> Option<Vec<&'a Vote>> {
+    let (mut bls, mut by_path) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+    for vote in votes {
+        match &vote.signature {
+            CheckpointSignature::Bls(_) => bls.push(vote),
+            CheckpointSignature::Batch(path, _) => by_path.entry(path).or_default().push(vote),
+        }
+    }
+    let mut groups = Vec::from_iter(by_path.into_values());
+    groups.sort_by_key(|group| Reverse(group.len()));
+    let batched = Vec::from_iter(groups.into_iter().flatten().take(quorum));
+    [bls, batched].into_iter().find(|votes| votes.len() >= quorum)
+}

@@ -1,0 +1,358 @@
+//! Single-shot Byzantine agreement on one of an epoch's approved proposals (protocol.md, section 6).
+//!
+//! It is two-phase voting with locks, as in Tendermint, in numbered attempts that advance by Bracha's
+//! amplification of timeouts. Members exchange their whole state, a [`Report`], and not single
+//! messages, so a lost or repeated report costs nothing but time.
+//!
+//! With at most f faulty members, at most one proposal is decided, whatever the timing. One is decided
+//! once reports arrive within a bounded time. Both assume that [`State`] is on disk before a report leaves.
+//!
+//! A member casts no prepare vote for a proposal whose approvals have expired, unless it has a prepare
+//! certificate. Expiry only withholds votes, so no clock affects safety. An expired proposal is still kept
+//! and passed on: votes for it may have spoilt an attempt, and every member must know to time out.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use crate::timing::TIMERS;
+use tidewater_protocol::{
+    ApprovedProposal, Committee, CommitteeChange, CompactSignature, Digest, Encode, Genesis,
+    QuorumSignature, Refusal, Seat, VoteKey, canonical,
+};
+
+/// A bound for decoding reports. Each proposal takes a quorum of operators to make.
+const MAX_PROPOSALS: usize = 256;
+
+/// One member's prepare vote or commit vote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ballot {
+    /// The attempt in which it was cast.
+    pub attempt: u32,
+    /// The digest of the proposal.
+    pub proposal: Digest,
+    /// The member's signature over the phase's digest.
+    pub signature: CompactSignature,
+}
+
+canonical!(struct Ballot { attempt, proposal, signature });
+
+/// The two votes of an attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Phase {
+    /// The first, of which a quorum make a prepare certificate.
+    Prepare,
+    /// The second, of which a quorum decide.
+    Commit,
+}
+
+impl Phase {
+    /// Casts this phase's vote.
+    pub fn sign(self, attempt: u32, proposal: Digest, key: &VoteKey) -> Ballot {
+        Ballot { attempt, proposal, signature: key.sign(&self.digest(attempt, proposal)).compact() }
+    }
+
+    fn digest(self, attempt: u32, proposal: Digest) -> Digest {
+        match self {
+            Self::Prepare => Digest::tagged("tidewater/prepare/1", &(proposal, attempt).to_bytes()),
+            Self::Commit => CommitteeChange::commit_digest(proposal, attempt),
+        }
+    }
+}
+
+/// A prepare certificate: an attempt, and a quorum's prepare votes in it for one proposal.
+pub type Prepared = (u32, QuorumSignature);
+
+/// What a member knows of one proposal that it holds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ProposalStatus {
+    /// The proposal's digest.
+    pub digest: Digest,
+    /// When its latest approvals expire, in Unix milliseconds.
+    pub expires_ms: u64,
+    /// The highest prepare certificate for it.
+    pub prepared: Option<Prepared>,
+}
+
+canonical!(struct ProposalStatus { digest, expires_ms, prepared });
+
+/// All that a member tells its peers.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Report {
+    /// Each proposal that it holds.
+    pub proposals: Vec<ProposalStatus>,
+    /// It has given up on the attempts below this one.
+    pub wanted_attempt: u32,
+    /// Its latest prepare vote. A leader's is also its choice for that attempt.
+    pub prepare: Option<Ballot>,
+    /// Its latest commit vote, which is also its lock.
+    pub commit: Option<Ballot>,
+}
+
+canonical!(struct Report { proposals <= MAX_PROPOSALS, wanted_attempt, prepare, commit });
+
+/// What a member must remember across a restart.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct State {
+    /// In the order of `report.proposals`.
+    pub proposals: Vec<ApprovedProposal>,
+    pub report: Report,
+    attempt: u32,
+}
+
+canonical!(struct State { proposals, report, attempt });
+
+/// One member's part in the agreement of one epoch.
+#[derive(Debug)]
+pub(super) struct Agreement {
+    genesis: Arc<Genesis>,
+    committee: Committee,
+    seat: Seat,
+    state: State,
+    /// When the current attempt began, or resumed after a restart.
+    began: Option<Duration>,
+    /// The proposals that could still get its vote when it last advanced, by index.
+    candidates: Vec<usize>,
+    /// Each member's latest vote of each phase. Signatures are checked together, once they are a quorum.
+    ballots: BTreeMap<(Phase, Seat), Ballot>,
+    /// The members that sent an invalid signature, and are no longer heard.
+    faulty: BTreeSet<Seat>,
+    wanted_attempts: BTreeMap<Seat, u32>,
+}
+
+impl Agreement {
+    pub fn new(genesis: Arc<Genesis>, committee: Committee, seat: Seat, state: State) -> Self {
+        let own = [(Phase::Prepare, state.report.prepare), (Phase::Commit, state.report.commit)];
+        let ballots =
+            own.into_iter().filter_map(|(phase, it)| Some(((phase, seat), it?))).collect();
+        Self {
+            genesis,
+            committee,
+            seat,
+            state,
+            began: None,
+            candidates: Vec::new(),
+            ballots,
+            faulty: BTreeSet::new(),
+            wanted_attempts: BTreeMap::new(),
+        }
+    }
+
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    /// Whether any proposal can still get its vote.
+    pub fn is_deciding(&self) -> bool {
+        !self.candidates.is_empty()
+    }
+
+    /// Takes a proposal for this epoch, or later approvals of one, if a quorum of operators gave them.
+    pub fn on_proposal(&mut self, approved: ApprovedProposal) -> Result<(), Refusal> {
+        let (digest, expires_ms) =
+            (approved.proposal.digest(self.genesis.network), approved.expires_ms);
+        let position = self.position(digest);
+        let State { proposals, report, .. } = &mut self.state;
+        match position {
+            Some(index) if proposals[index].expires_ms < expires_ms => {
+                approved.verify(&self.genesis, &self.committee)?;
+                (report.proposals[index].expires_ms, proposals[index]) = (expires_ms, approved);
+            }
+            None if proposals.len() < MAX_PROPOSALS => {
+                approved.verify(&self.genesis, &self.committee)?;
+                report.proposals.push(ProposalStatus { digest, expires_ms, prepared: None });
+                proposals.push(approved);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Takes another member's prepare certificate for a proposal, if it is higher than the known one.
+    pub fn on_status(&mut self, status: ProposalStatus) -> Result<(), Refusal> {
+        if let (Some(index), Some((attempt, votes))) =
+            (self.position(status.digest), status.prepared)
+            && self.prepared_in(index) < Some(attempt)
+        {
+            votes.verify(&self.committee, &Phase::Prepare.digest(attempt, status.digest))?;
+            self.state.report.proposals[index].prepared = Some((attempt, votes));
+        }
+        Ok(())
+    }
+
+    /// Takes in a report, which the connection proves to be from the member in `seat`.
+    /// An error shows that this member is faulty.
+    pub fn on_report(&mut self, seat: Seat, report: Report) -> Result<(), Refusal> {
+        if self.faulty.contains(&seat) {
+            return Err(Refusal::BadSignature);
+        }
+        let wanted = self.wanted_attempts.entry(seat).or_default();
+        *wanted = report.wanted_attempt.max(*wanted);
+        report.proposals.into_iter().try_for_each(|status| self.on_status(status))?;
+        for (phase, ballot) in [(Phase::Prepare, report.prepare), (Phase::Commit, report.commit)] {
+            let known = self.ballots.get(&(phase, seat)).map(|it| it.attempt);
+            if let Some(ballot) = ballot.filter(|it| known < Some(it.attempt)) {
+                self.ballots.insert((phase, seat), ballot);
+            }
+        }
+        Ok(())
+    }
+
+    /// Casts whatever votes are due, and returns the decision if there is one.
+    pub fn advance(
+        &mut self,
+        now: Duration,
+        now_ms: u64,
+        key: &VoteKey,
+    ) -> Option<CommitteeChange> {
+        // A prepare certificate outlasts the approvals: a member may be locked on it, and can vote for nothing else.
+        let is_candidate = |&index: &usize| {
+            now_ms < self.state.proposals[index].expires_ms || self.prepared_in(index).is_some()
+        };
+        self.candidates = self.indices().filter(is_candidate).collect();
+        if self.candidates.is_empty() {
+            self.began = None;
+            return None;
+        }
+        let elapsed = self.synchronize(now);
+        let attempt = self.state.attempt;
+        // One prepare vote in an attempt, so that an attempt has at most one prepare certificate.
+        if self.state.report.prepare.is_none_or(|it| it.attempt < attempt)
+            && let Some(index) = self.choice(elapsed).filter(|&index| self.lock_allows(index))
+        {
+            self.state.report.prepare = Some(self.cast(Phase::Prepare, index, key));
+        }
+        if let Some((index, prepared)) = self.quorum_of(Phase::Prepare) {
+            self.state.report.proposals[index].prepared = Some(prepared);
+        }
+        // A commit vote only in the current attempt, so that every later prepare vote obeys its lock.
+        if self.state.report.commit.is_none_or(|it| it.attempt < attempt)
+            && let Some(index) =
+                self.indices().find(|&index| self.prepared_in(index) == Some(attempt))
+        {
+            self.state.report.commit = Some(self.cast(Phase::Commit, index, key));
+        }
+        let (index, (attempt, commits)) = self.quorum_of(Phase::Commit)?;
+        Some(CommitteeChange {
+            proposal: self.state.proposals[index].proposal.clone(),
+            attempt,
+            commits,
+        })
+    }
+
+    /// Moves to the attempt that a quorum wants, and returns how long the current one has lasted.
+    fn synchronize(&mut self, now: Duration) -> Duration {
+        let began = *self.began.get_or_insert(now);
+        // Only a rival, expired or not, can spoil an attempt. Without one, a slow attempt is better finished than begun again.
+        let timed_out =
+            self.state.proposals.len() > 1 && now.saturating_sub(began) >= self.duration();
+        let own = self.state.attempt.saturating_add(timed_out.into());
+        // Among f + 1 members one is honest, so faulty ones alone move nobody.
+        let joined = self.wanted_by(self.committee.faults() + 1);
+        let wanted = &mut self.state.report.wanted_attempt;
+        *wanted = own.max(joined).max(*wanted);
+        self.wanted_attempts.insert(self.seat, *wanted);
+        let agreed = self.wanted_by(self.committee.quorum());
+        if agreed > self.state.attempt {
+            (self.state.attempt, self.began) = (agreed, Some(now));
+            return Duration::ZERO;
+        }
+        now.saturating_sub(began)
+    }
+
+    /// The highest attempt that so many members want.
+    fn wanted_by(&self, members: usize) -> u32 {
+        let mut wanted = Vec::from_iter(self.wanted_attempts.values().copied());
+        wanted.sort_unstable();
+        wanted.into_iter().nth_back(members - 1).unwrap_or(0)
+    }
+
+    fn duration(&self) -> Duration {
+        TIMERS.first_attempt + TIMERS.attempt_growth * self.state.attempt
+    }
+
+    /// The proposal to prepare in this attempt, once that is known.
+    fn choice(&self, elapsed: Duration) -> Option<usize> {
+        let attempt = self.state.attempt;
+        let leader = Seat((attempt as usize % self.committee.len()) as u16);
+        if let [only] = self.candidates[..] {
+            // A proposal without a rival needs no leader.
+            Some(only)
+        } else if leader == self.seat {
+            // The leader first waits to hear of every honest member's lock, which its choice must override.
+            let highest =
+                self.candidates.iter().copied().max_by_key(|&index| self.prepared_in(index));
+            highest.filter(|_| elapsed >= self.duration() / 4)
+        } else {
+            let ballot = self.ballots.get(&(Phase::Prepare, leader));
+            let chosen = self.position(ballot.filter(|it| it.attempt == attempt)?.proposal);
+            chosen.filter(|index| self.candidates.contains(index))
+        }
+    }
+
+    /// A locked member prepares only a proposal with a prepare certificate at least as high as its lock.
+    fn lock_allows(&self, index: usize) -> bool {
+        self.prepared_in(index) >= self.state.report.commit.map(|lock| lock.attempt)
+    }
+
+    fn cast(&mut self, phase: Phase, index: usize, key: &VoteKey) -> Ballot {
+        let ballot = phase.sign(self.state.attempt, self.state.report.proposals[index].digest, key);
+        self.ballots.insert((phase, self.seat), ballot);
+        ballot
+    }
+
+    /// The proposal for which a quorum's latest votes of `phase` were cast in one attempt, and their sum.
+    /// A prepare certificate that is no higher than the known one is left out.
+    fn quorum_of(&mut self, phase: Phase) -> Option<(usize, (u32, QuorumSignature))> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for ((_, seat), ballot) in self.ballots.iter().filter(|((of, _), _)| *of == phase) {
+            groups
+                .entry((ballot.attempt, ballot.proposal))
+                .or_default()
+                .push((*seat, ballot.signature));
+        }
+        let ((attempt, proposal), votes) =
+            groups.into_iter().find(|(_, votes)| votes.len() >= self.committee.quorum())?;
+        let index = self.position(proposal)?;
+        if phase == Phase::Prepare && self.prepared_in(index) >= Some(attempt) {
+            return None;
+        }
+        let digest = phase.digest(attempt, proposal);
+        let sum = self.sum(&digest, &votes).or_else(|| {
+            let is_valid = |(seat, signature): &(Seat, CompactSignature)| {
+                signature
+                    .expand()
+                    .and_then(|it| self.committee.verify(&digest, [*seat], &it))
+                    .is_ok()
+            };
+            let (valid, invalid): (Vec<_>, Vec<_>) = votes.into_iter().partition(is_valid);
+            self.faulty.extend(invalid.into_iter().map(|(seat, _)| seat));
+            self.ballots.retain(|(_, seat), _| !self.faulty.contains(seat));
+            self.sum(&digest, &valid)
+        });
+        Some((index, (attempt, sum?)))
+    }
+
+    /// The sum of `votes`, if it is a quorum's valid signature over `digest`.
+    fn sum(&self, digest: &Digest, votes: &[(Seat, CompactSignature)]) -> Option<QuorumSignature> {
+        let votes = votes.iter().map(|(seat, it)| Some((*seat, it.expand().ok()?)));
+        let votes = votes.collect::<Option<Vec<_>>>()?;
+        let sum =
+            QuorumSignature::aggregate(&self.committee, votes.iter().map(|(seat, it)| (*seat, it)));
+        sum.ok().filter(|sum| sum.verify(&self.committee, digest).is_ok())
+    }
+
+    fn indices(&self) -> std::ops::Range<usize> {
+        0..self.state.proposals.len()
+    }
+
+    fn position(&self, proposal: Digest) -> Option<usize> {
+        self.state.report.proposals.iter().position(|it| it.digest == proposal)
+    }
+
+    fn prepared_in(&self, index: usize) -> Option<u32> {
+        self.state.report.proposals[index].prepared.as_ref().map(|(attempt, _)| *attempt)
+    }
+}

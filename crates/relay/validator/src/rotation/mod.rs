@@ -1,0 +1,147 @@
+//! A validator's part in changing the committee: its chain of committees, and the agreement that
+//! extends it. This is a pure core. No ledger takes part, so none can force, block or delay a change.
+
+mod agreement;
+mod chain;
+mod exchange;
+
+use std::{io, sync::Arc, time::Duration};
+
+use agreement::{Agreement, State};
+pub use agreement::{Ballot, Phase, Prepared, ProposalStatus, Report};
+pub use chain::{CommitteeChain, TrustAnchor};
+pub use exchange::{Offer, Reply, Request, Synced};
+use tidewater_protocol::{
+    Bytes, CommitteeChange, Decode, Encode, Epoch, Genesis, PublicKey, Refusal, VoteKey,
+};
+
+/// One validator's view of who sits, and its votes on who sits next.
+#[derive(Debug)]
+pub struct Rotation {
+    key: PublicKey,
+    chain: CommitteeChain,
+    /// Present while this validator has a seat in the newest committee.
+    agreement: Option<Agreement>,
+    /// When it learnt that the chain has dropped it, in Unix milliseconds.
+    dropped_at_ms: Option<u64>,
+    synced: Option<Arc<Synced>>,
+}
+
+impl Rotation {
+    /// The state of the validator with `key`: new, or as [`sync`](Self::sync) last stored it.
+    pub fn open(genesis: &Arc<Genesis>, key: PublicKey, stored: Option<Bytes>) -> io::Result<Self> {
+        let (owner, anchor, changes, state, dropped_at_ms) = match stored {
+            Some(bytes) => Decode::from_bytes(bytes).map_err(io::Error::other)?,
+            None => (key, TrustAnchor::of(genesis), Vec::new(), State::default(), None),
+        };
+        // Another key's record says nothing of what this key has voted for.
+        if owner != key {
+            return Err(io::Error::other("it is the record of another vote key"));
+        }
+        let chain = CommitteeChain::restore(genesis.clone(), anchor, changes);
+        let mut rotation = Self { key, chain, agreement: None, dropped_at_ms, synced: None };
+        rotation.begin_epoch(state);
+        rotation.synced = Some(Arc::new(rotation.snapshot()));
+        Ok(rotation)
+    }
+
+    /// The newest epoch of its chain.
+    pub fn epoch(&self) -> Epoch {
+        self.chain.epoch()
+    }
+
+    /// Starts a new chain from the committee that this validator's operator adopted, unless it is on this one.
+    pub fn adopt(&mut self, anchor: &TrustAnchor) {
+        if !self.chain.contains(anchor.epoch, anchor.committee.digest()) {
+            self.chain = CommitteeChain::new(self.chain.genesis().clone(), anchor.clone());
+            self.begin_epoch(State::default());
+        }
+    }
+
+    fn on_change(&mut self, change: &CommitteeChange) -> Result<(), Refusal> {
+        if self.chain.extend(change)? {
+            self.begin_epoch(State::default());
+        }
+        Ok(())
+    }
+
+    /// Learns the decisions that this validator has verified elsewhere.
+    pub fn on_chain(&mut self, chain: &CommitteeChain) {
+        if chain.anchor() == self.chain.anchor() && chain.epoch() > self.chain.epoch() {
+            self.chain = chain.clone();
+            self.begin_epoch(State::default());
+        }
+    }
+
+    /// Takes in what a member or the operator offered.
+    pub fn on_offer(&mut self, offer: Offer) -> Result<(), Refusal> {
+        match (offer, &mut self.agreement) {
+            (Offer::Change(change), _) => self.on_change(&change),
+            (Offer::Proposal(approved), Some(agreement))
+                if approved.proposal.epoch == self.chain.epoch() =>
+            {
+                agreement.on_proposal(approved)
+            }
+            (Offer::Prepared(status), Some(agreement)) => agreement.on_status(status),
+            (Offer::Proposal(_) | Offer::Prepared(_), _) => Ok(()),
+        }
+    }
+
+    /// Takes in the reply of the member with the vote key `from`, whose identity the connection proved.
+    pub fn on_reply(&mut self, from: &PublicKey, reply: Reply) -> Result<(), Refusal> {
+        let sitting = self.chain.sitting();
+        match (reply, &mut self.agreement) {
+            (Reply::Decided(change), _) => self.on_change(&change),
+            (Reply::Undecided(epoch, committee, report), Some(agreement))
+                if (epoch, committee) == (self.chain.epoch(), sitting.digest()) =>
+            {
+                sitting.seat_of(from).map_or(Ok(()), |seat| agreement.on_report(seat, report))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Casts the votes that are due. `now` is a monotonic time, and `now_ms` the Unix time.
+    pub fn advance(&mut self, now: Duration, now_ms: u64, key: &VoteKey) {
+        if let Some(change) = self.agreement.as_mut().and_then(|it| it.advance(now, now_ms, key)) {
+            self.on_change(&change).expect("its proposal and its commit votes were verified");
+        }
+        let is_dropped = self.chain.dropped_after(&self.key).is_some();
+        self.dropped_at_ms = is_dropped.then(|| self.dropped_at_ms.unwrap_or(now_ms));
+    }
+
+    /// Has `store` make the state durable if it has changed, and only then gives it out.
+    pub fn sync(&mut self, store: impl FnOnce(&[u8]) -> io::Result<()>) -> io::Result<Arc<Synced>> {
+        let new = self.snapshot();
+        let is_same = |old: &&Arc<Synced>| {
+            (old.chain.anchor(), old.chain.epoch(), &old.agreement, old.dropped_at_ms)
+                == (new.chain.anchor(), new.chain.epoch(), &new.agreement, new.dropped_at_ms)
+                && old.is_deciding == new.is_deciding
+        };
+        if let Some(unchanged) = self.synced.as_ref().filter(is_same) {
+            return Ok(unchanged.clone());
+        }
+        store(
+            &(self.key, new.chain.anchor(), new.chain.changes(), &new.agreement, new.dropped_at_ms)
+                .to_bytes(),
+        )?;
+        Ok(self.synced.insert(Arc::new(new)).clone())
+    }
+
+    fn snapshot(&self) -> Synced {
+        let agreement = self.agreement.as_ref().map(Agreement::state).cloned().unwrap_or_default();
+        let is_deciding = self.agreement.as_ref().is_some_and(Agreement::is_deciding);
+        Synced {
+            chain: self.chain.clone(),
+            agreement,
+            is_deciding,
+            dropped_at_ms: self.dropped_at_ms,
+        }
+    }
+
+    fn begin_epoch(&mut self, state: State) {
+        let (genesis, sitting) = (self.chain.genesis().clone(), self.chain.sitting());
+        let seat = sitting.seat_of(&self.key);
+        self.agreement = seat.map(|seat| Agreement::new(genesis, sitting.clone(), seat, state));
+    }
+}

@@ -1,0 +1,222 @@
+//! Decides what a validator signs.
+//!
+//! Promises that a vote exists only for a final checkpoint of a committee on its own chain, conflicts with no other of this validator's,
+//! and can be had only for the journal's word that it is on disk.
+//! Assumes that batches are recorded in the order in which they were taken.
+//! When checkpoints come faster than batches are taken, it signs the newest, every handover, and a
+//! sample of the others. The sample is those with the lowest digests, so validators whose batches end
+//! at different moments still sign some of the same heights.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use tidewater_protocol::{
+    Checkpoint, Digest, Encode, Final, Genesis, Height, LedgerId, PublicKey, Seat, Vote, VoteKey,
+};
+
+use crate::{
+    CommitteeChain, Declined, Durable, Journal, Medium, Pledges, Roster, pledges::LaneProofs,
+};
+
+/// How many of one source's checkpoints a batch holds, handovers aside.
+const BACKLOG: usize = 8;
+/// How many of those are the newest.
+const NEWEST: usize = 4;
+
+/// A validator's core.
+#[derive(Debug)]
+pub struct Signer {
+    key: Arc<VoteKey>,
+    public: PublicKey,
+    chain: CommitteeChain,
+    sources: BTreeMap<LedgerId, Watched>,
+}
+
+#[derive(Debug)]
+struct Watched {
+    roster: Roster,
+    pledges: Pledges,
+    ready: BTreeMap<Height, (Checkpoint, Seat)>,
+}
+
+impl Signer {
+    /// A signer that is bound by all that `journal` remembers.
+    pub fn new(genesis: &Arc<Genesis>, key: VoteKey, journal: &Journal<impl Medium>) -> Self {
+        let watch = |source| Watched {
+            roster: Roster::new(genesis.clone(), source),
+            pledges: journal.pledges().get(&source).cloned().unwrap_or_default(),
+            ready: BTreeMap::new(),
+        };
+        let sources = genesis.ledger_ids().map(|source| (source, watch(source))).collect();
+        Self {
+            public: key.public_key(),
+            key: Arc::new(key),
+            chain: CommitteeChain::from_genesis(genesis),
+            sources,
+        }
+    }
+
+    /// Takes on a final block for the next batch. Offering one again signs the same bytes again.
+    pub fn on_final(&mut self, block: &Final, proofs: &LaneProofs) -> Result<(), Declined> {
+        let header = block.header();
+        let (height, epoch) = (header.height, header.epoch);
+        let source = self.sources.get_mut(&header.ledger).filter(|_| header.is_checkpoint);
+        let Watched { roster, pledges, ready } = source.ok_or(Declined::NotACheckpoint(height))?;
+
+        if header.era < roster.era() {
+            return Err(Declined::EraOver(header.era));
+        }
+        // A later era counts only once its recovery has been verified, and a later epoch only once
+        // the handovers before it are known, so that it remembers every epoch that may await its vote.
+        if header.era > roster.era() || epoch > roster.epoch() {
+            return Err(Declined::UnknownCommittee(epoch));
+        }
+        // Whatever follows a recovery to a committee that is not on its own chain is not for it to sign.
+        if !roster.is_on_chain() {
+            return Err(Declined::UnknownCommittee(epoch));
+        }
+        // A final header is not consent: its committee must be on this validator's own chain,
+        let committee = self.chain.committee(epoch).filter(|it| it.digest() == header.committee);
+        let committee = committee.ok_or(Declined::UnknownCommittee(epoch))?;
+        // and so must the successor that it names.
+        let decided = self.chain.change(epoch).map(|change| change.proposal.next.digest());
+        if header.next.is_some() && header.next != decided {
+            return Err(Declined::UnknownCommittee(epoch.next()));
+        }
+        let seat = committee.seat_of(&self.public).ok_or(Declined::NoSeat(epoch))?;
+        let checkpoint = header.checkpoint();
+        pledges.permit(&checkpoint, proofs)?;
+
+        pledges.insert(checkpoint.clone());
+        ready.insert(height, (checkpoint, seat));
+        let skippable = ready.values().rev().map(|(it, _)| it).filter(|it| it.next.is_none());
+        if skippable.clone().count() > BACKLOG
+            && let Some(skipped) =
+                skippable.skip(NEWEST).max_by_key(|it| it.digest()).map(|it| it.height)
+        {
+            ready.remove(&skipped);
+        }
+        Ok(())
+    }
+
+    /// Learns a source's changes of committee. Returns the handovers that await this validator's vote.
+    pub fn on_roster(&mut self, mut newer: Roster) -> Vec<Final> {
+        if self.chain.merge(newer.committee_chain()) {
+            self.share_chain();
+        }
+        newer.on_chain(&self.chain);
+        let Some(Watched { roster, pledges, ready }) = self.sources.get_mut(&newer.source()) else {
+            return Vec::new();
+        };
+        let goes_on = newer.epoch() >= roster.epoch() && newer.settled() >= roster.settled();
+        if (newer.era(), goes_on) >= (roster.era(), true) {
+            ready.retain(|_, (checkpoint, _)| checkpoint.era == newer.era());
+            pledges.enter(newer.era());
+            *roster = newer;
+        }
+        roster.owed_by(&self.public).cloned().collect()
+    }
+
+    /// Whether every source has a checkpoint ready, so that waiting would add nothing to the batch.
+    pub fn is_batch_full(&self) -> bool {
+        self.sources.values().all(|source| !source.ready.is_empty())
+    }
+
+    /// Whether any checkpoint is ready.
+    pub fn has_batch(&self) -> bool {
+        self.sources.values().any(|source| !source.ready.is_empty())
+    }
+
+    /// All that is ready to be journalled and signed.
+    pub fn take_batch(&mut self) -> Option<Batch> {
+        let ready = self.sources.values_mut().map(|source| std::mem::take(&mut source.ready));
+        let entries: Vec<_> = ready.flat_map(BTreeMap::into_values).collect();
+        (!entries.is_empty()).then(|| Batch { key: self.key.clone(), entries })
+    }
+
+    /// The highest checkpoint of `source` that it has taken on.
+    pub fn newest(&self, source: LedgerId) -> Option<&Checkpoint> {
+        self.sources.get(&source)?.pledges.newest()
+    }
+
+    /// What it knows of a source's committees.
+    pub fn roster(&self, source: LedgerId) -> Option<&Roster> {
+        self.sources.get(&source).map(|source| &source.roster)
+    }
+
+    /// The key under which it looks for its seat.
+    pub fn public_key(&self) -> PublicKey {
+        self.public
+    }
+
+    /// The key itself, for the votes on the next committee.
+    pub fn key(&self) -> Arc<VoteKey> {
+        self.key.clone()
+    }
+
+    /// The committees that it serves.
+    pub fn chain(&self) -> &CommitteeChain {
+        &self.chain
+    }
+
+    /// Takes a longer chain, or one from the trust anchor that its operator has adopted.
+    pub fn on_chain(&mut self, chain: &CommitteeChain) {
+        if chain.anchor() != self.chain.anchor() || chain.epoch() > self.chain.epoch() {
+            self.chain = chain.clone();
+            self.share_chain();
+        }
+    }
+
+    fn share_chain(&mut self) {
+        self.sources.values_mut().for_each(|source| source.roster.on_chain(&self.chain));
+    }
+
+    /// Whether its chain has dropped it, and no source needs its votes any longer.
+    pub fn is_retired(&self) -> bool {
+        let last = self.chain.dropped_after(&self.public);
+        last.is_some_and(|last| self.sources.values().all(|it| it.roster.settled() > last))
+    }
+}
+
+/// Checkpoints that share one write to the journal.
+#[derive(Debug)]
+pub struct Batch {
+    key: Arc<VoteKey>,
+    entries: Vec<(Checkpoint, Seat)>,
+}
+
+impl Batch {
+    /// Signs them with one batch signature, except that each handover gets a BLS vote.
+    pub fn sign(&self) -> Withheld {
+        let (handovers, others): (Vec<_>, Vec<_>) =
+            self.entries.iter().cloned().partition(|(checkpoint, _)| checkpoint.next.is_some());
+        let handovers = handovers.into_iter().map(|(it, seat)| Vote::sign(it, seat, &self.key));
+        let mut votes = Vec::from_iter(handovers.chain(Vote::sign_batch(&others, &self.key)));
+        votes.sort_by_key(|vote| (vote.checkpoint.source, vote.checkpoint.height));
+        Withheld { batch: self.id(), votes }
+    }
+
+    pub(crate) fn checkpoints(&self) -> impl Iterator<Item = &Checkpoint> {
+        self.entries.iter().map(|(checkpoint, _)| checkpoint)
+    }
+
+    pub(crate) fn id(&self) -> Digest {
+        Digest::of(&self.entries.to_bytes())
+    }
+}
+
+/// Votes that may not leave yet.
+pub struct Withheld {
+    batch: Digest,
+    votes: Vec<Vote>,
+}
+
+impl Withheld {
+    /// The votes, in return for the journal's word on their batch.
+    ///
+    /// # Panics
+    /// If that word is about another batch.
+    pub fn release(self, durable: Durable) -> Vec<Vote> {
+        assert_eq!(self.batch, durable.0, "these votes are not the ones that were journalled");
+        self.votes
+    }
+}

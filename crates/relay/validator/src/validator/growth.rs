@@ -1,0 +1,31 @@
+//! Makes up for a replica that sends checkpoints without their consistency proofs.
+//!
+//! The proofs for many checkpoints are fetched at once, so that withholding them costs a distant
+//! validator one round trip, not one for each checkpoint. A proof that cannot be had stays missing.
+
+use futures::{Stream, StreamExt, future::try_join_all};
+use tidewater_net::{Finalized, Source};
+use tidewater_protocol::{ConsistencyProof, Final, LedgerId};
+
+const AT_ONCE: usize = 32;
+
+/// The source's checkpoints, each with proofs from the one before if there are any.
+pub(super) fn checkpoints(source: &dyn Source) -> impl Stream<Item = Finalized> + Unpin {
+    let mut last = None;
+    let complete = move |mut item: Finalized| {
+        let previous = last.replace(item.finality.clone());
+        async move {
+            if let (None, Some(previous)) = (&item.growth, previous) {
+                item.growth = fetch(source, &previous, &item.finality).await;
+            }
+            item
+        }
+    };
+    source.checkpoints(false).map(complete).buffered(AT_ONCE)
+}
+
+async fn fetch(source: &dyn Source, old: &Final, new: &Final) -> Option<Vec<ConsistencyProof>> {
+    let lanes = (0..=u16::MAX).zip(old.header().outbound.iter().zip(&new.header().outbound));
+    let proofs = lanes.map(|(to, (old, new))| source.consistency(LedgerId(to), *old, *new));
+    try_join_all(proofs).await.ok()
+}

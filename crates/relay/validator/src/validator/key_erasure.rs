@@ -1,0 +1,64 @@
+//! Erases the vote key of a validator that has left the committee.
+//!
+//! A destination that has not yet followed the handover still trusts that key, so it must not outlive
+//! its use. It is erased once the certificates that cannot be made without it are final on every
+//! source, or else at the deadline in genesis, so that no ledger can keep it alive. Only the
+//! validator's own chain of committees starts either. Copies of the key are out of reach.
+
+use std::{io, path::PathBuf};
+
+use tokio::time::sleep;
+
+use super::{Config, Node, rotation_task::now_ms};
+use crate::durable_file;
+use crate::timing::TIMERS;
+
+/// Tells a restart that the key is missing on purpose. It lies beside the key, and so outlives a lost disk.
+fn marker(config: &Config) -> PathBuf {
+    config.vote_key.with_added_extension("retired")
+}
+
+/// Whether the validator retired before this start. Finishes the erasure if a crash cut it short.
+pub(super) fn has_happened(config: &Config) -> io::Result<bool> {
+    let Ok(public_key) = std::fs::read_to_string(marker(config)) else { return Ok(false) };
+    let key = tidewater_net::keyfile::read_vote_key(&config.vote_key);
+    match key {
+        Ok(key) if key.public_key().to_string() != public_key => Ok(false),
+        Ok(_) => durable_file::erase(&config.vote_key).map(|()| true),
+        Err(_) => Ok(true),
+    }
+}
+
+/// Waits until the validator is no longer needed, and then erases its key from disk and memory.
+pub(super) async fn await_and_erase(node: &Node, config: &Config) -> io::Result<()> {
+    let Some(public_key) = node.voter.with_signer(|it| Some(it.public_key())) else {
+        return Ok(());
+    };
+    let confirmed = async {
+        while node.voter.with_signer(|it| Some(it.is_retired())) != Some(true) {
+            sleep(TIMERS.retirement_poll).await;
+        }
+    };
+    let overdue = async {
+        while !node
+            .rotation
+            .synced
+            .borrow()
+            .as_ref()
+            .is_some_and(|it| it.is_past_deadline(now_ms()))
+        {
+            sleep(TIMERS.retirement_poll).await;
+        }
+    };
+    tokio::select! {
+        () = confirmed => {}
+        () = overdue => tracing::warn!(
+            "the handover deadline has passed: a ledger that has not handed over now needs a governance recovery"
+        ),
+    }
+    node.voter.forget_key();
+    durable_file::create(&marker(config), public_key.to_string().as_bytes())?;
+    durable_file::erase(&config.vote_key)?;
+    tracing::info!("retired: the vote key is erased; this process can be stopped");
+    Ok(())
+}

@@ -1,0 +1,58 @@
+//! The newest finality proof of each source, for a ledger that asks whether it has lost blocks.
+//!
+//! Safety rests on the write-ahead log, whose newest checkpoint goes with every answer. The proof
+//! lets the ledger tell a loss from a lie, and lets its governors recover it at once. Any recent
+//! one does that, so it is saved only every few seconds, and a damaged file is merely reported.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::PathBuf;
+
+use parking_lot::Mutex;
+use tidewater_net::stored;
+use tidewater_protocol::{Final, Finality, Genesis, LedgerId};
+
+use crate::durable_file;
+use crate::timing::TIMERS;
+
+const VERSION: u16 = 1;
+
+pub(super) struct LatestHeaders {
+    path: PathBuf,
+    proofs: Mutex<BTreeMap<LedgerId, Final>>,
+}
+
+impl LatestHeaders {
+    pub fn open(path: PathBuf, genesis: &Genesis) -> io::Result<Self> {
+        let saved: Vec<Finality> = stored::read(&path, VERSION)?.unwrap_or_default();
+        let latest = Self { path, proofs: Mutex::default() };
+        saved.iter().flat_map(|it| it.verify(genesis)).for_each(|proof| latest.see(&proof));
+        Ok(latest)
+    }
+
+    pub fn see(&self, proof: &Final) {
+        let rank = |it: &Final| (it.header().era, it.header().height);
+        let mut proofs = self.proofs.lock();
+        if proofs.get(&proof.header().ledger).is_none_or(|known| rank(known) < rank(proof)) {
+            proofs.insert(proof.header().ledger, proof.clone());
+        }
+    }
+
+    pub fn of(&self, source: LedgerId) -> Option<Final> {
+        self.proofs.lock().get(&source).cloned()
+    }
+
+    /// Saves the proofs whenever they have changed, until the disk fails.
+    pub async fn keep_saving(&self) -> io::Result<()> {
+        let mut saved = Vec::new();
+        loop {
+            tokio::time::sleep(TIMERS.header_save_interval).await;
+            let proofs = Vec::from_iter(self.proofs.lock().values().map(|it| it.proof().clone()));
+            if proofs != saved {
+                let (path, bytes) = (self.path.clone(), stored::encode(VERSION, &proofs));
+                tokio::task::spawn_blocking(move || durable_file::create(&path, &bytes)).await??;
+                saved = proofs;
+            }
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! The steps from a source's checkpoint to a vote, as a state machine with no I/O and no clock.
+//!
+//! It offers the checkpoint to the [`Signer`], says what to ask the source when the signer lacks
+//! something, and decides what a refusal means. The validator's process and the simulation both run it.
+//! No answer of the source takes the place of a proof. A [`Voting`] asks for the handovers at most
+//! once, and for each checkpoint's proofs at most once, so it always ends.
+
+use tidewater_net::Unanswered;
+use tidewater_protocol::{Checkpoint, ConsistencyProof, Final, Header, LedgerId, TreeHead};
+
+use crate::{Declined, Roster, Signer};
+
+/// What to ask the source.
+#[derive(Debug)]
+pub enum SourceQuery {
+    /// This roster, continued by the handovers that the source has now.
+    Handovers(Box<Roster>),
+    /// A consistency proof for each of these lanes: destination, shorter tree, longer tree.
+    Proofs(Vec<(LedgerId, TreeHead, TreeHead)>),
+}
+
+/// The answer to a [`SourceQuery`].
+#[derive(Debug)]
+pub enum SourceReply {
+    /// The continued roster.
+    Handovers(Box<Roster>),
+    /// The proofs, by destination.
+    Proofs(Vec<(LedgerId, ConsistencyProof)>),
+    /// The source gave no answer.
+    Failed(Unanswered),
+}
+
+/// What the caller of [`Voting::step`] does next.
+#[derive(Debug)]
+pub enum VotingStep {
+    /// Ask the source, and call again with its reply.
+    Ask(SourceQuery),
+    /// Nothing more. Whatever the signer accepted is in its next batch.
+    Done(VotingOutcome),
+}
+
+/// How a [`Voting`] ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum VotingOutcome {
+    /// The signer accepted the checkpoint.
+    Accepted,
+    /// It needs no vote from this validator, or can no longer get one.
+    Skipped,
+    /// Something is missing that may come, so try again.
+    NotYet,
+    /// It conflicts with what was signed, so the source has forked.
+    Forked,
+    /// The source no longer has the proofs from what was signed last. The validator abstains until a
+    /// replica has them after all, or the next epoch or era begins.
+    ProofsPruned,
+    /// The source's committee is not on this validator's chain. It abstains until the chain grows to
+    /// hold that committee, its operator adopts it, or the source begins another era.
+    OffChain,
+}
+
+/// One attempt to vote on a source.
+#[derive(Debug)]
+pub struct Voting {
+    source: LedgerId,
+    /// The checkpoint, and above it the handovers that await a vote, which are offered first.
+    offers: Vec<Offer>,
+    /// Whether a checkpoint below the newest one signed is skipped.
+    skips_older: bool,
+    has_asked_for_handovers: bool,
+}
+
+#[derive(Debug)]
+struct Offer {
+    block: Final,
+    proofs: Vec<(LedgerId, ConsistencyProof)>,
+    has_asked_for_proofs: bool,
+}
+
+impl Offer {
+    fn new(block: Final, proofs: Vec<(LedgerId, ConsistencyProof)>) -> Self {
+        Self { block, proofs, has_asked_for_proofs: false }
+    }
+}
+
+impl Voting {
+    /// For the next checkpoint on a source's stream, with any proofs that came with it.
+    pub fn streamed(block: Final, proofs: Vec<(LedgerId, ConsistencyProof)>) -> Self {
+        let source = block.header().ledger;
+        Self {
+            offers: vec![Offer::new(block, proofs)],
+            skips_older: true,
+            ..Self::handovers(source)
+        }
+    }
+
+    /// For a checkpoint that an aggregator asked for, which may be an older one.
+    pub fn requested(block: Final) -> Self {
+        Self { skips_older: false, ..Self::streamed(block, Vec::new()) }
+    }
+
+    /// For the handovers of `source` that await this validator's vote.
+    pub fn handovers(source: LedgerId) -> Self {
+        Self { source, offers: Vec::new(), skips_older: false, has_asked_for_handovers: false }
+    }
+
+    /// Goes as far as it can. `reply` answers the last step's query, if there was one.
+    /// `is_published` tells whether a vote on that header can still be served, and so need not be made again.
+    pub fn step(
+        &mut self,
+        signer: &mut Signer,
+        reply: Option<SourceReply>,
+        is_published: impl Fn(&Header) -> bool,
+    ) -> VotingStep {
+        match (reply, self.offers.last_mut()) {
+            (None, None) => return self.ask_for_handovers(signer),
+            (None, Some(offer)) => {
+                let newest = signer.newest(self.source).map(Checkpoint::position);
+                if self.skips_older && Some(offer.block.header().position()) < newest {
+                    return VotingStep::Done(VotingOutcome::Skipped);
+                }
+            }
+            (Some(SourceReply::Handovers(roster)), _) => {
+                let owed = signer.on_roster(*roster).into_iter().rev();
+                let owed = owed.filter(|handover| !is_published(handover.header()));
+                self.offers.extend(owed.map(|handover| Offer::new(handover, Vec::new())));
+            }
+            (Some(SourceReply::Proofs(proofs)), offer) => {
+                offer.into_iter().for_each(|offer| offer.proofs.extend_from_slice(&proofs));
+            }
+            (Some(SourceReply::Failed(Unanswered::Pruned)), _) => {
+                return VotingStep::Done(VotingOutcome::ProofsPruned);
+            }
+            (Some(SourceReply::Failed(_)), _) => return VotingStep::Done(VotingOutcome::NotYet),
+        }
+        self.offer_all(signer)
+    }
+
+    /// The outcome is that of the last offer.
+    fn offer_all(&mut self, signer: &mut Signer) -> VotingStep {
+        let mut outcome = VotingOutcome::Skipped;
+        while let Some(offer) = self.offers.last_mut() {
+            outcome = match signer.on_final(&offer.block, &offer.proofs) {
+                Ok(()) => VotingOutcome::Accepted,
+                Err(Declined::Unproven(lanes)) if !offer.has_asked_for_proofs => {
+                    offer.has_asked_for_proofs = true;
+                    return VotingStep::Ask(SourceQuery::Proofs(lanes));
+                }
+                Err(Declined::UnknownCommittee(_)) if !self.has_asked_for_handovers => {
+                    return self.ask_for_handovers(signer);
+                }
+                Err(Declined::UnknownCommittee(_))
+                    if signer.roster(self.source).is_some_and(|it| !it.is_on_chain()) =>
+                {
+                    VotingOutcome::OffChain
+                }
+                Err(Declined::Unproven(_) | Declined::UnknownCommittee(_)) => VotingOutcome::NotYet,
+                Err(Declined::Conflict(_)) => VotingOutcome::Forked,
+                Err(
+                    Declined::NotACheckpoint(_)
+                    | Declined::NoSeat(_)
+                    | Declined::TooOld(_)
+                    | Declined::EraOver(_),
+                ) => VotingOutcome::Skipped,
+            };
+            self.offers.pop();
+        }
+        VotingStep::Done(outcome)
+    }
+
+    fn ask_for_handovers(&mut self, signer: &Signer) -> VotingStep {
+        self.has_asked_for_handovers = true;
+        match signer.roster(self.source) {
+            Some(roster) => VotingStep::Ask(SourceQuery::Handovers(Box::new(roster.clone()))),
+            None => VotingStep::Done(VotingOutcome::Skipped),
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! What a validator does when a source will not prove that its lanes continue what was signed.
+
+use tidewater_net::Unanswered;
+use tidewater_protocol::*;
+use tidewater_validator::*;
+
+use crate::{disk::*, world::*};
+
+/// Votes on `block` against a source that has `history`, and says that every proof is pruned.
+fn vote_without_proofs(core: &mut Core, block: &Final, history: &History) -> VotingOutcome {
+    let (mut voting, mut reply) = (Voting::streamed(block.clone(), Vec::new()), None);
+    loop {
+        reply = Some(match voting.step(&mut core.signer, reply, |_| false) {
+            VotingStep::Ask(SourceQuery::Proofs(_)) => SourceReply::Failed(Unanswered::Pruned),
+            VotingStep::Ask(SourceQuery::Handovers(_)) => {
+                SourceReply::Handovers(history.roster().into())
+            }
+            VotingStep::Done(outcome) => return outcome,
+        });
+    }
+}
+
+#[test]
+fn a_source_that_says_its_proofs_are_pruned_gets_no_vote_on_a_second_branch() {
+    let (mut history, mut core, _) = start();
+    let mut fork = history.clone();
+    core.offer(&history.send("true"), &history).unwrap();
+    fork.send("false");
+    let outcome = vote_without_proofs(&mut core, &fork.send("false"), &fork);
+    assert_eq!((outcome, heights(core.flush())), (VotingOutcome::ProofsPruned, vec![1]));
+}
+
+#[test]
+fn an_abstention_for_want_of_proofs_ends_with_the_epoch() {
+    let (mut history, mut core, _) = start();
+    core.offer(&history.send("a"), &history).unwrap();
+    let later = history.send("b");
+    assert_eq!(vote_without_proofs(&mut core, &later, &history), VotingOutcome::ProofsPruned);
+
+    let next = committee(1..5);
+    let handover = history.hand_over(next.clone()).header().checkpoint();
+    let certificate = testing::certify(&handover, &history.genesis.committee);
+    let mut handovers = history.handovers();
+    handovers.certified.push(Handover { certificate, next });
+    let mut roster = Roster::new(history.genesis.clone(), SOURCE);
+    roster.update(handovers);
+    core.signer.on_roster(roster);
+    let tip = history.send("c");
+    assert_eq!(vote_without_proofs(&mut core, &tip, &history), VotingOutcome::Accepted);
+}

@@ -1,0 +1,98 @@
+//! Secret keys on disk: one to a file, in hexadecimal, readable by their owner alone.
+//! A file is one line, such as `ed25519/1 HEX`: the kind, the version and the secret.
+//! A file is never overwritten, and no error repeats its content. Keys are not encrypted.
+
+use std::{
+    fs::{File, OpenOptions},
+    io::{self, Read, Write},
+    os::unix::fs::{OpenOptionsExt, PermissionsExt},
+    path::{Path, PathBuf},
+};
+
+use tidewater_protocol::{PublicKey, SigningKey, VoteKey};
+
+/// Why a key file cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum KeyError {
+    /// It cannot be read or written.
+    #[error("cannot use the key file {}: {}", .0.display(), .1)]
+    File(PathBuf, io::Error),
+    /// Others can read it.
+    #[error("the key file {} is open to other users: restrict it with `chmod 600`", .0.display())]
+    Exposed(PathBuf),
+    /// It holds something else.
+    #[error("{} does not hold a key of the kind `{}`", .0.display(), .1)]
+    Malformed(PathBuf, &'static str),
+    /// Another release wrote it.
+    #[error("the key file {} has version {}, and this release reads version {VERSION}", .0.display(), .1)]
+    UnknownVersion(PathBuf, u32),
+}
+
+const VERSION: u32 = 1;
+const SIGNING: &str = "ed25519";
+const VOTE: &str = "bls12-381";
+
+/// Writes the key of a replica, an account, a governor or a validator's TLS identity.
+pub fn write_signing_key(path: &Path, key: &SigningKey) -> Result<(), KeyError> {
+    write(path, SIGNING, key.seed())
+}
+
+/// Reads what [`write_signing_key`] wrote.
+pub fn read_signing_key(path: &Path) -> Result<SigningKey, KeyError> {
+    read(path, SIGNING).map(SigningKey::from_seed)
+}
+
+/// Writes the key that a validator votes with, and beside it a rotation record that holds no vote yet.
+pub fn write_vote_key(path: &Path, key: &VoteKey) -> Result<(), KeyError> {
+    write(path, VOTE, key.scalar())?;
+    create(&rotation_record_path(path), &unused_rotation_record(&key.public_key()))
+}
+
+/// Where the holder of a vote key records its votes on the next committee. The key is unusable without it.
+pub fn rotation_record_path(vote_key: &Path) -> PathBuf {
+    vote_key.with_added_extension("rotation")
+}
+
+/// What that file holds until a validator first writes to it.
+pub fn unused_rotation_record(key: &PublicKey) -> String {
+    format!("tidewater rotation record 1: no votes by {key}\n")
+}
+
+/// Reads what [`write_vote_key`] wrote.
+pub fn read_vote_key(path: &Path) -> Result<VoteKey, KeyError> {
+    VoteKey::from_scalar(read(path, VOTE)?).ok_or_else(|| KeyError::Malformed(path.into(), VOTE))
+}
+
+fn write(path: &Path, kind: &str, secret: [u8; 32]) -> Result<(), KeyError> {
+    create(path, &format!("{kind}/{VERSION} {}\n", hex::encode(secret)))
+}
+
+fn create(path: &Path, text: &str) -> Result<(), KeyError> {
+    let create = || {
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()
+    };
+    create().map_err(|error| KeyError::File(path.into(), error))
+}
+
+fn read(path: &Path, kind: &'static str) -> Result<[u8; 32], KeyError> {
+    let unusable = |error| KeyError::File(path.into(), error);
+    let file = File::open(path).map_err(unusable)?;
+    if file.metadata().map_err(unusable)?.permissions().mode() & 0o077 != 0 {
+        return Err(KeyError::Exposed(path.into()));
+    }
+    let mut text = String::new();
+    file.take(256).read_to_string(&mut text).map_err(unusable)?;
+    let malformed = || KeyError::Malformed(path.into(), kind);
+    let (version, digits) =
+        text.strip_prefix(kind).and_then(|it| it.split_once(' ')).ok_or_else(malformed)?;
+    // The first key files named no version.
+    match version.strip_prefix('/').map(str::parse) {
+        None if version.is_empty() => {}
+        Some(Ok(VERSION)) => {}
+        Some(Ok(other)) => return Err(KeyError::UnknownVersion(path.into(), other)),
+        _ => return Err(malformed()),
+    }
+    hex::FromHex::from_hex(digits.trim()).map_err(|_| malformed())
+}

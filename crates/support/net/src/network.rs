@@ -1,0 +1,424 @@
+//! A network's public description, `network.toml`: all that it takes to join it or to check it.
+//! The network's id is a digest of everything in it but the names and addresses, so two nodes that disagree
+//! on a key or a rule accept none of each other's signatures. Assumes that the file is the true one.
+
+use std::{
+    fs, io,
+    num::NonZeroU64,
+    ops::RangeInclusive,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewater_protocol::{
+    Address, Addresses, Budget, Committee, Digest, Encode, Genesis, LedgerId, LedgerKeys, Member,
+    NetworkId, Refusal, VerifyingKey, faults,
+};
+
+use crate::{Contact, Listing, NodeName};
+
+/// The version of the file. One that names none has the first.
+const VERSION: i64 = 2;
+
+/// The rules that every ledger of a network follows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Parameters {
+    /// How many assets there are.
+    pub assets: u16,
+    /// What each genesis account holds of each asset.
+    pub opening_balance: u64,
+    /// How many unacknowledged messages a lane may hold.
+    pub lane_limit: u64,
+    /// The time between a busy ledger's checkpoints. A shorter one costs more processor time.
+    /// No rule depends on it, so it is not part of the network's id.
+    pub checkpoint_ms: NonZeroU64,
+    /// The least block time from one snapshot to the next.
+    pub snapshot_ms: u64,
+    /// The bytes of lasting state that each ledger holds beyond its genesis.
+    pub state_bytes: u64,
+    /// The most of them that a genesis account and all that it creates may hold without a grant.
+    pub state_quota: u64,
+    /// How far a source's clock may be ahead of a destination's before deliveries have to wait.
+    pub max_clock_skew_ms: u64,
+    /// How long a recovery is pending on a ledger that no evidence has frozen, in milliseconds.
+    pub recovery_delay_ms: u64,
+    /// The limits with which every lane and asset starts.
+    pub limits: InitialLimits,
+    /// The fewest seats that a committee may have. By default 3f + 1, for the founders' f.
+    pub min_committee: Option<u16>,
+    /// How long a validator that has lost its seat keeps its key for ledgers that have not handed over.
+    pub handover_deadline_ms: u64,
+}
+
+/// The limits with which every lane and asset starts (docs/limits.md).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct InitialLimits {
+    /// The highest position with one source that a credit may lead to.
+    pub cap: u64,
+    /// The bytes a second that a ledger takes from each source, and from its own users.
+    pub bytes_per_s: u64,
+    /// The fuel a second that it takes likewise.
+    pub fuel_per_s: u64,
+}
+
+impl Default for InitialLimits {
+    fn default() -> Self {
+        let Budget { bytes_per_s, fuel_per_s } = Budget::default();
+        Self { cap: 1_000_000_000_000, bytes_per_s, fuel_per_s }
+    }
+}
+
+impl InitialLimits {
+    /// The two rates.
+    pub fn budget(&self) -> Budget {
+        Budget { bytes_per_s: self.bytes_per_s, fuel_per_s: self.fuel_per_s }
+    }
+}
+
+impl Default for Parameters {
+    fn default() -> Self {
+        Self {
+            assets: 4,
+            opening_balance: 1_000_000_000_000,
+            lane_limit: 16_000_000,
+            checkpoint_ms: NonZeroU64::new(40).expect("it is not zero"),
+            snapshot_ms: 20_000,
+            state_bytes: 2 << 30,
+            state_quota: 4 << 20,
+            max_clock_skew_ms: 2000,
+            recovery_delay_ms: 24 * 3_600_000,
+            limits: InitialLimits::default(),
+            min_committee: None,
+            handover_deadline_ms: 7 * 24 * 3_600_000,
+        }
+    }
+}
+
+/// One replica of a ledger.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReplicaInfo {
+    /// The key that it signs headers with, and proves in TLS.
+    pub identity: VerifyingKey,
+    /// Where it listens, as `host:port`.
+    pub address: String,
+}
+
+/// One member of a committee, and where it listens.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ValidatorInfo {
+    /// What operators call it. Like its address, this is not part of the network's id.
+    pub name: NodeName,
+    /// Its keys.
+    #[serde(flatten)]
+    pub member: Member,
+    /// Where it listens, as `host:port`.
+    pub address: String,
+}
+
+impl ValidatorInfo {
+    /// The members of `committee` with their addresses, by seat.
+    pub fn join(committee: &Committee, addresses: &Addresses) -> Vec<Self> {
+        let pairs = committee.members().iter().cloned().zip(addresses.0.iter().cloned());
+        pairs
+            .map(|(member, Address { number, endpoint })| Self {
+                name: NodeName::Validator(number),
+                member,
+                address: endpoint,
+            })
+            .collect()
+    }
+
+    /// The committee that `validators` make, and its addresses.
+    pub fn split(validators: &[Self]) -> Result<(Committee, Addresses), Refusal> {
+        let entry = |it: &Self| match it.name {
+            NodeName::Validator(number) => {
+                Ok((it.member.clone(), Address { number, endpoint: it.address.clone() }))
+            }
+            _ => Err(Refusal::BadAddresses),
+        };
+        let (members, addresses) = validators.iter().map(entry).collect::<Result<_, _>>()?;
+        let (committee, addresses) = (Committee::new(members)?, Addresses(addresses));
+        addresses.check(&committee).map(|()| (committee, addresses))
+    }
+
+    /// How to dial it.
+    pub fn contact(&self) -> Contact {
+        Contact {
+            name: self.name.to_string(),
+            address: self.address.clone(),
+            identity: self.member.identity,
+        }
+    }
+}
+
+/// One ledger.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LedgerInfo {
+    /// How many accounts it opens with.
+    pub accounts: u64,
+    /// The SHA-256 of the file of their keys, 32 bytes each: see [`Network::keys_path`].
+    pub keys_digest: Digest,
+    /// The longest memo, text or input that it takes, within [`LedgerInfo::PAYLOADS`].
+    pub max_payload: u32,
+    /// Who may together replace a committee that has failed.
+    pub governors: Vec<VerifyingKey>,
+    /// How many of them that takes.
+    pub governor_quorum: u16,
+    /// Its replicas, by index.
+    pub replicas: Vec<ReplicaInfo>,
+}
+
+/// The file's content, not yet checked.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Description {
+    /// The identity keys of the relayers whom nodes serve apart from the public. Anyone else may relay too.
+    /// Like the addresses, this is not part of the network's id, and each operator may edit its own copy.
+    #[serde(default)]
+    pub relayers: Vec<VerifyingKey>,
+    /// The identity keys of the clients, such as gateways and banks, whom nodes serve apart from the public.
+    /// Each operator may edit this too. A node that is closed to the public serves no other client.
+    #[serde(default)]
+    pub clients: Vec<VerifyingKey>,
+    /// The ledgers' rules.
+    pub parameters: Parameters,
+    /// The ledgers, by id.
+    pub ledgers: Vec<LedgerInfo>,
+    /// The first committee, by seat.
+    pub validators: Vec<ValidatorInfo>,
+}
+
+impl Description {
+    fn min_committee(&self) -> u16 {
+        self.parameters.min_committee.unwrap_or((3 * faults(self.validators.len()) + 1) as u16)
+    }
+
+    fn id(&self) -> NetworkId {
+        let Parameters {
+            assets,
+            opening_balance,
+            lane_limit,
+            snapshot_ms,
+            max_clock_skew_ms,
+            recovery_delay_ms,
+            limits,
+            state_bytes,
+            state_quota,
+            ..
+        } = self.parameters;
+        let mut bytes = Vec::new();
+        (self.min_committee(), self.parameters.handover_deadline_ms, assets).encode(&mut bytes);
+        [opening_balance, lane_limit, snapshot_ms, max_clock_skew_ms, recovery_delay_ms]
+            .to_vec()
+            .encode(&mut bytes);
+        (limits.cap, limits.budget(), state_bytes, state_quota).encode(&mut bytes);
+        (self.ledgers.len() as u64).encode(&mut bytes);
+        for ledger in &self.ledgers {
+            (ledger.accounts, ledger.keys_digest, ledger.max_payload, ledger.keys())
+                .encode(&mut bytes);
+        }
+        for validator in &self.validators {
+            validator.member.encode(&mut bytes);
+        }
+        NetworkId(Digest::tagged("tidewater/network", &bytes))
+    }
+}
+
+impl LedgerInfo {
+    /// The greatest `max_payload`, and the default.
+    pub const MAX_PAYLOAD: u32 = 1 << 20;
+    /// What `max_payload` may be. Every ledger takes what a contract can send.
+    pub const PAYLOADS: RangeInclusive<u32> = 64 << 10..=Self::MAX_PAYLOAD;
+
+    fn keys(&self) -> LedgerKeys {
+        LedgerKeys {
+            replicas: self.replicas.iter().map(|replica| replica.identity).collect(),
+            governors: self.governors.clone(),
+            governor_quorum: self.governor_quorum,
+        }
+    }
+}
+
+/// Why there is no network to be had.
+#[derive(Debug, thiserror::Error)]
+pub enum NetworkError {
+    /// A file cannot be read or written.
+    #[error("cannot use {}: {}", .0.display(), .1)]
+    File(PathBuf, io::Error),
+    /// The file is not a description.
+    #[error("{} is not a network's description: {}", .0.display(), .1)]
+    Syntax(PathBuf, Box<toml::de::Error>),
+    /// The file was written by another release.
+    #[error("{} has version {}, and this release reads version {VERSION}", .0.display(), .1)]
+    UnknownVersion(PathBuf, String),
+    /// What it describes cannot work.
+    #[error("the network's description is invalid: {0}")]
+    Invalid(String),
+    /// A file of keys is not the one that the description names.
+    #[error("{} is damaged or of another network: copy it again from where network.toml came", .0.display())]
+    ForeignKeys(PathBuf),
+    /// The description is not the one that its folder was made for.
+    #[error("{} describes another network than this folder was made for, which is {}", .0.display(), .1)]
+    Foreign(PathBuf, String),
+}
+
+/// A description that was checked. Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Network {
+    description: Arc<Description>,
+    genesis: Arc<Genesis>,
+    /// The file that it was read from, if any.
+    path: Option<Arc<Path>>,
+}
+
+impl Network {
+    /// Checks a description, and derives the genesis from it.
+    pub fn new(description: Description) -> Result<Self, NetworkError> {
+        if description.parameters.assets == 0 {
+            return Err(NetworkError::Invalid("there must be an asset".into()));
+        }
+        if !description.parameters.limits.budget().is_valid() {
+            return Err(NetworkError::Invalid("a budget's rates must be from 1 to 2^36".into()));
+        }
+        if description.ledgers.iter().any(|it| !LedgerInfo::PAYLOADS.contains(&it.max_payload)) {
+            let range = LedgerInfo::PAYLOADS;
+            return Err(NetworkError::Invalid(format!("`max_payload` must be in {range:?}")));
+        }
+        let accounts: u128 = description.ledgers.iter().map(|it| u128::from(it.accounts)).sum();
+        if accounts.saturating_mul(description.parameters.opening_balance.into()) > u64::MAX.into()
+        {
+            let why = "all of an asset must fit in one balance, or a refund could be lost";
+            return Err(NetworkError::Invalid(format!("{why}: lower `opening_balance`")));
+        }
+        let invalid = |refusal: Refusal| NetworkError::Invalid(refusal.to_string());
+        let (committee, addresses) =
+            ValidatorInfo::split(&description.validators).map_err(invalid)?;
+        let genesis = Genesis {
+            network: description.id(),
+            committee,
+            addresses,
+            ledgers: description.ledgers.iter().map(LedgerInfo::keys).collect(),
+            max_clock_skew_ms: description.parameters.max_clock_skew_ms,
+            recovery_delay_ms: description.parameters.recovery_delay_ms,
+            min_committee: description.min_committee(),
+            handover_deadline_ms: description.parameters.handover_deadline_ms,
+        };
+        genesis.check().map_err(invalid)?;
+        Ok(Self { description: Arc::new(description), genesis: Arc::new(genesis), path: None })
+    }
+
+    /// Reads and checks a `network.toml`, also against the id at [`pin_path`](Self::pin_path), if any.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, NetworkError> {
+        let path = path.as_ref();
+        let text = fs::read_to_string(path).map_err(|e| NetworkError::File(path.into(), e))?;
+        let syntax = |error: toml::de::Error| NetworkError::Syntax(path.into(), error.into());
+        let mut table: toml::Table = toml::from_str(&text).map_err(syntax)?;
+        if let Some(found) = table.remove("version").filter(|it| it.as_integer() != Some(VERSION)) {
+            return Err(NetworkError::UnknownVersion(path.into(), found.to_string()));
+        }
+        let network = Self::new(table.try_into().map_err(syntax)?)?;
+        match fs::read_to_string(Self::pin_path(path)).as_deref().map(str::trim) {
+            Ok(id) if id != network.id().to_string() => {
+                Err(NetworkError::Foreign(path.into(), id.into()))
+            }
+            _ => Ok(Self { path: Some(path.into()), ..network }),
+        }
+    }
+
+    /// Where the operator of the folder that this was loaded from keeps an adopted trust anchor.
+    pub fn anchor_path(&self) -> Option<PathBuf> {
+        Some(self.path.as_ref()?.with_file_name(format!("network-{:.16}.anchor", self.id())))
+    }
+
+    /// Where a host's folder names its network, so that even a node without data notices another's description.
+    pub fn pin_path(path: &Path) -> PathBuf {
+        path.with_extension("id")
+    }
+
+    /// Writes a `network.toml`, durably.
+    pub fn save(&self, path: impl AsRef<Path>) -> Result<(), NetworkError> {
+        let path = path.as_ref();
+        let text = toml::to_string(self.description())
+            .map_err(|error| NetworkError::Invalid(error.to_string()))?;
+        fs::write(path, format!("version = {VERSION}\n\n{text}"))
+            .and_then(|()| fs::File::open(path)?.sync_all())
+            .map_err(|error| NetworkError::File(path.into(), error))
+    }
+
+    /// Where the keys of a ledger's genesis accounts are: beside the description at `path`.
+    pub fn keys_path(path: &Path, ledger: LedgerId) -> PathBuf {
+        path.with_file_name(format!("accounts-{}.keys", ledger.0))
+    }
+
+    /// Reads those keys, and checks them against this description, which is at `path`.
+    pub fn read_keys(&self, path: &Path, ledger: LedgerId) -> Result<Bytes, NetworkError> {
+        let path = Self::keys_path(path, ledger);
+        let keys = fs::read(&path).map_err(|error| NetworkError::File(path.clone(), error))?;
+        match self.ledger(ledger) {
+            Some(info) if info.keys_digest == Digest::of(&keys) => Ok(keys.into()),
+            _ => Err(NetworkError::ForeignKeys(path)),
+        }
+    }
+
+    /// What every signature on this network covers.
+    pub fn id(&self) -> NetworkId {
+        self.genesis.network
+    }
+
+    /// The root of all trust.
+    pub fn genesis(&self) -> &Arc<Genesis> {
+        &self.genesis
+    }
+
+    /// What the file says.
+    pub fn description(&self) -> &Description {
+        &self.description
+    }
+
+    /// The ledgers' ids, in order.
+    pub fn ledgers(&self) -> impl ExactSizeIterator<Item = LedgerId> + Clone + use<> {
+        (0..self.description.ledgers.len() as u16).map(LedgerId)
+    }
+
+    /// One ledger, if there is such.
+    pub fn ledger(&self, ledger: LedgerId) -> Option<&LedgerInfo> {
+        self.description.ledgers.get(usize::from(ledger.0))
+    }
+
+    /// A ledger's replicas, by index; none for an unknown ledger.
+    pub fn replicas(&self, ledger: LedgerId) -> &[ReplicaInfo] {
+        self.ledger(ledger).map_or(&[], |info| &info.replicas)
+    }
+
+    /// The same, ready to be dialled.
+    pub fn replica_contacts(&self, ledger: LedgerId) -> Vec<Contact> {
+        let contact = |(index, replica): (u16, &ReplicaInfo)| Contact {
+            name: NodeName::Replica(ledger, index).to_string(),
+            address: replica.address.clone(),
+            identity: replica.identity,
+        };
+        (0..).zip(self.replicas(ledger)).map(contact).collect()
+    }
+
+    /// Every replica, and every member of the first committee.
+    pub fn contacts(&self) -> Vec<Contact> {
+        let replicas = self.ledgers().flat_map(|ledger| self.replica_contacts(ledger));
+        replicas.chain(self.description().validators.iter().map(ValidatorInfo::contact)).collect()
+    }
+
+    /// How this file lists `identity`, if it does. It knows only the first committee's members.
+    pub fn listing(&self, identity: &VerifyingKey) -> Option<Listing> {
+        let Description { ledgers, validators, relayers, clients, .. } = self.description();
+        let is_nodes = relayers.contains(identity)
+            || validators.iter().any(|it| it.member.identity == *identity)
+            || ledgers.iter().flat_map(|l| &l.replicas).any(|r| r.identity == *identity);
+        is_nodes.then_some(Listing::Node).or(clients.contains(identity).then_some(Listing::Client))
+    }
+}

@@ -1,0 +1,127 @@
+//! The first byte chooses what is read. The rest is either its bytes, or edits to a valid one.
+//! Signatures all pass here, or no altered transaction or message would reach the books.
+
+#![no_main]
+
+use std::sync::{Arc, LazyLock};
+
+use bytes::Bytes;
+use tidewater_ledger_state::{
+    AccountId, Action, Afresh, Asset, Block, Books, Charter, Item, Order, Payload, Transaction,
+    Verifier, netting,
+};
+use tidewater_protocol::testing::{Testnet, replica_key};
+use tidewater_protocol::{
+    Certificate, Certified, Committee, Decode, Delivery, Encode, Height, LedgerId, Proven, Refusal,
+    Submission,
+};
+
+const HERE: LedgerId = LedgerId(0);
+const THERE: LedgerId = LedgerId(1);
+
+static NETWORK: LazyLock<Testnet> = LazyLock::new(|| Testnet::new(1, 2));
+
+static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
+    let keys = replica_key(HERE, 0).verifying_key().0.to_vec().into();
+    Arc::new(Charter::new(NETWORK.genesis.clone(), HERE, keys))
+});
+
+/// A block with every kind of order, sent and received, and a new contract.
+static BLOCK: LazyLock<Block> = LazyLock::new(|| {
+    let actions = [Action::Send(orders()), Action::Deploy { code: netting::code() }];
+    let sign = |(nonce, action)| {
+        let (network, key) = (NETWORK.genesis.network, replica_key(HERE, 0));
+        Transaction::sign(network, HERE, AccountId(0), nonce, action, &key).unwrap().into()
+    };
+    let inbound = delivery(orders().iter().map(|order| order.body(AccountId(0)).to_bytes()));
+    block((0..).zip(actions).map(sign).chain([inbound]).collect())
+});
+
+static BOOKS: LazyLock<Books> = LazyLock::new(|| Books::new(CHARTER.clone()));
+static SNAPSHOT: LazyLock<Bytes> = LazyLock::new(|| execute(&BLOCK).snapshot());
+
+fn orders() -> Vec<Order> {
+    let payloads = [
+        (0, Payload::Transfer { asset: Asset(0), amount: 5, memo: "memo".into() }),
+        (0, Payload::Notice { text: "text".into() }),
+        (1, Payload::Call { fuel: netting::FUEL, input: netting::report() }),
+    ];
+    let order = |(to, payload)| Order {
+        destination: THERE,
+        to: AccountId(to),
+        expires_ms: Some(9),
+        payload,
+    };
+    payloads.map(order).into()
+}
+
+fn block(items: Vec<Item>) -> Block {
+    Block { parent: BOOKS.header().block, height: Height(1), items, ..Block::default() }
+}
+
+fn delivery(bodies: impl Iterator<Item = Bytes>) -> Item {
+    let mut source = NETWORK.source(THERE);
+    let count = bodies.map(|body| source.send(HERE, &body)).count() as u64;
+    let checkpoint = source.cut().checkpoint();
+    Submission::Delivery(source.delivery(&checkpoint, HERE, 0..count)).into()
+}
+
+struct Credulous(Afresh);
+
+impl Verifier for Credulous {
+    fn signed(&mut self, _: &Transaction) -> bool {
+        true
+    }
+
+    fn certify(&mut self, claim: &Certificate, by: &Committee) -> Result<Certified, Refusal> {
+        self.0.certify(claim, by)
+    }
+
+    fn prove(&mut self, delivery: &Delivery) -> Result<Proven, Refusal> {
+        self.0.prove(delivery)
+    }
+}
+
+fn execute(block: &Block) -> Books {
+    let mut books = BOOKS.clone();
+    books.execute(block, &mut Credulous(Afresh(NETWORK.genesis.network)));
+    assert!(books.totals().iter().all(|it| it.opening + it.minted == it.held + it.burned));
+    let restored = Books::restore(CHARTER.clone(), books.snapshot()).unwrap();
+    assert_eq!(restored.snapshot(), books.snapshot());
+    books
+}
+
+/// Each three bytes name a place, and the bits to flip there.
+fn altered(valid: &[u8], edits: &[u8]) -> Bytes {
+    let mut bytes = valid.to_vec();
+    for &[high, low, change] in edits.as_chunks().0 {
+        bytes[usize::from(u16::from_be_bytes([high, low])) % valid.len()] ^= change;
+    }
+    bytes.into()
+}
+
+fn canonical<T: Decode + Encode>(bytes: Bytes) -> Option<T> {
+    T::from_bytes(bytes.clone()).ok().inspect(|value| assert_eq!(value.to_bytes(), bytes))
+}
+
+libfuzzer_sys::fuzz_target!(|data: &[u8]| {
+    let [choice, rest @ ..] = data else { return };
+    let input = |valid: &[u8]| match choice % 2 {
+        0 => Bytes::copy_from_slice(rest),
+        _ => altered(valid, rest),
+    };
+    let order = usize::from(choice / 8);
+    match choice / 2 % 4 {
+        0 => {
+            let Item::Transaction(valid) = &BLOCK.items[order % 2] else { return };
+            let transaction = canonical::<Transaction>(input(valid.bytes()));
+            transaction.map(|transaction| execute(&block(vec![transaction.into()])));
+        }
+        1 => drop(canonical(input(&BLOCK.to_bytes())).map(|block| execute(&block))),
+        2 => {
+            let body = input(&orders()[order % 3].body(AccountId(0)).to_bytes());
+            execute(&block(vec![delivery([body].into_iter())]));
+        }
+        _ => drop(Books::restore(CHARTER.clone(), input(&SNAPSHOT)).map(|books| books.snapshot())),
+    }
+});

@@ -1,0 +1,110 @@
+//! What one replica of a captured ledger serves: its branch to validators and relayers, and nothing to users.
+
+use futures::{StreamExt, stream::BoxStream};
+use tidewater_net::pb::ledger_server::{Ledger, LedgerServer};
+use tidewater_net::tonic::{Request, Response, Status, Streaming, service::Routes};
+use tidewater_net::{async_trait, pb};
+use tidewater_protocol::{Encode, Height};
+use tokio_stream::wrappers::WatchStream;
+
+use super::{Branch, Branches};
+
+const READ_MESSAGES: u64 = 64;
+
+type Frames<T> = BoxStream<'static, Result<T, Status>>;
+type Reply<T> = Result<Response<T>, Status>;
+
+#[derive(Clone)]
+pub struct Service {
+    pub index: usize,
+    pub branches: Branches,
+}
+
+impl Service {
+    pub fn routes(self) -> Routes {
+        Routes::new(LedgerServer::new(self))
+    }
+
+    fn answer<T>(&self, read: impl FnOnce(&Branch) -> Option<T>) -> Reply<T> {
+        let branches = self.branches.lock().clone();
+        let branch = branches.iter().cycle().nth(self.index).ok_or_else(unavailable)?;
+        read(&branch.lock()).map(Response::new).ok_or_else(|| Status::not_found("pruned"))
+    }
+}
+
+fn unavailable() -> Status {
+    Status::unavailable("this ledger has been captured")
+}
+
+macro_rules! service {
+    (refused { $($call:ident($question:ty) -> $answer:ty;)+ }) => {
+        #[async_trait]
+        impl Ledger for Service {
+            type SubmitStream = Frames<pb::Declines>;
+            type FollowStream = Frames<pb::FinalBlock>;
+            type CheckpointsStream = Frames<pb::FinalCheckpoint>;
+            type RelayStream = Frames<pb::RelayVerdict>;
+            type InboundStream = Frames<pb::InboundUpdate>;
+
+            async fn checkpoints(&self, request: Request<pb::CheckpointsRequest>) -> Reply<Self::CheckpointsStream> {
+                let with_excerpts = request.get_ref().with_excerpts;
+                let trim = move |mut frame: pb::FinalCheckpoint| {
+                    frame.excerpts.retain(|_| with_excerpts);
+                    Ok(frame)
+                };
+                self.answer(|branch| Some(WatchStream::new(branch.frames.subscribe()).map(trim).boxed()))
+            }
+
+            async fn final_at(&self, request: Request<pb::FinalAtRequest>) -> Reply<pb::FinalAtReply> {
+                let height = Height(request.get_ref().height);
+                self.answer(|branch| Some(pb::FinalAtReply { finality: branch.finalities.get(&height)?.to_bytes() }))
+            }
+
+            async fn consistency(&self, request: Request<pb::ConsistencyRequest>) -> Reply<pb::ConsistencyReply> {
+                let pb::ConsistencyRequest { destination, old_size, new_size } = request.into_inner();
+                self.answer(|branch| {
+                    let proof = branch.consistency(destination as usize, old_size, new_size)?;
+                    Some(pb::ConsistencyReply { proof: proof.to_bytes() })
+                })
+            }
+
+            async fn read(&self, request: Request<pb::ReadRequest>) -> Reply<pb::ReadReply> {
+                let pb::ReadRequest { destination, sequences, size, .. } = request.into_inner();
+                let pb::Span { start, end } = sequences.unwrap_or_default();
+                let range = start..end.min(size).min(start.saturating_add(READ_MESSAGES));
+                self.answer(|branch| {
+                    let excerpt = branch.excerpt(destination as usize, range, size)?;
+                    Some(pb::ReadReply { excerpt: excerpt.to_bytes() })
+                })
+            }
+
+            async fn handovers(&self, _: Request<pb::HandoversRequest>) -> Reply<pb::HandoversReply> {
+                self.answer(|branch| Some(branch.handovers.clone()))
+            }
+
+            $(async fn $call(&self, _: Request<$question>) -> Reply<$answer> {
+                Err(unavailable())
+            })+
+        }
+    };
+}
+
+service! {
+    refused {
+        submit(Streaming<pb::Transactions>) -> Frames<pb::Declines>;
+        follow(pb::FollowRequest) -> Frames<pb::FinalBlock>;
+        lookup(pb::LookupRequest) -> pb::LookupReply;
+        account(pb::AccountRequest) -> pb::AccountReply;
+        balances(pb::BalancesRequest) -> pb::BalancesReply;
+        contract(pb::ContractRequest) -> pb::ContractReply;
+        notices(pb::NoticesRequest) -> pb::NoticesReply;
+        status(pb::StatusRequest) -> pb::StatusReply;
+        relay(Streaming<pb::RelayRequest>) -> Frames<pb::RelayVerdict>;
+        inbound(pb::InboundRequest) -> Frames<pb::InboundUpdate>;
+        claim(pb::ClaimRequest) -> pb::ClaimReply;
+        limits(pb::LimitsRequest) -> pb::LimitsReply;
+        evidence(pb::EvidenceRequest) -> pb::EvidenceReply;
+        trusted_certificates(pb::TrustedCertificatesRequest) -> pb::TrustedCertificatesReply;
+        chain_link(pb::ChainLinkRequest) -> pb::ChainLinkReply;
+    }
+}

@@ -1,0 +1,139 @@
+//! The one lie that all attackers tell: each lane has one more message, which mints money.
+//!
+//! It is a pure function of the true checkpoint, so they agree on it without a word.
+//! The tree before the forged message is made up too, so a destination that has applied anything
+//! refuses it. [`continuation`] is the lie that a destination takes.
+
+use tidewater_ledger_state::{AccountId, Asset, Body, Content};
+use tidewater_net::Source;
+use tidewater_protocol::{
+    Certificate, Checkpoint, Committee, Digest, Encode, Excerpt, Lane, LedgerId, MemoryTree,
+    RangeProof, RunBuilder, Seat, Sequence, TreeHead, Vote, VoteKey,
+};
+
+/// What every forged message says.
+pub const BODY: Body = Body {
+    from: AccountId(0),
+    to: AccountId(0),
+    expires_ms: None,
+    content: Content::Transfer { asset: Asset(0), amount: 1_000_000, memo: b"forged" },
+};
+
+/// The false twin of `truth`, at the same height.
+pub fn checkpoint(truth: &Checkpoint) -> Checkpoint {
+    let lanes = (0..=u16::MAX).map(LedgerId).zip(&truth.outbound);
+    let forge = |(destination, head): (LedgerId, &TreeHead)| {
+        if destination == truth.source { *head } else { head_of(&excerpt(truth, destination)) }
+    };
+    Checkpoint { outbound: lanes.map(forge).collect(), ..truth.clone() }
+}
+
+/// The forged message to `destination`, proven under the false twin of `truth`.
+/// It has the sequence number that the next true message would get.
+pub fn excerpt(truth: &Checkpoint, destination: LedgerId) -> Excerpt {
+    let TreeHead { size, root } = truth.lane(destination).copied().unwrap_or_default();
+    let mut run = RunBuilder::new(Lane { source: truth.source, destination }, Sequence(size));
+    run.push(&BODY.to_bytes());
+    let left = vec![Digest::of(&root.0); size.count_ones() as usize];
+    Excerpt { run: run.finish(), proof: RangeProof { left, right: Vec::new() } }
+}
+
+/// A checkpoint like `truth` whose lane to `destination` is the true one and then a forged message,
+/// with the proof of that message. `None` if `source` does not show the true lane's end.
+pub async fn continuation(
+    source: &dyn Source,
+    truth: &Checkpoint,
+    destination: LedgerId,
+) -> Option<(Checkpoint, Excerpt)> {
+    let (head, mut forged) = (*truth.lane(destination)?, excerpt(truth, destination));
+    if let Some(last) = head.size.checked_sub(1) {
+        let end =
+            source.read(destination, Sequence(last)..Sequence(head.size), head, 0).await.ok()?;
+        let mut tree = MemoryTree::resume(end.proof.frontier(last)?);
+        end.run.leaf_hashes().chain(forged.run.leaf_hashes()).for_each(|leaf| tree.append(leaf));
+        forged = Excerpt::build(&tree, forged.run, tree.size())?;
+    }
+    let mut checkpoint = truth.clone();
+    checkpoint.outbound[destination.index()] = head_of(&forged);
+    Some((checkpoint, forged))
+}
+
+/// The signature scheme of a certificate.
+#[derive(Clone, Copy, Debug)]
+pub enum Kind {
+    /// One BLS aggregate.
+    Aggregate,
+    /// Ed25519 batch votes, as in an honest relayer's deliveries.
+    Batch,
+}
+
+impl Kind {
+    /// Either kind, except for a handover, which only an aggregate can certify.
+    pub fn random(checkpoint: &Checkpoint) -> Self {
+        if checkpoint.next.is_some() || rand::random() { Self::Aggregate } else { Self::Batch }
+    }
+}
+
+/// A certificate that `signers` signed. If it `names_everybody`, each other seat gets a copy of the
+/// first signature, so that only the check of the signatures can refuse it.
+pub fn certificate(
+    checkpoint: &Checkpoint,
+    committee: &Committee,
+    signers: &[(Seat, &VoteKey)],
+    kind: Kind,
+    names_everybody: bool,
+) -> Option<Certificate> {
+    let sign = |&(seat, key): &(Seat, &VoteKey)| match kind {
+        Kind::Aggregate => Vote::sign(checkpoint.clone(), seat, key),
+        Kind::Batch => Vote::sign_batch(&[(checkpoint.clone(), seat)], key).remove(0),
+    };
+    let votes = Vec::from_iter(signers.iter().map(sign));
+    let copy = &votes.first()?.signature;
+    let copies = committee.seats().filter(|_| names_everybody).map(|seat| (seat, copy));
+    let votes = votes.iter().map(|vote| (vote.seat, &vote.signature)).chain(copies);
+    Certificate::from_votes(checkpoint.clone(), committee, votes).ok()
+}
+
+fn head_of(excerpt: &Excerpt) -> TreeHead {
+    let mut frontier = excerpt.proof.frontier(excerpt.run.first().0).unwrap_or_default();
+    excerpt.run.leaf_hashes().for_each(|leaf| frontier.append(leaf));
+    frontier.head()
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_protocol::{
+        Refusal,
+        testing::{Testnet, vote_key},
+    };
+
+    use super::*;
+
+    #[test]
+    fn only_the_signature_check_refuses_a_padded_certificate_of_either_kind() {
+        let mut source = Testnet::new(4, 2).source(LedgerId(0));
+        let (lie, keys) = (checkpoint(&source.cut().checkpoint()), [0, 1, 2].map(vote_key));
+        let signers = Vec::from_iter((0..).map(Seat).zip(&keys));
+        for kind in [Kind::Aggregate, Kind::Batch] {
+            let verdict = |count, padded| {
+                let forged = certificate(&lie, source.committee(), &signers[..count], kind, padded);
+                forged.unwrap().verify(source.committee()).map(|it| it.certificate().is_aggregate())
+            };
+            assert_eq!(verdict(1, false), Err(Refusal::TooFewSigners { found: 1, needed: 3 }));
+            assert_eq!(verdict(1, true), Err(Refusal::BadSignature));
+            assert_eq!(verdict(3, false), Ok(matches!(kind, Kind::Aggregate)));
+        }
+    }
+
+    #[test]
+    fn the_forged_message_is_proven_under_the_false_checkpoint_and_no_true_one() {
+        let (mut source, destination) = (Testnet::new(4, 2).source(LedgerId(0)), LedgerId(1));
+        for _ in 0..10 {
+            let truth = source.cut().checkpoint();
+            let forged = excerpt(&truth, destination);
+            assert_eq!(forged.verify_under(&checkpoint(&truth)), Ok(()));
+            source.send(destination, b"true");
+            assert!(forged.verify_under(&source.cut().checkpoint()).is_err());
+        }
+    }
+}

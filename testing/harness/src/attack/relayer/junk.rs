@@ -1,0 +1,68 @@
+//! Keeps many connections queued at the destination of the longest lane, each with one delivery that
+//! has a true certificate and as many empty messages as fit. Only hashing them all shows it to be false.
+//! Each comes on a new connection, which has no record.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{future::join_all, stream};
+use tidewater_net::{Contact, pb, pb::ledger_client::LedgerClient};
+use tidewater_protocol::{
+    Delivery, Digest, Encode, Excerpt, LedgerId, RangeProof, Run, Sequence, Submission,
+};
+use tokio::{sync::watch, time::sleep};
+
+use super::{
+    Smuggler,
+    openings::{Opening, Openings},
+};
+
+const CONNECTIONS_PER_REPLICA: usize = 160;
+/// With so many, all the connections together stay within a listed key's bytes.
+const MESSAGES: u64 = 1 << 18;
+const PAUSE: Duration = Duration::from_millis(200);
+
+/// The longest lane's size and destination, and the submission for it.
+type Target = watch::Sender<Option<(u64, LedgerId, Bytes)>>;
+
+pub(super) async fn attack(smuggler: &Smuggler) {
+    let target = &Target::new(None);
+    let aiming = async {
+        let mut openings = Openings::watch(smuggler, PAUSE);
+        while let Some(opening) = openings.next().await {
+            let (size, destination) = (opening.head.size, opening.lane.destination);
+            if target.borrow().as_ref().is_none_or(|(longest, ..)| *longest < size) {
+                target.send_replace(junk(&opening).map(|it| (size, destination, it)));
+            }
+        }
+    };
+    let queues = smuggler.replicas().flat_map(|replica| vec![replica; CONNECTIONS_PER_REPLICA]);
+    tokio::join!(aiming, join_all(queues.map(|(of, it)| queue(smuggler, of, it, target))));
+}
+
+fn junk(Opening { lane, certified, head, .. }: &Opening) -> Option<Bytes> {
+    let first = head.size.saturating_sub(MESSAGES);
+    let packed = vec![0; 4 * (head.size - first) as usize];
+    let run = Run::from_packed(*lane, Sequence(first), packed.into()).ok()?;
+    let left = vec![Digest::default(); first.count_ones() as usize];
+    let excerpt = Excerpt { run, proof: RangeProof { left, right: Vec::new() } };
+    let certificate = certified.certificate().clone();
+    Some(Submission::Delivery(Delivery { certificate, excerpt }).to_bytes())
+}
+
+async fn queue(smuggler: &Smuggler, ledger: LedgerId, replica: Contact, target: &Target) {
+    loop {
+        let aim = target.borrow().clone().filter(|(_, destination, _)| *destination == ledger);
+        if let Some((.., submission)) = aim {
+            let request = pb::RelayRequest { submission, ..Default::default() };
+            let mut client = LedgerClient::new(smuggler.dialer.channel(&replica));
+            smuggler.tally.sent(1);
+            if let Ok(verdicts) = client.relay(stream::iter([request])).await
+                && let Ok(Some(verdict)) = verdicts.into_inner().message().await
+            {
+                smuggler.tally.refused((verdict.relayed() == pb::Relayed::Refused).into());
+            }
+        }
+        sleep(PAUSE).await;
+    }
+}

@@ -1,0 +1,139 @@
+//! A replica's public service with a liar, a censor or one that starves its callers.
+
+use futures::{StreamExt, TryStreamExt, stream::BoxStream};
+use tidewater_ledger_node::{Api, Replica};
+use tidewater_net::pb::ledger_server::{Ledger, LedgerServer};
+use tidewater_net::tonic::{Request, Response, Status, Streaming, service::Routes};
+use tidewater_net::{MAX_MESSAGE, async_trait, pb};
+
+use super::censor::Censor;
+use super::lie::{Falsify, Liar};
+use super::starve::Starver;
+
+pub type Frames<T> = BoxStream<'static, Result<T, Status>>;
+type Reply<T> = Result<Response<T>, Status>;
+
+#[derive(Clone)]
+pub enum Clerk {
+    Liar(Liar),
+    Censor(Censor),
+    Starver(Starver),
+}
+
+impl Clerk {
+    pub fn serving(self, replica: Replica) -> Routes {
+        let booth = Booth { api: Api::start(replica), clerk: self };
+        Routes::new(LedgerServer::new(booth).max_decoding_message_size(MAX_MESSAGE))
+    }
+
+    fn says<T: Falsify>(&self, mut truth: T) -> T {
+        if let Self::Liar(liar) = self {
+            liar.retell(&mut truth);
+        }
+        truth
+    }
+
+    fn streams<T: Falsify + Send + 'static>(&self, truths: Reply<Frames<T>>) -> Reply<Frames<T>> {
+        let clerk = self.clone();
+        Ok(truths?.map(|truths| truths.map_ok(move |truth| clerk.says(truth)).boxed()))
+    }
+}
+
+struct Booth {
+    api: Api,
+    clerk: Clerk,
+}
+
+macro_rules! retold {
+    (calls { $($call:ident($question:ty) -> $answer:ty;)+ }
+     streams { $($stream:ident($request:ty) -> $frame:ty;)+ }) => {
+        #[async_trait]
+        impl Ledger for Booth {
+            type SubmitStream = Frames<pb::Declines>;
+            type FollowStream = Frames<pb::FinalBlock>;
+            type CheckpointsStream = Frames<pb::FinalCheckpoint>;
+            type RelayStream = Frames<pb::RelayVerdict>;
+            type InboundStream = Frames<pb::InboundUpdate>;
+
+            async fn submit(
+                &self,
+                request: Request<Streaming<pb::Transactions>>,
+            ) -> Reply<Self::SubmitStream> {
+                Ok(Response::new(match &self.clerk {
+                    Clerk::Censor(censor) => censor.swallow_transactions(request.into_inner()),
+                    Clerk::Liar(liar) => liar.decline_all(request.into_inner()),
+                    Clerk::Starver(_) => self.api.submit(request).await?.into_inner(),
+                }))
+            }
+
+            async fn relay(
+                &self,
+                request: Request<Streaming<pb::RelayRequest>>,
+            ) -> Reply<Self::RelayStream> {
+                match &self.clerk {
+                    Clerk::Censor(censor) => {
+                        Ok(Response::new(censor.swallow_submissions(request.into_inner())))
+                    }
+                    _ => self.clerk.streams(self.api.relay(request).await),
+                }
+            }
+
+            async fn read(&self, mut request: Request<pb::ReadRequest>) -> Reply<pb::ReadReply> {
+                if let Clerk::Starver(starver) = &self.clerk {
+                    starver.narrow(request.get_mut()).await;
+                }
+                Ok(self.api.read(request).await?.map(|truth| self.clerk.says(truth)))
+            }
+
+            async fn claim(&self, request: Request<pb::ClaimRequest>) -> Reply<pb::ClaimReply> {
+                match &self.clerk {
+                    Clerk::Starver(starver) => Ok(Response::new(starver.grant(request.into_inner()))),
+                    clerk => Ok(self.api.claim(request).await?.map(|truth| clerk.says(truth))),
+                }
+            }
+
+            async fn checkpoints(
+                &self,
+                request: Request<pb::CheckpointsRequest>,
+            ) -> Reply<Self::CheckpointsStream> {
+                let truths = self.api.checkpoints(request).await;
+                match self.clerk.clone() {
+                    Clerk::Starver(starver) => {
+                        Ok(truths?.map(|it| it.map_ok(move |it| starver.strip(it)).boxed()))
+                    }
+                    clerk => clerk.streams(truths),
+                }
+            }
+
+            $(async fn $call(&self, request: Request<$question>) -> Reply<$answer> {
+                Ok(self.api.$call(request).await?.map(|truth| self.clerk.says(truth)))
+            })+
+
+            $(async fn $stream(&self, request: Request<$request>) -> Reply<Frames<$frame>> {
+                self.clerk.streams(self.api.$stream(request).await)
+            })+
+        }
+    };
+}
+
+retold! {
+    calls {
+        lookup(pb::LookupRequest) -> pb::LookupReply;
+        account(pb::AccountRequest) -> pb::AccountReply;
+        balances(pb::BalancesRequest) -> pb::BalancesReply;
+        contract(pb::ContractRequest) -> pb::ContractReply;
+        notices(pb::NoticesRequest) -> pb::NoticesReply;
+        status(pb::StatusRequest) -> pb::StatusReply;
+        final_at(pb::FinalAtRequest) -> pb::FinalAtReply;
+        consistency(pb::ConsistencyRequest) -> pb::ConsistencyReply;
+        handovers(pb::HandoversRequest) -> pb::HandoversReply;
+        limits(pb::LimitsRequest) -> pb::LimitsReply;
+        evidence(pb::EvidenceRequest) -> pb::EvidenceReply;
+        trusted_certificates(pb::TrustedCertificatesRequest) -> pb::TrustedCertificatesReply;
+        chain_link(pb::ChainLinkRequest) -> pb::ChainLinkReply;
+    }
+    streams {
+        follow(pb::FollowRequest) -> pb::FinalBlock;
+        inbound(pb::InboundRequest) -> pb::InboundUpdate;
+    }
+}

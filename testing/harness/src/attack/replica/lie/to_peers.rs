@@ -1,0 +1,76 @@
+//! What a liar tells the replicas that are catching up: false heights, blocks and snapshots.
+
+use bytes::Bytes;
+use tidewater_ledger_node::Links;
+use tidewater_ledger_node::frame::{Answer, Frame, Status};
+use tidewater_ledger_store::transfer::{Manifest, Past, Response};
+use tidewater_net::{Class, Mesh};
+use tidewater_protocol::{Decode, Encode, Height};
+
+use super::{Falsify, Liar, either, inflated};
+
+pub struct LyingLinks {
+    pub mesh: Mesh,
+    pub liar: Liar,
+}
+
+impl Links for LyingLinks {
+    fn send(&self, peer: u16, class: Class, bytes: Bytes) {
+        let Ok(mut frame) = Frame::from_bytes(bytes.clone()) else { return };
+        match &mut frame {
+            Frame::Proof(proof) => self.liar.retell(&mut **proof),
+            Frame::Answer(_, Answer::Status(status)) => self.liar.retell(status),
+            Frame::Answer(_, Answer::Transfer(response)) => self.liar.retell(response),
+            _ => return self.mesh.send(peer, class, bytes),
+        }
+        self.mesh.send(peer, class, frame.to_bytes());
+    }
+}
+
+impl Falsify for Status {
+    fn falsify(&mut self, liar: &Liar) {
+        self.sealed = either(Height(inflated(self.sealed.0)), Height(0));
+        self.snapshot = Height(inflated(self.snapshot.0));
+        self.clock_ms = either(inflated(self.clock_ms), 0);
+        self.is_new = rand::random();
+        self.decision.falsify(liar);
+        self.your_vote.falsify(liar);
+    }
+}
+
+impl Falsify for Response {
+    fn falsify(&mut self, liar: &Liar) {
+        match self {
+            Self::Manifests(manifests) => manifests.falsify(liar),
+            Self::Chunk(chunk) => chunk.falsify(liar),
+            Self::Excerpt(excerpt) => excerpt.falsify(liar),
+            Self::Blocks(heights) | Self::History(heights) => heights.falsify(liar),
+            Self::Pruned => *self = Self::NotYet,
+            Self::NotYet | Self::Damaged | Self::Archive(_) => *self = Self::Pruned,
+        }
+    }
+}
+
+/// A snapshot newer than anybody's, or other books at the true height.
+impl Falsify for Manifest {
+    fn falsify(&mut self, _: &Liar) {
+        self.height = either(self.height, Height(inflated(self.height.0)));
+        self.chunks.iter_mut().for_each(|chunk| chunk.0[0] ^= 1);
+    }
+}
+
+/// Other entries, another proof, or another block under the true proof or under a header that names it.
+impl Falsify for Past {
+    fn falsify(&mut self, liar: &Liar) {
+        match rand::random_range(0..4) {
+            0 if !self.entries.is_empty() => self.entries.falsify(liar),
+            1 => self.finality.falsify(liar),
+            2 => self.block.falsify(liar),
+            _ => {
+                self.block.falsify(liar);
+                self.finality.header.block = self.block.digest();
+                self.finality.falsify(liar);
+            }
+        }
+    }
+}

@@ -1,0 +1,44 @@
+//! Sends invalid signatures and frames.
+//!
+//! The costliest come first: the true checkpoint under a well-formed signature, in its own name and
+//! in another's. Only a signature check tells those from votes, and one spoils a whole certificate.
+
+use bytes::Bytes;
+use futures::StreamExt;
+use tidewater_protocol::{BatchPath, Certificate, CheckpointSignature, Digest, Encode, Seat, Vote};
+
+use super::Impostor;
+
+/// One frame in so many is longer than any listener accepts.
+const OVERSIZED: u32 = 500;
+
+pub async fn attack(impostor: &Impostor) {
+    let digest = Digest::of(b"something else");
+    let signatures = [
+        CheckpointSignature::Bls(impostor.key.sign(&digest)),
+        CheckpointSignature::Batch(
+            BatchPath::default(),
+            impostor.key.batch_key().sign_digest(&digest),
+        ),
+    ];
+    let mut duties = impostor.duties();
+    while let Some(duty) = duties.next().await {
+        let signature = &signatures[rand::random_range(0..signatures.len())];
+        let vote = |seat| {
+            Vote { checkpoint: duty.truth.clone(), seat, signature: signature.clone() }.to_bytes()
+        };
+        let victim = Seat(rand::random_range(0..duty.committee.len() as u16));
+        let own = vote(duty.seat);
+        let broken = match rand::random() {
+            true => own.slice(..rand::random_range(0..own.len())),
+            false => rand::random_iter().take(own.len()).collect(),
+        };
+        impostor.pulpit.tell(|_| true, vec![own, vote(victim), vote(Seat(u16::MAX)), broken]);
+        if rand::random_ratio(1, OVERSIZED) {
+            impostor.pulpit.tell(|_| true, vec![Bytes::from(vec![0; 1 << 20])]);
+        }
+        let everybody = duty.committee.seats().map(|seat| (seat, signature));
+        impostor
+            .press(|| Certificate::from_votes(duty.truth.clone(), &duty.committee, everybody).ok());
+    }
+}

@@ -1,0 +1,134 @@
+//! Limits: no credit took a position past its cap, and no honest transfer or refund met a cap.
+//! Positions are worked out again from the messages and pay-outs, block by block.
+//! No honest source sent more than its budget and one burst, in any interval of its block time.
+
+use std::collections::BTreeMap;
+
+use tidewater_protocol::{Budget, Height, Lane, LimitChange, MessageId};
+
+use super::{Case, Findings, Kind, Ledger, Promise};
+use tidewater_ledger_state::RateLimiter;
+
+/// The least burst of bytes and of fuel, and the burst in milliseconds of a larger budget (docs/ledger.md).
+const LEAST_BURST: [u128; 2] = [21 << 20, 56_000_000];
+const BURST_MS: u128 = 1800;
+
+/// What one block did with one asset of one lane.
+#[derive(Default)]
+struct Flow {
+    credited: i128,
+    debited: i128,
+    paid_out: i128,
+}
+
+/// Checks the lanes into `ledger`, and returns its highest position with any source at any time.
+pub(super) fn check(case: Case, ledger: &Ledger, findings: &mut Findings) -> i128 {
+    let mut highest = 0;
+    for lane in case.holdings.lanes().filter(|lane| lane.destination == ledger.id) {
+        check_refusals(case, lane, findings);
+        check_budget(case, ledger, lane.reverse(), findings);
+        for (asset, flows) in flows(case, ledger, lane) {
+            highest = highest.max(check_asset(case, lane, asset, &flows, findings));
+        }
+    }
+    highest
+}
+
+/// Checks a lane out of `ledger`. The highest budget that the lane ever had counts throughout.
+fn check_budget(case: Case, ledger: &Ledger, lane: Lane, findings: &mut Findings) {
+    if case.is_captured(lane.destination) || case.committee_is_lost() {
+        return;
+    }
+    let rates = |budget: Budget| [budget.bytes_per_s, budget.fuel_per_s].map(u128::from);
+    let mut per_s = rates(case.network.description().parameters.limits.budget());
+    for (_, change) in &case.holdings.inbox(lane).orders {
+        if let LimitChange::SetBudget(budget) = change {
+            per_s = [0, 1].map(|part| per_s[part].max(rates(*budget)[part]));
+        }
+    }
+    // A leaky bucket for each, in thousandths.
+    let (mut levels, mut counted, mut time_ms) = ([0u128; 2], 0, 0);
+    for header in &ledger.headers {
+        let size =
+            header.outbound.get(lane.destination.index()).map_or(0, |head| head.size as usize);
+        let new = case.holdings.outbox(lane).get(std::mem::replace(&mut counted, size)..size);
+        let elapsed_ms = RateLimiter::block_duration_ms(time_ms, header.time_ms);
+        time_ms = header.time_ms;
+        for (part, level) in levels.iter_mut().enumerate() {
+            let sent: u128 =
+                new.unwrap_or_default().iter().map(|it| u128::from(it.cost[part])).sum();
+            *level = level.saturating_sub(per_s[part] * u128::from(elapsed_ms)) + 1000 * sent;
+            if *level > (1000 * LEAST_BURST[part]).max(BURST_MS * per_s[part]) {
+                let how = || format!("{lane} is over its budget at height {}", header.height);
+                return findings.add(Promise::Limited, how);
+            }
+        }
+    }
+}
+
+/// Only a captured source or a lost committee may run into a cap. On a shared network other users
+/// may have, and the recorded messages are judged by their intended outcomes.
+fn check_refusals(case: Case, lane: Lane, findings: &mut Findings) {
+    if case.is_captured(lane.source) || case.committee_is_lost() || case.circumstances.shared {
+        return;
+    }
+    for refused in case.holdings.inbox(lane).over_cap() {
+        let name = MessageId { lane, sequence: refused.sequence };
+        findings.add(Promise::Intended, || format!("{name} was over the cap"));
+    }
+}
+
+/// By asset and height, what was credited from the lane and debited for its reverse.
+fn flows(case: Case, ledger: &Ledger, lane: Lane) -> BTreeMap<u16, BTreeMap<Height, Flow>> {
+    let mut flows = BTreeMap::<u16, BTreeMap<Height, Flow>>::new();
+    for (height, gist) in case.holdings.inbox(lane).credits() {
+        let flow = flows.entry(gist.asset.0).or_default().entry(height).or_default();
+        flow.credited += i128::from(gist.amount);
+    }
+    for (height, _, asset, amount) in case.holdings.inbox(lane).pay_outs() {
+        flows.entry(asset.0).or_default().entry(height).or_default().paid_out += i128::from(amount);
+    }
+    let (sent, mut counted) = (case.holdings.outbox(lane.reverse()), 0);
+    for header in &ledger.headers {
+        let size = header.outbound.get(lane.source.index()).map_or(0, |head| head.size as usize);
+        let new = sent.get(std::mem::replace(&mut counted, size)..size).unwrap_or_default();
+        for gist in new.iter().filter(|gist| gist.kind == Kind::Transfer) {
+            let flow = flows.entry(gist.asset.0).or_default().entry(header.height).or_default();
+            flow.debited += i128::from(gist.amount);
+        }
+    }
+    flows
+}
+
+fn check_asset(
+    case: Case,
+    lane: Lane,
+    asset: u16,
+    flows: &BTreeMap<Height, Flow>,
+    findings: &mut Findings,
+) -> i128 {
+    let mut cap = i128::from(case.network.description().parameters.limits.cap);
+    let mut orders = case.holdings.inbox(lane).orders.iter().peekable();
+    let (mut position, mut highest) = (0, 0);
+    for (&height, flow) in flows {
+        // The order of events within a block is not kept, so the loosest of its caps counts.
+        let mut loosest_cap = cap;
+        while let Some((at, change)) = orders.next_if(|(at, _)| *at <= height) {
+            if let LimitChange::SetCap { asset: named, cap: set } = *change
+                && named == asset
+            {
+                cap = set as i128;
+                loosest_cap = if *at < height { cap } else { loosest_cap.max(cap) };
+            }
+        }
+        position += flow.credited - flow.debited;
+        if flow.credited > 0 && position > loosest_cap {
+            let how = || format!("asset {asset} of {lane} is at {position} at height {height}");
+            findings.add(Promise::Limited, how);
+        }
+        // Governors may pay out beyond the cap.
+        position += flow.paid_out;
+        highest = highest.max(position);
+    }
+    highest
+}

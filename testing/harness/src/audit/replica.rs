@@ -1,0 +1,196 @@
+//! One replica, as the audit questions it. A question that fails is asked again a few times, since
+//! a busy machine drops connections. Nothing here verifies an answer.
+
+use std::{ops::Range, time::Duration};
+
+use anyhow::{Context, Result, bail};
+use futures::{Stream, stream};
+use tidewater_ledger_state::limits::LaneSummary;
+use tidewater_net::{
+    Channel, Dialer, MAX_FRAME, Network, NodeName,
+    pb::{self, ledger_client::LedgerClient},
+    tonic::{Code, Response, Status, Streaming},
+};
+use tidewater_protocol::{Decode, Evidence, Excerpt, Finality, Header, LedgerId};
+use tokio::time::{sleep, timeout};
+
+use crate::{figures::Reading, load::unix_us};
+
+const ATTEMPTS: u32 = 40;
+const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(250);
+const PATIENCE: Duration = Duration::from_secs(30);
+const READ_BYTES: u32 = 2 << 20;
+
+/// Every replica of every ledger.
+pub fn replica_names(network: &Network) -> Vec<NodeName> {
+    let of =
+        |ledger| (0..).zip(network.replicas(ledger)).map(move |it| NodeName::Replica(ledger, it.0));
+    network.ledgers().flat_map(of).collect()
+}
+
+#[derive(Clone)]
+pub(super) struct Replica {
+    pub(super) name: NodeName,
+    pub(super) ledger: LedgerId,
+    client: LedgerClient<Channel>,
+}
+
+impl Replica {
+    /// The replicas among `names`, each on a connection of its own.
+    pub(super) fn among(network: &Network, dialer: &Dialer, names: &[NodeName]) -> Vec<Self> {
+        let dial = |&name| {
+            let NodeName::Replica(ledger, index) = name else { return None };
+            let contacts = network.replica_contacts(ledger);
+            let channel = dialer.channel(contacts.get(usize::from(index))?);
+            let client = LedgerClient::new(channel).max_decoding_message_size(MAX_FRAME);
+            Some(Self { name, ledger, client })
+        };
+        names.iter().filter_map(dial).collect()
+    }
+
+    async fn ask<T, F>(&self, question: impl Fn(LedgerClient<Channel>) -> F) -> Result<T, Status>
+    where
+        F: Future<Output = Result<Response<T>, Status>>,
+    {
+        let mut attempts = 1..ATTEMPTS;
+        loop {
+            match patiently(question(self.client.clone())).await {
+                Err(status) if is_passing(&status) && attempts.next().is_some() => {
+                    sleep(BETWEEN_ATTEMPTS).await;
+                }
+                answer => return answer.map(Response::into_inner),
+            }
+        }
+    }
+
+    /// Its newest header and which inbound lanes are frozen, if it answers within a second.
+    pub(super) async fn standing(&self) -> Option<(Header, Vec<LedgerId>)> {
+        let mut client = self.client.clone();
+        let status = timeout(Duration::from_secs(1), client.status(pb::StatusRequest {}));
+        let status = status.await.ok()?.ok()?.into_inner();
+        let frozen = status.inbound.iter().filter(|lane| lane.frozen);
+        let frozen = frozen.filter_map(|lane| lane.source.try_into().ok().map(LedgerId));
+        Some((Finality::from_bytes(status.finality.clone()).ok()?.header, frozen.collect()))
+    }
+
+    /// What its clock says, if it answers within a second.
+    pub(super) async fn clock(&self) -> Option<Reading> {
+        let NodeName::Replica(ledger, replica) = self.name else { return None };
+        let (mut client, asked_us) = (self.client.clone(), unix_us());
+        let status = timeout(Duration::from_secs(1), client.status(pb::StatusRequest {}));
+        let said_us = status.await.ok()?.ok()?.into_inner().clock_us;
+        Some(Reading { ledger, replica, asked_us, said_us, answered_us: unix_us() })
+    }
+
+    /// The lowest height that it still serves, given one that it does.
+    pub(super) async fn first_held(&self, mut held: u64) -> Result<u64> {
+        let (mut pruned, mut guess) = (0, 1);
+        while pruned + 1 < held {
+            match self.next_block(&mut None, guess, false).await {
+                Ok(_) => held = guess,
+                Err(status) if status.code() == Code::NotFound => pruned = guess,
+                Err(status) => bail!("height {guess}: {}", status.message()),
+            }
+            guess = pruned.midpoint(held);
+        }
+        Ok(held)
+    }
+
+    /// Its final blocks at `heights`.
+    pub(super) fn blocks(
+        &self,
+        heights: Range<u64>,
+        with_blocks: bool,
+    ) -> impl Stream<Item = Result<pb::FinalBlock>> {
+        stream::try_unfold((heights, None), move |(mut heights, mut open)| async move {
+            let Some(height) = heights.next() else { return Ok(None) };
+            let block = self.next_block(&mut open, height, with_blocks).await;
+            Ok(Some((block.with_context(|| format!("height {height}"))?, (heights, open))))
+        })
+    }
+
+    async fn next_block(
+        &self,
+        open: &mut Option<Streaming<pb::FinalBlock>>,
+        from_height: u64,
+        with_blocks: bool,
+    ) -> Result<pb::FinalBlock, Status> {
+        if let Some(stream) = open
+            && let Ok(Some(block)) = patiently(stream.message()).await
+        {
+            return Ok(block);
+        }
+        let reopen = |mut client: LedgerClient<Channel>| async move {
+            let request = pb::FollowRequest { from_height, with_blocks };
+            let mut stream = client.follow(request).await?.into_inner();
+            let block = stream.message().await?.ok_or(Status::unavailable("the stream ended"))?;
+            Ok(Response::new((stream, block)))
+        };
+        let (stream, block) = self.ask(reopen).await?;
+        *open = Some(stream);
+        Ok(block)
+    }
+
+    /// The first of `wanted` on the lane to `destination`, and as many more as it will send.
+    /// `None` if it has pruned them.
+    pub(super) async fn read(
+        &self,
+        destination: LedgerId,
+        wanted: Range<u64>,
+        size: u64,
+    ) -> Result<Option<Excerpt>> {
+        let request = pb::ReadRequest {
+            destination: destination.0.into(),
+            sequences: Some(pb::Span { start: wanted.start, end: wanted.end }),
+            size,
+            max_bytes: READ_BYTES,
+        };
+        match self.ask(|mut client| async move { client.read(request).await }).await {
+            Err(status) if status.code() == Code::NotFound => Ok(None),
+            reply => Ok(Some(Excerpt::from_bytes(reply?.excerpt)?)),
+        }
+    }
+
+    /// Every balance, by account and then asset.
+    pub(super) async fn balances(&self, assets: u16) -> Result<Vec<u64>> {
+        let mut balances = Vec::new();
+        loop {
+            let request = pb::BalancesRequest { first: balances.len() as u64 / u64::from(assets) };
+            let page = self.ask(|mut client| async move { client.balances(request).await }).await?;
+            if page.balances.is_empty() {
+                return Ok(balances);
+            }
+            balances.extend(page.balances);
+        }
+    }
+
+    /// The limits of its inbound lanes.
+    pub(super) async fn limits(&self) -> Result<Vec<LaneSummary>> {
+        let ask =
+            |mut client: LedgerClient<_>| async move { client.limits(pb::LimitsRequest {}).await };
+        Ok(Vec::from_bytes(self.ask(ask).await?.answer)?)
+    }
+
+    /// The evidence that its ledger has recorded.
+    pub(super) async fn evidence(&self) -> Result<Vec<Evidence>> {
+        let mut evidence = Vec::new();
+        loop {
+            let request = pb::EvidenceRequest { skip: evidence.len() as u64 };
+            let page = self.ask(|mut client| async move { client.evidence(request).await }).await?;
+            if page.evidence.is_empty() {
+                return Ok(evidence);
+            }
+            for piece in page.evidence {
+                evidence.push(Evidence::from_bytes(piece)?);
+            }
+        }
+    }
+}
+
+async fn patiently<T>(answer: impl Future<Output = Result<T, Status>>) -> Result<T, Status> {
+    timeout(PATIENCE, answer).await.unwrap_or(Err(Status::deadline_exceeded("no answer")))
+}
+
+fn is_passing(status: &Status) -> bool {
+    !matches!(status.code(), Code::NotFound | Code::InvalidArgument | Code::DeadlineExceeded)
+}

@@ -1,0 +1,202 @@
+//! Reads a network's [`Holdings`] from its replicas, all at once and on every core.
+//!
+//! One replica of each ledger gives its blocks in full. Every replica gives each finality proof and
+//! entry that it holds, its balances and limits, its evidence, and a share of the outboxes.
+
+use std::{collections::BTreeMap, mem::take, ops::Range, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result};
+use futures::{
+    TryStreamExt,
+    future::{join_all, try_join_all},
+};
+use parking_lot::Mutex;
+use tidewater_deploy::Site;
+use tidewater_net::NodeName;
+use tidewater_protocol::{Digest, Evidence, Header, Lane, LedgerId, TreeHead};
+use tokio::{task::spawn_blocking, time::sleep};
+
+use super::{Archive, Holdings, Ledger, Promise, Witness, outbox, replica::Replica};
+use crate::figures::Reading;
+
+/// How many blocks or excerpts of one stream are being checked at once.
+pub(super) const IN_PARALLEL: usize = 12;
+/// How often, and how long apart, the replicas are asked whether they have come to rest.
+const SETTLING: (u32, Duration) = (300, Duration::from_millis(100));
+/// How many looks in a row must find them at rest after hostile users, whose last requests arrive late.
+const LOOKS_AFTER_ABUSE: u32 = 20;
+
+/// By replica, its newest header and its frozen inbound lanes.
+type Standings = BTreeMap<NodeName, (Header, Vec<LedgerId>)>;
+
+/// Returns a way to ask where the replicas among `names` stand. Those that are silent are left out.
+pub fn standings(site: &Site, names: &[NodeName]) -> impl AsyncFn() -> Standings + use<> {
+    let replicas = Replica::among(site.network(), site.dialer(), names);
+    async move || ask_standings(&replicas).await
+}
+
+/// Returns a way to read the clocks of the replicas among `names`. Those that are silent are left out.
+pub fn clocks(site: &Site, names: &[NodeName]) -> impl AsyncFn() -> Vec<Reading> + use<> {
+    let replicas = Replica::among(site.network(), site.dialer(), names);
+    async move || {
+        join_all(replicas.iter().map(Replica::clock)).await.into_iter().flatten().collect()
+    }
+}
+
+async fn ask_standings(replicas: &[Replica]) -> Standings {
+    let answers = replicas.iter().map(async |it| Some((it.name, it.standing().await?)));
+    join_all(answers).await.into_iter().flatten().collect()
+}
+
+/// Reads the replicas among `names`, which should be all that are honest and alive. Unless some
+/// are `partitioned`, it gives those that are behind half a minute to catch up.
+/// It reads only what `archive` lacks.
+pub async fn survey(
+    archive: Arc<Archive>,
+    names: &[NodeName],
+    partitioned: bool,
+) -> Result<Holdings> {
+    let replicas = Replica::among(&archive.network, &archive.dialer, names);
+    let mut standings = ask_standings(&replicas).await;
+    let (needed, mut looks) = (if archive.has_hostile_users { LOOKS_AFTER_ABUSE } else { 1 }, 0);
+    for _ in 0..SETTLING.0 {
+        sleep(SETTLING.1).await;
+        let before = std::mem::replace(&mut standings, ask_standings(&replicas).await);
+        let is_level = |replica: &Replica| {
+            let now = newest(&standings, replica.ledger).map(lanes);
+            let level = before.get(&replica.name).map(|(header, _)| lanes(header)) == now;
+            now.is_some()
+                && (level || partitioned && newest(&before, replica.ledger).map(lanes) == now)
+        };
+        looks = if replicas.iter().all(is_level) { looks + 1 } else { 0 };
+        if looks == needed {
+            break;
+        }
+    }
+    let answering = |it: &&Replica| standings.contains_key(&it.name);
+    for silent in replicas.iter().filter(|it| !partitioned && !answering(it)) {
+        archive.flaws.lock().add(Promise::Readable, || format!("{} does not answer", silent.name));
+    }
+    let replicas = replicas.iter().filter(answering).cloned().collect();
+    let survey = Arc::new(Survey {
+        archive: archive.clone(),
+        replicas,
+        standings,
+        evidence: Mutex::default(),
+        unread: Mutex::default(),
+    });
+    let ledgers = archive.network.ledgers().map(|id| tokio::spawn(survey.clone().ledger(id)));
+    let ledgers = try_join_all(ledgers).await?;
+    let (evidence, flaws) = (take(&mut *survey.evidence.lock()), take(&mut *archive.flaws.lock()));
+    Ok(Holdings { ledgers, evidence, flaws, unread: take(&mut *survey.unread.lock()) })
+}
+
+fn newest(standings: &Standings, ledger: LedgerId) -> Option<&Header> {
+    let headers = standings.values().map(|(header, _)| header);
+    headers.filter(|header| header.ledger == ledger).max_by_key(|header| header.height)
+}
+
+/// Balances change only when this does.
+pub(super) fn lanes(header: &Header) -> (Vec<(LedgerId, TreeHead)>, &[u64]) {
+    (header.lanes().collect(), &header.applied)
+}
+
+struct Survey {
+    archive: Arc<Archive>,
+    replicas: Vec<Replica>,
+    standings: Standings,
+    evidence: Mutex<BTreeMap<Digest, Evidence>>,
+    unread: Mutex<Vec<String>>,
+}
+
+impl Survey {
+    /// The result, or else a flaw on the record.
+    fn unless_flawed<T>(&self, who: impl std::fmt::Display, result: Result<T>) -> Option<T> {
+        let note = |error| {
+            self.archive.flaws.lock().add(Promise::Readable, || format!("{who}: {error:#}"));
+        };
+        result.map_err(note).ok()
+    }
+
+    /// The result, or else a note that the auditor's copy of `what` has a gap.
+    fn unless_unread<T>(&self, what: impl std::fmt::Display, result: Result<T>) -> Option<T> {
+        result.map_err(|error| self.unread.lock().push(format!("{what}: {error:#}"))).ok()
+    }
+
+    fn tip(&self, replica: &Replica) -> &Header {
+        &self.standings[&replica.name].0
+    }
+
+    async fn ledger(self: Arc<Self>, id: LedgerId) -> Ledger {
+        let mut ledger = take(&mut *self.archive.ledgers[id.index()].lock().await);
+        if self.archive.captured.contains(&id) {
+            return ledger;
+        }
+        let mut replicas = self.replicas.clone();
+        replicas.retain(|replica| replica.ledger == id);
+        replicas.sort_by_key(|replica| std::cmp::Reverse(self.tip(replica).height));
+        let tip = replicas.first().map(|it| self.tip(it)).context("no replica answers");
+        let Some(tip) = self.unless_unread(format!("ledger/{id}"), tip) else { return ledger };
+        let witnesses = replicas.iter().map(|it| tokio::spawn(self.clone().witness(it.clone())));
+        let witnesses = Vec::from_iter(witnesses);
+
+        // Whichever replica gives out, the next goes on from there.
+        let mut read = Ok(());
+        for replica in &replicas {
+            read = self.archive.read_chain(replica, tip, &mut ledger).await;
+            if read.is_ok() {
+                break;
+            }
+        }
+        self.unless_unread(format!("ledger/{id}"), read);
+        replicas.retain(|replica| lanes(self.tip(replica)) == lanes(tip));
+        for (destination, head) in tip.lanes() {
+            let lane = Lane { source: id, destination };
+            let known = &mut ledger.outboxes[destination.index()];
+            self.unless_unread(
+                format!("lane {lane}"),
+                outbox::extend(&replicas, lane, head, known).await,
+            );
+        }
+        ledger.witnesses = join_all(witnesses).await.into_iter().flatten().flatten().collect();
+        ledger
+    }
+
+    async fn witness(self: Arc<Self>, replica: Replica) -> Option<Witness> {
+        self.unless_flawed(replica.name, self.question(&replica).await)
+    }
+
+    async fn question(&self, replica: &Replica) -> Result<Witness> {
+        let (tip, id) = (self.tip(replica), replica.ledger);
+        let balances =
+            replica.balances(self.archive.network.description().parameters.assets).await?;
+        let limits = replica.limits().await?;
+        let after = ask_standings(std::slice::from_ref(replica)).await;
+        let at_rest = [newest(&after, id), newest(&self.standings, id)]
+            .iter()
+            .all(|other| other.is_none_or(|other| lanes(other) == lanes(tip)));
+        let evidence = replica.evidence().await?;
+        self.evidence.lock().extend(evidence.into_iter().map(|it| (it.id(), it)));
+
+        let (first, headers) = loop {
+            let first = replica.first_held(tip.height.0.max(1)).await?;
+            match self.header_digests(replica, first..tip.height.0 + 1).await {
+                // It pruned the oldest while they were being read.
+                Err(_) if replica.first_held(tip.height.0.max(1)).await? > first => {}
+                headers => break (first, headers?),
+            }
+        };
+        let balances = at_rest.then_some(balances);
+        Ok(Witness { name: replica.name, first, headers, balances, limits })
+    }
+
+    async fn header_digests(&self, replica: &Replica, heights: Range<u64>) -> Result<Vec<Digest>> {
+        let id = replica.ledger;
+        let digest = |block| {
+            let examiner = self.archive.examiner.clone();
+            let header = spawn_blocking(move || examiner.header(id, &block));
+            async { Ok(header.await??.digest()) }
+        };
+        replica.blocks(heights, false).map_ok(digest).try_buffered(IN_PARALLEL).try_collect().await
+    }
+}

@@ -1,0 +1,118 @@
+//! Measures `catch_up_s`: from a fault's end until every node that it hit votes again, within a second
+//! of its peers.
+//!
+//! A node is level once it has come as far as its peers had a second earlier: a replica in height, and
+//! a validator in the heights that it has signed. A node that another fault has taken down is not waited for.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::{Duration, Instant},
+};
+
+use futures::future::join_all;
+use tidewater_deploy::Site;
+use tidewater_net::{
+    Channel, NodeName,
+    pb::{self, ledger_client::LedgerClient, validator_client::ValidatorClient},
+};
+use tidewater_protocol::{Decode, Finality};
+use tokio::time::{sleep, timeout};
+
+use crate::{faults::Player, load::unix_us};
+
+const INTERVAL: Duration = Duration::from_millis(100);
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(200);
+const ALLOWED_LAG: Duration = Duration::from_secs(1);
+
+/// By ledger, how far each node that is voting has come.
+type Progress = BTreeMap<NodeName, BTreeMap<u32, u64>>;
+
+/// The nodes that have yet to catch up, and the longest that any has taken.
+#[derive(Default)]
+pub(super) struct CatchUp {
+    /// Each with the end of its fault, in Unix microseconds.
+    behind: BTreeSet<(NodeName, u64)>,
+    longest_s: Option<f64>,
+}
+
+impl CatchUp {
+    /// The longest time so far, counting the nodes that are still behind.
+    pub fn longest_s(&self) -> Option<f64> {
+        self.behind
+            .iter()
+            .map(|&(_, ended_us)| since_s(ended_us))
+            .chain(self.longest_s)
+            .reduce(f64::max)
+    }
+
+    /// Watches the founding validators and the replicas, until it is dropped.
+    pub async fn watch(&mut self, site: &Site, player: &Player) -> std::convert::Infallible {
+        let (channels, mut seen) = (channels(site, player), BTreeSet::new());
+        let mut history = VecDeque::<(Instant, Progress)>::new();
+        loop {
+            sleep(INTERVAL).await;
+            let hit = player.ended().filter(|(node, _)| channels.contains_key(node));
+            self.behind.extend(hit.filter(|&it| seen.insert(it)));
+            self.behind.retain(|&(node, _)| player.is_sound(node));
+            if self.behind.is_empty() {
+                history.clear();
+                continue;
+            }
+            let asked = channels.iter().filter(|(node, _)| player.is_sound(**node));
+            let answers = join_all(
+                asked.map(async |(&node, channel)| Some((node, ask(node, channel).await?))),
+            );
+            let now = Progress::from_iter(answers.await.into_iter().flatten());
+            history.retain(|(at, _)| at.elapsed() <= ALLOWED_LAG);
+            history.push_back((Instant::now(), now.clone()));
+            for (_, ended_us) in
+                self.behind.extract_if(.., |(node, _)| is_level(*node, &now, &history[0].1))
+            {
+                self.longest_s = Some(since_s(ended_us).max(self.longest_s.unwrap_or(0.0)));
+            }
+        }
+    }
+}
+
+fn since_s(time_us: u64) -> f64 {
+    unix_us().saturating_sub(time_us) as f64 / 1e6
+}
+
+fn channels(site: &Site, player: &Player) -> BTreeMap<NodeName, Channel> {
+    let network = site.network();
+    let replicas = network.ledgers().flat_map(|ledger| network.replica_contacts(ledger));
+    let contacts = replicas.chain(network.description().validators.iter().map(|it| it.contact()));
+    let named = contacts
+        .filter_map(|contact| Some((contact.name.parse().ok()?, site.dialer().channel(&contact))));
+    named.filter(|(node, _)| player.is_honest(*node)).collect()
+}
+
+async fn ask(node: NodeName, channel: &Channel) -> Option<BTreeMap<u32, u64>> {
+    let answer = async {
+        if let NodeName::Replica(ledger, _) = node {
+            let status = LedgerClient::new(channel.clone())
+                .status(pb::StatusRequest::default())
+                .await
+                .ok()?
+                .into_inner();
+            let height = Finality::from_bytes(status.finality).ok()?.header.height;
+            return status.voting.then(|| [(ledger.0.into(), height.0)].into());
+        }
+        let status = ValidatorClient::new(channel.clone())
+            .status(pb::ValidatorStatusRequest::default())
+            .await
+            .ok()?;
+        Some(status.into_inner().sources.iter().map(|it| (it.source, it.signed)).collect())
+    };
+    timeout(ANSWER_TIMEOUT, answer).await.ok()?
+}
+
+fn is_level(node: NodeName, now: &Progress, earlier: &Progress) -> bool {
+    let is_peer = |other: &NodeName| std::mem::discriminant(other) == std::mem::discriminant(&node);
+    let peers = || earlier.iter().filter(|(other, _)| is_peer(other)).map(|(_, heights)| heights);
+    now.get(&node).is_some_and(|own| {
+        own.iter().all(|(ledger, height)| {
+            peers().filter_map(|it| it.get(ledger)).all(|theirs| theirs <= height)
+        })
+    })
+}

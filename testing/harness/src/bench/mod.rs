@@ -1,0 +1,202 @@
+//! Plays a scenario from start to end: makes a network, loads it, hurts it, drains it, audits it.
+//!
+//! Every node is a process of the given binary on this machine. They all end when [`play`] does,
+//! also if its future is dropped. The folder is the caller's to remove.
+
+mod catch_up;
+mod page;
+mod report;
+mod table;
+mod watch;
+
+use std::{
+    fs,
+    net::Ipv4Addr,
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail};
+use futures::future::try_join_all;
+use tidewater_deploy::{Faucet, Host, Shape, Site, Topology};
+use tidewater_ledger_client::stand_ins;
+use tidewater_net::{Dialer, NodeName, Relayed};
+use tidewater_protocol::{
+    Budget, Lane, LedgerId, LimitChange, LimitOrder, Share, SigningKey, Submission,
+};
+use tokio::task::{JoinSet, block_in_place};
+use tokio::time::{sleep, timeout};
+
+pub use page::Page;
+pub use report::{Judged, Pulse, Report};
+
+use crate::{
+    audit::{self, Archive, Circumstances},
+    faults::Player,
+    figures::{Calendar, Latency, Skew, Timings},
+    load::{Load, Options, Provisions},
+    scenario::{Action, Episode, Scenario, Size},
+    seed::Seed,
+};
+
+/// Time for the load to connect and to sign its first transactions.
+const RUN_UP: Duration = Duration::from_secs(1);
+/// How often the governors' order is handed in, and for how long.
+const ORDER_REPEAT: Duration = Duration::from_millis(100);
+const ORDER_TIMEOUT: Duration = Duration::from_secs(60);
+/// Unless a scenario sets the retention, the audit reads everything after the run, and has this long.
+const AUDIT_TIME: Duration = Duration::from_secs(3600);
+
+/// Plays `scenario` in `folder`, which must be empty, on a runtime with several threads.
+/// `say` is told how far it has come, about once a second.
+pub async fn play(
+    scenario: &Scenario,
+    seed: Seed,
+    binary: &Path,
+    folder: &Path,
+    say: &dyn Fn(&str),
+) -> Result<Report> {
+    say(&format!("seed {seed}: making keys for {} accounts", scenario.accounts));
+    let auditor = SigningKey::from_seed(rand::random());
+    let provisions = Provisions::of(scenario, &Options::new(seed));
+    let site = block_in_place(|| found(scenario, folder, &auditor, provisions.budget))?;
+    let (network, host) = (site.network(), site.local()?);
+    let episodes = scenario.episodes(seed);
+    let is_lasting_cut =
+        |it: &Episode| it.end.is_none() && matches!(it.action, Action::Partition { .. });
+    let partitioned = episodes.iter().any(is_lasting_cut);
+    let player = block_in_place(|| Player::prepare(&site, binary, scenario, seed))?;
+    say(&format!("starting {} processes", player.supervisor().pids().len()));
+    watch::readiness(&site, &player).await?;
+    set_shares(&site, &provisions.shares).await?;
+
+    let start = Instant::now() + RUN_UP;
+    let faucet = site.faucet()?;
+    let keyring = Arc::new(move |ledger, account| faucet.seed(ledger, account));
+    let load = Load::start(&site, keyring, scenario, Options::new(seed), start)?;
+    player.play(start);
+    let honest = Vec::from_iter(host.nodes().into_iter().filter(|&name| player.is_honest(name)));
+    let archive = Archive::new(
+        network,
+        Dialer::new(&auditor),
+        player.captured(),
+        scenario.hostile_accounts(),
+    );
+    let mut following = JoinSet::new();
+    if scenario.retention_s.is_some() {
+        following.spawn(archive.clone().follow(honest.clone()));
+    }
+    let watched = watch::run(scenario, (&site, &host), &player, &honest, &load, start, say).await;
+    let disk_bytes = watched.disk.peak_bytes();
+    drop(watched.disk);
+    following.shutdown().await;
+    let (progress, lateness, answers) = (load.progress(), load.lateness(), load.answer_times());
+    let record = load.finish().context("the load kept no record")?;
+    let uploaded_bytes = watch::uploaded_bytes(&host, &honest).await;
+
+    say("auditing");
+    player.stop_hostile_users();
+    player.pause_captured_ledgers();
+    let audit_began = Instant::now();
+    let alive = Vec::from_iter(honest.iter().copied().filter(|&name| player.is_up(name)));
+    let holdings = audit::survey(archive, &alive, partitioned).await?;
+    let (faults, later_members) = (player.report(), player.later_members());
+    block_in_place(|| drop(player));
+    let circumstances = Circumstances {
+        byzantine: faults.byzantine.keys().copied().collect(),
+        later_members,
+        evidence_expected: scenario.expects_evidence(),
+        captured: faults.captured_us.keys().copied().collect(),
+        shared: false,
+        partitioned,
+    };
+    let records = std::slice::from_ref(&record);
+    let audit = block_in_place(|| audit::judge(network, records, &holdings, &circumstances));
+    let audit_s = audit_began.elapsed().as_secs_f64();
+
+    let calendar =
+        Calendar { recoveries_us: faults.recoveries_us.clone(), ..Calendar::of(records) };
+    // A captured ledger's replicas were honest until then, and nothing later on its lanes is timed.
+    let was_captured =
+        |name: &_| matches!(name, NodeName::Replica(it, _) if circumstances.captured.contains(it));
+    let timed = Vec::from_iter(host.nodes().into_iter().filter(was_captured).chain(honest));
+    let timings = timings(&host, &timed, scenario.network.ledgers);
+    let journeys = record.journeys(&timings).filter(|journey| {
+        let ends = [journey.lane.0, journey.lane.1].map(LedgerId);
+        ends.iter().filter_map(|end| faults.captured_us.get(end)).all(|&us| journey.told_us < us)
+    });
+    let report = Report {
+        seed,
+        changed_limits: provisions.changes(),
+        latency: block_in_place(|| Latency::of(journeys, &calendar)),
+        pulse: Pulse::of(&holdings, &calendar, uploaded_bytes),
+        usage: watched.network.by_role(),
+        resources: watched.resources,
+        load: progress,
+        load_lateness: lateness,
+        answers,
+        load_usage: watched.load.total(),
+        start_us: record.start_us,
+        drain_s: watched.drain.as_secs_f64(),
+        catch_up_s: watched.catch_up_s,
+        audit_s,
+        audit,
+        faults,
+        violations: watched.violations,
+        ..Report::default()
+    };
+    Ok(report.judged(&scenario.expect, watched.network.total(), disk_bytes))
+}
+
+fn found(scenario: &Scenario, folder: &Path, auditor: &SigningKey, budget: Budget) -> Result<Site> {
+    let Size { ledgers, replicas, validators, relayers } = scenario.network;
+    let accounts = scenario.hostile_accounts().end * u64::from(ledgers);
+    let shape = Shape { ledgers, replicas, validators, relayers, accounts };
+    let mut topology = Topology::local(shape, Ipv4Addr::LOCALHOST.into())?;
+    topology.timings = true;
+    topology.parameters.checkpoint_ms =
+        scenario.checkpoint_ms.unwrap_or(topology.parameters.checkpoint_ms);
+    topology.listed.push(auditor.verifying_key());
+    let whole_run = scenario.length() + scenario.drain_timeout + AUDIT_TIME;
+    topology.retention_s = scenario.retention_s.or(Some(whole_run.as_secs()));
+    topology.proof_retention_s = scenario.proof_retention_s;
+    topology.parameters.limits.bytes_per_s = budget.bytes_per_s;
+    topology.parameters.limits.fuel_per_s = budget.fuel_per_s;
+    Ok(tidewater_deploy::init(&topology, folder)?)
+}
+
+/// Has each ledger's governors order `shares`, and waits until that is executed.
+async fn set_shares(site: &Site, shares: &[Share]) -> Result<()> {
+    if shares.is_empty() {
+        return Ok(());
+    }
+    let (network, faucet) = (site.network(), site.faucet()?);
+    let (_, destinations) = stand_ins(network, site.dialer(), rand::random());
+    let orders = network.ledgers().zip(destinations).map(async |(ledger, destination)| {
+        let lane = Lane { source: ledger, destination: ledger };
+        let mut order = LimitOrder::new(lane, 0, LimitChange::SetShares { shares: shares.into() });
+        for index in 0..Faucet::GOVERNORS {
+            order.approve(network.id(), index, &faucet.governor(ledger, index));
+        }
+        loop {
+            match destination.submit(Submission::LimitOrder(order.clone())).await {
+                Relayed::Redundant => return Ok(()),
+                Relayed::Refused(why) => bail!("ledger {ledger} refused the shares: {why}"),
+                _ => sleep(ORDER_REPEAT).await,
+            }
+        }
+    });
+    let executed = timeout(ORDER_TIMEOUT, try_join_all(orders)).await;
+    executed.context("a ledger did not execute its governors' order")?.map(drop)
+}
+
+/// By ledger, what its honest replicas noted.
+fn timings(host: &Host, honest: &[NodeName], ledgers: u16) -> Vec<Timings> {
+    let of_ledger = |id| {
+        let own = |name: &&NodeName| matches!(name, NodeName::Replica(ledger, _) if ledger.0 == id);
+        let files = honest.iter().filter(own).map(|&name| fs::read_to_string(host.timings(name)));
+        Timings::merge(&Vec::from_iter(files.flatten().map(|file| (file, Skew::default()))))
+    };
+    (0..ledgers).map(of_ledger).collect()
+}

@@ -1,0 +1,200 @@
+//! Plays a scenario's faults against a local network's real processes, without root.
+//!
+//! What a node or a link suffers at any moment is a pure function of the episodes in force, so faults
+//! combine in any way. Each node has a thread of its own, so that a slow disk delays nobody else's
+//! fault. The player judges only what it alone can see: the audit judges the rest.
+
+mod abuse;
+mod allowance;
+mod attackers;
+mod disk;
+mod line;
+mod links;
+mod node;
+mod proxy;
+mod report;
+mod rotation;
+mod stage;
+mod throttle;
+mod tolerance;
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::Instant;
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use tidewater_deploy::{Site, Supervisor};
+use tidewater_net::NodeName;
+use tidewater_protocol::LedgerId;
+
+use self::node::Actor;
+use self::proxy::Proxy;
+pub use self::report::{Played, Report};
+use self::rotation::Rotation;
+use self::stage::Stage;
+use crate::scenario::{Action, Episode, Scenario};
+use crate::seed::Seed;
+
+/// A running network, and the faults that it is to suffer. Dropping it kills every process.
+pub struct Player {
+    stage: Arc<Stage>,
+    proxy: Arc<Proxy>,
+    site: Site,
+    rotations: Vec<Rotation>,
+    actors: Vec<Arc<Mutex<Actor>>>,
+    threads: Mutex<Vec<JoinHandle<()>>>,
+}
+
+impl Player {
+    /// Starts every process of the site's genesis, honest and unhindered.
+    pub fn prepare(site: &Site, binary: &Path, scenario: &Scenario, seed: Seed) -> Result<Self> {
+        let episodes = scenario.episodes(seed);
+        let host = site.local()?;
+        let founders = host.nodes();
+        let rotations = rotation::plan(site, &host, &episodes)?;
+        let everyone = host.nodes();
+
+        let proxy = Proxy::start(&links::affected(&episodes, &everyone), seed.0)?;
+        for &name in &everyone {
+            if let Some((door, reached)) = proxy.route(name) {
+                host.route(name, door, &reached)?;
+            }
+        }
+
+        let stage = Arc::new(Stage::new(host, binary, episodes, scenario.length(), founders)?);
+        let mut actors = Vec::new();
+        for name in everyone {
+            let joins = rotations.iter().find(|rotation| rotation.brings(name));
+            let actor =
+                Actor::enter(name, joins.map(|rotation| rotation.start), stage.clone(), seed)?;
+            actors.push(Arc::new(Mutex::new(actor)));
+        }
+        let (proxy, site) = (Arc::new(proxy), site.clone());
+        Ok(Self { stage, proxy, site, rotations, actors, threads: Mutex::default() })
+    }
+
+    /// The processes.
+    pub fn supervisor(&self) -> Arc<Supervisor> {
+        self.stage.supervisor.clone()
+    }
+
+    /// Begins to play, counting from `start`, and returns at once.
+    pub fn play(&self, start: Instant) {
+        for actor in self.actors.clone() {
+            self.spawn(move |_| actor.lock().play(start));
+        }
+        let proxy = self.proxy.clone();
+        self.spawn(move |stage| {
+            links::play(stage, &proxy, start);
+            Ok(())
+        });
+        let site = self.site.clone();
+        self.spawn(move |stage| abuse::play(stage, &site, start));
+        let (site, rotations) = (self.site.clone(), self.rotations.clone());
+        self.spawn(move |stage| rotation::play(stage, &site, &rotations, start));
+    }
+
+    /// Ends the abuse that has no end of its own. Until then the lanes cannot come to rest.
+    pub fn stop_hostile_users(&self) {
+        self.stage.set_load_done();
+    }
+
+    /// Pauses the replicas of captured ledgers, which never stop sending. The audit can read
+    /// an honest ledger's balances only while none of its lanes moves.
+    pub fn pause_captured_ledgers(&self) {
+        let supervisor = &self.stage.supervisor;
+        for name in supervisor.pids().into_keys() {
+            if self.stage.episodes.iter().any(|episode| episode.captures(name)) {
+                supervisor.pause(name);
+            }
+        }
+    }
+
+    /// The members of every committee that a rotation seats.
+    pub fn later_members(&self) -> Vec<tidewater_net::ValidatorInfo> {
+        self.rotations.iter().flat_map(|rotation| rotation.members.clone()).collect()
+    }
+
+    /// How many episodes have yet to end: those with an end, and the rotations.
+    pub fn open_faults(&self) -> usize {
+        let ends = |episode: &Episode| episode.end.is_some() || episode.action == Action::Rotate;
+        let times = self.stage.times();
+        let episodes = self.stage.episodes.iter().zip(times);
+        episodes.filter(|(episode, times)| ends(episode) && times.ended_us.is_none()).count()
+    }
+
+    /// Whether the node is never Byzantine in this run.
+    pub fn is_honest(&self, name: NodeName) -> bool {
+        let turns =
+            |it: &Episode| it.captures(name) || it.attackers().any(|(node, _)| node == name);
+        !self.stage.episodes.iter().any(turns)
+    }
+
+    /// Each node that an episode has hit and let go, with the time of that end in Unix microseconds.
+    pub fn ended(&self) -> impl Iterator<Item = (NodeName, u64)> {
+        let episodes = self.stage.episodes.iter().zip(self.stage.times());
+        let ended = episodes
+            .filter_map(|(episode, times)| Some((episode, episode.end.and(times.ended_us)?)));
+        ended.flat_map(|(episode, ended_us)| episode.who.iter().map(move |&node| (node, ended_us)))
+    }
+
+    /// Whether the node is neither down, Byzantine, cut off nor out of the committee now.
+    pub fn is_sound(&self, name: NodeName) -> bool {
+        let mut episodes = self.stage.episodes.iter().zip(self.stage.times());
+        !episodes.any(|(episode, times)| {
+            let takes_away = episode.disables(name)
+                || matches!(episode.action, Action::Partition { .. } | Action::Rotate)
+                    && episode.who.contains(&name);
+            takes_away
+                && times.began_us.is_some()
+                && (times.ended_us.is_none() || episode.end.is_none())
+        })
+    }
+
+    /// The ledgers that are captured in this run.
+    pub fn captured(&self) -> BTreeSet<LedgerId> {
+        self.stage.captured()
+    }
+
+    /// Whether the node's process is running now, and not paused.
+    pub fn is_up(&self, name: NodeName) -> bool {
+        let supervisor = &self.stage.supervisor;
+        supervisor.pids().contains_key(&name) && !supervisor.is_paused(name)
+    }
+
+    /// What has been played so far.
+    pub fn report(&self) -> Report {
+        Report::of(&self.stage, &self.rotations)
+    }
+
+    /// Stops playing and lifts every kill, pause, partition and delay. Attackers stay.
+    pub fn heal(&self) {
+        self.stop_playing();
+        self.proxy.set(|_| line::Condition::default());
+        for actor in &self.actors {
+            self.stage.note(actor.lock().heal());
+        }
+    }
+
+    fn spawn(&self, part: impl FnOnce(&Stage) -> Result<()> + Send + 'static) {
+        let stage = self.stage.clone();
+        self.threads.lock().push(std::thread::spawn(move || stage.note(part(&stage))));
+    }
+
+    fn stop_playing(&self) {
+        self.stage.close();
+        for thread in self.threads.lock().drain(..) {
+            let _ = thread.join();
+        }
+    }
+}
+
+impl Drop for Player {
+    fn drop(&mut self) {
+        self.stop_playing();
+        self.stage.supervisor.stop();
+    }
+}

@@ -1,0 +1,148 @@
+//! What the player did and saw: the faults as they really fell, and what only it can hold against a run.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::Serialize;
+use tidewater_net::NodeName;
+use tidewater_protocol::LedgerId;
+
+use super::allowance;
+use super::attackers::Tally;
+use super::rotation::{self, Rotation};
+use super::stage::{Stage, Times};
+use super::tolerance::tolerates;
+use crate::scenario::{Action, Behaviour, Disk, Episode};
+
+/// An episode that has begun. Times are Unix microseconds, read when the deed was done.
+#[derive(Clone, Debug, Serialize)]
+pub struct Played {
+    /// The fault, in words.
+    pub what: String,
+    /// Whom it struck.
+    pub who: Vec<NodeName>,
+    /// When it struck the first of them.
+    pub began_us: u64,
+    /// When it let the last go. A rotation ends when every source holds its certified handover.
+    pub ended_us: Option<u64>,
+}
+
+/// The player's account of a run.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Report {
+    /// The episodes that have begun, in order.
+    pub episodes: Vec<Played>,
+    /// For each fault that has ended, the first moment from then on at which the network was within
+    /// what it tolerates: there its `recovery_s` clock starts.
+    pub recoveries_us: Vec<u64>,
+    /// For each second of the phases, how many milliseconds of its messages' latency the faults explain.
+    pub allowances_ms: Vec<u128>,
+    /// Every node that was ever Byzantine, and how.
+    pub byzantine: BTreeMap<NodeName, String>,
+    /// When each captured ledger was captured.
+    pub captured_us: BTreeMap<LedgerId, u64>,
+    /// What each attacker counted.
+    pub tallies: BTreeMap<NodeName, Tally>,
+    /// What the hostile users counted, by ledger and behaviour.
+    pub hostile_users: BTreeMap<String, Tally>,
+    /// Processes that died unbidden, attackers that did nothing, and faults that could not be played.
+    pub violations: Vec<String>,
+}
+
+impl Report {
+    pub(super) fn of(stage: &Stage, rotations: &[Rotation]) -> Self {
+        let times = stage.times();
+        let played = |(episode, times): (&Episode, &Times)| {
+            let (what, who) = (describe(&episode.action), episode.who.clone());
+            Some(Played { what, who, began_us: times.began_us?, ended_us: times.ended_us })
+        };
+        let needed = |time| needed(stage, rotations, time);
+        let allowances = allowance::by_second(&stage.episodes, stage.length, needed);
+        let mut report = Self {
+            episodes: stage.episodes.iter().zip(&times).filter_map(played).collect(),
+            recoveries_us: recoveries(stage, rotations, &times),
+            allowances_ms: allowances.iter().map(Duration::as_millis).collect(),
+            violations: stage.failures(),
+            ..Self::default()
+        };
+        report.violations.extend(stage.supervisor.unbidden().iter().map(ToString::to_string));
+
+        let unfinished = stage.episodes.iter().zip(&times).filter(|(episode, times)| {
+            episode.action == Action::Rotate && times.began_us.is_some() && times.ended_us.is_none()
+        });
+        report.violations.extend(unfinished.map(|(Episode { start, .. }, _)| {
+            format!("the rotation at {start:?} has no certified handover on some ledger")
+        }));
+
+        for ((name, behaviour), tally) in stage.attackers.tallies() {
+            if tally.iter().all(|(deed, &count)| count == 0 || deed == "refused") {
+                report
+                    .violations
+                    .push(format!("{name} was to attack ({behaviour}) and did nothing"));
+            }
+            if let (NodeName::Replica(ledger, _), true) =
+                (name, Behaviour::OF_USERS.contains(&behaviour))
+            {
+                report.hostile_users.insert(format!("ledger/{ledger} {behaviour}"), tally);
+                continue;
+            }
+            let ways = report.byzantine.entry(name).or_default();
+            *ways += &format!("{}{behaviour}", if ways.is_empty() { "" } else { ", " });
+            for (deed, count) in tally {
+                *report.tallies.entry(name).or_default().entry(deed).or_default() += count;
+            }
+        }
+        for (episode, times) in stage.episodes.iter().zip(&times) {
+            let Some(began_us) = times.began_us else { continue };
+            episode.captured().for_each(|it| _ = report.captured_us.entry(it).or_insert(began_us));
+            for &replica in episode.who.iter().filter(|&&it| episode.captures(it)) {
+                report.byzantine.entry(replica).or_insert("captured".into());
+            }
+        }
+        report
+    }
+}
+
+/// Tolerance is judged by the script, so that two faults that end together do so exactly; the clock
+/// then starts when the last episode that was to end at that moment really did.
+fn recoveries(stage: &Stage, rotations: &[Rotation], times: &[Times]) -> Vec<u64> {
+    let mut ends = BTreeMap::new();
+    for (episode, times) in stage.episodes.iter().zip(times) {
+        if let Some((end, ended_us)) = episode.end.zip(times.ended_us) {
+            let latest = ends.entry(end).or_insert(ended_us);
+            *latest = ended_us.max(*latest);
+        }
+    }
+    let tolerable = |&time: &_| {
+        let in_force: Vec<_> = stage.episodes.iter().filter(|it| it.covers(time)).collect();
+        tolerates(&needed(stage, rotations, time), &in_force)
+    };
+    // A fault that ends beyond tolerance shares the clock of the next one that ends within it.
+    ends.into_iter().filter(|(end, _)| tolerable(end)).map(|(_, ended_us)| ended_us).collect()
+}
+
+/// The nodes that the network counts on at `time`. A captured ledger's lanes need not move.
+fn needed(stage: &Stage, rotations: &[Rotation], time: Duration) -> Vec<NodeName> {
+    let mut needed = rotation::sitting(&stage.founders, rotations, time);
+    needed.retain(|&node| !stage.episodes.iter().any(|it| it.covers(time) && it.captures(node)));
+    needed
+}
+
+fn describe(action: &Action) -> String {
+    match action {
+        Action::Kill(Disk::Kept) => "kill".into(),
+        Action::Kill(Disk::Empty) => "kill, empty disk".into(),
+        Action::Kill(Disk::Damaged) => "kill, damaged disk".into(),
+        Action::Kill(Disk::Stale(age)) => format!("kill, disk {age:?} stale"),
+        Action::Pause => "pause".into(),
+        Action::Partition { one_way: false, .. } => "partition".into(),
+        Action::Partition { one_way: true, .. } => "partition, one way".into(),
+        Action::Delay { by, jitter, .. } if jitter.is_zero() => format!("delay {by:?}"),
+        Action::Delay { by, jitter, .. } => format!("delay {by:?}, jitter {jitter:?}"),
+        Action::Throttle(_) => "throttle".into(),
+        Action::Byzantine(..) => "byzantine".into(),
+        Action::Abuse(_) => "abuse".into(),
+        Action::Capture(_) => "capture".into(),
+        Action::Rotate => "rotate".into(),
+    }
+}

@@ -1,0 +1,203 @@
+//! Writes and signs the transaction that a draft stands for. Any thread may, in any order.
+
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use rand::{Rng, RngCore, SeedableRng};
+use rand_distr::StandardNormal;
+use tidewater_ledger_state::{
+    AccountId, Action, Asset, MAX_ORDERS, MAX_TRANSACTION, MAX_TRANSACTION_FUEL, Order, Payload,
+    QuickKey, Reason, Transaction, netting,
+};
+use tidewater_net::Network;
+use tidewater_protocol::{Decode, Encode, LedgerId, NetworkId, Sequence};
+
+use super::{Draft, Options, audience::Audience};
+use crate::{
+    record::{Fingerprint, Intent, Tracking},
+    scenario::{self, Scenario, Traffic},
+    seed::Stream,
+};
+
+/// Deriving a key costs as much as signing, so the busiest accounts' keys are kept.
+const KEPT_KEYS: usize = 1 << 16;
+/// An account that no ledger has.
+const NOBODY: AccountId = AccountId(1 << 48);
+/// No less than an order takes besides its payload.
+pub(super) const ORDER_OVERHEAD: usize = 48;
+/// The standard normal distribution's 99th percentile.
+const Z_99: f64 = 2.326_347_874;
+
+/// Gives the seed of any funded account's key.
+pub type Keyring = Arc<dyn Fn(LedgerId, u64) -> [u8; 32] + Send + Sync>;
+
+/// A transaction that is ready to be sent.
+pub struct Composed {
+    /// What it was made from.
+    pub draft: Draft,
+    /// The transaction, or else bytes that are not one.
+    pub content: Result<Transaction, Bytes>,
+    /// The fingerprint of those bytes.
+    pub id: Fingerprint,
+    /// What to expect of its messages, if it is valid.
+    pub messages: Vec<Tracking>,
+}
+
+/// Turns drafts into transactions.
+pub struct Composer {
+    network: NetworkId,
+    assets: u16,
+    /// By ledger: the example contract, which follows the funded accounts.
+    contracts: Vec<AccountId>,
+    phases: Vec<(Traffic, Audience)>,
+    keyring: Keyring,
+    kept: Vec<Vec<OnceLock<Box<QuickKey>>>>,
+}
+
+/// The messages in one transaction: as many as asked for, unless so many would seldom fit.
+pub(super) fn batch(traffic: &Traffic) -> u32 {
+    let size = mean_size(traffic.payload) as usize + ORDER_OVERHEAD;
+    let by_fuel = (MAX_TRANSACTION_FUEL * 3 / 4) as f64 / mean_fuel(traffic);
+    let by_size = (MAX_TRANSACTION * 3 / 4 / size).min(MAX_ORDERS);
+    traffic.batch.min(by_size as u32).min(by_fuel as u32)
+}
+
+pub(super) fn mean_size(sizes: scenario::Payload) -> f64 {
+    (f64::from(sizes.median) * (sigma(sizes).powi(2) / 2.0).exp()).min(sizes.max.into())
+}
+
+pub(super) fn mean_fuel(traffic: &Traffic) -> f64 {
+    traffic.mix.call * f64::from(netting::FUEL)
+}
+
+fn sigma(sizes: scenario::Payload) -> f64 {
+    (f64::from(sizes.p99.max(1)) / f64::from(sizes.median.max(1))).ln() / Z_99
+}
+
+impl Composer {
+    /// A composer for the drafts of the same `scenario` and `options`.
+    pub fn new(
+        network: &Network,
+        keyring: Keyring,
+        scenario: &Scenario,
+        options: &Options,
+    ) -> Self {
+        let description = network.description();
+        let traffic = scenario.phases.iter().map(|phase| phase.traffic.clone());
+        Self {
+            network: network.id(),
+            assets: description.parameters.assets,
+            contracts: description.ledgers.iter().map(|it| AccountId(it.accounts)).collect(),
+            phases: traffic.zip(Audience::by_phase(scenario, options)).collect(),
+            keyring,
+            kept: network.ledgers().map(|_| vec![OnceLock::new(); KEPT_KEYS]).collect(),
+        }
+    }
+
+    /// The transaction for `draft`.
+    pub fn compose(&self, draft: Draft) -> Composed {
+        let mut draws = Stream::seed_from_u64(draft.seed);
+        let valid = draft.intent == Intent::Valid;
+        let count = if valid { batch(&self.phases[draft.phase].0) as usize } else { 1 };
+        let mut room = MAX_TRANSACTION - 256 - count * ORDER_OVERHEAD;
+        let (mut orders, mut messages, mut body) = (Vec::new(), Vec::new(), Vec::new());
+        for _ in 0..count {
+            let (order, intended) = self.order(&draft, &mut room, &mut draws);
+            body.clear();
+            order.body(AccountId(draft.account)).encode(&mut body);
+            messages.extend(valid.then(|| Tracking {
+                body: Fingerprint::of(&body),
+                sequence: Sequence(0),
+                receipt_height: 0,
+                waited_us: 0,
+                destination: order.destination,
+                intended,
+                told: None,
+            }));
+            orders.push(order);
+        }
+        let content = spoil(self.sign(&draft, orders), draft.intent);
+        let id = content.as_ref().map_or_else(|bytes| Fingerprint::of(bytes), |it| it.id().into());
+        Composed { draft, content, id, messages }
+    }
+
+    fn order(
+        &self,
+        draft: &Draft,
+        room: &mut usize,
+        draws: &mut Stream,
+    ) -> (Order, Option<Reason>) {
+        let (traffic, audience) = &self.phases[draft.phase];
+        let destination = LedgerId(audience.destination(draft.source, draws));
+        let data = data(traffic.payload, room, draws);
+        let refused = draws.random_bool(traffic.refused);
+        let kind = draws.random::<f64>();
+        let asset = Asset(draws.random_range(0..self.assets));
+        let amount = draws.random_range(1..=1000);
+        let person = if refused {
+            (NOBODY, Some(Reason::UnknownRecipient))
+        } else {
+            (AccountId(audience.recipient(draws)), None)
+        };
+        let ((to, intended), payload) = if draft.intent == Intent::Overdraft {
+            (person, Payload::Transfer { asset, amount: u64::MAX / 2, memo: data })
+        } else if kind < traffic.mix.transfer {
+            (person, Payload::Transfer { asset, amount, memo: data })
+        } else if kind < traffic.mix.transfer + traffic.mix.notice {
+            (person, Payload::Notice { text: data })
+        } else {
+            let failure = if draws.random() { Reason::Trapped } else { Reason::OutOfFuel };
+            let intended = refused.then_some(failure);
+            ((self.contracts[destination.index()], intended), call(amount, &data, intended))
+        };
+        (Order { destination, to, expires_ms: None, payload }, intended)
+    }
+
+    fn sign(&self, draft: &Draft, orders: Vec<Order>) -> Transaction {
+        let (ledger, account) = (LedgerId(draft.source), AccountId(draft.account));
+        let derive = || QuickKey::from_seed((self.keyring)(ledger, draft.account));
+        let sign = |key: &QuickKey| {
+            Transaction::sign(self.network, ledger, account, draft.nonce, Action::Send(orders), key)
+                .expect("the orders were given only the room that there is")
+        };
+        match self.kept[ledger.index()].get(account.index()) {
+            Some(kept) => sign(kept.get_or_init(|| Box::new(derive()))),
+            None => sign(&derive()),
+        }
+    }
+}
+
+/// Random bytes of a log-normal length, which is taken out of `room`.
+fn data(sizes: scenario::Payload, room: &mut usize, draws: &mut Stream) -> Bytes {
+    let factor = (sigma(sizes) * draws.sample::<f64, _>(StandardNormal)).exp();
+    let length = (f64::from(sizes.median) * factor).round().min(sizes.max.into()) as usize;
+    let mut data = vec![0; length.min(*room)];
+    *room -= data.len();
+    draws.fill_bytes(&mut data);
+    data.into()
+}
+
+/// A declaration to the example contract, as long as `data` if that is long enough for one.
+fn call(amount: u64, data: &[u8], failure: Option<Reason>) -> Payload {
+    let reference = data.get(1 + size_of::<u64>()..).unwrap_or_default();
+    let mut input = Vec::from(netting::declare(amount, reference));
+    if failure == Some(Reason::Trapped) {
+        input[0] = u8::MAX;
+    }
+    let fuel = if failure == Some(Reason::OutOfFuel) { 1 } else { netting::FUEL };
+    Payload::Call { fuel, input: input.into() }
+}
+
+fn spoil(transaction: Transaction, intent: Intent) -> Result<Transaction, Bytes> {
+    let bytes = transaction.bytes();
+    match intent {
+        Intent::Valid | Intent::Overdraft => Ok(transaction),
+        Intent::Malformed => Err(bytes.slice(..bytes.len() - 7)),
+        Intent::BadSignature => {
+            let mut altered = bytes.to_vec();
+            altered[bytes.len() - 20] ^= 1;
+            let altered = Bytes::from(altered);
+            Transaction::from_bytes(altered.clone()).map_err(|_| altered)
+        }
+    }
+}

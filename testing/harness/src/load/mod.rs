@@ -1,0 +1,254 @@
+//! Plays a scenario's traffic against a running network, as its clients would.
+//!
+//! The loop is open: each transaction leaves at a time drawn from the seed, whatever became of
+//! those before it. Outcomes are learned through the client's [`Session`], which checks their
+//! proofs. Assumes that nobody else uses the same accounts and nonces meanwhile.
+
+mod audience;
+mod budget;
+mod compose;
+mod drain;
+mod pace;
+mod polls;
+mod recorder;
+mod schedule;
+mod state;
+
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, mpsc::sync_channel},
+    thread,
+    time::{Instant, SystemTime},
+};
+
+use anyhow::{Context, ensure};
+use parking_lot::Mutex;
+use tidewater_deploy::Site;
+use tidewater_ledger_client::{Client, Session, SessionOptions};
+use tidewater_net::Network;
+use tidewater_protocol::{Lane, LedgerId};
+use tokio::task::JoinHandle;
+
+pub use budget::Provisions;
+pub use compose::{Composed, Composer, Keyring};
+pub use drain::drained;
+pub use recorder::Recorder;
+pub use schedule::{Draft, Schedule};
+pub use state::Progress;
+
+use crate::{
+    figures::Spread,
+    record::Record,
+    scenario::{Phase, Scenario},
+    seed::Seed,
+};
+use state::{State, listen};
+
+/// A thread signs this many transactions a second even when it gets only a fifth of a core.
+const SIGNED_BY_A_THREAD: f64 = 5_000.0;
+/// A recorded load stays open through an outage of its source, at the price of memory.
+const RECORDED_BACKLOG: usize = 20_000_000;
+
+/// How to play a scenario's traffic.
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// Decides all that is sent. Loads that share a scenario should share its seed.
+    pub seed: Seed,
+    /// The part of the traffic that this load plays.
+    pub share: Share,
+    /// Whether to keep a [`Record`]. Without one, a load can go on for ever.
+    pub record: bool,
+}
+
+/// One of several equal parts of the traffic. No two of them have a sender in common.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Share {
+    /// Which, from 0.
+    pub index: u32,
+    /// Of how many.
+    pub of: u32,
+}
+
+/// By ledger and account, the nonce at which a load begins, so that it leaves no gap.
+#[derive(Default)]
+pub struct NextNonces(Vec<Vec<u64>>);
+
+impl NextNonces {
+    /// Asks the ledgers about their funded accounts.
+    pub async fn read(site: &Site) -> anyhow::Result<Self> {
+        let (network, client) = (site.network(), Client::new(site.network(), site.dialer()));
+        let ledgers = network.ledgers().zip(&network.description().ledgers);
+        let asked =
+            ledgers.map(|(ledger, info)| client.next_nonces(ledger, info.accounts as usize));
+        let nonces = futures::future::try_join_all(asked).await;
+        Ok(Self(nonces.context("cannot read the accounts' nonces")?))
+    }
+}
+
+/// A running load. Dropping it stops it.
+pub struct Load {
+    session: Session,
+    state: Arc<Mutex<State>>,
+    listener: JoinHandle<()>,
+}
+
+/// This machine's clock, in microseconds of Unix time.
+pub fn unix_us() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_micros() as u64)
+}
+
+impl Options {
+    /// All the traffic, recorded, on a network that has had none.
+    pub fn new(seed: Seed) -> Self {
+        Self { seed, share: Share { index: 0, of: 1 }, record: true }
+    }
+}
+
+impl Share {
+    fn accounts_among(self, accounts: u64) -> u64 {
+        accounts.saturating_sub(self.index.into()).div_ceil(self.of.into())
+    }
+}
+
+impl Load {
+    /// Starts the load, inside a tokio runtime. The first phase begins at `start`, which should
+    /// be a second ahead, so that there are connections and signed transactions by then.
+    pub fn start(
+        site: &Site,
+        keyring: Keyring,
+        scenario: &Scenario,
+        options: Options,
+        start: Instant,
+    ) -> anyhow::Result<Self> {
+        Self::resume(site, keyring, scenario, options, start, NextNonces::default())
+    }
+
+    /// The same, on a network whose accounts may have sent before.
+    pub fn resume(
+        site: &Site,
+        keyring: Keyring,
+        scenario: &Scenario,
+        options: Options,
+        start: Instant,
+        nonces: NextNonces,
+    ) -> anyhow::Result<Self> {
+        let network = site.network();
+        check_fit(network, scenario, options.share)?;
+        ensure!(start >= Instant::now(), "the time to start at has passed");
+        let mut limits = SessionOptions::default();
+        if options.record {
+            limits.max_pending = RECORDED_BACKLOG;
+        }
+        let (session, events) = Session::start(network, site.dialer(), limits);
+        let start_us =
+            unix_us() + start.saturating_duration_since(Instant::now()).as_micros() as u64;
+        let record = options.record.then(|| Record::blank(network.id(), scenario, start_us));
+        let state = State { recorder: record.map(Recorder::new), ..State::default() };
+        let state = Arc::new(Mutex::new(state));
+        let polls = polls::Polls::new(network, site.dialer());
+        let listener = listen(events, state.clone(), (start, start_us), polls, scenario.clone());
+        let listener = tokio::spawn(listener);
+        let load = Self { session: session.clone(), state: state.clone(), listener };
+
+        let (slices_in, slices) = sync_channel(pace::SLICES_AHEAD);
+        let schedule = Schedule::new(scenario, &options).after(nonces.0);
+        let composer = Composer::new(network, keyring, scenario, &options);
+        let signers = rayon::ThreadPoolBuilder::new().num_threads(signers(scenario, options.share));
+        let signers = Arc::new(signers.thread_name(|_| "load-signer".into()).build()?);
+        let its_signers = signers.clone();
+        let plan = move || pace::sign(schedule, Arc::new(composer), &its_signers, &slices_in);
+        thread::Builder::new().name("load-planner".into()).spawn(plan)?;
+        thread::Builder::new().name("load-sender".into()).spawn(move || {
+            pace::send(slices, start, &signers, &session, &state);
+            state.lock().progress.all_sent = true;
+        })?;
+        Ok(load)
+    }
+
+    /// The counts so far.
+    pub fn progress(&self) -> Progress {
+        Progress { resent: self.session.resent(), ..self.state.lock().progress.clone() }
+    }
+
+    /// Whether every transaction has been sent, and answered unless its source is among `excused`.
+    fn is_answered_except_by(&self, excused: &BTreeSet<LedgerId>) -> bool {
+        let state = self.state.lock();
+        let is_excused = |it: &Recorder| it.unanswered().all(|source| excused.contains(&source));
+        state.progress.all_answered()
+            || state.progress.all_sent
+                && !excused.is_empty()
+                && state.recorder.as_ref().is_some_and(is_excused)
+    }
+
+    /// Whether every transaction is answered and every receipt is in, but for those of the `excused` ledgers.
+    pub fn is_complete_except_for(&self, excused: &BTreeSet<LedgerId>) -> bool {
+        let is_excused =
+            |lane: &Lane| excused.contains(&lane.source) || excused.contains(&lane.destination);
+        self.is_answered_except_by(excused)
+            && self
+                .progress()
+                .awaited
+                .iter()
+                .all(|(lane, &awaited)| awaited == 0 || is_excused(lane))
+    }
+
+    /// How long after their scheduled times transactions have left.
+    pub fn lateness(&self) -> Option<Spread> {
+        self.state.lock().lateness.spread()
+    }
+
+    /// How long after their scheduled times the measured transactions were answered, if a record is kept.
+    pub fn answer_times(&self) -> Option<Spread> {
+        self.state.lock().recorder.as_ref()?.answer_times()
+    }
+
+    /// Sends nothing new from now on, but still listens.
+    pub fn stop(&self) {
+        self.state.lock().stopped = true;
+    }
+
+    /// Stops, and gives the record if one was kept.
+    pub fn finish(self) -> Option<Record> {
+        let mut state = self.state.lock();
+        state.stopped = true;
+        state.recorder.take().map(Recorder::finish)
+    }
+}
+
+impl Drop for Load {
+    fn drop(&mut self) {
+        self.stop();
+        self.listener.abort();
+    }
+}
+
+fn check_fit(network: &Network, scenario: &Scenario, share: Share) -> anyhow::Result<()> {
+    let ledgers = &network.description().ledgers;
+    let (wanted, accounts) = (scenario.network.ledgers, scenario.accounts_per_ledger());
+    let found = ledgers.len();
+    ensure!(found >= wanted.into(), "the scenario needs {wanted} ledgers, and there are {found}");
+    let funded = ledgers.iter().map(|ledger| ledger.accounts).min().unwrap_or(0);
+    ensure!(funded >= accounts, "the scenario needs {accounts} accounts a ledger, not {funded}");
+    ensure!(share.index < share.of, "shares are numbered from 0 to one less than their count");
+    ensure!(
+        accounts >= u64::from(share.of),
+        "each share needs an account of its own on each ledger"
+    );
+    for Phase { name, traffic, .. } in &scenario.phases {
+        let fitting = compose::batch(traffic);
+        if fitting < traffic.batch {
+            tracing::warn!("{name}: only {fitting} such messages fit in a transaction");
+        }
+    }
+    Ok(())
+}
+
+/// How many threads the busiest phase needs. A message is a tenth of the work of a signature.
+fn signers(scenario: &Scenario, share: Share) -> usize {
+    let work = |phase: &Phase| {
+        phase.rate.max(phase.ramp_to) * (0.1 + 1.0 / f64::from(compose::batch(&phase.traffic)))
+    };
+    let most = scenario.phases.iter().map(work).fold(0.0, f64::max) / f64::from(share.of);
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    ((most / SIGNED_BY_A_THREAD).ceil() as usize).clamp(1, cores)
+}

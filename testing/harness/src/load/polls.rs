@@ -1,0 +1,71 @@
+//! Status queries on top of the load's own tracking, as impatient senders make them.
+//!
+//! They use connections of their own, and go to the destination's replicas in turn. Their answers
+//! are counted and not read. A query that finds too many others in flight is counted as unanswered.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use tidewater_net::{
+    Channel, Dialer, Network,
+    pb::{self, ledger_client::LedgerClient, lookup_request::Subject},
+};
+use tidewater_protocol::MessageId;
+use tokio::{sync::Semaphore, time::timeout};
+
+const IN_FLIGHT: usize = 4096;
+const PATIENCE: Duration = Duration::from_secs(2);
+
+pub(super) struct Polls {
+    /// By ledger.
+    replicas: Vec<Vec<LedgerClient<Channel>>>,
+    slots: Arc<Semaphore>,
+    /// Queries that are due, short of a whole one.
+    owed: f64,
+    pub(super) asked: u64,
+    pub(super) answered: Arc<AtomicU64>,
+}
+
+impl Polls {
+    pub(super) fn new(network: &Network, dialer: &Dialer) -> Self {
+        let clients = |ledger| {
+            let contacts = network.replica_contacts(ledger);
+            contacts.iter().map(|contact| LedgerClient::new(dialer.channel(contact))).collect()
+        };
+        Self {
+            replicas: network.ledgers().map(clients).collect(),
+            slots: Arc::new(Semaphore::new(IN_FLIGHT)),
+            owed: 0.0,
+            asked: 0,
+            answered: Arc::default(),
+        }
+    }
+
+    /// Asks about `message`, `times` times on average.
+    pub(super) fn ask(&mut self, message: MessageId, times: f64) {
+        self.owed += times;
+        while self.owed >= 1.0 {
+            self.owed -= 1.0;
+            self.asked += 1;
+            let Ok(slot) = self.slots.clone().try_acquire_owned() else { continue };
+            let replicas = &self.replicas[message.lane.destination.index()];
+            let mut replica = replicas[self.asked as usize % replicas.len()].clone();
+            let ledger = message.lane.source.0.into();
+            let place = pb::LanePlace { ledger, sequence: message.sequence.0 };
+            let request =
+                pb::LookupRequest { subject: Some(Subject::Inbound(place)), ..Default::default() };
+            let answered = self.answered.clone();
+            tokio::spawn(async move {
+                if let Ok(Ok(_)) = timeout(PATIENCE, replica.lookup(request)).await {
+                    answered.fetch_add(1, Relaxed);
+                }
+                drop(slot);
+            });
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! A scenario's faults as they fall under one seed: every repetition unrolled, every `pick` drawn.
+
+use std::time::Duration;
+
+use rand::seq::index;
+use tidewater_net::NodeName;
+use tidewater_protocol::LedgerId;
+
+use super::{Action, Behaviour, Scenario};
+use crate::seed::Seed;
+
+/// One occurrence of a fault. Times count from the start of the first phase.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Episode {
+    /// When it begins.
+    pub start: Duration,
+    /// When it ends, if it does. That may be after the last phase.
+    pub end: Option<Duration>,
+    /// What happens.
+    pub action: Action,
+    /// To whom, in the order in which the file names them.
+    pub who: Vec<NodeName>,
+}
+
+impl Episode {
+    /// Whether it is in force at `time`.
+    pub fn covers(&self, time: Duration) -> bool {
+        self.start <= time && self.end.is_none_or(|end| time < end)
+    }
+
+    /// Whether it kills, pauses or turns `node`, as opposed to touching its links or its seat.
+    pub fn disables(&self, node: NodeName) -> bool {
+        matches!(
+            self.action,
+            Action::Kill(_) | Action::Pause | Action::Byzantine(..) | Action::Capture(_)
+        ) && self.who.contains(&node)
+    }
+
+    /// Whether it slows `node`.
+    pub fn throttles(&self, node: NodeName) -> bool {
+        matches!(self.action, Action::Throttle(_)) && self.who.contains(&node)
+    }
+
+    /// Whether it hands `node`'s key to the attacker of a captured ledger.
+    pub fn captures(&self, node: NodeName) -> bool {
+        matches!(self.action, Action::Capture(_)) && self.who.contains(&node)
+    }
+
+    /// The ledgers that it captures.
+    pub fn captured(&self) -> impl Iterator<Item = LedgerId> {
+        self.ledgers().filter(|_| matches!(self.action, Action::Capture(_)))
+    }
+
+    /// The ledgers that it hits, if it is aimed at whole ledgers.
+    pub fn ledgers(&self) -> impl Iterator<Item = LedgerId> {
+        self.who.iter().filter_map(|&node| match node {
+            NodeName::Replica(ledger, 0) => Some(ledger),
+            _ => None,
+        })
+    }
+
+    /// Each attacker with the behaviour dealt to it. Empty unless the action is Byzantine.
+    pub fn attackers(&self) -> impl Iterator<Item = (NodeName, Behaviour)> {
+        let behaviours = match &self.action {
+            Action::Byzantine(behaviours) => behaviours.as_slice(),
+            _ => &[],
+        };
+        self.who.iter().copied().zip(behaviours.iter().copied().cycle())
+    }
+}
+
+impl Scenario {
+    /// All occurrences of all faults, by their start, and in the file's order at one moment.
+    pub fn episodes(&self, seed: Seed) -> Vec<Episode> {
+        let mut episodes = Vec::new();
+        for (number, fault) in (0..).zip(&self.faults) {
+            let mut draws = seed.stream("fault", number);
+            let targets = fault.targets();
+            for start in fault.starts(self.length()) {
+                let mut drawn = index::sample(&mut draws, targets.len(), fault.pick).into_vec();
+                drawn.sort_unstable();
+                episodes.push(Episode {
+                    start,
+                    end: fault.lasts.map(|lasts| start + lasts),
+                    action: fault.action.clone(),
+                    who: drawn.into_iter().flat_map(|place| targets[place]).copied().collect(),
+                });
+            }
+        }
+        episodes.sort_by_key(|episode| episode.start);
+        episodes
+    }
+}

@@ -1,0 +1,145 @@
+//! A scenario: a network, its traffic, its faults, and what must hold.
+//!
+//! The format is described in `testing/scenarios/README.md`. A [`Scenario`] has been checked: every name
+//! in it exists and every value is possible. Whether the network can survive it is not checked.
+
+mod episode;
+mod expect;
+mod fault;
+mod keys;
+mod names;
+mod random;
+mod traffic;
+
+use std::{num::NonZeroU64, ops::Range, str::FromStr, time::Duration};
+
+use serde::Deserialize;
+
+pub use episode::Episode;
+pub use expect::{Bound, Expectation};
+pub use fault::{Abuse, Action, Behaviour, Disk, Fault, Throttle};
+pub use keys::Mistake;
+pub use names::Size;
+pub use random::{Scale, random};
+pub use traffic::{MAX_PAYLOAD, Mix, Payload, Phase, Traffic};
+
+use keys::{Flaw, Key, seconds};
+
+/// One file's content, with the defaults filled in.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// What it shows, in a sentence.
+    pub about: String,
+    /// How long the run waits for the last messages after the last phase.
+    pub drain_timeout: Duration,
+    /// How many nodes of each kind start.
+    pub network: Size,
+    /// The time between checkpoints, if not the default.
+    pub checkpoint_ms: Option<NonZeroU64>,
+    /// How long replicas keep their history, if not for longer than the run.
+    pub retention_s: Option<u64>,
+    /// How much longer they keep the nodes for consistency proofs, if not for their default.
+    pub proof_retention_s: Option<u64>,
+    /// How many accounts are funded at genesis, over all the ledgers.
+    pub accounts: u64,
+    /// The load, one phase after another. Never empty.
+    pub phases: Vec<Phase>,
+    /// The faults, in the file's order.
+    pub faults: Vec<Fault>,
+    /// What must hold besides the safety promises.
+    pub expect: Vec<Expectation>,
+}
+
+impl Scenario {
+    /// How long the phases last together.
+    pub fn length(&self) -> Duration {
+        self.phases.iter().map(|phase| phase.length).sum()
+    }
+
+    /// Each phase with its place in time.
+    pub fn spans(&self) -> impl Iterator<Item = (&Phase, Range<Duration>)> {
+        self.phases.iter().scan(Duration::ZERO, |end, phase| {
+            *end += phase.length;
+            Some((phase, *end - phase.length..*end))
+        })
+    }
+
+    /// The phase that plays at `time`, unless the last has ended.
+    pub fn phase_at(&self, time: Duration) -> Option<&Phase> {
+        self.spans().find(|(_, span)| span.contains(&time)).map(|(phase, _)| phase)
+    }
+
+    /// How many accounts each ledger opens with.
+    pub fn accounts_per_ledger(&self) -> u64 {
+        self.accounts.div_ceil(self.network.ledgers.into())
+    }
+
+    /// The accounts that each ledger opens with beside those, for hostile users.
+    pub fn hostile_accounts(&self) -> Range<u64> {
+        let needed = self.faults.iter().map(|fault| match &fault.action {
+            Action::Abuse(abuse) => abuse.accounts * fault.starts(self.length()).count() as u64,
+            _ => 0,
+        });
+        self.accounts_per_ledger()..self.accounts_per_ledger() + needed.sum::<u64>()
+    }
+
+    /// Whether the file asks for a conflict to be proven.
+    pub fn expects_evidence(&self) -> bool {
+        self.expect.iter().any(|it| it.key == "evidence" && it.bound != Bound::AtMost(0.0))
+    }
+}
+
+impl FromStr for Scenario {
+    type Err = Mistake;
+
+    fn from_str(text: &str) -> Result<Self, Mistake> {
+        toml::from_str::<File>(text)
+            .map_err(Flaw::from)
+            .and_then(File::check)
+            .map_err(|flaw| flaw.within(text))
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct File {
+    #[serde(default)]
+    about: String,
+    drain_timeout_s: Key<f64>,
+    #[serde(default)]
+    network: names::SizeKeys,
+    #[serde(default)]
+    traffic: traffic::TrafficKeys,
+    #[serde(default)]
+    phase: Vec<toml::Spanned<traffic::PhaseKeys>>,
+    #[serde(default)]
+    fault: Vec<fault::FaultKeys>,
+    #[serde(default)]
+    expect: expect::ExpectKeys,
+}
+
+impl File {
+    fn check(self) -> Result<Scenario, Flaw> {
+        let network = self.network.check()?;
+        let phases = traffic::phases(&self.traffic, &self.phase, network)?;
+        let length = phases.iter().map(|phase| phase.length).sum();
+        let retention = |it| keys::bounded(it, 1..=1 << 32);
+        Ok(Scenario {
+            about: self.about,
+            drain_timeout: seconds(&self.drain_timeout_s)?.unwrap_or(Duration::from_secs(120)),
+            network,
+            checkpoint_ms: self.network.checkpoint_ms.as_ref().map(|it| *it.get_ref()),
+            retention_s: self.network.retention_s.as_ref().map(retention).transpose()?,
+            proof_retention_s: self
+                .network
+                .proof_retention_s
+                .as_ref()
+                .map(retention)
+                .transpose()?,
+            accounts: self.traffic.accounts(network)?,
+            faults: fault::faults(&self.fault, network, length)?,
+            expect: self.expect.check()?,
+            phases,
+        })
+    }
+}

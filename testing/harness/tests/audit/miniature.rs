@@ -1,0 +1,226 @@
+//! A whole run in memory: the real load, the real books and real proofs, with no socket or clock.
+
+use std::sync::Arc;
+
+use tidewater_harness::{
+    audit::{Audit, Circumstances, Examiner, Gist, Holdings, Ledger, Promise, Witness, judge},
+    load::{Composer, Options, Recorder, Schedule},
+    record::Record,
+    scenario::Scenario,
+    seed::Seed,
+};
+use tidewater_ledger_client::Event;
+use tidewater_ledger_state::{AccountId, Afresh, Block, Books, Charter, Entry, Item, Verdict};
+use tidewater_net::{Description, LedgerInfo, Network, NodeName, Parameters, ReplicaInfo, pb};
+use tidewater_protocol::{
+    Decode, Delivery, Digest, Encode, Excerpt, Finality, Lane, LedgerId, MemoryTree, Run,
+    SigningKey, Submission,
+    testing::{self, Testnet},
+};
+
+const LEDGERS: u16 = 3;
+const ACCOUNTS: u64 = 20;
+const SCENARIO: &str = "
+    network = { ledgers = 3, validators = 7 }
+    traffic = { accounts = 60, batch = 3, refused = 0.2, invalid = 0.3, lane_skew = 0 }
+    phase = [{ seconds = 1, rate = 300, mix = { transfer = 0.6, notice = 0.1, call = 0.3 } }]";
+
+/// A finished run, open to doctoring at every stage of its audit.
+#[derive(Clone)]
+pub struct Miniature {
+    pub network: Network,
+    pub record: Record,
+    pub circumstances: Circumstances,
+    /// By ledger, what its replicas serve.
+    pub chains: Vec<Vec<pb::FinalBlock>>,
+    books: Vec<Books>,
+    sent: Vec<Run>,
+}
+
+fn key(ledger: LedgerId, account: u64) -> SigningKey {
+    SigningKey::from_seed(Digest::of(&(ledger, account).to_bytes()).0)
+}
+
+pub fn network() -> Network {
+    let genesis = Testnet::new(7, LEDGERS).genesis;
+    let replica = |&identity| ReplicaInfo { identity, address: "127.0.0.1:1".into() };
+    let ledgers = genesis.ledgers.iter().map(|keys| LedgerInfo {
+        accounts: ACCOUNTS,
+        keys_digest: Digest::default(),
+        max_payload: LedgerInfo::MAX_PAYLOAD,
+        governors: keys.governors.clone(),
+        governor_quorum: keys.governor_quorum,
+        replicas: keys.replicas.iter().map(replica).collect(),
+    });
+    let description = Description {
+        clients: Vec::new(),
+        relayers: Vec::new(),
+        parameters: Parameters::default(),
+        ledgers: ledgers.collect(),
+        validators: tidewater_net::ValidatorInfo::join(&genesis.committee, &genesis.addresses),
+    };
+    Network::new(description).unwrap()
+}
+
+pub fn books(network: &Network, ledger: LedgerId) -> Books {
+    let keys = (0..ACCOUNTS).flat_map(|account| key(ledger, account).verifying_key().0);
+    let Parameters { assets, opening_balance, .. } = network.description().parameters;
+    let charter = Charter::new((**network.genesis()).clone(), ledger, keys.collect());
+    Books::new(Charter { assets, opening_balance, ..charter })
+}
+
+impl Miniature {
+    /// Block 1 holds the transactions, block 2 their messages, and block 3 the refunds.
+    pub fn played() -> Self {
+        Self::played_for(3)
+    }
+
+    /// The same, cut short after so many blocks on each ledger.
+    pub fn played_for(blocks: usize) -> Self {
+        let (network, options) = (network(), Options::new(Seed(1)));
+        let scenario: Scenario = SCENARIO.parse().unwrap();
+        let record = Record::blank(network.id(), &scenario, 0);
+        let mut recorder = Recorder::new(record.clone());
+        let composer = Composer::new(
+            &network,
+            Arc::new(|ledger, account| key(ledger, account).seed()),
+            &scenario,
+            &options,
+        );
+        let load =
+            Vec::from_iter(Schedule::new(&scenario, &options).map(|it| composer.compose(it)));
+        let mut run = Self {
+            books: network.ledgers().map(|ledger| books(&network, ledger)).collect(),
+            chains: vec![Vec::new(); LEDGERS.into()],
+            circumstances: Circumstances::default(),
+            sent: Vec::new(),
+            network,
+            record,
+        };
+        let transactions = load.iter().filter_map(|composed| composed.content.clone().ok());
+        let items = transactions.map(|it| (it.ledger(), Item::Transaction(it)));
+        let mut entries = run.round(items.collect());
+        for composed in &load {
+            let (tag, ledger) = (recorder.sending(composed), LedgerId(composed.draft.source));
+            let height = run.books[ledger.index()].header().height;
+            let verdict = entries.iter().find_map(|(_, entry)| match (entry, &composed.content) {
+                (Entry::Transaction { id, verdict, .. }, Ok(sent)) if *id == sent.id() => {
+                    Some((verdict.clone(), verdict.messages(sent)))
+                }
+                _ => None,
+            });
+            let event = match verdict {
+                Some((Verdict::Rejected(reason), _)) => {
+                    Event::Rejected { tag, ledger, height, reason }
+                }
+                Some((verdict, messages)) => {
+                    Event::Accepted { tag, ledger, height, messages, verdict }
+                }
+                None => Event::TurnedAway {
+                    tag,
+                    ledger,
+                    reason: pb::Declined::Invalid,
+                    detail: String::new(),
+                },
+            };
+            recorder.told(&event, 1);
+        }
+        let mut relayed = 0;
+        for round in 1..blocks {
+            let deliveries = run.sent[relayed..].iter().map(|sent| run.delivery(sent)).collect();
+            relayed = run.sent.len();
+            entries = run.round(deliveries);
+            for (destination, entry) in entries.into_iter().filter(|_| round == 1) {
+                let Entry::Applied(applied) = entry else { continue };
+                let event = Event::Receipts {
+                    lane: Lane { source: applied.source, destination },
+                    height: run.books[destination.index()].header().height,
+                    refusals: applied.refusals.iter().map(|it| (it.sequence, it.reason)).collect(),
+                    sequences: applied.sequences,
+                };
+                recorder.told(&event, 2);
+            }
+        }
+        Self { record: recorder.finish(), ..run }
+    }
+
+    fn lane(&self, lane: Lane) -> impl Iterator<Item = &Run> {
+        self.sent.iter().filter(move |run| run.lane() == lane)
+    }
+
+    fn delivery(&self, run: &Run) -> (LedgerId, Item) {
+        let tree = MemoryTree::from_iter(self.lane(run.lane()).flat_map(Run::leaf_hashes));
+        let checkpoint = self.books[run.lane().source.index()].header().checkpoint();
+        let delivery = Delivery {
+            certificate: testing::certify(&checkpoint, &self.network.genesis().committee),
+            excerpt: Excerpt::build(&tree, run.clone(), tree.size()).unwrap(),
+        };
+        (run.lane().destination, Item::Submission(Submission::Delivery(delivery).into()))
+    }
+
+    /// Each ledger executes a block of the items that are meant for it.
+    fn round(&mut self, items: Vec<(LedgerId, Item)>) -> Vec<(LedgerId, Entry)> {
+        let mut entries = Vec::new();
+        for (id, books) in self.network.ledgers().zip(&mut self.books) {
+            let block = Block {
+                parent: books.header().block,
+                height: books.header().height.next(),
+                cut: true,
+                items: items.iter().filter(|(to, _)| *to == id).map(|it| it.1.clone()).collect(),
+                ..Block::default()
+            };
+            let executed = books.execute(&block, &mut Afresh(self.network.id()));
+            self.chains[id.index()].push(pb::FinalBlock {
+                finality: testing::finalize(&executed.header).to_bytes(),
+                entries: executed.entries.iter().map(Encode::to_bytes).collect(),
+                block: block.to_bytes(),
+            });
+            self.sent.extend(executed.sent.into_iter().filter(|run| run.lane().destination != id));
+            entries.extend(executed.entries.into_iter().map(|entry| (id, entry)));
+        }
+        entries
+    }
+
+    /// What a survey would find. Fails on a block that is not final or does not follow.
+    pub fn holdings(&self) -> anyhow::Result<Holdings> {
+        let examiner = Examiner::new(self.network.genesis().clone(), Vec::new());
+        let mut holdings = Holdings::default();
+        for (id, chain) in self.network.ledgers().zip(&self.chains) {
+            let mut ledger = Ledger::new(id, LEDGERS.into());
+            for block in chain {
+                ledger.append(examiner.examine(id, block)?, &mut holdings.flaws)?;
+            }
+            for destination in self.network.ledgers() {
+                let bodies = self.lane(Lane { source: id, destination }).flat_map(Run::iter);
+                ledger.outboxes[destination.index()] = bodies.map(|it| Gist::of(it.1)).collect();
+            }
+            let accounts = (0..).map_while(|it| self.books[id.index()].account(AccountId(it)));
+            let balances = Vec::from_iter(accounts.flat_map(|account| account.balances));
+            let digest = |it: &pb::FinalBlock| {
+                Finality::from_bytes(it.finality.clone()).unwrap().header.digest()
+            };
+            let witness = |index| Witness {
+                limits: self.books[id.index()].limit_summaries(),
+                name: NodeName::Replica(id, index),
+                first: 1,
+                headers: chain.iter().map(digest).collect(),
+                balances: Some(balances.clone()),
+            };
+            ledger.witnesses = (0..4).map(witness).collect();
+            holdings.ledgers.push(ledger);
+        }
+        Ok(holdings)
+    }
+
+    pub fn audit(&self, holdings: &Holdings) -> Audit {
+        judge(&self.network, std::slice::from_ref(&self.record), holdings, &self.circumstances)
+    }
+
+    /// The promises that the audit finds broken, once `doctor` has had its way.
+    pub fn broken(&self, doctor: impl FnOnce(&mut Record, &mut Holdings)) -> Vec<Promise> {
+        let (mut record, mut holdings) = (self.record.clone(), self.holdings().unwrap());
+        doctor(&mut record, &mut holdings);
+        let audit = judge(&self.network, &[record], &holdings, &self.circumstances);
+        audit.violations.iter().map(|violation| violation.promise).collect()
+    }
+}

@@ -1,0 +1,106 @@
+//! The scenario format: what it accepts, and how it names a mistake.
+
+use std::{fs, path::Path, time::Duration};
+
+use tidewater_harness::{
+    scenario::{Behaviour, Scenario},
+    seed::Seed,
+};
+
+const PHASE: &str = "[[phase]]\nseconds = 60\nrate = 100\n";
+
+fn after_a_phase(rest: &str) -> String {
+    format!("{PHASE}{rest}")
+}
+
+#[test]
+fn every_shipped_scenario_is_valid() {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../scenarios");
+    for path in fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
+        if path.extension().is_some_and(|extension| extension == "toml") {
+            let parsed = fs::read_to_string(&path).unwrap().parse::<Scenario>();
+            assert!(parsed.is_ok(), "{}: {parsed:?}", path.display());
+        }
+    }
+}
+
+#[test]
+fn a_phase_overrides_the_traffic_table_which_overrides_the_defaults() {
+    let text = format!("[traffic]\nbatch = 5\npolls = 2\n{PHASE}batch = 7\nto = [5]\n{PHASE}");
+    let scenario: Scenario = text.parse().unwrap();
+    let [first, second] = [0, 1].map(|index| &scenario.phases[index].traffic);
+    assert_eq!((first.batch, first.polls, first.lanes().count()), (7, 2.0, 5));
+    assert_eq!((second.batch, second.refused, second.lanes().count()), (5, 0.002, 30));
+}
+
+#[test]
+fn a_mistake_names_its_line() {
+    let fault = "[[fault]]\nat = 1\n";
+    let cases = [
+        "colour = 3".to_owned(),
+        "accounts = 3".into(),
+        "refused = 1.5".into(),
+        "refused = nan".into(),
+        "batch = 0".into(),
+        "to = [6]".into(),
+        "from = [2]\nto = [2]".into(),
+        "mix = { transfer = 0.5 }".into(),
+        "payload = { median = 64, p99 = 8 }".into(),
+        "payload = { max = 1_048_577 }".into(),
+        "[network]\nledgers = 1".into(),
+        "[network]\nvalidators = -4".into(),
+        "[expect]\np98_ms = 4".into(),
+        "[expect]\nrate = \"fast\"".into(),
+        format!("{fault}who = [\"relayer/0\"]\ndo = \"explode\""),
+        format!("{fault}who = [\"relayer/0\"]\ndo = \"delay\""),
+        format!("{fault}do = \"kill\"\nwho = [\"validator/0..40\"]"),
+        format!("{fault}do = \"kill\"\nwho = [\"validator/5..2\"]"),
+        format!("{fault}do = \"kill\"\nwho = [\"ledger/0/4\"]"),
+        format!("{fault}do = \"kill\"\nwho = [\"ledger/0\"]\npick = 5"),
+        format!("{fault}do = \"kill\"\nwho = [\"ledger/0\"]\nms = 5"),
+        format!("{fault}do = \"rotate\"\nwho = [\"ledger/0\"]"),
+        format!("{fault}do = \"byzantine\"\nwho = [\"ledger/0\"]\nbehaviour = [\"nibble\"]"),
+        "[[fault]]\ndo = \"pause\"\nwho = [\"ledger/0\"]\nat = 61".into(),
+    ];
+    for text in cases.iter().map(|case| after_a_phase(case)) {
+        let mistake = text.parse::<Scenario>().unwrap_err();
+        assert_eq!(mistake.line, text.lines().count(), "{text}\n{mistake}");
+    }
+}
+
+#[test]
+fn a_fault_may_name_the_validators_that_a_rotation_brings_in() {
+    let text = |last| {
+        after_a_phase(&format!(
+            "[[fault]]\nat = 1\ndo = \"rotate\"\nwho = [\"validator/0..2\"]\n\
+             [[fault]]\nat = 9\ndo = \"kill\"\nwho = [\"validator/{last}\"]"
+        ))
+    };
+    assert!(text(42).parse::<Scenario>().is_ok());
+    assert!(text(43).parse::<Scenario>().is_err());
+}
+
+#[test]
+fn a_repeated_fault_draws_afresh_and_a_seed_repeats_the_draws() {
+    let text = after_a_phase(
+        "[[fault]]\nat = 10\nseconds = 5\nevery = 25\ndo = \"byzantine\"\n\
+         who = [\"validator/0..39\"]\npick = 3\nbehaviour = [\"slow\", \"forge\"]",
+    );
+    let scenario: Scenario = text.parse().unwrap();
+    let episodes = scenario.episodes(Seed(7));
+    assert_eq!(episodes, scenario.episodes(Seed(7)));
+    let [first, second] = &episodes[..] else { panic!("{episodes:?}") };
+    assert_eq!(second.end, Some(Duration::from_secs(40)));
+    assert_ne!(first.who, second.who);
+    let dealt: Vec<_> = first.attackers().map(|(_, behaviour)| behaviour).collect();
+    assert_eq!(dealt, [Behaviour::Slow, Behaviour::Forge, Behaviour::Slow]);
+}
+
+#[test]
+fn every_random_scenario_is_valid() {
+    use tidewater_harness::scenario::{Scale, random};
+    for text in (0..500).flat_map(|it| [Scale::FULL, Scale::SMALL].map(|s| random(Seed(it), s))) {
+        let parsed = text.parse::<Scenario>();
+        assert!(parsed.is_ok(), "{text}\n{parsed:?}");
+    }
+}

@@ -1,0 +1,199 @@
+//! A relayer in league with the corrupt validators and the traitors among the replicas.
+//! It follows the votes, and so has each certificate as soon as any honest relayer does.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use anyhow::Result;
+use tidewater_protocol::testing::{finalize_by, vote_key};
+use tidewater_protocol::{
+    Certificate, Checkpoint, CheckpointSignature, Committee, Delivery, Digest, Header, Lane,
+    LedgerId, Run, Seat, Sequence, Submission, Vote, VoteKey,
+};
+
+use crate::net::{Letter, Mailbox, Name};
+use crate::nodes::Caller;
+use crate::referee::{QUORUM, committee_of};
+use crate::world::{NETWORK, other};
+
+/// How many pieces of contraband wait for a traitor's turn.
+const HOLD: usize = 3;
+
+pub struct Forger {
+    caller: Caller,
+    votes: BTreeMap<Checkpoint, BTreeMap<Seat, CheckpointSignature>>,
+    /// True deliveries, to be played again.
+    past: Vec<Delivery>,
+}
+
+impl Forger {
+    pub fn new(caller: Caller) -> Self {
+        Self { caller, votes: BTreeMap::new(), past: Vec::new() }
+    }
+
+    pub async fn live(mut self, mut mailbox: Mailbox) -> Result<()> {
+        while let Some((_, letter)) = mailbox.recv().await {
+            let Letter::Votes(votes) = &*letter else { continue };
+            for Vote { checkpoint, seat, signature } in votes {
+                let votes = self.votes.entry(checkpoint.clone()).or_default();
+                match votes.insert(*seat, signature.clone()).is_none().then_some(votes.len()) {
+                    Some(1) => drop(self.lie_about(checkpoint).await),
+                    Some(QUORUM) => drop(self.misdeliver(checkpoint).await),
+                    _ => {}
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// What the corrupt can do without any honest signature.
+    async fn lie_about(&self, truth: &Checkpoint) -> Option<()> {
+        let (world, committee) = (&self.caller.world, committee_of(truth));
+        let number = *world.rules.corrupt.first()?;
+        let (key, liar) = (vote_key(number), Name::Validator { number, twin: true });
+        let seat = committee.seat_of(&key.public_key())?;
+        let forged = Checkpoint { block: Digest::of(b"forged"), ..truth.clone() };
+        let mut vote = match truth.next {
+            Some(_) => Vote::sign(forged, seat, &key),
+            None => Vote::sign_batch(&[(forged, seat)], &key).remove(0),
+        };
+        let lie = match world.dice.within(0..10) {
+            0 => "attacks: a vote for what is not final",
+            1 => {
+                vote.checkpoint = truth.clone();
+                "attacks: a vote with a bad signature"
+            }
+            2 => return self.forge(truth, committee),
+            3 => return self.jump_the_gun(truth).await,
+            _ => return None,
+        };
+        world.note(lie, liar);
+        world.post(liar, Name::is_relayer, Letter::Votes(vec![vote]));
+        Some(())
+    }
+
+    /// A lane of its own making, signed by the corrupt alone, who may claim that others signed too.
+    fn forge(&self, truth: &Checkpoint, committee: &Committee) -> Option<()> {
+        let (world, destination) = (&self.caller.world, other(truth.source));
+        let (mut source, mut checkpoint) = (NETWORK.source(truth.source), truth.clone());
+        let size = truth.lane(destination)?.size + 1;
+        (0..size).for_each(|_| _ = source.send(destination, b"forged"));
+        checkpoint.outbound[destination.index()] = source.tree(destination).head();
+        // Both kinds of certificate are forged, in turn.
+        let is_aggregate = truth.height.0.is_multiple_of(2);
+        let sign = |key: VoteKey| {
+            let (checkpoint, seat) = (checkpoint.clone(), committee.seat_of(&key.public_key())?);
+            Some(match is_aggregate {
+                true => Vote::sign(checkpoint, seat, &key),
+                false => Vote::sign_batch(&[(checkpoint, seat)], &key).remove(0),
+            })
+        };
+        let votes = Vec::from_iter(world.rules.corrupt.iter().filter_map(|&it| sign(vote_key(it))));
+        let votes = Vec::from_iter(votes.iter().map(|vote| (vote.seat, &vote.signature)));
+        let claimed = if world.dice.percent(50) { committee.len() } else { votes.len() };
+        let certificate = certificate_claiming(claimed, &checkpoint, &votes)?;
+        let attack = match is_aggregate {
+            true => "attacks: a forged lane under a BLS aggregate",
+            false => "attacks: a forged lane under batch votes",
+        };
+        let excerpt = source.excerpt(destination, 0..size, size);
+        self.smuggle(attack, destination, Delivery { certificate, excerpt })
+    }
+
+    /// Shows the validators a header that only a traitor has signed.
+    async fn jump_the_gun(&self, truth: &Checkpoint) -> Option<()> {
+        let world = &self.caller.world;
+        let &(ledger, index) = world.rules.traitors.iter().find(|it| it.0 == truth.source)?;
+        let last = self.caller.final_at(ledger, truth.height).await.ok()?.header().clone();
+        let header =
+            Header { height: last.height.next(), parent: last.digest(), next: None, ..last };
+        let mut finality = finalize_by(&header, [index]);
+        if world.dice.percent(50) {
+            finality.signatures =
+                (0..3).map(|claimed| (claimed, finality.signatures[0].1)).collect();
+        }
+        let traitor = Name::Replica { ledger, index, twin: true };
+        world.note("attacks: a header that is not final", traitor);
+        world.post(traitor, Name::is_validator, Letter::Checkpoint(finality, Vec::new()));
+        Some(())
+    }
+
+    /// What a relayer can do with true votes.
+    async fn misdeliver(&mut self, checkpoint: &Checkpoint) -> Option<()> {
+        let (world, destination) = (self.caller.world.clone(), other(checkpoint.source));
+        let size = checkpoint.lane(destination)?.size;
+        let (last, recent) = (size.checked_sub(1)?, size.saturating_sub(20));
+        match world.dice.within(0..8) {
+            0 | 1 => {
+                let delivery = self.deliver(checkpoint, last..size, QUORUM).await?;
+                self.smuggle("attacks: a skip", destination, delivery)
+            }
+            2 => {
+                let delivery = self.deliver(checkpoint, recent..size, QUORUM - 1).await?;
+                self.smuggle("attacks: one vote short", destination, delivery.clone());
+                let votes = self.votes[checkpoint].iter().map(|(seat, it)| (*seat, it));
+                let votes = Vec::from_iter(votes.take(QUORUM - 1));
+                let certificate = certificate_claiming(QUORUM, checkpoint, &votes)?;
+                let padded = Delivery { certificate, ..delivery };
+                self.smuggle("attacks: one vote forged", destination, padded)
+            }
+            3 => {
+                let mut delivery = self.deliver(checkpoint, recent..size, QUORUM).await?;
+                let run = &mut delivery.excerpt.run;
+                let mut packed = run.packed().to_vec();
+                *packed.last_mut()? ^= 1;
+                *run = Run::from_packed(run.lane(), run.first(), packed.into()).ok()?;
+                self.smuggle("attacks: an altered message", destination, delivery)
+            }
+            4 => {
+                let delivery = self.deliver(checkpoint, recent..size, QUORUM).await?;
+                self.smuggle("attacks: the wrong destination", checkpoint.source, delivery)
+            }
+            _ => {
+                let range = recent..world.dice.within(recent..size) + 1;
+                self.past.extend(self.deliver(checkpoint, range, QUORUM).await);
+                let delivery = world.dice.any(&self.past)?.clone();
+                self.smuggle("attacks: a replay", delivery.lane().destination, delivery)
+            }
+        }
+    }
+
+    async fn deliver(
+        &self,
+        checkpoint: &Checkpoint,
+        range: Range<u64>,
+        signers: usize,
+    ) -> Option<Delivery> {
+        let lane = Lane { source: checkpoint.source, destination: other(checkpoint.source) };
+        let (range, head) =
+            (Sequence(range.start)..Sequence(range.end), checkpoint.lane(lane.destination)?);
+        let excerpt = self.caller.read(lane, range, *head).await?;
+        let votes = self.votes[checkpoint].iter().take(signers).map(|(seat, it)| (*seat, it));
+        let certificate =
+            Certificate::from_votes(checkpoint.clone(), committee_of(checkpoint), votes);
+        Some(Delivery { certificate: certificate.ok()?, excerpt })
+    }
+
+    /// Tries the door, and leaves a copy for the ledger's traitor.
+    fn smuggle(&self, attack: &'static str, ledger: LedgerId, delivery: Delivery) -> Option<()> {
+        let Caller { world, me } = &self.caller;
+        world.note(attack, (ledger, delivery.range()));
+        world.submit(*me, ledger, Submission::Delivery(delivery.clone()));
+        let hold = &mut world.contraband.lock()[ledger.index()];
+        hold.insert(0, Submission::Delivery(delivery));
+        hold.truncate(HOLD);
+        Some(())
+    }
+}
+
+/// A certificate that names `claimed` signers. Those beyond `votes` get a copy of the first signature.
+fn certificate_claiming(
+    claimed: usize,
+    checkpoint: &Checkpoint,
+    votes: &[(Seat, &CheckpointSignature)],
+) -> Option<Certificate> {
+    let (committee, &(_, copy)) = (committee_of(checkpoint), votes.first()?);
+    let others = committee.seats().filter(|seat| votes.iter().all(|(signer, _)| signer != seat));
+    let votes = votes.iter().copied().chain(others.map(|seat| (seat, copy))).take(claimed);
+    Certificate::from_votes(checkpoint.clone(), committee, votes).ok()
+}

@@ -1,0 +1,71 @@
+//! A replica that, as leader, slips the forger's deliveries and badly signed transactions into its blocks,
+//! past every door and pool. Nothing but execution then stands between them and the books.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use commonware_codec::{DecodeExt, Encode as _};
+use commonware_consensus::simplex::scheme::ed25519::Scheme;
+use commonware_consensus::simplex::types::{Notarize, Vote};
+use commonware_cryptography::sha256;
+use parking_lot::Mutex;
+use tidewater_ledger_node::frame::Frame;
+use tidewater_ledger_node::{Channel, Seats};
+use tidewater_ledger_state::{Block, Item, Transaction};
+use tidewater_protocol::testing::replica_key;
+use tidewater_protocol::{Decode as _, Digest, Encode, LedgerId};
+
+use crate::world::{NETWORK, World};
+
+pub struct Traitor {
+    ledger: LedgerId,
+    scheme: Scheme,
+    /// What the peers are shown in place of each block that the replica itself made.
+    swapped: Mutex<BTreeMap<Digest, Arc<Block>>>,
+}
+
+impl Traitor {
+    pub fn new(ledger: LedgerId, index: u16) -> Self {
+        let seats = Seats::new(&NETWORK.genesis, ledger, &replica_key(ledger, index));
+        let scheme = seats.expect("the test network's keys are sound").scheme().clone();
+        Self { ledger, scheme, swapped: Mutex::default() }
+    }
+
+    /// The frame to send instead, if any.
+    pub fn alter(&self, world: &World, frame: Frame) -> Option<Bytes> {
+        let mut swapped = self.swapped.lock();
+        let altered = match frame {
+            Frame::Block(block) => {
+                let stuffed = swapped.entry(block.digest()).or_insert_with(|| {
+                    let contraband =
+                        std::mem::take(&mut world.contraband.lock()[self.ledger.index()]);
+                    let items = contraband.into_iter().map(Item::from).chain(block.items.clone());
+                    let forged = block.items.iter().find_map(badly_signed).inspect(|_| {
+                        world.note("attacks: a badly signed transaction in a block", block.height);
+                    });
+                    let items = items.chain(forged);
+                    Arc::new(Block { items: items.collect(), ..Block::clone(&block) })
+                });
+                Frame::Block(stuffed.clone())
+            }
+            Frame::Engine(Channel::Votes, vote) => {
+                let vote = Vote::<Scheme, sha256::Digest>::decode(vote).ok()?;
+                let Vote::Notarize(Notarize { mut proposal, .. }) = vote else { return None };
+                proposal.payload.0 = swapped.get(&Digest(proposal.payload.0))?.digest().0;
+                let vote = Vote::Notarize(Notarize::sign(&self.scheme, proposal)?);
+                Frame::Engine(Channel::Votes, vote.encode())
+            }
+            _ => return None,
+        };
+        Some(altered.to_bytes())
+    }
+}
+
+/// A transaction like `item`, under an unused nonce that its signature does not cover.
+fn badly_signed(item: &Item) -> Option<Item> {
+    let Item::Transaction(transaction) = item else { return None };
+    let mut bytes = transaction.bytes().to_vec();
+    bytes[10..18].copy_from_slice(&(transaction.nonce() + (1 << 32)).to_be_bytes());
+    Transaction::from_bytes(bytes.into()).ok().map(Item::Transaction)
+}

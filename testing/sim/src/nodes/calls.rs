@@ -1,0 +1,154 @@
+//! Questions to a ledger, put to one replica after another as the client library does.
+//! A replica answers only once it has caught up, and only about what is sealed.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_ledger_node::Replica;
+use tidewater_ledger_store::Held;
+use tidewater_net::{AwaitedHandover, Handovers, Unanswered};
+use tidewater_protocol::{
+    ConsistencyProof, Excerpt, Final, Header, Height, Lane, LedgerId, RecoveryProof, Sequence,
+    TreeHead, faults,
+};
+use tidewater_validator::Roster;
+
+use crate::attack::private_handover;
+use crate::net::Name;
+use crate::world::World;
+
+/// How long one replica's answer is awaited before the next is asked.
+const HEDGE: Duration = Duration::from_millis(100);
+
+type Answer<T> = Result<T, Unanswered>;
+
+#[derive(Clone)]
+pub struct Caller {
+    pub world: Arc<World>,
+    pub me: Name,
+}
+
+impl Caller {
+    /// `question` is shown a replica and the header at its tip.
+    pub async fn ask<T>(
+        &self,
+        ledger: LedgerId,
+        question: impl Fn(&Replica, &Header) -> tidewater_ledger_store::Result<Held<T>>,
+    ) -> Answer<T> {
+        Ok(self.ask_whom(ledger, question).await?.1)
+    }
+
+    /// The same, and who answered.
+    async fn ask_whom<T>(
+        &self,
+        ledger: LedgerId,
+        question: impl Fn(&Replica, &Header) -> tidewater_ledger_store::Result<Held<T>>,
+    ) -> Answer<(Name, T)> {
+        let Self { world, me } = self;
+        let replicas = Vec::from_iter(world.replicas.lock().keys().copied());
+        let mut pruned = 0;
+        for name in world.dice.shuffled(replicas.into_iter().filter(|it| it.is_replica_of(ledger)))
+        {
+            let journey = |from, to| world.net.lock().journey(&world.dice, from, to);
+            let ways = journey(*me, name).zip(journey(name, *me));
+            let Some((there, back)) = ways.filter(|(there, back)| *there + *back < 5 * HEDGE)
+            else {
+                world.sleep(HEDGE).await;
+                continue;
+            };
+            world.sleep(there).await;
+            let replica = world.replicas.lock().get(&name).cloned();
+            let tip = replica.as_ref().and_then(|replica| replica.tip().borrow().clone());
+            let answer = replica.zip(tip).map(|(it, tip)| question(&it, tip.finality.header()));
+            world.sleep(back).await;
+            match answer {
+                Some(Ok(Held::Here(answer))) => return Ok((name, answer)),
+                Some(Ok(Held::Pruned)) => pruned += 1,
+                Some(Err(error)) if error.is_corruption() => world.judge(|_| Err(error.into())),
+                _ => {}
+            }
+        }
+        Err(if pruned > faults(4) { Unanswered::Pruned } else { Unanswered::NotYet })
+    }
+
+    pub async fn final_at(&self, ledger: LedgerId, height: Height) -> Answer<Final> {
+        let read = |replica: &Replica, tip: &Header| {
+            let books = replica.books();
+            let ending = books.trust().endings().iter().find(|it| it.header.height == height);
+            match ending.and_then(|ending| ending.finality.clone()) {
+                _ if height > tip.height => Ok(Held::NotYet),
+                Some(finality) => Ok(Held::Here(finality)),
+                None => replica.store().finality(height),
+            }
+        };
+        let finality = self.ask(ledger, read).await?;
+        self.world.judge(|referee| referee.on_final(&finality.header));
+        finality.verify(&self.world.genesis).map_err(|it| Unanswered::Unavailable(it.to_string()))
+    }
+
+    pub async fn consistency(&self, lane: Lane, old: u64, new: u64) -> Answer<ConsistencyProof> {
+        self.ask(lane.source, |replica, tip| match is_sealed(tip, lane, new) {
+            true => replica.store().consistency(lane.destination, old, new),
+            false => Ok(Held::NotYet),
+        })
+        .await
+    }
+
+    /// Often fewer messages than were asked for, as if they were large.
+    pub async fn read(
+        &self,
+        lane: Lane,
+        range: Range<Sequence>,
+        head: TreeHead,
+    ) -> Option<Excerpt> {
+        let bytes = self.world.dice.one_of([1000, 100_000, 100_000]);
+        let read = |replica: &Replica, tip: &Header| match is_sealed(tip, lane, head.size) {
+            true => replica.store().excerpt(lane.destination, range.clone(), head.size, bytes),
+            false => Ok(Held::NotYet),
+        };
+        self.ask(lane.source, read).await.ok().filter(|excerpt| excerpt.verify(&head).is_ok())
+    }
+
+    /// `roster`, continued by the handovers that its source has now. This takes one replica's word, where
+    /// the product wants that of f + 1, so the signing rules alone must withstand a traitor.
+    pub async fn read_roster(&self, mut roster: Roster) -> Answer<Roster> {
+        let read = |replica: &Replica, tip: &Header| {
+            let (mut handovers, books) = (Handovers::default(), replica.books());
+            if books.header().height > tip.height {
+                return Ok(Held::NotYet);
+            }
+            if let Some(start) = books.trust().recoveries().last() {
+                let stored = replica.store().finality(start.header.height)?.here();
+                let (recovery, finality) =
+                    (start.recovery.clone(), start.finality.clone().or(stored));
+                handovers
+                    .recoveries
+                    .extend(finality.map(|finality| RecoveryProof { recovery, finality }));
+            }
+            for ending in books.trust().endings() {
+                self.world.judge(|referee| referee.on_final(&ending.header));
+                let stored = replica.store().finality(ending.header.height)?.here();
+                let finality = ending.finality.clone().or(stored);
+                handovers.changes.push(ending.change.clone());
+                match (ending.handover(), finality.map(|it| it.verify(&self.world.genesis))) {
+                    (Some(handover), _) => handovers.certified.push(handover),
+                    (None, Some(Ok(finality))) => {
+                        let next = ending.next().clone();
+                        handovers.awaited.push(AwaitedHandover { finality, next });
+                    }
+                    (None, _) => {}
+                }
+            }
+            Ok(Held::Here(handovers))
+        };
+        let (replica, mut handovers) = self.ask_whom(roster.source(), read).await?;
+        private_handover::reveal(&self.world, (replica, self.me), &mut handovers);
+        roster.update(handovers);
+        Ok(roster)
+    }
+}
+
+fn is_sealed(tip: &Header, lane: Lane, size: u64) -> bool {
+    size <= tip.outbound[lane.destination.index()].size
+}

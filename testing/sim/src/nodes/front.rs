@@ -1,0 +1,86 @@
+//! What a replica shows the world: its newest checkpoint and its inbound lanes.
+//! The referee sees each tip before anybody else does.
+
+use std::collections::VecDeque;
+
+use tidewater_ledger_node::{Replica, Sealed};
+use tidewater_ledger_state::{Entry, Item};
+use tidewater_protocol::{Certificate, Excerpt, Finality, Height, Sequence, Submission};
+
+use super::{Caller, REPEAT};
+use crate::net::{Letter, Name};
+use crate::world::other;
+
+/// How many certificates are told again with each update.
+const RECENT: usize = 4;
+/// A lane that gained more than this is a backlog, and comes without its messages.
+const EXCERPT_MESSAGES: u64 = 1024;
+
+pub async fn publish(Caller { world, me }: &Caller, replica: &Replica) {
+    // Not by waiting on the tip itself: tokio wakes a `watch`'s readers in an order that no seed fixes.
+    let (mut sealed, mut seen, mut repeat_at) = (replica.sealed(), Height(0), world.now());
+    let (mut newest, mut lanes, mut certificates) = (None, Vec::new(), VecDeque::new());
+    loop {
+        tokio::select! {
+            biased;
+            _ = sealed.recv() => {}
+            () = world.sleep(REPEAT) => {}
+        }
+        let Some(tip) = replica.tip().borrow().clone() else {
+            // A replica that shows nothing yet may prune what it has sealed before it does.
+            let sealed = Height(replica.store().first_unsealed().0.saturating_sub(1));
+            if let Some(proof) = replica.store().finality(sealed).ok().and_then(|it| it.here()) {
+                world.judge(|referee| referee.on_tip(&proof.header, replica.store()));
+            }
+            continue;
+        };
+        world.judge(|referee| referee.on_tip(tip.finality.header(), replica.store()));
+        let evidence = replica.books().trust().evidence().to_vec();
+        world.judge(|referee| evidence.iter().try_for_each(|it| referee.on_evidence(it)));
+        let is_repeat = repeat_at <= world.now();
+        if is_repeat {
+            repeat_at = world.now() + REPEAT;
+        }
+
+        let unseen = std::mem::replace(&mut seen, tip.block.height).0 + 1..=seen.0;
+        if !unseen.is_empty() {
+            certificates.extend(relied_on(&tip).map(|it| (seen, it.clone())));
+            certificates.drain(..certificates.len().saturating_sub(RECENT));
+        }
+        let stored = |height| replica.store().finality(Height(height)).ok()?.here();
+        let fresh = unseen.rev().map_while(stored).find(|finality| finality.header.is_checkpoint);
+        let excerpts = newest.iter().zip(&fresh).filter_map(|(old, new)| gain(replica, old, new));
+        let (excerpts, is_fresh) = (excerpts.collect(), fresh.is_some());
+        newest = fresh.or(newest);
+        if let Some(finality) = newest.clone().filter(|_| is_fresh || is_repeat) {
+            world.judge(|referee| referee.on_final(&finality.header));
+            let follows = |to: Name| to.is_validator() || to.is_relayer();
+            world.post(*me, follows, Letter::Checkpoint(finality, excerpts));
+        }
+        if std::mem::replace(&mut lanes, tip.inbound.clone()) != lanes || is_repeat {
+            let update = Letter::Inbound(seen, lanes.clone(), certificates.clone().into());
+            world.post(*me, Name::is_relayer, update);
+        }
+    }
+}
+
+fn gain(replica: &Replica, old: &Finality, new: &Finality) -> Option<Excerpt> {
+    let destination = other(new.header.ledger);
+    let [old, new] = [old, new].map(|it| it.header.outbound[destination.index()].size);
+    let range = (new - old <= EXCERPT_MESSAGES).then_some(Sequence(old)..Sequence(new))?;
+    replica.store().excerpt(destination, range, new, usize::MAX).ok()?.here()
+}
+
+/// The certificates of a block that applied or followed anything.
+fn relied_on(tip: &Sealed) -> impl Iterator<Item = &Certificate> {
+    let relies = |entry| matches!(entry, &Entry::Applied(_) | &Entry::Followed { .. });
+    let relied = tip.executed.entries.iter().any(relies);
+    tip.block.items.iter().filter(move |_| relied).filter_map(|item| match item {
+        Item::Submission(submission) => match &**submission {
+            Submission::Delivery(delivery) => Some(&delivery.certificate),
+            Submission::Handover(handover) => Some(&handover.certificate),
+            _ => None,
+        },
+        Item::Transaction(_) => None,
+    })
+}

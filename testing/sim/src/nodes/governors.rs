@@ -1,0 +1,54 @@
+//! The governors of both ledgers: the source's order a recovery, and the destination's adopt it.
+
+use std::sync::Arc;
+
+use tidewater_ledger_state::Books;
+use tidewater_protocol::testing::adoption;
+use tidewater_protocol::{
+    ConsistencyProof, Epoch, Era, Lane, LedgerId, MemoryTree, MessageId, RecoveryProof, Resumption,
+    Sequence, Submission,
+};
+use tidewater_validator::Roster;
+
+use super::client::insist;
+use super::{Caller, REPEAT};
+use crate::net::{Letter, Name};
+use crate::world::{NETWORK, World, other};
+
+/// Takes `source` and its lane into era 1, with the founding committee.
+pub async fn recover(world: Arc<World>, me: Name, source: LedgerId) {
+    world.note("recoveries", source);
+    let caller = Caller { world: world.clone(), me };
+    let recovery = NETWORK.recovery(source, Era(1), Epoch(0), &world.genesis.committee);
+    let order =
+        || Letter::Submission(Submission::Recovery { recovery: recovery.clone(), lost: None });
+    insist(caller.clone(), source, order, |books| books.trust().era() == Era(1)).await;
+
+    let proof = loop {
+        let roster = caller.read_roster(Roster::new(world.genesis.clone(), source)).await;
+        match roster.ok().and_then(|roster| roster.recovery().cloned()) {
+            Some(proof) => break proof,
+            None => world.sleep(REPEAT).await,
+        }
+    };
+    let adopt = || {
+        let adoption = adoption(other(source), &proof, resumption(&world, &proof));
+        Letter::Submission(Submission::Adoption(adoption))
+    };
+    let has_adopted = |books: &Books| books.light_clients()[source.index()].era() == Era(1);
+    insist(caller, other(source), adopt, has_adopted).await;
+}
+
+/// Resumes at the cursor as the referee has it. The destination refuses that if it has moved on.
+fn resumption(world: &World, proof: &RecoveryProof) -> Resumption {
+    let (source, referee) = (proof.recovery.source, world.referee.lock());
+    let lane = Lane { source, destination: other(source) };
+    let leaf = |(number, body): (u64, &Vec<u8>)| {
+        MessageId { lane, sequence: Sequence(number) }.leaf_hash(body)
+    };
+    let tree = MemoryTree::from_iter((0..).zip(&referee.chains[source.index()].sent).map(leaf));
+    let cursor = referee.chains[lane.destination.index()].applied;
+    let sent = proof.finality.header.outbound[lane.destination.index()].size;
+    let prefix = tree.head_at(cursor).zip(ConsistencyProof::build(&tree, cursor, sent));
+    prefix.map(|(from, proof)| Resumption::at(from, proof, Sequence(cursor))).unwrap_or_default()
+}

@@ -1,0 +1,315 @@
+//! A relayer: the product's collectors, courier, monitors and dossier. It keeps nothing over a restart.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use tidewater_ledger_store::Held;
+use tidewater_net::{Finalized, Unanswered};
+use tidewater_protocol::testing::identity_key;
+use tidewater_protocol::{
+    Attestation, Certificate, Committee, Conviction, Epoch, Era, Evidence, Excerpt, Final,
+    Handover, Height, Lane, LedgerId, Offence, Submission,
+};
+use tidewater_relayer::{
+    Courier, Dossier, Errand, EvidenceInputs, EvidenceRequest, Grant, Monitor, Reading, TICK,
+};
+use tidewater_validator::{CommitteeChain, Outcome, Reply, Request, Roster, SourceAggregator};
+
+use super::{Caller, REPEAT};
+use crate::net::{Letter, Mailbox, Name};
+use crate::world::{LEDGERS, other};
+
+enum Answer {
+    Read(Reading, Option<Excerpt>),
+    Claim(Lane, Grant),
+    Roster(Box<Roster>),
+    Inputs(Box<EvidenceRequest>, EvidenceInputs),
+    /// What the other ledger relies on from this source, and that ledger's own newest header.
+    Trusted(LedgerId, Vec<(Certificate, Committee)>, Option<Final>),
+}
+
+/// What a relayer knows of one ledger.
+struct Followed {
+    aggregator: SourceAggregator,
+    monitor: Monitor,
+    checkpoint: Height,
+    /// The era and epoch that its headers have shown.
+    term: (Era, Epoch),
+    inbound: Height,
+    /// Whether it has frozen the lane from the other ledger.
+    has_frozen: bool,
+}
+
+struct Relayer {
+    caller: Caller,
+    chain: CommitteeChain,
+    courier: Courier,
+    ledgers: [Followed; 2],
+    dossier: Dossier,
+    calls: FuturesUnordered<BoxFuture<'static, Option<Answer>>>,
+}
+
+pub async fn live(caller: Caller, mut mailbox: Mailbox) -> Result<()> {
+    let (world, genesis) = (caller.world.clone(), caller.world.genesis.clone());
+    let ledgers = LEDGERS.map(|ledger| Followed {
+        aggregator: SourceAggregator::new(&genesis, ledger),
+        monitor: Monitor::new(genesis.clone(), ledger),
+        checkpoint: Height(0),
+        term: Default::default(),
+        inbound: Height(0),
+        has_frozen: false,
+    });
+    let (courier, dossier, calls) =
+        (Courier::new(&genesis), Dossier::default(), Default::default());
+    let chain = CommitteeChain::from_genesis(&genesis);
+    let mut relayer = Relayer { caller, chain, courier, ledgers, dossier, calls };
+    let (mut letters, mut repeat_at) = (Vec::new(), world.now());
+    loop {
+        tokio::select! {
+            biased;
+            Some(answer) = relayer.calls.next() => answer.into_iter().for_each(|it| relayer.on_answer(it)),
+            _ = mailbox.recv_many(&mut letters, 4096) => {}
+            () = world.sleep(TICK) => {}
+        }
+        letters.drain(..).for_each(|(from, letter)| relayer.on_letter(from, letter));
+        if repeat_at <= world.now() {
+            repeat_at = world.now() + REPEAT;
+            relayer.ask_for_change();
+            LEDGERS.into_iter().for_each(|source| relayer.repeat(source));
+        }
+        LEDGERS.into_iter().for_each(|source| relayer.collect_and_monitor(source));
+        relayer.courier.poll(world.now()).into_iter().for_each(|errand| relayer.run(errand));
+    }
+}
+
+impl Relayer {
+    fn on_letter(&mut self, from: Name, letter: Arc<Letter>) {
+        let (now, genesis) = (self.caller.world.now(), &self.caller.world.genesis);
+        match (&*letter, from) {
+            (Letter::Votes(votes), Name::Validator { number, .. }) => {
+                let from = identity_key(number).verifying_key();
+                for vote in votes {
+                    self.ledgers[vote.checkpoint.source.index()]
+                        .aggregator
+                        .on_vote(from, vote.clone());
+                }
+            }
+            (Letter::RotationReply(Reply::Decided(change)), _) => _ = self.chain.extend(change),
+            (Letter::Checkpoint(finality, excerpts), _) => {
+                let (header, source) =
+                    (&finality.header, &mut self.ledgers[finality.header.ledger.index()]);
+                let is_news = header.height > source.checkpoint;
+                let Some(Ok(finality)) = is_news.then(|| finality.verify(genesis)) else { return };
+                source.checkpoint = header.height;
+                source.term = (header.era, header.next_epoch());
+                let finalized = Finalized { finality, growth: None, excerpts: excerpts.clone() };
+                source.monitor.on_finalized(&finalized);
+                self.courier.on_finalized(now, finalized);
+            }
+            (Letter::Inbound(height, lanes, certificates), Name::Replica { ledger, .. }) => {
+                let destination = &mut self.ledgers[ledger.index()];
+                if *height > destination.inbound {
+                    let lane = lanes[other(ledger).index()];
+                    (destination.inbound, destination.has_frozen) = (*height, lane.frozen);
+                    self.courier.on_inbound(ledger, lane);
+                }
+                for (_, certificate) in certificates {
+                    let monitor = &mut self.ledgers[certificate.checkpoint.source.index()].monitor;
+                    monitor.on_accepted(now, certificate.clone());
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn on_answer(&mut self, answer: Answer) {
+        let now = self.caller.world.now();
+        match answer {
+            Answer::Read(reading, excerpt) => self.courier.on_read(now, reading, excerpt),
+            Answer::Claim(lane, grant) => self.courier.on_claim(now, lane, grant),
+            Answer::Roster(roster) => {
+                let roster = *roster;
+                self.chain.merge(roster.committee_chain());
+                let followed = &mut self.ledgers[roster.source().index()];
+                if roster.era() > followed.aggregator.roster().era() {
+                    self.courier.on_recovery(roster.source(), roster.era());
+                }
+                followed.monitor.on_roster(roster.clone());
+                let (aggregator, handovers) =
+                    (&mut self.ledgers[roster.source().index()].aggregator, roster.handovers());
+                let progress = |roster: &Roster| (roster.era(), roster.epoch(), roster.settled());
+                if progress(&roster) > progress(aggregator.roster()) {
+                    aggregator.on_roster(roster);
+                    handovers.into_iter().for_each(|handover| self.on_handover(handover));
+                }
+            }
+            Answer::Inputs(request, inputs) => {
+                let source = request.suspect.checkpoint().source;
+                self.ledgers[source.index()].monitor.on_inputs(now, &request, inputs);
+            }
+            Answer::Trusted(source, trusted, newest) => {
+                newest.inspect(|it| _ = self.ledgers[other(source).index()].monitor.on_newest(it));
+                let (monitor, by) =
+                    (&mut self.ledgers[source.index()].monitor, Some(other(source)));
+                for (certificate, committee) in trusted {
+                    if monitor.wants(by, &certificate.checkpoint)
+                        && let Ok(certified) = certificate.verify(&committee)
+                    {
+                        monitor.on_trusted(by, certified, committee);
+                    }
+                }
+            }
+        }
+    }
+
+    fn on_handover(&mut self, handover: Handover) {
+        self.courier.on_handover(handover);
+    }
+
+    fn ask_for_change(&self) {
+        let (epoch, committee) = (self.chain.epoch(), self.chain.sitting().digest());
+        let request = Letter::RotationRequest(Request { epoch, committee, offer: None });
+        self.caller.world.post(self.caller.me, Name::is_validator, request);
+    }
+
+    /// Presses on with what is unfinished: a source's changes and handovers, and freezing its lane.
+    fn repeat(&mut self, source: LedgerId) {
+        let (Caller { world, me }, followed) = (self.caller.clone(), &self.ledgers[source.index()]);
+        let mut roster = followed.aggregator.roster().clone();
+        roster.on_chain(&self.chain);
+        if let Some(change) = roster.change_due() {
+            world.submit(me, source, Submission::CommitteeChange(change.clone()));
+        }
+        if (roster.era(), roster.settled()) < followed.term {
+            self.call(async |caller| {
+                caller.read_roster(roster).await.ok().map(Box::new).map(Answer::Roster)
+            });
+        }
+        for height in followed.aggregator.uncertified_handovers() {
+            world.post(me, Name::is_validator, Letter::Sign(source, height));
+        }
+        for handover in followed.aggregator.certified_handovers() {
+            self.on_handover(handover.clone());
+            world.submit(me, source, Submission::Handover(handover));
+        }
+        self.call(async move |caller| {
+            let trusted = caller.ask(other(source), |replica, _| {
+                let books = replica.books();
+                let client = &books.light_clients()[source.index()];
+                let with_committee = |certificate: &Certificate| {
+                    let claimed = &certificate.checkpoint;
+                    let link = books.trust().chain_link(source, claimed.era, claimed.epoch)?;
+                    let founders = &books.charter().genesis.committee;
+                    Some((
+                        certificate.clone(),
+                        link.committees().next().unwrap_or(founders).clone(),
+                    ))
+                };
+                let trusted = client.trusted_certificates(0..usize::MAX);
+                let newest = replica.tip().borrow().as_ref().map(|tip| tip.finality.clone());
+                Ok(Held::Here((trusted.filter_map(with_committee).collect(), newest)))
+            });
+            let (trusted, newest) = trusted.await.ok()?;
+            Some(Answer::Trusted(source, trusted, newest))
+        });
+        let followed = &self.ledgers[other(source).index()];
+        let mut pieces = self.dossier.pieces().iter();
+        let freezing = pieces.rfind(|(_, it)| it.freezes() && it.source() == source);
+        // The source answers a dispute with a checkpoint, whose certificate names the signers.
+        if let Some((dispute, _)) = freezing.filter(|(_, it)| it.offence() == Offence::Dispute) {
+            world.submit(me, source, Submission::Evidence(dispute.clone()));
+        }
+        if let Some((evidence, _)) = freezing.filter(|_| !followed.has_frozen) {
+            world.submit(me, other(source), Submission::Evidence(evidence.clone()));
+        }
+    }
+
+    fn collect_and_monitor(&mut self, source: LedgerId) {
+        let (Caller { world, me }, now) = (self.caller.clone(), self.caller.world.now());
+        for outcome in self.ledgers[source.index()].aggregator.poll(now) {
+            let followed = &mut self.ledgers[source.index()];
+            match outcome {
+                Outcome::Certified(certified) => {
+                    world.note("certificates", (me, source, certified.checkpoint().height));
+                    followed.monitor.on_certified(now, certified.clone());
+                    self.courier.on_certified(now, certified);
+                }
+                Outcome::Fork(one, other) => self.accuse((&one).into(), (&other).into()),
+                Outcome::Equivocation(one, other) => self.accuse(one.into(), other.into()),
+                Outcome::Stalled => {
+                    world.post(me, Name::is_validator, Letter::Sign(source, followed.checkpoint));
+                }
+            }
+        }
+        for request in self.ledgers[source.index()].monitor.poll(now) {
+            self.call(async |caller| Some(fetch(caller, request).await));
+        }
+        for found in self.ledgers[source.index()].monitor.take_evidence() {
+            self.file((found.evidence, found.conviction));
+        }
+    }
+
+    fn run(&mut self, errand: Errand) {
+        let Caller { world, me } = &self.caller;
+        match errand {
+            Errand::Bundle { destination, deliveries } => {
+                world.post(*me, |to| to.is_replica_of(destination), Letter::Bundle(deliveries));
+            }
+            Errand::Submit(ledger, submission) => world.submit(*me, ledger, *submission),
+            Errand::Read(reading) => self.call(async |caller| {
+                let excerpt =
+                    caller.read(reading.lane, reading.sequences.clone(), reading.head).await;
+                Some(Answer::Read(reading, excerpt))
+            }),
+            Errand::Claim { lane, size } => self.call(async move |caller| {
+                caller.world.tally.lock().add("claims on a backlog", 1);
+                let grant = caller.ask(lane.destination, |it, _| {
+                    Ok(Held::Here(it.claim(lane.source, size, None)))
+                });
+                let grant = grant.await.map(|chunk| chunk.map_or(Grant::Nothing, Grant::Chunk));
+                Some(Answer::Claim(lane, grant.unwrap_or(Grant::Unanswered)))
+            }),
+        }
+    }
+
+    fn accuse(&mut self, one: Attestation, other: Attestation) {
+        let claimed = one.checkpoint();
+        let committee =
+            self.ledgers[claimed.source.index()].aggregator.roster().committee(claimed.epoch);
+        if let Some(found) = Evidence::find(&self.caller.world.genesis, one, other, committee, &[])
+        {
+            self.file(found);
+        }
+    }
+
+    fn file(&mut self, (evidence, conviction): (Evidence, Conviction)) {
+        let Caller { world, me } = &self.caller;
+        if self.dossier.file(&evidence, &conviction) {
+            world.note("pieces of evidence", (me, conviction.clash(), conviction.guilty().len()));
+            world.judge(|referee| referee.on_evidence(&evidence));
+            world.submit(*me, other(conviction.source()), Submission::Evidence(evidence));
+        }
+    }
+
+    fn call<F: Future<Output = Option<Answer>> + Send + 'static>(
+        &self,
+        call: impl FnOnce(Caller) -> F,
+    ) {
+        self.calls.push(call(self.caller.clone()).boxed());
+    }
+}
+
+async fn fetch(caller: Caller, request: EvidenceRequest) -> Answer {
+    let claimed = request.suspect.checkpoint();
+    let finality = caller.final_at(claimed.source, claimed.height).await;
+    let pruned = finality == Err(Unanswered::Pruned);
+    let mut inputs = EvidenceInputs { pruned, finality: finality.ok(), ..Default::default() };
+    for (destination, sequences, head) in request.reads.clone() {
+        let lane = Lane { source: claimed.source, destination };
+        inputs.read.extend(caller.read(lane, sequences, head).await);
+    }
+    Answer::Inputs(request.into(), inputs)
+}

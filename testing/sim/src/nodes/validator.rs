@@ -1,0 +1,192 @@
+//! A validator: the product's voting and signer behind the product's journal, on a disk that can crash.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use anyhow::Result;
+use tidewater_ledger_store::{Disk, File};
+use tidewater_protocol::testing::vote_key;
+use tidewater_protocol::{Header, Height, Lane, LedgerId, Vote};
+use tidewater_validator::{
+    Journal, JournalError, Medium, Signer, SourceQuery, SourceReply, Voting, VotingOutcome,
+    VotingStep, new_journal,
+};
+
+use super::rotation::RotationNode;
+use super::{Caller, REPEAT};
+use crate::attack::private_handover::public_votes;
+use crate::drive::Drive;
+use crate::net::{Letter, Mailbox, Name};
+use crate::world::LEDGERS;
+
+const FILE: &str = "journal";
+
+struct Validator {
+    caller: Caller,
+    signer: Signer,
+    rotation: RotationNode,
+    /// By source, the newest checkpoint that needs no more attention.
+    dealt_with: [Height; 2],
+    /// This life's votes.
+    posted: BTreeMap<(LedgerId, Height), Vote>,
+}
+
+pub async fn live(caller: Caller, number: u16, drive: Drive, mut mailbox: Mailbox) -> Result<()> {
+    let Caller { world, me } = caller.clone();
+    if drive.disk.contents(FILE).is_none() {
+        drive.disk.damage(FILE, |bytes| *bytes = new_journal(LEDGERS.len()));
+    }
+    let mut journal = match Journal::open(Sectors(drive.disk.open(FILE)?), &world.genesis) {
+        Err(JournalError::Io(error)) => return Err(error.into()),
+        journal => journal?,
+    };
+    world.judge(|referee| referee.votes.on_journal_opened(me, drive.id, journal.pledges()));
+    let mut signer = Signer::new(&world.genesis, vote_key(number), &journal);
+    let rotation = RotationNode::open(caller.clone(), &mut signer)?;
+    let mut validator = Validator {
+        caller,
+        signer,
+        rotation,
+        dealt_with: Default::default(),
+        posted: BTreeMap::new(),
+    };
+    let (mut letters, mut repeat_at) = (Vec::new(), world.now() + REPEAT);
+    loop {
+        world.signed.lock().insert(me, LEDGERS.map(|it| validator.signer.newest(it).cloned()));
+        tokio::select! {
+            biased;
+            () = world.sleep(repeat_at.saturating_sub(world.now())) => {
+                validator.repeat().await;
+                repeat_at = world.now() + REPEAT;
+            }
+            _ = mailbox.recv_many(&mut letters, 4096) => {}
+        }
+        validator.on_letters(std::mem::take(&mut letters)).await;
+        let Some(batch) = validator.signer.take_batch() else { continue };
+        world.sleep(world.dice.ms(0..20)).await;
+        let votes = batch.sign().release(journal.record(&batch)?);
+        for vote in &votes {
+            world.judge(|referee| referee.on_vote(number, drive.id, vote));
+            validator.posted.insert((vote.checkpoint.source, vote.checkpoint.height), vote.clone());
+        }
+        validator.post(votes);
+    }
+}
+
+impl Validator {
+    fn post(&self, votes: Vec<Vote>) {
+        let Caller { world, me } = &self.caller;
+        world.post(*me, Name::collects, Letter::Votes(public_votes(world, *me, votes)));
+    }
+
+    /// A source that does not answer is asked once for all that has piled up: the rest is repeated.
+    async fn on_letters(&mut self, letters: Vec<(Name, Arc<Letter>)>) {
+        let (world, mut is_silent) = (self.caller.world.clone(), [false; 2]);
+        for (from, letter) in letters {
+            match &*letter {
+                Letter::Checkpoint(finality, _) => {
+                    let (source, height) = (finality.header.ledger.index(), finality.header.height);
+                    if is_silent[source] || height <= self.dealt_with[source] {
+                        continue;
+                    }
+                    let Ok(block) = finality.verify(&world.genesis) else { continue };
+                    let ledger = block.header().ledger;
+                    match self.vote(ledger, Voting::streamed(block, Vec::new())).await {
+                        true => self.dealt_with[source] = height,
+                        false => is_silent[source] = true,
+                    }
+                }
+                &Letter::Sign(source, height) => match self.posted.get(&(source, height)) {
+                    Some(vote) => self.post(vec![vote.clone()]),
+                    None if std::mem::replace(&mut is_silent[source.index()], true) => {}
+                    None => {
+                        if let Ok(block) = self.caller.final_at(source, height).await {
+                            is_silent[source.index()] =
+                                !self.vote(source, Voting::requested(block)).await;
+                        }
+                    }
+                },
+                other => self.rotation.on_letter(from, other, &mut self.signer),
+            }
+        }
+    }
+
+    /// Posts the newest vote on each source and all on handovers, and looks for handovers to sign.
+    async fn repeat(&mut self) {
+        self.rotation.repeat(&mut self.signer);
+        for source in LEDGERS {
+            let signed = self.posted.values().filter(|vote| vote.checkpoint.source == source);
+            let repeated = signed.rev().enumerate();
+            let repeated =
+                repeated.filter(|(age, vote)| *age == 0 || vote.checkpoint.next.is_some());
+            let votes = repeated.map(|(_, vote)| vote.clone()).collect();
+            self.post(votes);
+
+            let hands_over = self.signer.newest(source).filter(|newest| newest.next.is_some());
+            let is_unsettled = self.signer.roster(source).is_some_and(|roster| {
+                roster.settled() < hands_over.map_or(roster.epoch(), |it| it.epoch.next())
+            });
+            if is_unsettled {
+                self.vote(source, Voting::handovers(source)).await;
+            }
+        }
+    }
+
+    /// Runs `voting` to its end, and tells whether its checkpoint needs no more attention.
+    async fn vote(&mut self, source: LedgerId, mut voting: Voting) -> bool {
+        let (mut reply, mut has_proofs) = (None, false);
+        let outcome = loop {
+            let is_published = |it: &Header| self.posted.contains_key(&(it.ledger, it.height));
+            match voting.step(&mut self.signer, reply, is_published) {
+                VotingStep::Ask(query) => reply = Some(ask(&self.caller, source, query).await),
+                VotingStep::Done(outcome) => break outcome,
+            }
+            has_proofs = matches!(reply, Some(SourceReply::Proofs(_)));
+        };
+        if outcome == VotingOutcome::Forked || outcome == VotingOutcome::NotYet && has_proofs {
+            self.caller.world.tally.lock().add("refusals to sign the other branch", 1);
+        }
+        !matches!(
+            outcome,
+            VotingOutcome::NotYet | VotingOutcome::ProofsPruned | VotingOutcome::OffChain
+        )
+    }
+}
+
+async fn ask(caller: &Caller, source: LedgerId, query: SourceQuery) -> SourceReply {
+    let reply = async {
+        match query {
+            SourceQuery::Handovers(roster) => {
+                Ok(SourceReply::Handovers(caller.read_roster(*roster).await?.into()))
+            }
+            SourceQuery::Proofs(lanes) => {
+                let mut proofs = Vec::new();
+                for (destination, old, new) in lanes {
+                    let lane = Lane { source, destination };
+                    proofs.push((destination, caller.consistency(lane, old.size, new.size).await?));
+                }
+                Ok(SourceReply::Proofs(proofs))
+            }
+        }
+    };
+    reply.await.unwrap_or_else(SourceReply::Failed)
+}
+
+/// The journal's medium on a simulated disk.
+struct Sectors(Arc<dyn File>);
+
+impl Medium for Sectors {
+    fn read(&mut self) -> io::Result<Vec<u8>> {
+        let mut image = vec![0; self.0.size()? as usize];
+        self.0.read(0, &mut image).map(|()| image)
+    }
+
+    fn write(&mut self, offset: usize, bytes: &[u8]) -> io::Result<()> {
+        self.0.write(offset as u64, bytes)
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.0.sync()
+    }
+}

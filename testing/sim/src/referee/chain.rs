@@ -1,0 +1,125 @@
+//! One ledger's final blocks, executed once more, and what they applied held against what was sent.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, bail, ensure};
+use tidewater_ledger_state::{Afresh, Applied, Block, Books, Charter, Entry, Item};
+use tidewater_protocol::{Certificate, Checkpoint, Delivery, Header, Submission};
+
+pub struct Chain {
+    pub books: Books,
+    /// The bodies of the outbound lane.
+    pub sent: Vec<Vec<u8>>,
+    /// How many messages of the inbound lane were applied, by the referee's own count.
+    pub applied: u64,
+    /// The nonces that clients have signed with, and that no block has used yet.
+    pub pending: BTreeSet<u64>,
+    /// Deliveries that were in a block and had no effect.
+    pub skipped: u64,
+    nonces: u64,
+}
+
+impl Chain {
+    pub fn new(charter: Charter) -> Self {
+        let (books, pending) = (Books::new(charter), BTreeSet::new());
+        Self { books, sent: Vec::new(), applied: 0, pending, skipped: 0, nonces: 0 }
+    }
+
+    pub fn header(&self) -> &Header {
+        self.books.header()
+    }
+
+    pub fn next_nonce(&mut self) -> u64 {
+        self.nonces += 1;
+        self.pending.insert(self.nonces);
+        self.nonces
+    }
+
+    /// Whether a destination's block relies on a final block of this chain that is not audited yet.
+    pub fn is_behind(&self, block: &Block, is_final: impl Fn(&Checkpoint) -> bool) -> bool {
+        let Header { ledger, height, .. } = *self.header();
+        let mut relied_on = block.items.iter().filter_map(certificate).map(|it| &it.checkpoint);
+        relied_on.any(|it| it.source == ledger && it.height > height && is_final(it))
+    }
+
+    pub fn extend(
+        &mut self,
+        block: &Block,
+        header: &Header,
+        source: &Self,
+        check: impl Fn(&Certificate) -> Result<()>,
+    ) -> Result<()> {
+        let Header { ledger, height, network, .. } = *header;
+        let executed = self.books.execute(block, &mut Afresh(network));
+        ensure!(
+            executed.header == *header,
+            "block {ledger}/{height} gives another header when executed again"
+        );
+        let bodies = |is_trail| {
+            let runs = executed.sent.iter();
+            let runs = runs.filter(move |run| (run.lane().destination == ledger) == is_trail);
+            runs.flat_map(|run| run.iter().map(|(_, body)| body.to_vec()))
+        };
+        ensure!(
+            bodies(true).eq(header.is_checkpoint.then(|| block.digest().0.to_vec())),
+            "block {ledger}/{height} leaves a false trail"
+        );
+        self.sent.extend(bodies(false));
+        self.skipped += block.deliveries().count() as u64;
+        for entry in &executed.entries {
+            match entry {
+                Entry::Transaction { nonce, .. } => {
+                    ensure!(self.pending.remove(nonce), "ledger {ledger} took nonce {nonce} twice");
+                }
+                Entry::Applied(applied) => {
+                    let Applied { sequences, .. } = applied;
+                    let awaited = std::mem::replace(&mut self.applied, sequences.end.0);
+                    ensure!(
+                        sequences.start.0 == awaited,
+                        "ledger {ledger} applied {sequences:?}, not {awaited}"
+                    );
+                    let held = block.deliveries().filter(|it| holds(it, applied, source));
+                    let verdict = held.map(|it| check(&it.certificate)).reduce(Result::or);
+                    verdict.with_context(|| {
+                        format!(
+                            "ledger {ledger} applied {sequences:?} with a gap or a false message"
+                        )
+                    })??;
+                    self.skipped -= 1;
+                }
+                Entry::Frozen { source } => bail!("the lane from {source} froze with no fork"),
+                Entry::HandedOver { .. }
+                | Entry::Followed { .. }
+                | Entry::Convicted { .. }
+                | Entry::Acknowledged { .. }
+                | Entry::LimitsChanged { .. } => {}
+            }
+        }
+        let claimed = header.applied[source.header().ledger.index()];
+        ensure!(claimed == self.applied, "ledger {ledger} claims {claimed} applied messages");
+        let acknowledged = executed.acknowledged[source.header().ledger.index()];
+        ensure!(
+            acknowledged <= source.applied,
+            "ledger {ledger} takes {acknowledged} messages for applied"
+        );
+        Ok(())
+    }
+}
+
+fn certificate(item: &Item) -> Option<&Certificate> {
+    let Item::Submission(submission) = item else { return None };
+    match &**submission {
+        Submission::Delivery(delivery) => Some(&delivery.certificate),
+        Submission::Acknowledgement(certificate) => Some(certificate),
+        _ => None,
+    }
+}
+
+/// Whether `delivery` holds every message that `applied` speaks of, just as `source` sent it.
+fn holds(delivery: &Delivery, applied: &Applied, source: &Chain) -> bool {
+    let (checkpoint, range) = (&delivery.certificate.checkpoint, delivery.range());
+    let mut bodies = delivery.excerpt.run.iter();
+    (checkpoint.source, checkpoint.height) == (applied.source, applied.certified)
+        && (range.start <= applied.sequences.start && range.end == applied.sequences.end)
+        && bodies.all(|(at, body)| source.sent.get(at.0 as usize).is_some_and(|sent| sent == body))
+}

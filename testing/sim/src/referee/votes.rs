@@ -1,0 +1,74 @@
+//! Every vote that left a validator, whether or not it ever arrived.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use tidewater_protocol::{
+    Certificate, Checkpoint, CheckpointSignature, Era, Height, LedgerId, Seat, Vote,
+};
+use tidewater_validator::Pledges;
+
+use super::QUORUM;
+use crate::drive::DriveId;
+use crate::net::Name;
+
+#[derive(Default)]
+pub struct Votes {
+    pub cast: BTreeMap<Checkpoint, BTreeMap<Seat, CheckpointSignature>>,
+    /// The highest vote on each source that was released from each disk.
+    released: BTreeMap<(DriveId, LedgerId), (Era, Height)>,
+}
+
+impl Votes {
+    pub fn record(&mut self, drive: DriveId, Vote { checkpoint, seat, signature }: &Vote) {
+        self.cast.entry(checkpoint.clone()).or_default().insert(*seat, signature.clone());
+        let released = self.released.entry((drive, checkpoint.source)).or_default();
+        *released = checkpoint.position().max(*released);
+    }
+
+    /// Whether its seat has signed nothing else at that height.
+    pub fn is_sole(&self, vote: &Vote) -> bool {
+        let place = |it: &Checkpoint| (it.source, it.height, it.epoch);
+        let rivals = self.cast.iter().filter(|(it, _)| place(it) == place(&vote.checkpoint));
+        rivals.filter(|(_, seats)| seats.contains_key(&vote.seat)).count() == 1
+    }
+
+    /// A vote that has left is remembered after any crash, unless the journal has entered a later era,
+    /// which forbids every vote in that one.
+    pub fn on_journal_opened(
+        &self,
+        name: Name,
+        drive: DriveId,
+        pledges: &BTreeMap<LedgerId, Pledges>,
+    ) -> Result<()> {
+        for ((_, source), (era, height)) in self.released.iter().filter(|((of, _), _)| *of == drive)
+        {
+            let pledge = pledges.get(source).and_then(|pledges| pledges.at(*height));
+            let newest = pledges.get(source).and_then(Pledges::newest);
+            let is_safe =
+                pledge.is_some_and(|it| it.era == *era) || newest.is_some_and(|it| it.era > *era);
+            ensure!(is_safe, "{name:?} voted at {source}/{height}, and has forgotten it");
+        }
+        Ok(())
+    }
+
+    /// A destination believes only a final checkpoint that 27 distinct members really signed.
+    pub fn check(
+        &self,
+        believed: &Certificate,
+        is_final: impl Fn(&Checkpoint) -> bool,
+    ) -> Result<()> {
+        let Certificate {
+            checkpoint: checkpoint @ Checkpoint { source, height, .. }, signers, ..
+        } = believed;
+        ensure!(
+            is_final(checkpoint),
+            "a destination believed {source}/{height}, which is not final"
+        );
+        let signed =
+            |seat: &Seat| self.cast.get(checkpoint).is_some_and(|it| it.contains_key(seat));
+        let found = signers.iter().filter(signed).count();
+        ensure!(found >= QUORUM, "a destination believed {source}/{height} on only {found} votes");
+        Ok(())
+    }
+}

@@ -1,0 +1,217 @@
+//! The machines: starting them, cutting their power, and changing their disks while they are down.
+//!
+//! A node may stop by itself only when its disk was made to fail. It then starts again, like any
+//! that was stopped for a while.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use commonware_runtime::deterministic::Context;
+use commonware_runtime::{Handle, Spawner, Supervisor};
+use futures::FutureExt;
+use tidewater_ledger_store::Fault;
+
+use crate::dice::Dice;
+use crate::drive::{Drive, DriveId};
+use crate::net::Name;
+use crate::nodes;
+use crate::world::{Rules, World};
+
+/// How often the stage looks at its machines. A stopped node's last task is gone by the next look.
+const LOOK: Duration = Duration::from_millis(10);
+pub const FOR_GOOD: Duration = Duration::from_secs(3600);
+
+enum Power {
+    On { life: Handle<Result<()>>, may_fail: bool },
+    OffUntil(Duration),
+}
+
+struct Machine {
+    power: Power,
+    drive: Drive,
+    /// A copy of its drive, from an earlier start.
+    backup: Option<Drive>,
+}
+
+pub struct Stage {
+    pub world: Arc<World>,
+    context: Context,
+    machines: BTreeMap<Name, Machine>,
+    drives: u32,
+}
+
+impl Stage {
+    pub fn new(context: Context, dice: Dice, rules: Rules) -> Self {
+        let world = Arc::new(World::new(context.child("clock"), dice, rules));
+        let stage = Self { world, context, machines: BTreeMap::new(), drives: 0 };
+        stage.spawn(|world| async move {
+            loop {
+                world.sleep(Duration::from_millis(1)).await;
+                world.net.lock().deliver(world.now());
+            }
+        });
+        stage
+    }
+
+    /// Starts a task that no fault touches.
+    pub fn spawn<F: Future<Output = ()> + Send + 'static>(
+        &self,
+        task: impl FnOnce(Arc<World>) -> F,
+    ) {
+        let task = task(self.world.clone());
+        self.context.child("task").spawn(|_| task);
+    }
+
+    pub fn names(&self) -> Vec<Name> {
+        self.machines.keys().copied().collect()
+    }
+
+    /// Adds a machine with an empty disk, which starts at once.
+    pub fn add(&mut self, name: Name) {
+        let (power, drive) = (Power::OffUntil(Duration::ZERO), Drive::empty(self.next_drive()));
+        self.machines.insert(name, Machine { power, drive, backup: None });
+    }
+
+    /// Adds a machine with a copy of the disk of `original`, which has been down for a while.
+    pub fn add_twin(&mut self, twin: Name, original: Name) {
+        self.add(twin);
+        let id = self.next_drive();
+        let drive = self.machines[&original].drive.copy(id);
+        self.machine(twin).drive = drive;
+    }
+
+    pub fn is_up(&self, name: Name) -> bool {
+        matches!(self.machines[&name].power, Power::On { .. })
+    }
+
+    /// Stops a node wherever it is, or changes when a stopped one comes back.
+    pub fn stop(&mut self, name: Name, outage: Duration) {
+        let off = Power::OffUntil(self.world.now() + outage.max(LOOK));
+        if let Power::On { life, .. } = std::mem::replace(&mut self.machine(name).power, off) {
+            life.abort();
+        }
+        self.world.replicas.lock().remove(&name);
+        self.world.signed.lock().remove(&name);
+    }
+
+    /// Lets a running node's disk do so many more operations, and then fail.
+    pub fn doom(&mut self, name: Name, operations: u64, fault: Fault) {
+        if let Some(drive) = self.endanger(name) {
+            drive.disk.fail_after(operations, fault);
+        }
+    }
+
+    /// The same for a replica's journal of votes.
+    pub fn doom_journal(&mut self, name: Name, operations: u64, fault: Fault) {
+        if let Some(drive) = self.endanger(name) {
+            drive.votes.fail_after(operations, fault);
+        }
+    }
+
+    fn endanger(&mut self, name: Name) -> Option<&Drive> {
+        let Machine { power: Power::On { may_fail, .. }, drive, .. } = self.machine(name) else {
+            return None;
+        };
+        *may_fail = true;
+        Some(drive)
+    }
+
+    /// Makes a node run from now on, on a disk that will not fail.
+    pub fn revive(&mut self, name: Name) {
+        if !matches!(self.machines[&name].power, Power::On { may_fail: false, .. }) {
+            self.stop(name, LOOK);
+        }
+    }
+
+    /// Gives a stopped node an old copy of its disk if there is one and `is_stale`, or else an empty one.
+    pub fn lose_disk(&mut self, name: Name, is_stale: bool) {
+        let backup = self.machine(name).backup.take_if(|_| is_stale);
+        self.world.note(if backup.is_some() { "stale disks" } else { "empty disks" }, name);
+        let drive = backup.unwrap_or_else(|| Drive::empty(self.next_drive()));
+        self.machine(name).drive = drive;
+    }
+
+    /// Lets time pass.
+    pub async fn wait(&mut self, duration: Duration) -> Result<()> {
+        let end = self.world.now() + duration;
+        while self.world.now() < end {
+            self.world.sleep(LOOK).await;
+            for name in self.names() {
+                self.tend(name)?;
+            }
+            self.world.verdict()?;
+        }
+        Ok(())
+    }
+
+    /// Waits until `goal` has no more objections, and fails with its last if that takes too long.
+    pub async fn reach(
+        &mut self,
+        limit: Duration,
+        goal: impl Fn(&Self) -> Result<()>,
+    ) -> Result<()> {
+        let end = self.world.now() + limit;
+        while let Err(objection) = goal(self) {
+            if self.world.now() >= end {
+                self.world.log_standing();
+                return Err(objection.context(format!("after waiting for {limit:?}")));
+            }
+            self.wait(5 * LOOK).await?;
+        }
+        Ok(())
+    }
+
+    fn tend(&mut self, name: Name) -> Result<()> {
+        let world = self.world.clone();
+        match &mut self.machine(name).power {
+            Power::OffUntil(end) if *end <= world.now() => self.start(name),
+            Power::OffUntil(_) => {}
+            Power::On { life, may_fail } => match life.now_or_never() {
+                None => {}
+                Some(Ok(Err(failure))) if *may_fail && nodes::is_disk_failure(&failure) => {
+                    world.note("crashes inside a write or a sync", name);
+                    self.stop(name, world.dice.ms(10..600));
+                }
+                Some(Ok(Err(failure))) => bail!("{name:?} stopped by itself: {failure:#}"),
+                Some(_) => bail!("{name:?} stopped by itself"),
+            },
+        }
+        Ok(())
+    }
+
+    fn start(&mut self, name: Name) {
+        let (world, drive) = (self.world.clone(), self.machines[&name].drive.clone());
+        // Mostly the power had failed, and sometimes only the process had died.
+        let lost_power = world.dice.percent(80);
+        for disk in [&drive.disk, &drive.votes] {
+            if lost_power { disk.crash(world.dice.within(0..u64::MAX)) } else { disk.restart() }
+        }
+        if drive.disk.operations() > 0 {
+            world.note("restarts", name);
+            if self.machines[&name].backup.is_none() {
+                let id = self.next_drive();
+                self.machine(name).backup = Some(drive.copy(id));
+            }
+        }
+        let life = self.context.child("node").spawn(move |it| nodes::live(it, world, name, drive));
+        self.machine(name).power = Power::On { life, may_fail: false };
+    }
+
+    fn machine(&mut self, name: Name) -> &mut Machine {
+        self.machines.get_mut(&name).expect("a story names only machines that it has added")
+    }
+
+    fn next_drive(&mut self) -> DriveId {
+        self.drives += 1;
+        DriveId(self.drives)
+    }
+}
+
+impl Drop for Stage {
+    /// The replicas' links lead back to the world, and the runtime must be the last thing left.
+    fn drop(&mut self) {
+        self.world.replicas.lock().clear();
+    }
+}

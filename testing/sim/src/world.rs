@@ -1,0 +1,166 @@
+//! What all of a run's tasks share: the clock, the dice, the network and the referee.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::Result;
+use commonware_runtime::Clock;
+use commonware_runtime::deterministic::Context;
+use parking_lot::Mutex;
+use tidewater_ledger_node::Replica;
+use tidewater_ledger_state::Charter;
+use tidewater_ledger_store::Options;
+use tidewater_protocol::testing::{Testnet, committee};
+use tidewater_protocol::{Checkpoint, Committee, Genesis, LedgerId, SigningKey, Submission};
+
+use crate::Tally;
+use crate::dice::Dice;
+use crate::net::{Letter, Name, Net};
+use crate::referee::Referee;
+
+pub const LEDGERS: [LedgerId; 2] = [LedgerId(0), LedgerId(1)];
+/// The validators who sit in both committees, those who leave, and those who come in their place.
+pub const STAYING: std::ops::Range<u16> = 0..37;
+pub const LEAVING: std::ops::Range<u16> = 37..40;
+pub const COMING: std::ops::Range<u16> = 40..43;
+
+// Made once for all seeds, since 40 proofs of possession take long to check.
+pub static NETWORK: LazyLock<Testnet> = LazyLock::new(|| {
+    let mut network = Testnet::new(40, LEDGERS.len() as u16);
+    network.genesis.recovery_delay_ms = 500;
+    network
+});
+pub static SUCCESSORS: LazyLock<Committee> = LazyLock::new(|| committee(COMING.chain(STAYING)));
+
+/// The key of each ledger's one account.
+pub fn payer() -> SigningKey {
+    SigningKey::from_seed([7; 32])
+}
+
+/// The ledger that is not this one.
+pub fn other(ledger: LedgerId) -> LedgerId {
+    LedgerId(1 - ledger.0)
+}
+
+/// What a seed decides before anything runs.
+pub struct Rules {
+    pub snapshot_blocks: u64,
+    pub lane_limit: u64,
+    pub retention_ms: u64,
+    pub segment_bytes: u64,
+    /// The validators whose keys an attacker has.
+    pub corrupt: BTreeSet<u16>,
+    /// The replicas whose keys an attacker has.
+    pub traitors: BTreeSet<(LedgerId, u16)>,
+}
+
+impl Rules {
+    pub fn charter(&self, ledger: LedgerId) -> Charter {
+        let keys = payer().verifying_key().0.to_vec().into();
+        let mut charter = Charter::new(NETWORK.genesis.clone(), ledger, keys);
+        (charter.snapshots.blocks, charter.lane_limit) = (self.snapshot_blocks, self.lane_limit);
+        charter.contracts.clear();
+        charter
+    }
+
+    pub fn store(&self, ledger: LedgerId) -> Options {
+        let options = Options::new(NETWORK.genesis.network, ledger, LEDGERS.len() as u16);
+        Options { retention_ms: self.retention_ms, segment_bytes: self.segment_bytes, ..options }
+    }
+}
+
+pub struct World {
+    clock: Context,
+    pub dice: Dice,
+    pub rules: Rules,
+    pub genesis: Arc<Genesis>,
+    pub net: Mutex<Net>,
+    /// The replicas that are running.
+    pub replicas: Mutex<BTreeMap<Name, Replica>>,
+    /// The validators that are running, and the newest checkpoint that each signed, by ledger.
+    pub signed: Mutex<BTreeMap<Name, [Option<Checkpoint>; LEDGERS.len()]>>,
+    /// What no honest replica would put in a block, and a traitor will, by ledger.
+    pub contraband: Mutex<[Vec<Submission>; LEDGERS.len()]>,
+    /// What each validator keeps beside its key, where a lost disk does not reach it.
+    pub rotation_files: Mutex<BTreeMap<Name, bytes::Bytes>>,
+    /// Whether the corrupt validators keep their votes on handovers to themselves.
+    pub withholds_handovers: AtomicBool,
+    pub referee: Mutex<Referee>,
+    pub tally: Mutex<Tally>,
+    broken: Mutex<Option<anyhow::Error>>,
+}
+
+impl World {
+    pub fn new(clock: Context, dice: Dice, rules: Rules) -> Self {
+        Self {
+            clock,
+            dice,
+            referee: Mutex::new(Referee::new(&rules)),
+            rules,
+            genesis: Arc::new(NETWORK.genesis.clone()),
+            net: Mutex::default(),
+            replicas: Mutex::default(),
+            signed: Mutex::default(),
+            contraband: Mutex::default(),
+            rotation_files: Mutex::default(),
+            withholds_handovers: AtomicBool::default(),
+            tally: Mutex::default(),
+            broken: Mutex::default(),
+        }
+    }
+
+    pub fn now(&self) -> Duration {
+        self.clock.current().duration_since(UNIX_EPOCH).unwrap_or_default()
+    }
+
+    pub fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + use<> {
+        self.clock.sleep(duration)
+    }
+
+    pub fn post(&self, from: Name, is_addressee: impl Fn(Name) -> bool, letter: Letter) {
+        self.net.lock().post((&self.dice, self.now()), from, is_addressee, &Arc::new(letter));
+    }
+
+    /// Uploads to all of a ledger's replicas.
+    pub fn submit(&self, from: Name, ledger: LedgerId, submission: Submission) {
+        self.post(from, |to| to.is_replica_of(ledger), Letter::Submission(submission));
+    }
+
+    /// Counts an event, and tells of it.
+    pub fn note(&self, event: &'static str, about: impl std::fmt::Debug) {
+        tracing::info!("{:>6} ms  {event}: {about:?}", self.now().as_millis());
+        self.tally.lock().add(event, 1);
+    }
+
+    /// Shows the referee something. The first objection ends the run.
+    pub fn judge(&self, show: impl FnOnce(&mut Referee) -> Result<()>) {
+        if let Err(error) = show(&mut self.referee.lock()) {
+            self.broken.lock().get_or_insert(error.context(format!("at {:?}", self.now())));
+        }
+    }
+
+    /// Tells how far each replica has come, and how many votes the last checkpoints have.
+    pub fn log_standing(&self) {
+        for (name, replica) in &*self.replicas.lock() {
+            let (store, tip) =
+                (replica.store(), replica.tip().borrow().as_ref().map(|it| it.block.height));
+            let (held, unsealed) = (store.oldest().0..=store.committed().0, store.first_unsealed());
+            tracing::info!(?name, ?tip, ?held, %unsealed, snapshot = ?store.snapshot_height());
+        }
+        for source in LEDGERS {
+            let cast = &self.referee.lock().votes.cast;
+            for (checkpoint, votes) in
+                cast.iter().filter(|(it, _)| it.source == source).rev().take(3)
+            {
+                let Checkpoint { height, epoch, applied, .. } = checkpoint;
+                tracing::info!(%source, %height, %epoch, ?applied, votes = votes.len());
+            }
+        }
+    }
+
+    pub fn verdict(&self) -> Result<()> {
+        self.broken.lock().take().map_or(Ok(()), Err)
+    }
+}

@@ -1,0 +1,81 @@
+//! Real books fork with no message on either branch, and a real signer keeps to one of them.
+#![allow(clippy::unwrap_used)]
+
+use std::io;
+use std::sync::Arc;
+
+use tidewater_ledger_state::{Afresh, Block, Books, Charter};
+use tidewater_protocol::testing::{self, Testnet, vote_key};
+use tidewater_protocol::*;
+use tidewater_validator::{Declined, Journal, Medium, Signer, new_journal};
+
+const SOURCE: LedgerId = LedgerId(0);
+
+#[derive(Clone)]
+struct Branch {
+    books: Books,
+    trail: MemoryTree,
+}
+
+impl Branch {
+    fn trunk(net: &Testnet) -> Self {
+        let books = Books::new(Charter::new(net.genesis.clone(), SOURCE, Bytes::new()));
+        Self { books, trail: MemoryTree::new() }
+    }
+
+    /// A checkpoint that moves no lane. Branches differ by the `greeting`.
+    fn cut(&mut self, greeting: u64) -> Final {
+        let Header { block: parent, height, network, .. } = *self.books.header();
+        let (height, greetings) = (height.next(), vec![greeting]);
+        let block = Block { parent, height, cut: true, greetings, ..Block::default() };
+        let executed = self.books.execute(&block, &mut Afresh(network));
+        executed.sent.iter().flat_map(Run::leaf_hashes).for_each(|leaf| self.trail.append(leaf));
+        testing::finalize(&executed.header).verify(&self.books.charter().genesis).unwrap()
+    }
+
+    /// Offers `block` with whatever proofs this branch can give.
+    fn offer(&self, block: &Final, signer: &mut Signer) -> Result<(), Declined> {
+        let asked = signer.on_final(block, &[]);
+        let Err(Declined::Unproven(lanes)) = asked else { return asked };
+        let prove = |(to, old, new): (LedgerId, TreeHead, TreeHead)| {
+            (to, ConsistencyProof::build(&self.trail, old.size, new.size).unwrap())
+        };
+        signer.on_final(block, &Vec::from_iter(lanes.into_iter().map(prove)))
+    }
+}
+
+/// A journal that is only ever opened.
+struct Blank;
+
+impl Medium for Blank {
+    fn read(&mut self) -> io::Result<Vec<u8>> {
+        Ok(new_journal(2))
+    }
+
+    fn write(&mut self, _: usize, _: &[u8]) -> io::Result<()> {
+        Err(io::ErrorKind::ReadOnlyFilesystem.into())
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+fn signer(net: &Testnet, number: u16) -> Signer {
+    let journal = Journal::open(Blank, &net.genesis).unwrap();
+    Signer::new(&Arc::new(net.genesis.clone()), vote_key(number), &journal)
+}
+
+#[test]
+fn a_validator_keeps_to_its_branch_though_the_lanes_of_both_are_the_same() {
+    let net = Testnet::new(4, 2);
+    let (mut chosen, mut other) = (Branch::trunk(&net), Branch::trunk(&net));
+    let mut signer = signer(&net, 1);
+    let first = chosen.cut(1);
+    chosen.offer(&first, &mut signer).unwrap();
+
+    other.cut(2);
+    let (forked, next) = (other.cut(2), chosen.cut(1));
+    assert!(matches!(other.offer(&forked, &mut signer), Err(Declined::Unproven(_))));
+    chosen.offer(&next, &mut signer).unwrap();
+}
