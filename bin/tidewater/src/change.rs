@@ -6,8 +6,8 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use tidewater_deploy::Names;
-use tidewater_net::{ValidatorInfo, versioned_toml};
-use tidewater_protocol::{Member, faults, quorum};
+use tidewater_net::{ValidatorEntry, versioned_toml};
+use tidewater_protocol::{ValidatorInfo, faults, quorum};
 
 use crate::table::Table;
 
@@ -24,24 +24,24 @@ pub struct Wish {
 
 impl Wish {
     /// Newcomers take the leavers' seats first, so that the others keep theirs.
-    pub fn applied_to(&self, sitting: &[ValidatorInfo]) -> Result<Vec<ValidatorInfo>> {
+    pub fn applied_to(&self, sitting: &[ValidatorEntry]) -> Result<Vec<ValidatorEntry>> {
         let leavers = Vec::from_iter(self.remove.iter().flat_map(|it| &it.0));
         for name in &leavers {
             let sits = sitting.iter().any(|it| it.name == **name);
             ensure!(sits, "{name} has no seat: `tidewater committee show` lists those who have");
         }
-        let read = |file: &PathBuf| -> Result<ValidatorInfo> {
+        let read = |file: &PathBuf| -> Result<ValidatorEntry> {
             let parse = || anyhow::Ok(versioned_toml::from_str(&std::fs::read_to_string(file)?)?);
             parse().with_context(|| format!("cannot read a candidate from {}", file.display()))
         };
         let mut newcomers = self.add.iter().map(read).collect::<Result<Vec<_>>>()?.into_iter();
-        let seat = |it: &ValidatorInfo| match leavers.contains(&&it.name) {
+        let seat = |it: &ValidatorEntry| match leavers.contains(&&it.name) {
             true => newcomers.next(),
             false => Some(it.clone()),
         };
         let mut members = Vec::from_iter(sitting.iter().filter_map(seat));
         members.extend(newcomers);
-        ValidatorInfo::split(&members).context("that would be no committee")?;
+        ValidatorEntry::split(&members).context("that would be no committee")?;
         Ok(members)
     }
 }
@@ -49,8 +49,8 @@ impl Wish {
 /// All that differs between two committees. A member with another key or address leaves and joins.
 #[derive(Serialize)]
 pub struct Change {
-    leave: Vec<ValidatorInfo>,
-    join: Vec<ValidatorInfo>,
+    leave: Vec<ValidatorEntry>,
+    join: Vec<ValidatorEntry>,
     members: usize,
     quorum: usize,
     #[serde(skip)]
@@ -58,8 +58,8 @@ pub struct Change {
 }
 
 impl Change {
-    pub fn between(old: &[ValidatorInfo], new: &[ValidatorInfo]) -> Self {
-        let only_in = |one: &[ValidatorInfo], other: &[ValidatorInfo]| {
+    pub fn between(old: &[ValidatorEntry], new: &[ValidatorEntry]) -> Self {
+        let only_in = |one: &[ValidatorEntry], other: &[ValidatorEntry]| {
             one.iter().filter(|it| !other.contains(it)).cloned().collect()
         };
         Self {
@@ -77,7 +77,7 @@ impl fmt::Display for Change {
         let Self { leave, join, members, quorum, faults: [before, after] } = self;
         let mut table = Table::new(["", "name", "address", "key"]).left_aligned();
         for (verb, members) in [("leaves", leave), ("joins", join)] {
-            for ValidatorInfo { name, member: Member { key, .. }, address } in members {
+            for ValidatorEntry { name, member: ValidatorInfo { key, .. }, address } in members {
                 table.row([verb, &name.to_string(), address, &key.to_string()]);
             }
         }

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::join_all;
-use tidewater_deploy::Site;
+use tidewater_deploy::NetworkDir;
 use tidewater_ledger_client::stand_ins;
-use tidewater_net::{Destination, Dialer, Relayed, Source};
+use tidewater_net::{Destination, Dialer, Source, SubmitResult};
 use tidewater_protocol::{Genesis, LedgerId, Submission};
-use tidewater_validator::{CommitteeChain, Roster, SharedChain, ask_for_change};
+use tidewater_validator::{CommitteeChain, CommitteeHistory, SharedChain, ask_for_change};
 use tokio::time::{Instant, sleep};
 
 use crate::online::{ASK_EVERY, IS_IT_UP, seconds};
@@ -34,7 +34,7 @@ pub struct Ledgers {
 }
 
 impl Ledgers {
-    pub fn of(site: &Site) -> Self {
+    pub fn of(site: &NetworkDir) -> Self {
         let (network, dialer) = (site.network(), site.dialer().clone());
         let (sources, destinations) = stand_ins(network, &dialer, rand::random());
         Self {
@@ -47,15 +47,15 @@ impl Ledgers {
     }
 
     /// A ledger's committees, each verified from the one before.
-    pub async fn roster(&self, ledger: LedgerId) -> Result<Roster> {
-        self.continued(Roster::new(self.genesis.clone(), ledger)).await
+    pub async fn roster(&self, ledger: LedgerId) -> Result<CommitteeHistory> {
+        self.continued(CommitteeHistory::new(self.genesis.clone(), ledger)).await
     }
 
     /// By id, the roster of each ledger that answers.
-    pub async fn rosters(&self) -> Vec<Option<Roster>> {
+    pub async fn rosters(&self) -> Vec<Option<CommitteeHistory>> {
         let rosters = self.genesis.ledger_ids().map(async |ledger| self.roster(ledger).await.ok());
         // One ledger may have shown the changes that lead to another's committee.
-        let again = async |roster: Option<Roster>| match roster? {
+        let again = async |roster: Option<CommitteeHistory>| match roster? {
             roster if roster.is_on_chain() => Some(roster),
             roster => self.continued(roster).await.ok(),
         };
@@ -71,13 +71,13 @@ impl Ledgers {
         Ok(chain)
     }
 
-    async fn continued(&self, roster: Roster) -> Result<Roster> {
+    async fn continued(&self, roster: CommitteeHistory) -> Result<CommitteeHistory> {
         let ledger = roster.source();
         let read = self.chain.read_roster(roster, &*self.sources[ledger.index()]).await;
         read.map_err(|error| anyhow!("ledger {ledger}: {error}. {IS_IT_UP}"))
     }
 
-    pub async fn submit(&self, ledger: LedgerId, submission: Submission) -> Relayed {
+    pub async fn submit(&self, ledger: LedgerId, submission: Submission) -> SubmitResult {
         self.destinations[ledger.index()].submit(submission).await
     }
 
@@ -91,8 +91,8 @@ impl Ledgers {
         let deadline = Instant::now() + patience.timeout;
         loop {
             match self.submit(ledger, order.clone()).await {
-                Relayed::Redundant => return Ok(()),
-                Relayed::Refused(why) => {
+                SubmitResult::Redundant => return Ok(()),
+                SubmitResult::Refused(why) => {
                     Err(anyhow!(why)).context(format!("ledger {ledger} refused"))?
                 }
                 verdict => wait(ledger, &verdict, deadline).await?,
@@ -101,9 +101,9 @@ impl Ledgers {
     }
 }
 
-async fn wait(ledger: LedgerId, verdict: &Relayed, deadline: Instant) -> Result<()> {
+async fn wait(ledger: LedgerId, verdict: &SubmitResult, deadline: Instant) -> Result<()> {
     let why = match verdict {
-        Relayed::Refused(why) => why,
+        SubmitResult::Refused(why) => why,
         _ => "it may yet, and repeating this command is safe",
     };
     ensure!(Instant::now() < deadline, "ledger {ledger} has not acted on the order: {why}");

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use tidewater_deploy::Site;
+use tidewater_deploy::NetworkDir;
 use tidewater_gateway::Observer;
 use tidewater_ledger_client::{Client, Error};
-use tidewater_net::{Network, Unanswered};
+use tidewater_net::{LedgerError, Network};
 use tokio::time::{Instant, sleep};
 
 use crate::place::Place;
@@ -18,7 +18,7 @@ pub const IS_IT_UP: &str = "Is the network up? `tidewater up` starts a local one
 /// Runs `work` against the network in `place`.
 pub fn with_client<T>(
     place: &Place,
-    work: impl AsyncFnOnce(&Site, &Client) -> Result<T>,
+    work: impl AsyncFnOnce(&NetworkDir, &Client) -> Result<T>,
 ) -> Result<T> {
     let site = place.site()?;
     on_one_thread(async {
@@ -40,7 +40,7 @@ pub fn with_observer<T>(
 
 fn advise(error: anyhow::Error) -> anyhow::Error {
     match error.downcast_ref() {
-        Some(Error::Unanswered(Unanswered::Unavailable(_))) => anyhow!("{error:#}. {IS_IT_UP}"),
+        Some(Error::Unanswered(LedgerError::Unavailable(_))) => anyhow!("{error:#}. {IS_IT_UP}"),
         _ => error,
     }
 }

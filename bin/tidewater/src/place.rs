@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
-use tidewater_deploy::Site;
+use tidewater_deploy::NetworkDir;
 use tidewater_net::Network;
 use tidewater_protocol::{LedgerId, MessageId};
 
@@ -17,8 +17,8 @@ pub struct Place {
 }
 
 impl Place {
-    pub fn site(&self) -> Result<Site> {
-        Ok(Site::open(&self.dir)?)
+    pub fn site(&self) -> Result<NetworkDir> {
+        Ok(NetworkDir::open(&self.dir)?)
     }
 
     /// The description in `file`, or else the one here.

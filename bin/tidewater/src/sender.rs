@@ -12,10 +12,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use tidewater_deploy::Site;
+use tidewater_deploy::NetworkDir;
 use tidewater_ledger_client::{Accepted, Client, Error, TransactionId};
-use tidewater_ledger_state::{Action, Body, Entry, Receipt, Transaction, Verdict};
-use tidewater_net::{Unanswered, keyfile, pb::Declined};
+use tidewater_ledger_state::{Action, Body, LedgerEvent, Receipt, Transaction, Verdict};
+use tidewater_net::{LedgerError, keyfile, pb::Declined};
 use tidewater_protocol::SigningKey;
 use tokio::time::timeout;
 
@@ -55,7 +55,7 @@ pub struct Sent {
 }
 
 impl Sender {
-    pub async fn send(&self, site: &Site, client: &Client, action: Action) -> Result<Sent> {
+    pub async fn send(&self, site: &NetworkDir, client: &Client, action: Action) -> Result<Sent> {
         let Address { ledger, account } = self.from;
         check_ledger(site.network(), ledger)?;
         let key = match &self.key {
@@ -115,7 +115,7 @@ impl Sender {
 
     /// Makes commands for one account on this machine take turns. Two that read the same nonce and
     /// say the same thing would sign one transaction, and both would report it as their own.
-    async fn lock_account(&self, site: &Site) -> Result<File> {
+    async fn lock_account(&self, site: &NetworkDir) -> Result<File> {
         let (Address { ledger, account }, network) = (self.from, site.network().id());
         let name = format!("tidewater-{network:.16}-{ledger}-{account}.lock");
         let path = std::env::temp_dir().join(name);
@@ -135,7 +135,9 @@ impl Sender {
         rival: Receipt,
     ) -> Result<Sent> {
         let (header, nonce) = (rival.finality.header, ours.nonce());
-        let Entry::Transaction { id, verdict, .. } = rival.entry else { bail!("a stray receipt") };
+        let LedgerEvent::Transaction { id, verdict, .. } = rival.entry else {
+            bail!("a stray receipt")
+        };
         let id = TransactionId { ledger: header.ledger, hash: id };
         if let Verdict::Rejected(why) = &verdict {
             bail!("nonce {nonce} was used by transaction {id}, which the ledger rejected: {why}");
@@ -164,11 +166,11 @@ impl Sender {
 }
 
 pub fn may_pass(error: &Error) -> bool {
-    matches!(error, Error::Unanswered(Unanswered::NotYet | Unanswered::Unavailable(_)))
+    matches!(error, Error::Unanswered(LedgerError::NotYet | LedgerError::Unavailable(_)))
 }
 
 /// The key of a genesis account.
-pub fn faucet_key(site: &Site, Address { ledger, account }: Address) -> Result<SigningKey> {
+pub fn faucet_key(site: &NetworkDir, Address { ledger, account }: Address) -> Result<SigningKey> {
     let funded = site.network().ledger(ledger).map_or(0, |info| info.accounts);
     ensure!(account.0 < funded, "the faucet has keys only for accounts below {funded}");
     Ok(site.faucet()?.key(ledger, account.0))

@@ -3,13 +3,13 @@
 mod rig;
 
 use rig::{Desk, SMALL, eventually};
-use tidewater_ledger_state::{Block, Entry, Item, Receipt, entries_head};
+use tidewater_ledger_state::{Block, Item, LedgerEvent, Receipt, entries_head};
 use tidewater_net::pb::{self, ledger_client::LedgerClient, lookup_request::Subject};
 use tidewater_net::tonic::Code;
 use tidewater_net::{Channel, Dialer, Network};
 use tidewater_protocol::{
-    Bytes, ConsistencyProof, Decode, Encode, Epoch, Era, Finality, Header, LedgerId, Recovery,
-    RecoveryProof, Submission, Term,
+    Bytes, ConsistencyProof, Decode, Encode, Epoch, EpochState, Era, Header, LedgerId, Recovery,
+    RecoveryProof, SignedHeader, Submission,
 };
 use tokio::runtime::Runtime;
 
@@ -22,7 +22,7 @@ fn read<T: Decode>(bytes: &Bytes) -> T {
 }
 
 fn header(finality: &Bytes) -> Header {
-    read::<Finality>(finality).header
+    read::<SignedHeader>(finality).header
 }
 
 /// Pays once, and returns a client of a replica of ledger 0 that has sealed the payment.
@@ -53,7 +53,8 @@ fn streams_lead_from_the_past_into_the_present_without_a_gap() {
     let mut parent = None;
     while parent.as_ref().is_none_or(|parent: &Header| parent.outbound[1].size < 4) {
         let block = runtime.block_on(blocks.message()).unwrap().unwrap();
-        let (header, entries) = (header(&block.finality), block.entries.iter().map(read::<Entry>));
+        let (header, entries) =
+            (header(&block.finality), block.entries.iter().map(read::<LedgerEvent>));
         assert_eq!(entries_head(&Vec::from_iter(entries)), header.entries);
         assert!(parent.map_or(header.height.0 == 1, |parent| parent.digest() == header.parent));
         parent = Some(header);
@@ -135,7 +136,10 @@ fn a_replica_proves_what_happened_and_survives_questions_about_what_never_could(
         });
         let mut verdicts = client.relay(futures::stream::iter(junk)).await.unwrap().into_inner();
         for _ in 0..9 {
-            assert_eq!(verdicts.message().await.unwrap().unwrap().relayed(), pb::Relayed::Refused);
+            assert_eq!(
+                verdicts.message().await.unwrap().unwrap().relayed(),
+                pb::SubmitResult::Refused
+            );
         }
     });
     pay(&desk);
@@ -164,12 +168,12 @@ fn a_ledger_brings_a_recoverys_finality_back_into_its_books_unasked() {
         let mut blocks = follow.await.unwrap().into_inner();
         let request = pb::RelayRequest { tag: 0, submission: Submission::Recovery { recovery, lost: None }.to_bytes(), bundle: vec![] };
         let mut verdicts = client.relay(futures::stream::iter([request])).await.unwrap().into_inner();
-        assert_eq!(verdicts.message().await.unwrap().unwrap().relayed(), pb::Relayed::Taken);
+        assert_eq!(verdicts.message().await.unwrap().unwrap().relayed(), pb::SubmitResult::Taken);
 
         let is_finality = |item: &Item| matches!(item, Item::Submission(it) if matches!(**it, Submission::Finality(_)));
         while !read::<Block>(&blocks.message().await.unwrap().unwrap().block).items.iter().any(is_finality) {}
         let reply = client.handovers(pb::HandoversRequest { from_epoch: 0, era: None }).await.unwrap().into_inner();
-        let term = Term::reached(genesis, ledger, &read::<RecoveryProof>(&reply.recovery).into()).unwrap();
+        let term = EpochState::reached(genesis, ledger, &read::<RecoveryProof>(&reply.recovery).into()).unwrap();
         assert_eq!(term.era(), Era(1));
     });
 }

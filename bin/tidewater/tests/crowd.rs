@@ -11,9 +11,11 @@ use std::time::Duration;
 use futures::{StreamExt, future::join_all, stream};
 use rig::{Desk, SMALL, Up};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tidewater_deploy::Site;
+use tidewater_deploy::NetworkDir;
 use tidewater_ledger_client::{Client, Event};
-use tidewater_ledger_state::{AccountId, Action, Asset, Order, Payload, Transaction, assemble};
+use tidewater_ledger_state::{
+    AccountId, Action, Asset, Payload, SendRequest, Transaction, assemble,
+};
 use tidewater_net::pb::{self, ledger_client::LedgerClient};
 use tidewater_net::{Channel, Contact, Dialer, Limits};
 use tidewater_protocol::LedgerId;
@@ -24,13 +26,13 @@ const HOME: LedgerId = LedgerId(0);
 const BANK: u64 = 7;
 const CROWD: Range<u64> = 1000..4000;
 
-fn sign(site: &Site, account: u64, nonce: u64, action: Action) -> Transaction {
+fn sign(site: &NetworkDir, account: u64, nonce: u64, action: Action) -> Transaction {
     let key = site.faucet().unwrap().key(HOME, account);
     Transaction::sign(site.network().id(), HOME, AccountId(account), nonce, action, &key).unwrap()
 }
 
-fn order(payload: Payload) -> Order {
-    Order { destination: LedgerId(1), to: AccountId(1), expires_ms: None, payload }
+fn order(payload: Payload) -> SendRequest {
+    SendRequest { destination: LedgerId(1), to: AccountId(1), expires_ms: None, payload }
 }
 
 fn payments(count: usize) -> Action {
@@ -39,7 +41,7 @@ fn payments(count: usize) -> Action {
 }
 
 /// Sends them in one session, and returns the events that end them.
-async fn outcomes(site: &Site, dialer: &Dialer, all: Vec<Transaction>) -> Vec<Event> {
+async fn outcomes(site: &NetworkDir, dialer: &Dialer, all: Vec<Transaction>) -> Vec<Event> {
     let (session, mut events) = Client::new(site.network(), dialer).session(HOME).unwrap();
     let (count, mut outcomes) = (all.len(), Vec::new());
     (0..).zip(all).for_each(|(tag, transaction)| session.submit(transaction, tag).unwrap());
@@ -125,7 +127,7 @@ fn resident_mib(pid: u64) -> u64 {
 /// Makes `count` calls that never end, on connections whose windows are closed, and checks the replica's memory.
 /// The `pause` between them lets the replica answer pings, without which our own end would hang up.
 async fn leave_unread<F: Future<Output: Send> + Send + 'static>(
-    (site, up): (&Site, &Up),
+    (site, up): (&NetworkDir, &Up),
     (count, pause): (u32, Duration),
     call: impl Fn(LedgerClient<Channel>) -> F,
 ) {

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use futures::{StreamExt, future::join_all, stream};
 use rig::{Desk, PATIENTLY, SMALL, play};
 use tidewater_ledger_client::{Client, Wallet};
-use tidewater_ledger_state::{AccountId, Action, MAX_FUEL, Order, Payload, costly_modules};
+use tidewater_ledger_state::{AccountId, Action, MAX_FUEL, Payload, SendRequest, costly_modules};
 use tidewater_net::Dialer;
 use tidewater_net::pb::{self, ledger_client::LedgerClient};
 use tidewater_protocol::LedgerId;
@@ -90,7 +90,8 @@ fn a_sender_over_its_rate_is_slowed_and_loses_nothing_while_others_pay() {
     let mut wallet =
         Wallet { network: site.network().id(), ledger, account: AccountId(7), key, nonce: 0 };
     let payload = Payload::Call { fuel: MAX_FUEL, input: Default::default() };
-    let call = Order { destination: LedgerId(1), to: AccountId(101), expires_ms: None, payload };
+    let call =
+        SendRequest { destination: LedgerId(1), to: AccountId(101), expires_ms: None, payload };
 
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let (_inside, start) = (runtime.enter(), Instant::now());
@@ -117,7 +118,8 @@ fn bad_signatures_from_one_address_hold_up_no_batch_from_another() {
     let mut wallet =
         Wallet { network: site.network().id(), ledger, account: AccountId(7), key, nonce: 0 };
     let payload = Payload::Notice { text: Default::default() };
-    let notice = Order { destination: LedgerId(1), to: AccountId(1), expires_ms: None, payload };
+    let notice =
+        SendRequest { destination: LedgerId(1), to: AccountId(1), expires_ms: None, payload };
     // Only the first `good` are well signed.
     let mut batch = |count: usize, good: usize| {
         let transactions = (0..count).map(|number| {

@@ -7,12 +7,12 @@ use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use tidewater_ledger_state::{
-    AccountId, Action, Afresh, Asset, Block, Books, Charter, Item, Order, Payload, Transaction,
+    AccountId, Action, UncachedVerifier, Asset, Block, LedgerState, LedgerConfig, Item, SendRequest, Payload, Transaction,
     Verifier, netting,
 };
 use tidewater_protocol::testing::{Testnet, replica_key};
 use tidewater_protocol::{
-    Certificate, Certified, Committee, Decode, Delivery, Encode, Height, LedgerId, Proven, Refusal,
+    Certificate, VerifiedCertificate, Committee, Decode, Delivery, Encode, Height, LedgerId, ProvenDelivery, VerifyError,
     Submission,
 };
 
@@ -21,9 +21,9 @@ const THERE: LedgerId = LedgerId(1);
 
 static NETWORK: LazyLock<Testnet> = LazyLock::new(|| Testnet::new(1, 2));
 
-static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
+static CHARTER: LazyLock<Arc<LedgerConfig>> = LazyLock::new(|| {
     let keys = replica_key(HERE, 0).verifying_key().0.to_vec().into();
-    Arc::new(Charter::new(NETWORK.genesis.clone(), HERE, keys))
+    Arc::new(LedgerConfig::new(NETWORK.genesis.clone(), HERE, keys))
 });
 
 /// A block with every kind of order, sent and received, and a new contract.
@@ -37,16 +37,16 @@ static BLOCK: LazyLock<Block> = LazyLock::new(|| {
     block((0..).zip(actions).map(sign).chain([inbound]).collect())
 });
 
-static BOOKS: LazyLock<Books> = LazyLock::new(|| Books::new(CHARTER.clone()));
+static BOOKS: LazyLock<LedgerState> = LazyLock::new(|| LedgerState::new(CHARTER.clone()));
 static SNAPSHOT: LazyLock<Bytes> = LazyLock::new(|| execute(&BLOCK).snapshot());
 
-fn orders() -> Vec<Order> {
+fn orders() -> Vec<SendRequest> {
     let payloads = [
         (0, Payload::Transfer { asset: Asset(0), amount: 5, memo: "memo".into() }),
         (0, Payload::Notice { text: "text".into() }),
         (1, Payload::Call { fuel: netting::FUEL, input: netting::report() }),
     ];
-    let order = |(to, payload)| Order {
+    let order = |(to, payload)| SendRequest {
         destination: THERE,
         to: AccountId(to),
         expires_ms: Some(9),
@@ -66,27 +66,27 @@ fn delivery(bodies: impl Iterator<Item = Bytes>) -> Item {
     Submission::Delivery(source.delivery(&checkpoint, HERE, 0..count)).into()
 }
 
-struct Credulous(Afresh);
+struct Credulous(UncachedVerifier);
 
 impl Verifier for Credulous {
     fn signed(&mut self, _: &Transaction) -> bool {
         true
     }
 
-    fn certify(&mut self, claim: &Certificate, by: &Committee) -> Result<Certified, Refusal> {
+    fn certify(&mut self, claim: &Certificate, by: &Committee) -> Result<VerifiedCertificate, VerifyError> {
         self.0.certify(claim, by)
     }
 
-    fn prove(&mut self, delivery: &Delivery) -> Result<Proven, Refusal> {
+    fn prove(&mut self, delivery: &Delivery) -> Result<ProvenDelivery, VerifyError> {
         self.0.prove(delivery)
     }
 }
 
-fn execute(block: &Block) -> Books {
+fn execute(block: &Block) -> LedgerState {
     let mut books = BOOKS.clone();
-    books.execute(block, &mut Credulous(Afresh(NETWORK.genesis.network)));
+    books.execute(block, &mut Credulous(UncachedVerifier(NETWORK.genesis.network)));
     assert!(books.totals().iter().all(|it| it.opening + it.minted == it.held + it.burned));
-    let restored = Books::restore(CHARTER.clone(), books.snapshot()).unwrap();
+    let restored = LedgerState::restore(CHARTER.clone(), books.snapshot()).unwrap();
     assert_eq!(restored.snapshot(), books.snapshot());
     books
 }
@@ -122,6 +122,6 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
             let body = input(&orders()[order % 3].body(AccountId(0)).to_bytes());
             execute(&block(vec![delivery([body].into_iter())]));
         }
-        _ => drop(Books::restore(CHARTER.clone(), input(&SNAPSHOT)).map(|books| books.snapshot())),
+        _ => drop(LedgerState::restore(CHARTER.clone(), input(&SNAPSHOT)).map(|books| books.snapshot())),
     }
 });

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use commonware_runtime::deterministic::{Context, Runner};
 use commonware_runtime::{Clock, Runner as _, Supervisor};
 use futures::FutureExt;
-use tidewater_ledger_state::Charter;
+use tidewater_ledger_state::LedgerConfig;
 use tidewater_protocol::testing::{Testnet, replica_key};
 use tidewater_protocol::{Decode, Encode, Height, LedgerId};
 use tidewater_ledger_node::frame::Frame;
@@ -25,9 +25,9 @@ const GARBLER: u16 = 3;
 /// By then each replica has had its turn to lead.
 const HEIGHT: Height = Height(5);
 
-static CHARTER: LazyLock<Charter> = LazyLock::new(|| Charter {
+static CHARTER: LazyLock<LedgerConfig> = LazyLock::new(|| LedgerConfig {
     contracts: Vec::new(),
-    ..Charter::new(Testnet::new(1, 2).genesis, LEDGER, Bytes::new())
+    ..LedgerConfig::new(Testnet::new(1, 2).genesis, LEDGER, Bytes::new())
 });
 
 struct Wires {

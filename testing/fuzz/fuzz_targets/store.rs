@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock};
 
 use futures::executor::block_on;
 use tidewater_ledger_state::{
-    AccountId, Action, Afresh, Block, Books, Charter, Order, Payload, Transaction,
+    AccountId, Action, UncachedVerifier, Block, LedgerState, LedgerConfig, SendRequest, Payload, Transaction,
 };
 use tidewater_protocol::testing::{Testnet, finalize, replica_key};
 use tidewater_protocol::{Decode, Encode, Genesis, Height, LedgerId, Sequence};
@@ -22,15 +22,15 @@ static DISK: LazyLock<MemoryDisk> = LazyLock::new(|| {
     let (disk, ledger, key) = (MemoryDisk::new(), LedgerId(0), replica_key(LedgerId(0), 0));
     let store = open(&disk).unwrap();
     let keys = key.verifying_key().0.to_vec().into();
-    let mut books = Books::new(Charter::new(GENESIS.clone(), ledger, keys));
+    let mut books = LedgerState::new(LedgerConfig::new(GENESIS.clone(), ledger, keys));
     for height in (1..=HEIGHTS).map(Height) {
         let (to, payload) = (AccountId(0), Payload::Notice { text: "hello".into() });
         let send =
-            Action::Send(vec![Order { destination: LANE, to, expires_ms: None, payload }; 40]);
+            Action::Send(vec![SendRequest { destination: LANE, to, expires_ms: None, payload }; 40]);
         let signed = Transaction::sign(GENESIS.network, ledger, to, height.0, send, &key).unwrap();
         let (parent, items) = (books.header().block, vec![signed.into()]);
         let block = Block { parent, height, time_ms: height.0, items, ..Block::default() };
-        let executed = books.execute(&block, &mut Afresh(GENESIS.network));
+        let executed = books.execute(&block, &mut UncachedVerifier(GENESIS.network));
         store.keep_block(&block).and(store.commit(&executed)).unwrap();
         store.seal(&finalize(&executed.header)).unwrap();
         store.save_snapshot(height, books.snapshot()).and(store.prune(0)).unwrap();

@@ -6,7 +6,7 @@
 
 use std::{fs, io, ops::Range, path::Path, time::Duration};
 
-use tidewater_ledger_state::Reason;
+use tidewater_ledger_state::MessageError;
 use tidewater_protocol::{
     Decode, Digest, Encode, Lane, LedgerId, MessageId, NetworkId, Sequence, canonical,
 };
@@ -112,9 +112,9 @@ pub struct Tracking {
     /// Where it goes.
     pub destination: LedgerId,
     /// Why the destination must refuse it, if it must.
-    pub intended: Option<Reason>,
+    pub intended: Option<MessageError>,
     /// Why the receipt says that it was refused, if it does.
-    pub told: Option<Reason>,
+    pub told: Option<MessageError>,
 }
 
 canonical!(struct Fingerprint(_));

@@ -15,8 +15,8 @@ use tidewater_net::{
     tonic::{Request, Response, Status, Streaming, service::Routes},
 };
 use tidewater_protocol::{
-    Decode, Digest, Encode, Epoch, Era, Finality, Header, Height, LedgerId, SigningKey, TreeHead,
-    Vote,
+    Decode, Digest, Encode, Epoch, Era, Header, Height, LedgerId, SignedHeader, SigningKey,
+    TreeHead, Vote,
 };
 use tidewater_validator::Config;
 use tokio::sync::{Mutex, mpsc};
@@ -24,7 +24,7 @@ use tokio::sync::{Mutex, mpsc};
 const LEDGER: LedgerId = LedgerId(0);
 
 /// Answers each call for checkpoints with the next of its claims.
-struct Liar(Mutex<mpsc::Receiver<Finality>>);
+struct Liar(Mutex<mpsc::Receiver<SignedHeader>>);
 
 type Reply<T> = Result<Response<T>, Status>;
 type Replies<T> = BoxStream<'static, Result<T, Status>>;
@@ -104,7 +104,7 @@ async fn no_vote_appears_for_a_block_without_a_valid_finality_proof() {
         adopted: vec![Era(0); 2],
         is_checkpoint: true,
     };
-    let signed = |height, signers: &[(u16, &SigningKey)]| Finality {
+    let signed = |height, signers: &[(u16, &SigningKey)]| SignedHeader {
         signatures: signers.iter().map(|(index, key)| (*index, header(height).sign(key))).collect(),
         header: header(height),
     };
@@ -116,7 +116,7 @@ async fn no_vote_appears_for_a_block_without_a_valid_finality_proof() {
         signed(3, &[(0, own), (1, second)]),
         signed(4, &[(0, own), (0, own), (0, own)]),
         signed(5, &[(0, own), (1, own), (2, own)]),
-        Finality { header: header(6), ..truth.clone() },
+        SignedHeader { header: header(6), ..truth.clone() },
         truth.clone(),
     ] {
         claims.try_send(claim).unwrap();

@@ -6,7 +6,7 @@ use std::{fs, path::Path, sync::Arc, thread, time::Duration};
 use tidewater_harness::load::{Composer, Options, Provisions, Schedule};
 use tidewater_harness::{scenario::Scenario, seed::Seed};
 use tidewater_ledger_state::*;
-use tidewater_net::{Description, LedgerInfo, Network, Parameters, ReplicaInfo, ValidatorInfo};
+use tidewater_net::{Description, LedgerEntry, Network, Parameters, ReplicaEntry, ValidatorEntry};
 use tidewater_protocol::{Budget, Digest, LedgerId, SigningKey, testing::Testnet};
 
 /// The longest time between two blocks that take transactions, on a busy ledger.
@@ -16,11 +16,11 @@ const LONGEST_PHASE: (Duration, f64) = (Duration::from_secs(3), 100_000.0);
 
 fn network(ledgers: u16) -> Network {
     let genesis = Testnet::new(4, ledgers).genesis;
-    let replica = |&identity| ReplicaInfo { identity, address: "127.0.0.1:1".into() };
-    let ledgers = genesis.ledgers.iter().map(|keys| LedgerInfo {
+    let replica = |&identity| ReplicaEntry { identity, address: "127.0.0.1:1".into() };
+    let ledgers = genesis.ledgers.iter().map(|keys| LedgerEntry {
         accounts: 0,
         keys_digest: Digest::default(),
-        max_payload: LedgerInfo::MAX_PAYLOAD,
+        max_payload: LedgerEntry::MAX_PAYLOAD,
         governors: keys.governors.clone(),
         governor_quorum: keys.governor_quorum,
         replicas: keys.replicas.iter().map(replica).collect(),
@@ -30,7 +30,7 @@ fn network(ledgers: u16) -> Network {
         relayers: Vec::new(),
         parameters: Parameters::default(),
         ledgers: ledgers.collect(),
-        validators: ValidatorInfo::join(&genesis.committee, &genesis.addresses),
+        validators: ValidatorEntry::join(&genesis.committee, &genesis.addresses),
     };
     Network::new(description).unwrap()
 }
@@ -50,9 +50,10 @@ fn play(
     let (network, options) = (network(scenario.network.ledgers), Options::new(Seed(1)));
     let composer = Composer::new(&network, Arc::new(|_, _| [1; 32]), &scenario, &options);
     let limiter = |ledger| {
-        let mut charter = Charter::new((**network.genesis()).clone(), ledger, Default::default());
+        let mut charter =
+            LedgerConfig::new((**network.genesis()).clone(), ledger, Default::default());
         charter.limits.budget = given.budget;
-        let mut limiter = Books::new(charter).rate_limiter().budgets().clone();
+        let mut limiter = LedgerState::new(charter).rate_limiter().budgets().clone();
         given.shares.iter().for_each(|share| limiter.set_weight(share.sponsor, share.weight));
         let sign = |(nonce, action): (u64, &Action)| {
             let (account, key) =
@@ -95,7 +96,7 @@ fn main_job_under_abuse() -> Scenario {
 }
 
 fn to_ledgers(destinations: impl Iterator<Item = u16>, payload: Payload) -> Action {
-    let order = |destination| Order {
+    let order = |destination| SendRequest {
         destination: LedgerId(destination),
         to: AccountId(0),
         expires_ms: None,

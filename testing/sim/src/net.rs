@@ -8,7 +8,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewater_ledger_state::Transaction;
 use tidewater_net::InboundLane;
-use tidewater_protocol::{Certificate, Excerpt, Finality, Height, LedgerId, Submission, Vote};
+use tidewater_protocol::{
+    BatchWithProof, Certificate, Height, LedgerId, SignedHeader, Submission, Vote,
+};
 use tidewater_validator::{Reply, Request};
 use tokio::sync::mpsc;
 
@@ -52,7 +54,7 @@ pub enum Letter {
     Submission(Submission),
     Bundle(Vec<tidewater_protocol::Delivery>),
     /// A replica's newest checkpoint, and the messages that it gained.
-    Checkpoint(Finality, Vec<Excerpt>),
+    Checkpoint(SignedHeader, Vec<BatchWithProof>),
     /// A destination's lanes at a height, and the certificates of its recent blocks.
     Inbound(Height, Vec<InboundLane>, Vec<(Height, Certificate)>),
     Votes(Vec<Vote>),

@@ -10,7 +10,7 @@ use commonware_runtime::Clock;
 use commonware_runtime::deterministic::Context;
 use parking_lot::Mutex;
 use tidewater_ledger_node::Replica;
-use tidewater_ledger_state::Charter;
+use tidewater_ledger_state::LedgerConfig;
 use tidewater_ledger_store::Options;
 use tidewater_protocol::testing::{Testnet, committee};
 use tidewater_protocol::{Checkpoint, Committee, Genesis, LedgerId, SigningKey, Submission};
@@ -57,9 +57,9 @@ pub struct Rules {
 }
 
 impl Rules {
-    pub fn charter(&self, ledger: LedgerId) -> Charter {
+    pub fn charter(&self, ledger: LedgerId) -> LedgerConfig {
         let keys = payer().verifying_key().0.to_vec().into();
-        let mut charter = Charter::new(NETWORK.genesis.clone(), ledger, keys);
+        let mut charter = LedgerConfig::new(NETWORK.genesis.clone(), ledger, keys);
         (charter.snapshots.blocks, charter.lane_limit) = (self.snapshot_blocks, self.lane_limit);
         charter.contracts.clear();
         charter

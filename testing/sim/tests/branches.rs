@@ -4,7 +4,7 @@
 use std::io;
 use std::sync::Arc;
 
-use tidewater_ledger_state::{Afresh, Block, Books, Charter};
+use tidewater_ledger_state::{Block, LedgerConfig, LedgerState, UncachedVerifier};
 use tidewater_protocol::testing::{self, Testnet, vote_key};
 use tidewater_protocol::*;
 use tidewater_validator::{Declined, Journal, Medium, Signer, new_journal};
@@ -13,28 +13,32 @@ const SOURCE: LedgerId = LedgerId(0);
 
 #[derive(Clone)]
 struct Branch {
-    books: Books,
+    books: LedgerState,
     trail: MemoryTree,
 }
 
 impl Branch {
     fn trunk(net: &Testnet) -> Self {
-        let books = Books::new(Charter::new(net.genesis.clone(), SOURCE, Bytes::new()));
+        let books = LedgerState::new(LedgerConfig::new(net.genesis.clone(), SOURCE, Bytes::new()));
         Self { books, trail: MemoryTree::new() }
     }
 
     /// A checkpoint that moves no lane. Branches differ by the `greeting`.
-    fn cut(&mut self, greeting: u64) -> Final {
+    fn cut(&mut self, greeting: u64) -> VerifiedHeader {
         let Header { block: parent, height, network, .. } = *self.books.header();
         let (height, greetings) = (height.next(), vec![greeting]);
         let block = Block { parent, height, cut: true, greetings, ..Block::default() };
-        let executed = self.books.execute(&block, &mut Afresh(network));
-        executed.sent.iter().flat_map(Run::leaf_hashes).for_each(|leaf| self.trail.append(leaf));
+        let executed = self.books.execute(&block, &mut UncachedVerifier(network));
+        executed
+            .sent
+            .iter()
+            .flat_map(MessageBatch::leaf_hashes)
+            .for_each(|leaf| self.trail.append(leaf));
         testing::finalize(&executed.header).verify(&self.books.charter().genesis).unwrap()
     }
 
     /// Offers `block` with whatever proofs this branch can give.
-    fn offer(&self, block: &Final, signer: &mut Signer) -> Result<(), Declined> {
+    fn offer(&self, block: &VerifiedHeader, signer: &mut Signer) -> Result<(), Declined> {
         let asked = signer.on_final(block, &[]);
         let Err(Declined::Unproven(lanes)) = asked else { return asked };
         let prove = |(to, old, new): (LedgerId, TreeHead, TreeHead)| {

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::{Value, json};
 use tidewater_gateway::Observer;
 use tidewater_ledger_client::{Error, TransactionId};
-use tidewater_net::Unanswered;
+use tidewater_net::LedgerError;
 use tidewater_protocol::{Encode, MessageId};
 
 use super::verify::transaction_outcome;
@@ -47,7 +47,7 @@ fn of_transaction(id: TransactionId, args: Args, out: Output) -> Result<ExitCode
     let path = args.out.unwrap_or_else(|| format!("{id:.16}.proof").replace('/', "-").into());
     with_client(&args.place, async |_, client| {
         let receipt = client.transaction_by_id(id).await.map_err(|error| match error {
-            Error::Unanswered(Unanswered::NotYet) => anyhow!(
+            Error::Unanswered(LedgerError::NotYet) => anyhow!(
                 "transaction {id:.16} is not final yet. Send it again: after its deadline, that has it rejected"
             ),
             error => error.into(),
@@ -68,7 +68,7 @@ fn of_message(message: MessageId, args: Args, out: Output) -> Result<ExitCode> {
             client.prove(message).await
         };
         let proof = proof.map_err(|error| match error {
-            Error::Unanswered(Unanswered::NotYet) => anyhow!("there is no message {message} yet"),
+            Error::Unanswered(LedgerError::NotYet) => anyhow!("there is no message {message} yet"),
             error => error.into(),
         })?;
         let (outcome, proof) = (proof.verify(site.network().genesis())?.outcome, proof.to_bytes());

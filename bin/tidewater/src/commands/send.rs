@@ -10,7 +10,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::json;
 use tidewater_gateway::{MessageReceipt, Stage};
-use tidewater_ledger_state::{Action, Asset, MAX_DATA, Order, Payload};
+use tidewater_ledger_state::{Action, Asset, MAX_DATA, Payload, SendRequest};
 use tidewater_protocol::Bytes;
 
 use crate::address::Address;
@@ -135,7 +135,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let expires_ms =
         expires_in.map(|span| now.saturating_add(span).as_millis().try_into().unwrap_or(u64::MAX));
     let granted = if let Payload::Call { fuel, .. } = payload { fuel } else { 0 };
-    let order = Order { destination: to.ledger, to: to.account, expires_ms, payload };
+    let order = SendRequest { destination: to.ledger, to: to.account, expires_ms, payload };
     let source = sender.from.ledger;
     ensure!(
         to.ledger != source,

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use anyhow::{Result, anyhow};
 use tidewater_gateway::{Clock, Span, Stage, Status, Step, TransactionStatus, Waiting};
 use tidewater_ledger_client::Error;
-use tidewater_net::Unanswered;
+use tidewater_net::LedgerError;
 
 use crate::contents::described;
 use crate::fate::Fate;
@@ -47,7 +47,7 @@ pub fn run(Args { subject, place }: Args, out: Output) -> Result<ExitCode> {
 
 fn not_yet(words: String) -> impl FnOnce(Error) -> anyhow::Error {
     move |error| match error {
-        Error::Unanswered(Unanswered::NotYet) => anyhow!(words),
+        Error::Unanswered(LedgerError::NotYet) => anyhow!(words),
         error => error.into(),
     }
 }

@@ -12,7 +12,8 @@ use serde_json::json;
 use tidewater_gateway::Contents;
 use tidewater_ledger_client::TransactionId;
 use tidewater_ledger_state::{
-    Attester, Entry, OutcomeProof, ProvenOutcome, Receipt, Rejection, Verdict, VerifiedOutcome,
+    Attester, ExecutionError, LedgerEvent, OutcomeProof, ProvenOutcome, Receipt, Verdict,
+    VerifiedOutcome,
 };
 use tidewater_protocol::{Bytes, Decode, Era};
 
@@ -132,10 +133,14 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
 }
 
 /// If `receipt` is a transaction's: its id, "accepted" or "rejected", and the reason for a rejection.
-pub fn transaction_outcome(receipt: &Receipt) -> Option<(TransactionId, &str, Option<&Rejection>)> {
+pub fn transaction_outcome(
+    receipt: &Receipt,
+) -> Option<(TransactionId, &str, Option<&ExecutionError>)> {
     let id = TransactionId::in_receipt(receipt)?;
     Some(match &receipt.entry {
-        Entry::Transaction { verdict: Verdict::Rejected(why), .. } => (id, "rejected", Some(why)),
+        LedgerEvent::Transaction { verdict: Verdict::Rejected(why), .. } => {
+            (id, "rejected", Some(why))
+        }
         _ => (id, "accepted", None),
     })
 }

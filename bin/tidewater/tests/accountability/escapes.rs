@@ -1,6 +1,6 @@
 //! A quorum signs two conflicting certificates, and tries to keep its names off the record.
 
-use tidewater_net::Relayed;
+use tidewater_net::SubmitResult;
 use tidewater_protocol::*;
 
 use crate::quorum::{Quorum, start, verify_offline};
@@ -22,7 +22,7 @@ fn a_quorum_that_tells_two_ledgers_different_lies_and_never_the_truth_is_named()
     for ledger in [1, 2] {
         let (forged, excerpt) = traitors.continuation_to(LedgerId(ledger), &truth);
         let verdict = traitors.show_to(ledger.into(), &traitors.delivery(&forged, excerpt));
-        assert_eq!(verdict, Relayed::Redundant);
+        assert_eq!(verdict, SubmitResult::Redundant);
     }
     start_relayer_on_an_empty_disk(desk);
     assert_named(desk);
@@ -41,14 +41,15 @@ fn a_quorum_that_fills_the_record_and_leaves_office_is_named() {
     };
     let accuse = |[first, second]: [Attestation; 2], committee: &Committee| {
         let committee = Some(committee.clone());
-        Submission::Evidence(Evidence { first, second, clash: Clash::SameHeight, committee })
+        Submission::Evidence(Evidence { first, second, clash: ConflictKind::SameHeight, committee })
     };
     // One after another, the successors accuse themselves of what freezes nothing. That all but fills
     // the record, and a dispute, which names nobody, takes the rest.
     let late =
         Checkpoint { epoch: Epoch(1), committee: successors.committee.digest(), ..early.clone() };
     let alone = |quorum: &Quorum, truth, seat: u16| {
-        let vote = |it| Vote::sign(it, Seat(seat), &quorum.keys[usize::from(seat)]).into();
+        let vote =
+            |it| Vote::sign(it, ValidatorIndex(seat), &quorum.keys[usize::from(seat)]).into();
         accuse(twins(truth).map(vote), &quorum.committee)
     };
     let mut filling = vec![Submission::CommitteeChange(change), handover];
@@ -62,7 +63,7 @@ fn a_quorum_that_fills_the_record_and_leaves_office_is_named() {
     for submission in filling.iter().chain([&dispute, &conflict]) {
         (0..3).for_each(|ledger| {
             traitors.upload(ledger, submission.clone(), || {
-                traitors.show_to(ledger, submission) == Relayed::Redundant
+                traitors.show_to(ledger, submission) == SubmitResult::Redundant
             })
         });
     }

@@ -2,7 +2,7 @@
 
 use serde_json::json;
 use tidewater_harness::attack::usurpation;
-use tidewater_net::Relayed;
+use tidewater_net::SubmitResult;
 use tidewater_protocol::*;
 
 use crate::rig::{Desk, eventually, play};
@@ -27,15 +27,17 @@ fn a_handover_at_a_far_height_is_convicted_by_a_relayer_with_an_empty_disk() {
             puppets.clone(),
         )))
     };
-    assert!(matches!(hand_over(u64::MAX), Relayed::Refused(why) if why.starts_with("not yet")));
-    assert_eq!(hand_over(truth.time_ms + 2000), Relayed::Redundant);
+    assert!(
+        matches!(hand_over(u64::MAX), SubmitResult::Refused(why) if why.starts_with("not yet"))
+    );
+    assert_eq!(hand_over(truth.time_ms + 2000), SubmitResult::Redundant);
 
     // The puppets mint in the place of the next true payment.
     let (epoch, committee, height) = (Epoch(1), puppets.digest(), Height(u64::MAX));
     let (checkpoint, excerpt) =
         traitors.continuation(&Checkpoint { epoch, committee, height, ..truth });
     let signatures = [0, 1, 2].map(|seat| usurpation::puppet_key(seat).sign(&checkpoint.digest()));
-    let votes = (0..).map(Seat).zip(&signatures);
+    let votes = (0..).map(ValidatorIndex).zip(&signatures);
     let certificate = Certificate::aggregate(checkpoint, &puppets, votes).unwrap();
     traitors.show(&Submission::Delivery(Delivery { certificate, excerpt }));
     desk.awaits("lanes", "/lanes/0/applied", 2);

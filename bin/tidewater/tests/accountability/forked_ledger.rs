@@ -65,7 +65,7 @@ fn fork(desk: &Desk, roles: &[&str], others: &str) -> u64 {
 fn signed_heights(desk: &Desk) -> Vec<Option<u64>> {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _inside = runtime.enter();
-    let signed = |validator: &tidewater_net::ValidatorInfo| {
+    let signed = |validator: &tidewater_net::ValidatorEntry| {
         let mut client = ValidatorClient::new(Dialer::anonymous().channel(&validator.contact()));
         let status = runtime.block_on(client.status(ValidatorStatusRequest::default()));
         Some(status.ok()?.get_ref().sources[0].signed)

@@ -3,7 +3,7 @@
 
 use serde_json::json;
 use tidewater_net::keyfile;
-use tidewater_protocol::{Evidence, Finality, Header, LedgerId, Submission};
+use tidewater_protocol::{Evidence, Header, LedgerId, SignedHeader, Submission};
 
 use crate::rig::Desk;
 use crate::traitors::Traitors;
@@ -26,7 +26,7 @@ fn a_ledger_that_contradicts_a_true_certificate_freezes_itself_and_gets_no_valid
         let key = desk.path(format!(".tidewater/hosts/local/keys/ledger-0-{index}.identity.key"));
         (index, header.sign(&keyfile::read_signing_key(&key).unwrap()))
     };
-    let second = Finality { signatures: (0..3).map(sign).collect(), header };
+    let second = SignedHeader { signatures: (0..3).map(sign).collect(), header };
     let (dispute, _) =
         Evidence::find(&genesis, certificate, second.clone(), Some(&genesis.committee), &[])
             .unwrap();

@@ -1,7 +1,7 @@
 //! What governors can and cannot do, and the recoveries that keep the sitting committee.
 
 use serde_json::Value;
-use tidewater_net::{NodeName, Relayed};
+use tidewater_net::{NodeName, SubmitResult};
 use tidewater_protocol::*;
 
 use crate::rig::{Desk, OPENING, PATIENTLY, SMALL, eventually};
@@ -38,7 +38,10 @@ fn governors_wait_out_the_delay_bind_no_other_ledger_and_replay_nothing() {
     };
     (0..2).for_each(|it| lone.approve(genesis.network, it, &faucet.governor(destination, it)));
     let verdict = link.show(&Submission::Recovery { recovery: lone, lost: None });
-    assert!(matches!(&verdict, Relayed::Refused(why) if why.contains("at least")), "{verdict:?}");
+    assert!(
+        matches!(&verdict, SubmitResult::Refused(why) if why.contains("at least")),
+        "{verdict:?}"
+    );
 
     pay(desk, 0, 1, 1, "--wait");
     desk.run("proof 0/1/0 --out before.proof");
@@ -68,10 +71,10 @@ fn governors_wait_out_the_delay_bind_no_other_ledger_and_replay_nothing() {
         link.show(&Submission::Adoption(adoption))
     };
     for lie in [vec![], vec![Digest::of(b"a forgery")]] {
-        assert!(matches!(adoption(lie), Relayed::Refused(_)));
+        assert!(matches!(adoption(lie), SubmitResult::Refused(_)));
     }
     // The root of a lane of one message is that message's leaf.
-    assert_eq!(adoption(vec![proof.finality.header.outbound[1].root]), Relayed::Redundant);
+    assert_eq!(adoption(vec![proof.finality.header.outbound[1].root]), SubmitResult::Redundant);
     pay(desk, 0, 1, 100, "--wait");
     assert_eq!(balance(desk), 111);
     desk.awaits("status 0/1/0", "/stage", "applied");

@@ -30,12 +30,13 @@ impl Keyholder {
     }
 
     /// Has ledger 0 end `epoch` in favour of the same committee, and returns the handover's block.
-    pub fn end_epoch(&self, epoch: Epoch, addresses: &Addresses) -> Final {
+    pub fn end_epoch(&self, epoch: Epoch, addresses: &Addresses) -> VerifiedHeader {
         let (sitting, next) = (self.committee.digest(), self.committee.clone());
         let proposal = Proposal { epoch, sitting, next, addresses: addresses.clone() };
         let signed = CommitteeChange::commit_digest(proposal.digest(self.network.id()), 0);
         let commits = self.sign(&signed);
-        let commits = QuorumSignature::aggregate(&self.committee, (0..).map(Seat).zip(&commits));
+        let commits =
+            QuorumSignature::aggregate(&self.committee, (0..).map(ValidatorIndex).zip(&commits));
         let change = CommitteeChange { proposal, attempt: 0, commits: commits.unwrap() };
         let mut block = None;
         eventually(|| {
@@ -52,11 +53,14 @@ impl Keyholder {
     }
 
     /// The certified handover that ends with `last`.
-    pub fn certify(&self, last: &Final) -> Handover {
+    pub fn certify(&self, last: &VerifiedHeader) -> Handover {
         let checkpoint = last.header().checkpoint();
         let votes = self.sign(&checkpoint.digest());
-        let certificate =
-            Certificate::aggregate(checkpoint, &self.committee, (0..).map(Seat).zip(&votes));
+        let certificate = Certificate::aggregate(
+            checkpoint,
+            &self.committee,
+            (0..).map(ValidatorIndex).zip(&votes),
+        );
         Handover::certified(certificate.unwrap(), self.committee.clone())
     }
 

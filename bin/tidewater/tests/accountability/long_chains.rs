@@ -19,7 +19,8 @@ fn make_chain(desk: &Desk, traitors: &Traitors) -> Quorum {
     desk.run("nodes stop relayer/0 validator/0..2");
     let largest = (1..HANDOVERS).map(|round| {
         let keys = Vec::from_iter((0..MAX_MEMBERS).map(|it| puppet_key(round * MAX_MEMBERS + it)));
-        let members = keys.iter().map(|key| Member::new(key, key.batch_key().verifying_key()));
+        let members =
+            keys.iter().map(|key| ValidatorInfo::new(key, key.batch_key().verifying_key()));
         // Decoding checks no proof of possession.
         let committee = Committee::from_bytes(Vec::from_iter(members).to_bytes()).unwrap();
         Quorum { committee, keys }
@@ -46,7 +47,7 @@ fn evidence_at_the_end_of_a_long_chain_can_be_exported() {
     let lie = Checkpoint { block: Digest::of(b"another"), ..truth.clone() };
     let [first, second] = [truth, lie].map(|it| founders.certify(&it).into());
     let committee = Some(founders.committee);
-    let evidence = Evidence { first, second, clash: Clash::SameHeight, committee };
+    let evidence = Evidence { first, second, clash: ConflictKind::SameHeight, committee };
     let id = evidence.id().to_string();
     traitors.show_until_accepted(&Submission::Evidence(evidence));
     desk.awaits("lanes", "/lanes/0/frozen", true);

@@ -35,12 +35,13 @@ impl Quorum {
 
     pub fn certify(&self, checkpoint: &Checkpoint) -> Certificate {
         let signatures = self.sign(&checkpoint.digest());
-        let votes = (0..).map(Seat).zip(&signatures);
+        let votes = (0..).map(ValidatorIndex).zip(&signatures);
         Certificate::aggregate(checkpoint.clone(), &self.committee, votes).unwrap()
     }
 
     pub fn certify_in_batches(&self, checkpoint: &Checkpoint) -> Certificate {
-        let vote = |(seat, key)| Vote::sign_batch(&[(checkpoint.clone(), Seat(seat))], key);
+        let vote =
+            |(seat, key)| Vote::sign_batch(&[(checkpoint.clone(), ValidatorIndex(seat))], key);
         let votes = Vec::from_iter((0..).zip(&self.keys).flat_map(vote));
         let votes = votes.iter().map(|vote| (vote.seat, &vote.signature));
         Certificate::from_votes(checkpoint.clone(), &self.committee, votes).unwrap()
@@ -52,7 +53,8 @@ impl Quorum {
         let proposal = Proposal { epoch, sitting, next: next.clone(), addresses: nowhere(next) };
         let signatures =
             self.sign(&CommitteeChange::commit_digest(proposal.digest(before.network), 0));
-        let commits = QuorumSignature::aggregate(&self.committee, (0..).map(Seat).zip(&signatures));
+        let commits =
+            QuorumSignature::aggregate(&self.committee, (0..).map(ValidatorIndex).zip(&signatures));
         CommitteeChange { proposal, attempt: 0, commits: commits.unwrap() }
     }
 

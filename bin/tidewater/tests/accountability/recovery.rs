@@ -1,9 +1,10 @@
 //! A quorum of validators forges, the lanes freeze, and the governors put it right.
 
 use serde_json::{Value, json};
-use tidewater_net::Relayed;
+use tidewater_net::SubmitResult;
 use tidewater_protocol::{
-    Attestation, Checkpoint, Decode, Epoch, Era, Height, OfflineEvidence, Seat, Submission,
+    Attestation, Checkpoint, Decode, Epoch, Era, Height, OfflineEvidence, Submission,
+    ValidatorIndex,
 };
 
 use crate::rig::{Desk, OPENING, PATIENTLY, eventually};
@@ -20,8 +21,8 @@ pub fn sign(desk: &Desk, what: &str, ledger: u16, governor: u16) -> bool {
 
 fn binds(attestation: &Attestation, seat: u16) -> bool {
     match attestation {
-        Attestation::Vote(vote) => vote.seat == Seat(seat),
-        Attestation::Certificate(certificate) => certificate.signers.contains(Seat(seat)),
+        Attestation::Vote(vote) => vote.seat == ValidatorIndex(seat),
+        Attestation::Certificate(certificate) => certificate.signers.contains(ValidatorIndex(seat)),
         Attestation::Finality(_) => false,
     }
 }
@@ -37,7 +38,7 @@ fn fork(desk: &Desk, traitors: &Traitors) {
     desk.awaits("lanes", "/lanes/0/applied", 2);
     pay(desk, 0, 1, 100, "");
     let verdict = traitors.show(&traitors.true_delivery(&traitors.truth()));
-    assert!(matches!(verdict, Relayed::Refused(_)), "{verdict:?}");
+    assert!(matches!(verdict, SubmitResult::Refused(_)), "{verdict:?}");
     desk.run("nodes start relayer/0");
 }
 
@@ -105,12 +106,12 @@ fn a_fork_freezes_its_source_and_governors_bring_every_true_message_home_once() 
 
     recover(desk);
     let evidence = evidence.follow(desk.site().network().genesis()).unwrap();
-    assert_eq!(traitors.show(&Submission::Evidence(evidence)), Relayed::Redundant);
+    assert_eq!(traitors.show(&Submission::Evidence(evidence)), SubmitResult::Redundant);
     assert_eq!(desk.run("evidence list")["evidence"][0]["effect"], "recovered");
     let relapse =
         traitors.forged_delivery(&Checkpoint { era: Era(0), epoch: Epoch(0), ..traitors.truth() });
     desk.awaits("lanes", "/lanes/0/applied", 4);
-    assert!(matches!(traitors.show(&relapse), Relayed::Refused(_)));
+    assert!(matches!(traitors.show(&relapse), SubmitResult::Refused(_)));
     pay(desk, 0, 1, 100_000, "--wait");
     assert_eq!(desk.run("balance 1/5")["balances"][0], OPENING + 111_111);
     assert_eq!(desk.run("balance 1/0")["balances"][0], OPENING + 1_000_000);

@@ -51,7 +51,7 @@ fn a_forgery_that_repeats_every_other_message_does_not_keep_the_governors_from_r
         let lane = Lane { source: LedgerId(0), destination: LedgerId(1) };
         let mut run = RunBuilder::new(lane, Sequence(0));
         (0..MESSAGES).for_each(|number| _ = run.push(&[(number % 2 * era.0) as u8]));
-        let excerpt = Excerpt { run: run.finish(), proof: RangeProof::default() };
+        let excerpt = BatchWithProof { run: run.finish(), proof: RangeProof::default() };
         let mut forged = Checkpoint { era, ..traitors.truth() };
         forged.outbound[1] = MemoryTree::from_iter(excerpt.run.leaf_hashes()).head();
         traitors.show_until_accepted(&traitors.delivery(&forged, excerpt));

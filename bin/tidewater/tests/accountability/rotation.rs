@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use tidewater_net::pb::{RotationMessage, SignRequest};
 use tidewater_net::pb::{rotation_client::RotationClient, validator_client::ValidatorClient};
-use tidewater_net::{Dialer, NodeName, Relayed};
+use tidewater_net::{Dialer, NodeName, SubmitResult};
 use tidewater_protocol::{Checkpoint, Epoch, Height};
 
 use crate::rig::{Desk, OPENING, PATIENTLY, SMALL, eventually};
@@ -87,7 +87,10 @@ fn one_of_two_rival_proposals_takes_effect_and_a_ledger_that_missed_three_handov
     let outbound = traitors.truth().outbound;
     for height in [founding.height, traitors.truth().height, Height(1 << 40)] {
         let late = Checkpoint { height, outbound: outbound.clone(), ..founding.clone() };
-        assert!(matches!(traitors.show(&traitors.forged_delivery(&late)), Relayed::Refused(_)));
+        assert!(matches!(
+            traitors.show(&traitors.forged_delivery(&late)),
+            SubmitResult::Refused(_)
+        ));
     }
     assert_eq!(desk.run("balance 1/0")["balances"][0], OPENING);
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_harness::attack::forgery;
 use tidewater_ledger_client::stand_ins;
-use tidewater_net::{Destination, Network, Relayed, Source, keyfile};
+use tidewater_net::{Destination, Network, Source, SubmitResult, keyfile};
 use tidewater_protocol::*;
 use tokio::runtime::Runtime;
 
@@ -56,7 +56,7 @@ impl Traitors {
     }
 
     /// The header that ledger 0 finalized at `height`.
-    pub fn final_at(&self, height: Height) -> Finality {
+    pub fn final_at(&self, height: Height) -> SignedHeader {
         self.runtime.block_on(self.sources[0].final_at(height)).unwrap().proof().clone()
     }
 
@@ -73,12 +73,16 @@ impl Traitors {
     }
 
     /// The checkpoint and the message of that delivery, for others to sign.
-    pub fn continuation(&self, truth: &Checkpoint) -> (Checkpoint, Excerpt) {
+    pub fn continuation(&self, truth: &Checkpoint) -> (Checkpoint, BatchWithProof) {
         self.continuation_to(LedgerId(1), truth)
     }
 
     /// The same, for any ledger.
-    pub fn continuation_to(&self, ledger: LedgerId, truth: &Checkpoint) -> (Checkpoint, Excerpt) {
+    pub fn continuation_to(
+        &self,
+        ledger: LedgerId,
+        truth: &Checkpoint,
+    ) -> (Checkpoint, BatchWithProof) {
         self.runtime.block_on(forgery::continuation(&*self.sources[0], truth, ledger)).unwrap()
     }
 
@@ -100,7 +104,7 @@ impl Traitors {
     /// Evidence against validator 0 alone.
     pub fn one_equivocates(&self, truth: &Checkpoint) -> Submission {
         let [a, b] = [truth.clone(), forgery::checkpoint(truth)]
-            .map(|checkpoint| Vote::sign(checkpoint, Seat(0), &self.keys[0]));
+            .map(|checkpoint| Vote::sign(checkpoint, ValidatorIndex(0), &self.keys[0]));
         Submission::Evidence(
             Evidence::find(
                 self.network.genesis(),
@@ -122,28 +126,28 @@ impl Traitors {
     }
 
     /// The delivery of `excerpt`, under their own certificate.
-    pub fn delivery(&self, checkpoint: &Checkpoint, excerpt: Excerpt) -> Submission {
+    pub fn delivery(&self, checkpoint: &Checkpoint, excerpt: BatchWithProof) -> Submission {
         Submission::Delivery(Delivery { certificate: self.certify(checkpoint), excerpt })
     }
 
     pub fn certify(&self, checkpoint: &Checkpoint) -> Certificate {
         let signatures = self.keys.each_ref().map(|key| key.sign(&checkpoint.digest()));
         let (votes, committee) =
-            ((0..).map(Seat).zip(&signatures), &self.network.genesis().committee);
+            ((0..).map(ValidatorIndex).zip(&signatures), &self.network.genesis().committee);
         Certificate::aggregate(checkpoint.clone(), committee, votes).unwrap()
     }
 
     /// Hands `submission` to ledger 1 until that has the last word, and returns it.
-    pub fn show(&self, submission: &Submission) -> Relayed {
+    pub fn show(&self, submission: &Submission) -> SubmitResult {
         self.show_to(1, submission)
     }
 
     /// The same, for any ledger.
-    pub fn show_to(&self, ledger: usize, submission: &Submission) -> Relayed {
-        let mut verdict = Relayed::TryLater;
+    pub fn show_to(&self, ledger: usize, submission: &Submission) -> SubmitResult {
+        let mut verdict = SubmitResult::TryLater;
         eventually(|| {
             verdict = self.runtime.block_on(self.destinations[ledger].submit(submission.clone()));
-            matches!(verdict, Relayed::Redundant | Relayed::Refused(_))
+            matches!(verdict, SubmitResult::Redundant | SubmitResult::Refused(_))
         });
         verdict
     }
@@ -159,6 +163,6 @@ impl Traitors {
     /// Hands `submission` to ledger 1 until that holds it. It is refused for as long as the
     /// handover that it depends on only waits for a block.
     pub fn show_until_accepted(&self, submission: &Submission) {
-        eventually(|| self.show(submission) == Relayed::Redundant);
+        eventually(|| self.show(submission) == SubmitResult::Redundant);
     }
 }

@@ -2,7 +2,7 @@
 //! each handover's certificate, and how many handovers there are. The relayer then starts with no memory.
 
 use rustix::process::Signal;
-use tidewater_net::Relayed;
+use tidewater_net::SubmitResult;
 use tidewater_protocol::*;
 
 use crate::quorum::{Quorum, nowhere, start, verify_offline};
@@ -33,7 +33,7 @@ fn a_batch_certificate_of_a_handover_is_refused_by_the_source_and_hides_no_forge
     traitors.show_until_accepted(&Submission::Handover(handover));
     successors.forge(desk, &traitors);
     assert_eq!(verify_offline(desk, "dispute")["epoch"], 1);
-    assert!(matches!(verdict, Relayed::Refused(_)), "{verdict:?}");
+    assert!(matches!(verdict, SubmitResult::Refused(_)), "{verdict:?}");
 }
 
 #[test]
@@ -46,7 +46,7 @@ fn a_forgery_after_more_handovers_than_a_submission_can_hold_freezes_its_lane_an
         let handover = Submission::Handover(sitting.hand_over(&traitors, &successors.committee));
         bytes += handover.to_bytes().len();
         std::thread::scope(|scope| {
-            scope.spawn(|| assert_eq!(traitors.show_to(0, &handover), Relayed::Redundant));
+            scope.spawn(|| assert_eq!(traitors.show_to(0, &handover), SubmitResult::Redundant));
             traitors.show_until_accepted(&handover);
         });
     }
@@ -56,7 +56,7 @@ fn a_forgery_after_more_handovers_than_a_submission_can_hold_freezes_its_lane_an
     let truth = traitors.final_at(forged.height).header.checkpoint();
     let [first, second] = [truth, forged].map(|it| successors.certify(&it).into());
     let committee = Some(successors.committee.clone());
-    let evidence = Evidence { first, second, clash: Clash::SameHeight, committee };
+    let evidence = Evidence { first, second, clash: ConflictKind::SameHeight, committee };
     traitors.show_until_accepted(&Submission::Evidence(evidence));
     let verified = verify_offline(desk, "guilty-committee");
     assert_eq!(each(&verified["validators"], "key").len(), quorum(200));
@@ -73,7 +73,10 @@ fn a_quorum_cannot_fill_a_ledger_with_true_handovers() {
     }
     let change = largest.change(&traitors.header(), &largest.committee);
     let verdict = traitors.show_to(0, &Submission::CommitteeChange(change));
-    assert!(matches!(&verdict, Relayed::Refused(why) if why.starts_with("not yet")), "{verdict:?}");
+    assert!(
+        matches!(&verdict, SubmitResult::Refused(why) if why.starts_with("not yet")),
+        "{verdict:?}"
+    );
 }
 
 /// Only the true end of its epoch contradicts it, and the relayer keeps none but those of its own chain.

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use tidewater_harness::attack::usurpation::puppets;
 use tidewater_ledger_client::stand_ins;
-use tidewater_net::{Dialer, Relayed};
+use tidewater_net::{Dialer, SubmitResult};
 use tidewater_protocol::*;
 use tidewater_validator::{Finding, follow};
 
@@ -39,7 +39,7 @@ fn certified_lane(capture: &Capture, sizes: &[usize]) -> impl Fn(Range<u64>) -> 
     });
     move |range| {
         let part = run.skip_to(Sequence(range.start)).split_at(Sequence(range.end)).0;
-        let excerpt = Excerpt::build(&tree, part, tree.head().size).unwrap();
+        let excerpt = BatchWithProof::build(&tree, part, tree.head().size).unwrap();
         Submission::Delivery(Delivery { certificate: certificate.clone(), excerpt })
     }
 }
@@ -74,16 +74,16 @@ fn no_delivery_can_take_a_whole_block_from_the_other_lanes() {
     let delivery = certified_lane(&capture, &[vec![0; 400_000], vec![1 << 20; 13]].concat());
     let victim = capture.victim();
     let verdict = |range| {
-        let mut verdict = Relayed::TryLater;
+        let mut verdict = SubmitResult::TryLater;
         eventually(|| {
             verdict = capture.runtime.block_on(victim.submit(delivery(Range::clone(&range))));
-            verdict != Relayed::TryLater
+            verdict != SubmitResult::TryLater
         });
         verdict
     };
     for too_large in [400_000..400_013, 0..400_000] {
         let verdict = verdict(too_large.clone());
-        assert!(matches!(verdict, Relayed::Refused(_)), "{too_large:?}: {verdict:?}");
+        assert!(matches!(verdict, SubmitResult::Refused(_)), "{too_large:?}: {verdict:?}");
     }
     deliver(&capture, &delivery(0..8192), 8192);
 }

@@ -143,9 +143,9 @@ impl Capture {
     }
 }
 
-pub fn finalize(keys: &[SigningKey], header: Header) -> Finality {
+pub fn finalize(keys: &[SigningKey], header: Header) -> SignedHeader {
     let signatures = (0..3).zip(keys).map(|(index, key)| (index, header.sign(key))).collect();
-    Finality { header, signatures }
+    SignedHeader { header, signatures }
 }
 
 pub fn encode(message: impl Message) -> Bytes {

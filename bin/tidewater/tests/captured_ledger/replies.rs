@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 use axum::body::Bytes;
 use futures::{StreamExt, stream};
 use tidewater_ledger_state::{
-    AccountId, Action, Applied, Entry, Reason, Refused, Transaction, entries_head,
+    AccountId, Action, Applied, LedgerEvent, MessageError, Refused, Transaction, entries_head,
 };
 use tidewater_net::{MAX_ITEMS, pb};
 use tidewater_protocol::*;
@@ -101,10 +101,13 @@ fn lists_within_a_reply_are_bounded_as_well() {
 #[test]
 fn receipts_for_messages_that_nobody_sent_do_not_pile_up_in_a_session() {
     let capture = Capture::after(|_| {});
-    let refused =
-        |number| Refused { sequence: Sequence(number), reason: Reason::Malformed, refund: None };
+    let refused = |number| Refused {
+        sequence: Sequence(number),
+        reason: MessageError::Malformed,
+        refund: None,
+    };
     let entry = move |source| {
-        Entry::Applied(Applied {
+        LedgerEvent::Applied(Applied {
             source: LedgerId(source),
             sequences: Sequence(0)..Sequence(100_000),
             certified: Height(1),

@@ -9,7 +9,9 @@ use std::process::Command;
 use futures::{StreamExt, stream};
 use serde_json::{Value, json};
 use tidewater_deploy::{Shape, Topology};
-use tidewater_ledger_state::{AccountId, Action, Asset, MAX_ORDERS, Order, Payload, Transaction};
+use tidewater_ledger_state::{
+    AccountId, Action, Asset, MAX_ORDERS, Payload, SendRequest, Transaction,
+};
 use tidewater_net::{Dialer, pb, pb::ledger_client::LedgerClient};
 use tidewater_protocol::LedgerId;
 use tokio::runtime::Runtime;
@@ -130,7 +132,8 @@ fn a_final_transaction_is_never_told_as_waiting_by_a_replica_that_missed_its_blo
     partition.cut();
 
     let payload = Payload::Notice { text: Default::default() };
-    let order = Order { destination: LedgerId(1), to: AccountId(2), expires_ms: None, payload };
+    let order =
+        SendRequest { destination: LedgerId(1), to: AccountId(2), expires_ms: None, payload };
     let (ledger, key) = (LedgerId(0), site.faucet().unwrap().key(LedgerId(0), 1));
     let action = Action::Send(vec![order]);
     let sent =
@@ -164,7 +167,8 @@ fn after_the_retention_a_payment_is_too_old_to_know_and_neither_failed_nor_pendi
     let up = desk.up("");
     let (gateway, key) = (Gateway::of(&up), site.faucet().unwrap().key(LedgerId(0), 1));
     let send = |nonce, payload, count| {
-        let order = Order { destination: LedgerId(1), to: AccountId(2), expires_ms: None, payload };
+        let order =
+            SendRequest { destination: LedgerId(1), to: AccountId(2), expires_ms: None, payload };
         let (network, action) = (site.network().id(), Action::Send(vec![order; count]));
         let sent =
             Transaction::sign(network, LedgerId(0), AccountId(1), nonce, action, &key).unwrap();

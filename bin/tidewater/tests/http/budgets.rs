@@ -6,9 +6,9 @@ use std::{io::Write, net::TcpStream, thread::sleep, time::Duration};
 
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use serde_json::json;
-use tidewater_deploy::Site;
+use tidewater_deploy::NetworkDir;
 use tidewater_ledger_client::Wallet;
-use tidewater_ledger_state::{AccountId, Action, MAX_FUEL, Order, Payload};
+use tidewater_ledger_state::{AccountId, Action, MAX_FUEL, Payload, SendRequest};
 use tidewater_protocol::LedgerId;
 
 use crate::client::{Gateway, Response};
@@ -71,7 +71,8 @@ fn a_transaction_over_a_rate_is_told_the_limit_and_when_to_try_again() {
     let mut wallet =
         Wallet { network: site.network().id(), ledger, account: AccountId(7), key, nonce: 0 };
     let payload = Payload::Call { fuel: MAX_FUEL, input: Default::default() };
-    let call = Order { destination: LedgerId(1), to: AccountId(1), expires_ms: None, payload };
+    let call =
+        SendRequest { destination: LedgerId(1), to: AccountId(1), expires_ms: None, payload };
     // Each takes two seconds of the budget.
     let requests = Vec::from_iter((0..20).map(|_| {
         let signed = wallet.sign(Action::Send(vec![call.clone(); 16])).unwrap();
@@ -117,7 +118,7 @@ fn downloads_that_fill_their_budget_leave_lookups_theirs() {
     assert!(!is_lookup_refused);
 }
 
-fn wallet(site: &Site, account: u64) -> Wallet {
+fn wallet(site: &NetworkDir, account: u64) -> Wallet {
     let (network, ledger) = (site.network().id(), LedgerId(0));
     let key = site.faucet().unwrap().key(ledger, account);
     Wallet { network, ledger, account: AccountId(account), key, nonce: 0 }
@@ -125,7 +126,8 @@ fn wallet(site: &Site, account: u64) -> Wallet {
 
 /// A request that posts the wallet's next transaction. It lacks its last byte, which is a space.
 fn request(wallet: &mut Wallet, payload: Payload) -> String {
-    let order = Order { destination: LedgerId(1), to: AccountId(1), expires_ms: None, payload };
+    let order =
+        SendRequest { destination: LedgerId(1), to: AccountId(1), expires_ms: None, payload };
     let signed = wallet.sign(Action::Send(vec![order])).unwrap();
     let body = json!({ "transaction": hex::encode(signed.bytes()) }).to_string();
     let head = "POST /v1/transactions HTTP/1.0\r\nContent-Type: application/json";

@@ -3,11 +3,13 @@
 
 use futures::stream::BoxStream;
 use tidewater_ledger_node::Config;
-use tidewater_ledger_state::{AccountId, Entry, Receipt, Rejection, Verdict, entries_head};
+use tidewater_ledger_state::{
+    AccountId, ExecutionError, LedgerEvent, Receipt, Verdict, entries_head,
+};
 use tidewater_net::pb::ledger_server::{Ledger, LedgerServer};
 use tidewater_net::tonic::{Request, Response, Status, Streaming, service::Routes};
 use tidewater_net::{async_trait, keyfile, listen, pb, serve};
-use tidewater_protocol::{Decode, Digest, Encode, Finality, Header, LedgerId, SigningKey};
+use tidewater_protocol::{Decode, Digest, Encode, Header, LedgerId, SignedHeader, SigningKey};
 use tokio::runtime::Runtime;
 
 use crate::client::Gateway;
@@ -66,11 +68,11 @@ refusing! {
 }
 
 fn rejection(hash: Digest, header: Header, keys: &[SigningKey]) -> Receipt {
-    let verdict = Verdict::Rejected(Rejection::DeadlinePassed);
-    let entries = [Entry::Transaction { account: AccountId(1), nonce: 0, id: hash, verdict }];
+    let verdict = Verdict::Rejected(ExecutionError::DeadlinePassed);
+    let entries = [LedgerEvent::Transaction { account: AccountId(1), nonce: 0, id: hash, verdict }];
     let header = Header { entries: entries_head(&entries), ..header };
     let signatures = (0..).zip(keys).map(|(index, key)| (index, header.sign(key))).collect();
-    Receipt::build(&Finality { header, signatures }, &entries, 0).unwrap()
+    Receipt::build(&SignedHeader { header, signatures }, &entries, 0).unwrap()
 }
 
 #[test]

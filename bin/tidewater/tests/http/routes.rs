@@ -3,7 +3,8 @@
 use serde_json::{Value, json};
 use tidewater_ledger_client::{Client, MessageStatus};
 use tidewater_ledger_state::{
-    AccountId, Action, Entry, Order, OutcomeProof, Payload, ProvenOutcome, Receipt, Transaction,
+    AccountId, Action, LedgerEvent, OutcomeProof, Payload, ProvenOutcome, Receipt, SendRequest,
+    Transaction,
 };
 use tidewater_net::{Dialer, Network};
 use tidewater_protocol::{Decode, LedgerId, SigningKey};
@@ -17,7 +18,8 @@ fn decode<T: Decode>(field: &Value) -> T {
 
 fn notice(network: &Network, account: u64, nonce: u64, text: &str, key: &SigningKey) -> Value {
     let payload = Payload::Notice { text: text.to_owned().into() };
-    let order = Order { destination: LedgerId(1), to: AccountId(9), expires_ms: None, payload };
+    let order =
+        SendRequest { destination: LedgerId(1), to: AccountId(9), expires_ms: None, payload };
     let (account, action) = (AccountId(account), Action::Send(vec![order]));
     let signed = Transaction::sign(network.id(), LedgerId(0), account, nonce, action, key);
     json!({ "transaction": hex::encode(signed.expect("it fits").bytes()) })
@@ -39,7 +41,7 @@ fn every_outcome_can_be_checked_without_trusting_the_gateway() {
     assert_eq!(sent["spans"], json!([{ "destination": 1, "start": 0, "end": 1 }]));
     let proven = decode::<Receipt>(&sent["receipt"]).verify(network.genesis()).unwrap();
     let id = decode::<Transaction>(&signed["transaction"]).id();
-    assert!(matches!(proven.entry(), Entry::Transaction { id: found, .. } if *found == id));
+    assert!(matches!(proven.entry(), LedgerEvent::Transaction { id: found, .. } if *found == id));
     for again in [
         gateway.post("/v1/transactions", &signed),
         gateway.get(&format!("/v1/transactions/0/{id}")),

@@ -4,7 +4,7 @@
 use std::time::SystemTime;
 
 use serde_json::{Value, json};
-use tidewater_ledger_state::{AccountId, Action, Order, Payload, Transaction};
+use tidewater_ledger_state::{AccountId, Action, Payload, SendRequest, Transaction};
 use tidewater_protocol::LedgerId;
 
 use crate::client::Gateway;
@@ -32,7 +32,8 @@ fn awaits_steps(desk: &Desk, subject: &str, field: &str, expected: Value) -> Vec
 fn notices(desk: &Desk, count: usize) -> Transaction {
     let (site, ledger) = (desk.site(), LedgerId(0));
     let payload = Payload::Notice { text: "hello".into() };
-    let order = Order { destination: LedgerId(1), to: AccountId(9), expires_ms: None, payload };
+    let order =
+        SendRequest { destination: LedgerId(1), to: AccountId(9), expires_ms: None, payload };
     let (action, key) =
         (Action::Send(vec![order; count]), site.faucet().expect("keys").key(ledger, 3));
     Transaction::sign(site.network().id(), ledger, AccountId(3), 0, action, &key).expect("it fits")

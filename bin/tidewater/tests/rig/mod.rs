@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
-use tidewater_deploy::{Host, Site};
+use tidewater_deploy::{Host, NetworkDir};
 
 pub const SMALL: &str = "--ledgers 2 --validators 4 --relayers 1 --accounts 200";
 /// What each funded account starts with.
@@ -40,8 +40,8 @@ impl Desk {
     }
 
     /// The network that `up` made here.
-    pub fn site(&self) -> Site {
-        Site::open(self.path(".tidewater")).expect("a network")
+    pub fn site(&self) -> NetworkDir {
+        NetworkDir::open(self.path(".tidewater")).expect("a network")
     }
 
     pub fn host(&self) -> Host {

@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use serde::Deserialize;
-use tidewater_net::ValidatorInfo;
+use tidewater_net::ValidatorEntry;
 use tidewater_net::{NodeName, Proxy};
 
 use crate::config::{self, ReplicaSettings};
@@ -131,12 +131,12 @@ impl Host {
     }
 
     /// Makes the keys and configuration of a validator that is not in genesis, on a free local port.
-    pub fn add_validator(&self, number: u16) -> Result<ValidatorInfo> {
+    pub fn add_validator(&self, number: u16) -> Result<ValidatorEntry> {
         self.add_validator_at(number, &Placement::free(Ipv4Addr::LOCALHOST.into(), 1)?[0])
     }
 
     /// Makes the keys and configuration of a validator that is not in genesis.
-    pub fn add_validator_at(&self, number: u16, place: &Placement) -> Result<ValidatorInfo> {
+    pub fn add_validator_at(&self, number: u16, place: &Placement) -> Result<ValidatorEntry> {
         let name = NodeName::Validator(number);
         let keys = PublicKeys::make(&self.folder, [name])?;
         files::write(&self.config(name), config::text(name, place, ReplicaSettings::default()))?;

@@ -8,7 +8,7 @@ use std::fs::{self, File};
 use std::path::Path;
 
 use tidewater_net::{
-    Description, LedgerInfo, Network, NodeName, ReplicaInfo, ValidatorInfo, keyfile,
+    Description, LedgerEntry, Network, NodeName, ReplicaEntry, ValidatorEntry, keyfile,
 };
 use tidewater_protocol::{Digest, LedgerId, VerifyingKey};
 
@@ -18,19 +18,21 @@ use crate::faucet::Faucet;
 use crate::files;
 use crate::host::Host;
 use crate::node_keys::PublicKeys;
-use crate::site::{FAUCET_FOLDER, HOST_LABEL, HOSTS_FOLDER, NETWORK_FILE, Site, governor_key};
+use crate::site::{
+    FAUCET_FOLDER, HOST_LABEL, HOSTS_FOLDER, NETWORK_FILE, NetworkDir, governor_key,
+};
 use crate::topology::{HostPlan, Topology};
 
 /// What `network.toml` is called until the rest is there.
 const DRAFT_FILE: &str = "network.toml.unfinished";
 
 /// Makes the network that `topology` describes, in `folder`.
-pub fn init(topology: &Topology, folder: &Path) -> Result<Site> {
+pub fn init(topology: &Topology, folder: &Path) -> Result<NetworkDir> {
     let _alone = clear(folder)?;
     let faucet = Faucet::create(&folder.join(FAUCET_FOLDER))?;
 
-    let mut replicas: BTreeMap<NodeName, ReplicaInfo> = BTreeMap::new();
-    let mut validators: BTreeMap<NodeName, ValidatorInfo> = BTreeMap::new();
+    let mut replicas: BTreeMap<NodeName, ReplicaEntry> = BTreeMap::new();
+    let mut validators: BTreeMap<NodeName, ValidatorEntry> = BTreeMap::new();
     let mut relayers = topology.listed.clone();
     for host in &topology.hosts {
         let keys = match &host.public_keys {
@@ -73,7 +75,7 @@ pub fn init(topology: &Topology, folder: &Path) -> Result<Site> {
     network.save(folder.join(DRAFT_FILE))?;
     fs::rename(folder.join(DRAFT_FILE), folder.join(NETWORK_FILE)).at(folder)?;
     File::open(folder).and_then(|folder| folder.sync_all()).at(folder)?;
-    Site::open(folder)
+    NetworkDir::open(folder)
 }
 
 /// Takes a network back to an unfinished attempt, in one step, and clears that.
@@ -93,7 +95,7 @@ fn clear(folder: &Path) -> Result<File> {
 
     let draft = folder.join(DRAFT_FILE);
     let made = [FAUCET_FOLDER, HOSTS_FOLDER].map(|part| folder.join(part));
-    if Site::exists(folder) || !draft.exists() && made.iter().any(|part| part.exists()) {
+    if NetworkDir::exists(folder) || !draft.exists() && made.iter().any(|part| part.exists()) {
         return Err(Error::Occupied(folder.into()));
     }
     for part in made.iter().filter(|part| part.exists()) {
@@ -107,10 +109,10 @@ fn clear(folder: &Path) -> Result<File> {
 fn found_ledger(
     topology: &Topology,
     id: LedgerId,
-    replicas: Vec<ReplicaInfo>,
+    replicas: Vec<ReplicaEntry>,
     faucet: &Faucet,
     folder: &Path,
-) -> Result<LedgerInfo> {
+) -> Result<LedgerEntry> {
     let plan = topology.ledgers.get(&id).cloned().unwrap_or_default();
     let share = topology.accounts.div_ceil(topology.ledger_ids().len() as u64);
     let keys = match &plan.account_keys {
@@ -132,10 +134,10 @@ fn found_ledger(
         None => (0..Faucet::GOVERNORS).map(appoint).collect::<Result<_>>()?,
     };
     let majority = u16::try_from(governors.len() / 2 + 1).unwrap_or(u16::MAX);
-    Ok(LedgerInfo {
+    Ok(LedgerEntry {
         accounts: accounts.len() as u64,
         keys_digest: Digest::of(&keys),
-        max_payload: plan.max_payload.unwrap_or(LedgerInfo::MAX_PAYLOAD),
+        max_payload: plan.max_payload.unwrap_or(LedgerEntry::MAX_PAYLOAD),
         governor_quorum: plan.governor_quorum.unwrap_or(majority),
         governors,
         replicas,

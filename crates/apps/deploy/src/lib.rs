@@ -1,6 +1,6 @@
 //! Makes a network's keys and files, and supervises its processes.
 //!
-//! A [`Topology`] says which nodes run on which hosts. [`init()`] turns it into a [`Site`]: the public
+//! A [`Topology`] says which nodes run on which hosts. [`init()`] turns it into a [`NetworkDir`]: the public
 //! description, a [`Faucet`], and a [`Host`] folder for each machine with only that machine's secrets.
 //! A [`Supervisor`] runs processes, and a [`Keeper`] keeps one host's running.
 //! Nothing here reaches another machine.
@@ -24,6 +24,6 @@ pub use host::{Host, Occupancy, role};
 pub use init::init;
 pub use keeper::Keeper;
 pub use node_keys::PublicKeys;
-pub use site::Site;
+pub use site::NetworkDir;
 pub use supervisor::{Death, Launch, Supervisor};
 pub use topology::{HostPlan, LedgerPlan, Names, Placement, Shape, Topology};

@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use tidewater_net::{NodeName, ReplicaInfo, ValidatorInfo, keyfile, versioned_toml};
-use tidewater_protocol::{CompactSignature, Member, PublicKey, SigningKey, VerifyingKey, VoteKey};
+use tidewater_net::{NodeName, ReplicaEntry, ValidatorEntry, keyfile, versioned_toml};
+use tidewater_protocol::{
+    CompactSignature, PublicKey, SigningKey, ValidatorInfo, VerifyingKey, VoteKey,
+};
 
 use crate::error::{At, Error, Result};
 use crate::files;
@@ -65,19 +67,19 @@ impl PublicKeys {
     }
 
     /// A validator as a committee lists it.
-    pub fn member(&self, name: NodeName, address: &str) -> Result<ValidatorInfo> {
+    pub fn member(&self, name: NodeName, address: &str) -> Result<ValidatorEntry> {
         let Public { identity, key, batch_key, possession } = self.of(name)?.clone();
         let ((key, batch_key), possession) =
             key.zip(batch_key).zip(possession).ok_or_else(|| missing(name))?;
-        Ok(ValidatorInfo {
+        Ok(ValidatorEntry {
             name,
-            member: Member { key, batch_key, possession, identity },
+            member: ValidatorInfo { key, batch_key, possession, identity },
             address: address.into(),
         })
     }
 
-    pub(crate) fn replica(&self, name: NodeName, address: &str) -> Result<ReplicaInfo> {
-        Ok(ReplicaInfo { identity: self.of(name)?.identity, address: address.into() })
+    pub(crate) fn replica(&self, name: NodeName, address: &str) -> Result<ReplicaEntry> {
+        Ok(ReplicaEntry { identity: self.of(name)?.identity, address: address.into() })
     }
 
     pub(crate) fn identity(&self, name: NodeName) -> Result<VerifyingKey> {

@@ -24,13 +24,13 @@ pub const HOSTS_FOLDER: &str = "hosts";
 
 /// A folder with a network's description in it.
 #[derive(Clone)]
-pub struct Site {
+pub struct NetworkDir {
     folder: PathBuf,
     network: Network,
     dialer: Dialer,
 }
 
-impl Site {
+impl NetworkDir {
     /// Whether a network was made in `folder`, to the end.
     pub fn exists(folder: &Path) -> bool {
         folder.join(NETWORK_FILE).exists()

@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, TcpListener};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use tidewater_deploy::{Error, PublicKeys, Shape, Site, Topology, init};
+use tidewater_deploy::{Error, NetworkDir, PublicKeys, Shape, Topology, init};
 use tidewater_net::NodeName;
 use tidewater_protocol::LedgerId;
 
@@ -22,7 +22,7 @@ address = '2001:db8::2'
 nodes = ['ledger/1/0..3', 'validator/2..3', 'relayer/0']
 ";
 
-fn local(folder: &Path) -> Result<Site, Error> {
+fn local(folder: &Path) -> Result<NetworkDir, Error> {
     init(&Topology::local(SMALL, Ipv4Addr::LOCALHOST.into())?, folder)
 }
 
@@ -35,7 +35,7 @@ fn topology(folder: &Path, text: &str) -> Result<Topology, Error> {
 fn the_faucet_holds_the_key_of_every_genesis_account() {
     let folder = tempfile::tempdir().unwrap();
     let site = local(folder.path()).unwrap();
-    let faucet = Site::open(folder.path()).unwrap().faucet().unwrap();
+    let faucet = NetworkDir::open(folder.path()).unwrap().faucet().unwrap();
     for ledger in site.network().ledgers() {
         let keys = site.network().read_keys(&site.network_path(), ledger).unwrap();
         let derived = (0..5).flat_map(|account| faucet.key(ledger, account).verifying_key().0);
@@ -52,7 +52,7 @@ fn a_host_gets_its_own_secrets_and_no_others_and_its_folder_can_be_moved() {
 
     let elsewhere = folder.path().join("elsewhere");
     fs::rename(site.host("a").unwrap().folder(), &elsewhere).unwrap();
-    let moved = Site::open(&elsewhere).unwrap();
+    let moved = NetworkDir::open(&elsewhere).unwrap();
     assert!(moved.host("a").is_ok() && moved.host("b").is_err() && moved.faucet().is_err());
     moved.network().read_keys(&moved.network_path(), LedgerId(0)).unwrap();
 

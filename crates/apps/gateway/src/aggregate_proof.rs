@@ -3,7 +3,7 @@
 
 use tidewater_ledger_client::Error;
 use tidewater_ledger_state::OutcomeProof;
-use tidewater_net::Unanswered;
+use tidewater_net::LedgerError;
 use tidewater_protocol::{Delivery, Header, MessageId, MessageProof};
 use tidewater_validator::request_aggregate;
 
@@ -18,7 +18,7 @@ impl Observer {
         // Fails at once if the message has been pruned.
         self.client.sent(id, tip.header().outbound[to.index()]).await?;
 
-        let unusable = |why: &str| Error::from(Unanswered::Unavailable(why.into()));
+        let unusable = |why: &str| Error::from(LedgerError::Unavailable(why.into()));
         let roster = self.roster(id.lane.source, Some(tip.header())).await;
         let validators = roster.validators(roster.epoch());
         let validators = Vec::from_iter(validators.iter().map(|it| self.roll.channel(it)));

@@ -3,10 +3,10 @@
 use serde::Serialize;
 use tidewater_net::NodeName;
 use tidewater_protocol::{
-    Attestation, Bytes, Conviction, Culprit, Digest, Encode, Evidence, Genesis, LedgerId, Offence,
-    OfflineEvidence, Refusal,
+    Attestation, Bytes, Digest, Encode, Evidence, Genesis, LedgerId, Offence, Offender,
+    OfflineEvidence, VerifiedEvidence, VerifyError,
 };
-use tidewater_validator::Roster;
+use tidewater_validator::CommitteeHistory;
 use utoipa::ToSchema;
 
 /// One piece of evidence, and what it proves.
@@ -45,7 +45,7 @@ pub struct Charge {
     #[schema(value_type = String)]
     pub evidence: Bytes,
     #[serde(skip)]
-    conviction: Conviction,
+    conviction: VerifiedEvidence,
 }
 
 /// A node that evidence convicts.
@@ -59,11 +59,11 @@ pub struct Guilty {
 
 impl Charge {
     /// Verifies the evidence and its chain.
-    pub fn new(offline: &OfflineEvidence, genesis: &Genesis) -> Result<Self, Refusal> {
+    pub fn new(offline: &OfflineEvidence, genesis: &Genesis) -> Result<Self, VerifyError> {
         let evidence = &offline.follow(genesis)?;
         let conviction = evidence.verify(genesis)?;
         let source = conviction.source();
-        let validator = |it: &Culprit| Guilty { name: it.name.clone(), key: it.key.to_string() };
+        let validator = |it: &Offender| Guilty { name: it.name.clone(), key: it.key.to_string() };
         let replicas = conviction.replicas().iter().map(|(index, key)| Guilty {
             name: NodeName::Replica(source, *index).to_string(),
             key: key.to_string(),
@@ -87,7 +87,7 @@ impl Charge {
     }
 
     /// Whether the source's governors have begun a new era since.
-    pub fn is_overtaken(&self, roster: &Roster) -> bool {
+    pub fn is_overtaken(&self, roster: &CommitteeHistory) -> bool {
         self.conviction.era() < roster.era()
     }
 }

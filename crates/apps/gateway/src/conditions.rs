@@ -7,7 +7,7 @@ use futures::future::join_all;
 use serde::Serialize;
 use tidewater_net::pb::{self, diagnostics_client::DiagnosticsClient};
 use tidewater_net::{Channel, Dialer, Network};
-use tidewater_protocol::{Decode, Final, Finality, LedgerId};
+use tidewater_protocol::{Decode, LedgerId, SignedHeader, VerifiedHeader};
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
@@ -42,12 +42,12 @@ pub struct ReplicaCondition {
     pub failed_views: u64,
     /// The finality proof of the lost height.
     #[serde(skip)]
-    lost: Option<Final>,
+    lost: Option<VerifiedHeader>,
 }
 
 impl Observer {
     /// The newest header that `ledger` made final and that one of its replicas reports as lost.
-    pub async fn lost_header(&self, ledger: LedgerId) -> Option<Final> {
+    pub async fn lost_header(&self, ledger: LedgerId) -> Option<VerifiedHeader> {
         let proofs = self.conditions.read().await.into_iter().filter_map(|it| it.lost);
         let own = proofs.filter(|proof| proof.header().ledger == ledger);
         own.max_by_key(|proof| (proof.header().era, proof.header().height))
@@ -91,8 +91,8 @@ impl Conditions {
             skipped_leaders,
             failed_views,
         } = reply.ok()?.ok()?.into_inner();
-        let lost =
-            lost.and_then(|it| Finality::from_bytes(it).ok()?.verify(self.network.genesis()).ok());
+        let lost = lost
+            .and_then(|it| SignedHeader::from_bytes(it).ok()?.verify(self.network.genesis()).ok());
         let lost = lost.filter(|proof| proof.header().ledger == ledger);
         let is_unwell =
             lost.is_some() || awaits_validators || clock_error_ms != 0 || repairing || overloaded;

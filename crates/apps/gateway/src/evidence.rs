@@ -12,9 +12,10 @@ use std::{
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tidewater_ledger_client::Error;
-use tidewater_net::Unanswered;
+use tidewater_net::LedgerError;
 use tidewater_protocol::{
-    Chain, Checkpoint, Digest, Epoch, Era, Evidence, LedgerId, OfflineEvidence, Refusal, Term,
+    Chain, Checkpoint, Digest, Epoch, EpochState, Era, Evidence, LedgerId, OfflineEvidence,
+    VerifyError,
 };
 use tokio::{
     task::spawn_blocking,
@@ -50,7 +51,7 @@ impl Observer {
                 join_all(ledgers.map(async |it| (it, self.charges_of(it, CHECK_TIMEOUT).await)))
                     .await;
             if held.iter().all(|(_, held)| held.is_none()) {
-                return Err(Unanswered::Unavailable("no ledger answers".into()).into());
+                return Err(LedgerError::Unavailable("no ledger answers".into()).into());
             }
             let (mut record, mut places) = (Record::default(), BTreeMap::new());
             for (ledger, held) in held {
@@ -128,7 +129,7 @@ impl Observer {
         &self,
         evidence: &Evidence,
         holder: LedgerId,
-    ) -> Result<Option<Chain>, Unanswered> {
+    ) -> Result<Option<Chain>, LedgerError> {
         if evidence.is_fork() {
             return Ok(Some(Chain::EMPTY));
         }
@@ -144,7 +145,7 @@ impl Observer {
         &self,
         evidence: &Evidence,
         ledger: LedgerId,
-    ) -> Result<Option<Chain>, Unanswered> {
+    ) -> Result<Option<Chain>, LedgerError> {
         let Checkpoint { source, era, epoch, committee, .. } = evidence.subject();
         let Some(ledger) = self.ledgers.get(ledger.index()) else { return Ok(None) };
         let (ledger, mut chain) = (&ledger.destination, Chain::EMPTY);
@@ -153,7 +154,7 @@ impl Observer {
             chain.recovery = link.and_then(|it| it.recovery);
         }
         let (genesis, start) = (self.network.genesis().clone(), chain.clone());
-        let mut reached = verify(move || Term::reached(&genesis, source, &start)).await;
+        let mut reached = verify(move || EpochState::reached(&genesis, source, &start)).await;
         while let Some(term) = reached.take_if(|it| it.era() == era && it.epoch() < epoch) {
             let link = ledger.chain_link(source, era, term.epoch().next()).await?;
             let Some(handover) = link.and_then(|mut it| it.handovers.pop()) else { break };
@@ -161,13 +162,14 @@ impl Observer {
             reached = verify(move || term.follow(&handover)).await;
         }
         let claimed = (era, epoch, committee);
-        let is_claimed = |it: Term| (it.era(), it.epoch(), it.committee().digest()) == claimed;
+        let is_claimed =
+            |it: EpochState| (it.era(), it.epoch(), it.committee().digest()) == claimed;
         Ok(reached.is_some_and(is_claimed).then_some(chain))
     }
 }
 
 async fn verify<T: Send + 'static>(
-    check: impl FnOnce() -> Result<T, Refusal> + Send + 'static,
+    check: impl FnOnce() -> Result<T, VerifyError> + Send + 'static,
 ) -> Option<T> {
     spawn_blocking(check).await.ok()?.ok()
 }

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use futures::future::{join, join_all, join3};
 use serde::Serialize;
-use tidewater_net::ValidatorInfo;
+use tidewater_net::ValidatorEntry;
 use tidewater_protocol::{Header, Height};
-use tidewater_validator::Roster;
+use tidewater_validator::CommitteeHistory;
 use tokio::time::{Instant, timeout_at};
 use utoipa::ToSchema;
 
@@ -66,7 +66,7 @@ impl Observer {
         let tips = self.network.ledgers().zip(standings.iter());
         let rosters =
             join_all(tips.map(|(id, it)| self.roster(id, it.as_ref().map(|it| &*it.tip)))).await;
-        let roster = Roster::prevailing(&rosters).expect("a network has a ledger");
+        let roster = CommitteeHistory::prevailing(&rosters).expect("a network has a ledger");
         let committee = roster.sitting();
         let members = roster.sitting_validators();
         let roll_call = async {
@@ -77,7 +77,7 @@ impl Observer {
         };
         let (Lanes { ledgers, lanes }, (answers, lags)) =
             join(self.lanes_between(&standings), roll_call).await;
-        let validator = |(seat, member): (usize, &ValidatorInfo)| {
+        let validator = |(seat, member): (usize, &ValidatorEntry)| {
             let mut lags = Vec::from_iter(lags.iter().map(|lags| lags[seat]));
             lags.sort_unstable();
             // One ledger can show us blocks that it shows to no validator, so it takes two.

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tidewater_ledger_client::{Client, Error, stand_ins};
 use tidewater_net::{Destination, Dialer, InboundLane, Network};
 use tidewater_protocol::{Header, Lane, LedgerId};
-use tidewater_validator::{Roster, SharedChain};
+use tidewater_validator::{CommitteeHistory, SharedChain};
 use tokio::time::timeout;
 
 use crate::{
@@ -57,7 +57,7 @@ pub struct Ledger {
     tip: Recent<Result<(Arc<Header>, u64), Error>>,
     /// Its own evidence, which says why its lanes are frozen.
     pub charges: Recent<Arc<[Charge]>>,
-    roster: Mutex<Roster>,
+    roster: Mutex<CommitteeHistory>,
     roster_read: Recent<()>,
 }
 
@@ -88,7 +88,7 @@ impl Observer {
             destination,
             tip: Recent::lasting(TIP_LASTS),
             charges: Recent::lasting(EVIDENCE_LASTS),
-            roster: Mutex::new(Roster::new(network.genesis().clone(), id)),
+            roster: Mutex::new(CommitteeHistory::new(network.genesis().clone(), id)),
             roster_read: Recent::lasting(TIP_LASTS),
         };
         Self {
@@ -152,7 +152,7 @@ impl Observer {
 
     /// A ledger's committees on the gateway's own chain. They are read again only if its `tip` shows
     /// that they have changed, and then once for all who ask.
-    pub(crate) async fn roster(&self, ledger: LedgerId, tip: Option<&Header>) -> Roster {
+    pub(crate) async fn roster(&self, ledger: LedgerId, tip: Option<&Header>) -> CommitteeHistory {
         let Ledger { chain, roster, roster_read, .. } = &self.ledgers[ledger.index()];
         let known = roster.lock().clone();
         let term = (known.era(), known.settled());

@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use tidewater_ledger_client::TransactionId;
-use tidewater_ledger_state::{BoundReceipt, Entry, Receipt, Refused, Verdict};
+use tidewater_ledger_state::{BoundReceipt, LedgerEvent, Receipt, Refused, Verdict};
 use tidewater_protocol::{Encode, Lane, MessageId, Sequence};
 use utoipa::ToSchema;
 
@@ -29,7 +29,7 @@ pub struct MessageReceipt {
     pub burned: Vec<BurnedFuel>,
     /// The `Receipt` that proves all this, in hex.
     pub receipt: String,
-    /// The `Excerpt` of the one message that was asked about, under the lane head in the receipt,
+    /// The `BatchWithProof` of the one message that was asked about, under the lane head in the receipt,
     /// in hex. It proves which bytes had this outcome. A lane's stream has none.
     pub excerpt: Option<String>,
 }
@@ -78,7 +78,8 @@ pub struct BurnedFuel {
 impl MessageReceipt {
     /// None if the receipt is of something else.
     pub fn of(receipt: &Receipt) -> Option<Self> {
-        let (Entry::Applied(applied), header) = (&receipt.entry, &receipt.finality.header) else {
+        let (LedgerEvent::Applied(applied), header) = (&receipt.entry, &receipt.finality.header)
+        else {
             return None;
         };
         let lane = Lane { source: header.ledger, destination: applied.source };
@@ -157,7 +158,7 @@ pub struct Span {
 impl TransactionReceipt {
     /// None if the receipt is of something else.
     pub fn of(receipt: &Receipt) -> Option<Self> {
-        let Entry::Transaction { account, nonce, verdict, .. } = &receipt.entry else {
+        let LedgerEvent::Transaction { account, nonce, verdict, .. } = &receipt.entry else {
             return None;
         };
         let (outcome, spans, created, reason) = match verdict {

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, time::Duration};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tidewater_net::{
-    Channel, Dialer, ValidatorInfo,
+    Channel, Dialer, ValidatorEntry,
     pb::{self, validator_client::ValidatorClient},
 };
 use tidewater_protocol::{Header, Height, LedgerId};
@@ -43,7 +43,7 @@ impl Roll {
     /// By seat; none for a member that is silent, or has retired.
     pub async fn call(
         &self,
-        validators: &[ValidatorInfo],
+        validators: &[ValidatorEntry],
         about: Option<&Header>,
     ) -> Vec<Option<Answer>> {
         let block = about.map(|it| pb::SignRequest {
@@ -57,7 +57,7 @@ impl Roll {
 
     async fn ask(
         &self,
-        member: &ValidatorInfo,
+        member: &ValidatorEntry,
         request: pb::ValidatorStatusRequest,
     ) -> Option<Answer> {
         let mut stub = ValidatorClient::new(self.channel(member));
@@ -66,7 +66,7 @@ impl Roll {
     }
 
     /// The shared connection to `member`.
-    pub fn channel(&self, member: &ValidatorInfo) -> Channel {
+    pub fn channel(&self, member: &ValidatorEntry) -> Channel {
         let mut channels = self.channels.lock();
         if channels.len() == CHANNELS {
             channels.clear();

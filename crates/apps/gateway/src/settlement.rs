@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tidewater_ledger_client::{Error, MessageStatus};
 use tidewater_ledger_state::BoundReceipt;
-use tidewater_net::Unanswered;
-use tidewater_protocol::{Excerpt, MessageId};
+use tidewater_net::LedgerError;
+use tidewater_protocol::{BatchWithProof, MessageId};
 use tokio::time::timeout;
 
 use crate::{Observer, observer::sent};
@@ -31,10 +31,10 @@ impl Observer {
             MessageStatus::Pending => return Ok(Settlement::Pending),
             MessageStatus::Pruned => return Ok(Settlement::Pruned),
         };
-        let silent = |_| Err(Unanswered::Unavailable("the source does not answer".into()).into());
+        let silent = |_| Err(LedgerError::Unavailable("the source does not answer".into()).into());
         match timeout(SOURCE_TIMEOUT, self.as_sent(id)).await.unwrap_or_else(silent) {
             Ok(sent) if sent.run == applied.excerpt.run => Ok(Settlement::Applied(applied)),
-            Ok(_) | Err(Error::Unanswered(Unanswered::NotYet)) => Ok(Settlement::Displaced),
+            Ok(_) | Err(Error::Unanswered(LedgerError::NotYet)) => Ok(Settlement::Displaced),
             Err(error) => {
                 let lanes = self.client.inbound(id.lane.destination).await?;
                 let is_frozen = lanes.iter().any(|it| it.source == id.lane.source && it.frozen);
@@ -44,7 +44,7 @@ impl Observer {
     }
 
     /// The source's message. "Not yet" only if the source has sent none under this number.
-    async fn as_sent(&self, id: MessageId) -> Result<Excerpt, Error> {
+    async fn as_sent(&self, id: MessageId) -> Result<BatchWithProof, Error> {
         let (to, mut tip) = (id.lane.destination, self.tip(id.lane.source).await?);
         if sent(&tip, to) <= id.sequence.0 {
             tip = self.client.tip_including(id).await?.header().clone().into();

@@ -9,8 +9,8 @@ use std::{sync::Arc, time::Duration};
 use futures::future::{join, join3};
 use serde::Serialize;
 use tidewater_ledger_client::Error;
-use tidewater_ledger_state::{BoundReceipt, Entry, Outcome, Reason};
-use tidewater_net::Unanswered;
+use tidewater_ledger_state::{BoundReceipt, LedgerEvent, MessageError, Outcome};
+use tidewater_net::LedgerError;
 use tidewater_protocol::{Header, Height, MessageId};
 use utoipa::ToSchema;
 
@@ -61,7 +61,7 @@ impl Status {
     fn settle(&mut self, bound: &BoundReceipt, certified_ms: Option<u64>) {
         let receipt = &bound.receipt;
         let (MessageId { lane, sequence }, header) = (self.message, &receipt.finality.header);
-        let Entry::Applied(applied) = &receipt.entry else { return };
+        let LedgerEvent::Applied(applied) = &receipt.entry else { return };
         let certified = Step::by(Stage::Certified, lane.source, header.time_ms);
         let certified = certified.refined(Clock::Votes, certified_ms);
         self.reach(Step { height: Some(applied.certified.0), ..certified });
@@ -112,7 +112,7 @@ impl Observer {
         let (block, body) = match &tip {
             Some(tip) => self.origin(message, tip).await,
             None if found.is_err() => {
-                return Err(Unanswered::Unavailable("neither ledger answers".into()).into());
+                return Err(LedgerError::Unavailable("neither ledger answers".into()).into());
             }
             None => (None, None),
         };
@@ -190,7 +190,7 @@ impl Observer {
             Ok(Settlement::Applied(bound)) => {
                 let stage = match bound.outcome() {
                     Ok((_, Outcome::Delivered)) => Stage::Refunded,
-                    Ok((_, Outcome::Failed(it))) if it.reason == Reason::Suspended => {
+                    Ok((_, Outcome::Failed(it))) if it.reason == MessageError::Suspended => {
                         Stage::Suspended
                     }
                     _ => return,

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use serde::Serialize;
 use tidewater_ledger_client::TransactionId;
-use tidewater_ledger_state::Entry;
+use tidewater_ledger_state::LedgerEvent;
 use tidewater_protocol::{Header, LedgerId, MessageId};
 use tokio::time::timeout;
 use utoipa::ToSchema;
@@ -117,7 +117,7 @@ impl Observer {
             loop {
                 let receipt = self.client.acknowledgement(message, first, tip.height).await.ok()?;
                 // One from before the message was applied is of a forgery that had its number.
-                if matches!(receipt.entry, Entry::Acknowledged { certified, .. } if certified.0 >= applied.height)
+                if matches!(receipt.entry, LedgerEvent::Acknowledged { certified, .. } if certified.0 >= applied.height)
                 {
                     return Some(receipt);
                 }

@@ -3,7 +3,7 @@
 
 use serde::Serialize;
 use tidewater_ledger_client::{Error, TransactionId};
-use tidewater_net::Unanswered;
+use tidewater_net::LedgerError;
 use utoipa::ToSchema;
 
 use crate::{Cause, Clock, Observer, Stage, Step, TransactionReceipt, Waiting, observer::now_ms};
@@ -35,13 +35,13 @@ impl Observer {
                 let steps = [self.submitted(id, block).await, Step::at(Stage::Final, block)];
                 (Stage::Final, steps.into(), None, TransactionReceipt::of(&receipt))
             }
-            Err(error) if arrived_ms.is_none() || error == Unanswered::Pruned.into() => {
+            Err(error) if arrived_ms.is_none() || error == LedgerError::Pruned.into() => {
                 return Err(error);
             }
             Err(error) => {
                 let age_ms = self.standing(ledger).await.map(|it| it.block_age_ms());
                 let step = Step::by(Stage::Submitted, ledger, now_ms());
-                let (stage, waiting) = match error == Unanswered::NotYet.into() {
+                let (stage, waiting) = match error == LedgerError::NotYet.into() {
                     true => (Stage::Submitted, Waiting::for_a_block(ledger, age_ms)),
                     false => (
                         Stage::Unknown,

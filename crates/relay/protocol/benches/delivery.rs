@@ -33,7 +33,8 @@ fn main() -> Outcome<()> {
     let delivery = |range: Range<u64>| -> Outcome<Delivery> {
         let mut run = RunBuilder::new(LANE, Sequence(range.start));
         range.for_each(|_| _ = run.push(&BODY));
-        let excerpt = Excerpt::build(&tree, run.finish(), LANE_SIZE).ok_or("outside the lane")?;
+        let excerpt =
+            BatchWithProof::build(&tree, run.finish(), LANE_SIZE).ok_or("outside the lane")?;
         Ok(Delivery { certificate: certificate.clone(), excerpt })
     };
     let bytes = delivery(FIRST..FIRST + COUNT)?.to_bytes();
@@ -43,7 +44,7 @@ fn main() -> Outcome<()> {
     let client = LightClient::new(&net.genesis, LANE);
     let prove = || Ok(Delivery::from_bytes(bytes.clone())?.prove()?);
     let verify = || {
-        let proven: Outcome<Proven> = prove();
+        let proven: Outcome<ProvenDelivery> = prove();
         let certificate = &proven?.delivery().certificate.clone();
         Ok(certificate.verify(client.committee_for(&certificate.checkpoint)?)?)
     };

@@ -7,7 +7,7 @@ use alloc::collections::BTreeSet;
 use alloc::string::String;
 use alloc::vec::Vec;
 
-use crate::{Committee, MAX_MEMBERS, Refusal, canonical};
+use crate::{Committee, MAX_MEMBERS, VerifyError, canonical};
 
 const MAX_ADDRESS: usize = 255;
 
@@ -33,13 +33,13 @@ canonical!(struct Addresses { 0 <= MAX_MEMBERS });
 impl Addresses {
     /// Checks that every seat of `committee` has a number of its own, and an endpoint of at most
     /// 255 printable ASCII characters.
-    pub fn check(&self, committee: &Committee) -> Result<(), Refusal> {
+    pub fn check(&self, committee: &Committee) -> Result<(), VerifyError> {
         let is_printable = |it: &str| it.bytes().all(|byte| (b' '..=b'~').contains(&byte));
         let mut numbers = BTreeSet::new();
         let fits = self.0.len() == committee.len()
             && self.0.iter().all(|Address { number, endpoint }| {
                 numbers.insert(number) && endpoint.len() <= MAX_ADDRESS && is_printable(endpoint)
             });
-        fits.then_some(()).ok_or(Refusal::BadAddresses)
+        fits.then_some(()).ok_or(VerifyError::BadAddresses)
     }
 }

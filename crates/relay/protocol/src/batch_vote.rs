@@ -8,8 +8,8 @@ use alloc::vec::Vec;
 
 use crate::ed25519::verify_together;
 use crate::{
-    Committee, Digest, MAX_MEMBERS, Refusal, Seat, Signature, Signers, VerifyingKey, canonical,
-    leaf_hash, memo, node_hash,
+    Committee, Digest, MAX_MEMBERS, Signature, SignerBitmap, ValidatorIndex, VerifyError,
+    VerifyingKey, canonical, leaf_hash, memo, node_hash,
 };
 
 /// The longest path. It bounds what a faulty signer can add to a certificate.
@@ -56,7 +56,7 @@ pub struct SignatureGroup {
     /// From the certificate's checkpoint to the root that they signed.
     pub path: BatchPath,
     /// Their signatures, which are the same for every checkpoint of that batch.
-    pub signatures: Vec<(Seat, Signature)>,
+    pub signatures: Vec<(ValidatorIndex, Signature)>,
 }
 
 canonical!(struct SignatureGroup { path, signatures <= MAX_MEMBERS });
@@ -68,25 +68,25 @@ pub(crate) type Claim = (VerifyingKey, Digest, Signature);
 pub(crate) fn claims(
     groups: &[SignatureGroup],
     checkpoint: &Digest,
-    signers: &Signers,
+    signers: &SignerBitmap,
     committee: &Committee,
-) -> Result<Vec<Claim>, Refusal> {
-    let (mut found, mut claims) = (Signers::none(committee.len()), Vec::new());
+) -> Result<Vec<Claim>, VerifyError> {
+    let (mut found, mut claims) = (SignerBitmap::none(committee.len()), Vec::new());
     for SignatureGroup { path, signatures } in groups {
         if signatures.is_empty() {
-            return Err(Refusal::SignersMismatch);
+            return Err(VerifyError::SignersMismatch);
         }
         let digest = path.signed_digest(checkpoint);
         for &(seat, signature) in signatures {
-            let member = committee.member(seat).ok_or(Refusal::NoSuchSeat { seat })?;
+            let member = committee.member(seat).ok_or(VerifyError::NoSuchSeat { seat })?;
             if !found.insert(seat) {
-                return Err(Refusal::SignersMismatch);
+                return Err(VerifyError::SignersMismatch);
             }
             claims.push((member.batch_key, digest, signature));
         }
     }
     if found != *signers {
-        return Err(Refusal::SignersMismatch);
+        return Err(VerifyError::SignersMismatch);
     }
     // Only the proof of possession ties a batch key to the BLS key that evidence names.
     committee.check_possession()?;
@@ -95,7 +95,7 @@ pub(crate) fn claims(
 
 /// Checks every claim in one batch, except those that this process has verified lately.
 /// So the certificates of all sources in a round cost one check of each validator's signature.
-pub(crate) fn verify_claims(mut claims: Vec<Claim>) -> Result<(), Refusal> {
+pub(crate) fn verify_claims(mut claims: Vec<Claim>) -> Result<(), VerifyError> {
     memo::drop_verified(&mut claims);
     claims.sort_unstable();
     claims.dedup();
@@ -103,7 +103,7 @@ pub(crate) fn verify_claims(mut claims: Vec<Claim>) -> Result<(), Refusal> {
     match &claims[..] {
         [] => return Ok(()),
         [(key, digest, signature)] => key.verify_raw(&digest.0, signature)?,
-        _ => verify_together(&claims).then_some(()).ok_or(Refusal::BadSignature)?,
+        _ => verify_together(&claims).then_some(()).ok_or(VerifyError::BadSignature)?,
     }
     memo::remember_verified(claims);
     Ok(())

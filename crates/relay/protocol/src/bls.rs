@@ -11,7 +11,8 @@ use blst::{BLST_ERROR, blst_scalar, min_pk};
 
 use crate::text::hexadecimal;
 use crate::{
-    Decode, Digest, Encode, Malformed, Reader, Refusal, SigningKey, VerifyingKey, canonical, memo,
+    Decode, DecodeError, Digest, Encode, Reader, SigningKey, VerifyError, VerifyingKey, canonical,
+    memo,
 };
 
 const SIGNING: &[u8] = b"BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
@@ -132,14 +133,14 @@ impl Encode for PublicKey {
 }
 
 impl Decode for PublicKey {
-    fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         reader.allow_key()?;
         let bytes: [u8; 48] = reader.read()?;
         if let Some((key, ..)) = memo::recall(&bytes) {
             return Ok(key);
         }
         let point = min_pk::PublicKey::key_validate(&bytes);
-        point.map(|point| Self { point, bytes }).map_err(|_| Malformed::Invalid("BLS key"))
+        point.map(|point| Self { point, bytes }).map_err(|_| DecodeError::Invalid("BLS key"))
     }
 }
 
@@ -163,11 +164,11 @@ impl VoteSignature {
         &self,
         message: &[u8],
         keys: impl IntoIterator<Item = &'a PublicKey>,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), VerifyError> {
         let points: Vec<_> = keys.into_iter().map(|key| &key.point).collect();
         match self.0.fast_aggregate_verify(true, message, SIGNING, &points) {
             BLST_ERROR::BLST_SUCCESS => Ok(()),
-            _ => Err(Refusal::BadSignature),
+            _ => Err(VerifyError::BadSignature),
         }
     }
 
@@ -213,9 +214,9 @@ impl Encode for VoteSignature {
 }
 
 impl Decode for VoteSignature {
-    fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         let point = min_pk::Signature::deserialize(reader.slice(192)?);
-        point.map(Self).map_err(|_| Malformed::Invalid("BLS signature"))
+        point.map(Self).map_err(|_| DecodeError::Invalid("BLS signature"))
     }
 }
 
@@ -228,7 +229,9 @@ hexadecimal!(CompactSignature, "a BLS signature of 192 hexadecimal digits");
 
 impl CompactSignature {
     /// The point that these bytes name.
-    pub fn expand(&self) -> Result<VoteSignature, Refusal> {
-        min_pk::Signature::uncompress(&self.0).map(VoteSignature).map_err(|_| Refusal::BadSignature)
+    pub fn expand(&self) -> Result<VoteSignature, VerifyError> {
+        min_pk::Signature::uncompress(&self.0)
+            .map(VoteSignature)
+            .map_err(|_| VerifyError::BadSignature)
     }
 }

@@ -8,31 +8,31 @@ use alloc::vec::Vec;
 
 use crate::batch_vote::{self, Claim};
 use crate::{
-    Checkpoint, CheckpointSignature, Committee, CompactSignature, Decode, Digest, Encode,
-    MAX_MEMBERS, Malformed, PublicKey, Reader, Refusal, Seat, SignatureGroup, VoteSignature,
-    canonical,
+    Checkpoint, CheckpointSignature, Committee, CompactSignature, Decode, DecodeError, Digest,
+    Encode, MAX_MEMBERS, PublicKey, Reader, SignatureGroup, ValidatorIndex, VerifyError,
+    VoteSignature, canonical,
 };
 
 /// A set of seats: seat `i` is bit `i % 8` of byte `i / 8`, counted from the least significant.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Signers(pub Vec<u8>);
+pub struct SignerBitmap(pub Vec<u8>);
 
-canonical!(struct Signers { 0 <= MAX_MEMBERS / 8 });
+canonical!(struct SignerBitmap { 0 <= MAX_MEMBERS / 8 });
 
-impl Signers {
+impl SignerBitmap {
     /// No seats, out of `seats`.
     pub fn none(seats: usize) -> Self {
         Self(vec![0; seats.div_ceil(8)])
     }
 
     /// Adds `seat`. Says whether it fits and was not there before.
-    pub fn insert(&mut self, seat: Seat) -> bool {
+    pub fn insert(&mut self, seat: ValidatorIndex) -> bool {
         let fresh = !self.contains(seat);
         self.0.get_mut(seat.index() / 8).map(|byte| *byte |= 1 << (seat.0 % 8)).is_some() && fresh
     }
 
     /// Whether `seat` is in the set.
-    pub fn contains(&self, seat: Seat) -> bool {
+    pub fn contains(&self, seat: ValidatorIndex) -> bool {
         self.0.get(seat.index() / 8).is_some_and(|byte| byte >> (seat.0 % 8) & 1 == 1)
     }
 
@@ -42,18 +42,21 @@ impl Signers {
     }
 
     /// Checks that this is a bitmap for `committee`, with a quorum's bits set.
-    pub(crate) fn check_quorum(&self, committee: &Committee) -> Result<(), Refusal> {
+    pub(crate) fn check_quorum(&self, committee: &Committee) -> Result<(), VerifyError> {
         let (found, expected) = (self.0.len(), committee.len().div_ceil(8));
         if found != expected {
-            return Err(Refusal::BitmapLength { found, expected });
+            return Err(VerifyError::BitmapLength { found, expected });
         }
         let (found, needed) = (self.count(), committee.quorum());
-        (found >= needed).then_some(()).ok_or(Refusal::TooFewSigners { found, needed })
+        (found >= needed).then_some(()).ok_or(VerifyError::TooFewSigners { found, needed })
     }
 
     /// The seats, ascending.
-    pub fn iter(&self) -> impl Iterator<Item = Seat> {
-        (0..=u16::MAX).take(self.0.len() * 8).map(Seat).filter(|&seat| self.contains(seat))
+    pub fn iter(&self) -> impl Iterator<Item = ValidatorIndex> {
+        (0..=u16::MAX)
+            .take(self.0.len() * 8)
+            .map(ValidatorIndex)
+            .filter(|&seat| self.contains(seat))
     }
 }
 
@@ -63,7 +66,7 @@ pub struct Certificate {
     /// What was signed.
     pub checkpoint: Checkpoint,
     /// Who signed.
-    pub signers: Signers,
+    pub signers: SignerBitmap,
     /// Their signatures.
     pub signature: CertificateSignature,
 }
@@ -89,17 +92,17 @@ impl Encode for CertificateSignature {
 }
 
 impl Decode for CertificateSignature {
-    fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         match reader.read::<u8>()? {
             0 => reader.read().map(Self::Aggregate),
             1 => {
                 let groups: Vec<SignatureGroup> = reader.list(MAX_MEMBERS)?;
                 match groups.iter().map(|group| group.signatures.len()).sum() {
                     ..=MAX_MEMBERS => Ok(Self::Batch(groups)),
-                    found => Err(Malformed::TooLong { found, limit: MAX_MEMBERS }),
+                    found => Err(DecodeError::TooLong { found, limit: MAX_MEMBERS }),
                 }
             }
-            tag => Err(Malformed::UnknownTag(tag)),
+            tag => Err(DecodeError::UnknownTag(tag)),
         }
     }
 }
@@ -117,16 +120,16 @@ impl Certificate {
     pub fn from_votes<'a>(
         checkpoint: Checkpoint,
         committee: &Committee,
-        votes: impl IntoIterator<Item = (Seat, &'a CheckpointSignature)>,
-    ) -> Result<Self, Refusal> {
+        votes: impl IntoIterator<Item = (ValidatorIndex, &'a CheckpointSignature)>,
+    ) -> Result<Self, VerifyError> {
         let mut votes = votes.into_iter().peekable();
         if votes.peek().is_none_or(|(_, first)| first.bls().is_some()) {
             let votes = votes.filter_map(|(seat, signature)| Some((seat, signature.bls()?)));
             return Self::aggregate(checkpoint, committee, votes);
         }
-        let (mut signers, mut groups) = (Signers::none(committee.len()), BTreeMap::new());
+        let (mut signers, mut groups) = (SignerBitmap::none(committee.len()), BTreeMap::new());
         for (seat, signature) in votes {
-            committee.member(seat).ok_or(Refusal::NoSuchSeat { seat })?;
+            committee.member(seat).ok_or(VerifyError::NoSuchSeat { seat })?;
             if let CheckpointSignature::Batch(path, signature) = signature
                 && signers.insert(seat)
             {
@@ -144,16 +147,16 @@ impl Certificate {
     pub fn aggregate<'a>(
         checkpoint: Checkpoint,
         committee: &Committee,
-        votes: impl IntoIterator<Item = (Seat, &'a VoteSignature)>,
-    ) -> Result<Self, Refusal> {
-        let mut signers = Signers::none(committee.len());
+        votes: impl IntoIterator<Item = (ValidatorIndex, &'a VoteSignature)>,
+    ) -> Result<Self, VerifyError> {
+        let mut signers = SignerBitmap::none(committee.len());
         let mut signatures = Vec::new();
         for (seat, signature) in votes {
-            committee.member(seat).ok_or(Refusal::NoSuchSeat { seat })?;
+            committee.member(seat).ok_or(VerifyError::NoSuchSeat { seat })?;
             signatures.extend(signers.insert(seat).then_some(signature));
         }
         let sum = VoteSignature::sum(signatures)
-            .ok_or(Refusal::TooFewSigners { found: 0, needed: committee.quorum() })?;
+            .ok_or(VerifyError::TooFewSigners { found: 0, needed: committee.quorum() })?;
         Ok(Self { checkpoint, signers, signature: CertificateSignature::Aggregate(sum.compact()) })
     }
 
@@ -168,23 +171,26 @@ impl Certificate {
     }
 
     /// Checks that the checkpoint names `committee`, and that a quorum of it signed.
-    pub fn verify(&self, committee: &Committee) -> Result<Certified, Refusal> {
+    pub fn verify(&self, committee: &Committee) -> Result<VerifiedCertificate, VerifyError> {
         let mut claims = Claims::default();
         self.add_claims(committee, &mut claims)?;
         for (signature, digest, keys) in claims.aggregates {
             signature.verify(&digest.0, keys)?;
         }
         batch_vote::verify_claims(claims.batch_votes)?;
-        Ok(Certified(Arc::new(self.clone())))
+        Ok(VerifiedCertificate(Arc::new(self.clone())))
     }
 
     /// Verifies several at once, unless any is invalid. `secret` must be random, and kept from
     /// whoever makes certificates.
-    pub fn verify_all(all: &[(&Self, &Committee)], secret: &Digest) -> Option<Vec<Certified>> {
+    pub fn verify_all(
+        all: &[(&Self, &Committee)],
+        secret: &Digest,
+    ) -> Option<Vec<VerifiedCertificate>> {
         let mut claims = Claims::default();
         all.iter().try_for_each(|(it, committee)| it.add_claims(committee, &mut claims)).ok()?;
         batch_vote::verify_claims(claims.batch_votes).ok()?;
-        let certified = all.iter().map(|&(it, _)| Certified(Arc::new(it.clone())));
+        let certified = all.iter().map(|&(it, _)| VerifiedCertificate(Arc::new(it.clone())));
         (claims.aggregates.is_empty() || VoteSignature::all_hold(&claims.aggregates, secret))
             .then(|| certified.collect())
     }
@@ -194,7 +200,7 @@ impl Certificate {
         &self,
         committee: &'a Committee,
         claims: &mut Claims<'a>,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), VerifyError> {
         self.checkpoint.check_committee(committee)?;
         self.signers.check_quorum(committee)?;
         let digest = self.checkpoint.digest();
@@ -216,9 +222,9 @@ impl Certificate {
 /// A checkpoint that a quorum of the committee which it names is known to have signed.
 /// Cloning is cheap.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Certified(Arc<Certificate>);
+pub struct VerifiedCertificate(Arc<Certificate>);
 
-impl Certified {
+impl VerifiedCertificate {
     /// The checkpoint.
     pub fn checkpoint(&self) -> &Checkpoint {
         &self.0.checkpoint

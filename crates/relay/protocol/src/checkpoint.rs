@@ -4,8 +4,8 @@
 use alloc::vec::Vec;
 
 use crate::{
-    Committee, Digest, Encode, Epoch, Era, Height, LedgerId, MAX_LEDGERS, NetworkId, Refusal,
-    TreeHead, canonical,
+    Committee, Digest, Encode, Epoch, Era, Height, LedgerId, MAX_LEDGERS, NetworkId, TreeHead,
+    VerifyError, canonical,
 };
 
 /// The state of all of a source's lanes at one height.
@@ -60,18 +60,18 @@ impl Checkpoint {
 
     /// Checks that each list has exactly one entry for each of the network's `ledgers`.
     /// This gives all checkpoints of a network the same size, whatever a source signs.
-    pub fn check_lane_count(&self, ledgers: usize) -> Result<(), Refusal> {
+    pub fn check_lane_count(&self, ledgers: usize) -> Result<(), VerifyError> {
         check_lane_count(&[self.outbound.len(), self.applied.len(), self.adopted.len()], ledgers)
     }
 
-    pub(crate) fn check_committee(&self, committee: &Committee) -> Result<(), Refusal> {
+    pub(crate) fn check_committee(&self, committee: &Committee) -> Result<(), VerifyError> {
         let (found, expected) = (self.committee, committee.digest());
-        (found == expected).then_some(()).ok_or(Refusal::WrongCommittee { found, expected })
+        (found == expected).then_some(()).ok_or(VerifyError::WrongCommittee { found, expected })
     }
 }
 
 /// Checks that every one of `lengths` is `expected`.
-pub(crate) fn check_lane_count(lengths: &[usize], expected: usize) -> Result<(), Refusal> {
+pub(crate) fn check_lane_count(lengths: &[usize], expected: usize) -> Result<(), VerifyError> {
     let wrong = lengths.iter().find(|&&found| found != expected);
-    wrong.map_or(Ok(()), |&found| Err(Refusal::LaneCount { found, expected }))
+    wrong.map_or(Ok(()), |&found| Err(VerifyError::LaneCount { found, expected }))
 }

@@ -9,8 +9,8 @@ use core::fmt;
 use core::sync::atomic::{AtomicBool, Ordering};
 
 use crate::{
-    CompactSignature, Decode, Digest, Encode, Malformed, PublicKey, Reader, Refusal, Seat,
-    VerifyingKey, VoteKey, VoteSignature, canonical,
+    CompactSignature, Decode, DecodeError, Digest, Encode, PublicKey, Reader, ValidatorIndex,
+    VerifyError, VerifyingKey, VoteKey, VoteSignature, canonical,
 };
 
 /// The most seats that a committee may have.
@@ -33,7 +33,7 @@ pub const fn quorum(n: usize) -> usize {
     derive(serde::Serialize, serde::Deserialize),
     serde(deny_unknown_fields)
 )]
-pub struct Member {
+pub struct ValidatorInfo {
     /// The key of its BLS votes, by which evidence names it.
     pub key: PublicKey,
     /// The key of its batch votes.
@@ -44,9 +44,9 @@ pub struct Member {
     pub identity: VerifyingKey,
 }
 
-canonical!(struct Member { key, batch_key, possession, identity });
+canonical!(struct ValidatorInfo { key, batch_key, possession, identity });
 
-impl Member {
+impl ValidatorInfo {
     /// The member who holds `key`.
     pub fn new(key: &VoteKey, identity: VerifyingKey) -> Self {
         let batch_key = key.batch_key().verifying_key();
@@ -59,7 +59,7 @@ impl Member {
 pub struct Committee(Arc<Seated>);
 
 struct Seated {
-    members: Vec<Member>,
+    members: Vec<ValidatorInfo>,
     digest: Digest,
     /// Possession costs a pairing a member. It is checked at first need and not when decoding,
     /// so that a stranger's bytes cannot demand that work.
@@ -68,19 +68,19 @@ struct Seated {
 
 impl Committee {
     /// Seats `members`, after checking their keys and proofs of possession.
-    pub fn new(members: Vec<Member>) -> Result<Self, Refusal> {
+    pub fn new(members: Vec<ValidatorInfo>) -> Result<Self, VerifyError> {
         let committee = Self::seat(members)?;
         committee.check_possession().map(|()| committee)
     }
 
-    fn seat(members: Vec<Member>) -> Result<Self, Refusal> {
+    fn seat(members: Vec<ValidatorInfo>) -> Result<Self, VerifyError> {
         if !(1..=MAX_MEMBERS).contains(&members.len()) {
-            return Err(Refusal::CommitteeSize { found: members.len() });
+            return Err(VerifyError::CommitteeSize { found: members.len() });
         }
         let (mut keys, mut batch_keys) = (BTreeSet::new(), BTreeSet::new());
-        for (seat, member) in (0..).map(Seat).zip(&members) {
+        for (seat, member) in (0..).map(ValidatorIndex).zip(&members) {
             if !keys.insert(member.key.unsigned()) || !batch_keys.insert(member.batch_key) {
-                return Err(Refusal::SeatedTwice { seat });
+                return Err(VerifyError::SeatedTwice { seat });
             }
         }
         let digest = Digest::tagged("tidewater/committee/1", &members.to_bytes());
@@ -89,17 +89,19 @@ impl Committee {
     }
 
     /// Checks that it has at least the `minimum` number of seats that genesis names.
-    pub fn check_size(&self, minimum: u16) -> Result<(), Refusal> {
+    pub fn check_size(&self, minimum: u16) -> Result<(), VerifyError> {
         let found = self.len();
-        (found >= minimum.into()).then_some(()).ok_or(Refusal::CommitteeTooSmall { found, minimum })
+        (found >= minimum.into())
+            .then_some(())
+            .ok_or(VerifyError::CommitteeTooSmall { found, minimum })
     }
 
     /// Checks every proof of possession, once in this value's life.
-    pub fn check_possession(&self) -> Result<(), Refusal> {
+    pub fn check_possession(&self) -> Result<(), VerifyError> {
         for (seat, (member, checked)) in self.seats().zip(self.checks()) {
             if !checked.load(Ordering::Relaxed) {
                 if !member.key.is_possessed(&member.batch_key, &member.possession) {
-                    return Err(Refusal::NoPossession { seat });
+                    return Err(VerifyError::NoPossession { seat });
                 }
                 checked.store(true, Ordering::Relaxed);
             }
@@ -110,14 +112,14 @@ impl Committee {
     /// Spares this committee the proofs of possession that `other` has already checked.
     pub fn inherit_possession(&self, other: &Self) {
         let proven = other.checks().filter(|(_, checked)| checked.load(Ordering::Relaxed));
-        let claim = |member: &Member| (member.key, member.batch_key, member.possession);
+        let claim = |member: &ValidatorInfo| (member.key, member.batch_key, member.possession);
         let proven: BTreeSet<_> = proven.map(|(member, _)| claim(member)).collect();
         for (member, checked) in self.checks() {
             checked.fetch_or(proven.contains(&claim(member)), Ordering::Relaxed);
         }
     }
 
-    fn checks(&self) -> impl Iterator<Item = (&Member, &AtomicBool)> {
+    fn checks(&self) -> impl Iterator<Item = (&ValidatorInfo, &AtomicBool)> {
         self.members().iter().zip(&self.0.possessed)
     }
 
@@ -125,18 +127,18 @@ impl Committee {
     pub fn verify(
         &self,
         digest: &Digest,
-        seats: impl IntoIterator<Item = Seat>,
+        seats: impl IntoIterator<Item = ValidatorIndex>,
         signature: &VoteSignature,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), VerifyError> {
         signature.verify(&digest.0, self.possessed_keys(seats)?)
     }
 
     /// The keys of `seats`, which may be added up.
     pub(crate) fn possessed_keys(
         &self,
-        seats: impl IntoIterator<Item = Seat>,
-    ) -> Result<Vec<&PublicKey>, Refusal> {
-        let key = |seat| self.member(seat).map(|m| &m.key).ok_or(Refusal::NoSuchSeat { seat });
+        seats: impl IntoIterator<Item = ValidatorIndex>,
+    ) -> Result<Vec<&PublicKey>, VerifyError> {
+        let key = |seat| self.member(seat).map(|m| &m.key).ok_or(VerifyError::NoSuchSeat { seat });
         let keys = seats.into_iter().map(key).collect::<Result<Vec<_>, _>>()?;
         self.check_possession()?;
         Ok(keys)
@@ -164,23 +166,26 @@ impl Committee {
     }
 
     /// The members, by seat.
-    pub fn members(&self) -> &[Member] {
+    pub fn members(&self) -> &[ValidatorInfo] {
         &self.0.members
     }
 
     /// Every seat.
-    pub fn seats(&self) -> impl Iterator<Item = Seat> + use<> {
-        (0..self.len() as u16).map(Seat)
+    pub fn seats(&self) -> impl Iterator<Item = ValidatorIndex> + use<> {
+        (0..self.len() as u16).map(ValidatorIndex)
     }
 
     /// The member in `seat`.
-    pub fn member(&self, seat: Seat) -> Option<&Member> {
+    pub fn member(&self, seat: ValidatorIndex) -> Option<&ValidatorInfo> {
         self.members().get(seat.index())
     }
 
     /// The seat of the member with `key`.
-    pub fn seat_of(&self, key: &PublicKey) -> Option<Seat> {
-        self.members().iter().position(|member| member.key == *key).map(|seat| Seat(seat as u16))
+    pub fn seat_of(&self, key: &PublicKey) -> Option<ValidatorIndex> {
+        self.members()
+            .iter()
+            .position(|member| member.key == *key)
+            .map(|seat| ValidatorIndex(seat as u16))
     }
 }
 
@@ -205,8 +210,8 @@ impl Encode for Committee {
 }
 
 impl Decode for Committee {
-    fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
-        Self::seat(reader.list(MAX_MEMBERS)?).map_err(|_| Malformed::Invalid("committee"))
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Self::seat(reader.list(MAX_MEMBERS)?).map_err(|_| DecodeError::Invalid("committee"))
     }
 }
 

@@ -7,15 +7,15 @@
 use alloc::vec::Vec;
 
 use crate::{
-    Addresses, Committee, CompactSignature, Digest, Encode, Epoch, Genesis, NetworkId, Refusal,
-    Seat, Signers, VoteSignature, canonical,
+    Addresses, Committee, CompactSignature, Digest, Encode, Epoch, Genesis, NetworkId,
+    SignerBitmap, ValidatorIndex, VerifyError, VoteSignature, canonical,
 };
 
 /// The sum of some members' signatures over one digest, which claims to be a quorum's.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct QuorumSignature {
     /// Who signed.
-    pub signers: Signers,
+    pub signers: SignerBitmap,
     /// The sum of their signatures.
     pub signature: CompactSignature,
 }
@@ -26,19 +26,19 @@ impl QuorumSignature {
     /// Adds up signatures without checking them, if they are of a quorum of `committee`'s seats.
     pub fn aggregate<'a>(
         committee: &Committee,
-        signatures: impl IntoIterator<Item = (Seat, &'a VoteSignature)>,
-    ) -> Result<Self, Refusal> {
-        let mut signers = Signers::none(committee.len());
+        signatures: impl IntoIterator<Item = (ValidatorIndex, &'a VoteSignature)>,
+    ) -> Result<Self, VerifyError> {
+        let mut signers = SignerBitmap::none(committee.len());
         let distinct = signatures.into_iter().filter(|(seat, _)| signers.insert(*seat));
         let distinct: Vec<_> = distinct.map(|(_, signature)| signature).collect();
         let (found, needed) = (distinct.len(), committee.quorum());
         let sum = (found >= needed).then(|| VoteSignature::sum(distinct)).flatten();
-        let sum = sum.ok_or(Refusal::TooFewSigners { found, needed })?;
+        let sum = sum.ok_or(VerifyError::TooFewSigners { found, needed })?;
         Ok(Self { signers, signature: sum.compact() })
     }
 
     /// Checks that a quorum of `committee` signed `digest`.
-    pub fn verify(&self, committee: &Committee, digest: &Digest) -> Result<(), Refusal> {
+    pub fn verify(&self, committee: &Committee, digest: &Digest) -> Result<(), VerifyError> {
         self.signers.check_quorum(committee)?;
         committee.verify(digest, self.signers.iter(), &self.signature.expand()?)
     }
@@ -67,7 +67,7 @@ impl Proposal {
     }
 
     /// Checks that it names `sitting`, and that the proposed committee may be seated.
-    pub fn check(&self, genesis: &Genesis, sitting: &Committee) -> Result<(), Refusal> {
+    pub fn check(&self, genesis: &Genesis, sitting: &Committee) -> Result<(), VerifyError> {
         self.check_sitting(sitting)?;
         self.next.check_size(genesis.min_committee)?;
         self.addresses.check(&self.next)?;
@@ -75,9 +75,9 @@ impl Proposal {
         self.next.check_possession()
     }
 
-    fn check_sitting(&self, sitting: &Committee) -> Result<(), Refusal> {
+    fn check_sitting(&self, sitting: &Committee) -> Result<(), VerifyError> {
         let (found, expected) = (self.sitting, sitting.digest());
-        (found == expected).then_some(()).ok_or(Refusal::WrongCommittee { found, expected })
+        (found == expected).then_some(()).ok_or(VerifyError::WrongCommittee { found, expected })
     }
 }
 
@@ -102,7 +102,7 @@ impl ApprovedProposal {
 
     /// Checks that a quorum of `sitting` approved a sound proposal. It may have expired since.
     /// The caller checks that `sitting` is the committee of the proposal's epoch.
-    pub fn verify(&self, genesis: &Genesis, sitting: &Committee) -> Result<(), Refusal> {
+    pub fn verify(&self, genesis: &Genesis, sitting: &Committee) -> Result<(), VerifyError> {
         let digest = Self::approval_digest(self.proposal.digest(genesis.network), self.expires_ms);
         // The signature comes first, so that only a quorum can demand the proofs of possession.
         self.approvals.verify(sitting, &digest)?;
@@ -131,7 +131,7 @@ impl CommitteeChange {
 
     /// Checks that a quorum of `sitting` committed to a sound proposal.
     /// The caller checks that `sitting` is the committee of the proposal's epoch.
-    pub fn verify(&self, genesis: &Genesis, sitting: &Committee) -> Result<(), Refusal> {
+    pub fn verify(&self, genesis: &Genesis, sitting: &Committee) -> Result<(), VerifyError> {
         self.proposal.check_sitting(sitting)?;
         let digest = Self::commit_digest(self.proposal.digest(genesis.network), self.attempt);
         self.commits.verify(sitting, &digest)?;

@@ -8,29 +8,29 @@ use core::ops::Range;
 
 use crate::tree::Revealed;
 use crate::{
-    Certificate, Checkpoint, ConsistencyProof, Digest, Encode, Frontier, Lane, Nodes, RangeProof,
-    Refusal, Run, Sequence, TreeHead, canonical,
+    Certificate, Checkpoint, ConsistencyProof, Digest, Encode, Frontier, Lane, MessageBatch, Nodes,
+    RangeProof, Sequence, TreeHead, VerifyError, canonical,
 };
 
 /// A run of messages and the proof of its place in a lane.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Excerpt {
+pub struct BatchWithProof {
     /// The messages.
-    pub run: Run,
+    pub run: MessageBatch,
     /// The subtrees around them.
     pub proof: RangeProof,
 }
 
-canonical!(struct Excerpt { run, proof });
+canonical!(struct BatchWithProof { run, proof });
 
-impl Excerpt {
+impl BatchWithProof {
     /// Proves `run` in its lane's tree as it was at `size`.
-    pub fn build(nodes: &(impl Nodes + ?Sized), run: Run, size: u64) -> Option<Self> {
+    pub fn build(nodes: &(impl Nodes + ?Sized), run: MessageBatch, size: u64) -> Option<Self> {
         RangeProof::build(nodes, run.first().0..run.end().0, size).map(|proof| Self { run, proof })
     }
 
     /// Checks that the messages are in the lane whose head is `head`.
-    pub fn verify(&self, head: &TreeHead) -> Result<(), Refusal> {
+    pub fn verify(&self, head: &TreeHead) -> Result<(), VerifyError> {
         self.walk(head).map(drop)
     }
 
@@ -45,19 +45,19 @@ impl Excerpt {
         revealed.prefix(end.0).map(|(root, proof)| (TreeHead { size: end.0, root }, proof))
     }
 
-    fn walk(&self, head: &TreeHead) -> Result<Frontier, Refusal> {
+    fn walk(&self, head: &TreeHead) -> Result<Frontier, VerifyError> {
         self.proof.walk(self.run.first().0..self.run.end().0, self.run.leaf_hashes(), head)
     }
 
     /// Checks that the messages are in their lane as `checkpoint` has it.
-    pub fn verify_under(&self, checkpoint: &Checkpoint) -> Result<(), Refusal> {
+    pub fn verify_under(&self, checkpoint: &Checkpoint) -> Result<(), VerifyError> {
         self.verify(self.head_in(checkpoint)?)
     }
 
-    fn head_in<'a>(&self, checkpoint: &'a Checkpoint) -> Result<&'a TreeHead, Refusal> {
+    fn head_in<'a>(&self, checkpoint: &'a Checkpoint) -> Result<&'a TreeHead, VerifyError> {
         let lane = self.run.lane();
         let head = checkpoint.lane(lane.destination).filter(|_| lane.source == checkpoint.source);
-        head.ok_or(Refusal::WrongLane { found: lane })
+        head.ok_or(VerifyError::WrongLane { found: lane })
     }
 }
 
@@ -67,7 +67,7 @@ pub struct Delivery {
     /// The committee's word on the lane.
     pub certificate: Certificate,
     /// The messages and their proof.
-    pub excerpt: Excerpt,
+    pub excerpt: BatchWithProof,
 }
 
 canonical!(struct Delivery { certificate, excerpt });
@@ -97,16 +97,16 @@ impl Delivery {
     }
 
     /// Checks that the messages are under the certificate's checkpoint, but not its signature.
-    pub fn prove(self) -> Result<Proven, Refusal> {
+    pub fn prove(self) -> Result<ProvenDelivery, VerifyError> {
         let head = *self.excerpt.head_in(&self.certificate.checkpoint)?;
         let frontier = self.excerpt.walk(&head)?;
-        Ok(Proven(Arc::new(Walked { delivery: self, head, frontier })))
+        Ok(ProvenDelivery(Arc::new(Walked { delivery: self, head, frontier })))
     }
 }
 
 /// A delivery whose messages are known to be under its checkpoint. Cloning is cheap.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Proven(Arc<Walked>);
+pub struct ProvenDelivery(Arc<Walked>);
 
 #[derive(Debug, PartialEq, Eq)]
 struct Walked {
@@ -117,14 +117,14 @@ struct Walked {
     frontier: Frontier,
 }
 
-impl Proven {
+impl ProvenDelivery {
     /// The delivery.
     pub fn delivery(&self) -> &Delivery {
         &self.0.delivery
     }
 
     /// Its messages.
-    pub fn run(&self) -> &Run {
+    pub fn run(&self) -> &MessageBatch {
         &self.delivery().excerpt.run
     }
 
@@ -146,7 +146,7 @@ impl Proven {
     /// Hashes no message if `end` is the end of the run.
     pub(crate) fn prefix(&self, end: Sequence) -> Option<(TreeHead, ConsistencyProof)> {
         let Walked { delivery, head, frontier } = &*self.0;
-        let Excerpt { run, proof } = &delivery.excerpt;
+        let BatchWithProof { run, proof } = &delivery.excerpt;
         if end == run.end() {
             return Some((frontier.head(), frontier.consistency(&proof.right, head.size)?));
         }

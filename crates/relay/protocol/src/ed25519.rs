@@ -10,7 +10,7 @@ use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::SeedableRng;
 
 use crate::text::hexadecimal;
-use crate::{Digest, Encode, Refusal, canonical};
+use crate::{Digest, Encode, VerifyError, canonical};
 
 /// A secret Ed25519 key.
 #[derive(Clone)]
@@ -68,15 +68,15 @@ impl VerifyingKey {
         tag: impl AsRef<[u8]>,
         message: &[u8],
         signature: &Signature,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), VerifyError> {
         self.verify_raw(&Digest::tagged(tag, message).0, signature)
     }
 
     /// Checks a signature over exactly `message`, such as a digest.
-    pub fn verify_raw(&self, message: &[u8], signature: &Signature) -> Result<(), Refusal> {
+    pub fn verify_raw(&self, message: &[u8], signature: &Signature) -> Result<(), VerifyError> {
         zebra::VerificationKey::try_from(self.0)
             .and_then(|key| key.verify(&signature.0.into(), message))
-            .map_err(|_| Refusal::BadSignature)
+            .map_err(|_| VerifyError::BadSignature)
     }
 }
 

@@ -9,7 +9,7 @@ use crate::checkpoint::check_lane_count;
 use crate::genesis::verify_quorum;
 use crate::{
     Checkpoint, Digest, Encode, Epoch, Era, Genesis, Height, LedgerId, MAX_LEDGERS, MAX_MEMBERS,
-    NetworkId, Refusal, Signature, SigningKey, TreeHead, VerifyingKey, canonical, quorum,
+    NetworkId, Signature, SigningKey, TreeHead, VerifyError, VerifyingKey, canonical, quorum,
 };
 
 /// The outcome of executing one block.
@@ -94,7 +94,7 @@ impl Header {
     }
 
     /// Checks that each list has exactly one entry for each of the network's `ledgers`.
-    pub fn check_lane_count(&self, ledgers: usize) -> Result<(), Refusal> {
+    pub fn check_lane_count(&self, ledgers: usize) -> Result<(), VerifyError> {
         check_lane_count(&[self.outbound.len(), self.applied.len(), self.adopted.len()], ledgers)
     }
 
@@ -104,45 +104,45 @@ impl Header {
     }
 
     /// Checks one replica's signature.
-    pub fn verify(&self, key: &VerifyingKey, signature: &Signature) -> Result<(), Refusal> {
+    pub fn verify(&self, key: &VerifyingKey, signature: &Signature) -> Result<(), VerifyError> {
         key.verify_raw(&self.digest().0, signature)
     }
 }
 
 /// A claim that a header is final.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Finality {
+pub struct SignedHeader {
     /// The header.
     pub header: Header,
     /// Replicas' indices, ascending, and their signatures.
     pub signatures: Vec<(u16, Signature)>,
 }
 
-canonical!(struct Finality { header, signatures <= MAX_MEMBERS });
+canonical!(struct SignedHeader { header, signatures <= MAX_MEMBERS });
 
-impl Finality {
+impl SignedHeader {
     /// Checks that a quorum of the ledger's replicas signed the header.
-    pub fn verify(&self, genesis: &Genesis) -> Result<Final, Refusal> {
+    pub fn verify(&self, genesis: &Genesis) -> Result<VerifiedHeader, VerifyError> {
         genesis.check_network(self.header.network)?;
         self.header.check_lane_count(genesis.ledgers.len())?;
         let replicas = &genesis.ledger(self.header.ledger)?.replicas;
         verify_quorum(replicas, quorum(replicas.len()), &self.header.digest(), &self.signatures)?;
-        Ok(Final(Arc::new(self.clone())))
+        Ok(VerifiedHeader(Arc::new(self.clone())))
     }
 }
 
 /// A header that is known to be final. Cloning is cheap.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Final(Arc<Finality>);
+pub struct VerifiedHeader(Arc<SignedHeader>);
 
-impl Final {
+impl VerifiedHeader {
     /// The header.
     pub fn header(&self) -> &Header {
         &self.0.header
     }
 
     /// The proof, for passing on.
-    pub fn proof(&self) -> &Finality {
+    pub fn proof(&self) -> &SignedHeader {
         &self.0
     }
 }

@@ -7,8 +7,8 @@ use alloc::string::String;
 use alloc::vec::Vec;
 
 use crate::{
-    Addresses, Committee, Digest, LedgerId, NetworkId, PublicKey, Refusal, Signature, VerifyingKey,
-    canonical,
+    Addresses, Committee, Digest, LedgerId, NetworkId, PublicKey, Signature, VerifyError,
+    VerifyingKey, canonical,
 };
 
 /// The most ledgers that a network may have.
@@ -57,8 +57,8 @@ canonical!(struct LedgerKeys { replicas, governors, governor_quorum });
 
 impl Genesis {
     /// The keys of `ledger`.
-    pub fn ledger(&self, ledger: LedgerId) -> Result<&LedgerKeys, Refusal> {
-        self.ledgers.get(ledger.index()).ok_or(Refusal::UnknownLedger { ledger })
+    pub fn ledger(&self, ledger: LedgerId) -> Result<&LedgerKeys, VerifyError> {
+        self.ledgers.get(ledger.index()).ok_or(VerifyError::UnknownLedger { ledger })
     }
 
     /// Every ledger's id.
@@ -76,7 +76,7 @@ impl Genesis {
     }
 
     /// Checks that no key counts twice and that every quorum can be met.
-    pub fn check(&self) -> Result<(), Refusal> {
+    pub fn check(&self) -> Result<(), VerifyError> {
         let distinct = |keys: &[_]| BTreeSet::<&VerifyingKey>::from_iter(keys).len() == keys.len();
         self.ledger(LedgerId(0))?;
         self.committee.check_size(self.min_committee)?;
@@ -88,14 +88,14 @@ impl Genesis {
                 && distinct(&keys.governors)
                 && (2..=keys.governors.len()).contains(&keys.governor_quorum.into());
             if !sound {
-                return Err(Refusal::UnsoundLedger { ledger });
+                return Err(VerifyError::UnsoundLedger { ledger });
             }
         }
         self.committee.check_possession()
     }
 
-    pub(crate) fn check_network(&self, found: NetworkId) -> Result<(), Refusal> {
-        (found == self.network).then_some(()).ok_or(Refusal::WrongNetwork { found })
+    pub(crate) fn check_network(&self, found: NetworkId) -> Result<(), VerifyError> {
+        (found == self.network).then_some(()).ok_or(VerifyError::WrongNetwork { found })
     }
 }
 
@@ -105,18 +105,18 @@ pub(crate) fn verify_quorum(
     needed: usize,
     digest: &Digest,
     signatures: &[(u16, Signature)],
-) -> Result<(), Refusal> {
+) -> Result<(), VerifyError> {
     if !signatures.is_sorted_by(|a, b| a.0 < b.0) {
-        return Err(Refusal::SignersOutOfOrder);
+        return Err(VerifyError::SignersOutOfOrder);
     }
     let (found, needed) = (signatures.len(), needed.max(1));
     if found < needed {
-        return Err(Refusal::TooFewSigners { found, needed });
+        return Err(VerifyError::TooFewSigners { found, needed });
     }
     let signed = signatures.iter().map(|&(index, signature)| {
-        let key = keys.get(usize::from(index)).ok_or(Refusal::NoSuchSigner { index })?;
+        let key = keys.get(usize::from(index)).ok_or(VerifyError::NoSuchSigner { index })?;
         Ok((*key, digest, signature))
     });
-    let verdicts = crate::verify_batch(&signed.collect::<Result<Vec<_>, Refusal>>()?);
-    verdicts.iter().all(|&valid| valid).then_some(()).ok_or(Refusal::BadSignature)
+    let verdicts = crate::verify_batch(&signed.collect::<Result<Vec<_>, VerifyError>>()?);
+    verdicts.iter().all(|&valid| valid).then_some(()).ok_or(VerifyError::BadSignature)
 }

@@ -1,5 +1,5 @@
 //! The end of an epoch: one height of a source that names the next committee.
-//! A handover is only a claim until a [`crate::Term`] has followed it.
+//! A handover is only a claim until a [`crate::EpochState`] has followed it.
 
 use alloc::vec::Vec;
 

@@ -4,7 +4,7 @@ use core::fmt;
 use core::str::FromStr;
 
 use crate::text::{hexadecimal, serde_as_text};
-use crate::{Digest, Unreadable, canonical};
+use crate::{Digest, ParseError, canonical};
 
 macro_rules! number {
     ($(#[$doc:meta])+ $name:ident($integer:ty)) => {
@@ -61,7 +61,7 @@ number! {
 }
 number! {
     /// A member's place in its committee.
-    Seat(u16)
+    ValidatorIndex(u16)
 }
 
 impl LedgerId {
@@ -71,7 +71,7 @@ impl LedgerId {
     }
 }
 
-impl Seat {
+impl ValidatorIndex {
     /// The member's index in its committee.
     pub fn index(self) -> usize {
         self.0.into()
@@ -112,12 +112,12 @@ impl fmt::Display for Lane {
 }
 
 impl FromStr for Lane {
-    type Err = Unreadable;
-    fn from_str(text: &str) -> Result<Self, Unreadable> {
+    type Err = ParseError;
+    fn from_str(text: &str) -> Result<Self, ParseError> {
         let lane = text.split_once('/').and_then(|(source, destination)| {
             Some(Self { source: source.parse().ok()?, destination: destination.parse().ok()? })
         });
-        lane.ok_or(Unreadable("source/destination, such as 0/5"))
+        lane.ok_or(ParseError("source/destination, such as 0/5"))
     }
 }
 
@@ -140,11 +140,11 @@ impl fmt::Display for MessageId {
 }
 
 impl FromStr for MessageId {
-    type Err = Unreadable;
-    fn from_str(text: &str) -> Result<Self, Unreadable> {
+    type Err = ParseError;
+    fn from_str(text: &str) -> Result<Self, ParseError> {
         let id = text.rsplit_once('/').and_then(|(lane, sequence)| {
             Some(Self { lane: lane.parse().ok()?, sequence: sequence.parse().ok()? })
         });
-        id.ok_or(Unreadable("source/destination/sequence, such as 0/5/17"))
+        id.ok_or(ParseError("source/destination/sequence, such as 0/5/17"))
     }
 }

@@ -4,40 +4,43 @@
 use alloc::vec::Vec;
 use core::ops::Range;
 
-use crate::{Excerpt, Malformed, Message, MessageId, Run, Sequence, TreeHead, tree::Revealed};
+use crate::{
+    BatchWithProof, DecodeError, Message, MessageBatch, MessageId, Sequence, TreeHead,
+    tree::Revealed,
+};
 
 /// A verified batch of messages, with the part of the lane's tree that its proof reveals.
 pub struct InclusionProver {
-    run: Run,
+    run: MessageBatch,
     tree: Revealed,
 }
 
 impl InclusionProver {
     /// Hashes the batch once. `None` if it is not in the lane whose head is `head`.
-    pub fn new(batch: &Excerpt, head: TreeHead) -> Option<Self> {
+    pub fn new(batch: &BatchWithProof, head: TreeHead) -> Option<Self> {
         let leaves = Vec::from_iter(batch.run.leaf_hashes());
         let tree = Revealed::new(head, batch.run.first().0, &leaves, &batch.proof)?;
         Some(Self { run: batch.run.clone(), tree })
     }
 
     /// One message of the batch, with its proof under the same head.
-    pub fn prove(&self, sequence: Sequence) -> Option<Excerpt> {
+    pub fn prove(&self, sequence: Sequence) -> Option<BatchWithProof> {
         self.run.range().contains(&sequence).then(|| self.prove_part(sequence..sequence.next()))?
     }
 
     /// Consecutive messages of the batch, with their proof under the same head.
-    pub fn prove_part(&self, part: Range<Sequence>) -> Option<Excerpt> {
+    pub fn prove_part(&self, part: Range<Sequence>) -> Option<BatchWithProof> {
         let is_within = self.run.first() <= part.start && part.end <= self.run.end();
         let proof = is_within.then(|| self.tree.part(part.start.0..part.end.0))??;
-        Some(Excerpt { run: self.run.skip_to(part.start).split_at(part.end).0, proof })
+        Some(BatchWithProof { run: self.run.skip_to(part.start).split_at(part.end).0, proof })
     }
 }
 
-impl Excerpt {
+impl BatchWithProof {
     /// The excerpt's message, if it holds exactly one. This verifies nothing.
-    pub fn only_message(&self) -> Result<Message, Malformed> {
+    pub fn only_message(&self) -> Result<Message, DecodeError> {
         let only = self.run.iter().next().filter(|_| self.run.len() == 1);
-        let (sequence, body) = only.ok_or(Malformed::Invalid("number of messages"))?;
+        let (sequence, body) = only.ok_or(DecodeError::Invalid("number of messages"))?;
         let id = MessageId { lane: self.run.lane(), sequence };
         Ok(Message { id, body: self.run.packed().slice_ref(body) })
     }
@@ -58,7 +61,7 @@ mod tests {
         };
         for size in 1..20 {
             let tree: MemoryTree = run(0, size).leaf_hashes().collect();
-            let excerpt = |start, end| Excerpt::build(&tree, run(start, end), size).unwrap();
+            let excerpt = |start, end| BatchWithProof::build(&tree, run(start, end), size).unwrap();
             for (start, end) in (0..size).flat_map(|a| (a + 1..=size).map(move |b| (a, b))) {
                 let head = tree.head_at(size).unwrap();
                 let prover = InclusionProver::new(&excerpt(start, end), head).unwrap();

@@ -3,8 +3,8 @@
 //! This crate holds all of Tidewater's trust. It does no I/O and reads no clock.
 //! `docs/protocol.md` specifies every byte and rule in it.
 //!
-//! Whatever has a decoder is untrusted. [`Certified`], [`Final`], [`Proven`] and
-//! [`Conviction`] have none: only verification makes them.
+//! Whatever has a decoder is untrusted. [`VerifiedCertificate`], [`VerifiedHeader`], [`ProvenDelivery`] and
+//! [`VerifiedEvidence`] have none: only verification makes them.
 
 #![no_std]
 
@@ -49,34 +49,35 @@ pub use addresses::{Address, Addresses};
 pub use batch_vote::{BatchPath, MAX_BATCH, SignatureGroup};
 pub use bls::{CompactSignature, PublicKey, VoteKey, VoteSignature};
 pub use bytes::Bytes;
-pub use certificate::{Certificate, CertificateSignature, Certified, Signers};
+pub use certificate::{Certificate, CertificateSignature, SignerBitmap, VerifiedCertificate};
 pub use checkpoint::Checkpoint;
-pub use codec::{Decode, Encode, Malformed, Reader};
-pub use committee::{Committee, MAX_MEMBERS, Member, faults, quorum};
+pub use codec::{Decode, DecodeError, Encode, Reader};
+pub use committee::{Committee, MAX_MEMBERS, ValidatorInfo, faults, quorum};
 pub use committee_change::{ApprovedProposal, CommitteeChange, Proposal, QuorumSignature};
-pub use delivery::{Delivery, Excerpt, Proven};
+pub use delivery::{BatchWithProof, Delivery, ProvenDelivery};
 pub use digest::Digest;
 pub use ed25519::{Signature, SigningKey, VerifyingKey, verify_batch};
 pub use evidence::{
-    Attestation, Clash, Conviction, Culprit, Evidence, Offence, OfflineEvidence, Prefix,
+    Attestation, ConflictKind, Evidence, Offence, Offender, OfflineEvidence, Prefix,
+    VerifiedEvidence,
 };
-pub use finality::{Final, Finality, Header};
+pub use finality::{Header, SignedHeader, VerifiedHeader};
 pub use genesis::{Genesis, LedgerKeys, MAX_LEDGERS};
 pub use handover::{Chain, Handover};
-pub use ids::{Epoch, Era, Height, Lane, LedgerId, MessageId, NetworkId, Seat, Sequence};
+pub use ids::{Epoch, Era, Height, Lane, LedgerId, MessageId, NetworkId, Sequence, ValidatorIndex};
 pub use inclusion::InclusionProver;
 pub use light_client::{Admission, CertifiedPrefix, LightClient};
 pub use limit_order::{
     Announcement, Budget, LimitChange, LimitOrder, MAX_CAP, MAX_SHARES, Pause, Share,
 };
-pub use message::{Bodies, MAX_BODY, Message, Run, RunBuilder};
+pub use message::{Bodies, MAX_BODY, Message, MessageBatch, RunBuilder};
 pub use message_proof::MessageProof;
 pub use recovery::{Adoption, Recovery, RecoveryProof};
-pub use refusal::Refusal;
+pub use refusal::VerifyError;
 pub use resumption::{MAX_REOPENED, Resumption};
 pub use submission::{MAX_SUBMISSION_BYTES, Submission};
-pub use term::Term;
-pub use text::Unreadable;
+pub use term::EpochState;
+pub use text::ParseError;
 pub use tree::{
     ConsistencyProof, Frontier, MemoryTree, Nodes, RangeProof, TreeHead, leaf_hash, node_hash,
 };

@@ -8,9 +8,10 @@ use alloc::sync::Arc;
 use core::ops::Range;
 
 use crate::{
-    Adoption, Certificate, Certified, Chain, Checkpoint, Committee, ConsistencyProof, Conviction,
-    Digest, Epoch, Era, Evidence, Genesis, Handover, Lane, MessageId, Offence, Proven,
-    RecoveryProof, Refusal, Sequence, Term, TreeHead, canonical,
+    Adoption, Certificate, Chain, Checkpoint, Committee, ConsistencyProof, Digest, Epoch,
+    EpochState, Era, Evidence, Genesis, Handover, Lane, MessageId, Offence, ProvenDelivery,
+    RecoveryProof, Sequence, TreeHead, VerifiedCertificate, VerifiedEvidence, VerifyError,
+    canonical,
 };
 
 /// Where a run of messages stands against the cursor.
@@ -45,9 +46,9 @@ canonical!(struct CertifiedPrefix { certificate, head, proof });
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LightClient {
     lane: Lane,
-    term: Term,
+    term: EpochState,
     /// The term before, whose handover's checkpoint is still good for deliveries.
-    outgoing: Option<Term>,
+    outgoing: Option<EpochState>,
     chain: Arc<Chain>,
     /// The tree of the messages before the cursor.
     applied: TreeHead,
@@ -75,7 +76,7 @@ impl LightClient {
     pub fn new(genesis: &Genesis, lane: Lane) -> Self {
         Self {
             lane,
-            term: Term::first(genesis, lane.source),
+            term: EpochState::first(genesis, lane.source),
             outgoing: None,
             chain: Arc::default(),
             applied: TreeHead::empty(),
@@ -147,7 +148,7 @@ impl LightClient {
     }
 
     /// The source's current term, as far as it has been followed.
-    pub fn term(&self) -> &Term {
+    pub fn term(&self) -> &EpochState {
         &self.term
     }
 
@@ -184,7 +185,7 @@ impl LightClient {
     }
 
     /// The committee whose certificate would make `checkpoint` good here. No cryptography.
-    pub fn committee_for(&self, checkpoint: &Checkpoint) -> Result<&Committee, Refusal> {
+    pub fn committee_for(&self, checkpoint: &Checkpoint) -> Result<&Committee, VerifyError> {
         self.check_thawed()?;
         let last = self.chain.handovers.last().map(|handover| &handover.certificate);
         let term = match (&self.outgoing, last) {
@@ -196,7 +197,11 @@ impl LightClient {
 
     /// Moves the cursor past a delivery's fresh messages, which the caller must then apply, except
     /// each that [`was_applied`](Self::was_applied).
-    pub fn admit(&mut self, proven: &Proven, certified: &Certified) -> Result<Admission, Refusal> {
+    pub fn admit(
+        &mut self,
+        proven: &ProvenDelivery,
+        certified: &VerifiedCertificate,
+    ) -> Result<Admission, VerifyError> {
         self.admit_before(proven.run().end(), proven, certified)
     }
 
@@ -204,13 +209,13 @@ impl LightClient {
     pub fn admit_before(
         &mut self,
         end: Sequence,
-        proven: &Proven,
-        certified: &Certified,
-    ) -> Result<Admission, Refusal> {
+        proven: &ProvenDelivery,
+        certified: &VerifiedCertificate,
+    ) -> Result<Admission, VerifyError> {
         self.check(proven, certified)?;
         let admission = self.place(proven.run().first()..proven.run().end().min(end));
         if let Admission::Fresh(fresh) = &admission {
-            let (head, proof) = proven.prefix(fresh.end).ok_or(Refusal::ProofShape)?;
+            let (head, proof) = proven.prefix(fresh.end).ok_or(VerifyError::ProofShape)?;
             let certificate = certified.certificate().clone();
             self.applied = head;
             self.last_applied = Some(Arc::new(CertifiedPrefix { certificate, head, proof }));
@@ -219,20 +224,24 @@ impl LightClient {
     }
 
     /// Makes every check of [`admit`](Self::admit), and changes nothing.
-    pub fn check(&self, proven: &Proven, certified: &Certified) -> Result<(), Refusal> {
+    pub fn check(
+        &self,
+        proven: &ProvenDelivery,
+        certified: &VerifiedCertificate,
+    ) -> Result<(), VerifyError> {
         let run = proven.run();
         if run.lane() != self.lane {
-            return Err(Refusal::WrongLane { found: run.lane() });
+            return Err(VerifyError::WrongLane { found: run.lane() });
         }
         if proven.checkpoint() != certified.checkpoint() {
-            return Err(Refusal::WrongCheckpoint);
+            return Err(VerifyError::WrongCheckpoint);
         }
-        // A `Certified` was signed by the committee that it names, so the name is all there is to check.
+        // A `VerifiedCertificate` was signed by the committee that it names, so the name is all there is to check.
         self.committee_for(certified.checkpoint())?;
         // The delivery's tree must begin with what was applied.
         let is_fresh = matches!(self.place(run.range()), Admission::Fresh(_));
         if is_fresh && proven.head_at(self.cursor()) != Some(self.applied) {
-            return Err(Refusal::Diverges { cursor: self.cursor() });
+            return Err(VerifyError::Diverges { cursor: self.cursor() });
         }
         Ok(())
     }
@@ -241,21 +250,21 @@ impl LightClient {
     /// applied. `era` is this ledger's own. Says whether that is more than was known.
     pub fn acknowledge(
         &mut self,
-        certified: &Certified,
+        certified: &VerifiedCertificate,
         era: Era,
         sent: u64,
-    ) -> Result<bool, Refusal> {
+    ) -> Result<bool, VerifyError> {
         let checkpoint = certified.checkpoint();
         self.committee_for(checkpoint)?;
         let applied = checkpoint.applied.get(self.lane.destination.index());
-        let &found = applied.ok_or(Refusal::WrongLane { found: self.lane.reverse() })?;
+        let &found = applied.ok_or(VerifyError::WrongLane { found: self.lane.reverse() })?;
         // A count from another era may be of other messages with the same numbers.
         let adopted = checkpoint.adopted.get(self.lane.destination.index()).copied();
         if adopted != Some(era) {
-            return Err(Refusal::OtherEra { found: adopted.unwrap_or_default(), current: era });
+            return Err(VerifyError::OtherEra { found: adopted.unwrap_or_default(), current: era });
         }
         if found > sent {
-            return Err(Refusal::NeverSent { found, sent });
+            return Err(VerifyError::NeverSent { found, sent });
         }
         let is_news = found > self.acknowledged;
         if is_news {
@@ -266,7 +275,7 @@ impl LightClient {
     }
 
     /// Moves on to the next committee, if the current one certified `handover`.
-    pub fn follow(&mut self, handover: &Handover) -> Result<(), Refusal> {
+    pub fn follow(&mut self, handover: &Handover) -> Result<(), VerifyError> {
         self.check_thawed()?;
         let next = self.term.follow(handover)?;
         self.outgoing = Some(core::mem::replace(&mut self.term, next));
@@ -278,16 +287,16 @@ impl LightClient {
     ///
     /// Anybody can invent a committee, so evidence against validators counts only if this client has
     /// followed them in its own era. Against those of an earlier era it has no effect.
-    pub fn check_evidence(&self, evidence: &Evidence) -> Result<bool, Refusal> {
+    pub fn check_evidence(&self, evidence: &Evidence) -> Result<bool, VerifyError> {
         let Checkpoint { source, era, epoch, committee, .. } = evidence.subject();
         if source != self.lane.source {
-            Err(Refusal::WrongLedger { found: source, expected: self.lane.source })
+            Err(VerifyError::WrongLedger { found: source, expected: self.lane.source })
         } else if evidence.is_fork() || self.has_followed(era, epoch, committee) {
             Ok(true)
         } else if era < self.era() {
             Ok(false)
         } else {
-            Err(Refusal::UnknownCommittee { era, epoch })
+            Err(VerifyError::UnknownCommittee { era, epoch })
         }
     }
 
@@ -299,7 +308,7 @@ impl LightClient {
 
     /// Stops the lane if `conviction` calls for it, and says whether it did. Only a fork of the
     /// client's own era can, or a committee that it has followed in that era.
-    pub fn freeze(&mut self, conviction: &Conviction) -> bool {
+    pub fn freeze(&mut self, conviction: &VerifiedEvidence) -> bool {
         let (era, epoch) = (conviction.era(), conviction.epoch());
         let freezes = !self.frozen
             && conviction.freezes()
@@ -320,20 +329,20 @@ impl LightClient {
 
     /// Takes one page of an adoption. With the last it enters the era of the source's recovery, on
     /// this ledger's governors' word, and thaws.
-    pub fn adopt(&mut self, adoption: &Adoption, genesis: &Genesis) -> Result<(), Refusal> {
+    pub fn adopt(&mut self, adoption: &Adoption, genesis: &Genesis) -> Result<(), VerifyError> {
         let (found, expected) = (adoption.destination, self.lane.destination);
         if found != expected {
-            return Err(Refusal::WrongLedger { found, expected });
+            return Err(VerifyError::WrongLedger { found, expected });
         }
         adoption.verify(genesis)?;
         // The source makes no more headers of an era that it has left, so none could dispute a forgery.
         if adoption.proof.recovery.era < self.newest_era {
             let found = adoption.proof.recovery.era;
-            return Err(Refusal::EraReached { found, current: self.newest_era });
+            return Err(VerifyError::EraReached { found, current: self.newest_era });
         }
         let term = self.term.recover(&adoption.proof, genesis)?;
         let sent = adoption.proof.finality.header.outbound.get(expected.index()).copied();
-        let sent = sent.ok_or(Refusal::WrongLane { found: self.lane })?;
+        let sent = sent.ok_or(VerifyError::WrongLane { found: self.lane })?;
         let (resumption, listed) = (&adoption.resumption, self.listed.unwrap_or(self.cursor()));
         resumption.verify(&self.applied, &sent, listed)?;
 
@@ -354,10 +363,14 @@ impl LightClient {
 
     /// Stops believing the current era, if `proof` shows that the source has left it, and says whether that is news.
     /// The source makes no more headers of that era, so nothing could dispute a forgery in it.
-    pub fn end_era(&mut self, proof: &RecoveryProof, genesis: &Genesis) -> Result<bool, Refusal> {
+    pub fn end_era(
+        &mut self,
+        proof: &RecoveryProof,
+        genesis: &Genesis,
+    ) -> Result<bool, VerifyError> {
         let (found, expected) = (proof.recovery.source, self.lane.source);
         if found != expected {
-            return Err(Refusal::WrongLedger { found, expected });
+            return Err(VerifyError::WrongLedger { found, expected });
         }
         if proof.recovery.era <= self.newest_era {
             return Ok(false);
@@ -367,10 +380,10 @@ impl LightClient {
         Ok(true)
     }
 
-    fn check_thawed(&self) -> Result<(), Refusal> {
+    fn check_thawed(&self) -> Result<(), VerifyError> {
         if self.era() < self.newest_era && !self.frozen {
-            return Err(Refusal::AwaitsAdoption { ledger: self.lane.source });
+            return Err(VerifyError::AwaitsAdoption { ledger: self.lane.source });
         }
-        (!self.frozen).then_some(()).ok_or(Refusal::Frozen { ledger: self.lane.source })
+        (!self.frozen).then_some(()).ok_or(VerifyError::Frozen { ledger: self.lane.source })
     }
 }

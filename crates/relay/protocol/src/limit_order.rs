@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 
 use crate::genesis::verify_quorum;
 use crate::{
-    Digest, Encode, Genesis, Lane, MAX_MEMBERS, NetworkId, Refusal, Signature, SigningKey,
+    Digest, Encode, Genesis, Lane, MAX_MEMBERS, NetworkId, Signature, SigningKey, VerifyError,
     canonical,
 };
 
@@ -175,7 +175,7 @@ impl LimitOrder {
     }
 
     /// Checks that a quorum of the destination's governors approved.
-    pub fn verify(&self, genesis: &Genesis) -> Result<(), Refusal> {
+    pub fn verify(&self, genesis: &Genesis) -> Result<(), VerifyError> {
         let keys = genesis.ledger(self.lane.destination)?;
         let needed = keys.governor_quorum.max(2).into();
         verify_quorum(&keys.governors, needed, &self.digest(genesis.network), &self.approvals)

@@ -6,7 +6,7 @@ use core::ops::Range;
 
 use bytes::Bytes;
 
-use crate::{Decode, Digest, Encode, Lane, Malformed, MessageId, Reader, Sequence};
+use crate::{Decode, DecodeError, Digest, Encode, Lane, MessageId, Reader, Sequence};
 
 /// The longest body that a source may accept.
 pub const MAX_BODY: usize = (1 << 20) + 64;
@@ -46,29 +46,29 @@ impl Encode for Message {
 }
 
 impl Decode for Message {
-    fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         Ok(Self { id: reader.read()?, body: reader.bytes(MAX_BODY)? })
     }
 }
 
 /// Consecutive messages of one lane, in one buffer: each body follows its `u32` length.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Run {
+pub struct MessageBatch {
     lane: Lane,
     range: Range<Sequence>,
     packed: Bytes,
 }
 
-impl Run {
+impl MessageBatch {
     /// Checks that `packed` holds whole bodies, none too long.
-    pub fn from_packed(lane: Lane, first: Sequence, packed: Bytes) -> Result<Self, Malformed> {
+    pub fn from_packed(lane: Lane, first: Sequence, packed: Bytes) -> Result<Self, DecodeError> {
         prefetch(&packed);
         let mut reader = Reader::new(packed.clone());
         let mut end = first.0;
         while reader.remaining() > 0 {
             let len = reader.count(MAX_BODY)?;
             reader.slice(len)?;
-            end = end.checked_add(1).ok_or(Malformed::Invalid("sequence number"))?;
+            end = end.checked_add(1).ok_or(DecodeError::Invalid("sequence number"))?;
         }
         Ok(Self { lane, range: first..Sequence(end), packed })
     }
@@ -146,7 +146,7 @@ fn prefetch(bytes: &[u8]) {
     core::hint::black_box(bytes.chunks(64).fold(0, |sum, line| sum ^ line[0]));
 }
 
-impl Encode for Run {
+impl Encode for MessageBatch {
     fn encode(&self, out: &mut Vec<u8>) {
         // With room for the proof that follows, or that would copy all the bodies once more.
         out.reserve(self.packed.len() + self.packed.len() / 64);
@@ -154,13 +154,13 @@ impl Encode for Run {
     }
 }
 
-impl Decode for Run {
-    fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+impl Decode for MessageBatch {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         Self::from_packed(reader.read()?, reader.read()?, reader.read()?)
     }
 }
 
-/// Iterates over a [`Run`].
+/// Iterates over a [`MessageBatch`].
 #[derive(Clone, Debug)]
 pub struct Bodies<'a> {
     sequences: Range<u64>,
@@ -192,7 +192,7 @@ impl<'a> Iterator for Bodies<'a> {
 
 impl ExactSizeIterator for Bodies<'_> {}
 
-/// Packs bodies into a [`Run`].
+/// Packs bodies into a [`MessageBatch`].
 #[derive(Clone, Debug)]
 pub struct RunBuilder {
     lane: Lane,
@@ -235,7 +235,7 @@ impl RunBuilder {
     }
 
     /// The finished run.
-    pub fn finish(self) -> Run {
-        Run { lane: self.lane, range: self.range, packed: self.packed.into() }
+    pub fn finish(self) -> MessageBatch {
+        MessageBatch { lane: self.lane, range: self.range, packed: self.packed.into() }
     }
 }

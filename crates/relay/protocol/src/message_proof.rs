@@ -3,7 +3,8 @@
 //! It says nothing of whether the message was applied: a receipt does.
 
 use crate::{
-    Certified, Chain, Delivery, Genesis, Malformed, Message, MessageId, Refusal, Term, canonical,
+    Chain, DecodeError, Delivery, EpochState, Genesis, Message, MessageId, VerifiedCertificate,
+    VerifyError, canonical,
 };
 
 /// A delivery of one message, with the handovers that lead to its committee.
@@ -25,14 +26,14 @@ impl MessageProof {
     }
 
     /// The message that is proved, and the checkpoint that it is under.
-    pub fn verify(&self, genesis: &Genesis) -> Result<(Message, Certified), Refusal> {
+    pub fn verify(&self, genesis: &Genesis) -> Result<(Message, VerifiedCertificate), VerifyError> {
         let Delivery { certificate, excerpt } = &self.delivery;
         let run = &excerpt.run;
         let Some((sequence, body)) = run.iter().next().filter(|_| run.len() == 1) else {
-            return Err(Malformed::Invalid("number of messages").into());
+            return Err(DecodeError::Invalid("number of messages").into());
         };
         excerpt.verify_under(&certificate.checkpoint)?;
-        let term = Term::reached(genesis, run.lane().source, &self.chain)?;
+        let term = EpochState::reached(genesis, run.lane().source, &self.chain)?;
         let id = MessageId { lane: run.lane(), sequence };
         Ok((Message { id, body: run.packed().slice_ref(body) }, term.certify(certificate)?))
     }

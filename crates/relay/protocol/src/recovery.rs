@@ -9,8 +9,8 @@ use alloc::vec::Vec;
 
 use crate::genesis::verify_quorum;
 use crate::{
-    Addresses, Committee, Digest, Encode, Epoch, Era, Finality, Genesis, LedgerId, MAX_MEMBERS,
-    Malformed, NetworkId, Refusal, Resumption, Signature, SigningKey, canonical,
+    Addresses, Committee, DecodeError, Digest, Encode, Epoch, Era, Genesis, LedgerId, MAX_MEMBERS,
+    NetworkId, Resumption, Signature, SignedHeader, SigningKey, VerifyError, canonical,
 };
 
 /// The greatest epoch that a recovery may name, which leaves room for any number of handovers.
@@ -49,15 +49,15 @@ impl Recovery {
     }
 
     /// Checks that enough of the source's governors approved, and that the committee is sound.
-    pub fn verify(&self, genesis: &Genesis) -> Result<(), Refusal> {
+    pub fn verify(&self, genesis: &Genesis) -> Result<(), VerifyError> {
         self.verify_order(genesis)?;
         self.committee.check_possession()
     }
 
-    fn verify_order(&self, genesis: &Genesis) -> Result<(), Refusal> {
+    fn verify_order(&self, genesis: &Genesis) -> Result<(), VerifyError> {
         verify_governors(genesis, self.source, &self.digest(genesis.network), &self.approvals)?;
         if self.epoch > LAST_EPOCH {
-            return Err(Malformed::Invalid("epoch of a recovery").into());
+            return Err(DecodeError::Invalid("epoch of a recovery").into());
         }
         self.committee.check_size(genesis.min_committee)?;
         self.addresses.check(&self.committee)
@@ -71,26 +71,26 @@ pub struct RecoveryProof {
     /// The order.
     pub recovery: Recovery,
     /// The finality proof of a header with the order's era, epoch and committee.
-    pub finality: Finality,
+    pub finality: SignedHeader,
 }
 
 canonical!(struct RecoveryProof { recovery, finality });
 
 impl RecoveryProof {
     /// Checks the order, and that its source finalized a header under it.
-    pub fn verify(&self, genesis: &Genesis) -> Result<(), Refusal> {
+    pub fn verify(&self, genesis: &Genesis) -> Result<(), VerifyError> {
         self.verify_began(genesis)?;
         self.recovery.committee.check_possession()
     }
 
     /// The same without the proofs of possession, which is enough to know that earlier eras are over.
     /// Those cost a pairing each, and a captured ledger can begin an era with new keys in every block.
-    pub fn verify_began(&self, genesis: &Genesis) -> Result<(), Refusal> {
+    pub fn verify_began(&self, genesis: &Genesis) -> Result<(), VerifyError> {
         let (Recovery { source, era, epoch, committee, .. }, header) =
             (&self.recovery, &self.finality.header);
         let ordered = (*source, *era, *epoch, committee.digest());
         if (header.ledger, header.era, header.epoch, header.committee) != ordered {
-            return Err(Refusal::NotARecovery);
+            return Err(VerifyError::NotARecovery);
         }
         self.finality.verify(genesis)?;
         self.recovery.verify_order(genesis)
@@ -133,7 +133,7 @@ impl Adoption {
 
     /// Checks that enough of the destination's governors approved.
     /// [`crate::LightClient::adopt`] checks this and the recovery too.
-    pub fn verify(&self, genesis: &Genesis) -> Result<(), Refusal> {
+    pub fn verify(&self, genesis: &Genesis) -> Result<(), VerifyError> {
         verify_governors(genesis, self.destination, &self.digest(), &self.approvals)
     }
 }
@@ -149,7 +149,7 @@ fn verify_governors(
     ledger: LedgerId,
     digest: &Digest,
     approvals: &[(u16, Signature)],
-) -> Result<(), Refusal> {
+) -> Result<(), VerifyError> {
     let keys = genesis.ledger(ledger)?;
     verify_quorum(&keys.governors, keys.governor_quorum.max(2).into(), digest, approvals)
 }

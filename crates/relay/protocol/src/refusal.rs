@@ -3,14 +3,16 @@
 
 use core::ops::Range;
 
-use crate::{Digest, Epoch, Era, Height, Lane, LedgerId, Malformed, NetworkId, Seat, Sequence};
+use crate::{
+    DecodeError, Digest, Epoch, Era, Height, Lane, LedgerId, NetworkId, Sequence, ValidatorIndex,
+};
 
 /// Why input was refused. Nothing has changed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "each variant's message is its documentation")]
-pub enum Refusal {
+pub enum VerifyError {
     #[error(transparent)]
-    Malformed(#[from] Malformed),
+    Malformed(#[from] DecodeError),
 
     #[error("leaves {range:?} are none, or not all in a tree of {size}")]
     OutsideTree { range: Range<u64>, size: u64 },
@@ -28,14 +30,14 @@ pub enum Refusal {
     )]
     BadAddresses,
     #[error("the key in seat {seat} already has a seat")]
-    SeatedTwice { seat: Seat },
+    SeatedTwice { seat: ValidatorIndex },
     #[error("the member in seat {seat} has not proved that it holds its key")]
-    NoPossession { seat: Seat },
+    NoPossession { seat: ValidatorIndex },
     #[error("ledger {ledger} needs distinct keys, a replica, and a quorum of 2 or more governors")]
     UnsoundLedger { ledger: LedgerId },
 
     #[error("the committee has no seat {seat}")]
-    NoSuchSeat { seat: Seat },
+    NoSuchSeat { seat: ValidatorIndex },
     #[error("the ledger has no replica or governor {index}")]
     NoSuchSigner { index: u16 },
     #[error("the signers are repeated or out of order")]
@@ -124,7 +126,7 @@ pub enum Refusal {
     NoCulprit,
 }
 
-impl Refusal {
+impl VerifyError {
     /// Whether an honest relayer can meet this refusal by being early or late, or through a captured source.
     /// Any other shows that the sender is broken or lying.
     pub fn is_untimely(&self) -> bool {

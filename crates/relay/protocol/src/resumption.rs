@@ -6,7 +6,9 @@
 
 use alloc::vec::Vec;
 
-use crate::{ConsistencyProof, Digest, Nodes, RangeProof, Refusal, Sequence, TreeHead, canonical};
+use crate::{
+    ConsistencyProof, Digest, Nodes, RangeProof, Sequence, TreeHead, VerifyError, canonical,
+};
 
 /// The most leaves in one page, which must fit in a block.
 pub const MAX_REOPENED: usize = 16_384;
@@ -69,7 +71,7 @@ impl Resumption {
         applied: &TreeHead,
         sent: &TreeHead,
         listed: Sequence,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), VerifyError> {
         // The lane goes on from a beginning of the true one, so that a later adoption cannot pass
         // off a true message as one that was never applied.
         self.proof.verify(&self.from, sent)?;
@@ -80,13 +82,13 @@ impl Resumption {
         // Every number that was both sent and applied is listed.
         let omits_none_sent = self.list_from.0 == self.from.size || self.from.size == sent.size;
         if !is_ordered || !omits_none_sent {
-            return Err(Refusal::CannotReopen { cursor: Sequence(applied.size) });
+            return Err(VerifyError::CannotReopen { cursor: Sequence(applied.size) });
         }
         // The listed leaves are those that were applied.
         if page.is_empty() {
             return (self.reopened_proof == RangeProof::default())
                 .then_some(())
-                .ok_or(Refusal::ProofShape);
+                .ok_or(VerifyError::ProofShape);
         }
         self.reopened_proof.verify(page, self.reopened.iter().copied(), applied)
     }

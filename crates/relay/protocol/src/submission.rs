@@ -2,8 +2,8 @@
 //! it does not matter.
 
 use crate::{
-    Adoption, Certificate, CommitteeChange, Delivery, Digest, Encode, Evidence, Finality, Genesis,
-    Handover, LimitOrder, Recovery, RecoveryProof, Refusal, canonical,
+    Adoption, Certificate, CommitteeChange, Delivery, Digest, Encode, Evidence, Genesis, Handover,
+    LimitOrder, Recovery, RecoveryProof, SignedHeader, VerifyError, canonical,
 };
 
 /// The most bytes that a ledger takes in one submission, unless it is a delivery.
@@ -29,12 +29,12 @@ pub enum Submission {
         recovery: Recovery,
         /// A header that this ledger once finalized and has not reached. It shows that history was
         /// lost, and the order then takes effect at once.
-        lost: Option<Finality>,
+        lost: Option<SignedHeader>,
     },
     /// This ledger's governors accept another's recovery.
     Adoption(Adoption),
     /// The finality proof of one of this ledger's own handovers or recoveries, to keep.
-    Finality(Finality),
+    Finality(SignedHeader),
     /// This ledger's governors change its limits on one inbound lane.
     LimitOrder(LimitOrder),
     /// Another ledger has begun a new era, so its old committee is no longer to be believed.
@@ -69,11 +69,11 @@ impl Submission {
     ///
     /// A ledger checks this before anything else. The source's clock therefore soon passes the time
     /// of any certificate that was accepted, and a forged height that the source has not reached
-    /// by then is a [`Clash::TimeFell`](crate::Clash::TimeFell).
-    pub fn check_time(&self, genesis: &Genesis, now_ms: u64) -> Result<(), Refusal> {
+    /// by then is a [`ConflictKind::TimeFell`](crate::ConflictKind::TimeFell).
+    pub fn check_time(&self, genesis: &Genesis, now_ms: u64) -> Result<(), VerifyError> {
         match self.certificate().map(|certificate| certificate.checkpoint.time_ms) {
             Some(found_ms) if found_ms > now_ms.saturating_add(genesis.max_clock_skew_ms) => {
-                Err(Refusal::TimeAhead { found_ms, now_ms })
+                Err(VerifyError::TimeAhead { found_ms, now_ms })
             }
             _ => Ok(()),
         }

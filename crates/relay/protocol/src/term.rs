@@ -3,13 +3,13 @@
 //! trusts each committee until it has seen that committee's handover.
 
 use crate::{
-    Certificate, Certified, Chain, Checkpoint, Committee, Epoch, Era, Genesis, Handover, Height,
-    LedgerId, NetworkId, RecoveryProof, Refusal, canonical,
+    Certificate, Chain, Checkpoint, Committee, Epoch, Era, Genesis, Handover, Height, LedgerId,
+    NetworkId, RecoveryProof, VerifiedCertificate, VerifyError, canonical,
 };
 
 /// One epoch of one source. Its decoder is for reading back one's own state.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Term {
+pub struct EpochState {
     network: NetworkId,
     /// How many ledgers the network has.
     ledgers: u16,
@@ -21,9 +21,9 @@ pub struct Term {
     began: Option<Height>,
 }
 
-canonical!(struct Term { network, ledgers, source, min_committee, era, epoch, committee, began });
+canonical!(struct EpochState { network, ledgers, source, min_committee, era, epoch, committee, began });
 
-impl Term {
+impl EpochState {
     /// Epoch 0 of `source`.
     pub fn first(genesis: &Genesis, source: LedgerId) -> Self {
         let (network, committee) = (genesis.network, genesis.committee.clone());
@@ -41,7 +41,11 @@ impl Term {
     }
 
     /// The term that `chain` leads to.
-    pub fn reached(genesis: &Genesis, source: LedgerId, chain: &Chain) -> Result<Self, Refusal> {
+    pub fn reached(
+        genesis: &Genesis,
+        source: LedgerId,
+        chain: &Chain,
+    ) -> Result<Self, VerifyError> {
         genesis.ledger(source)?;
         let first = Self::first(genesis, source);
         let start = chain.recovery.iter().try_fold(first, |term, it| term.recover(it, genesis))?;
@@ -74,35 +78,35 @@ impl Term {
     }
 
     /// Checks that `checkpoint` belongs to this term. No cryptography.
-    pub fn check(&self, checkpoint: &Checkpoint) -> Result<(), Refusal> {
+    pub fn check(&self, checkpoint: &Checkpoint) -> Result<(), VerifyError> {
         self.check_source(checkpoint)?;
         if checkpoint.era != self.era {
-            return Err(Refusal::OtherEra { found: checkpoint.era, current: self.era });
+            return Err(VerifyError::OtherEra { found: checkpoint.era, current: self.era });
         }
         let (found, current) = (checkpoint.epoch, self.epoch);
         if found < current {
-            return Err(Refusal::EpochOver { found, current });
+            return Err(VerifyError::EpochOver { found, current });
         }
         if found > current {
-            return Err(Refusal::EpochAhead { found, current });
+            return Err(VerifyError::EpochAhead { found, current });
         }
         checkpoint.check_committee(&self.committee)?;
         match self.began {
             Some(handover) if checkpoint.height <= handover => {
-                Err(Refusal::BeforeHandover { found: checkpoint.height, handover })
+                Err(VerifyError::BeforeHandover { found: checkpoint.height, handover })
             }
             _ => Ok(()),
         }
     }
 
     /// Checks that `certificate` belongs to this term and that its committee signed.
-    pub fn certify(&self, certificate: &Certificate) -> Result<Certified, Refusal> {
+    pub fn certify(&self, certificate: &Certificate) -> Result<VerifiedCertificate, VerifyError> {
         self.check(&certificate.checkpoint)?;
         certificate.verify(&self.committee)
     }
 
     /// The next term, if this one's committee certified `handover`.
-    pub fn follow(&self, handover: &Handover) -> Result<Self, Refusal> {
+    pub fn follow(&self, handover: &Handover) -> Result<Self, VerifyError> {
         let Handover { certificate, next } = handover;
         self.certify(certificate)?;
         let last = &certificate.checkpoint;
@@ -111,7 +115,7 @@ impl Term {
             || last.next != Some(next.digest())
             || last.epoch.next() == last.epoch
         {
-            return Err(Refusal::NotAHandover);
+            return Err(VerifyError::NotAHandover);
         }
         next.check_size(self.min_committee)?;
         next.inherit_possession(&self.committee);
@@ -122,23 +126,23 @@ impl Term {
 
     /// The first term of a later era. It does not depend on this term's epoch, committee or height,
     /// since a guilty committee may have chosen those.
-    pub fn recover(&self, proof: &RecoveryProof, genesis: &Genesis) -> Result<Self, Refusal> {
+    pub fn recover(&self, proof: &RecoveryProof, genesis: &Genesis) -> Result<Self, VerifyError> {
         self.check_source(&proof.finality.header.checkpoint())?;
         let (era, epoch) = (proof.recovery.era, proof.recovery.epoch);
         // Eras only rise, so a recovery works once.
         if era <= self.era {
-            return Err(Refusal::EraReached { found: era, current: self.era });
+            return Err(VerifyError::EraReached { found: era, current: self.era });
         }
         proof.verify(genesis)?;
         Ok(Self { era, epoch, committee: proof.recovery.committee.clone(), began: None, ..*self })
     }
 
-    fn check_source(&self, checkpoint: &Checkpoint) -> Result<(), Refusal> {
+    fn check_source(&self, checkpoint: &Checkpoint) -> Result<(), VerifyError> {
         if checkpoint.network != self.network {
-            return Err(Refusal::WrongNetwork { found: checkpoint.network });
+            return Err(VerifyError::WrongNetwork { found: checkpoint.network });
         }
         checkpoint.check_lane_count(self.ledgers.into())?;
         let (found, expected) = (checkpoint.source, self.source);
-        (found == expected).then_some(()).ok_or(Refusal::WrongLedger { found, expected })
+        (found == expected).then_some(()).ok_or(VerifyError::WrongLedger { found, expected })
     }
 }

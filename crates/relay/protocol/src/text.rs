@@ -4,7 +4,7 @@
 /// Text that does not spell the expected value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("expected {0}")]
-pub struct Unreadable(pub &'static str);
+pub struct ParseError(pub &'static str);
 
 /// Shows and parses a type as the hexadecimal of its canonical bytes.
 macro_rules! hexadecimal {
@@ -20,10 +20,10 @@ macro_rules! hexadecimal {
             }
         }
         impl core::str::FromStr for $name {
-            type Err = $crate::Unreadable;
+            type Err = $crate::ParseError;
             fn from_str(text: &str) -> Result<Self, Self::Err> {
-                let bytes = hex::decode(text).map_err(|_| $crate::Unreadable($expected))?;
-                $crate::Decode::from_bytes(bytes.into()).map_err(|_| $crate::Unreadable($expected))
+                let bytes = hex::decode(text).map_err(|_| $crate::ParseError($expected))?;
+                $crate::Decode::from_bytes(bytes.into()).map_err(|_| $crate::ParseError($expected))
             }
         }
         $crate::text::serde_as_text!($name);

@@ -6,8 +6,8 @@ use alloc::vec::Vec;
 
 use crate::batch_vote::verify_claims;
 use crate::{
-    BatchPath, Checkpoint, Committee, MAX_BATCH, Refusal, Seat, Signature, VoteKey, VoteSignature,
-    canonical,
+    BatchPath, Checkpoint, Committee, MAX_BATCH, Signature, ValidatorIndex, VerifyError, VoteKey,
+    VoteSignature, canonical,
 };
 
 /// A claim that the member in `seat` signed `checkpoint`.
@@ -16,7 +16,7 @@ pub struct Vote {
     /// What was signed.
     pub checkpoint: Checkpoint,
     /// The signer's seat in the checkpoint's committee.
-    pub seat: Seat,
+    pub seat: ValidatorIndex,
     /// The signature.
     pub signature: CheckpointSignature,
 }
@@ -46,13 +46,13 @@ impl CheckpointSignature {
 
 impl Vote {
     /// Signs `checkpoint` with BLS.
-    pub fn sign(checkpoint: Checkpoint, seat: Seat, key: &VoteKey) -> Self {
+    pub fn sign(checkpoint: Checkpoint, seat: ValidatorIndex, key: &VoteKey) -> Self {
         let signature = CheckpointSignature::Bls(key.sign(&checkpoint.digest()));
         Self { checkpoint, seat, signature }
     }
 
     /// Signs all `entries` with one Ed25519 signature for every [`MAX_BATCH`] of them.
-    pub fn sign_batch(entries: &[(Checkpoint, Seat)], key: &VoteKey) -> Vec<Self> {
+    pub fn sign_batch(entries: &[(Checkpoint, ValidatorIndex)], key: &VoteKey) -> Vec<Self> {
         let mut votes = Vec::with_capacity(entries.len());
         for batch in entries.chunks(MAX_BATCH) {
             let digests = Vec::from_iter(batch.iter().map(|(checkpoint, _)| checkpoint.digest()));
@@ -68,13 +68,13 @@ impl Vote {
     }
 
     /// Checks that the checkpoint names `committee`, and that its member in the seat signed.
-    pub fn verify(&self, committee: &Committee) -> Result<(), Refusal> {
+    pub fn verify(&self, committee: &Committee) -> Result<(), VerifyError> {
         self.checkpoint.check_committee(committee)?;
         let (digest, seat) = (self.checkpoint.digest(), self.seat);
         match &self.signature {
             CheckpointSignature::Bls(signature) => committee.verify(&digest, [seat], signature),
             CheckpointSignature::Batch(path, signature) => {
-                let member = committee.member(seat).ok_or(Refusal::NoSuchSeat { seat })?;
+                let member = committee.member(seat).ok_or(VerifyError::NoSuchSeat { seat })?;
                 // Only the proof of possession ties a batch key to the BLS key that evidence names.
                 committee.check_possession()?;
                 verify_claims(vec![(member.batch_key, path.signed_digest(&digest), *signature)])

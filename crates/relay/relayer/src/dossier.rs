@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_protocol::{
-    Conviction, Digest, Encode, Evidence, LedgerId, MAX_SUBMISSION_BYTES, Offence,
+    Digest, Encode, Evidence, LedgerId, MAX_SUBMISSION_BYTES, Offence, VerifiedEvidence,
 };
 
 /// How many pieces one budget holds.
@@ -18,7 +18,7 @@ const MAX_FURTHER_BYTES: usize = 2 * MAX_SUBMISSION_BYTES;
 /// Verified evidence, oldest first.
 #[derive(Debug, Default)]
 pub struct Dossier {
-    pieces: Vec<(Evidence, Conviction)>,
+    pieces: Vec<(Evidence, VerifiedEvidence)>,
     findings: BTreeSet<Digest>,
     /// The pieces and bytes used, by source, offence, and whether each was the first of its era.
     /// Only that one is needed to freeze a lane, so further pieces must not take its room.
@@ -27,12 +27,12 @@ pub struct Dossier {
 
 impl Dossier {
     /// Takes `evidence` if it proves something new and fits. Says whether it did.
-    pub fn file(&mut self, evidence: &Evidence, conviction: &Conviction) -> bool {
+    pub fn file(&mut self, evidence: &Evidence, conviction: &VerifiedEvidence) -> bool {
         if conviction.findings().all(|finding| self.findings.contains(&finding)) {
             return false;
         }
         let size = evidence.to_bytes().len();
-        let kind = |it: &Conviction| (it.source(), it.offence(), it.era());
+        let kind = |it: &VerifiedEvidence| (it.source(), it.offence(), it.era());
         let is_first = self.pieces.iter().all(|(_, it)| kind(it) != kind(conviction));
         let budget = (conviction.source(), conviction.offence(), is_first);
         let (pieces, bytes) = self.budgets.entry(budget).or_default();
@@ -47,7 +47,7 @@ impl Dossier {
     }
 
     /// All that it has taken.
-    pub fn pieces(&self) -> &[(Evidence, Conviction)] {
+    pub fn pieces(&self) -> &[(Evidence, VerifiedEvidence)] {
         &self.pieces
     }
 }

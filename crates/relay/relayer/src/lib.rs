@@ -2,7 +2,7 @@
 //! can start one from the network's description, and one honest one is enough.
 //!
 //! The core decides, and sees no socket, clock or thread:
-//! - [`Courier`] carries messages, acknowledgements and handovers.
+//! - [`DeliveryScheduler`] carries messages, acknowledgements and handovers.
 //! - [`Monitor`] compares what is certified with what is final, and makes evidence.
 //! - [`Dossier`] keeps the evidence that says something new.
 //!
@@ -14,7 +14,7 @@ mod monitor;
 mod shell;
 mod timing;
 
-pub use courier::{CHUNK_BYTES, Courier, Errand, Grant, Reading, TICK};
+pub use courier::{CHUNK_BYTES, DeliveryScheduler, Errand, Grant, Reading, TICK};
 pub use dossier::Dossier;
 pub use monitor::{Detection, EvidenceInputs, EvidenceRequest, Monitor};
 pub use shell::{Config, Error, run};

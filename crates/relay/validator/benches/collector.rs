@@ -4,10 +4,10 @@
 use std::time::Duration;
 
 use criterion::{BatchSize::SmallInput, Criterion, criterion_group, criterion_main};
-use tidewater_protocol::{Epoch, LedgerId, Seat, Vote, testing};
-use tidewater_validator::Collector;
+use tidewater_protocol::{Epoch, LedgerId, ValidatorIndex, Vote, testing};
+use tidewater_validator::VoteAggregator;
 
-fn collect(collector: &mut Collector, votes: &[Vote]) {
+fn collect(collector: &mut VoteAggregator, votes: &[Vote]) {
     for vote in votes {
         collector.on_vote(vote.seat, vote.clone());
         collector.poll(Duration::ZERO);
@@ -21,10 +21,12 @@ fn certificates(criterion: &mut Criterion) {
     let mut votes = |garbage: u16| -> Vec<_> {
         let checkpoint = source.cut().checkpoint();
         let key = |seat| testing::vote_key(if seat < garbage { 100 + seat } else { seat });
-        (0..40).map(|seat| Vote::sign(checkpoint.clone(), Seat(seat), &key(seat))).collect()
+        (0..40)
+            .map(|seat| Vote::sign(checkpoint.clone(), ValidatorIndex(seat), &key(seat)))
+            .collect()
     };
     let (honest, first, later) = (votes(0), votes(13), votes(13));
-    let fresh = || Collector::new(genesis, LedgerId(0), Epoch(0), genesis.committee.clone());
+    let fresh = || VoteAggregator::new(genesis, LedgerId(0), Epoch(0), genesis.committee.clone());
     let wary = || {
         let mut collector = fresh();
         collect(&mut collector, &first);

@@ -7,13 +7,15 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use tidewater_net::{
-    Channel, Source, Unanswered,
+    Channel, LedgerError, Source,
     pb::{SignRequest, validator_client::ValidatorClient},
 };
-use tidewater_protocol::{Certified, Committee, Decode, Epoch, Genesis, Header, Seat, Vote};
+use tidewater_protocol::{
+    Committee, Decode, Epoch, Genesis, Header, ValidatorIndex, VerifiedCertificate, Vote,
+};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Collector, Outcome, follower::largest_frame, timing::TIMERS};
+use crate::{Outcome, VoteAggregator, follower::largest_frame, timing::TIMERS};
 
 /// A verified aggregate certificate by the `committee` of `epoch`, for a checkpoint of `source` that
 /// `is_wanted`. `validators` reach its members, in the order of their seats, and none is trusted.
@@ -23,8 +25,8 @@ pub async fn request_aggregate(
     is_wanted: impl Fn(&Header) -> bool,
     (epoch, committee): (Epoch, &Committee),
     validators: &[Channel],
-) -> Result<Certified, Unanswered> {
-    let mut collector = Collector::new(genesis, source.ledger(), epoch, committee.clone());
+) -> Result<VerifiedCertificate, LedgerError> {
+    let mut collector = VoteAggregator::new(genesis, source.ledger(), epoch, committee.clone());
     let (mut checkpoints, mut replies) = (source.checkpoints(false), FuturesUnordered::new());
     let (mut unasked, mut ask_at) = (None, Instant::now());
     let collect = async {
@@ -54,17 +56,17 @@ pub async fn request_aggregate(
     };
     let needed = committee.quorum();
     timeout(TIMERS.aggregate_timeout, collect).await.map_err(|_| {
-        Unanswered::Unavailable(format!("fewer than {needed} validators gave a BLS vote in time"))
+        LedgerError::Unavailable(format!("fewer than {needed} validators gave a BLS vote in time"))
     })
 }
 
 /// Asks one member until it gives a BLS vote at the requested height. The vote is not verified.
 async fn bls_vote(
     genesis: &Genesis,
-    seat: Seat,
+    seat: ValidatorIndex,
     validator: &Channel,
     request: SignRequest,
-) -> (Seat, Vote) {
+) -> (ValidatorIndex, Vote) {
     let mut client = ValidatorClient::new(validator.clone())
         .max_decoding_message_size(largest_frame(genesis.ledgers.len()));
     loop {

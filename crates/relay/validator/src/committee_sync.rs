@@ -5,7 +5,7 @@ use std::{io, path::PathBuf, sync::Arc, time::SystemTime};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tidewater_net::{Channel, Dialer, EPOCHS_PER_READ, Network, Source, Unanswered};
+use tidewater_net::{Channel, Dialer, EPOCHS_PER_READ, LedgerError, Network, Source};
 use tidewater_protocol::{Decode, Epoch, Genesis};
 use tokio::{
     sync::watch,
@@ -15,7 +15,7 @@ use tokio::{
 
 use crate::timing::TIMERS;
 use crate::{
-    CommitteeChain, Reply, Request, Roster, TrustAnchor, largest_proposal,
+    CommitteeChain, CommitteeHistory, Reply, Request, TrustAnchor, largest_proposal,
     rotation_client::exchange,
 };
 
@@ -24,7 +24,10 @@ const PAUSE_PER_COST: u32 = 100;
 
 /// `roster`, continued by the handovers that `source` has now. It reads on only while each answer
 /// takes it further along its own chain of committees, so the source cannot prolong it.
-pub async fn read_roster(mut roster: Roster, source: &dyn Source) -> Result<Roster, Unanswered> {
+pub async fn read_roster(
+    mut roster: CommitteeHistory,
+    source: &dyn Source,
+) -> Result<CommitteeHistory, LedgerError> {
     // Of a source that is off the chain, only a later recovery is of interest.
     let mut from = roster.next_to_read().unwrap_or(Epoch(u64::MAX));
     let (mut handovers, mut is_first) = (source.handovers(from).await?, true);
@@ -35,7 +38,7 @@ pub async fn read_roster(mut roster: Roster, source: &dyn Source) -> Result<Rost
             roster.update(handovers);
             roster
         });
-        roster = update.await.map_err(|error| Unanswered::Unavailable(error.to_string()))?;
+        roster = update.await.map_err(|error| LedgerError::Unavailable(error.to_string()))?;
         // The changes of a source's earlier eras may bring the chain up to its recovery's committee.
         let next = roster.next_to_read().unwrap_or(roster.committee_chain().epoch());
         let reads_on = if roster.era() == era { is_full && next > from } else { is_first };
@@ -102,9 +105,9 @@ impl SharedChain {
     /// As [`read_roster`], along this chain, which also learns the changes that `source` shows.
     pub async fn read_roster(
         &self,
-        mut roster: Roster,
+        mut roster: CommitteeHistory,
         source: &dyn Source,
-    ) -> Result<Roster, Unanswered> {
+    ) -> Result<CommitteeHistory, LedgerError> {
         if let Err(error) = self.load_anchor() {
             tracing::warn!(%error, "the trust anchor is ignored");
         }

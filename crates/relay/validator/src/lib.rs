@@ -3,10 +3,10 @@
 //! The core decides, and sees no socket, clock or thread:
 //! - [`Signer`] signs each final checkpoint once, within its [`Pledges`], behind a [`Journal`].
 //! - [`Voting`] gets the signer what it lacks, and decides what its refusals mean.
-//! - [`Collector`] turns votes into certificates, and conflicts into accusations.
+//! - [`VoteAggregator`] turns votes into certificates, and conflicts into accusations.
 //! - [`SourceAggregator`] gives each vote to the collector of its committee.
 //! - [`Rotation`] agrees with the other members on each change, and keeps the [`CommitteeChain`].
-//! - [`Roster`] knows how far one source has handed over.
+//! - [`CommitteeHistory`] knows how far one source has handed over.
 //!
 //! The shells act: [`run`] is a validator's process, and [`follow`] gives anybody the committee's
 //! certificates. [`request_aggregate`] makes one with BLS votes.
@@ -33,7 +33,7 @@ mod validator;
 mod voting;
 
 pub use aggregate::request_aggregate;
-pub use collector::{Collector, Outcome};
+pub use collector::{Outcome, VoteAggregator};
 pub use committee_sync::{SharedChain, read_roster};
 pub use follower::{Finding, Follower, follow};
 pub use journal::{
@@ -42,7 +42,7 @@ pub use journal::{
 pub use pledges::{Declined, Pledges};
 pub use proposal::{ProposalError, ProposalFile};
 pub use proposal_inbox::ProposalInbox;
-pub use roster::Roster;
+pub use roster::CommitteeHistory;
 pub use rotation::{
     Ballot, CommitteeChain, Offer, Phase, Prepared, ProposalStatus, Reply, Report, Request,
     Rotation, Synced, TrustAnchor,

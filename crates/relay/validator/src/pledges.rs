@@ -9,7 +9,7 @@
 use std::{cmp::Ordering, collections::BTreeMap};
 
 use tidewater_protocol::{
-    Checkpoint, Clash, ConsistencyProof, Epoch, Era, Height, LedgerId, TreeHead,
+    Checkpoint, ConflictKind, ConsistencyProof, Epoch, Era, Height, LedgerId, TreeHead,
 };
 
 /// How many of a source's newest checkpoints are remembered.
@@ -166,7 +166,7 @@ fn may_follow(earlier: &Checkpoint, later: &Checkpoint) -> bool {
         None => earlier.epoch <= later.epoch,
     };
     epochs
-        && Clash::between(earlier, later).is_none()
+        && ConflictKind::between(earlier, later).is_none()
         && earlier.outbound.len() == later.outbound.len()
 }
 

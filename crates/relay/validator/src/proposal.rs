@@ -11,10 +11,10 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tidewater_net::{ValidatorInfo, versioned_toml};
+use tidewater_net::{ValidatorEntry, versioned_toml};
 use tidewater_protocol::{
     ApprovedProposal, Committee, CompactSignature, Epoch, Genesis, NetworkId, Proposal,
-    QuorumSignature, Refusal, Seat, VoteKey,
+    QuorumSignature, ValidatorIndex, VerifyError, VoteKey,
 };
 
 /// Why a proposal cannot be used.
@@ -39,7 +39,7 @@ pub enum ProposalError {
     NotAMember,
     /// Its committee or its approvals are invalid, or too few.
     #[error(transparent)]
-    Refused(#[from] Refusal),
+    Refused(#[from] VerifyError),
 }
 
 /// A proposed committee, and the approvals so far.
@@ -53,7 +53,7 @@ pub struct ProposalFile {
     /// When the approvals expire, in Unix milliseconds.
     pub expires_ms: u64,
     /// The proposed members, by seat.
-    pub members: Vec<ValidatorInfo>,
+    pub members: Vec<ValidatorEntry>,
     #[serde(default)]
     approvals: Vec<Approval>,
 }
@@ -61,7 +61,7 @@ pub struct ProposalFile {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Approval {
-    seat: Seat,
+    seat: ValidatorIndex,
     signature: CompactSignature,
 }
 
@@ -71,7 +71,7 @@ impl ProposalFile {
         network: NetworkId,
         epoch: Epoch,
         expires_ms: u64,
-        members: Vec<ValidatorInfo>,
+        members: Vec<ValidatorEntry>,
     ) -> Self {
         Self { network, epoch, expires_ms, members, approvals: Vec::new() }
     }
@@ -106,7 +106,7 @@ impl ProposalFile {
         genesis: &Genesis,
         sitting: &Committee,
         key: &VoteKey,
-    ) -> Result<Seat, ProposalError> {
+    ) -> Result<ValidatorIndex, ProposalError> {
         let seat = sitting.seat_of(&key.public_key()).ok_or(ProposalError::NotAMember)?;
         let digest = self.proposal(genesis, sitting)?.digest(self.network);
         let digest = ApprovedProposal::approval_digest(digest, self.expires_ms);
@@ -122,13 +122,17 @@ impl ProposalFile {
     }
 
     /// The seats that the file says have approved.
-    pub fn approvers(&self) -> impl ExactSizeIterator<Item = Seat> {
+    pub fn approvers(&self) -> impl ExactSizeIterator<Item = ValidatorIndex> {
         self.approvals.iter().map(|approval| approval.seat)
     }
 
     /// What it proposes, if that committee may succeed `sitting`.
-    pub fn proposal(&self, genesis: &Genesis, sitting: &Committee) -> Result<Proposal, Refusal> {
-        let (next, addresses) = ValidatorInfo::split(&self.members)?;
+    pub fn proposal(
+        &self,
+        genesis: &Genesis,
+        sitting: &Committee,
+    ) -> Result<Proposal, VerifyError> {
+        let (next, addresses) = ValidatorEntry::split(&self.members)?;
         let proposal = Proposal { epoch: self.epoch, sitting: sitting.digest(), next, addresses };
         proposal.check(genesis, sitting).map(|()| proposal)
     }
@@ -138,9 +142,9 @@ impl ProposalFile {
         &self,
         genesis: &Genesis,
         sitting: &Committee,
-    ) -> Result<ApprovedProposal, Refusal> {
+    ) -> Result<ApprovedProposal, VerifyError> {
         let signed = self.approvals.iter().map(|it| Ok((it.seat, it.signature.expand()?)));
-        let signed = signed.collect::<Result<Vec<_>, Refusal>>()?;
+        let signed = signed.collect::<Result<Vec<_>, VerifyError>>()?;
         let approvals =
             QuorumSignature::aggregate(sitting, signed.iter().map(|(seat, it)| (*seat, it)))?;
         let (proposal, expires_ms) = (self.proposal(genesis, sitting)?, self.expires_ms);

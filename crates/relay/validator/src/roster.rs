@@ -7,10 +7,10 @@
 
 use std::sync::Arc;
 
-use tidewater_net::{AwaitedHandover, EPOCHS_PER_READ, Handovers, ValidatorInfo};
+use tidewater_net::{AwaitedHandover, EPOCHS_PER_READ, Handovers, ValidatorEntry};
 use tidewater_protocol::{
-    Chain, Checkpoint, Committee, CommitteeChange, Epoch, Era, Final, Genesis, Handover, LedgerId,
-    PublicKey, RecoveryProof,
+    Chain, Checkpoint, Committee, CommitteeChange, Epoch, Era, Genesis, Handover, LedgerId,
+    PublicKey, RecoveryProof, VerifiedHeader,
 };
 
 use crate::CommitteeChain;
@@ -25,7 +25,7 @@ enum Ending {
 
 /// The committees of one source, as far as they are known.
 #[derive(Clone, Debug)]
-pub struct Roster {
+pub struct CommitteeHistory {
     chain: CommitteeChain,
     source: LedgerId,
     /// What began the era, unless it is era 0.
@@ -34,7 +34,7 @@ pub struct Roster {
     endings: Vec<Ending>,
 }
 
-impl Roster {
+impl CommitteeHistory {
     /// Knows only the founding committee.
     pub fn new(genesis: Arc<Genesis>, source: LedgerId) -> Self {
         let chain = CommitteeChain::from_genesis(&genesis);
@@ -133,7 +133,7 @@ impl Roster {
 
     /// The members of that committee with their addresses, or nobody if it is not on the chain.
     /// The addresses are the chain's, so no ledger's governors choose whom the holder dials.
-    pub fn validators(&self, epoch: Epoch) -> Vec<ValidatorInfo> {
+    pub fn validators(&self, epoch: Epoch) -> Vec<ValidatorEntry> {
         match self.committee(epoch) {
             Some(it) if self.chain.contains(epoch, it.digest()) => self.chain.validators(epoch),
             _ => Vec::new(),
@@ -142,11 +142,11 @@ impl Roster {
 
     /// The newest committee's members, to show to people. Off the chain, the addresses are those
     /// that the era began with.
-    pub fn sitting_validators(&self) -> Vec<ValidatorInfo> {
+    pub fn sitting_validators(&self) -> Vec<ValidatorEntry> {
         let (founders, recovery) = (&self.chain.genesis().addresses, self.recovery());
         match self.is_on_chain() || !self.endings.is_empty() {
             true => self.validators(self.epoch()),
-            false => ValidatorInfo::join(
+            false => ValidatorEntry::join(
                 self.sitting(),
                 recovery.map_or(founders, |it| &it.recovery.addresses),
             ),
@@ -188,7 +188,7 @@ impl Roster {
     }
 
     /// Those awaited handovers that `key` may sign.
-    pub(crate) fn owed_by(&self, key: &PublicKey) -> impl Iterator<Item = &Final> {
+    pub(crate) fn owed_by(&self, key: &PublicKey) -> impl Iterator<Item = &VerifiedHeader> {
         self.awaited().map(|handover| &handover.finality).filter(|block| {
             self.committee(block.header().epoch).is_some_and(|it| it.seat_of(key).is_some())
         })

@@ -10,11 +10,13 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tidewater_protocol::{
-    Checkpoint, Digest, Encode, Final, Genesis, Height, LedgerId, PublicKey, Seat, Vote, VoteKey,
+    Checkpoint, Digest, Encode, Genesis, Height, LedgerId, PublicKey, ValidatorIndex,
+    VerifiedHeader, Vote, VoteKey,
 };
 
 use crate::{
-    CommitteeChain, Declined, Durable, Journal, Medium, Pledges, Roster, pledges::LaneProofs,
+    CommitteeChain, CommitteeHistory, Declined, Durable, Journal, Medium, Pledges,
+    pledges::LaneProofs,
 };
 
 /// How many of one source's checkpoints a batch holds, handovers aside.
@@ -33,16 +35,16 @@ pub struct Signer {
 
 #[derive(Debug)]
 struct Watched {
-    roster: Roster,
+    roster: CommitteeHistory,
     pledges: Pledges,
-    ready: BTreeMap<Height, (Checkpoint, Seat)>,
+    ready: BTreeMap<Height, (Checkpoint, ValidatorIndex)>,
 }
 
 impl Signer {
     /// A signer that is bound by all that `journal` remembers.
     pub fn new(genesis: &Arc<Genesis>, key: VoteKey, journal: &Journal<impl Medium>) -> Self {
         let watch = |source| Watched {
-            roster: Roster::new(genesis.clone(), source),
+            roster: CommitteeHistory::new(genesis.clone(), source),
             pledges: journal.pledges().get(&source).cloned().unwrap_or_default(),
             ready: BTreeMap::new(),
         };
@@ -56,7 +58,11 @@ impl Signer {
     }
 
     /// Takes on a final block for the next batch. Offering one again signs the same bytes again.
-    pub fn on_final(&mut self, block: &Final, proofs: &LaneProofs) -> Result<(), Declined> {
+    pub fn on_final(
+        &mut self,
+        block: &VerifiedHeader,
+        proofs: &LaneProofs,
+    ) -> Result<(), Declined> {
         let header = block.header();
         let (height, epoch) = (header.height, header.epoch);
         let source = self.sources.get_mut(&header.ledger).filter(|_| header.is_checkpoint);
@@ -99,7 +105,7 @@ impl Signer {
     }
 
     /// Learns a source's changes of committee. Returns the handovers that await this validator's vote.
-    pub fn on_roster(&mut self, mut newer: Roster) -> Vec<Final> {
+    pub fn on_roster(&mut self, mut newer: CommitteeHistory) -> Vec<VerifiedHeader> {
         if self.chain.merge(newer.committee_chain()) {
             self.share_chain();
         }
@@ -139,7 +145,7 @@ impl Signer {
     }
 
     /// What it knows of a source's committees.
-    pub fn roster(&self, source: LedgerId) -> Option<&Roster> {
+    pub fn roster(&self, source: LedgerId) -> Option<&CommitteeHistory> {
         self.sources.get(&source).map(|source| &source.roster)
     }
 
@@ -181,7 +187,7 @@ impl Signer {
 #[derive(Debug)]
 pub struct Batch {
     key: Arc<VoteKey>,
-    entries: Vec<(Checkpoint, Seat)>,
+    entries: Vec<(Checkpoint, ValidatorIndex)>,
 }
 
 impl Batch {

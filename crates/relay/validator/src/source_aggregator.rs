@@ -1,4 +1,4 @@
-//! Aggregates the votes on one source, with a [`Collector`] for each committee that still serves it
+//! Aggregates the votes on one source, with a [`VoteAggregator`] for each committee that still serves it
 //! and is on the holder's own chain.
 //!
 //! A vote counts only for the seat whose identity sent it, and only in the source's newest known era.
@@ -11,22 +11,23 @@ use std::{
 };
 
 use tidewater_protocol::{
-    Certified, Epoch, Genesis, Handover, Height, LedgerId, MAX_MEMBERS, VerifyingKey, Vote,
+    Epoch, Genesis, Handover, Height, LedgerId, MAX_MEMBERS, VerifiedCertificate, VerifyingKey,
+    Vote,
 };
 
-use crate::{Collector, Outcome, Roster};
+use crate::{CommitteeHistory, Outcome, VoteAggregator};
 
 /// The state of aggregation for one source.
 #[derive(Debug)]
 pub struct SourceAggregator {
     genesis: Arc<Genesis>,
-    roster: Roster,
-    collectors: BTreeMap<Epoch, Collector>,
+    roster: CommitteeHistory,
+    collectors: BTreeMap<Epoch, VoteAggregator>,
     /// Each sender's highest vote for a committee that is not known yet. Not its latest, since
     /// anybody can have a validator sign an old checkpoint again.
     early: BTreeMap<VerifyingKey, Vote>,
     /// Certificates of handovers that the source may lack.
-    handovers: BTreeMap<Epoch, Certified>,
+    handovers: BTreeMap<Epoch, VerifiedCertificate>,
     /// Which sitting members have voted as if the newest known epoch were over.
     hints: BTreeSet<VerifyingKey>,
 }
@@ -34,7 +35,7 @@ pub struct SourceAggregator {
 impl SourceAggregator {
     /// Knows only the founding committee.
     pub fn new(genesis: &Arc<Genesis>, source: LedgerId) -> Self {
-        let roster = Roster::new(genesis.clone(), source);
+        let roster = CommitteeHistory::new(genesis.clone(), source);
         let (collectors, early, handovers, hints) = Default::default();
         let genesis = genesis.clone();
         let mut new = Self { genesis, roster: roster.clone(), collectors, early, handovers, hints };
@@ -43,7 +44,7 @@ impl SourceAggregator {
     }
 
     /// What it knows of the source's committees.
-    pub fn roster(&self) -> &Roster {
+    pub fn roster(&self) -> &CommitteeHistory {
         &self.roster
     }
 
@@ -79,7 +80,7 @@ impl SourceAggregator {
     }
 
     /// Takes a newer reading of the source's committees.
-    pub fn on_roster(&mut self, roster: Roster) {
+    pub fn on_roster(&mut self, roster: CommitteeHistory) {
         let known = std::mem::replace(&mut self.roster, roster);
         let is_needed = |epoch: &Epoch| {
             let mut serving = self.roster.serving();
@@ -89,10 +90,11 @@ impl SourceAggregator {
         self.collectors.retain(|epoch, _| is_needed(epoch));
         self.handovers.retain(|epoch, _| is_needed(epoch));
         for (epoch, committee) in self.roster.serving() {
-            let new = || Collector::new(&self.genesis, known.source(), epoch, committee.clone());
+            let new =
+                || VoteAggregator::new(&self.genesis, known.source(), epoch, committee.clone());
             self.collectors.entry(epoch).or_insert_with(new);
         }
-        let term = |it: &Roster| (it.era(), it.epoch(), it.is_on_chain());
+        let term = |it: &CommitteeHistory| (it.era(), it.epoch(), it.is_on_chain());
         if term(&self.roster) != term(&known) {
             self.hints.clear();
             for (from, vote) in std::mem::take(&mut self.early) {
@@ -116,7 +118,7 @@ impl SourceAggregator {
 
     /// When to poll again even if no vote arrives.
     pub fn deadline(&self) -> Option<Duration> {
-        self.collectors.values().filter_map(Collector::deadline).min()
+        self.collectors.values().filter_map(VoteAggregator::deadline).min()
     }
 
     /// Whether more validators than may be faulty have voted as if the newest known epoch were over.

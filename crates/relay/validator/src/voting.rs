@@ -5,16 +5,18 @@
 //! No answer of the source takes the place of a proof. A [`Voting`] asks for the handovers at most
 //! once, and for each checkpoint's proofs at most once, so it always ends.
 
-use tidewater_net::Unanswered;
-use tidewater_protocol::{Checkpoint, ConsistencyProof, Final, Header, LedgerId, TreeHead};
+use tidewater_net::LedgerError;
+use tidewater_protocol::{
+    Checkpoint, ConsistencyProof, Header, LedgerId, TreeHead, VerifiedHeader,
+};
 
-use crate::{Declined, Roster, Signer};
+use crate::{CommitteeHistory, Declined, Signer};
 
 /// What to ask the source.
 #[derive(Debug)]
 pub enum SourceQuery {
     /// This roster, continued by the handovers that the source has now.
-    Handovers(Box<Roster>),
+    Handovers(Box<CommitteeHistory>),
     /// A consistency proof for each of these lanes: destination, shorter tree, longer tree.
     Proofs(Vec<(LedgerId, TreeHead, TreeHead)>),
 }
@@ -23,11 +25,11 @@ pub enum SourceQuery {
 #[derive(Debug)]
 pub enum SourceReply {
     /// The continued roster.
-    Handovers(Box<Roster>),
+    Handovers(Box<CommitteeHistory>),
     /// The proofs, by destination.
     Proofs(Vec<(LedgerId, ConsistencyProof)>),
     /// The source gave no answer.
-    Failed(Unanswered),
+    Failed(LedgerError),
 }
 
 /// What the caller of [`Voting::step`] does next.
@@ -71,20 +73,20 @@ pub struct Voting {
 
 #[derive(Debug)]
 struct Offer {
-    block: Final,
+    block: VerifiedHeader,
     proofs: Vec<(LedgerId, ConsistencyProof)>,
     has_asked_for_proofs: bool,
 }
 
 impl Offer {
-    fn new(block: Final, proofs: Vec<(LedgerId, ConsistencyProof)>) -> Self {
+    fn new(block: VerifiedHeader, proofs: Vec<(LedgerId, ConsistencyProof)>) -> Self {
         Self { block, proofs, has_asked_for_proofs: false }
     }
 }
 
 impl Voting {
     /// For the next checkpoint on a source's stream, with any proofs that came with it.
-    pub fn streamed(block: Final, proofs: Vec<(LedgerId, ConsistencyProof)>) -> Self {
+    pub fn streamed(block: VerifiedHeader, proofs: Vec<(LedgerId, ConsistencyProof)>) -> Self {
         let source = block.header().ledger;
         Self {
             offers: vec![Offer::new(block, proofs)],
@@ -94,7 +96,7 @@ impl Voting {
     }
 
     /// For a checkpoint that an aggregator asked for, which may be an older one.
-    pub fn requested(block: Final) -> Self {
+    pub fn requested(block: VerifiedHeader) -> Self {
         Self { skips_older: false, ..Self::streamed(block, Vec::new()) }
     }
 
@@ -127,7 +129,7 @@ impl Voting {
             (Some(SourceReply::Proofs(proofs)), offer) => {
                 offer.into_iter().for_each(|offer| offer.proofs.extend_from_slice(&proofs));
             }
-            (Some(SourceReply::Failed(Unanswered::Pruned)), _) => {
+            (Some(SourceReply::Failed(LedgerError::Pruned)), _) => {
                 return VotingStep::Done(VotingOutcome::ProofsPruned);
             }
             (Some(SourceReply::Failed(_)), _) => return VotingStep::Done(VotingOutcome::NotYet),

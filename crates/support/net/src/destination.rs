@@ -10,7 +10,7 @@ use tidewater_protocol::{
     Certificate, Chain, Delivery, Epoch, Era, Evidence, LedgerId, Pause, Sequence, Submission,
 };
 
-use crate::Unanswered;
+use crate::LedgerError;
 
 /// How many of one source's handovers are in a page of [`Destination::trusted_certificates`].
 pub const HANDOVERS_PER_PAGE: usize = 16;
@@ -50,7 +50,7 @@ pub enum Inbound {
 
 /// What became of a submission.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Relayed {
+pub enum SubmitResult {
     /// It waits for a block.
     Taken,
     /// The ledger has it already, or it would change nothing.
@@ -71,7 +71,7 @@ pub trait Destination: Send + Sync {
 
     /// Uploads to every replica, and returns once more agree than may lie, or within seconds.
     /// The uploads are queued when the future is first polled, and go on if it is dropped.
-    async fn submit(&self, submission: Submission) -> Relayed;
+    async fn submit(&self, submission: Submission) -> SubmitResult;
 
     /// Uploads one round's deliveries to every replica, at most one for each lane and none [large](LARGE_DELIVERY).
     /// There is no verdict.
@@ -86,10 +86,10 @@ pub trait Destination: Send + Sync {
         &self,
         source: LedgerId,
         size: u64,
-    ) -> Result<Option<Range<Sequence>>, Unanswered>;
+    ) -> Result<Option<Range<Sequence>>, LedgerError>;
 
     /// The evidence that the ledger has recorded. **Not verified**: it is the ledger's word.
-    async fn evidence(&self) -> Result<Vec<Evidence>, Unanswered>;
+    async fn evidence(&self) -> Result<Vec<Evidence>, LedgerError>;
 
     /// The certificates that the ledger relies on now for the lane from `source`: the one under which
     /// it last applied, that of its last acknowledgement, that of its last handover, and one `page`
@@ -98,7 +98,7 @@ pub trait Destination: Send + Sync {
         &self,
         source: LedgerId,
         page: Range<usize>,
-    ) -> Result<Vec<Certificate>, Unanswered>;
+    ) -> Result<Vec<Certificate>, LedgerError>;
 
     /// The one link by which the ledger came to know the committee of `epoch` in an `era` of `source`,
     /// which may be itself. That is a handover, or what began the era if `epoch` is its first or an
@@ -108,5 +108,5 @@ pub trait Destination: Send + Sync {
         source: LedgerId,
         era: Era,
         epoch: Epoch,
-    ) -> Result<Option<Chain>, Unanswered>;
+    ) -> Result<Option<Chain>, LedgerError>;
 }

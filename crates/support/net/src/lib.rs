@@ -34,15 +34,15 @@ pub use channel::Channel;
 pub use codec::MAX_ITEMS;
 pub use credit::Credit;
 pub use destination::{
-    Destination, HANDOVERS_PER_PAGE, Inbound, InboundLane, LARGE_DELIVERY, Relayed,
+    Destination, HANDOVERS_PER_PAGE, Inbound, InboundLane, LARGE_DELIVERY, SubmitResult,
 };
 pub use dialer::{Dialer, Proxy};
 pub use mesh::{Class, MAX_FRAME, Mesh, MeshInlet};
 pub use metrics::{Counter, Gauge, Labelled, Metrics};
 pub use name::{BadName, Contact, NodeName};
 pub use network::{
-    Description, InitialLimits, LedgerInfo, Network, NetworkError, Parameters, ReplicaInfo,
-    ValidatorInfo,
+    Description, InitialLimits, LedgerEntry, Network, NetworkError, Parameters, ReplicaEntry,
+    ValidatorEntry,
 };
 pub use queue::SendQueue;
 pub use resume::{REOPEN, Resumed, resume};
@@ -52,7 +52,8 @@ pub use serve::{
     Runtimes, listen, serve, serve_on,
 };
 pub use source::{
-    AwaitedHandover, EPOCHS_PER_READ, Finalized, Handovers, Source, Unanswered, chosen_sources,
+    AwaitedHandover, CheckpointUpdate, EPOCHS_PER_READ, Handovers, LedgerError, Source,
+    chosen_sources,
 };
 pub use tonic;
 pub use turns::Turns;

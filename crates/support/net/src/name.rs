@@ -4,7 +4,7 @@
 use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::{Address, Addresses, Committee, LedgerId, Member, VerifyingKey};
+use tidewater_protocol::{Address, Addresses, Committee, LedgerId, ValidatorInfo, VerifyingKey};
 
 /// A node's name: `ledger/2/1`, `validator/7` or `relayer/0`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -77,7 +77,7 @@ pub struct Contact {
 impl Contact {
     /// The members of a committee, by seat.
     pub fn of_committee(committee: &Committee, addresses: &Addresses) -> Vec<Self> {
-        let contact = |(member, address): (&Member, &Address)| Self {
+        let contact = |(member, address): (&ValidatorInfo, &Address)| Self {
             name: NodeName::Validator(address.number).to_string(),
             address: address.endpoint.clone(),
             identity: member.identity,

@@ -13,8 +13,8 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
-    Address, Addresses, Budget, Committee, Digest, Encode, Genesis, LedgerId, LedgerKeys, Member,
-    NetworkId, Refusal, VerifyingKey, faults,
+    Address, Addresses, Budget, Committee, Digest, Encode, Genesis, LedgerId, LedgerKeys,
+    NetworkId, ValidatorInfo, VerifyError, VerifyingKey, faults,
 };
 
 use crate::{Contact, Listing, NodeName};
@@ -101,7 +101,7 @@ impl Default for Parameters {
 /// One replica of a ledger.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct ReplicaInfo {
+pub struct ReplicaEntry {
     /// The key that it signs headers with, and proves in TLS.
     pub identity: VerifyingKey,
     /// Where it listens, as `host:port`.
@@ -111,17 +111,17 @@ pub struct ReplicaInfo {
 /// One member of a committee, and where it listens.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct ValidatorInfo {
+pub struct ValidatorEntry {
     /// What operators call it. Like its address, this is not part of the network's id.
     pub name: NodeName,
     /// Its keys.
     #[serde(flatten)]
-    pub member: Member,
+    pub member: ValidatorInfo,
     /// Where it listens, as `host:port`.
     pub address: String,
 }
 
-impl ValidatorInfo {
+impl ValidatorEntry {
     /// The members of `committee` with their addresses, by seat.
     pub fn join(committee: &Committee, addresses: &Addresses) -> Vec<Self> {
         let pairs = committee.members().iter().cloned().zip(addresses.0.iter().cloned());
@@ -135,12 +135,12 @@ impl ValidatorInfo {
     }
 
     /// The committee that `validators` make, and its addresses.
-    pub fn split(validators: &[Self]) -> Result<(Committee, Addresses), Refusal> {
+    pub fn split(validators: &[Self]) -> Result<(Committee, Addresses), VerifyError> {
         let entry = |it: &Self| match it.name {
             NodeName::Validator(number) => {
                 Ok((it.member.clone(), Address { number, endpoint: it.address.clone() }))
             }
-            _ => Err(Refusal::BadAddresses),
+            _ => Err(VerifyError::BadAddresses),
         };
         let (members, addresses) = validators.iter().map(entry).collect::<Result<_, _>>()?;
         let (committee, addresses) = (Committee::new(members)?, Addresses(addresses));
@@ -160,19 +160,19 @@ impl ValidatorInfo {
 /// One ledger.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct LedgerInfo {
+pub struct LedgerEntry {
     /// How many accounts it opens with.
     pub accounts: u64,
     /// The SHA-256 of the file of their keys, 32 bytes each: see [`Network::keys_path`].
     pub keys_digest: Digest,
-    /// The longest memo, text or input that it takes, within [`LedgerInfo::PAYLOADS`].
+    /// The longest memo, text or input that it takes, within [`LedgerEntry::PAYLOADS`].
     pub max_payload: u32,
     /// Who may together replace a committee that has failed.
     pub governors: Vec<VerifyingKey>,
     /// How many of them that takes.
     pub governor_quorum: u16,
     /// Its replicas, by index.
-    pub replicas: Vec<ReplicaInfo>,
+    pub replicas: Vec<ReplicaEntry>,
 }
 
 /// The file's content, not yet checked.
@@ -190,9 +190,9 @@ pub struct Description {
     /// The ledgers' rules.
     pub parameters: Parameters,
     /// The ledgers, by id.
-    pub ledgers: Vec<LedgerInfo>,
+    pub ledgers: Vec<LedgerEntry>,
     /// The first committee, by seat.
-    pub validators: Vec<ValidatorInfo>,
+    pub validators: Vec<ValidatorEntry>,
 }
 
 impl Description {
@@ -231,7 +231,7 @@ impl Description {
     }
 }
 
-impl LedgerInfo {
+impl LedgerEntry {
     /// The greatest `max_payload`, and the default.
     pub const MAX_PAYLOAD: u32 = 1 << 20;
     /// What `max_payload` may be. Every ledger takes what a contract can send.
@@ -287,8 +287,8 @@ impl Network {
         if !description.parameters.limits.budget().is_valid() {
             return Err(NetworkError::Invalid("a budget's rates must be from 1 to 2^36".into()));
         }
-        if description.ledgers.iter().any(|it| !LedgerInfo::PAYLOADS.contains(&it.max_payload)) {
-            let range = LedgerInfo::PAYLOADS;
+        if description.ledgers.iter().any(|it| !LedgerEntry::PAYLOADS.contains(&it.max_payload)) {
+            let range = LedgerEntry::PAYLOADS;
             return Err(NetworkError::Invalid(format!("`max_payload` must be in {range:?}")));
         }
         let accounts: u128 = description.ledgers.iter().map(|it| u128::from(it.accounts)).sum();
@@ -297,14 +297,14 @@ impl Network {
             let why = "all of an asset must fit in one balance, or a refund could be lost";
             return Err(NetworkError::Invalid(format!("{why}: lower `opening_balance`")));
         }
-        let invalid = |refusal: Refusal| NetworkError::Invalid(refusal.to_string());
+        let invalid = |refusal: VerifyError| NetworkError::Invalid(refusal.to_string());
         let (committee, addresses) =
-            ValidatorInfo::split(&description.validators).map_err(invalid)?;
+            ValidatorEntry::split(&description.validators).map_err(invalid)?;
         let genesis = Genesis {
             network: description.id(),
             committee,
             addresses,
-            ledgers: description.ledgers.iter().map(LedgerInfo::keys).collect(),
+            ledgers: description.ledgers.iter().map(LedgerEntry::keys).collect(),
             max_clock_skew_ms: description.parameters.max_clock_skew_ms,
             recovery_delay_ms: description.parameters.recovery_delay_ms,
             min_committee: description.min_committee(),
@@ -388,18 +388,18 @@ impl Network {
     }
 
     /// One ledger, if there is such.
-    pub fn ledger(&self, ledger: LedgerId) -> Option<&LedgerInfo> {
+    pub fn ledger(&self, ledger: LedgerId) -> Option<&LedgerEntry> {
         self.description.ledgers.get(usize::from(ledger.0))
     }
 
     /// A ledger's replicas, by index; none for an unknown ledger.
-    pub fn replicas(&self, ledger: LedgerId) -> &[ReplicaInfo] {
+    pub fn replicas(&self, ledger: LedgerId) -> &[ReplicaEntry] {
         self.ledger(ledger).map_or(&[], |info| &info.replicas)
     }
 
     /// The same, ready to be dialled.
     pub fn replica_contacts(&self, ledger: LedgerId) -> Vec<Contact> {
-        let contact = |(index, replica): (u16, &ReplicaInfo)| Contact {
+        let contact = |(index, replica): (u16, &ReplicaEntry)| Contact {
             name: NodeName::Replica(ledger, index).to_string(),
             address: replica.address.clone(),
             identity: replica.identity,
@@ -410,7 +410,7 @@ impl Network {
     /// Every replica, and every member of the first committee.
     pub fn contacts(&self) -> Vec<Contact> {
         let replicas = self.ledgers().flat_map(|ledger| self.replica_contacts(ledger));
-        replicas.chain(self.description().validators.iter().map(ValidatorInfo::contact)).collect()
+        replicas.chain(self.description().validators.iter().map(ValidatorEntry::contact)).collect()
     }
 
     /// How this file lists `identity`, if it does. It knows only the first committee's members.

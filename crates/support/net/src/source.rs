@@ -8,13 +8,13 @@ use std::ops::Range;
 use async_trait::async_trait;
 use futures::stream::BoxStream;
 use tidewater_protocol::{
-    Committee, CommitteeChange, ConsistencyProof, Epoch, Excerpt, Final, Genesis, Handover, Height,
-    LedgerId, RecoveryProof, Sequence, TreeHead,
+    BatchWithProof, Committee, CommitteeChange, ConsistencyProof, Epoch, Genesis, Handover, Height,
+    LedgerId, RecoveryProof, Sequence, TreeHead, VerifiedHeader,
 };
 
 /// Why a ledger gave no answer. Every call gives up within seconds.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Unanswered {
+pub enum LedgerError {
     /// A quorum of replicas said so, and none had it. Asking again later may succeed.
     #[error("the ledger has not come that far yet")]
     NotYet,
@@ -28,21 +28,21 @@ pub enum Unanswered {
 
 /// A final checkpoint, with what saves its reader a round trip.
 #[derive(Clone, Debug)]
-pub struct Finalized {
+pub struct CheckpointUpdate {
     /// The checkpoint's block.
-    pub finality: Final,
+    pub finality: VerifiedHeader,
     /// By destination, proof that each lane extends its head in the item that the same stream
     /// yielded last. Absent in the first item, and whenever checkpoints were skipped.
     pub growth: Option<Vec<ConsistencyProof>>,
     /// The messages that lanes gained, under this checkpoint's heads. Any may be missing.
-    pub excerpts: Vec<Excerpt>,
+    pub excerpts: Vec<BatchWithProof>,
 }
 
 /// A handover that is final on its source, where its certificate is not yet.
 #[derive(Clone, Debug)]
 pub struct AwaitedHandover {
     /// The handover's block.
-    pub finality: Final,
+    pub finality: VerifiedHeader,
     /// The committee that its header names as the next.
     pub next: Committee,
 }
@@ -73,17 +73,17 @@ pub trait Source: Send + Sync {
 
     /// The newest checkpoint, then later ones, at rising heights within each era, and for ever.
     /// Checkpoints are skipped only if the reader is slow or was cut off.
-    fn checkpoints(&self, with_excerpts: bool) -> BoxStream<'static, Finalized>;
+    fn checkpoints(&self, with_excerpts: bool) -> BoxStream<'static, CheckpointUpdate>;
 
     /// The newest final block, which need not be a checkpoint. Its time refutes a certificate for a
     /// height that never came, even while the ledger is idle.
-    async fn newest(&self) -> Result<Final, Unanswered> {
+    async fn newest(&self) -> Result<VerifiedHeader, LedgerError> {
         let newest = futures::StreamExt::next(&mut self.checkpoints(false)).await;
-        newest.map(|it| it.finality).ok_or(Unanswered::NotYet)
+        newest.map(|it| it.finality).ok_or(LedgerError::NotYet)
     }
 
     /// The block that is final at `height`.
-    async fn final_at(&self, height: Height) -> Result<Final, Unanswered>;
+    async fn final_at(&self, height: Height) -> Result<VerifiedHeader, LedgerError>;
 
     /// Proof that the lane to `destination` at `new` extends the same lane at `old`.
     /// There is none if either head is not the ledger's own.
@@ -92,7 +92,7 @@ pub trait Source: Send + Sync {
         destination: LedgerId,
         old: TreeHead,
         new: TreeHead,
-    ) -> Result<ConsistencyProof, Unanswered>;
+    ) -> Result<ConsistencyProof, LedgerError>;
 
     /// Messages to `destination`, proven under `head`: the first of `sequences`, and as many of
     /// the others as fit in about `max_bytes`.
@@ -102,10 +102,10 @@ pub trait Source: Send + Sync {
         sequences: Range<Sequence>,
         head: TreeHead,
         max_bytes: usize,
-    ) -> Result<Excerpt, Unanswered>;
+    ) -> Result<BatchWithProof, LedgerError>;
 
     /// The current era's recovery, and its first [`EPOCHS_PER_READ`] handovers from epoch `from` on.
-    async fn handovers(&self, from: Epoch) -> Result<Handovers, Unanswered>;
+    async fn handovers(&self, from: Epoch) -> Result<Handovers, LedgerError>;
 }
 
 /// The ledgers that a request's `sources` field chooses: those that it names, or all if it names none.

@@ -3,23 +3,23 @@
 use std::{fs, os::unix::fs::PermissionsExt};
 
 use tidewater_net::{
-    Description, LedgerInfo, Network, NetworkError, NodeName, Parameters, ReplicaInfo,
+    Description, LedgerEntry, Network, NetworkError, NodeName, Parameters, ReplicaEntry,
     keyfile::{self, KeyError},
 };
-use tidewater_protocol::{Digest, LedgerId, Member, SigningKey, VerifyingKey, VoteKey};
+use tidewater_protocol::{Digest, LedgerId, SigningKey, ValidatorInfo, VerifyingKey, VoteKey};
 
 fn identity(index: u8) -> VerifyingKey {
     SigningKey::from_seed([index; 32]).verifying_key()
 }
 
 fn description() -> Description {
-    let ledger = LedgerInfo {
+    let ledger = LedgerEntry {
         accounts: 1,
         keys_digest: Digest::of(&identity(0).0),
-        max_payload: LedgerInfo::MAX_PAYLOAD,
+        max_payload: LedgerEntry::MAX_PAYLOAD,
         governors: vec![identity(1), identity(2)],
         governor_quorum: 2,
-        replicas: vec![ReplicaInfo { identity: identity(3), address: "a:1".into() }],
+        replicas: vec![ReplicaEntry { identity: identity(3), address: "a:1".into() }],
     };
     let key = VoteKey::from_seed([4; 32]);
     Description {
@@ -27,9 +27,9 @@ fn description() -> Description {
         clients: Vec::new(),
         parameters: Parameters::default(),
         ledgers: vec![ledger],
-        validators: vec![tidewater_net::ValidatorInfo {
+        validators: vec![tidewater_net::ValidatorEntry {
             name: tidewater_net::NodeName::Validator(0),
-            member: Member::new(&key, identity(4)),
+            member: ValidatorInfo::new(&key, identity(4)),
             address: "b:1".into(),
         }],
     }
@@ -113,13 +113,13 @@ fn a_key_file_of_another_version_is_neither_read_nor_called_malformed() {
 
 #[test]
 fn a_configuration_of_another_version_is_refused_before_its_fields_are_read() {
-    use tidewater_net::{ReplicaInfo, versioned_toml};
+    use tidewater_net::{ReplicaEntry, versioned_toml};
     let identity = SigningKey::from_seed([7; 32]).verifying_key();
-    let replica = ReplicaInfo { identity, address: "host:1".into() };
+    let replica = ReplicaEntry { identity, address: "host:1".into() };
     let text = versioned_toml::to_string(&replica).unwrap();
     assert_eq!(versioned_toml::from_str(&text), Ok(replica));
     let error =
-        |text: String| versioned_toml::from_str::<ReplicaInfo>(&text).unwrap_err().to_string();
+        |text: String| versioned_toml::from_str::<ReplicaEntry>(&text).unwrap_err().to_string();
     assert!(error(text.replace("version = 1", "version = 2\nnew = 1")).contains("has version 2"));
     assert!(error(text + "new = 1").contains("line 4"));
 }

@@ -7,8 +7,8 @@
 use tidewater_ledger_state::{AccountId, Asset, Body, Content};
 use tidewater_net::Source;
 use tidewater_protocol::{
-    Certificate, Checkpoint, Committee, Digest, Encode, Excerpt, Lane, LedgerId, MemoryTree,
-    RangeProof, RunBuilder, Seat, Sequence, TreeHead, Vote, VoteKey,
+    BatchWithProof, Certificate, Checkpoint, Committee, Digest, Encode, Lane, LedgerId, MemoryTree,
+    RangeProof, RunBuilder, Sequence, TreeHead, ValidatorIndex, Vote, VoteKey,
 };
 
 /// What every forged message says.
@@ -30,12 +30,12 @@ pub fn checkpoint(truth: &Checkpoint) -> Checkpoint {
 
 /// The forged message to `destination`, proven under the false twin of `truth`.
 /// It has the sequence number that the next true message would get.
-pub fn excerpt(truth: &Checkpoint, destination: LedgerId) -> Excerpt {
+pub fn excerpt(truth: &Checkpoint, destination: LedgerId) -> BatchWithProof {
     let TreeHead { size, root } = truth.lane(destination).copied().unwrap_or_default();
     let mut run = RunBuilder::new(Lane { source: truth.source, destination }, Sequence(size));
     run.push(&BODY.to_bytes());
     let left = vec![Digest::of(&root.0); size.count_ones() as usize];
-    Excerpt { run: run.finish(), proof: RangeProof { left, right: Vec::new() } }
+    BatchWithProof { run: run.finish(), proof: RangeProof { left, right: Vec::new() } }
 }
 
 /// A checkpoint like `truth` whose lane to `destination` is the true one and then a forged message,
@@ -44,14 +44,14 @@ pub async fn continuation(
     source: &dyn Source,
     truth: &Checkpoint,
     destination: LedgerId,
-) -> Option<(Checkpoint, Excerpt)> {
+) -> Option<(Checkpoint, BatchWithProof)> {
     let (head, mut forged) = (*truth.lane(destination)?, excerpt(truth, destination));
     if let Some(last) = head.size.checked_sub(1) {
         let end =
             source.read(destination, Sequence(last)..Sequence(head.size), head, 0).await.ok()?;
         let mut tree = MemoryTree::resume(end.proof.frontier(last)?);
         end.run.leaf_hashes().chain(forged.run.leaf_hashes()).for_each(|leaf| tree.append(leaf));
-        forged = Excerpt::build(&tree, forged.run, tree.size())?;
+        forged = BatchWithProof::build(&tree, forged.run, tree.size())?;
     }
     let mut checkpoint = truth.clone();
     checkpoint.outbound[destination.index()] = head_of(&forged);
@@ -79,11 +79,11 @@ impl Kind {
 pub fn certificate(
     checkpoint: &Checkpoint,
     committee: &Committee,
-    signers: &[(Seat, &VoteKey)],
+    signers: &[(ValidatorIndex, &VoteKey)],
     kind: Kind,
     names_everybody: bool,
 ) -> Option<Certificate> {
-    let sign = |&(seat, key): &(Seat, &VoteKey)| match kind {
+    let sign = |&(seat, key): &(ValidatorIndex, &VoteKey)| match kind {
         Kind::Aggregate => Vote::sign(checkpoint.clone(), seat, key),
         Kind::Batch => Vote::sign_batch(&[(checkpoint.clone(), seat)], key).remove(0),
     };
@@ -94,7 +94,7 @@ pub fn certificate(
     Certificate::from_votes(checkpoint.clone(), committee, votes).ok()
 }
 
-fn head_of(excerpt: &Excerpt) -> TreeHead {
+fn head_of(excerpt: &BatchWithProof) -> TreeHead {
     let mut frontier = excerpt.proof.frontier(excerpt.run.first().0).unwrap_or_default();
     excerpt.run.leaf_hashes().for_each(|leaf| frontier.append(leaf));
     frontier.head()
@@ -103,7 +103,7 @@ fn head_of(excerpt: &Excerpt) -> TreeHead {
 #[cfg(test)]
 mod tests {
     use tidewater_protocol::{
-        Refusal,
+        VerifyError,
         testing::{Testnet, vote_key},
     };
 
@@ -113,14 +113,14 @@ mod tests {
     fn only_the_signature_check_refuses_a_padded_certificate_of_either_kind() {
         let mut source = Testnet::new(4, 2).source(LedgerId(0));
         let (lie, keys) = (checkpoint(&source.cut().checkpoint()), [0, 1, 2].map(vote_key));
-        let signers = Vec::from_iter((0..).map(Seat).zip(&keys));
+        let signers = Vec::from_iter((0..).map(ValidatorIndex).zip(&keys));
         for kind in [Kind::Aggregate, Kind::Batch] {
             let verdict = |count, padded| {
                 let forged = certificate(&lie, source.committee(), &signers[..count], kind, padded);
                 forged.unwrap().verify(source.committee()).map(|it| it.certificate().is_aggregate())
             };
-            assert_eq!(verdict(1, false), Err(Refusal::TooFewSigners { found: 1, needed: 3 }));
-            assert_eq!(verdict(1, true), Err(Refusal::BadSignature));
+            assert_eq!(verdict(1, false), Err(VerifyError::TooFewSigners { found: 1, needed: 3 }));
+            assert_eq!(verdict(1, true), Err(VerifyError::BadSignature));
             assert_eq!(verdict(3, false), Ok(matches!(kind, Kind::Aggregate)));
         }
     }

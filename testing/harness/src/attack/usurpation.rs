@@ -4,7 +4,8 @@
 //! other. Every count in it is larger than the truth will ever be, so only its time can refute it.
 
 use tidewater_protocol::{
-    Checkpoint, Committee, Digest, Era, Height, Member, Refusal, SigningKey, TreeHead, VoteKey,
+    Checkpoint, Committee, Digest, Era, Height, SigningKey, TreeHead, ValidatorInfo, VerifyError,
+    VoteKey,
 };
 
 const FAR: u64 = 1 << 60;
@@ -15,11 +16,11 @@ pub fn puppet_key(seat: usize) -> VoteKey {
 }
 
 /// A committee of `size` whose keys the attacker holds.
-pub fn puppets(size: usize) -> Result<Committee, Refusal> {
+pub fn puppets(size: usize) -> Result<Committee, VerifyError> {
     let member = |seat| {
         let name = format!("puppet/{seat}");
         let identity = SigningKey::from_seed(Digest::of(name.as_bytes()).0).verifying_key();
-        Member::new(&puppet_key(seat), identity)
+        ValidatorInfo::new(&puppet_key(seat), identity)
     };
     Committee::new((0..size).map(member).collect())
 }

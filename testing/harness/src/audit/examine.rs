@@ -13,11 +13,11 @@ use std::{
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidewater_ledger_state::{Applied, Block, Entry, Item, Rejection, Verdict};
+use tidewater_ledger_state::{Applied, Block, ExecutionError, Item, LedgerEvent, Verdict};
 use tidewater_net::pb;
 use tidewater_protocol::{
-    Certificate, Checkpoint, Committee, Decode, Delivery, Digest, Encode, Finality, Frontier,
-    Genesis, Header, Lane, LedgerId, LimitChange, MessageId, Sequence, Submission, leaf_hash,
+    Certificate, Checkpoint, Committee, Decode, Delivery, Digest, Encode, Frontier, Genesis,
+    Header, Lane, LedgerId, LimitChange, MessageId, Sequence, SignedHeader, Submission, leaf_hash,
 };
 
 use super::{Carried, Findings, Gist, Ledger, Promise, Ruling};
@@ -63,8 +63,9 @@ impl Examiner {
     /// Notes the committees that `block` followed handovers or adopted recoveries to. Call it for each block, in order,
     /// before that block is examined.
     pub fn learn_committees(&self, block: &pb::FinalBlock) {
-        let is_handover =
-            |entry: &Bytes| matches!(Entry::from_bytes(entry.clone()), Ok(Entry::Followed { .. }));
+        let is_handover = |entry: &Bytes| {
+            matches!(LedgerEvent::from_bytes(entry.clone()), Ok(LedgerEvent::Followed { .. }))
+        };
         if block.entries.iter().any(is_handover)
             && let Ok(block) = Block::from_bytes(block.block.clone())
         {
@@ -81,7 +82,7 @@ impl Examiner {
 
     /// The header of a block of `ledger`, if it is final and commits to these entries.
     pub fn header(&self, ledger: LedgerId, block: &pb::FinalBlock) -> anyhow::Result<Header> {
-        let finality = Finality::from_bytes(block.finality.clone())?;
+        let finality = SignedHeader::from_bytes(block.finality.clone())?;
         finality.verify(&self.genesis)?;
         ensure!(finality.header.ledger == ledger, "the header is another ledger's");
         let mut entries = Frontier::new();
@@ -100,23 +101,23 @@ impl Examiner {
         let (mut rulings, mut applied, mut frozen) = (Vec::new(), Vec::new(), Vec::new());
         let (mut limits, mut unrecorded) = (Vec::new(), Vec::new());
         for entry in &block.entries {
-            match Entry::from_bytes(entry.clone())? {
-                Entry::Transaction { id, verdict, account, .. } => {
+            match LedgerEvent::from_bytes(entry.clone())? {
+                LedgerEvent::Transaction { id, verdict, account, .. } => {
                     if self.hostile.contains(&account.0) {
                         unrecorded.extend(self.asked_for(&content, id, &verdict)?);
                     }
                     rulings.push(Ruling { id: id.into(), height, answer: answer(&verdict) });
                 }
-                Entry::Applied(entry) => {
+                LedgerEvent::Applied(entry) => {
                     let proof = deliveries.iter().find_map(|it| self.proves(it, ledger, &entry));
                     applied.push((entry, proof));
                 }
-                Entry::Frozen { source } => frozen.push(source),
-                Entry::HandedOver { .. }
-                | Entry::Followed { .. }
-                | Entry::Convicted { .. }
-                | Entry::Acknowledged { .. } => {}
-                Entry::LimitsChanged { source, change, .. } => limits.push((source, change)),
+                LedgerEvent::Frozen { source } => frozen.push(source),
+                LedgerEvent::HandedOver { .. }
+                | LedgerEvent::Followed { .. }
+                | LedgerEvent::Convicted { .. }
+                | LedgerEvent::Acknowledged { .. } => {}
+                LedgerEvent::LimitsChanged { source, change, .. } => limits.push((source, change)),
             }
         }
         Ok(Examined {
@@ -196,7 +197,7 @@ fn answer(verdict: &Verdict) -> Answer {
         Verdict::Accepted(_) | Verdict::Deployed(_) | Verdict::Opened(_) | Verdict::Removed(_) => {
             Answer::Accepted
         }
-        Verdict::Rejected(Rejection::LaneFull { .. }) => Answer::LaneFull,
+        Verdict::Rejected(ExecutionError::LaneFull { .. }) => Answer::LaneFull,
         Verdict::Rejected(_) => Answer::Rejected,
     }
 }

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use tidewater_ledger_state::limits::LaneSummary;
-use tidewater_ledger_state::{Applied, Asset, Body, Content, Outcome, Reason, Refused};
+use tidewater_ledger_state::{Applied, Asset, Body, Content, MessageError, Outcome, Refused};
 use tidewater_net::NodeName;
 use tidewater_protocol::{
     Checkpoint, Digest, Evidence, Header, Height, Lane, LedgerId, LimitChange, MessageId, Sequence,
@@ -160,7 +160,7 @@ impl Inbox {
     /// The transfers that a cap refused, and the refunds that went to the suspense account.
     pub fn over_cap(&self) -> impl Iterator<Item = &Refused> {
         let refusals = self.entries.iter().flat_map(|(_, entry, _)| &entry.refusals);
-        refusals.filter(|it| matches!(it.reason, Reason::OverCap | Reason::Suspended))
+        refusals.filter(|it| matches!(it.reason, MessageError::OverCap | MessageError::Suspended))
     }
 
     /// Each pay-out from the suspense account: its height, account, asset and amount.
@@ -173,7 +173,7 @@ impl Inbox {
 
     /// What the suspense account must hold of `asset`.
     pub fn suspense(&self, asset: Asset) -> i128 {
-        let suspended = self.over_cap().filter(|it| it.reason == Reason::Suspended);
+        let suspended = self.over_cap().filter(|it| it.reason == MessageError::Suspended);
         let refunds = suspended.filter_map(|it| self.messages.get(it.sequence.0 as usize));
         let paid_in = refunds.filter(|it| it.asset == asset).map(|it| i128::from(it.amount));
         let paid_out = self.pay_outs().filter(|it| it.2 == asset).map(|it| i128::from(it.3));

@@ -24,7 +24,7 @@ use std::collections::BTreeSet;
 
 use rayon::prelude::*;
 use serde::Serialize;
-use tidewater_net::{Network, NodeName, ValidatorInfo};
+use tidewater_net::{Network, NodeName, ValidatorEntry};
 use tidewater_protocol::LedgerId;
 
 pub use archive::Archive;
@@ -42,7 +42,7 @@ pub struct Circumstances {
     /// The nodes that were ever Byzantine.
     pub byzantine: BTreeSet<NodeName>,
     /// The members of later committees, since evidence shows them only by their keys.
-    pub later_members: Vec<ValidatorInfo>,
+    pub later_members: Vec<ValidatorEntry>,
     /// The ledgers whose keys an attacker held. Only what the others hold is judged.
     pub captured: BTreeSet<LedgerId>,
     /// Whether evidence was asked for. Then a frozen lane need not deliver.

@@ -11,7 +11,7 @@ use tidewater_net::{
     pb::{self, ledger_client::LedgerClient},
     tonic::{Code, Response, Status, Streaming},
 };
-use tidewater_protocol::{Decode, Evidence, Excerpt, Finality, Header, LedgerId};
+use tidewater_protocol::{BatchWithProof, Decode, Evidence, Header, LedgerId, SignedHeader};
 use tokio::time::{sleep, timeout};
 
 use crate::{figures::Reading, load::unix_us};
@@ -70,7 +70,7 @@ impl Replica {
         let status = status.await.ok()?.ok()?.into_inner();
         let frozen = status.inbound.iter().filter(|lane| lane.frozen);
         let frozen = frozen.filter_map(|lane| lane.source.try_into().ok().map(LedgerId));
-        Some((Finality::from_bytes(status.finality.clone()).ok()?.header, frozen.collect()))
+        Some((SignedHeader::from_bytes(status.finality.clone()).ok()?.header, frozen.collect()))
     }
 
     /// What its clock says, if it answers within a second.
@@ -138,7 +138,7 @@ impl Replica {
         destination: LedgerId,
         wanted: Range<u64>,
         size: u64,
-    ) -> Result<Option<Excerpt>> {
+    ) -> Result<Option<BatchWithProof>> {
         let request = pb::ReadRequest {
             destination: destination.0.into(),
             sequences: Some(pb::Span { start: wanted.start, end: wanted.end }),
@@ -147,7 +147,7 @@ impl Replica {
         };
         match self.ask(|mut client| async move { client.read(request).await }).await {
             Err(status) if status.code() == Code::NotFound => Ok(None),
-            reply => Ok(Some(Excerpt::from_bytes(reply?.excerpt)?)),
+            reply => Ok(Some(BatchWithProof::from_bytes(reply?.excerpt)?)),
         }
     }
 

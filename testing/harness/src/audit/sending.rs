@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_ledger_state::{Body, Reason};
+use tidewater_ledger_state::{Body, MessageError};
 use tidewater_protocol::{Encode, Height, Lane, LedgerId, MessageId};
 
 use super::{Case, Findings, Gist, Kind, Ledger, Promise, Ruling};
@@ -160,7 +160,8 @@ impl Outboxes<'_> {
             }
             for refused in entries().flat_map(|entry| &entry.refusals) {
                 let Some(sent) = inbox.messages.get(refused.sequence.0 as usize) else { continue };
-                let is_suspended = (sent.kind, refused.reason) == (Kind::Refund, Reason::Suspended);
+                let is_suspended =
+                    (sent.kind, refused.reason) == (Kind::Refund, MessageError::Suspended);
                 let is_owed = sent.kind != Kind::Other && !is_suspended;
                 let owed = is_owed.then_some((Kind::Refund, sent.from, sent.asset, sent.amount));
                 let refund =

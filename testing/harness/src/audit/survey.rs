@@ -11,7 +11,7 @@ use futures::{
     future::{join_all, try_join_all},
 };
 use parking_lot::Mutex;
-use tidewater_deploy::Site;
+use tidewater_deploy::NetworkDir;
 use tidewater_net::NodeName;
 use tidewater_protocol::{Digest, Evidence, Header, Lane, LedgerId, TreeHead};
 use tokio::{task::spawn_blocking, time::sleep};
@@ -30,13 +30,13 @@ const LOOKS_AFTER_ABUSE: u32 = 20;
 type Standings = BTreeMap<NodeName, (Header, Vec<LedgerId>)>;
 
 /// Returns a way to ask where the replicas among `names` stand. Those that are silent are left out.
-pub fn standings(site: &Site, names: &[NodeName]) -> impl AsyncFn() -> Standings + use<> {
+pub fn standings(site: &NetworkDir, names: &[NodeName]) -> impl AsyncFn() -> Standings + use<> {
     let replicas = Replica::among(site.network(), site.dialer(), names);
     async move || ask_standings(&replicas).await
 }
 
 /// Returns a way to read the clocks of the replicas among `names`. Those that are silent are left out.
-pub fn clocks(site: &Site, names: &[NodeName]) -> impl AsyncFn() -> Vec<Reading> + use<> {
+pub fn clocks(site: &NetworkDir, names: &[NodeName]) -> impl AsyncFn() -> Vec<Reading> + use<> {
     let replicas = Replica::among(site.network(), site.dialer(), names);
     async move || {
         join_all(replicas.iter().map(Replica::clock)).await.into_iter().flatten().collect()

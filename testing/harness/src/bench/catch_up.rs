@@ -10,12 +10,12 @@ use std::{
 };
 
 use futures::future::join_all;
-use tidewater_deploy::Site;
+use tidewater_deploy::NetworkDir;
 use tidewater_net::{
     Channel, NodeName,
     pb::{self, ledger_client::LedgerClient, validator_client::ValidatorClient},
 };
-use tidewater_protocol::{Decode, Finality};
+use tidewater_protocol::{Decode, SignedHeader};
 use tokio::time::{sleep, timeout};
 
 use crate::{faults::Player, load::unix_us};
@@ -46,7 +46,7 @@ impl CatchUp {
     }
 
     /// Watches the founding validators and the replicas, until it is dropped.
-    pub async fn watch(&mut self, site: &Site, player: &Player) -> std::convert::Infallible {
+    pub async fn watch(&mut self, site: &NetworkDir, player: &Player) -> std::convert::Infallible {
         let (channels, mut seen) = (channels(site, player), BTreeSet::new());
         let mut history = VecDeque::<(Instant, Progress)>::new();
         loop {
@@ -78,7 +78,7 @@ fn since_s(time_us: u64) -> f64 {
     unix_us().saturating_sub(time_us) as f64 / 1e6
 }
 
-fn channels(site: &Site, player: &Player) -> BTreeMap<NodeName, Channel> {
+fn channels(site: &NetworkDir, player: &Player) -> BTreeMap<NodeName, Channel> {
     let network = site.network();
     let replicas = network.ledgers().flat_map(|ledger| network.replica_contacts(ledger));
     let contacts = replicas.chain(network.description().validators.iter().map(|it| it.contact()));
@@ -95,7 +95,7 @@ async fn ask(node: NodeName, channel: &Channel) -> Option<BTreeMap<u32, u64>> {
                 .await
                 .ok()?
                 .into_inner();
-            let height = Finality::from_bytes(status.finality).ok()?.header.height;
+            let height = SignedHeader::from_bytes(status.finality).ok()?.header.height;
             return status.voting.then(|| [(ledger.0.into(), height.0)].into());
         }
         let status = ValidatorClient::new(channel.clone())

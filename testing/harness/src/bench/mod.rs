@@ -19,9 +19,9 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use futures::future::try_join_all;
-use tidewater_deploy::{Faucet, Host, Shape, Site, Topology};
+use tidewater_deploy::{Faucet, Host, NetworkDir, Shape, Topology};
 use tidewater_ledger_client::stand_ins;
-use tidewater_net::{Dialer, NodeName, Relayed};
+use tidewater_net::{Dialer, NodeName, SubmitResult};
 use tidewater_protocol::{
     Budget, Lane, LedgerId, LimitChange, LimitOrder, Share, SigningKey, Submission,
 };
@@ -149,7 +149,12 @@ pub async fn play(
     Ok(report.judged(&scenario.expect, watched.network.total(), disk_bytes))
 }
 
-fn found(scenario: &Scenario, folder: &Path, auditor: &SigningKey, budget: Budget) -> Result<Site> {
+fn found(
+    scenario: &Scenario,
+    folder: &Path,
+    auditor: &SigningKey,
+    budget: Budget,
+) -> Result<NetworkDir> {
     let Size { ledgers, replicas, validators, relayers } = scenario.network;
     let accounts = scenario.hostile_accounts().end * u64::from(ledgers);
     let shape = Shape { ledgers, replicas, validators, relayers, accounts };
@@ -167,7 +172,7 @@ fn found(scenario: &Scenario, folder: &Path, auditor: &SigningKey, budget: Budge
 }
 
 /// Has each ledger's governors order `shares`, and waits until that is executed.
-async fn set_shares(site: &Site, shares: &[Share]) -> Result<()> {
+async fn set_shares(site: &NetworkDir, shares: &[Share]) -> Result<()> {
     if shares.is_empty() {
         return Ok(());
     }
@@ -181,8 +186,8 @@ async fn set_shares(site: &Site, shares: &[Share]) -> Result<()> {
         }
         loop {
             match destination.submit(Submission::LimitOrder(order.clone())).await {
-                Relayed::Redundant => return Ok(()),
-                Relayed::Refused(why) => bail!("ledger {ledger} refused the shares: {why}"),
+                SubmitResult::Redundant => return Ok(()),
+                SubmitResult::Refused(why) => bail!("ledger {ledger} refused the shares: {why}"),
                 _ => sleep(ORDER_REPEAT).await,
             }
         }

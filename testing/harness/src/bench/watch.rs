@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use futures::future::join_all;
-use tidewater_deploy::{Host, Site};
+use tidewater_deploy::{Host, NetworkDir};
 use tidewater_net::{
     NodeName,
     pb::{self, validator_client::ValidatorClient},
@@ -40,13 +40,13 @@ pub(super) struct Watched {
 }
 
 /// Waits until every replica has caught up and every validator answers.
-pub(super) async fn readiness(site: &Site, player: &Player) -> Result<()> {
+pub(super) async fn readiness(site: &NetworkDir, player: &Player) -> Result<()> {
     let supervisor = player.supervisor();
     let mut replicas = Vec::from_iter(supervisor.pids().into_keys());
     replicas.retain(|name| matches!(name, NodeName::Replica(..)));
     let standings = standings(site, &replicas);
     let members = &site.network().description().validators;
-    let dial = |it: &tidewater_net::ValidatorInfo| site.dialer().channel(&it.contact());
+    let dial = |it: &tidewater_net::ValidatorEntry| site.dialer().channel(&it.contact());
     let validators = Vec::from_iter(members.iter().map(dial).map(ValidatorClient::new));
     let began = Instant::now();
     loop {
@@ -71,7 +71,7 @@ pub(super) async fn readiness(site: &Site, player: &Player) -> Result<()> {
 /// Follows the phases and the drain, sampling the processes all along.
 pub(super) async fn run(
     scenario: &Scenario,
-    (site, host): (&Site, &Host),
+    (site, host): (&NetworkDir, &Host),
     player: &Player,
     honest: &[NodeName],
     load: &Load,

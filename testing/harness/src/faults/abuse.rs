@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::Result;
 use futures::future::try_join_all;
-use tidewater_deploy::Site;
+use tidewater_deploy::NetworkDir;
 use tidewater_net::NodeName;
 use tokio::{
     runtime::{Builder, Runtime},
@@ -26,7 +26,7 @@ const CHECK_EVERY: Duration = Duration::from_millis(50);
 
 /// Plays every such episode until it ends, or until the hostile users are told to stop.
 /// Their accounts are the last ones that are funded, and each episode has its own.
-pub fn play(stage: &Stage, site: &Site, start: Instant) -> Result<()> {
+pub fn play(stage: &Stage, site: &NetworkDir, start: Instant) -> Result<()> {
     let abuses =
         stage.episodes.iter().enumerate().filter_map(|(number, episode)| match &episode.action {
             Action::Abuse(abuse) => Some((number, abuse)),
@@ -66,7 +66,7 @@ async fn attack_on_own_thread(user: HostileUser, accounts: Arc<Accounts>) -> Res
 
 async fn play_episode(
     stage: &Stage,
-    site: &Site,
+    site: &NetworkDir,
     start: Instant,
     (number, abuse): (usize, &Abuse),
     accounts: Accounts,

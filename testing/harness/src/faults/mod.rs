@@ -26,7 +26,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use tidewater_deploy::{Site, Supervisor};
+use tidewater_deploy::{NetworkDir, Supervisor};
 use tidewater_net::NodeName;
 use tidewater_protocol::LedgerId;
 
@@ -42,7 +42,7 @@ use crate::seed::Seed;
 pub struct Player {
     stage: Arc<Stage>,
     proxy: Arc<Proxy>,
-    site: Site,
+    site: NetworkDir,
     rotations: Vec<Rotation>,
     actors: Vec<Arc<Mutex<Actor>>>,
     threads: Mutex<Vec<JoinHandle<()>>>,
@@ -50,7 +50,12 @@ pub struct Player {
 
 impl Player {
     /// Starts every process of the site's genesis, honest and unhindered.
-    pub fn prepare(site: &Site, binary: &Path, scenario: &Scenario, seed: Seed) -> Result<Self> {
+    pub fn prepare(
+        site: &NetworkDir,
+        binary: &Path,
+        scenario: &Scenario,
+        seed: Seed,
+    ) -> Result<Self> {
         let episodes = scenario.episodes(seed);
         let host = site.local()?;
         let founders = host.nodes();
@@ -114,7 +119,7 @@ impl Player {
     }
 
     /// The members of every committee that a rotation seats.
-    pub fn later_members(&self) -> Vec<tidewater_net::ValidatorInfo> {
+    pub fn later_members(&self) -> Vec<tidewater_net::ValidatorEntry> {
         self.rotations.iter().flat_map(|rotation| rotation.members.clone()).collect()
     }
 

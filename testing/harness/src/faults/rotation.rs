@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures::future::join_all;
-use tidewater_deploy::{Host, Site};
-use tidewater_net::{NodeName, Source, ValidatorInfo, keyfile};
+use tidewater_deploy::{Host, NetworkDir};
+use tidewater_net::{NodeName, Source, ValidatorEntry, keyfile};
 use tidewater_protocol::{ApprovedProposal, Epoch};
 use tidewater_validator::{Config, ProposalFile, ProposalInbox};
 use tokio::time::sleep;
@@ -25,7 +25,7 @@ const ASK_EVERY: Duration = Duration::from_millis(100);
 pub struct Rotation {
     pub start: Duration,
     /// The committee afterwards.
-    pub members: Vec<ValidatorInfo>,
+    pub members: Vec<ValidatorEntry>,
     episode: usize,
     /// Who leaves, and who comes.
     swaps: Vec<(NodeName, NodeName)>,
@@ -34,7 +34,7 @@ pub struct Rotation {
 }
 
 /// Makes every newcomer's keys and configuration, and has every change approved.
-pub fn plan(site: &Site, host: &Host, episodes: &[Episode]) -> Result<Vec<Rotation>> {
+pub fn plan(site: &NetworkDir, host: &Host, episodes: &[Episode]) -> Result<Vec<Rotation>> {
     let genesis = site.network().genesis();
     let (mut members, mut epoch) = (site.network().description().validators.clone(), Epoch(0));
     let mut number = u16::try_from(members.len())?;
@@ -43,7 +43,7 @@ pub fn plan(site: &Site, host: &Host, episodes: &[Episode]) -> Result<Vec<Rotati
         episodes.iter().enumerate().filter(|(_, it)| it.action == Action::Rotate)
     {
         let names = Vec::from_iter(members.iter().map(|it| it.name));
-        let ((sitting, _), mut swaps) = (ValidatorInfo::split(&members)?, Vec::new());
+        let ((sitting, _), mut swaps) = (ValidatorEntry::split(&members)?, Vec::new());
         for &leaver in &episode.who {
             if let Some(seat) = members.iter_mut().find(|it| it.name == leaver) {
                 *seat = host.add_validator(number)?;
@@ -82,7 +82,12 @@ pub fn sitting(founders: &[NodeName], rotations: &[Rotation], time: Duration) ->
 }
 
 /// Plays every rotation to its end. A ledger that is away holds up that end, but not the next start.
-pub fn play(stage: &Stage, site: &Site, rotations: &[Rotation], start: Instant) -> Result<()> {
+pub fn play(
+    stage: &Stage,
+    site: &NetworkDir,
+    rotations: &[Rotation],
+    start: Instant,
+) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
         let (sources, _) = tidewater_ledger_client::stand_ins(site.network(), site.dialer(), 0);

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use rand::{Rng, RngCore, SeedableRng};
 use rand_distr::StandardNormal;
 use tidewater_ledger_state::{
-    AccountId, Action, Asset, MAX_ORDERS, MAX_TRANSACTION, MAX_TRANSACTION_FUEL, Order, Payload,
-    QuickKey, Reason, Transaction, netting,
+    AccountId, Action, Asset, FastSigningKey, MAX_ORDERS, MAX_TRANSACTION, MAX_TRANSACTION_FUEL,
+    MessageError, Payload, SendRequest, Transaction, netting,
 };
 use tidewater_net::Network;
 use tidewater_protocol::{Decode, Encode, LedgerId, NetworkId, Sequence};
@@ -51,7 +51,7 @@ pub struct Composer {
     contracts: Vec<AccountId>,
     phases: Vec<(Traffic, Audience)>,
     keyring: Keyring,
-    kept: Vec<Vec<OnceLock<Box<QuickKey>>>>,
+    kept: Vec<Vec<OnceLock<Box<FastSigningKey>>>>,
 }
 
 /// The messages in one transaction: as many as asked for, unless so many would seldom fit.
@@ -126,7 +126,7 @@ impl Composer {
         draft: &Draft,
         room: &mut usize,
         draws: &mut Stream,
-    ) -> (Order, Option<Reason>) {
+    ) -> (SendRequest, Option<MessageError>) {
         let (traffic, audience) = &self.phases[draft.phase];
         let destination = LedgerId(audience.destination(draft.source, draws));
         let data = data(traffic.payload, room, draws);
@@ -135,7 +135,7 @@ impl Composer {
         let asset = Asset(draws.random_range(0..self.assets));
         let amount = draws.random_range(1..=1000);
         let person = if refused {
-            (NOBODY, Some(Reason::UnknownRecipient))
+            (NOBODY, Some(MessageError::UnknownRecipient))
         } else {
             (AccountId(audience.recipient(draws)), None)
         };
@@ -146,17 +146,18 @@ impl Composer {
         } else if kind < traffic.mix.transfer + traffic.mix.notice {
             (person, Payload::Notice { text: data })
         } else {
-            let failure = if draws.random() { Reason::Trapped } else { Reason::OutOfFuel };
+            let failure =
+                if draws.random() { MessageError::Trapped } else { MessageError::OutOfFuel };
             let intended = refused.then_some(failure);
             ((self.contracts[destination.index()], intended), call(amount, &data, intended))
         };
-        (Order { destination, to, expires_ms: None, payload }, intended)
+        (SendRequest { destination, to, expires_ms: None, payload }, intended)
     }
 
-    fn sign(&self, draft: &Draft, orders: Vec<Order>) -> Transaction {
+    fn sign(&self, draft: &Draft, orders: Vec<SendRequest>) -> Transaction {
         let (ledger, account) = (LedgerId(draft.source), AccountId(draft.account));
-        let derive = || QuickKey::from_seed((self.keyring)(ledger, draft.account));
-        let sign = |key: &QuickKey| {
+        let derive = || FastSigningKey::from_seed((self.keyring)(ledger, draft.account));
+        let sign = |key: &FastSigningKey| {
             Transaction::sign(self.network, ledger, account, draft.nonce, Action::Send(orders), key)
                 .expect("the orders were given only the room that there is")
         };
@@ -178,13 +179,13 @@ fn data(sizes: scenario::Payload, room: &mut usize, draws: &mut Stream) -> Bytes
 }
 
 /// A declaration to the example contract, as long as `data` if that is long enough for one.
-fn call(amount: u64, data: &[u8], failure: Option<Reason>) -> Payload {
+fn call(amount: u64, data: &[u8], failure: Option<MessageError>) -> Payload {
     let reference = data.get(1 + size_of::<u64>()..).unwrap_or_default();
     let mut input = Vec::from(netting::declare(amount, reference));
-    if failure == Some(Reason::Trapped) {
+    if failure == Some(MessageError::Trapped) {
         input[0] = u8::MAX;
     }
-    let fuel = if failure == Some(Reason::OutOfFuel) { 1 } else { netting::FUEL };
+    let fuel = if failure == Some(MessageError::OutOfFuel) { 1 } else { netting::FUEL };
     Payload::Call { fuel, input: input.into() }
 }
 

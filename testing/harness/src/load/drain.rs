@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use tidewater_deploy::Site;
+use tidewater_deploy::NetworkDir;
 use tidewater_net::NodeName;
 use tidewater_protocol::{Header, Lane, LedgerId};
 use tokio::time::sleep;
@@ -20,7 +20,7 @@ const BETWEEN_LOOKS: Duration = Duration::from_millis(200);
 /// Nothing is expected of the `captured` ledgers, or of the lanes to and from them.
 pub async fn drained(
     load: &Load,
-    site: &Site,
+    site: &NetworkDir,
     replicas: &[NodeName],
     captured: &BTreeSet<LedgerId>,
     until_frozen: bool,

@@ -23,7 +23,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
-use tidewater_deploy::Site;
+use tidewater_deploy::NetworkDir;
 use tidewater_ledger_client::{Client, Session, SessionOptions};
 use tidewater_net::Network;
 use tidewater_protocol::{Lane, LedgerId};
@@ -75,7 +75,7 @@ pub struct NextNonces(Vec<Vec<u64>>);
 
 impl NextNonces {
     /// Asks the ledgers about their funded accounts.
-    pub async fn read(site: &Site) -> anyhow::Result<Self> {
+    pub async fn read(site: &NetworkDir) -> anyhow::Result<Self> {
         let (network, client) = (site.network(), Client::new(site.network(), site.dialer()));
         let ledgers = network.ledgers().zip(&network.description().ledgers);
         let asked =
@@ -114,7 +114,7 @@ impl Load {
     /// Starts the load, inside a tokio runtime. The first phase begins at `start`, which should
     /// be a second ahead, so that there are connections and signed transactions by then.
     pub fn start(
-        site: &Site,
+        site: &NetworkDir,
         keyring: Keyring,
         scenario: &Scenario,
         options: Options,
@@ -125,7 +125,7 @@ impl Load {
 
     /// The same, on a network whose accounts may have sent before.
     pub fn resume(
-        site: &Site,
+        site: &NetworkDir,
         keyring: Keyring,
         scenario: &Scenario,
         options: Options,

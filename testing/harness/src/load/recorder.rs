@@ -3,7 +3,7 @@
 use std::{collections::HashMap, ops::Range};
 
 use tidewater_ledger_client::Event;
-use tidewater_ledger_state::{Reason, Rejection};
+use tidewater_ledger_state::{ExecutionError, MessageError};
 use tidewater_net::pb::Declined;
 use tidewater_protocol::{Height, Lane, LedgerId, MessageId, Sequence};
 
@@ -66,7 +66,7 @@ impl Recorder {
                 self.answered(*tag, Answer::Accepted, *height);
                 self.named(*tag, messages);
             }
-            Event::Rejected { tag, height, reason: Rejection::LaneFull { .. }, .. } => {
+            Event::Rejected { tag, height, reason: ExecutionError::LaneFull { .. }, .. } => {
                 self.answered(*tag, Answer::LaneFull, *height);
             }
             Event::Rejected { tag, height, .. } => self.answered(*tag, Answer::Rejected, *height),
@@ -150,7 +150,7 @@ impl Recorder {
         lane: Lane,
         sequences: &Range<Sequence>,
         height: Height,
-        refusals: &[(Sequence, Reason)],
+        refusals: &[(Sequence, MessageError)],
         now_us: u64,
     ) {
         let mut refusals = refusals.iter().peekable();

@@ -4,14 +4,14 @@ use tidewater_harness::audit::Promise;
 use tidewater_ledger_state::{Block, Item};
 use tidewater_net::pb::FinalBlock;
 use tidewater_protocol::{
-    Decode, Delivery, Encode, Finality, Header, Run, Submission,
+    Decode, Delivery, Encode, Header, MessageBatch, SignedHeader, Submission,
     testing::{certify, certify_by, committee, finalize, finalize_by},
 };
 
 use crate::miniature::Miniature;
 
 fn header(block: &FinalBlock) -> Header {
-    Finality::from_bytes(block.finality.clone()).unwrap().header
+    SignedHeader::from_bytes(block.finality.clone()).unwrap().header
 }
 
 /// Alters a delivery in ledger 1's last block, which is then finalized afresh.
@@ -80,7 +80,8 @@ fn a_body_that_the_range_proof_does_not_cover_is_caught() {
         let mut packed = excerpt.run.packed().to_vec();
         *packed.last_mut().unwrap() ^= 1;
         excerpt.run =
-            Run::from_packed(excerpt.run.lane(), excerpt.run.first(), packed.into()).unwrap();
+            MessageBatch::from_packed(excerpt.run.lane(), excerpt.run.first(), packed.into())
+                .unwrap();
     });
     assert!(broken.contains(&Promise::Certified));
 }

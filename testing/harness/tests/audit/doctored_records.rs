@@ -8,7 +8,7 @@ use tidewater_harness::{
     seed::Seed,
 };
 use tidewater_ledger_client::Event;
-use tidewater_ledger_state::Reason;
+use tidewater_ledger_state::MessageError;
 use tidewater_net::pb::Declined;
 use tidewater_protocol::{Digest, Height, LedgerId};
 
@@ -26,7 +26,7 @@ fn inbox(holdings: &mut Holdings) -> &mut Inbox {
 #[test]
 fn an_honest_run_with_every_kind_of_message_is_clean() {
     let run = Miniature::played();
-    for reason in [Reason::UnknownRecipient, Reason::Trapped, Reason::OutOfFuel] {
+    for reason in [MessageError::UnknownRecipient, MessageError::Trapped, MessageError::OutOfFuel] {
         assert!(run.record.messages.iter().any(|message| message.told == Some(reason)), "{reason}");
     }
     assert_eq!(run.broken(|_, _| ()), []);
@@ -161,7 +161,10 @@ fn an_acceptance_or_a_receipt_that_the_ledger_no_longer_has_is_caught() {
     assert_eq!(run.broken(|_, held| held.ledgers[2].rulings.truncate(1)), [Receipts]);
     assert_eq!(run.broken(|record, _| first(record, Intent::Valid).height += 1), [Receipts]);
     assert_eq!(run.broken(|record, _| record.messages[0].receipt_height += 1), [Receipts]);
-    assert_eq!(run.broken(|record, _| record.messages[0].told = Some(Reason::Expired)), [Receipts]);
+    assert_eq!(
+        run.broken(|record, _| record.messages[0].told = Some(MessageError::Expired)),
+        [Receipts]
+    );
 }
 
 #[test]
@@ -172,7 +175,7 @@ fn an_outcome_that_was_not_intended_is_caught() {
         [Intended]
     );
     assert_eq!(
-        run.broken(|record, _| record.messages[0].intended = Some(Reason::Expired)),
+        run.broken(|record, _| record.messages[0].intended = Some(MessageError::Expired)),
         [Intended]
     );
 }

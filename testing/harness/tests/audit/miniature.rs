@@ -10,11 +10,13 @@ use tidewater_harness::{
     seed::Seed,
 };
 use tidewater_ledger_client::Event;
-use tidewater_ledger_state::{AccountId, Afresh, Block, Books, Charter, Entry, Item, Verdict};
-use tidewater_net::{Description, LedgerInfo, Network, NodeName, Parameters, ReplicaInfo, pb};
+use tidewater_ledger_state::{
+    AccountId, Block, Item, LedgerConfig, LedgerEvent, LedgerState, UncachedVerifier, Verdict,
+};
+use tidewater_net::{Description, LedgerEntry, Network, NodeName, Parameters, ReplicaEntry, pb};
 use tidewater_protocol::{
-    Decode, Delivery, Digest, Encode, Excerpt, Finality, Lane, LedgerId, MemoryTree, Run,
-    SigningKey, Submission,
+    BatchWithProof, Decode, Delivery, Digest, Encode, Lane, LedgerId, MemoryTree, MessageBatch,
+    SignedHeader, SigningKey, Submission,
     testing::{self, Testnet},
 };
 
@@ -33,8 +35,8 @@ pub struct Miniature {
     pub circumstances: Circumstances,
     /// By ledger, what its replicas serve.
     pub chains: Vec<Vec<pb::FinalBlock>>,
-    books: Vec<Books>,
-    sent: Vec<Run>,
+    books: Vec<LedgerState>,
+    sent: Vec<MessageBatch>,
 }
 
 fn key(ledger: LedgerId, account: u64) -> SigningKey {
@@ -43,11 +45,11 @@ fn key(ledger: LedgerId, account: u64) -> SigningKey {
 
 pub fn network() -> Network {
     let genesis = Testnet::new(7, LEDGERS).genesis;
-    let replica = |&identity| ReplicaInfo { identity, address: "127.0.0.1:1".into() };
-    let ledgers = genesis.ledgers.iter().map(|keys| LedgerInfo {
+    let replica = |&identity| ReplicaEntry { identity, address: "127.0.0.1:1".into() };
+    let ledgers = genesis.ledgers.iter().map(|keys| LedgerEntry {
         accounts: ACCOUNTS,
         keys_digest: Digest::default(),
-        max_payload: LedgerInfo::MAX_PAYLOAD,
+        max_payload: LedgerEntry::MAX_PAYLOAD,
         governors: keys.governors.clone(),
         governor_quorum: keys.governor_quorum,
         replicas: keys.replicas.iter().map(replica).collect(),
@@ -57,16 +59,16 @@ pub fn network() -> Network {
         relayers: Vec::new(),
         parameters: Parameters::default(),
         ledgers: ledgers.collect(),
-        validators: tidewater_net::ValidatorInfo::join(&genesis.committee, &genesis.addresses),
+        validators: tidewater_net::ValidatorEntry::join(&genesis.committee, &genesis.addresses),
     };
     Network::new(description).unwrap()
 }
 
-pub fn books(network: &Network, ledger: LedgerId) -> Books {
+pub fn books(network: &Network, ledger: LedgerId) -> LedgerState {
     let keys = (0..ACCOUNTS).flat_map(|account| key(ledger, account).verifying_key().0);
     let Parameters { assets, opening_balance, .. } = network.description().parameters;
-    let charter = Charter::new((**network.genesis()).clone(), ledger, keys.collect());
-    Books::new(Charter { assets, opening_balance, ..charter })
+    let charter = LedgerConfig::new((**network.genesis()).clone(), ledger, keys.collect());
+    LedgerState::new(LedgerConfig { assets, opening_balance, ..charter })
 }
 
 impl Miniature {
@@ -104,7 +106,7 @@ impl Miniature {
             let (tag, ledger) = (recorder.sending(composed), LedgerId(composed.draft.source));
             let height = run.books[ledger.index()].header().height;
             let verdict = entries.iter().find_map(|(_, entry)| match (entry, &composed.content) {
-                (Entry::Transaction { id, verdict, .. }, Ok(sent)) if *id == sent.id() => {
+                (LedgerEvent::Transaction { id, verdict, .. }, Ok(sent)) if *id == sent.id() => {
                     Some((verdict.clone(), verdict.messages(sent)))
                 }
                 _ => None,
@@ -131,7 +133,7 @@ impl Miniature {
             relayed = run.sent.len();
             entries = run.round(deliveries);
             for (destination, entry) in entries.into_iter().filter(|_| round == 1) {
-                let Entry::Applied(applied) = entry else { continue };
+                let LedgerEvent::Applied(applied) = entry else { continue };
                 let event = Event::Receipts {
                     lane: Lane { source: applied.source, destination },
                     height: run.books[destination.index()].header().height,
@@ -144,22 +146,22 @@ impl Miniature {
         Self { record: recorder.finish(), ..run }
     }
 
-    fn lane(&self, lane: Lane) -> impl Iterator<Item = &Run> {
+    fn lane(&self, lane: Lane) -> impl Iterator<Item = &MessageBatch> {
         self.sent.iter().filter(move |run| run.lane() == lane)
     }
 
-    fn delivery(&self, run: &Run) -> (LedgerId, Item) {
-        let tree = MemoryTree::from_iter(self.lane(run.lane()).flat_map(Run::leaf_hashes));
+    fn delivery(&self, run: &MessageBatch) -> (LedgerId, Item) {
+        let tree = MemoryTree::from_iter(self.lane(run.lane()).flat_map(MessageBatch::leaf_hashes));
         let checkpoint = self.books[run.lane().source.index()].header().checkpoint();
         let delivery = Delivery {
             certificate: testing::certify(&checkpoint, &self.network.genesis().committee),
-            excerpt: Excerpt::build(&tree, run.clone(), tree.size()).unwrap(),
+            excerpt: BatchWithProof::build(&tree, run.clone(), tree.size()).unwrap(),
         };
         (run.lane().destination, Item::Submission(Submission::Delivery(delivery).into()))
     }
 
     /// Each ledger executes a block of the items that are meant for it.
-    fn round(&mut self, items: Vec<(LedgerId, Item)>) -> Vec<(LedgerId, Entry)> {
+    fn round(&mut self, items: Vec<(LedgerId, Item)>) -> Vec<(LedgerId, LedgerEvent)> {
         let mut entries = Vec::new();
         for (id, books) in self.network.ledgers().zip(&mut self.books) {
             let block = Block {
@@ -169,7 +171,7 @@ impl Miniature {
                 items: items.iter().filter(|(to, _)| *to == id).map(|it| it.1.clone()).collect(),
                 ..Block::default()
             };
-            let executed = books.execute(&block, &mut Afresh(self.network.id()));
+            let executed = books.execute(&block, &mut UncachedVerifier(self.network.id()));
             self.chains[id.index()].push(pb::FinalBlock {
                 finality: testing::finalize(&executed.header).to_bytes(),
                 entries: executed.entries.iter().map(Encode::to_bytes).collect(),
@@ -191,13 +193,14 @@ impl Miniature {
                 ledger.append(examiner.examine(id, block)?, &mut holdings.flaws)?;
             }
             for destination in self.network.ledgers() {
-                let bodies = self.lane(Lane { source: id, destination }).flat_map(Run::iter);
+                let bodies =
+                    self.lane(Lane { source: id, destination }).flat_map(MessageBatch::iter);
                 ledger.outboxes[destination.index()] = bodies.map(|it| Gist::of(it.1)).collect();
             }
             let accounts = (0..).map_while(|it| self.books[id.index()].account(AccountId(it)));
             let balances = Vec::from_iter(accounts.flat_map(|account| account.balances));
             let digest = |it: &pb::FinalBlock| {
-                Finality::from_bytes(it.finality.clone()).unwrap().header.digest()
+                SignedHeader::from_bytes(it.finality.clone()).unwrap().header.digest()
             };
             let witness = |index| Witness {
                 limits: self.books[id.index()].limit_summaries(),

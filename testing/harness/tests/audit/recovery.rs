@@ -1,7 +1,7 @@
 //! A destination adopts a recovery whose committee no handover names.
 
 use tidewater_harness::audit::{Examiner, Findings, Ledger};
-use tidewater_ledger_state::{Afresh, Block, Item};
+use tidewater_ledger_state::{Block, Item, UncachedVerifier};
 use tidewater_net::pb::FinalBlock;
 use tidewater_protocol::{
     Encode, Height, LedgerId, MemoryTree, Submission,
@@ -23,7 +23,7 @@ fn a_message_under_an_adopted_committee_is_proven() {
     let mut books = books(&network, to);
     let (parent, items) = (books.header().block, submissions.map(Item::from).into());
     let block = Block { parent, height: Height(1), items, ..Block::default() };
-    let executed = books.execute(&block, &mut Afresh(network.id()));
+    let executed = books.execute(&block, &mut UncachedVerifier(network.id()));
     let served = FinalBlock {
         finality: finalize(&executed.header).to_bytes(),
         entries: executed.entries.iter().map(Encode::to_bytes).collect(),

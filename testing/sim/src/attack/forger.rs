@@ -8,7 +8,7 @@ use anyhow::Result;
 use tidewater_protocol::testing::{finalize_by, vote_key};
 use tidewater_protocol::{
     Certificate, Checkpoint, CheckpointSignature, Committee, Delivery, Digest, Header, Lane,
-    LedgerId, Run, Seat, Sequence, Submission, Vote, VoteKey,
+    LedgerId, MessageBatch, Sequence, Submission, ValidatorIndex, Vote, VoteKey,
 };
 
 use crate::net::{Letter, Mailbox, Name};
@@ -21,7 +21,7 @@ const HOLD: usize = 3;
 
 pub struct Forger {
     caller: Caller,
-    votes: BTreeMap<Checkpoint, BTreeMap<Seat, CheckpointSignature>>,
+    votes: BTreeMap<Checkpoint, BTreeMap<ValidatorIndex, CheckpointSignature>>,
     /// True deliveries, to be played again.
     past: Vec<Delivery>,
 }
@@ -142,7 +142,7 @@ impl Forger {
                 let run = &mut delivery.excerpt.run;
                 let mut packed = run.packed().to_vec();
                 *packed.last_mut()? ^= 1;
-                *run = Run::from_packed(run.lane(), run.first(), packed.into()).ok()?;
+                *run = MessageBatch::from_packed(run.lane(), run.first(), packed.into()).ok()?;
                 self.smuggle("attacks: an altered message", destination, delivery)
             }
             4 => {
@@ -190,7 +190,7 @@ impl Forger {
 fn certificate_claiming(
     claimed: usize,
     checkpoint: &Checkpoint,
-    votes: &[(Seat, &CheckpointSignature)],
+    votes: &[(ValidatorIndex, &CheckpointSignature)],
 ) -> Option<Certificate> {
     let (committee, &(_, copy)) = (committee_of(checkpoint), votes.first()?);
     let others = committee.seats().filter(|seat| votes.iter().all(|(signer, _)| signer != seat));

@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use tidewater_ledger_node::Replica;
 use tidewater_ledger_store::Held;
-use tidewater_net::{AwaitedHandover, Handovers, Unanswered};
+use tidewater_net::{AwaitedHandover, Handovers, LedgerError};
 use tidewater_protocol::{
-    ConsistencyProof, Excerpt, Final, Header, Height, Lane, LedgerId, RecoveryProof, Sequence,
-    TreeHead, faults,
+    BatchWithProof, ConsistencyProof, Header, Height, Lane, LedgerId, RecoveryProof, Sequence,
+    TreeHead, VerifiedHeader, faults,
 };
-use tidewater_validator::Roster;
+use tidewater_validator::CommitteeHistory;
 
 use crate::attack::private_handover;
 use crate::net::Name;
@@ -21,7 +21,7 @@ use crate::world::World;
 /// How long one replica's answer is awaited before the next is asked.
 const HEDGE: Duration = Duration::from_millis(100);
 
-type Answer<T> = Result<T, Unanswered>;
+type Answer<T> = Result<T, LedgerError>;
 
 #[derive(Clone)]
 pub struct Caller {
@@ -69,10 +69,10 @@ impl Caller {
                 _ => {}
             }
         }
-        Err(if pruned > faults(4) { Unanswered::Pruned } else { Unanswered::NotYet })
+        Err(if pruned > faults(4) { LedgerError::Pruned } else { LedgerError::NotYet })
     }
 
-    pub async fn final_at(&self, ledger: LedgerId, height: Height) -> Answer<Final> {
+    pub async fn final_at(&self, ledger: LedgerId, height: Height) -> Answer<VerifiedHeader> {
         let read = |replica: &Replica, tip: &Header| {
             let books = replica.books();
             let ending = books.trust().endings().iter().find(|it| it.header.height == height);
@@ -84,7 +84,7 @@ impl Caller {
         };
         let finality = self.ask(ledger, read).await?;
         self.world.judge(|referee| referee.on_final(&finality.header));
-        finality.verify(&self.world.genesis).map_err(|it| Unanswered::Unavailable(it.to_string()))
+        finality.verify(&self.world.genesis).map_err(|it| LedgerError::Unavailable(it.to_string()))
     }
 
     pub async fn consistency(&self, lane: Lane, old: u64, new: u64) -> Answer<ConsistencyProof> {
@@ -101,7 +101,7 @@ impl Caller {
         lane: Lane,
         range: Range<Sequence>,
         head: TreeHead,
-    ) -> Option<Excerpt> {
+    ) -> Option<BatchWithProof> {
         let bytes = self.world.dice.one_of([1000, 100_000, 100_000]);
         let read = |replica: &Replica, tip: &Header| match is_sealed(tip, lane, head.size) {
             true => replica.store().excerpt(lane.destination, range.clone(), head.size, bytes),
@@ -112,7 +112,7 @@ impl Caller {
 
     /// `roster`, continued by the handovers that its source has now. This takes one replica's word, where
     /// the product wants that of f + 1, so the signing rules alone must withstand a traitor.
-    pub async fn read_roster(&self, mut roster: Roster) -> Answer<Roster> {
+    pub async fn read_roster(&self, mut roster: CommitteeHistory) -> Answer<CommitteeHistory> {
         let read = |replica: &Replica, tip: &Header| {
             let (mut handovers, books) = (Handovers::default(), replica.books());
             if books.header().height > tip.height {

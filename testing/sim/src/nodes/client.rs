@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use tidewater_ledger_state::{AccountId, Action, Asset, Books, Order, Payload, Transaction};
+use tidewater_ledger_state::{
+    AccountId, Action, Asset, LedgerState, Payload, SendRequest, Transaction,
+};
 use tidewater_ledger_store::Held;
 use tidewater_protocol::testing::{approve, proposal};
 use tidewater_protocol::{Encode, Epoch, LedgerId, Submission};
@@ -29,7 +31,7 @@ pub fn pay(
             AccountId((number == nobody).into()),
             Payload::Transfer { asset: Asset(0), amount, memo },
         );
-        Order { destination: other(ledger), to, expires_ms: None, payload }
+        SendRequest { destination: other(ledger), to, expires_ms: None, payload }
     };
     let action = Action::Send((0..transfers).map(transfer).collect());
     let signed = Transaction::sign(world.genesis.network, ledger, ACCOUNT, nonce, action, &payer());
@@ -72,7 +74,7 @@ pub(super) async fn insist(
     caller: Caller,
     ledger: LedgerId,
     letter: impl Fn() -> Letter,
-    is_done: impl Fn(&Books) -> bool,
+    is_done: impl Fn(&LedgerState) -> bool,
 ) {
     let Caller { world, me } = &caller;
     loop {

@@ -4,8 +4,8 @@
 use std::collections::VecDeque;
 
 use tidewater_ledger_node::{Replica, Sealed};
-use tidewater_ledger_state::{Entry, Item};
-use tidewater_protocol::{Certificate, Excerpt, Finality, Height, Sequence, Submission};
+use tidewater_ledger_state::{Item, LedgerEvent};
+use tidewater_protocol::{BatchWithProof, Certificate, Height, Sequence, SignedHeader, Submission};
 
 use super::{Caller, REPEAT};
 use crate::net::{Letter, Name};
@@ -64,7 +64,7 @@ pub async fn publish(Caller { world, me }: &Caller, replica: &Replica) {
     }
 }
 
-fn gain(replica: &Replica, old: &Finality, new: &Finality) -> Option<Excerpt> {
+fn gain(replica: &Replica, old: &SignedHeader, new: &SignedHeader) -> Option<BatchWithProof> {
     let destination = other(new.header.ledger);
     let [old, new] = [old, new].map(|it| it.header.outbound[destination.index()].size);
     let range = (new - old <= EXCERPT_MESSAGES).then_some(Sequence(old)..Sequence(new))?;
@@ -73,7 +73,7 @@ fn gain(replica: &Replica, old: &Finality, new: &Finality) -> Option<Excerpt> {
 
 /// The certificates of a block that applied or followed anything.
 fn relied_on(tip: &Sealed) -> impl Iterator<Item = &Certificate> {
-    let relies = |entry| matches!(entry, &Entry::Applied(_) | &Entry::Followed { .. });
+    let relies = |entry| matches!(entry, &LedgerEvent::Applied(_) | &LedgerEvent::Followed { .. });
     let relied = tip.executed.entries.iter().any(relies);
     tip.block.items.iter().filter(move |_| relied).filter_map(|item| match item {
         Item::Submission(submission) => match &**submission {

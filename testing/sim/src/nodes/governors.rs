@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use tidewater_ledger_state::Books;
+use tidewater_ledger_state::LedgerState;
 use tidewater_protocol::testing::adoption;
 use tidewater_protocol::{
     ConsistencyProof, Epoch, Era, Lane, LedgerId, MemoryTree, MessageId, RecoveryProof, Resumption,
     Sequence, Submission,
 };
-use tidewater_validator::Roster;
+use tidewater_validator::CommitteeHistory;
 
 use super::client::insist;
 use super::{Caller, REPEAT};
@@ -25,7 +25,7 @@ pub async fn recover(world: Arc<World>, me: Name, source: LedgerId) {
     insist(caller.clone(), source, order, |books| books.trust().era() == Era(1)).await;
 
     let proof = loop {
-        let roster = caller.read_roster(Roster::new(world.genesis.clone(), source)).await;
+        let roster = caller.read_roster(CommitteeHistory::new(world.genesis.clone(), source)).await;
         match roster.ok().and_then(|roster| roster.recovery().cloned()) {
             Some(proof) => break proof,
             None => world.sleep(REPEAT).await,
@@ -35,7 +35,7 @@ pub async fn recover(world: Arc<World>, me: Name, source: LedgerId) {
         let adoption = adoption(other(source), &proof, resumption(&world, &proof));
         Letter::Submission(Submission::Adoption(adoption))
     };
-    let has_adopted = |books: &Books| books.light_clients()[source.index()].era() == Era(1);
+    let has_adopted = |books: &LedgerState| books.light_clients()[source.index()].era() == Era(1);
     insist(caller, other(source), adopt, has_adopted).await;
 }
 

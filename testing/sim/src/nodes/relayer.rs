@@ -7,28 +7,31 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tidewater_ledger_store::Held;
-use tidewater_net::{Finalized, Unanswered};
+use tidewater_net::{CheckpointUpdate, LedgerError};
 use tidewater_protocol::testing::identity_key;
 use tidewater_protocol::{
-    Attestation, Certificate, Committee, Conviction, Epoch, Era, Evidence, Excerpt, Final,
-    Handover, Height, Lane, LedgerId, Offence, Submission,
+    Attestation, BatchWithProof, Certificate, Committee, Epoch, Era, Evidence, Handover, Height,
+    Lane, LedgerId, Offence, Submission, VerifiedEvidence, VerifiedHeader,
 };
 use tidewater_relayer::{
-    Courier, Dossier, Errand, EvidenceInputs, EvidenceRequest, Grant, Monitor, Reading, TICK,
+    DeliveryScheduler, Dossier, Errand, EvidenceInputs, EvidenceRequest, Grant, Monitor, Reading,
+    TICK,
 };
-use tidewater_validator::{CommitteeChain, Outcome, Reply, Request, Roster, SourceAggregator};
+use tidewater_validator::{
+    CommitteeChain, CommitteeHistory, Outcome, Reply, Request, SourceAggregator,
+};
 
 use super::{Caller, REPEAT};
 use crate::net::{Letter, Mailbox, Name};
 use crate::world::{LEDGERS, other};
 
 enum Answer {
-    Read(Reading, Option<Excerpt>),
+    Read(Reading, Option<BatchWithProof>),
     Claim(Lane, Grant),
-    Roster(Box<Roster>),
+    Roster(Box<CommitteeHistory>),
     Inputs(Box<EvidenceRequest>, EvidenceInputs),
     /// What the other ledger relies on from this source, and that ledger's own newest header.
-    Trusted(LedgerId, Vec<(Certificate, Committee)>, Option<Final>),
+    Trusted(LedgerId, Vec<(Certificate, Committee)>, Option<VerifiedHeader>),
 }
 
 /// What a relayer knows of one ledger.
@@ -46,7 +49,7 @@ struct Followed {
 struct Relayer {
     caller: Caller,
     chain: CommitteeChain,
-    courier: Courier,
+    courier: DeliveryScheduler,
     ledgers: [Followed; 2],
     dossier: Dossier,
     calls: FuturesUnordered<BoxFuture<'static, Option<Answer>>>,
@@ -63,7 +66,7 @@ pub async fn live(caller: Caller, mut mailbox: Mailbox) -> Result<()> {
         has_frozen: false,
     });
     let (courier, dossier, calls) =
-        (Courier::new(&genesis), Dossier::default(), Default::default());
+        (DeliveryScheduler::new(&genesis), Dossier::default(), Default::default());
     let chain = CommitteeChain::from_genesis(&genesis);
     let mut relayer = Relayer { caller, chain, courier, ledgers, dossier, calls };
     let (mut letters, mut repeat_at) = (Vec::new(), world.now());
@@ -105,7 +108,8 @@ impl Relayer {
                 let Some(Ok(finality)) = is_news.then(|| finality.verify(genesis)) else { return };
                 source.checkpoint = header.height;
                 source.term = (header.era, header.next_epoch());
-                let finalized = Finalized { finality, growth: None, excerpts: excerpts.clone() };
+                let finalized =
+                    CheckpointUpdate { finality, growth: None, excerpts: excerpts.clone() };
                 source.monitor.on_finalized(&finalized);
                 self.courier.on_finalized(now, finalized);
             }
@@ -140,7 +144,8 @@ impl Relayer {
                 followed.monitor.on_roster(roster.clone());
                 let (aggregator, handovers) =
                     (&mut self.ledgers[roster.source().index()].aggregator, roster.handovers());
-                let progress = |roster: &Roster| (roster.era(), roster.epoch(), roster.settled());
+                let progress =
+                    |roster: &CommitteeHistory| (roster.era(), roster.epoch(), roster.settled());
                 if progress(&roster) > progress(aggregator.roster()) {
                     aggregator.on_roster(roster);
                     handovers.into_iter().for_each(|handover| self.on_handover(handover));
@@ -285,7 +290,7 @@ impl Relayer {
         }
     }
 
-    fn file(&mut self, (evidence, conviction): (Evidence, Conviction)) {
+    fn file(&mut self, (evidence, conviction): (Evidence, VerifiedEvidence)) {
         let Caller { world, me } = &self.caller;
         if self.dossier.file(&evidence, &conviction) {
             world.note("pieces of evidence", (me, conviction.clash(), conviction.guilty().len()));
@@ -305,7 +310,7 @@ impl Relayer {
 async fn fetch(caller: Caller, request: EvidenceRequest) -> Answer {
     let claimed = request.suspect.checkpoint();
     let finality = caller.final_at(claimed.source, claimed.height).await;
-    let pruned = finality == Err(Unanswered::Pruned);
+    let pruned = finality == Err(LedgerError::Pruned);
     let mut inputs = EvidenceInputs { pruned, finality: finality.ok(), ..Default::default() };
     for (destination, sequences, head) in request.reads.clone() {
         let lane = Lane { source: claimed.source, destination };

@@ -3,11 +3,13 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
-use tidewater_ledger_state::{Afresh, Applied, Block, Books, Charter, Entry, Item};
+use tidewater_ledger_state::{
+    Applied, Block, Item, LedgerConfig, LedgerEvent, LedgerState, UncachedVerifier,
+};
 use tidewater_protocol::{Certificate, Checkpoint, Delivery, Header, Submission};
 
 pub struct Chain {
-    pub books: Books,
+    pub books: LedgerState,
     /// The bodies of the outbound lane.
     pub sent: Vec<Vec<u8>>,
     /// How many messages of the inbound lane were applied, by the referee's own count.
@@ -20,8 +22,8 @@ pub struct Chain {
 }
 
 impl Chain {
-    pub fn new(charter: Charter) -> Self {
-        let (books, pending) = (Books::new(charter), BTreeSet::new());
+    pub fn new(charter: LedgerConfig) -> Self {
+        let (books, pending) = (LedgerState::new(charter), BTreeSet::new());
         Self { books, sent: Vec::new(), applied: 0, pending, skipped: 0, nonces: 0 }
     }
 
@@ -50,7 +52,7 @@ impl Chain {
         check: impl Fn(&Certificate) -> Result<()>,
     ) -> Result<()> {
         let Header { ledger, height, network, .. } = *header;
-        let executed = self.books.execute(block, &mut Afresh(network));
+        let executed = self.books.execute(block, &mut UncachedVerifier(network));
         ensure!(
             executed.header == *header,
             "block {ledger}/{height} gives another header when executed again"
@@ -68,10 +70,10 @@ impl Chain {
         self.skipped += block.deliveries().count() as u64;
         for entry in &executed.entries {
             match entry {
-                Entry::Transaction { nonce, .. } => {
+                LedgerEvent::Transaction { nonce, .. } => {
                     ensure!(self.pending.remove(nonce), "ledger {ledger} took nonce {nonce} twice");
                 }
-                Entry::Applied(applied) => {
+                LedgerEvent::Applied(applied) => {
                     let Applied { sequences, .. } = applied;
                     let awaited = std::mem::replace(&mut self.applied, sequences.end.0);
                     ensure!(
@@ -87,12 +89,14 @@ impl Chain {
                     })??;
                     self.skipped -= 1;
                 }
-                Entry::Frozen { source } => bail!("the lane from {source} froze with no fork"),
-                Entry::HandedOver { .. }
-                | Entry::Followed { .. }
-                | Entry::Convicted { .. }
-                | Entry::Acknowledged { .. }
-                | Entry::LimitsChanged { .. } => {}
+                LedgerEvent::Frozen { source } => {
+                    bail!("the lane from {source} froze with no fork")
+                }
+                LedgerEvent::HandedOver { .. }
+                | LedgerEvent::Followed { .. }
+                | LedgerEvent::Convicted { .. }
+                | LedgerEvent::Acknowledged { .. }
+                | LedgerEvent::LimitsChanged { .. } => {}
             }
         }
         let claimed = header.applied[source.header().ledger.index()];

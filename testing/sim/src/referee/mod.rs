@@ -12,7 +12,8 @@ use anyhow::{Result, ensure};
 use tidewater_ledger_state::Block;
 use tidewater_ledger_store::Store;
 use tidewater_protocol::{
-    Checkpoint, Committee, Conviction, Digest, Epoch, Era, Evidence, Header, Height, LedgerId, Vote,
+    Checkpoint, Committee, Digest, Epoch, Era, Evidence, Header, Height, LedgerId,
+    VerifiedEvidence, Vote,
 };
 
 use chain::Chain;
@@ -39,7 +40,7 @@ pub struct Referee {
     voted: BTreeMap<(u16, LedgerId, (Era, Height)), Digest>,
     pub corrupt: BTreeSet<String>,
     /// What the evidence of relayers and ledgers proves.
-    pub convictions: Vec<Conviction>,
+    pub convictions: Vec<VerifiedEvidence>,
     /// The ledger that a story has forked. From then on there is no one truth to hold lanes to.
     pub forked: Option<LedgerId>,
     evidence: BTreeSet<Digest>,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use tidewater_protocol::{
-    Certificate, Checkpoint, CheckpointSignature, Era, Height, LedgerId, Seat, Vote,
+    Certificate, Checkpoint, CheckpointSignature, Era, Height, LedgerId, ValidatorIndex, Vote,
 };
 use tidewater_validator::Pledges;
 
@@ -14,7 +14,7 @@ use crate::net::Name;
 
 #[derive(Default)]
 pub struct Votes {
-    pub cast: BTreeMap<Checkpoint, BTreeMap<Seat, CheckpointSignature>>,
+    pub cast: BTreeMap<Checkpoint, BTreeMap<ValidatorIndex, CheckpointSignature>>,
     /// The highest vote on each source that was released from each disk.
     released: BTreeMap<(DriveId, LedgerId), (Era, Height)>,
 }
@@ -65,8 +65,9 @@ impl Votes {
             is_final(checkpoint),
             "a destination believed {source}/{height}, which is not final"
         );
-        let signed =
-            |seat: &Seat| self.cast.get(checkpoint).is_some_and(|it| it.contains_key(seat));
+        let signed = |seat: &ValidatorIndex| {
+            self.cast.get(checkpoint).is_some_and(|it| it.contains_key(seat))
+        };
         let found = signers.iter().filter(signed).count();
         ensure!(found >= QUORUM, "a destination believed {source}/{height} on only {found} votes");
         Ok(())

@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use commonware_runtime::deterministic::Context;
-use tidewater_ledger_state::{AccountId, Asset, Body, Books, Content};
+use tidewater_ledger_state::{AccountId, Asset, Body, Content, LedgerState};
 use tidewater_protocol::testing::{committee, finalize};
 use tidewater_protocol::{
-    Clash, Digest, Encode, Epoch, Era, Excerpt, Header, Height, Lane, LedgerId, MAX_LEDGERS,
-    MemoryTree, RunBuilder, Sequence, TreeHead,
+    BatchWithProof, ConflictKind, Digest, Encode, Epoch, Era, Header, Height, Lane, LedgerId,
+    MAX_LEDGERS, MemoryTree, RunBuilder, Sequence, TreeHead,
 };
 
 use super::assemble;
@@ -97,7 +97,7 @@ pub async fn play(context: Context, dice: Dice) -> Result<Stage> {
 }
 
 /// A header whose lane, empty until now, holds transfers and refunds of every magnitude.
-fn mint(world: &World) -> Result<(Header, Excerpt)> {
+fn mint(world: &World) -> Result<(Header, BatchWithProof)> {
     let mut run = RunBuilder::new(Lane { source: CAPTURED, destination: HONEST }, Sequence(0));
     for amount in (0..64).map(|bit| 1 << bit) {
         let transfer = Content::Transfer { asset: Asset(0), amount, memo: b"" };
@@ -113,7 +113,10 @@ fn mint(world: &World) -> Result<(Header, Excerpt)> {
     let mut header = world.referee.lock().chains[CAPTURED.index()].header().clone();
     (header.height, header.is_checkpoint) = (Height(header.height.0 + 100), true);
     header.outbound[HONEST.index()] = tree.head();
-    Ok((header, Excerpt::build(&tree, run, tree.size()).context("the run is not in its tree")?))
+    Ok((
+        header,
+        BatchWithProof::build(&tree, run, tree.size()).context("the run is not in its tree")?,
+    ))
 }
 
 /// `base` with another block, perhaps at a height that was used before, and perhaps false in one more way.
@@ -139,7 +142,7 @@ fn falsify(dice: &Dice, base: &Header, usurpers: Digest) -> Header {
 }
 
 /// Finalizes `header` with the stolen keys, and shows it to about so many in a hundred of the validators and relayers.
-fn show(world: &World, header: &Header, excerpts: Vec<Excerpt>, percent: u64) {
+fn show(world: &World, header: &Header, excerpts: Vec<BatchWithProof>, percent: u64) {
     world.judge(|referee| referee.on_final(header));
     let is_shown =
         |to: Name| (to.is_validator() || to.is_relayer()) && world.dice.percent(percent as _);
@@ -147,7 +150,7 @@ fn show(world: &World, header: &Header, excerpts: Vec<Excerpt>, percent: u64) {
     world.post(from, is_shown, Letter::Checkpoint(finalize(header), excerpts));
 }
 
-fn on_honest_ledger(world: &World, check: impl Fn(&Books) -> Result<()>) -> Result<()> {
+fn on_honest_ledger(world: &World, check: impl Fn(&LedgerState) -> Result<()>) -> Result<()> {
     let replicas = world.replicas.lock();
     replicas.iter().filter(|it| it.0.is_replica_of(HONEST)).try_for_each(|it| check(&it.1.books()))
 }
@@ -173,7 +176,7 @@ fn is_certified(world: &World, source: LedgerId, epoch: Epoch) -> Result<()> {
 }
 
 /// The loss is read from the balance, and not from the ledger's own count of its position.
-fn check_loss(books: &Books) -> Result<()> {
+fn check_loss(books: &LedgerState) -> Result<()> {
     let balance = books.account(AccountId(0)).context("no account")?.balances[0];
     let (lost, cap) =
         (balance - books.charter().opening_balance, books.limit_summaries()[0].assets[0].cap);
@@ -197,7 +200,7 @@ fn check_votes(world: &World) -> Result<()> {
         for (other, _) in signed().filter(|(it, theirs)| {
             it.epoch == checkpoint.epoch && theirs.keys().any(|it| seats.contains_key(it))
         }) {
-            let clash = Clash::between(checkpoint, other);
+            let clash = ConflictKind::between(checkpoint, other);
             ensure!(clash.is_none(), "a validator signed two checkpoints that conflict: {clash:?}");
         }
     }

@@ -11,7 +11,7 @@ use anyhow::{Context as _, Result, ensure};
 use commonware_runtime::deterministic::Context;
 use tidewater_ledger_store::Held;
 use tidewater_protocol::testing::vote_key;
-use tidewater_protocol::{Certificate, Checkpoint, Clash, Epoch, LedgerId, Offence, Vote};
+use tidewater_protocol::{Certificate, Checkpoint, ConflictKind, Epoch, LedgerId, Offence, Vote};
 
 use super::assemble;
 use crate::dice::Dice;
@@ -209,7 +209,7 @@ fn check_one_branch_is_certified(world: &World, trunk: &Checkpoint) -> Result<()
         "two certificates formed for one height"
     );
     for (a, b) in certified.iter().flat_map(|a| certified.iter().map(move |b| (a, b))) {
-        let clash = Clash::between(a, b).filter(|_| a.epoch == b.epoch);
+        let clash = ConflictKind::between(a, b).filter(|_| a.epoch == b.epoch);
         ensure!(clash.is_none(), "two certificates formed that clash: {clash:?}");
     }
 

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
 use serde_json::json;
-use tidewater_deploy::{Placement, Site};
+use tidewater_deploy::{NetworkDir, Placement};
 use tidewater_net::{NodeName, versioned_toml};
 
 use crate::output::Output;
@@ -34,7 +34,7 @@ fn placement(address: &str) -> Result<Placement, &'static str> {
     Ok(Placement { address: address.into(), listen: (listen, port).into(), metrics })
 }
 
-pub fn make(args: Args, site: &Site, out: Output) -> Result<()> {
+pub fn make(args: Args, site: &NetworkDir, out: Output) -> Result<()> {
     let NodeName::Validator(number) = args.name else {
         bail!("only a validator can have a seat: name one like validator/40");
     };

@@ -7,7 +7,7 @@ use serde_json::json;
 use tidewater_ledger_client::Client;
 use tidewater_net::InboundLane;
 use tidewater_protocol::{Committee, Digest, Epoch, LedgerId};
-use tidewater_validator::Roster;
+use tidewater_validator::CommitteeHistory;
 
 use crate::ledgers::Ledgers;
 use crate::online::IS_IT_UP;
@@ -25,7 +25,11 @@ struct Standing {
 }
 
 impl Standing {
-    fn of(roster: &Roster, sitting: &Committee, inbound: &[(LedgerId, Vec<InboundLane>)]) -> Self {
+    fn of(
+        roster: &CommitteeHistory,
+        sitting: &Committee,
+        inbound: &[(LedgerId, Vec<InboundLane>)],
+    ) -> Self {
         let (ledger, epoch) = (roster.source(), roster.epoch());
         let destinations = |words: &str, test: &dyn Fn(&InboundLane) -> bool| {
             let ours = |lane: &InboundLane| lane.source == ledger && test(lane);

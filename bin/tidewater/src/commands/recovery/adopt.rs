@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use serde::Serialize;
 use serde_json::json;
 use tidewater_ledger_client::Client;
-use tidewater_net::Relayed;
+use tidewater_net::SubmitResult;
 use tidewater_protocol::{Adoption, Lane, LedgerId, Resumption, Submission};
 
 use super::Signing;
@@ -99,7 +99,7 @@ async fn to_adopt(lane: Lane, plan: &Plan, ledgers: &Ledgers) -> Result<Adoption
     let adoption = Adoption::new(lane.destination, proof.clone(), Resumption::default());
     // A ledger that has adopted a recovery says so before it looks for signatures.
     match ledgers.submit(lane.destination, Submission::Adoption(adoption.clone())).await {
-        Relayed::Redundant => Err(Stage::Adopted),
+        SubmitResult::Redundant => Err(Stage::Adopted),
         _ => Ok(adoption),
     }
 }

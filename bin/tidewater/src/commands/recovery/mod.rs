@@ -16,10 +16,10 @@ use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use serde_json::json;
-use tidewater_deploy::Site;
+use tidewater_deploy::NetworkDir;
 use tidewater_gateway::Observer;
 use tidewater_ledger_client::Client;
-use tidewater_net::ValidatorInfo;
+use tidewater_net::ValidatorEntry;
 use tidewater_protocol::{Genesis, LedgerId};
 
 use self::plan::{Governor, Plan};
@@ -112,7 +112,7 @@ pub fn run(Args { task, place }: Args, out: Output) -> Result<ExitCode> {
 }
 
 /// The ledgers that `--from` names, in order, or else all.
-fn sources(site: &Site, from: &[u16]) -> Result<Vec<LedgerId>> {
+fn sources(site: &NetworkDir, from: &[u16]) -> Result<Vec<LedgerId>> {
     from.iter().try_for_each(|it| check_ledger(site.network(), LedgerId(*it)))?;
     Ok(site.network().ledgers().filter(|it| from.is_empty() || from.contains(&it.0)).collect())
 }
@@ -142,7 +142,7 @@ async fn propose(
     let chain = ledgers.chain().await?;
     let sitting = chain.validators(chain.epoch());
     let next = wish.applied_to(&sitting)?;
-    let (committee, _) = ValidatorInfo::split(&next)?;
+    let (committee, _) = ValidatorEntry::split(&next)?;
     committee.check_size(ledgers.genesis.min_committee)?;
     let unchecked = check_innocence(&next, &place.site()?).await?;
     // One epoch has one committee, so another committee takes the next epoch.
@@ -169,7 +169,7 @@ async fn propose(
 }
 
 /// Fails if evidence names one of `members`. Returns how many pieces could not be checked.
-async fn check_innocence(members: &[ValidatorInfo], site: &Site) -> Result<usize> {
+async fn check_innocence(members: &[ValidatorEntry], site: &NetworkDir) -> Result<usize> {
     let record = Observer::new(site.network(), site.dialer()).evidence().await?;
     let culprits = || record.charges.iter().flat_map(|charge| &charge.validators);
     let guilty =

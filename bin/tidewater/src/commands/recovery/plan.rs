@@ -8,19 +8,19 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use tidewater_net::{ValidatorInfo, keyfile, versioned_toml};
+use tidewater_net::{ValidatorEntry, keyfile, versioned_toml};
 use tidewater_protocol::{
     Addresses, Committee, Digest, Epoch, Era, Genesis, LedgerId, NetworkId, RecoveryProof,
     Signature, SigningKey, VerifyingKey,
 };
-use tidewater_validator::Roster;
+use tidewater_validator::CommitteeHistory;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Plan {
     network: NetworkId,
     pub epoch: Epoch,
-    pub members: Vec<ValidatorInfo>,
+    pub members: Vec<ValidatorEntry>,
     /// The era that each ledger's governors are signing for.
     #[serde(default)]
     eras: Vec<(LedgerId, Era)>,
@@ -64,7 +64,7 @@ impl Governor {
 }
 
 impl Plan {
-    pub fn new(network: NetworkId, epoch: Epoch, next: &[ValidatorInfo]) -> Self {
+    pub fn new(network: NetworkId, epoch: Epoch, next: &[ValidatorEntry]) -> Self {
         Self { network, epoch, members: next.to_vec(), eras: Vec::new(), signatures: Vec::new() }
     }
 
@@ -87,7 +87,7 @@ impl Plan {
     }
 
     pub fn committee(&self) -> Result<(Committee, Addresses)> {
-        ValidatorInfo::split(&self.members).context("the plan's members are no committee")
+        ValidatorEntry::split(&self.members).context("the plan's members are no committee")
     }
 
     /// The era that this plan begins on `ledger`. The first of its governors to sign sets it to
@@ -99,7 +99,7 @@ impl Plan {
     }
 
     /// A ledger's last recovery, if it seated this plan's committee.
-    pub fn recovery_in<'a>(&self, roster: &'a Roster) -> Option<&'a RecoveryProof> {
+    pub fn recovery_in<'a>(&self, roster: &'a CommitteeHistory) -> Option<&'a RecoveryProof> {
         roster.recovery().filter(|RecoveryProof { recovery, .. }| {
             let members = self.members.iter().map(|it| &it.member);
             recovery.epoch == self.epoch && recovery.committee.members().iter().eq(members)

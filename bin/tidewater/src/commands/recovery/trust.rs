@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use serde_json::json;
-use tidewater_deploy::Site;
+use tidewater_deploy::NetworkDir;
 use tidewater_net::keyfile;
 use tidewater_validator::TrustAnchor;
 
@@ -23,7 +23,7 @@ pub struct Args {
     key: Vec<PathBuf>,
 }
 
-pub fn run(Args { plan, key: keys }: &Args, site: &Site, out: Output) -> Result<()> {
+pub fn run(Args { plan, key: keys }: &Args, site: &NetworkDir, out: Output) -> Result<()> {
     let genesis = site.network().genesis();
     let plan = Plan::load(plan, genesis)?;
     let (committee, addresses) = plan.committee()?;
@@ -31,7 +31,7 @@ pub fn run(Args { plan, key: keys }: &Args, site: &Site, out: Output) -> Result<
     let anchor = TrustAnchor { epoch: plan.epoch, committee, addresses };
     keys.iter().try_for_each(|key| keyfile::read_vote_key(key).map(drop))?;
     // A local network's relayers read the network file in their host's folder.
-    let host = site.local().ok().map(|host| Site::open(host.folder())).transpose()?;
+    let host = site.local().ok().map(|host| NetworkDir::open(host.folder())).transpose()?;
     let folders = host.iter().chain([site]).filter_map(|it| it.network().anchor_path());
     for path in keys.iter().map(|key| TrustAnchor::path_beside(key)).chain(folders) {
         anchor

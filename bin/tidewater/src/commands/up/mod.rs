@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use serde_json::json;
-use tidewater_deploy::{Keeper, Site};
+use tidewater_deploy::{Keeper, NetworkDir};
 use tidewater_gateway::{Lanes, Observer};
 use tidewater_protocol::LedgerId;
 use tokio::signal::unix::SignalKind;
@@ -84,7 +84,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
 
 struct Up {
     args: Args,
-    site: Site,
+    site: NetworkDir,
     keeper: Keeper,
     view: View,
     out: Output,
@@ -172,7 +172,7 @@ impl Up {
 }
 
 /// The lanes, kept fresh in the background so that a silent one delays nothing else.
-fn survey(site: Site) -> watch::Receiver<Lanes> {
+fn survey(site: NetworkDir) -> watch::Receiver<Lanes> {
     let (latest, surveys) = watch::channel(Lanes::default());
     tokio::spawn(async move {
         let observer = Observer::new(site.network(), site.dialer());

@@ -6,7 +6,7 @@ use std::num::NonZeroU64;
 use anyhow::{Context, Result, bail};
 use clap::value_parser;
 use indicatif::HumanCount;
-use tidewater_deploy::{Host, Shape, Site, Topology};
+use tidewater_deploy::{Host, NetworkDir, Shape, Topology};
 use tidewater_net::NodeName;
 
 use super::view::View;
@@ -62,8 +62,13 @@ fn shortest_interval_ms() -> NonZeroU64 {
 
 impl Sizes {
     /// The local network in `place`, which is made first if there is none.
-    pub fn local_network(&self, place: &Place, fresh: bool, view: &View) -> Result<(Site, Host)> {
-        if Site::exists(&place.dir) {
+    pub fn local_network(
+        &self,
+        place: &Place,
+        fresh: bool,
+        view: &View,
+    ) -> Result<(NetworkDir, Host)> {
+        if NetworkDir::exists(&place.dir) {
             let site = place.site()?;
             let host = site.local().ok().with_context(|| {
                 format!(
@@ -111,7 +116,7 @@ impl Sizes {
         }
     }
 
-    fn check(&self, site: &Site, host: &Host) -> Result<()> {
+    fn check(&self, site: &NetworkDir, host: &Host) -> Result<()> {
         let description = site.network().description();
         let nodes = host.nodes();
         let found = Shape {

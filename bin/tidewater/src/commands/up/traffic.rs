@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use tidewater_deploy::Site;
+use tidewater_deploy::NetworkDir;
 use tidewater_harness::load::{Load, NextNonces, Options};
 use tidewater_harness::scenario::Scenario;
 use tidewater_harness::seed::Seed;
@@ -12,7 +12,7 @@ use tidewater_harness::seed::Seed;
 const A_YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
 const HEAD_START: Duration = Duration::from_secs(1);
 
-pub async fn start(site: &Site, rate: u32) -> Result<Load> {
+pub async fn start(site: &NetworkDir, rate: u32) -> Result<Load> {
     let ledgers = &site.network().description().ledgers;
     let accounts: u64 = ledgers.iter().map(|ledger| ledger.accounts).sum();
     let mut scenario: Scenario = format!(

@@ -7,7 +7,7 @@ use std::{collections::HashMap, fmt, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tidewater_ledger_client::Error;
-use tidewater_net::Unanswered;
+use tidewater_net::LedgerError;
 use tidewater_protocol::{Lane, LedgerId};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -123,7 +123,7 @@ impl Budgets {
         until: Option<Instant>,
         work: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
-        let full = || Unanswered::Unavailable(format!("the gateway has too many {budget}"));
+        let full = || LedgerError::Unavailable(format!("the gateway has too many {budget}"));
         let _place =
             before(until, self.semaphore(budget).acquire_owned()).await.ok_or_else(full)?;
         work.await

@@ -13,7 +13,7 @@ use axum::{
 use serde::{Deserialize, Serialize};
 use tidewater_deploy::Faucet;
 use tidewater_ledger_client::{Error, Wallet};
-use tidewater_ledger_state::{AccountId, Action, Asset, Order, Payload};
+use tidewater_ledger_state::{AccountId, Action, Asset, Payload, SendRequest};
 use tidewater_protocol::{Lane, LedgerId, MessageId, Sequence, VerifyingKey};
 use tokio::sync::Mutex;
 use utoipa::ToSchema;
@@ -103,7 +103,7 @@ fn is_addressed_to_loopback(headers: &HeaderMap) -> bool {
 fn payment(lane: Lane, to: u64, asset: u16, amount: u64, memo: String) -> Action {
     let payload = Payload::Transfer { asset: Asset(asset), amount, memo: memo.into() };
     let (destination, to) = (lane.destination, AccountId(to));
-    Action::Send(vec![Order { destination, to, expires_ms: None, payload }])
+    Action::Send(vec![SendRequest { destination, to, expires_ms: None, payload }])
 }
 
 /// A transfer from a genesis account.

@@ -17,7 +17,7 @@ use axum::{
 use futures::{StreamExt, stream};
 use serde::Deserialize;
 use tidewater_ledger_client::Error;
-use tidewater_net::Unanswered;
+use tidewater_net::LedgerError;
 use tidewater_protocol::{MessageId, Sequence};
 use utoipa::IntoParams;
 
@@ -48,7 +48,7 @@ pub async fn messages(
     let first = paging.after(|text| text.parse().ok())?.map_or(Sequence(0), Sequence::next);
     let tip = gateway.observer.client.tip_including(MessageId { lane, sequence: first }).await;
     let head = match tip {
-        Err(Error::Unanswered(Unanswered::NotYet)) => return paging.page(iter::empty()).map(Json),
+        Err(Error::Unanswered(LedgerError::NotYet)) => return paging.page(iter::empty()).map(Json),
         tip => tip?.header().outbound[lane.destination.index()],
     };
     let wanted = first..Sequence(first.0.saturating_add(paging.limit()? as u64).min(head.size));

@@ -10,7 +10,7 @@ use axum::{
 use serde::{Deserialize, Serialize};
 use tidewater_ledger_client::{Error, MessageStatus};
 use tidewater_ledger_state::OutcomeProof;
-use tidewater_net::Unanswered;
+use tidewater_net::LedgerError;
 use tidewater_protocol::{Encode, Lane, MessageId};
 use tokio::time::{Instant, sleep};
 use utoipa::{IntoParams, ToSchema};
@@ -121,7 +121,7 @@ impl Gateway {
             // Boxed, so that a waiting client does not hold the memory of a lookup.
             let lookup = async { Box::pin(look()).await };
             match self.budgets.queue(queue(id.lane), queue_until, lookup).await {
-                Err(Error::NotApplied(_) | Error::Unanswered(Unanswered::Unavailable(_)))
+                Err(Error::NotApplied(_) | Error::Unanswered(LedgerError::Unavailable(_)))
                     if until.is_none_or(|until| Instant::now() < until) => {}
                 answer => return answer,
             }
@@ -137,9 +137,9 @@ fn shown<R, T>(
 ) -> Result<T, Error> {
     match status {
         MessageStatus::Pending => Err(Error::NotApplied(id)),
-        MessageStatus::Pruned => Err(Unanswered::Pruned.into()),
+        MessageStatus::Pruned => Err(LedgerError::Pruned.into()),
         MessageStatus::Applied(receipt) => {
-            show(&receipt).ok_or_else(|| Unanswered::Unavailable("a stray receipt".into()).into())
+            show(&receipt).ok_or_else(|| LedgerError::Unavailable("a stray receipt".into()).into())
         }
     }
 }

@@ -12,7 +12,7 @@ use axum::{
 };
 use serde::Serialize;
 use tidewater_ledger_client::Error;
-use tidewater_net::{Unanswered, pb::Declined};
+use tidewater_net::{LedgerError, pb::Declined};
 use utoipa::{
     ToSchema,
     openapi::{Content, OpenApi, Ref, ResponseBuilder},
@@ -89,7 +89,7 @@ impl Problem {
     /// Turns an error into its problem, with `detail` for what has not happened so far.
     pub fn not_yet(detail: impl ToString) -> impl FnOnce(Error) -> Self {
         move |error| match error {
-            Error::Unanswered(Unanswered::NotYet) => Kind::NotYet.because(detail),
+            Error::Unanswered(LedgerError::NotYet) => Kind::NotYet.because(detail),
             error => error.into(),
         }
     }
@@ -104,10 +104,10 @@ impl From<Error> for Problem {
     fn from(error: Error) -> Self {
         let kind = match error {
             Error::UnknownLedger(_) | Error::UnknownAccount(..) => Kind::NotFound,
-            Error::NotApplied(_) | Error::Unanswered(Unanswered::NotYet) => Kind::NotYet,
-            Error::Unanswered(Unanswered::Pruned) | Error::TooOld(_) => Kind::Pruned,
+            Error::NotApplied(_) | Error::Unanswered(LedgerError::NotYet) => Kind::NotYet,
+            Error::Unanswered(LedgerError::Pruned) | Error::TooOld(_) => Kind::Pruned,
             Error::Displaced(_) => Kind::Displaced,
-            Error::Unanswered(Unanswered::Unavailable(_)) => Kind::Unavailable,
+            Error::Unanswered(LedgerError::Unavailable(_)) => Kind::Unavailable,
             Error::TurnedAway(Declined::NonceUsed, _) => Kind::NonceUsed,
             Error::TurnedAway(..) | Error::Rejected(_) | Error::WrongKey(..) => Kind::TurnedAway,
             Error::Unsignable(_) => Kind::Malformed,
@@ -116,8 +116,8 @@ impl From<Error> for Problem {
     }
 }
 
-impl From<Unanswered> for Problem {
-    fn from(unanswered: Unanswered) -> Self {
+impl From<LedgerError> for Problem {
+    fn from(unanswered: LedgerError) -> Self {
         Error::from(unanswered).into()
     }
 }

@@ -4,13 +4,13 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use futures::stream::BoxStream;
-use tidewater_ledger_state::Entry;
+use tidewater_ledger_state::LedgerEvent;
 use tidewater_net::{MAX_FRAME, pb};
-use tidewater_protocol::{Decode, Final, Finality, Frontier, Height, leaf_hash};
+use tidewater_protocol::{Decode, Frontier, Height, SignedHeader, VerifiedHeader, leaf_hash};
 
 use crate::{
     follow::{Feed, Opening, Position, follow},
-    miss::Miss,
+    miss::ReplicaError,
     replicas::{Replicas, Stub},
 };
 
@@ -18,9 +18,9 @@ use crate::{
 #[derive(Clone, Debug)]
 pub struct FinalBlock {
     /// Its header.
-    pub finality: Final,
+    pub finality: VerifiedHeader,
     /// Its outcomes.
-    pub entries: Vec<Entry>,
+    pub entries: Vec<LedgerEvent>,
 }
 
 /// Without `from`, starts at the newest block, and may skip ahead once for each replica that
@@ -55,27 +55,34 @@ impl Feed for Blocks {
         )
     }
 
-    fn position(raw: &pb::FinalBlock) -> Result<Position, Miss> {
-        Ok(Finality::from_bytes(raw.finality.clone())?.header.position())
+    fn position(raw: &pb::FinalBlock) -> Result<Position, ReplicaError> {
+        Ok(SignedHeader::from_bytes(raw.finality.clone())?.header.position())
     }
 
-    fn verify(&mut self, replica: usize, raw: pb::FinalBlock) -> Result<FinalBlock, Miss> {
-        let finality = Finality::from_bytes(raw.finality)?;
+    fn verify(&mut self, replica: usize, raw: pb::FinalBlock) -> Result<FinalBlock, ReplicaError> {
+        let finality = SignedHeader::from_bytes(raw.finality)?;
         let height = finality.header.height;
-        Miss::unless(self.at_newest.remove(&replica) || self.next == Some(height), "a gap")?;
+        ReplicaError::unless(
+            self.at_newest.remove(&replica) || self.next == Some(height),
+            "a gap",
+        )?;
         let finality = self.replicas.verify(&finality)?;
         let mut tree = Frontier::new();
         raw.entries.iter().for_each(|entry| tree.append(leaf_hash(entry)));
-        Miss::unless(tree.head() == finality.header().entries, "entries that are not the block's")?;
-        let entries = raw.entries.into_iter().map(Entry::from_bytes).collect::<Result<_, _>>()?;
+        ReplicaError::unless(
+            tree.head() == finality.header().entries,
+            "entries that are not the block's",
+        )?;
+        let entries =
+            raw.entries.into_iter().map(LedgerEvent::from_bytes).collect::<Result<_, _>>()?;
         self.next = Some(height.next());
         self.pruned.clear();
         Ok(FinalBlock { finality, entries })
     }
 
-    fn ends_with(&mut self, replica: usize, miss: &Miss) -> bool {
+    fn ends_with(&mut self, replica: usize, miss: &ReplicaError) -> bool {
         self.at_newest.remove(&replica);
-        if matches!(miss, Miss::Pruned) {
+        if matches!(miss, ReplicaError::Pruned) {
             self.pruned.insert(replica);
         }
         self.pruned.len() > self.replicas.len() - self.replicas.witnesses()

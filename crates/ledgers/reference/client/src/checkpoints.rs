@@ -10,13 +10,15 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::stream::BoxStream;
-use tidewater_net::{Finalized, pb};
-use tidewater_protocol::{ConsistencyProof, Decode, Era, Excerpt, Final, Finality, Header, Height};
+use tidewater_net::{CheckpointUpdate, pb};
+use tidewater_protocol::{
+    BatchWithProof, ConsistencyProof, Decode, Era, Header, Height, SignedHeader, VerifiedHeader,
+};
 use tokio::time::Instant;
 
 use crate::{
     follow::{Feed, Opening, Position, follow},
-    miss::Miss,
+    miss::ReplicaError,
     replicas::{Replicas, Stub},
 };
 
@@ -33,7 +35,10 @@ const LATE_IN_A_ROW: u32 = 4;
 /// How long the reader then does without them.
 const WITHOUT_EXCERPTS: Duration = Duration::from_secs(30);
 
-pub fn checkpoints(replicas: Arc<Replicas>, with_excerpts: bool) -> BoxStream<'static, Finalized> {
+pub fn checkpoints(
+    replicas: Arc<Replicas>,
+    with_excerpts: bool,
+) -> BoxStream<'static, CheckpointUpdate> {
     follow(
         replicas.clone(),
         Checkpoints {
@@ -48,7 +53,7 @@ pub fn checkpoints(replicas: Arc<Replicas>, with_excerpts: bool) -> BoxStream<'s
 struct Checkpoints {
     replicas: Arc<Replicas>,
     with_excerpts: bool,
-    last: Option<Final>,
+    last: Option<VerifiedHeader>,
     /// `None` for a reader that never wants excerpts.
     queueing: Option<Queueing>,
 }
@@ -76,7 +81,7 @@ impl Queueing {
 
 impl Feed for Checkpoints {
     type Raw = pb::FinalCheckpoint;
-    type Item = Finalized;
+    type Item = CheckpointUpdate;
 
     fn open(&mut self, _: usize, stub: Stub) -> Opening<pb::FinalCheckpoint> {
         let request = pb::CheckpointsRequest { with_excerpts: self.with_excerpts };
@@ -86,7 +91,7 @@ impl Feed for Checkpoints {
         Box::pin(async move { stub.checkpoints(request).await })
     }
 
-    fn position(raw: &pb::FinalCheckpoint) -> Result<Position, Miss> {
+    fn position(raw: &pb::FinalCheckpoint) -> Result<Position, ReplicaError> {
         Ok((Era(raw.era), Height(raw.height)))
     }
 
@@ -97,29 +102,36 @@ impl Feed for Checkpoints {
             + COST_PER_KIB * kib as u32
     }
 
-    fn verify(&mut self, _: usize, raw: pb::FinalCheckpoint) -> Result<Finalized, Miss> {
-        let finality = Finality::from_bytes(raw.finality.clone())?;
+    fn verify(
+        &mut self,
+        _: usize,
+        raw: pb::FinalCheckpoint,
+    ) -> Result<CheckpointUpdate, ReplicaError> {
+        let finality = SignedHeader::from_bytes(raw.finality.clone())?;
         let header = &finality.header;
-        Miss::unless(
+        ReplicaError::unless(
             header.position() == Self::position(&raw)?,
             "an era or height that is not the header's",
         )?;
-        Miss::unless(header.is_checkpoint, "a header that is no checkpoint")?;
-        Miss::unless(raw.excerpts.len() <= header.outbound.len(), "more excerpts than lanes")?;
+        ReplicaError::unless(header.is_checkpoint, "a header that is no checkpoint")?;
+        ReplicaError::unless(
+            raw.excerpts.len() <= header.outbound.len(),
+            "more excerpts than lanes",
+        )?;
         let finality = self.replicas.verify(&finality)?;
         let header = finality.header();
-        let last = self.last.as_ref().map(Final::header);
+        let last = self.last.as_ref().map(VerifiedHeader::header);
         let previous = last.filter(|last| raw.previous == Some(last.height.0));
         let growth = previous.and_then(|previous| growth(&raw, previous, header));
         let excerpt = |bytes| {
-            let excerpt = Excerpt::from_bytes(bytes)?;
+            let excerpt = BatchWithProof::from_bytes(bytes)?;
             excerpt.verify_under(&header.checkpoint())?;
-            Ok::<_, Miss>(excerpt)
+            Ok::<_, ReplicaError>(excerpt)
         };
         let excerpts = raw.excerpts.into_iter().map(excerpt).collect::<Result<_, _>>()?;
         self.queueing.iter_mut().for_each(|it| it.on_checkpoint(header.time_ms));
         self.last = Some(finality.clone());
-        Ok(Finalized { finality, growth, excerpts })
+        Ok(CheckpointUpdate { finality, growth, excerpts })
     }
 
     fn has_changed(&mut self) -> bool {

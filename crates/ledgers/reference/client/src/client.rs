@@ -4,8 +4,8 @@
 use std::{slice, sync::Arc, time::Duration};
 
 use futures::stream::BoxStream;
-use tidewater_ledger_state::{AccountId, Entry, Receipt, Transaction, Verdict};
-use tidewater_net::{Dialer, Network, Unanswered};
+use tidewater_ledger_state::{AccountId, LedgerEvent, Receipt, Transaction, Verdict};
+use tidewater_net::{Dialer, LedgerError, Network};
 use tidewater_protocol::{Encode, Height, LedgerId, Message, SigningKey};
 use tokio::sync::mpsc::Receiver;
 
@@ -89,7 +89,7 @@ impl Client {
         mut note: impl FnMut(String),
     ) -> Result<Accepted, Error> {
         let (session, mut events) = self.session(transaction.ledger())?;
-        let failed = |why: String| Error::from(Unanswered::Unavailable(why));
+        let failed = |why: String| Error::from(LedgerError::Unavailable(why));
         session.submit(transaction.clone(), 0).map_err(|busy| failed(busy.to_string()))?;
         let mut outcome = None;
         while outcome.is_none()
@@ -132,10 +132,9 @@ impl Client {
     /// cannot tell an unknown id from a pruned one, unless the transaction is waiting for a block.
     pub async fn transaction_by_id(&self, id: TransactionId) -> Result<Receipt, Error> {
         let replicas = self.ledger(id.ledger)?;
-        let is_it =
-            |it: &Entry| matches!(*it, Entry::Transaction { id: hash, .. } if hash == id.hash);
+        let is_it = |it: &LedgerEvent| matches!(*it, LedgerEvent::Transaction { id: hash, .. } if hash == id.hash);
         match replicas.find(id.lookup(false), is_it).await {
-            Err(Unanswered::Pruned) => Ok(replicas.find(id.lookup(true), is_it).await?),
+            Err(LedgerError::Pruned) => Ok(replicas.find(id.lookup(true), is_it).await?),
             found => Ok(found?),
         }
     }
@@ -146,7 +145,7 @@ impl Client {
         let (account, nonce) = (transaction.account(), transaction.nonce());
         let receipt = self.transaction(transaction.ledger(), account, nonce).await?;
         let is_other =
-            matches!(receipt.entry, Entry::Transaction { id, .. } if id != transaction.id());
+            matches!(receipt.entry, LedgerEvent::Transaction { id, .. } if id != transaction.id());
         Ok(is_other.then_some(receipt))
     }
 

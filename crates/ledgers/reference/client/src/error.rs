@@ -1,8 +1,8 @@
 //! The one error of the SDK. "Failed", "not yet", "too old to know" and "cannot tell" are all different.
 
-use tidewater_ledger_state::{AccountId, Rejection};
-use tidewater_net::{Unanswered, pb::Declined};
-use tidewater_protocol::{LedgerId, Malformed, MessageId};
+use tidewater_ledger_state::{AccountId, ExecutionError};
+use tidewater_net::{LedgerError, pb::Declined};
+use tidewater_protocol::{DecodeError, LedgerId, MessageId};
 
 /// Why a call of the SDK failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -18,10 +18,10 @@ pub enum Error {
     WrongKey(LedgerId, AccountId),
     /// The transaction cannot be encoded.
     #[error("the transaction cannot be made: {0}")]
-    Unsignable(#[from] Malformed),
+    Unsignable(#[from] DecodeError),
     /// The transaction is final, and did nothing but use up its nonce.
     #[error("the ledger rejected the transaction: {0}")]
-    Rejected(Rejection),
+    Rejected(ExecutionError),
     /// The transaction will get into no block.
     #[error("the ledger turned the transaction away: {1}")]
     TurnedAway(Declined, String),
@@ -42,5 +42,5 @@ pub enum Error {
     TooOld(u64),
     /// The ledger gave no answer.
     #[error(transparent)]
-    Unanswered(#[from] Unanswered),
+    Unanswered(#[from] LedgerError),
 }

@@ -9,10 +9,10 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, future::ready, stream};
-use tidewater_ledger_state::{Applied, Entry, Refused};
-use tidewater_net::{Source, Unanswered};
+use tidewater_ledger_state::{Applied, LedgerEvent, Refused};
+use tidewater_net::{LedgerError, Source};
 use tidewater_protocol::{
-    ConsistencyProof, Delivery, Era, Excerpt, Header, Height, Lane, LedgerId, MemoryTree,
+    BatchWithProof, ConsistencyProof, Delivery, Era, Header, Height, Lane, LedgerId, MemoryTree,
     Resumption, Sequence, Submission, TreeHead,
 };
 use tokio::sync::OnceCell;
@@ -66,8 +66,12 @@ impl Examination {
     }
 
     /// The destination's tree, continued by the messages of `excerpt` before `end`.
-    fn extended(&mut self, excerpt: &Excerpt, end: Sequence) -> Option<(Sequence, MemoryTree)> {
-        let Excerpt { run, proof } = excerpt;
+    fn extended(
+        &mut self,
+        excerpt: &BatchWithProof,
+        end: Sequence,
+    ) -> Option<(Sequence, MemoryTree)> {
+        let BatchWithProof { run, proof } = excerpt;
         let (start, mut tree) = match self.suffix.take() {
             Some((start, tree)) if (run.first().0..end.0).contains(&tree.size()) => (start, tree),
             _ => (run.first(), MemoryTree::resume(proof.frontier(run.first().0)?)),
@@ -96,7 +100,7 @@ struct Finding {
     differences: Vec<(Sequence, Difference)>,
     is_compared: bool,
     /// The delivery's messages, if they came in the lane's current era under a false head.
-    excerpt: Option<Excerpt>,
+    excerpt: Option<BatchWithProof>,
 }
 
 impl Finding {
@@ -146,7 +150,7 @@ impl Client {
             let (height, ends, mut lanes) = (last, &ends, BTreeMap::<_, Vec<_>>::new());
             let eras = finality.header().adopted.clone();
             for entry in entries {
-                if let Entry::Applied(applied) = entry
+                if let LedgerEvent::Applied(applied) = entry
                     && let Some(lane) = sources.iter().position(|it| *it == applied.source)
                 {
                     lanes.entry(lane).or_default().push(applied);
@@ -163,7 +167,7 @@ impl Client {
             ready(Ok(()))
         };
         findings.buffered(AT_ONCE).try_for_each(add).await?;
-        if last == tip.height { Ok(examinations) } else { Err(Unanswered::Pruned.into()) }
+        if last == tip.height { Ok(examinations) } else { Err(LedgerError::Pruned.into()) }
     }
 
     /// The pages that resume the examined lane, given its head `sent` in the recovery's header: where
@@ -186,7 +190,7 @@ impl Client {
         while shared < first {
             let probe = Sequence(shared.0.midpoint(first.0));
             let have_parted = match read(probe).await {
-                Err(Unanswered::Pruned) => false,
+                Err(LedgerError::Pruned) => false,
                 excerpt => head_after(&excerpt?) != tree.head_at(probe.next().0),
             };
             if have_parted { first = probe } else { shared = probe.next() }
@@ -216,7 +220,7 @@ impl Client {
 }
 
 /// The head of the lane up to the end of `excerpt`.
-fn head_after(Excerpt { run, proof }: &Excerpt) -> Option<TreeHead> {
+fn head_after(BatchWithProof { run, proof }: &BatchWithProof) -> Option<TreeHead> {
     let mut frontier = proof.frontier(run.first().0)?;
     run.leaf_hashes().for_each(|leaf| frontier.append(leaf));
     Some(frontier.head())
@@ -231,7 +235,7 @@ impl Ends {
         height: Height,
         era: Era,
         entries: Vec<Applied>,
-    ) -> Result<Vec<Finding>, Unanswered> {
+    ) -> Result<Vec<Finding>, LedgerError> {
         let to = Source::ledger(&self.destination);
         let (mut entries, block) = (entries.into_iter().peekable(), OnceCell::new());
         let mut findings = Vec::new();
@@ -258,7 +262,7 @@ impl Ends {
             // A faulty leader may add copies whose certificates name any era, and which were not applied.
             let delivery = copies
                 .max_by_key(|it| it.certificate.checkpoint.era == era)
-                .ok_or_else(|| Unanswered::Unavailable("a block lacks its delivery".into()))?;
+                .ok_or_else(|| LedgerError::Unavailable("a block lacks its delivery".into()))?;
             while let Some(next) = entries.next_if(|it| it.is_carried_by(delivery, to)) {
                 applied.sequences.end = next.sequences.end;
                 applied.refusals.extend(next.refusals);
@@ -277,11 +281,11 @@ impl Ends {
         height: Height,
         applied: &Applied,
         delivery: &Delivery,
-    ) -> Result<Finding, Unanswered> {
+    ) -> Result<Finding, LedgerError> {
         let mut finding = Finding::of(applied.sequences.clone());
         let mut sent = match self.sent(delivery.lane().destination, applied.sequences.clone()).await
         {
-            Err(Unanswered::Pruned) => return Ok(Finding { is_compared: false, ..finding }),
+            Err(LedgerError::Pruned) => return Ok(Finding { is_compared: false, ..finding }),
             sent => sent?.into_iter(),
         };
         let run = &delivery.excerpt.run;
@@ -303,7 +307,7 @@ impl Ends {
         &self,
         to: LedgerId,
         sequences: Range<Sequence>,
-    ) -> Result<Vec<Bytes>, Unanswered> {
+    ) -> Result<Vec<Bytes>, LedgerError> {
         let mut wanted = sequences.start..sequences.end.min(Sequence(self.truth.size));
         let mut bodies = Vec::new();
         while !wanted.is_empty() {

@@ -23,7 +23,7 @@ use tidewater_protocol::{Era, Height};
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
-    miss::Miss,
+    miss::ReplicaError,
     rate_limit::RateLimit,
     replicas::{Replicas, Stub},
 };
@@ -47,7 +47,7 @@ pub trait Feed: Send + 'static {
     fn open(&mut self, replica: usize, stub: Stub) -> Opening<Self::Raw>;
 
     /// The era and height that `raw` claims.
-    fn position(raw: &Self::Raw) -> Result<Position, Miss>;
+    fn position(raw: &Self::Raw) -> Result<Position, ReplicaError>;
 
     /// What `raw` costs of its replica's rate limit, which allows one second in each second.
     fn cost(&self, _raw: &Self::Raw) -> Duration {
@@ -55,7 +55,7 @@ pub trait Feed: Send + 'static {
     }
 
     /// Checks an item whose claimed height is above all that were verified.
-    fn verify(&mut self, replica: usize, raw: Self::Raw) -> Result<Self::Item, Miss>;
+    fn verify(&mut self, replica: usize, raw: Self::Raw) -> Result<Self::Item, ReplicaError>;
 
     /// Whether the feed now wants to ask for something else, so that every stream must be opened anew.
     fn has_changed(&mut self) -> bool {
@@ -63,7 +63,7 @@ pub trait Feed: Send + 'static {
     }
 
     /// Learns why a replica lost its place. Returns whether the feed is over.
-    fn ends_with(&mut self, _replica: usize, _miss: &Miss) -> bool {
+    fn ends_with(&mut self, _replica: usize, _miss: &ReplicaError) -> bool {
         false
     }
 }
@@ -167,15 +167,19 @@ impl<F: Feed> Follower<F> {
         self.places.push(Place { replica, stream, reached: None, owes: None });
     }
 
-    fn poll_place(&mut self, index: usize, cx: &mut Context<'_>) -> Poll<Result<F::Item, Miss>> {
+    fn poll_place(
+        &mut self,
+        index: usize,
+        cx: &mut Context<'_>,
+    ) -> Poll<Result<F::Item, ReplicaError>> {
         let place = &mut self.places[index];
         while let Poll::Ready(next) = place.stream.poll_next_unpin(cx) {
-            let raw = next.ok_or_else(|| Miss::Failed("the stream ended".into()))??;
+            let raw = next.ok_or_else(|| ReplicaError::Failed("the stream ended".into()))??;
             let is_allowed =
                 self.limits[place.replica].charge(Instant::now(), self.feed.cost(&raw));
-            Miss::unless(is_allowed, "it exceeds its rate limit")?;
+            ReplicaError::unless(is_allowed, "it exceeds its rate limit")?;
             let position = F::position(&raw)?;
-            Miss::unless(place.reached < Some(position), "heights that do not rise")?;
+            ReplicaError::unless(place.reached < Some(position), "heights that do not rise")?;
             place.reached = Some(position);
             place.owes.take_if(|(owed, _)| *owed <= position);
             if self.newest < Some(position) {
@@ -188,7 +192,7 @@ impl<F: Feed> Follower<F> {
             }
         }
         // Judged only when it has nothing to read, since the delay might be our own.
-        Miss::unless(place.owes.is_none_or(|(_, since)| since.elapsed() < LAG), "it lags")?;
+        ReplicaError::unless(place.owes.is_none_or(|(_, since)| since.elapsed() < LAG), "it lags")?;
         Poll::Pending
     }
 }

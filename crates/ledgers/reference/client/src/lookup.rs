@@ -1,14 +1,14 @@
 //! Finds the entry that records a transaction's or a message's outcome, with its proof.
 
-use tidewater_ledger_state::{AccountId, BoundReceipt, Entry, Receipt};
+use tidewater_ledger_state::{AccountId, BoundReceipt, LedgerEvent, Receipt};
 use tidewater_net::{
-    MAX_FRAME, Unanswered,
+    LedgerError, MAX_FRAME,
     pb::{self, MAX_FOLLOWING, lookup_request::Subject},
 };
-use tidewater_protocol::{Decode, Excerpt, MessageId};
+use tidewater_protocol::{BatchWithProof, Decode, MessageId};
 
 use crate::{
-    miss::Miss,
+    miss::ReplicaError,
     replicas::{Replicas, Route, Stub},
 };
 
@@ -24,11 +24,11 @@ pub enum MessageStatus<R = BoundReceipt> {
 }
 
 impl<R> MessageStatus<R> {
-    fn of(found: Result<R, Unanswered>) -> Result<Self, Unanswered> {
+    fn of(found: Result<R, LedgerError>) -> Result<Self, LedgerError> {
         match found {
             Ok(receipt) => Ok(Self::Applied(receipt.into())),
-            Err(Unanswered::NotYet) => Ok(Self::Pending),
-            Err(Unanswered::Pruned) => Ok(Self::Pruned),
+            Err(LedgerError::NotYet) => Ok(Self::Pending),
+            Err(LedgerError::Pruned) => Ok(Self::Pruned),
             Err(unavailable) => Err(unavailable),
         }
     }
@@ -39,20 +39,21 @@ impl Replicas {
     pub async fn find(
         &self,
         request: pb::LookupRequest,
-        is_it: impl Fn(&Entry) -> bool,
-    ) -> Result<Receipt, Unanswered> {
+        is_it: impl Fn(&LedgerEvent) -> bool,
+    ) -> Result<Receipt, LedgerError> {
         let (request, is_it) = (&request, &is_it);
         let question = |stub| async move {
             let receipt = self.receipt_in(look_up(stub, request.clone()).await?)?;
-            Miss::unless(is_it(&receipt.entry), "a receipt of something else").map(|()| receipt)
+            ReplicaError::unless(is_it(&receipt.entry), "a receipt of something else")
+                .map(|()| receipt)
         };
         self.ask(Route::Spread, question).await
     }
 
     /// The verified receipt of whichever transaction used a nonce.
-    pub async fn find_nonce(&self, account: AccountId, nonce: u64) -> Result<Receipt, Unanswered> {
+    pub async fn find_nonce(&self, account: AccountId, nonce: u64) -> Result<Receipt, LedgerError> {
         let subject = Subject::Nonce(pb::AccountNonce { account: account.0, nonce });
-        let is_it = |entry: &Entry| matches!(*entry, Entry::Transaction { account: a, nonce: n, .. } if (a, n) == (account, nonce));
+        let is_it = |entry: &LedgerEvent| matches!(*entry, LedgerEvent::Transaction { account: a, nonce: n, .. } if (a, n) == (account, nonce));
         self.find(about(subject), is_it).await
     }
 
@@ -62,7 +63,7 @@ impl Replicas {
         &self,
         id: MessageId,
         with_following: bool,
-    ) -> Result<MessageStatus<Vec<Receipt>>, Unanswered> {
+    ) -> Result<MessageStatus<Vec<Receipt>>, LedgerError> {
         let question = |stub| async move {
             let request = pb::LookupRequest { with_following, ..about(inbound(id)) };
             let mut first = look_up(stub, request).await?;
@@ -76,12 +77,12 @@ impl Replicas {
             for reply in [first].into_iter().chain(following) {
                 let receipt = self.receipt_in(reply)?;
                 next = match &receipt.entry {
-                    Entry::Applied(it)
+                    LedgerEvent::Applied(it)
                         if it.source == id.lane.source && it.sequences.contains(&next) =>
                     {
                         it.sequences.end
                     }
-                    _ => return Err(Miss::Failed("another message's receipt".into())),
+                    _ => return Err(ReplicaError::Failed("another message's receipt".into())),
                 };
                 receipts.push(receipt);
             }
@@ -92,7 +93,7 @@ impl Replicas {
     }
 
     /// The message that this ledger applied under a number, with its receipt.
-    pub async fn find_message(&self, id: MessageId) -> Result<MessageStatus, Unanswered> {
+    pub async fn find_message(&self, id: MessageId) -> Result<MessageStatus, LedgerError> {
         let question = |stub| async move { Ok(self.bound_receipt(stub, id, false).await?.0) };
         MessageStatus::of(self.ask(Route::Spread, question).await)
     }
@@ -103,24 +104,24 @@ impl Replicas {
         stub: Stub,
         id: MessageId,
         with_certificate: bool,
-    ) -> Result<(BoundReceipt, bytes::Bytes), Miss> {
+    ) -> Result<(BoundReceipt, bytes::Bytes), ReplicaError> {
         let request =
             pb::LookupRequest { with_certificate, with_message: true, ..about(inbound(id)) };
         let reply = look_up(stub, request).await?;
         let (excerpt, certificate) = (reply.excerpt.clone(), reply.certificate.clone());
         let receipt = self.receipt_in(reply)?;
-        let bound = BoundReceipt { excerpt: Excerpt::from_bytes(excerpt)?, receipt };
-        Miss::unless(bound.outcome()?.0.id == id, "another message's receipt")?;
+        let bound = BoundReceipt { excerpt: BatchWithProof::from_bytes(excerpt)?, receipt };
+        ReplicaError::unless(bound.outcome()?.0.id == id, "another message's receipt")?;
         Ok((bound, certificate))
     }
 
-    fn receipt_in(&self, reply: pb::LookupReply) -> Result<Receipt, Miss> {
+    fn receipt_in(&self, reply: pb::LookupReply) -> Result<Receipt, ReplicaError> {
         match reply.held() {
-            pb::Held::NotYet => return Err(Miss::NotYet),
+            pb::Held::NotYet => return Err(ReplicaError::NotYet),
             // What waits in a replica's mempool is not among the records that it has pruned.
-            pb::Held::Pruned if reply.arrived_ms.is_some() => return Err(Miss::NotYet),
-            pb::Held::Pruned => return Err(Miss::Pruned),
-            pb::Held::Unknown => return Err(Miss::Failed("the replica cannot say".into())),
+            pb::Held::Pruned if reply.arrived_ms.is_some() => return Err(ReplicaError::NotYet),
+            pb::Held::Pruned => return Err(ReplicaError::Pruned),
+            pb::Held::Unknown => return Err(ReplicaError::Failed("the replica cannot say".into())),
             pb::Held::Here => {}
         }
         let receipt = Receipt {
@@ -135,7 +136,7 @@ impl Replicas {
 }
 
 /// An entry lists every refusal in a delivery, so it can be as large as a block.
-async fn look_up(stub: Stub, request: pb::LookupRequest) -> Result<pb::LookupReply, Miss> {
+async fn look_up(stub: Stub, request: pb::LookupRequest) -> Result<pb::LookupReply, ReplicaError> {
     Ok(stub.max_decoding_message_size(MAX_FRAME).lookup(request).await?.into_inner())
 }
 

@@ -2,26 +2,26 @@
 
 use tidewater_ledger_state::OutcomeError;
 use tidewater_net::{
-    Unanswered,
+    LedgerError,
     tonic::{Code, Status},
 };
-use tidewater_protocol::{Malformed, Refusal};
+use tidewater_protocol::{DecodeError, VerifyError};
 
 /// Why one replica's reply is no answer.
 #[derive(Debug)]
-pub enum Miss {
+pub enum ReplicaError {
     NotYet,
     Pruned,
     Failed(String),
 }
 
-impl Miss {
+impl ReplicaError {
     pub fn unless(holds: bool, lie: &str) -> Result<(), Self> {
         holds.then_some(()).ok_or_else(|| Self::Failed(lie.to_owned()))
     }
 }
 
-impl From<Status> for Miss {
+impl From<Status> for ReplicaError {
     fn from(status: Status) -> Self {
         match status.code() {
             Code::OutOfRange => Self::NotYet,
@@ -31,29 +31,29 @@ impl From<Status> for Miss {
     }
 }
 
-impl From<Unanswered> for Miss {
-    fn from(unanswered: Unanswered) -> Self {
+impl From<LedgerError> for ReplicaError {
+    fn from(unanswered: LedgerError) -> Self {
         match unanswered {
-            Unanswered::NotYet => Self::NotYet,
-            Unanswered::Pruned => Self::Pruned,
-            Unanswered::Unavailable(why) => Self::Failed(why),
+            LedgerError::NotYet => Self::NotYet,
+            LedgerError::Pruned => Self::Pruned,
+            LedgerError::Unavailable(why) => Self::Failed(why),
         }
     }
 }
 
-impl From<Malformed> for Miss {
-    fn from(error: Malformed) -> Self {
+impl From<DecodeError> for ReplicaError {
+    fn from(error: DecodeError) -> Self {
         Self::Failed(format!("a malformed reply: {error}"))
     }
 }
 
-impl From<Refusal> for Miss {
-    fn from(error: Refusal) -> Self {
+impl From<VerifyError> for ReplicaError {
+    fn from(error: VerifyError) -> Self {
         Self::Failed(format!("a false reply: {error}"))
     }
 }
 
-impl From<OutcomeError> for Miss {
+impl From<OutcomeError> for ReplicaError {
     fn from(error: OutcomeError) -> Self {
         Self::Failed(format!("a false reply: {error}"))
     }

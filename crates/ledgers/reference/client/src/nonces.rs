@@ -1,7 +1,7 @@
 //! Chooses nonces that leave no gaps, since each gap stays in the ledger's state.
 
 use futures::future::try_join_all;
-use tidewater_net::{Unanswered, pb};
+use tidewater_net::{LedgerError, pb};
 use tidewater_protocol::LedgerId;
 
 use crate::{Client, Error, Wallet, replicas::Stub};
@@ -59,7 +59,7 @@ impl Client {
             replicas.quorums.reached(pages.iter().filter_map(|page| page.get(index).copied()))
         }));
         if nonces.is_empty() {
-            return Err(Unanswered::Unavailable("too few replicas list them".into()).into());
+            return Err(LedgerError::Unavailable("too few replicas list them".into()).into());
         }
         Ok(nonces)
     }

@@ -3,13 +3,14 @@
 
 use futures::StreamExt;
 use tidewater_ledger_state::{BoundReceipt, Outcome, OutcomeProof, Receipt};
-use tidewater_net::{Source, Unanswered};
+use tidewater_net::{LedgerError, Source};
 use tidewater_protocol::{
-    Certificate, Decode, Delivery, Excerpt, Final, Message, MessageId, MessageProof, TreeHead,
+    BatchWithProof, Certificate, Decode, Delivery, Message, MessageId, MessageProof, TreeHead,
+    VerifiedHeader,
 };
 
 use crate::{
-    Client, Error, MessageStatus, checkpoints::checkpoints, client::RETRY, miss::Miss,
+    Client, Error, MessageStatus, checkpoints::checkpoints, client::RETRY, miss::ReplicaError,
     replicas::Route, stand_in::StandIn,
 };
 
@@ -33,7 +34,7 @@ impl Client {
         let id = message.id;
         self.ledger(id.lane.source)?;
         let destination = self.ledger(id.lane.destination)?;
-        let covers = |block: &Final| {
+        let covers = |block: &VerifiedHeader| {
             block.header().applied.get(id.lane.source.index()) > Some(&id.sequence.0)
         };
         checkpoints(destination.clone(), false).any(async |next| covers(&next.finality)).await;
@@ -43,15 +44,15 @@ impl Client {
                     let is_ours = bound.excerpt.only_message().is_ok_and(|it| it == *message);
                     return if is_ours { Ok(*bound) } else { Err(Error::Displaced(id)) };
                 }
-                Ok(MessageStatus::Pruned) => return Err(Unanswered::Pruned.into()),
+                Ok(MessageStatus::Pruned) => return Err(LedgerError::Pruned.into()),
                 Ok(MessageStatus::Pending) | Err(_) => tokio::time::sleep(RETRY).await,
             }
         }
     }
 
     /// A final header of the source that includes a message. "Not yet" if there is no such message.
-    pub async fn tip_including(&self, id: MessageId) -> Result<Final, Error> {
-        let includes = |tip: &Final| {
+    pub async fn tip_including(&self, id: MessageId) -> Result<VerifiedHeader, Error> {
+        let includes = |tip: &VerifiedHeader| {
             let head = tip.header().outbound.get(id.lane.destination.index());
             head.is_some_and(|head| head.size > id.sequence.0)
         };
@@ -59,16 +60,16 @@ impl Client {
             return Ok(tip);
         }
         let newest = self.ledger(id.lane.source)?.newest().await?;
-        Ok(Some(newest).filter(includes).ok_or(Unanswered::NotYet)?)
+        Ok(Some(newest).filter(includes).ok_or(LedgerError::NotYet)?)
     }
 
     /// A message as its source has it, with its verified inclusion proof under `head`.
-    pub async fn sent(&self, id: MessageId, head: TreeHead) -> Result<Excerpt, Error> {
+    pub async fn sent(&self, id: MessageId, head: TreeHead) -> Result<BatchWithProof, Error> {
         let source = StandIn::new(self.ledger(id.lane.source)?.clone());
         match source.read(id.lane.destination, id.sequence..id.sequence.next(), head, 0).await {
             // The head shows that it was sent.
-            Err(Unanswered::NotYet) => {
-                Err(Unanswered::Unavailable("they are behind".into()).into())
+            Err(LedgerError::NotYet) => {
+                Err(LedgerError::Unavailable("they are behind".into()).into())
             }
             read => Ok(read?),
         }
@@ -81,9 +82,9 @@ impl Client {
         let tip = self.tip_including(id).await?;
         let head = tip.header().outbound[id.lane.destination.index()];
         let (sent, settled) = futures::join!(self.sent(id, head), self.certified_receipt(id));
-        let is_the_same = |applied: &Excerpt| match &sent {
+        let is_the_same = |applied: &BatchWithProof| match &sent {
             Ok(sent) => sent.run == applied.run,
-            Err(error) => *error == Unanswered::Pruned.into(),
+            Err(error) => *error == LedgerError::Pruned.into(),
         };
         match settled {
             Ok((certified, bound)) if is_the_same(&bound.excerpt) => {
@@ -114,7 +115,7 @@ impl Client {
             let (bound, certificate) = destination.bound_receipt(stub, id, true).await?;
             let certificate = Certificate::from_bytes(certificate)?;
             let handovers = &StandIn::chain_to(source, &certificate.checkpoint).await?;
-            let no_proof = || Miss::Failed("a certificate that leads to no proof".into());
+            let no_proof = || ReplicaError::Failed("a certificate that leads to no proof".into());
             let proof = MessageProof::new(
                 Delivery { certificate, excerpt: bound.excerpt.clone() },
                 handovers,

@@ -3,12 +3,12 @@
 //! At most f replicas lie, and any number may be stale. So f + 1 are enough for what stays true once
 //! it is true, and "no" or "this is the newest" takes a quorum: any two quorums share an honest
 //! replica, and a quorum signed whatever anybody was shown. With fewer the answer is
-//! [`Unanswered::Unavailable`], which means "cannot tell" and must never be shown as a "no".
+//! [`LedgerError::Unavailable`], which means "cannot tell" and must never be shown as a "no".
 
-use tidewater_net::Unanswered;
+use tidewater_net::LedgerError;
 use tidewater_protocol::{faults, quorum};
 
-use crate::miss::Miss;
+use crate::miss::ReplicaError;
 
 /// The thresholds of one ledger.
 #[derive(Clone, Copy)]
@@ -39,29 +39,30 @@ impl Quorums {
 
     /// The answer when no replica had what was asked for. Even "pruned" needs a quorum's replies,
     /// since it tells the asker to give up, and a silent replica may still have the record.
-    pub fn absence(self, misses: &[Miss]) -> Unanswered {
-        let count = |kind: fn(&Miss) -> bool| misses.iter().filter(|miss| kind(miss)).count();
-        let not_yet = count(|miss| matches!(miss, Miss::NotYet));
-        let pruned = count(|miss| matches!(miss, Miss::Pruned));
+    pub fn absence(self, misses: &[ReplicaError]) -> LedgerError {
+        let count =
+            |kind: fn(&ReplicaError) -> bool| misses.iter().filter(|miss| kind(miss)).count();
+        let not_yet = count(|miss| matches!(miss, ReplicaError::NotYet));
+        let pruned = count(|miss| matches!(miss, ReplicaError::Pruned));
         if not_yet >= self.quorum {
-            return Unanswered::NotYet;
+            return LedgerError::NotYet;
         }
         if pruned >= self.witnesses && pruned + not_yet >= self.quorum {
-            return Unanswered::Pruned;
+            return LedgerError::Pruned;
         }
         let failure = misses.iter().find_map(|miss| match miss {
-            Miss::Failed(why) => Some(why.clone()),
+            ReplicaError::Failed(why) => Some(why.clone()),
             _ => None,
         });
-        Unanswered::Unavailable(failure.unwrap_or_else(|| "too few replicas answer".into()))
+        LedgerError::Unavailable(failure.unwrap_or_else(|| "too few replicas answer".into()))
     }
 
     /// What it means that a nonce's lookup found nothing, if `said_used` replicas had called the nonce
     /// used **before the lookup began**. Only then has one honest replica said both, in that order.
-    pub fn used_nonce(self, said_used: usize, absence: &Unanswered) -> Option<UsedNonce> {
+    pub fn used_nonce(self, said_used: usize, absence: &LedgerError) -> Option<UsedNonce> {
         match absence {
-            Unanswered::NotYet if said_used >= self.quorum => Some(UsedNonce::Retired),
-            Unanswered::Pruned if said_used >= self.quorum => Some(UsedNonce::TooOld),
+            LedgerError::NotYet if said_used >= self.quorum => Some(UsedNonce::Retired),
+            LedgerError::Pruned if said_used >= self.quorum => Some(UsedNonce::TooOld),
             _ => None,
         }
     }
@@ -79,17 +80,17 @@ pub enum UsedNonce {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use Miss::{NotYet, Pruned};
+    use ReplicaError::{NotYet, Pruned};
 
     #[test]
     fn half_of_a_ledger_can_say_neither_no_nor_too_old() {
         let four = Quorums::of(4);
         for misses in [&[NotYet, NotYet][..], &[Pruned, Pruned], &[NotYet, NotYet, Pruned]] {
-            assert!(matches!(four.absence(misses), Unanswered::Unavailable(_)), "{misses:?}");
+            assert!(matches!(four.absence(misses), LedgerError::Unavailable(_)), "{misses:?}");
         }
-        assert_eq!(four.absence(&[NotYet, Pruned, NotYet, NotYet]), Unanswered::NotYet);
-        assert_eq!(four.absence(&[Pruned, NotYet, Pruned]), Unanswered::Pruned);
-        assert_eq!(four.used_nonce(2, &Unanswered::NotYet), None);
-        assert_eq!(four.used_nonce(3, &Unanswered::NotYet), Some(UsedNonce::Retired));
+        assert_eq!(four.absence(&[NotYet, Pruned, NotYet, NotYet]), LedgerError::NotYet);
+        assert_eq!(four.absence(&[Pruned, NotYet, Pruned]), LedgerError::Pruned);
+        assert_eq!(four.used_nonce(2, &LedgerError::NotYet), None);
+        assert_eq!(four.used_nonce(3, &LedgerError::NotYet), Some(UsedNonce::Retired));
     }
 }

@@ -13,9 +13,9 @@ use futures::{
     stream::{self, BoxStream},
 };
 use tidewater_ledger_state::{Account, AccountId, Body, ScheduledRecovery};
-use tidewater_net::{Inbound, InboundLane, Unanswered, pb};
+use tidewater_net::{Inbound, InboundLane, LedgerError, pb};
 use tidewater_protocol::{
-    Decode, Final, Finality, Height, Lane, LedgerId, MessageId, Sequence, VerifyingKey,
+    Decode, Height, Lane, LedgerId, MessageId, Sequence, SignedHeader, VerifiedHeader, VerifyingKey,
 };
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -23,7 +23,7 @@ use crate::{
     Client, Error,
     checkpoints::checkpoints,
     client::RETRY,
-    miss::Miss,
+    miss::ReplicaError,
     replicas::{DEADLINE, Stub},
     stand_in::inbound::inbound,
 };
@@ -65,7 +65,7 @@ impl Notice {
 pub async fn read_account(
     mut stub: Stub,
     id: AccountId,
-) -> Result<(Height, Option<Account>), Miss> {
+) -> Result<(Height, Option<Account>), ReplicaError> {
     let reply = stub.account(pb::AccountRequest { account: id.0 }).await?.into_inner();
     let key = VerifyingKey::from_bytes(reply.key).ok();
     let found = Account { key, balances: reply.balances, next_nonce: reply.next_nonce };
@@ -74,7 +74,7 @@ pub async fn read_account(
 
 impl Client {
     /// The newest final block among the replicas that answer. The ledger may have come further.
-    pub async fn tip(&self, ledger: LedgerId) -> Result<Final, Error> {
+    pub async fn tip(&self, ledger: LedgerId) -> Result<VerifiedHeader, Error> {
         Ok(self.ledger(ledger)?.tip().await?)
     }
 
@@ -100,7 +100,7 @@ impl Client {
                     _ = lanes.insert(lane.source, lane)
                 }
                 Ok(Some(_)) => {}
-                _ => return Err(Unanswered::Unavailable("too few replicas answer".into()).into()),
+                _ => return Err(LedgerError::Unavailable("too few replicas answer".into()).into()),
             }
         }
         Ok(lanes.into_values().collect())
@@ -115,7 +115,7 @@ impl Client {
         let question = |mut stub: Stub| async move {
             let reply = stub.status(pb::StatusRequest {}).await?.into_inner();
             let scheduled = reply.scheduled_recovery.map(ScheduledRecovery::from_bytes);
-            Ok((Finality::from_bytes(reply.finality)?.header.height, scheduled.transpose()?))
+            Ok((SignedHeader::from_bytes(reply.finality)?.header.height, scheduled.transpose()?))
         };
         Ok(self.ledger(ledger)?.agree_since_seen(question).await?)
     }
@@ -163,7 +163,7 @@ impl Client {
                 reply.notices.into_iter().map(|n| Notice::read(ledger, n)).collect();
             Ok((
                 Height(reply.height),
-                page.ok_or_else(|| Miss::Failed("a malformed notice".into()))?,
+                page.ok_or_else(|| ReplicaError::Failed("a malformed notice".into()))?,
             ))
         };
         Ok(self.ledger(ledger)?.agree(question).await?)

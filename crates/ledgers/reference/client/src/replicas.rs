@@ -13,13 +13,15 @@ use std::{
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tidewater_net::{
-    Channel, Dialer, MAX_FRAME, Network, Unanswered,
+    Channel, Dialer, LedgerError, MAX_FRAME, Network,
     pb::{self, ledger_client::LedgerClient, lookup_request::Subject},
 };
-use tidewater_protocol::{Decode, Final, Finality, Genesis, Height, LedgerId};
+use tidewater_protocol::{Decode, Genesis, Height, LedgerId, SignedHeader, VerifiedHeader};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::{distance::Distances, follow::Position, lookup::about, miss::Miss, quorums::Quorums};
+use crate::{
+    distance::Distances, follow::Position, lookup::about, miss::ReplicaError, quorums::Quorums,
+};
 
 pub const DEADLINE: Duration = Duration::from_secs(5);
 /// How long a replica that failed, lied or was overtaken goes to the back of the line.
@@ -119,8 +121,8 @@ impl Replicas {
     }
 
     /// Checks that a header is final, and on this ledger.
-    pub fn verify(&self, finality: &Finality) -> Result<Final, Miss> {
-        Miss::unless(finality.header.ledger == self.ledger, "another ledger's header")?;
+    pub fn verify(&self, finality: &SignedHeader) -> Result<VerifiedHeader, ReplicaError> {
+        ReplicaError::unless(finality.header.ledger == self.ledger, "another ledger's header")?;
         let verified = finality.verify(&self.genesis)?;
         let mut newest = self.newest.lock();
         *newest = finality.header.position().max(*newest);
@@ -128,10 +130,10 @@ impl Replicas {
     }
 
     /// A final header that is no older than any that anybody had been shown before this call.
-    pub async fn newest(&self) -> Result<Final, Unanswered> {
+    pub async fn newest(&self) -> Result<VerifiedHeader, LedgerError> {
         let question = async |replica| {
             let reply = self.stub(replica).lookup(about(Subject::Newest(true))).await?.into_inner();
-            self.verify(&Finality::from_bytes(reply.finality)?)
+            self.verify(&SignedHeader::from_bytes(reply.finality)?)
         };
         let asked = FuturesUnordered::from_iter((0..self.len()).map(question));
         let tips = asked.filter_map(|tip| std::future::ready(tip.ok())).take(self.quorums.quorum);
@@ -144,10 +146,10 @@ impl Replicas {
 
     /// The newest final block among the replicas that answer. They may all be stale, so it shows
     /// what has happened, and never that something has not.
-    pub async fn tip(&self) -> Result<Final, Unanswered> {
+    pub async fn tip(&self) -> Result<VerifiedHeader, LedgerError> {
         let question = |mut stub: Stub| async move {
             let reply = stub.status(pb::StatusRequest {}).await?.into_inner();
-            self.verify(&Finality::from_bytes(reply.finality)?)
+            self.verify(&SignedHeader::from_bytes(reply.finality)?)
         };
         let tips = self.gather(question, |tips| tips.len() >= self.quorums.quorum).await?;
         tips.into_iter()
@@ -161,9 +163,9 @@ impl Replicas {
         &self,
         route: Route,
         question: impl Fn(Stub) -> F,
-    ) -> Result<T, Unanswered>
+    ) -> Result<T, LedgerError>
     where
-        F: Future<Output = Result<T, Miss>>,
+        F: Future<Output = Result<T, ReplicaError>>,
     {
         let class = usize::from(matches!(route, Route::Bulk));
         let (factor, greatest) = HEDGES[class];
@@ -179,7 +181,8 @@ impl Replicas {
                 silent.push(replica);
             }
             // A silent replica may not hold up what a quorum of the others has said.
-            let said = misses.iter().filter(|miss| !matches!(miss, Miss::Failed(_))).count();
+            let said =
+                misses.iter().filter(|miss| !matches!(miss, ReplicaError::Failed(_))).count();
             let last = line.len() == 0 && said >= self.quorums.quorum;
             let until = if line.len() > 0 || last { Instant::now() + hedge } else { deadline };
             match timeout_at(until.min(deadline), asked.next()).await {
@@ -191,14 +194,14 @@ impl Replicas {
                 }
                 Ok(Some((replica, _, Err(miss)))) => {
                     silent.retain(|other| *other != replica);
-                    if matches!(miss, Miss::Failed(_)) {
+                    if matches!(miss, ReplicaError::Failed(_)) {
                         self.disgrace(replica);
                     }
                     misses.push(miss);
                     if matches!(route, Route::Spread)
-                        && self.quorums.absence(&misses) == Unanswered::NotYet
+                        && self.quorums.absence(&misses) == LedgerError::NotYet
                     {
-                        return Err(Unanswered::NotYet);
+                        return Err(LedgerError::NotYet);
                     }
                 }
                 Err(_) if Instant::now() >= deadline => return Err(self.quorums.absence(&misses)),
@@ -220,9 +223,9 @@ impl Replicas {
         &self,
         question: impl Fn(Stub) -> F,
         enough: impl Fn(&[T]) -> bool,
-    ) -> Result<Vec<T>, Unanswered>
+    ) -> Result<Vec<T>, LedgerError>
     where
-        F: Future<Output = Result<T, Miss>>,
+        F: Future<Output = Result<T, ReplicaError>>,
     {
         self.gather_at_least(self.witnesses(), question, enough).await
     }
@@ -233,9 +236,9 @@ impl Replicas {
         least: usize,
         question: impl Fn(Stub) -> F,
         enough: impl Fn(&[T]) -> bool,
-    ) -> Result<Vec<T>, Unanswered>
+    ) -> Result<Vec<T>, LedgerError>
     where
-        F: Future<Output = Result<T, Miss>>,
+        F: Future<Output = Result<T, ReplicaError>>,
     {
         let mut asked: FuturesUnordered<_> = self.small.iter().cloned().map(question).collect();
         let (began, mut answers, mut misses) = (Instant::now(), Vec::new(), Vec::new());
@@ -256,10 +259,10 @@ impl Replicas {
     }
 
     /// The state as f + 1 replicas give it, no older than any block that anybody had been shown.
-    pub async fn agree<T, F>(&self, question: impl Fn(Stub) -> F) -> Result<T, Unanswered>
+    pub async fn agree<T, F>(&self, question: impl Fn(Stub) -> F) -> Result<T, LedgerError>
     where
         T: PartialEq,
-        F: Future<Output = Result<(Height, T), Miss>>,
+        F: Future<Output = Result<(Height, T), ReplicaError>>,
     {
         self.newest().await?;
         self.agree_since_seen(question).await
@@ -269,10 +272,10 @@ impl Replicas {
     pub async fn agree_since_seen<T, F>(
         &self,
         question: impl Fn(Stub) -> F,
-    ) -> Result<T, Unanswered>
+    ) -> Result<T, LedgerError>
     where
         T: PartialEq,
-        F: Future<Output = Result<(Height, T), Miss>>,
+        F: Future<Output = Result<(Height, T), ReplicaError>>,
     {
         let (_, floor) = *self.newest.lock();
         let is_stale = &AtomicBool::new(false);
@@ -281,7 +284,7 @@ impl Replicas {
             async move {
                 let (height, answer) = reply.await?;
                 is_stale.fetch_or(height < floor, Relaxed);
-                if height < floor { Err(Miss::NotYet) } else { Ok(answer) }
+                if height < floor { Err(ReplicaError::NotYet) } else { Ok(answer) }
             }
         };
         let agreed = |answers: &[T]| self.quorums.agreed(answers);
@@ -299,7 +302,7 @@ impl Replicas {
                 sleep(LEAST_HEDGE / 4).await;
             }
         };
-        let undecided = || Unanswered::Unavailable("too few replicas agree".into());
+        let undecided = || LedgerError::Unavailable("too few replicas agree".into());
         timeout(DEADLINE, rounds).await.map_err(|_| undecided())?
     }
 

@@ -1,9 +1,9 @@
 //! What a message's source knows of it: who sent it, when that arrived, and when it was acknowledged.
 //! The receipts are verified. A time of arrival is a replica's own word.
 
-use tidewater_ledger_state::{Entry, Receipt, Span, Verdict};
+use tidewater_ledger_state::{LedgerEvent, Receipt, Span, Verdict};
 use tidewater_net::{
-    Unanswered,
+    LedgerError,
     pb::{self, ACKNOWLEDGEMENT_BLOCKS, lookup_request::Subject},
 };
 use tidewater_protocol::{Height, MessageId};
@@ -20,10 +20,10 @@ impl Client {
         let MessageId { lane, sequence } = message;
         let has_it =
             |it: &Span| it.destination == lane.destination && it.sequences.contains(&sequence);
-        let sent_it = |entry: &Entry| matches!(entry, Entry::Transaction { verdict: Verdict::Accepted(spans), .. } if spans.iter().any(has_it));
+        let sent_it = |entry: &LedgerEvent| matches!(entry, LedgerEvent::Transaction { verdict: Verdict::Accepted(spans), .. } if spans.iter().any(has_it));
         let request = about(Subject::Outbound(outbound(message)));
         let receipt = self.ledger(lane.source)?.find(request, sent_it).await?;
-        Ok(TransactionId::in_receipt(&receipt).ok_or(Unanswered::NotYet)?)
+        Ok(TransactionId::in_receipt(&receipt).ok_or(LedgerError::NotYet)?)
     }
 
     /// When a transaction, waiting or final, first reached a replica that still remembers it.
@@ -57,12 +57,12 @@ impl Client {
         let replicas = self.ledger(message.lane.source)?;
         for from_height in (first.0..=last.0).step_by(ACKNOWLEDGEMENT_BLOCKS as usize) {
             let request = about(Subject::Acknowledged(outbound(message)));
-            let covers = |entry: &Entry| matches!(*entry, Entry::Acknowledged { source, count, .. } if source == message.lane.destination && message.sequence.0 < count);
+            let covers = |entry: &LedgerEvent| matches!(*entry, LedgerEvent::Acknowledged { source, count, .. } if source == message.lane.destination && message.sequence.0 < count);
             match replicas.find(pb::LookupRequest { from_height, ..request }, covers).await {
-                Err(Unanswered::NotYet) => {}
+                Err(LedgerError::NotYet) => {}
                 found => return Ok(found?),
             }
         }
-        Err(Unanswered::NotYet.into())
+        Err(LedgerError::NotYet.into())
     }
 }

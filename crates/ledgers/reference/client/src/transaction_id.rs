@@ -3,9 +3,9 @@
 
 use std::{fmt, str::FromStr};
 
-use tidewater_ledger_state::{Entry, Receipt, Transaction};
+use tidewater_ledger_state::{LedgerEvent, Receipt, Transaction};
 use tidewater_net::pb::{LookupRequest, lookup_request::Subject};
-use tidewater_protocol::{Digest, Encode, LedgerId, Unreadable};
+use tidewater_protocol::{Digest, Encode, LedgerId, ParseError};
 
 use crate::lookup::about;
 
@@ -26,7 +26,7 @@ impl TransactionId {
 
     /// The transaction that a receipt answers for, if it is a transaction's.
     pub fn in_receipt(receipt: &Receipt) -> Option<Self> {
-        let Entry::Transaction { id: hash, .. } = receipt.entry else { return None };
+        let LedgerEvent::Transaction { id: hash, .. } = receipt.entry else { return None };
         Some(Self { ledger: receipt.finality.header.ledger, hash })
     }
 
@@ -44,11 +44,11 @@ impl fmt::Display for TransactionId {
 }
 
 impl FromStr for TransactionId {
-    type Err = Unreadable;
-    fn from_str(text: &str) -> Result<Self, Unreadable> {
+    type Err = ParseError;
+    fn from_str(text: &str) -> Result<Self, ParseError> {
         let id = text.split_once('/').and_then(|(ledger, hash)| {
             Some(Self { ledger: ledger.parse().ok()?, hash: hash.parse().ok()? })
         });
-        id.ok_or(Unreadable("a ledger's number, a slash and 64 hex digits"))
+        id.ok_or(ParseError("a ledger's number, a slash and 64 hex digits"))
     }
 }

@@ -8,9 +8,10 @@ use std::collections::{HashMap, HashSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use tidewater_ledger_state::{Block, Entry, Item, Transaction, Verifier};
+use tidewater_ledger_state::{Block, Item, LedgerEvent, Transaction, Verifier};
 use tidewater_protocol::{
-    Certificate, Certified, Committee, Delivery, Digest, Proven, Refusal, Run, Submission,
+    Certificate, Committee, Delivery, Digest, MessageBatch, ProvenDelivery, Submission,
+    VerifiedCertificate, VerifyError,
 };
 
 use crate::node::Node;
@@ -27,7 +28,7 @@ pub struct Candidate {
     pub block: Arc<Block>,
     /// The size of its encoding.
     pub bytes: usize,
-    proven: HashMap<Digest, Proven>,
+    proven: HashMap<Digest, ProvenDelivery>,
     /// For each delivery, whether its certificate has been found true.
     is_certified: Vec<AtomicBool>,
     /// The transactions that execution skipped, if it is known how the block ended.
@@ -38,7 +39,7 @@ pub struct Candidate {
 
 impl Candidate {
     /// Hashes the deliveries that the pool has not, and takes the pool's copy of the others.
-    pub fn new(node: &Node, mut block: Block) -> Result<Self, Refusal> {
+    pub fn new(node: &Node, mut block: Block) -> Result<Self, VerifyError> {
         let mut proven = HashMap::new();
         let (mut unproven, mut is_certified) = (Vec::new(), Vec::new());
         for delivery in block.deliveries() {
@@ -54,7 +55,7 @@ impl Candidate {
         for fresh in
             spread(&unproven, least, |all| all.iter().map(|&d| d.clone().prove()).collect())
         {
-            let fresh: Proven = fresh?;
+            let fresh: ProvenDelivery = fresh?;
             proven.insert(fresh.delivery().id(), fresh);
         }
         for item in &mut block.items {
@@ -77,10 +78,10 @@ impl Candidate {
     /// Takes the entries of an earlier execution, which the caller has authenticated, in place of
     /// checking the transactions' signatures. One that has an entry was well signed. Any other had no
     /// effect, which is also what a bad signature has.
-    pub fn with_entries(self, entries: &[Entry]) -> Self {
+    pub fn with_entries(self, entries: &[LedgerEvent]) -> Self {
         let mut skipped = HashSet::from_iter(transactions(&self.block).map(Transaction::id));
         for entry in entries {
-            if let Entry::Transaction { id, .. } = entry {
+            if let LedgerEvent::Transaction { id, .. } = entry {
                 skipped.remove(id);
             }
         }
@@ -109,7 +110,7 @@ impl Candidate {
     }
 
     /// The messages that it delivers under certificates which have been found true so far.
-    pub fn certified_runs(&self) -> impl Iterator<Item = &Run> {
+    pub fn certified_runs(&self) -> impl Iterator<Item = &MessageBatch> {
         let deliveries = self.block.deliveries().zip(&self.is_certified);
         deliveries.filter(|(_, it)| it.load(Ordering::Relaxed)).map(|(it, _)| &it.excerpt.run)
     }
@@ -160,18 +161,22 @@ impl Verifier for Cached<'_> {
         false
     }
 
-    fn certify(&mut self, claim: &Certificate, by: &Committee) -> Result<Certified, Refusal> {
+    fn certify(
+        &mut self,
+        claim: &Certificate,
+        by: &Committee,
+    ) -> Result<VerifiedCertificate, VerifyError> {
         self.0.verify(claim, by)
     }
 
-    fn prove(&mut self, delivery: &Delivery) -> Result<Proven, Refusal> {
+    fn prove(&mut self, delivery: &Delivery) -> Result<ProvenDelivery, VerifyError> {
         delivery.clone().prove()
     }
 }
 
 struct Checked<'a> {
     node: &'a Node,
-    proven: &'a HashMap<Digest, Proven>,
+    proven: &'a HashMap<Digest, ProvenDelivery>,
     badly_signed: &'a HashSet<Digest>,
 }
 
@@ -180,11 +185,15 @@ impl Verifier for Checked<'_> {
         !self.badly_signed.contains(&transaction.id())
     }
 
-    fn certify(&mut self, claim: &Certificate, by: &Committee) -> Result<Certified, Refusal> {
+    fn certify(
+        &mut self,
+        claim: &Certificate,
+        by: &Committee,
+    ) -> Result<VerifiedCertificate, VerifyError> {
         self.node.certificates.verify(claim, by)
     }
 
-    fn prove(&mut self, delivery: &Delivery) -> Result<Proven, Refusal> {
+    fn prove(&mut self, delivery: &Delivery) -> Result<ProvenDelivery, VerifyError> {
         self.proven.get(&delivery.id()).cloned().map_or_else(|| delivery.clone().prove(), Ok)
     }
 }

@@ -8,14 +8,16 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use tidewater_protocol::{Certificate, Certified, Committee, Digest, Encode, Refusal};
+use tidewater_protocol::{
+    Certificate, Committee, Digest, Encode, VerifiedCertificate, VerifyError,
+};
 
 use crate::witness::Witness;
 
 const REMEMBERED: usize = 2048;
 
 type Key = (Digest, Digest);
-type Verdict = Arc<OnceLock<Result<Certified, Refusal>>>;
+type Verdict = Arc<OnceLock<Result<VerifiedCertificate, VerifyError>>>;
 
 pub struct Certificates {
     /// Keeps a forger from knowing how certificates that are verified together will be weighted.
@@ -64,7 +66,7 @@ impl Certificates {
         &self,
         certificate: &Certificate,
         committee: &Committee,
-    ) -> Result<Certified, Refusal> {
+    ) -> Result<VerifiedCertificate, VerifyError> {
         let verify = || certificate.verify(committee).inspect(|it| self.witness.see(it, committee));
         self.verdict(certificate, committee).get_or_init(verify).clone()
     }
@@ -90,7 +92,7 @@ impl Recent {
 #[cfg(test)]
 mod tests {
     use tidewater_protocol::testing::{Testnet, certify};
-    use tidewater_protocol::{LedgerId, Signers};
+    use tidewater_protocol::{LedgerId, SignerBitmap};
 
     use super::*;
 
@@ -102,7 +104,7 @@ mod tests {
         let mut false_root = valid.clone();
         false_root.checkpoint.outbound[1].root = Digest::of(b"another");
         assert!(cache.verify(&valid, committee).is_ok());
-        assert_eq!(cache.verify(&false_root, committee), Err(Refusal::BadSignature));
+        assert_eq!(cache.verify(&false_root, committee), Err(VerifyError::BadSignature));
         assert!(cache.has_verified(&valid) && !cache.has_verified(&false_root));
     }
 
@@ -111,7 +113,7 @@ mod tests {
         let (network, cache) = (Testnet::new(4, 2), Certificates::new(Digest::of(b"secret")));
         let committee = &network.genesis.committee;
         let valid = certify(&network.source(LedgerId(0)).cut().checkpoint(), committee);
-        let mut junk = Certificate { signers: Signers::none(4), ..valid.clone() };
+        let mut junk = Certificate { signers: SignerBitmap::none(4), ..valid.clone() };
         for _ in 0..5 {
             assert!(cache.verify(&valid, committee).is_ok());
             for _ in 0..REMEMBERED * 3 / 4 {

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_ledger_state::{Entry, Executed, Item, RateLimiter};
+use tidewater_ledger_state::{Executed, Item, LedgerEvent, RateLimiter};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::Failure;
@@ -109,10 +109,10 @@ impl Committer {
 
 fn announce_freezes(executed: &Executed) {
     for entry in &executed.entries {
-        if let Entry::LimitsChanged { source, number, change } = entry {
+        if let LedgerEvent::LimitsChanged { source, number, change } = entry {
             tracing::info!(%source, number, ?change, "the governors have changed a lane's limits");
         }
-        if let Entry::Frozen { source } = entry {
+        if let LedgerEvent::Frozen { source } = entry {
             tracing::warn!(%source, height = %executed.header.height, "evidence has frozen a lane");
         }
     }

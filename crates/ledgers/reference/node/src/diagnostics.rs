@@ -4,7 +4,7 @@
 use tidewater_net::pb::diagnostics_server::Diagnostics;
 use tidewater_net::tonic::{Request, Response, Status};
 use tidewater_net::{async_trait, pb};
-use tidewater_protocol::{Encode, Final};
+use tidewater_protocol::{Encode, VerifiedHeader};
 
 use crate::Replica;
 
@@ -14,7 +14,7 @@ pub enum Hold {
     /// Too few validators have confirmed that its data is current.
     AwaitsValidators,
     /// The ledger once made this header final, and no running replica has it.
-    Restored(Final),
+    Restored(VerifiedHeader),
 }
 
 impl Replica {

@@ -3,7 +3,7 @@
 //! Promises that nothing enters the pool from here unchecked. Does not promise that what it takes
 //! will be in a block.
 
-use tidewater_ledger_state::{Transaction, TurnedAway, budget::OverLimit};
+use tidewater_ledger_state::{InvalidTransaction, Transaction, budget::OverLimit};
 
 use crate::Replica;
 use crate::pool::Pool;
@@ -19,7 +19,7 @@ pub enum Declined {
     /// It is not signed by the key that it names.
     BadSignature,
     /// The books would not have it. If it is only over a rate limit, they will later.
-    TurnedAway(TurnedAway),
+    TurnedAway(InvalidTransaction),
 }
 
 impl Replica {
@@ -75,7 +75,7 @@ impl Replica {
         let has_grown = held.len() > before;
         drop(pool);
         for (_, why) in &declined {
-            if let Declined::TurnedAway(TurnedAway::OverLimit(over)) = why {
+            if let Declined::TurnedAway(InvalidTransaction::OverLimit(over)) = why {
                 self.rate_limited.count(&over.limit);
             }
         }

@@ -6,10 +6,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_ledger_state::{Books, Charter, Executed, RateLimiter, ScheduledRecovery};
+use tidewater_ledger_state::{Executed, LedgerConfig, LedgerState, RateLimiter, ScheduledRecovery};
 use tidewater_ledger_store::{Held, Store, transfer};
 use tidewater_net::InboundLane;
-use tidewater_protocol::{Era, Final, Height, LedgerId, LightClient};
+use tidewater_protocol::{Era, Height, LedgerId, LightClient, VerifiedHeader};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::candidate::Candidate;
@@ -40,7 +40,7 @@ pub enum Basis {
     /// The engine decided it or a descendant.
     Decision(Arc<Decided>),
     /// A peer sent it with its finality proof.
-    Proof(Final),
+    Proof(VerifiedHeader),
 }
 
 /// A decision, and the unexecuted blocks that lead to the one that it names.
@@ -67,10 +67,10 @@ pub fn stored_decision(
 }
 
 /// The books as of the newest snapshot on disk.
-pub fn open_books(charter: &Charter, store: &Store) -> Result<Books, Failure> {
+pub fn open_books(charter: &LedgerConfig, store: &Store) -> Result<LedgerState, Failure> {
     Ok(match store.latest_snapshot()? {
-        Some((_, snapshot)) => Books::restore(charter.clone(), snapshot)?,
-        None => Books::new(charter.clone()),
+        Some((_, snapshot)) => LedgerState::restore(charter.clone(), snapshot)?,
+        None => LedgerState::new(charter.clone()),
     })
 }
 
@@ -157,7 +157,7 @@ impl<R: Runtime> Executor<R> {
     fn execute(
         &self,
         candidate: &Candidate,
-        proof: Option<Final>,
+        proof: Option<VerifiedHeader>,
     ) -> Result<(Durable, RateLimiter), Failure> {
         let node = &*self.node;
         let mut verifier = candidate.check(node);
@@ -222,7 +222,7 @@ fn announce_recovery(
     }
 }
 
-fn inbound(books: &Books) -> Vec<InboundLane> {
+fn inbound(books: &LedgerState) -> Vec<InboundLane> {
     let lane = |(source, client): (u16, &LightClient)| InboundLane {
         source: LedgerId(source),
         cursor: client.cursor(),

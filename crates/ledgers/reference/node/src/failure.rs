@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use tidewater_net::NetworkError;
 use tidewater_net::keyfile::KeyError;
-use tidewater_protocol::{Height, LedgerId, Malformed, Refusal};
+use tidewater_protocol::{DecodeError, Height, LedgerId, VerifyError};
 
 /// Why a replica cannot start, or cannot go on.
 #[derive(Debug, thiserror::Error)]
@@ -29,9 +29,9 @@ pub enum Failure {
     #[error(transparent)]
     Store(#[from] tidewater_ledger_store::Error),
     #[error("the snapshot on disk cannot be read: {0}")]
-    Snapshot(#[from] Malformed),
+    Snapshot(#[from] DecodeError),
     #[error("what is on disk does not verify: {0}")]
-    Unsound(#[from] Refusal),
+    Unsound(#[from] VerifyError),
     #[error("block {0} is missing from the disk")]
     MissingBlock(Height),
     #[error("executing block {0} gave another header than the one that a quorum signed")]

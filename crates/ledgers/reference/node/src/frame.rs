@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tidewater_ledger_state::Block;
 use tidewater_ledger_store::transfer;
 use tidewater_net::Class;
-use tidewater_protocol::{Digest, Finality, Height, Signature, canonical};
+use tidewater_protocol::{Digest, Height, Signature, SignedHeader, canonical};
 
 use crate::engine::Channel;
 pub use crate::outline::Outline;
@@ -32,7 +32,7 @@ pub enum Frame {
         again: bool,
     },
     /// The answer to a repeated signature.
-    Proof(Box<Finality>),
+    Proof(Box<SignedHeader>),
     /// A question and its number.
     Ask(u64, Question),
     /// The answer to the question of that number.

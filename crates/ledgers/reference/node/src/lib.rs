@@ -61,7 +61,7 @@ pub use failure::Failure;
 pub use peers::Links;
 pub use pool::limit::fits;
 pub use process::{Config, Front, run, run_with};
-pub use relay::{Relayed, Standing};
+pub use relay::{Standing, SubmitResult};
 pub use replica::{Replica, Sealed, Setup, Timings};
 pub use validators::Validators;
 

@@ -4,7 +4,7 @@
 use std::fmt::Debug;
 use std::sync::atomic::AtomicU64;
 
-use tidewater_ledger_state::{Entry, Verdict};
+use tidewater_ledger_state::{LedgerEvent, Verdict};
 use tidewater_net::{Counter, Gauge, Labelled, Metrics};
 use tokio::sync::broadcast::error::RecvError;
 
@@ -121,8 +121,12 @@ async fn refusals(replica: &Replica, metrics: &Metrics) {
         };
         for entry in &block.executed.entries {
             match entry {
-                Entry::Applied(it) => it.refusals.iter().for_each(|it| refused.count(&it.reason)),
-                Entry::Transaction { verdict: Verdict::Rejected(why), .. } => rejected.count(why),
+                LedgerEvent::Applied(it) => {
+                    it.refusals.iter().for_each(|it| refused.count(&it.reason))
+                }
+                LedgerEvent::Transaction { verdict: Verdict::Rejected(why), .. } => {
+                    rejected.count(why)
+                }
                 _ => {}
             }
         }

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
-use tidewater_ledger_state::{Block, Books, Charter, Trust};
+use tidewater_ledger_state::{Block, LedgerConfig, LedgerState, RelayState};
 use tidewater_ledger_store::{Held, Store};
 use tidewater_protocol::{
-    Checkpoint, Committee, Digest, Era, Final, Genesis, Height, LedgerId, LightClient, Refusal,
-    SigningKey,
+    Checkpoint, Committee, Digest, Era, Genesis, Height, LedgerId, LightClient, SigningKey,
+    VerifiedHeader, VerifyError,
 };
 use tokio::sync::{Notify, broadcast, mpsc, watch};
 
@@ -27,15 +27,15 @@ use crate::{Failure, Hold, Sealed, Timings, validators};
 
 pub struct Node {
     pub ledger: LedgerId,
-    pub charter: Charter,
+    pub charter: LedgerConfig,
     /// The digest that the first block names as its parent.
     pub first_parent: Digest,
     pub key: SigningKey,
     pub store: Store,
     pub journal: Journal,
-    pub books: RwLock<Books>,
+    pub books: RwLock<LedgerState>,
     /// Stands in for the books' own while a heavy block keeps them locked.
-    pub trust_meanwhile: Mutex<Option<Trust>>,
+    pub trust_meanwhile: Mutex<Option<RelayState>>,
     pub pool: Mutex<Pool>,
     pub certificates: Certificates,
     pub peers: Peers,
@@ -180,7 +180,7 @@ impl Node {
     }
 
     /// The committee whose certificate for this checkpoint the books would believe.
-    pub fn committee_for(&self, checkpoint: &Checkpoint) -> Result<Committee, Refusal> {
+    pub fn committee_for(&self, checkpoint: &Checkpoint) -> Result<Committee, VerifyError> {
         self.ask_light_client(checkpoint.source, |client| client.committee_for(checkpoint).cloned())
     }
 
@@ -188,16 +188,16 @@ impl Node {
     pub fn ask_light_client<T>(
         &self,
         source: LedgerId,
-        ask: impl Fn(&LightClient) -> Result<T, Refusal>,
-    ) -> Result<T, Refusal> {
-        let by = |trust: &Trust| {
-            ask(trust.light_client(source).ok_or(Refusal::UnknownLedger { ledger: source })?)
+        ask: impl Fn(&LightClient) -> Result<T, VerifyError>,
+    ) -> Result<T, VerifyError> {
+        let by = |trust: &RelayState| {
+            ask(trust.light_client(source).ok_or(VerifyError::UnknownLedger { ledger: source })?)
         };
         let meanwhile = self.trust_meanwhile.lock().as_ref().map(by);
         meanwhile.unwrap_or_else(|| by(self.books.read().trust()))
     }
 
-    pub fn stored_proof(&self, height: Height) -> Result<Option<Final>, Failure> {
+    pub fn stored_proof(&self, height: Height) -> Result<Option<VerifiedHeader>, Failure> {
         let Held::Here(record) = self.store.record(height)? else { return Ok(None) };
         Ok(record.finality.and_then(|proof| proof.verify(self.genesis()).ok()))
     }

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use tidewater_ledger_state::{Block, Item};
 use tidewater_protocol::{
-    Certificate, Delivery, Excerpt, RangeProof, Sequence, Submission, canonical,
+    BatchWithProof, Certificate, Delivery, RangeProof, Sequence, Submission, canonical,
 };
 
 use crate::pool::{Pool, limit};
@@ -66,7 +66,7 @@ impl Outline {
         let runs: Vec<_> = self.gaps.iter().map(run).collect::<Option<_>>()?;
         let mut block = self.rest.clone();
         for (Gap { position, certificate, proof, .. }, run) in self.gaps.iter().zip(runs) {
-            let excerpt = Excerpt { run, proof: proof.clone() };
+            let excerpt = BatchWithProof { run, proof: proof.clone() };
             let delivery =
                 Submission::Delivery(Delivery { certificate: certificate.clone(), excerpt });
             block.items.insert(block.items.len().min(*position as usize), delivery.into());

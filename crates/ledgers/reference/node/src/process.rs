@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_ledger_state::Charter;
+use tidewater_ledger_state::LedgerConfig;
 use tidewater_ledger_store::{Disk, Folder, Options, Store};
 use tidewater_net::pb::diagnostics_server::DiagnosticsServer;
 use tidewater_net::tonic::service::Routes;
@@ -18,7 +18,7 @@ use tidewater_net::{
     Access, Class, Dialer, Limits, Listing, Mesh, Metrics, Network, Proxy, PublicAccess, Runtimes,
     keyfile, serve_on, stored, versioned_toml,
 };
-use tidewater_protocol::{LedgerId, Member, SigningKey};
+use tidewater_protocol::{LedgerId, SigningKey, ValidatorInfo};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::host::Host;
@@ -121,7 +121,7 @@ pub fn run_with(config: &Config, front: &impl Front) -> Failure {
 struct Process<'a> {
     config: &'a Config,
     network: Network,
-    charter: Charter,
+    charter: LedgerConfig,
     key: SigningKey,
     disk: Arc<dyn Disk>,
 }
@@ -132,7 +132,7 @@ impl<'a> Process<'a> {
         let key = keyfile::read_signing_key(&config.key)?;
         let keys = network.read_keys(&config.network, config.ledger)?;
         let rules = network.description().parameters;
-        let mut charter = Charter::new((**network.genesis()).clone(), config.ledger, keys);
+        let mut charter = LedgerConfig::new((**network.genesis()).clone(), config.ledger, keys);
         charter.assets = rules.assets;
         charter.opening_balance = rules.opening_balance;
         charter.lane_limit = rules.lane_limit;
@@ -219,7 +219,7 @@ impl<'a> Process<'a> {
         let routes = routes.add_service(DiagnosticsServer::new(replica.clone()));
         let (network, key) = (network.clone(), key.clone());
         let listing = move |identity: &_| {
-            let is_theirs = |member: &Member| member.identity == *identity;
+            let is_theirs = |member: &ValidatorInfo| member.identity == *identity;
             // One that has left must still sign its handover, and see it final before it erases its key.
             let has_sat =
                 || replica.books().trust().committees().flat_map(|it| it.members()).any(is_theirs);

@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
-use tidewater_ledger_state::{Block, Books, Charter, Executed, ScheduledRecovery};
+use tidewater_ledger_state::{Block, Executed, LedgerConfig, LedgerState, ScheduledRecovery};
 use tidewater_ledger_store::Store;
 use tidewater_net::InboundLane;
-use tidewater_protocol::{Digest, Final, Height, SigningKey};
+use tidewater_protocol::{Digest, Height, SigningKey, VerifiedHeader};
 use tokio::sync::{Notify, broadcast, mpsc, oneshot, watch};
 
 use crate::candidate::Candidate;
@@ -42,7 +42,7 @@ pub type Timings = Box<dyn Fn(Height, u64, u64) + Send + Sync>;
 /// What a replica is made of.
 pub struct Setup {
     /// The ledger's genesis and rules.
-    pub charter: Charter,
+    pub charter: LedgerConfig,
     /// This replica's key, which is one of those in the genesis.
     pub key: SigningKey,
     /// Its disk, but for the engine's journal.
@@ -64,7 +64,7 @@ pub struct Setup {
 #[derive(Debug)]
 pub struct Sealed {
     /// The header, and its proof.
-    pub finality: Final,
+    pub finality: VerifiedHeader,
     /// The block.
     pub block: Arc<Block>,
     /// What it did.
@@ -111,7 +111,7 @@ impl Replica {
         let workers = Workers::new(context.child("workers"));
         let node = Arc::new(Node {
             ledger,
-            first_parent: Books::first_parent(&charter),
+            first_parent: LedgerState::first_parent(&charter),
             charter,
             key,
             store,
@@ -179,7 +179,7 @@ impl Replica {
     }
 
     /// The ledger's genesis and rules.
-    pub fn charter(&self) -> &Charter {
+    pub fn charter(&self) -> &LedgerConfig {
         &self.node.charter
     }
 
@@ -190,7 +190,7 @@ impl Replica {
 
     /// The books. They may be ahead of the disk: wait for the [tip](Self::tip) to reach their height
     /// before telling anyone what they say. Execution waits while they are held.
-    pub fn books(&self) -> RwLockReadGuard<'_, Books> {
+    pub fn books(&self) -> RwLockReadGuard<'_, LedgerState> {
         self.node.books.read()
     }
 

@@ -6,7 +6,7 @@
 //! be of headers that the ledger has. The f liars cannot stop a ledger, because the n - f honest
 //! reports suffice and a finality proof cannot be forged.
 
-use tidewater_protocol::{Checkpoint, Digest, Era, Final, Height};
+use tidewater_protocol::{Checkpoint, Digest, Era, Height, VerifiedHeader};
 
 /// One of the ledger's headers, as a validator names it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,7 +28,7 @@ pub struct Report {
     /// The newest header that it signed, by its own word.
     pub signed: Option<HeaderId>,
     /// The newest finality proof that it holds.
-    pub finality: Option<Final>,
+    pub finality: Option<VerifiedHeader>,
     /// It has left the committee, and no longer knows what it signed.
     pub retired: bool,
 }
@@ -42,7 +42,7 @@ pub enum RestoreCheck {
     /// The replica has every certified header.
     Current,
     /// The ledger once made this header final, and the replica lacks it.
-    Lacks(Final),
+    Lacks(VerifiedHeader),
 }
 
 /// Judges a replica whose next header will be in `era`. Headers of earlier eras conflict with

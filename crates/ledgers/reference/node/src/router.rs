@@ -10,7 +10,7 @@ use bytes::Bytes;
 use tidewater_ledger_state::Block;
 use tidewater_ledger_store::{Salvageable, transfer};
 use tidewater_net::MAX_FRAME;
-use tidewater_protocol::{Decode, Digest, Height, Malformed};
+use tidewater_protocol::{Decode, DecodeError, Digest, Height};
 use tokio::sync::mpsc;
 
 use crate::candidate::Candidate;
@@ -58,7 +58,7 @@ impl Router {
         let is_paid = share.toll.lock().reads(self.node.workers.now(), size);
         match is_paid.then(|| Frame::with_keys_up_to(0, bytes.clone())) {
             None if size <= SMALL => {}
-            None | Some(Err(Malformed::TooManyKeys)) => {
+            None | Some(Err(DecodeError::TooManyKeys)) => {
                 let Some(lease) = share.reading.lease(size.max(LEAST_READ)) else { return };
                 let (router, share) = (self.clone(), share.clone());
                 self.node.workers.start(move || {
@@ -70,7 +70,7 @@ impl Router {
         }
     }
 
-    fn route(&self, share: &Arc<Share>, frame: Result<Frame, Malformed>, size: usize) {
+    fn route(&self, share: &Arc<Share>, frame: Result<Frame, DecodeError>, size: usize) {
         let peer = share.peer;
         let frame = match frame {
             Ok(frame) if share.toll.lock().admits(self.node.workers.now(), &frame) => frame,

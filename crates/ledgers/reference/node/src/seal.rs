@@ -7,9 +7,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use tidewater_ledger_state::{Block, Books, Executed, ScheduledRecovery};
+use tidewater_ledger_state::{Block, Executed, LedgerState, ScheduledRecovery};
 use tidewater_net::InboundLane;
-use tidewater_protocol::{Final, Finality, Height, Signature};
+use tidewater_protocol::{Height, Signature, SignedHeader, VerifiedHeader};
 use tokio::sync::mpsc;
 
 use crate::frame::Frame;
@@ -27,8 +27,8 @@ pub struct Durable {
     pub inbound: Vec<InboundLane>,
     pub scheduled_recovery: Option<ScheduledRecovery>,
     /// The books after this block, if a snapshot is due.
-    pub snapshot: Option<Books>,
-    pub proof: Option<Final>,
+    pub snapshot: Option<LedgerState>,
+    pub proof: Option<VerifiedHeader>,
     /// Our signature, which the peers have been sent, unless the block came with its proof.
     pub signature: Option<Signature>,
 }
@@ -40,7 +40,7 @@ pub enum Input {
     /// A peer's signature.
     Signature(u16, Height, Signature),
     /// A peer's whole proof, in answer to a repeated signature.
-    Proof(Box<Finality>),
+    Proof(Box<SignedHeader>),
 }
 
 pub struct Sealer<R> {
@@ -153,7 +153,7 @@ impl<R: Runtime> Sealer<R> {
     }
 
     /// Verifies a quorum's signatures at once, and only if that fails looks for the bad ones.
-    fn assemble(&mut self, durable: &Durable) -> Option<Final> {
+    fn assemble(&mut self, durable: &Durable) -> Option<VerifiedHeader> {
         let (header, genesis) = (&durable.executed.header, self.node.genesis());
         let signatures = self.signatures.get_mut(&header.height)?;
         let quorum = self.node.peers.quorum();
@@ -161,7 +161,7 @@ impl<R: Runtime> Sealer<R> {
             let signatures: Vec<_> =
                 signatures.iter().take(quorum).map(|(&by, &s)| (by, s)).collect();
             (signatures.len() == quorum)
-                .then(|| Finality { header: header.clone(), signatures }.verify(genesis))
+                .then(|| SignedHeader { header: header.clone(), signatures }.verify(genesis))
         };
         verify(signatures)?.ok().or_else(|| {
             let keys = &genesis.ledgers[usize::from(header.ledger.0)].replicas;
@@ -171,7 +171,7 @@ impl<R: Runtime> Sealer<R> {
         })
     }
 
-    fn save(&self, books: Books) {
+    fn save(&self, books: LedgerState) {
         let node = self.node.clone();
         self.node.workers.start(move || {
             if let Err(error) = node.store.save_snapshot(books.header().height, books.snapshot()) {

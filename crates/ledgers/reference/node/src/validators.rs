@@ -12,7 +12,7 @@ use tidewater_ledger_state::Block;
 use tidewater_ledger_store::Held;
 use tidewater_net::pb::validator_client::ValidatorClient;
 use tidewater_net::{Contact, Dialer, pb};
-use tidewater_protocol::{Checkpoint, Decode, Era, Finality, LedgerId, quorum};
+use tidewater_protocol::{Checkpoint, Decode, Era, LedgerId, SignedHeader, quorum};
 
 use crate::candidate::Candidate;
 use crate::clock::median_offset_ms;
@@ -140,7 +140,7 @@ async fn ask(
     // A replica that votes has no use for the proof, and saves checking it.
     let finality = reply.finality.filter(|_| !node.is_voting());
     let finality =
-        finality.and_then(|it| Finality::from_bytes(it).ok()?.verify(node.genesis()).ok());
+        finality.and_then(|it| SignedHeader::from_bytes(it).ok()?.verify(node.genesis()).ok());
     let finality = finality.filter(|proof| proof.header().ledger == node.ledger);
     Some((
         Report { signed: signed.as_ref().map(Into::into), finality, retired: reply.retired },

@@ -7,7 +7,7 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
-use tidewater_ledger_state::{Block, Entry, Item};
+use tidewater_ledger_state::{Block, Item, LedgerEvent};
 use tidewater_protocol::{Certificate, Delivery, LedgerId, Submission};
 
 use crate::engine::{View, leader_of};
@@ -46,13 +46,13 @@ impl WasteLimiter {
 pub fn wasted_bytes(
     ledger: LedgerId,
     block: &Block,
-    entries: &[Entry],
+    entries: &[LedgerEvent],
     is_valid: impl Fn(&Certificate) -> bool,
 ) -> usize {
     let (mut executed, mut others) = (HashSet::with_capacity(entries.len()), Vec::new());
     for entry in entries {
         match entry {
-            Entry::Transaction { id, .. } => _ = executed.insert(*id),
+            LedgerEvent::Transaction { id, .. } => _ = executed.insert(*id),
             other => others.push(other),
         }
     }
@@ -63,7 +63,7 @@ pub fn wasted_bytes(
         }
         Submission::Acknowledgement(certificate) if is_valid(certificate) => {
             let subject = (certificate.checkpoint.source, certificate.checkpoint.height);
-            let is_its = |entry: &mut &Entry| matches!(entry, Entry::Acknowledged { source, certified, .. } if (*source, *certified) == subject);
+            let is_its = |entry: &mut &LedgerEvent| matches!(entry, LedgerEvent::Acknowledged { source, certified, .. } if (*source, *certified) == subject);
             others.extract_if(.., is_its).next().map(|_| 0)
         }
         _ => None,
@@ -82,11 +82,11 @@ pub fn wasted_bytes(
 fn take_applied_bytes(
     ledger: LedgerId,
     delivery: &Delivery,
-    entries: &mut Vec<&Entry>,
+    entries: &mut Vec<&LedgerEvent>,
 ) -> Option<usize> {
     let mut applied = None::<std::ops::Range<_>>;
     entries.retain(|entry| match entry {
-        Entry::Applied(it) if it.is_carried_by(delivery, ledger) => {
+        LedgerEvent::Applied(it) if it.is_carried_by(delivery, ledger) => {
             applied.get_or_insert(it.sequences.clone()).end = it.sequences.end;
             false
         }

@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidewater_protocol::{
-    Certified, Checkpoint, Clash, Committee, Digest, Epoch, Era, Evidence, Height, LedgerId,
-    Submission,
+    Checkpoint, Committee, ConflictKind, Digest, Epoch, Era, Evidence, Height, LedgerId,
+    Submission, VerifiedCertificate,
 };
 use tokio::sync::Notify;
 
@@ -21,7 +21,7 @@ use crate::timing::TIMERS;
 const REMEMBERED: usize = 4096;
 
 /// One committee's term at one source.
-type Term = (LedgerId, Era, Epoch, Digest);
+type EpochState = (LedgerId, Era, Epoch, Digest);
 
 #[derive(Default)]
 pub struct Witness {
@@ -32,10 +32,10 @@ pub struct Witness {
 #[derive(Default)]
 struct Memory {
     /// No two of one term clash, so a newcomer need only be compared with its neighbours.
-    seen: BTreeMap<(Term, Height), (Certified, Committee)>,
-    order: VecDeque<(Term, Height)>,
+    seen: BTreeMap<(EpochState, Height), (VerifiedCertificate, Committee)>,
+    order: VecDeque<(EpochState, Height)>,
     /// The newest of each source that has not been made into evidence.
-    conflicts: BTreeMap<LedgerId, ([Certified; 2], Committee)>,
+    conflicts: BTreeMap<LedgerId, ([VerifiedCertificate; 2], Committee)>,
 }
 
 impl Witness {
@@ -44,7 +44,7 @@ impl Witness {
         self.memory.lock().contradicting(checkpoint).map(|(_, committee)| committee.clone())
     }
 
-    pub fn see(&self, certified: &Certified, committee: &Committee) {
+    pub fn see(&self, certified: &VerifiedCertificate, committee: &Committee) {
         let (checkpoint, mut memory) = (certified.checkpoint(), self.memory.lock());
         if let Some((other, _)) = memory.contradicting(checkpoint) {
             let pair = [other.clone(), certified.clone()];
@@ -62,22 +62,23 @@ impl Witness {
         }
     }
 
-    fn take_conflict(&self) -> Option<([Certified; 2], Committee)> {
+    fn take_conflict(&self) -> Option<([VerifiedCertificate; 2], Committee)> {
         self.memory.lock().conflicts.pop_first().map(|(_, conflict)| conflict)
     }
 }
 
 impl Memory {
-    fn contradicting(&self, checkpoint: &Checkpoint) -> Option<&(Certified, Committee)> {
+    fn contradicting(&self, checkpoint: &Checkpoint) -> Option<&(VerifiedCertificate, Committee)> {
         let (term, height) = (term(checkpoint), checkpoint.height);
         let below = self.seen.range((term, Height(0))..(term, height)).next_back();
         let above = self.seen.range((term, height)..=(term, Height(u64::MAX))).next();
         let mut neighbours = above.into_iter().chain(below).map(|(_, seen)| seen);
-        neighbours.find(|(other, _)| Clash::between(other.checkpoint(), checkpoint).is_some())
+        neighbours
+            .find(|(other, _)| ConflictKind::between(other.checkpoint(), checkpoint).is_some())
     }
 }
 
-fn term(checkpoint: &Checkpoint) -> Term {
+fn term(checkpoint: &Checkpoint) -> EpochState {
     (checkpoint.source, checkpoint.era, checkpoint.epoch, checkpoint.committee)
 }
 
@@ -103,7 +104,12 @@ pub async fn testify(node: Arc<Node>) {
 }
 
 /// The evidence, unless the books know as much already.
-fn accuse(node: &Node, a: &Certified, b: &Certified, committee: &Committee) -> Option<Evidence> {
+fn accuse(
+    node: &Node,
+    a: &VerifiedCertificate,
+    b: &VerifiedCertificate,
+    committee: &Committee,
+) -> Option<Evidence> {
     let trust = node.books.read().trust().clone();
     let (evidence, _) = Evidence::find(node.genesis(), a, b, Some(committee), &[])?;
     let submission = Submission::Evidence(evidence.clone());

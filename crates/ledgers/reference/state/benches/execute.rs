@@ -10,18 +10,22 @@ const MESSAGES: u64 = 100_000;
 const SOURCE: LedgerId = LedgerId(0);
 const DESTINATION: LedgerId = LedgerId(1);
 
-struct Checked(Certified, Proven);
+struct Checked(VerifiedCertificate, ProvenDelivery);
 
 impl Verifier for Checked {
     fn signed(&mut self, _: &Transaction) -> bool {
         false
     }
 
-    fn certify(&mut self, _: &Certificate, _: &Committee) -> Result<Certified, Refusal> {
+    fn certify(
+        &mut self,
+        _: &Certificate,
+        _: &Committee,
+    ) -> Result<VerifiedCertificate, VerifyError> {
         Ok(self.0.clone())
     }
 
-    fn prove(&mut self, _: &Delivery) -> Result<Proven, Refusal> {
+    fn prove(&mut self, _: &Delivery) -> Result<ProvenDelivery, VerifyError> {
         Ok(self.1.clone())
     }
 }
@@ -35,7 +39,7 @@ fn backlog(
     let mut source = net.source(SOURCE);
     for (to, payload) in (0..2 * count).map(message) {
         let order =
-            Order { destination: DESTINATION, to: AccountId(to), expires_ms: None, payload };
+            SendRequest { destination: DESTINATION, to: AccountId(to), expires_ms: None, payload };
         source.send(DESTINATION, &order.body(AccountId(0)).to_bytes());
     }
     let checkpoint = source.cut().checkpoint();
@@ -53,7 +57,7 @@ fn backlog(
 fn main() {
     let mut criterion = Criterion::default().sample_size(20).configure_from_args();
     let net = Testnet::new(4, 2);
-    let books = Books::new(Charter::new(
+    let books = LedgerState::new(LedgerConfig::new(
         net.genesis.clone(),
         DESTINATION,
         vec![0; 32 * ACCOUNTS as usize].into(),
@@ -91,7 +95,7 @@ fn main() {
             books
         };
         group.throughput(Throughput::Elements(count)).bench_function(name, |bencher| {
-            let execute = |books: &mut Books| books.execute(&second.0, &mut second.1);
+            let execute = |books: &mut LedgerState| books.execute(&second.0, &mut second.1);
             bencher.iter_batched_ref(&mut warm, execute, BatchSize::PerIteration);
         });
     }

@@ -22,18 +22,22 @@ const WEIGH: &str = "TIDEWATER_WEIGH_MODULE";
 const LIMIT: f64 = 3.0;
 
 /// Has the answers ready, as a replica does when it executes a block.
-struct Checked(Option<(Certified, Proven)>);
+struct Checked(Option<(VerifiedCertificate, ProvenDelivery)>);
 
 impl Verifier for Checked {
     fn signed(&mut self, _: &Transaction) -> bool {
         true
     }
 
-    fn certify(&mut self, _: &Certificate, _: &Committee) -> Result<Certified, Refusal> {
+    fn certify(
+        &mut self,
+        _: &Certificate,
+        _: &Committee,
+    ) -> Result<VerifiedCertificate, VerifyError> {
         Ok(self.0.as_ref().expect("a delivery").0.clone())
     }
 
-    fn prove(&mut self, _: &Delivery) -> Result<Proven, Refusal> {
+    fn prove(&mut self, _: &Delivery) -> Result<ProvenDelivery, VerifyError> {
         Ok(self.0.as_ref().expect("a delivery").1.clone())
     }
 }
@@ -57,11 +61,11 @@ fn memory_kept(index: usize) -> f64 {
 
 /// The least time of several executions of a block, and the books and entries after it.
 fn time(
-    books: &Books,
+    books: &LedgerState,
     block: &Block,
     verifier: &mut Checked,
     runs: u32,
-) -> (f64, Books, Vec<Entry>) {
+) -> (f64, LedgerState, Vec<LedgerEvent>) {
     let runs = (0..runs).map(|_| {
         let (mut books, start) = (books.clone(), cpu_ns());
         let entries = books.execute(block, verifier).entries;
@@ -73,11 +77,11 @@ fn time(
 struct Bench {
     net: Testnet,
     key: SigningKey,
-    genesis: Books,
+    genesis: LedgerState,
 }
 
 impl Bench {
-    fn deploy(&self, module: &CostlyModule, runs: u32) -> (f64, Books) {
+    fn deploy(&self, module: &CostlyModule, runs: u32) -> (f64, LedgerState) {
         let (network, action) =
             (self.net.genesis.network, Action::Deploy { code: module.code.clone() });
         let signed = Transaction::sign(network, HERE, AccountId(0), 0, action, &self.key);
@@ -88,9 +92,9 @@ impl Bench {
     }
 
     /// The time of one call among `count`, and whether the first ran out of fuel.
-    fn call(&self, books: &Books, fuel: u32, count: u64, runs: u32) -> (f64, bool) {
+    fn call(&self, books: &LedgerState, fuel: u32, count: u64, runs: u32) -> (f64, bool) {
         let payload = Payload::Call { fuel, input: netting::declare(1, b"") };
-        let order = Order { destination: HERE, to: CONTRACT, expires_ms: None, payload };
+        let order = SendRequest { destination: HERE, to: CONTRACT, expires_ms: None, payload };
         let mut source = self.net.source(SOURCE);
         (0..count).for_each(|_| _ = source.send(HERE, &order.body(AccountId(0)).to_bytes()));
         let checkpoint = source.cut().checkpoint();
@@ -101,9 +105,9 @@ impl Bench {
         let block =
             Block { items: vec![Submission::Delivery(delivery).into()], ..Block::default() };
         let (ns, _, entries) = time(books, &block, &mut checked, runs);
-        let Some(Entry::Applied(applied)) = entries.first() else { panic!("{entries:?}") };
+        let Some(LedgerEvent::Applied(applied)) = entries.first() else { panic!("{entries:?}") };
         let is_starved =
-            applied.refusal(Sequence(0)).is_some_and(|it| it.reason == Reason::OutOfFuel);
+            applied.refusal(Sequence(0)).is_some_and(|it| it.reason == MessageError::OutOfFuel);
         (ns / applied.sequences.end.0 as f64, is_starved)
     }
 
@@ -128,9 +132,9 @@ impl Bench {
 fn main() -> ExitCode {
     let (net, key) = (Testnet::new(4, 2), SigningKey::from_seed([1; 32]));
     let mut charter =
-        Charter::new(net.genesis.clone(), HERE, key.verifying_key().0.to_vec().into());
+        LedgerConfig::new(net.genesis.clone(), HERE, key.verifying_key().0.to_vec().into());
     (charter.state_quota, charter.state_bytes) = (u64::MAX, u64::MAX);
-    let bench = Bench { net, key, genesis: Books::new(charter) };
+    let bench = Bench { net, key, genesis: LedgerState::new(charter) };
     if let Ok(Ok(index)) = std::env::var(WEIGH).map(|it| it.parse::<usize>()) {
         let module = &costly_modules::costly_to_deploy()[index];
         let copies = |count| Vec::from_iter((0..count).map(|_| bench.deploy(module, 1).1));

@@ -3,10 +3,10 @@
 
 use std::ops::Range;
 
-use tidewater_protocol::{Encode, Malformed, Reader, VerifyingKey};
+use tidewater_protocol::{DecodeError, Encode, Reader, VerifyingKey};
 
 use crate::quotas::ACCOUNT_BYTES;
-use crate::{AccountId, Asset, Charter, MAX_GAPS, nonces::Nonces, paged::Paged};
+use crate::{AccountId, Asset, LedgerConfig, MAX_GAPS, nonces::Nonces, paged::Paged};
 
 /// Where all of one asset on one ledger came from and went.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,7 +39,7 @@ struct Holdings {
 }
 
 impl Accounts {
-    pub fn new(charter: &Charter) -> Self {
+    pub fn new(charter: &LedgerConfig) -> Self {
         let founders = charter.accounts() as usize;
         let balances = Paged::filled(charter.opening_balance, founders);
         Self {
@@ -63,7 +63,7 @@ impl Accounts {
         account
     }
 
-    pub fn key(&self, charter: &Charter, account: AccountId) -> Option<VerifyingKey> {
+    pub fn key(&self, charter: &LedgerConfig, account: AccountId) -> Option<VerifyingKey> {
         charter.key(account).or_else(|| self.created_key(account))
     }
 
@@ -112,7 +112,7 @@ impl Accounts {
         Some(())
     }
 
-    pub fn totals(&self, charter: &Charter) -> Vec<Totals> {
+    pub fn totals(&self, charter: &LedgerConfig) -> Vec<Totals> {
         let opening = u128::from(charter.opening_balance) * self.founders as u128;
         let totals = self.assets.iter().map(|Holdings { balances, burned, minted }| {
             let held = balances.iter().copied().map(u128::from).sum();
@@ -122,7 +122,7 @@ impl Accounts {
     }
 
     /// Writes what differs from genesis.
-    pub fn save(&self, charter: &Charter, out: &mut Vec<u8>) {
+    pub fn save(&self, charter: &LedgerConfig, out: &mut Vec<u8>) {
         Vec::from_iter(self.created.iter()).encode(out);
         let used = self.nonces.iter().enumerate().flat_map(|(index, nonces)| {
             nonces.ranges().map(move |range| (AccountId(index as u64), range))
@@ -138,8 +138,8 @@ impl Accounts {
         }
     }
 
-    pub fn load(charter: &Charter, reader: &mut Reader) -> Result<Self, Malformed> {
-        const INVALID: Malformed = Malformed::Invalid("account");
+    pub fn load(charter: &LedgerConfig, reader: &mut Reader) -> Result<Self, DecodeError> {
+        const INVALID: DecodeError = DecodeError::Invalid("account");
         let mut accounts = Self::new(charter);
         for key in
             reader.list(charter.contracts.len() + (charter.state_bytes / ACCOUNT_BYTES) as usize)?

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tidewater_protocol::{
     Digest, Encode, Epoch, Era, Frontier, Header, Height, LedgerId, LightClient, LimitOrder,
-    MessageId, Pause, Refusal, Run, TreeHead, VerifyingKey, canonical,
+    MessageBatch, MessageId, Pause, TreeHead, VerifyError, VerifyingKey, canonical,
 };
 
 use crate::accounts::Accounts;
@@ -16,21 +16,21 @@ use crate::quotas::Quotas;
 use crate::snapshot::SinceSnapshot;
 use crate::sponsors::Sponsors;
 use crate::{
-    AccountId, Asset, Block, Charter, Contract, Entry, RateLimiter, Totals, Transaction, Trust,
-    TurnedAway, Verifier, entries_head, trail,
+    AccountId, Asset, Block, Contract, InvalidTransaction, LedgerConfig, LedgerEvent, RateLimiter,
+    RelayState, Totals, Transaction, Verifier, entries_head, trail,
 };
 
 /// A ledger's state after some block. A clone shares nearly all of it, and takes microseconds.
 #[derive(Clone)]
-pub struct Books {
-    pub(crate) charter: Arc<Charter>,
+pub struct LedgerState {
+    pub(crate) charter: Arc<LedgerConfig>,
     pub(crate) header: Header,
     /// Whether there is something that no checkpoint of this epoch covers.
     pub(crate) dirty: bool,
     pub(crate) since_snapshot: SinceSnapshot,
     /// The outbound lanes, by destination.
     pub(crate) frontiers: Vec<Frontier>,
-    pub(crate) trust: Trust,
+    pub(crate) trust: RelayState,
     pub(crate) limits: Limits,
     pub(crate) accounts: Accounts,
     pub(crate) contracts: Contracts,
@@ -44,9 +44,9 @@ pub struct Executed {
     /// What the replicas sign.
     pub header: Header,
     /// The outcomes, in order.
-    pub entries: Vec<Entry>,
+    pub entries: Vec<LedgerEvent>,
     /// The new outbound messages: one run for each lane that grew. At a checkpoint, the trail's is last.
-    pub sent: Vec<Run>,
+    pub sent: Vec<MessageBatch>,
     /// Each notice or reply that an account received.
     pub notices: Vec<(AccountId, MessageId)>,
     /// How many messages each destination is known to have applied.
@@ -68,13 +68,13 @@ pub struct Account {
     pub next_nonce: u64,
 }
 
-impl Books {
+impl LedgerState {
     /// The books at height 0.
     ///
     /// # Panics
     /// If one of the charter's contracts is invalid: [`assemble`](crate::assemble) tells beforehand.
-    pub fn new(charter: impl Into<Arc<Charter>>) -> Self {
-        let charter: Arc<Charter> = charter.into();
+    pub fn new(charter: impl Into<Arc<LedgerConfig>>) -> Self {
+        let charter: Arc<LedgerConfig> = charter.into();
         let (mut accounts, mut contracts) = (Accounts::new(&charter), Contracts::default());
         let mut sponsors = Sponsors::new(accounts.len());
         for code in &charter.contracts {
@@ -109,7 +109,7 @@ impl Books {
             dirty: false,
             since_snapshot: SinceSnapshot::default(),
             frontiers: vec![Frontier::new(); ledgers],
-            trust: Trust::new(charter.clone()),
+            trust: RelayState::new(charter.clone()),
             limits: Limits::new(charter.limits, charter.ledger, ledgers, charter.assets),
             accounts,
             contracts,
@@ -120,7 +120,7 @@ impl Books {
     }
 
     /// The digest that the first block names as its parent.
-    pub fn first_parent(charter: &Charter) -> Digest {
+    pub fn first_parent(charter: &LedgerConfig) -> Digest {
         Digest::tagged("tidewater/genesis/1", &(charter.genesis.network, charter.ledger).to_bytes())
     }
 
@@ -146,14 +146,15 @@ impl Books {
         }
         self.trust.close(&mut header);
         let epoch = header.epoch.next();
-        entries.extend(header.next.map(|committee| Entry::HandedOver { epoch, committee }));
+        entries.extend(header.next.map(|committee| LedgerEvent::HandedOver { epoch, committee }));
         header.entries = entries_head(&entries);
 
         // A replica that has just started may hold no checkpoint to show, so its greeting earns one.
         let has_moved = !sent.is_empty()
             || (&header.applied, &header.adopted) != (&self.header.applied, &self.header.adopted);
         // So does evidence: a later true certificate turns a dispute into names.
-        let has_evidence = entries.iter().any(|entry| matches!(entry, Entry::Convicted { .. }));
+        let has_evidence =
+            entries.iter().any(|entry| matches!(entry, LedgerEvent::Convicted { .. }));
         let dirty = self.dirty || has_moved || has_evidence || !block.greetings.is_empty();
         header.is_checkpoint =
             (block.cut && dirty) || header.next.is_some() || header.era != self.header.era;
@@ -180,7 +181,7 @@ impl Books {
 
     /// Whether `transaction`, if it is properly signed, would make an entry in the next block.
     /// This is cheap, and is meant to be asked before the signature is checked.
-    pub fn admits(&self, transaction: &Transaction) -> Result<(), TurnedAway> {
+    pub fn admits(&self, transaction: &Transaction) -> Result<(), InvalidTransaction> {
         execution::admit(&self.charter, &self.accounts, transaction)?;
         execution::check_backlogs(&self.limits, transaction)?;
         let (sponsors, time_ms) = (&self.rate_limiter.sponsors, self.header.time_ms);
@@ -199,7 +200,7 @@ impl Books {
     }
 
     /// What the ledger started from.
-    pub fn charter(&self) -> &Charter {
+    pub fn charter(&self) -> &LedgerConfig {
         &self.charter
     }
 
@@ -209,7 +210,7 @@ impl Books {
     }
 
     /// The light clients, the committees and the evidence.
-    pub fn trust(&self) -> &Trust {
+    pub fn trust(&self) -> &RelayState {
         &self.trust
     }
 
@@ -219,7 +220,7 @@ impl Books {
     }
 
     /// Whether the next block would execute `order`. False if it is the one last executed.
-    pub fn check_limit_order(&self, order: &LimitOrder) -> Result<bool, Refusal> {
+    pub fn check_limit_order(&self, order: &LimitOrder) -> Result<bool, VerifyError> {
         execution::check_limit_order(
             &self.charter,
             &self.limits,
@@ -242,12 +243,12 @@ impl Books {
         sources.chain([own]).map(|source| self.limits.summary(source, self.pause(source))).collect()
     }
 
-    /// As [`Trust::light_client`].
+    /// As [`RelayState::light_client`].
     pub fn light_client(&self, source: LedgerId) -> Option<&LightClient> {
         self.trust.light_client(source)
     }
 
-    /// As [`Trust::light_clients`].
+    /// As [`RelayState::light_clients`].
     pub fn light_clients(&self) -> &[LightClient] {
         self.trust.light_clients()
     }

@@ -7,7 +7,7 @@ use crate::{AccountId, MAX_DATA, limits::LimitsConfig, netting};
 
 /// One ledger's genesis and its rules.
 #[derive(Clone, Debug)]
-pub struct Charter {
+pub struct LedgerConfig {
     /// The network's root of trust.
     pub genesis: Genesis,
     /// Which of its ledgers this is.
@@ -54,7 +54,7 @@ impl Default for SnapshotPace {
     }
 }
 
-impl Charter {
+impl LedgerConfig {
     /// A charter with the usual rules, and [`netting`] as its one contract.
     pub fn new(genesis: Genesis, ledger: LedgerId, keys: Bytes) -> Self {
         Self {

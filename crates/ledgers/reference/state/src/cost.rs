@@ -29,7 +29,7 @@ pub(crate) fn costs(ledger: LedgerId, length: usize, action: &Action) -> Costs {
     let mut costs: Costs = smallvec![(ledger, home_cost(length as u64))];
     match action {
         Action::Send(orders) => {
-            let cost = |order: &crate::Order| order.body(AccountId(0)).content.cost().total;
+            let cost = |order: &crate::SendRequest| order.body(AccountId(0)).content.cost().total;
             costs.extend(orders.iter().map(|order| (order.destination, cost(order))));
             costs.sort_unstable_by_key(|(ledger, _)| *ledger);
             costs.dedup_by(|later, kept| (later.0 == kept.0).then(|| kept.1 += later.1).is_some());

@@ -8,11 +8,11 @@ use tidewater_protocol::{
     canonical,
 };
 
-use crate::{AccountId, Reason, Rejection, Transaction};
+use crate::{AccountId, ExecutionError, MessageError, Transaction};
 
 /// One outcome.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Entry {
+pub enum LedgerEvent {
     /// A transaction used up its nonce.
     Transaction {
         /// Its account.
@@ -72,7 +72,7 @@ pub enum Entry {
     },
 }
 
-canonical!(enum Entry {
+canonical!(enum LedgerEvent {
     0 => Transaction { account, nonce, id, verdict },
     1 => Applied(applied),
     2 => HandedOver { epoch, committee },
@@ -95,7 +95,7 @@ pub enum Verdict {
     /// The contract with this number is gone.
     Removed(AccountId),
     /// Nothing was done, and under this nonce nothing ever will be.
-    Rejected(Rejection),
+    Rejected(ExecutionError),
 }
 
 canonical!(enum Verdict {
@@ -188,7 +188,7 @@ pub struct Refused {
     /// Its number.
     pub sequence: Sequence,
     /// Why.
-    pub reason: Reason,
+    pub reason: MessageError,
     /// For a transfer, the number of the refund on the reverse lane.
     pub refund: Option<Sequence>,
 }

@@ -1,4 +1,4 @@
-//! The stand-in ledger as a pure state machine: [`Books::execute`] turns a final [`Block`] into a
+//! The stand-in ledger as a pure state machine: [`LedgerState::execute`] turns a final [`Block`] into a
 //! header, entries and outbound messages. It does no I/O and reads no clock.
 //!
 //! `docs/ledger.md` specifies its bytes and rules, and `docs/contracts.md` its contracts.
@@ -37,24 +37,24 @@ mod verifier;
 pub use accounts::Totals;
 pub use block::{Block, Item};
 pub use body::{Body, Content, MAX_DATA};
-pub use books::{Account, Books, Executed};
-pub use charter::{Charter, SnapshotPace};
+pub use books::{Account, Executed, LedgerState};
+pub use charter::{LedgerConfig, SnapshotPace};
 pub use contracts::{Contract, InvalidContract, MAX_CODE, MAX_FUEL, assemble, deploy_fuel};
 pub use cost::{MAX_TRANSACTION_FUEL, home_cost};
-pub use entry::{Applied, Entry, Outcome, Refused, Span, Verdict};
+pub use entry::{Applied, LedgerEvent, Outcome, Refused, Span, Verdict};
 pub use execution::{BlockFuel, MAX_SUBMISSIONS};
 pub use ids::{AccountId, Asset};
 pub use nonces::{GAP_LIFETIME_MS, MAX_GAPS};
-pub use order::{MAX_HOPS, Order, Payload};
+pub use order::{MAX_HOPS, Payload, SendRequest};
 pub use outcome_proof::{
     Attester, BoundReceipt, OutcomeError, OutcomeProof, ProvenOutcome, VerifiedOutcome,
 };
 pub use rate_limit::RateLimiter;
-pub use reasons::{Reason, Rejection, TurnedAway};
+pub use reasons::{ExecutionError, InvalidTransaction, MessageError};
 pub use receipt::{Confirmed, Receipt, entries_head, entry_leaves};
-pub use signatures::{AccountKey, QuickKey};
+pub use signatures::{AccountKey, FastSigningKey};
 pub use snapshot::SNAPSHOT_VERSION;
 pub use sponsors::Sponsors;
 pub use transaction::{Action, MAX_ORDERS, MAX_TRANSACTION, Transaction};
-pub use trust::{Ending, EraStart, ScheduledRecovery, Trust};
-pub use verifier::{Afresh, Verifier};
+pub use trust::{Ending, EraStart, RelayState, ScheduledRecovery};
+pub use verifier::{UncachedVerifier, Verifier};

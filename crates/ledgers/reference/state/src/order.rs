@@ -10,7 +10,7 @@ pub const MAX_HOPS: u8 = 4;
 
 /// One message to be sent.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Order {
+pub struct SendRequest {
     /// Any ledger but the sender's own.
     pub destination: LedgerId,
     /// The recipient there.
@@ -21,7 +21,7 @@ pub struct Order {
     pub payload: Payload,
 }
 
-canonical!(struct Order { destination, to, expires_ms, payload });
+canonical!(struct SendRequest { destination, to, expires_ms, payload });
 
 /// The kinds of message that an account can send.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -50,7 +50,7 @@ impl Payload {
     }
 }
 
-impl Order {
+impl SendRequest {
     /// The message that this order becomes when `from` gives it.
     pub fn body(&self, from: AccountId) -> Body<'_> {
         let content = match self.payload {

@@ -5,11 +5,11 @@
 //! inclusion proof under that head binds the receipt to the message's bytes.
 
 use tidewater_protocol::{
-    Certified, Decode, Encode, Excerpt, Final, Finality, Genesis, Malformed, Message, MessageId,
-    MessageProof, Reader, Refusal, canonical,
+    BatchWithProof, Decode, DecodeError, Encode, Genesis, Message, MessageId, MessageProof, Reader,
+    SignedHeader, VerifiedCertificate, VerifiedHeader, VerifyError, canonical,
 };
 
-use crate::{Body, Content, Entry, Outcome, Reason, Receipt};
+use crate::{Body, Content, LedgerEvent, MessageError, Outcome, Receipt};
 
 const VERSION: u8 = 2;
 
@@ -18,7 +18,7 @@ const VERSION: u8 = 2;
 pub enum OutcomeError {
     /// A signature or a Merkle proof does not verify.
     #[error(transparent)]
-    Invalid(#[from] Refusal),
+    Invalid(#[from] VerifyError),
     /// The receipt is of something else.
     #[error("the receipt does not cover message {0}")]
     WrongEntry(MessageId),
@@ -31,7 +31,7 @@ pub enum OutcomeError {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BoundReceipt {
     /// The message, with its inclusion proof under the lane head in the receipt.
-    pub excerpt: Excerpt,
+    pub excerpt: BatchWithProof,
     /// The receipt of the block that applied its number.
     pub receipt: Receipt,
 }
@@ -47,11 +47,11 @@ impl BoundReceipt {
 
     /// The same, for a caller that has verified the receipt itself.
     pub fn outcome(&self) -> Result<(Message, Outcome), OutcomeError> {
-        let message = self.excerpt.only_message().map_err(Refusal::from)?;
+        let message = self.excerpt.only_message().map_err(VerifyError::from)?;
         let id @ MessageId { lane, sequence } = message.id;
 
         // The receipt is the destination's, and covers the message's number.
-        let Entry::Applied(applied) = &self.receipt.entry else {
+        let LedgerEvent::Applied(applied) = &self.receipt.entry else {
             return Err(OutcomeError::WrongEntry(id));
         };
         let covers = applied.source == lane.source && applied.sequences.contains(&sequence);
@@ -70,13 +70,13 @@ pub enum ProvenOutcome {
     /// It took effect on its destination.
     Delivered,
     /// It had no effect, and its value is back with its sender.
-    Refunded(Reason),
+    Refunded(MessageError),
     /// It had no effect, and its refund went to the source's suspense account.
-    RefundSuspended(Reason),
+    RefundSuspended(MessageError),
     /// It had no effect, and its refund was sent. The proof does not show that it arrived.
-    RefundNotShown(Reason),
+    RefundNotShown(MessageError),
     /// It had no effect, and carried no value.
-    Failed(Reason),
+    Failed(MessageError),
     /// It was sent. The proof shows nothing more.
     Sent,
 }
@@ -96,7 +96,7 @@ impl std::fmt::Display for ProvenOutcome {
 
 impl ProvenOutcome {
     /// Why the message failed, if it did.
-    pub fn reason(self) -> Option<Reason> {
+    pub fn reason(self) -> Option<MessageError> {
         match self {
             Self::Refunded(why)
             | Self::RefundSuspended(why)
@@ -114,9 +114,9 @@ pub enum OutcomeProof {
     /// The message is final on its source.
     Sent {
         /// A final header of the source.
-        finality: Finality,
+        finality: SignedHeader,
         /// The message, with its inclusion proof under that header.
-        excerpt: Excerpt,
+        excerpt: BatchWithProof,
     },
     /// The committee certified the message, and its destination recorded an outcome.
     Settled {
@@ -135,9 +135,9 @@ pub enum OutcomeProof {
 #[derive(Clone, Debug)]
 pub enum Attester {
     /// A quorum of the source's replicas.
-    Replicas(Final),
+    Replicas(VerifiedHeader),
     /// A quorum of the committee.
-    Committee(Certified),
+    Committee(VerifiedCertificate),
 }
 
 /// What a verified [`OutcomeProof`] says.
@@ -156,7 +156,7 @@ impl OutcomeProof {
     pub fn verify(&self, genesis: &Genesis) -> Result<VerifiedOutcome, OutcomeError> {
         match self {
             Self::Sent { finality, excerpt } => {
-                let message = excerpt.only_message().map_err(Refusal::from)?;
+                let message = excerpt.only_message().map_err(VerifyError::from)?;
                 excerpt.verify_under(&finality.header.checkpoint())?;
                 let attester = Attester::Replicas(finality.verify(genesis)?);
                 Ok(VerifiedOutcome { message, outcome: ProvenOutcome::Sent, attester })
@@ -203,7 +203,7 @@ fn with_refund(
         && refund_of(message).is_some_and(|due| Body::parse(&returned.body) == Some(due));
     match arrival {
         Outcome::Delivered if is_due => Ok(ProvenOutcome::Refunded(refused.reason)),
-        Outcome::Failed(it) if is_due && it.reason == Reason::Suspended => {
+        Outcome::Failed(it) if is_due && it.reason == MessageError::Suspended => {
             Ok(ProvenOutcome::RefundSuspended(refused.reason))
         }
         _ => Err(wrong),
@@ -231,9 +231,9 @@ impl Encode for OutcomeProof {
 }
 
 impl Decode for OutcomeProof {
-    fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         if reader.read::<u8>()? != VERSION {
-            return Err(Malformed::Invalid("version of the proof file"));
+            return Err(DecodeError::Invalid("version of the proof file"));
         }
         match reader.read::<u8>()? {
             0 => Ok(Self::Sent { finality: reader.read()?, excerpt: reader.read()? }),
@@ -243,7 +243,7 @@ impl Decode for OutcomeProof {
                 refund: reader.read()?,
             }),
             2 => reader.read().map(Self::Certified),
-            _ => Err(Malformed::Invalid("kind of proof")),
+            _ => Err(DecodeError::Invalid("kind of proof")),
         }
     }
 }

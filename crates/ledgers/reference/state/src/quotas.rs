@@ -7,9 +7,9 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tidewater_protocol::{Encode, Malformed, Reader};
+use tidewater_protocol::{DecodeError, Encode, Reader};
 
-use crate::{AccountId, Charter, Rejection};
+use crate::{AccountId, ExecutionError, LedgerConfig};
 
 /// An account or a contract's number, with its first [`FREE_GAPS`] gaps. A number is never reused.
 pub(crate) const ACCOUNT_BYTES: u64 = 512;
@@ -36,7 +36,7 @@ pub(crate) struct Quotas {
 }
 
 impl Quotas {
-    pub fn new(charter: &Charter) -> Self {
+    pub fn new(charter: &LedgerConfig) -> Self {
         let sponsors = charter.accounts() + charter.contracts.len() as u64;
         let (most, spare) = (charter.state_quota, charter.state_bytes / 8);
         let equal = most.min(charter.state_bytes / 2 / sponsors.max(1));
@@ -70,9 +70,9 @@ impl Quotas {
     }
 
     /// Whether the sponsor has room for `needed` more bytes.
-    pub fn check(&self, sponsor: AccountId, needed: u64) -> Result<(), Rejection> {
+    pub fn check(&self, sponsor: AccountId, needed: u64) -> Result<(), ExecutionError> {
         let free = self.free(sponsor);
-        if needed > free { Err(Rejection::OverQuota { needed, free }) } else { Ok(()) }
+        if needed > free { Err(ExecutionError::OverQuota { needed, free }) } else { Ok(()) }
     }
 
     /// Records that something of the sponsor's has gone from `before` to `after` bytes.
@@ -108,10 +108,12 @@ impl Quotas {
         (Vec::from_iter(&*self.granted), Vec::from_iter(&*self.used)).encode(out);
     }
 
-    pub fn load(charter: &Charter, reader: &mut Reader) -> Result<Self, Malformed> {
+    pub fn load(charter: &LedgerConfig, reader: &mut Reader) -> Result<Self, DecodeError> {
         let [granted, used]: [Vec<(AccountId, u64)>; 2] = [reader.read()?, reader.read()?];
         let total = used.iter().try_fold(0u64, |total, (_, used)| total.checked_add(*used));
-        total.filter(|total| *total <= charter.state_bytes).ok_or(Malformed::Invalid("quotas"))?;
+        total
+            .filter(|total| *total <= charter.state_bytes)
+            .ok_or(DecodeError::Invalid("quotas"))?;
         let mut quotas = Self { granted: Arc::default(), ..Self::new(charter) };
         granted.into_iter().for_each(|(sponsor, quota)| quotas.grant(sponsor, quota));
         used.into_iter().for_each(|(sponsor, used)| quotas.resize(sponsor, 0, used));

@@ -2,10 +2,10 @@
 //!
 //! Execution holds the one that decides. A replica runs copies ahead of it, to refuse early.
 
-use tidewater_protocol::{Encode, Malformed, Reader};
+use tidewater_protocol::{DecodeError, Encode, Reader};
 
 use crate::budget::{Limiter, OverLimit};
-use crate::{Charter, Transaction, cost::LARGEST_AT_HOME, sponsors::Sponsors};
+use crate::{LedgerConfig, Transaction, cost::LARGEST_AT_HOME, sponsors::Sponsors};
 
 /// The most time that is paid back after block time has stood still. No leader can date a block so
 /// far ahead, and a ledger whose clocks were corrected by hours does not wait for as long again.
@@ -21,7 +21,7 @@ pub struct RateLimiter {
 }
 
 impl RateLimiter {
-    pub(crate) fn new(charter: &Charter, sponsors: Sponsors) -> Self {
+    pub(crate) fn new(charter: &LedgerConfig, sponsors: Sponsors) -> Self {
         let (ledgers, budget) = (charter.genesis.ledgers.len(), charter.limits.budget);
         Self {
             budgets: Limiter::new(charter.ledger, ledgers, budget, LARGEST_AT_HOME),
@@ -93,10 +93,10 @@ impl RateLimiter {
         (&self.budgets, self.borrowed_ms, Vec::from_iter(self.sponsors.iter())).encode(out);
     }
 
-    pub(crate) fn load(charter: &Charter, reader: &mut Reader) -> Result<Self, Malformed> {
+    pub(crate) fn load(charter: &LedgerConfig, reader: &mut Reader) -> Result<Self, DecodeError> {
         let (budgets, borrowed_ms, created): (Limiter, _, Vec<_>) = reader.read()?;
         if budgets.ledgers() != charter.genesis.ledgers.len() {
-            return Err(Malformed::Invalid("budgets"));
+            return Err(DecodeError::Invalid("budgets"));
         }
         let mut sponsors = Sponsors::new(charter.accounts() as usize);
         created.into_iter().for_each(|sponsor| sponsors.push(sponsor));

@@ -7,7 +7,7 @@ use crate::{AccountId, Asset, budget::OverLimit};
 /// Why a transaction cannot enter a block. Its nonce stays as it was, and no entry is made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "each variant's message is its documentation")]
-pub enum TurnedAway {
+pub enum InvalidTransaction {
     #[error("it is for ledger {found}, and this is ledger {expected}")]
     WrongLedger { found: LedgerId, expected: LedgerId },
     #[error("there is no account {account}")]
@@ -36,7 +36,7 @@ pub enum TurnedAway {
 /// Why a transaction in a final block did nothing but use up its nonce.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "each variant's message is its documentation")]
-pub enum Rejection {
+pub enum ExecutionError {
     #[error("the account holds only {balance} of asset {asset}")]
     Overdraft { asset: Asset, balance: u64 },
     #[error("the lane to ledger {destination} is full: send again later, under a new nonce")]
@@ -58,7 +58,7 @@ pub enum Rejection {
     DeadlinePassed,
 }
 
-canonical!(enum Rejection {
+canonical!(enum ExecutionError {
     0 => Overdraft { asset, balance }, 1 => LaneFull { destination }, 2 => InvalidContract,
     3 => OverCap { destination, asset, room }, 4 => OverQuota { needed, free }, 5 => NotOwner,
     6 => DeadlinePassed,
@@ -67,7 +67,7 @@ canonical!(enum Rejection {
 /// Why a destination refused a message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, thiserror::Error)]
 #[expect(missing_docs, reason = "each variant's message is its documentation")]
-pub enum Reason {
+pub enum MessageError {
     #[error("the body is malformed")]
     Malformed,
     #[error("the message expired")]
@@ -92,7 +92,7 @@ pub enum Reason {
     Suspended,
 }
 
-canonical!(enum Reason {
+canonical!(enum MessageError {
     0 => Malformed, 1 => Expired, 2 => UnknownRecipient, 3 => WrongRecipient, 4 => UnknownAsset,
     5 => Overflow, 6 => Trapped, 7 => OutOfFuel, 8 => OverCap, 9 => Suspended,
 });

@@ -2,21 +2,21 @@
 //! Assumes that fewer than a third of the ledger's replicas lie.
 
 use tidewater_protocol::{
-    Digest, Encode, Final, Finality, Frontier, Genesis, MemoryTree, RangeProof, Refusal, TreeHead,
-    canonical, leaf_hash,
+    Digest, Encode, Frontier, Genesis, MemoryTree, RangeProof, SignedHeader, TreeHead,
+    VerifiedHeader, VerifyError, canonical, leaf_hash,
 };
 
-use crate::Entry;
+use crate::LedgerEvent;
 
 /// The head of the tree over a block's entries, as its header has it.
-pub fn entries_head(entries: &[Entry]) -> TreeHead {
+pub fn entries_head(entries: &[LedgerEvent]) -> TreeHead {
     let mut frontier = Frontier::new();
     entry_leaves(entries).for_each(|leaf| frontier.append(leaf));
     frontier.head()
 }
 
 /// The leaves of the tree over a block's entries.
-pub fn entry_leaves(entries: &[Entry]) -> impl Iterator<Item = Digest> {
+pub fn entry_leaves(entries: &[LedgerEvent]) -> impl Iterator<Item = Digest> {
     let mut bytes = Vec::new();
     entries.iter().map(move |entry| {
         bytes.clear();
@@ -29,11 +29,11 @@ pub fn entry_leaves(entries: &[Entry]) -> impl Iterator<Item = Digest> {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Receipt {
     /// The block's header, and the replicas' signatures.
-    pub finality: Finality,
+    pub finality: SignedHeader,
     /// The entry's place in the block.
     pub index: u64,
     /// The entry.
-    pub entry: Entry,
+    pub entry: LedgerEvent,
     /// From the entry to the header's root.
     pub path: RangeProof,
 }
@@ -42,14 +42,14 @@ canonical!(struct Receipt { finality, index, entry, path });
 
 impl Receipt {
     /// Proves the entry at `index` of a block's `entries`. `None` if there is no such entry.
-    pub fn build(finality: &Finality, entries: &[Entry], index: usize) -> Option<Self> {
+    pub fn build(finality: &SignedHeader, entries: &[LedgerEvent], index: usize) -> Option<Self> {
         Self::from_tree(finality, entries, &entry_leaves(entries).collect(), index)
     }
 
     /// Like [`build`](Self::build), for one who keeps the tree of the [`entry_leaves`].
     pub fn from_tree(
-        finality: &Finality,
-        entries: &[Entry],
+        finality: &SignedHeader,
+        entries: &[LedgerEvent],
         tree: &MemoryTree,
         index: usize,
     ) -> Option<Self> {
@@ -60,12 +60,12 @@ impl Receipt {
     }
 
     /// Checks the signatures and the path. The header says on which ledger the entry was made.
-    pub fn verify(&self, genesis: &Genesis) -> Result<Confirmed, Refusal> {
+    pub fn verify(&self, genesis: &Genesis) -> Result<Confirmed, VerifyError> {
         self.verify_under(self.finality.verify(genesis)?)
     }
 
     /// Checks the path against a header whose signatures have been checked before.
-    pub fn verify_under(&self, finality: Final) -> Result<Confirmed, Refusal> {
+    pub fn verify_under(&self, finality: VerifiedHeader) -> Result<Confirmed, VerifyError> {
         let leaf = leaf_hash(&self.entry.to_bytes());
         let place = self.index..self.index.saturating_add(1);
         self.path.verify(place, [leaf], &finality.header().entries)?;
@@ -76,18 +76,18 @@ impl Receipt {
 /// An entry that is known to be in a final block.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Confirmed {
-    finality: Final,
-    entry: Entry,
+    finality: VerifiedHeader,
+    entry: LedgerEvent,
 }
 
 impl Confirmed {
     /// The block that holds the entry.
-    pub fn finality(&self) -> &Final {
+    pub fn finality(&self) -> &VerifiedHeader {
         &self.finality
     }
 
     /// The entry.
-    pub fn entry(&self) -> &Entry {
+    pub fn entry(&self) -> &LedgerEvent {
         &self.entry
     }
 }

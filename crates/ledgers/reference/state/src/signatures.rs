@@ -40,16 +40,16 @@ impl AccountKey for SigningKey {
 
 /// Makes the same signatures as the [`SigningKey`] of its seed, in half the time with AVX-512.
 #[derive(Clone)]
-pub struct QuickKey(signing::SigningKey);
+pub struct FastSigningKey(signing::SigningKey);
 
-impl QuickKey {
+impl FastSigningKey {
     /// The key with this RFC 8032 seed.
     pub fn from_seed(seed: [u8; 32]) -> Self {
         Self(signing::SigningKey::decode(Copying(&seed)).expect("any 32 bytes decode"))
     }
 }
 
-impl AccountKey for QuickKey {
+impl AccountKey for FastSigningKey {
     fn public(&self) -> proof::VerifyingKey {
         proof::VerifyingKey(self.0.verifying_key().encode_fixed())
     }

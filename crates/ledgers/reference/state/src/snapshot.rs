@@ -5,13 +5,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_protocol::{Encode, Frontier, Header, Malformed, Reader, canonical};
+use tidewater_protocol::{DecodeError, Encode, Frontier, Header, Reader, canonical};
 
 use crate::limits::Limits;
 use crate::quotas::Quotas;
 use crate::{
-    Block, Books, Charter, Item, RateLimiter, SnapshotPace, Trust, accounts::Accounts,
-    contracts::Contracts,
+    Block, Item, LedgerConfig, LedgerState, RateLimiter, RelayState, SnapshotPace,
+    accounts::Accounts, contracts::Contracts,
 };
 
 /// The first byte of a snapshot.
@@ -59,7 +59,7 @@ impl SinceSnapshot {
     }
 }
 
-impl Books {
+impl LedgerState {
     /// The whole state. This reads every account, so take it from a clone.
     pub fn snapshot(&self) -> Bytes {
         let mut out = Vec::new();
@@ -75,11 +75,14 @@ impl Books {
     }
 
     /// The books that made `snapshot`.
-    pub fn restore(charter: impl Into<Arc<Charter>>, snapshot: Bytes) -> Result<Self, Malformed> {
-        let charter: Arc<Charter> = charter.into();
+    pub fn restore(
+        charter: impl Into<Arc<LedgerConfig>>,
+        snapshot: Bytes,
+    ) -> Result<Self, DecodeError> {
+        let charter: Arc<LedgerConfig> = charter.into();
         let mut reader = Reader::new(snapshot);
         if reader.read::<u8>()? != SNAPSHOT_VERSION {
-            return Err(Malformed::Invalid("version of a snapshot"));
+            return Err(DecodeError::Invalid("version of a snapshot"));
         }
         let (header, dirty, since_snapshot, frontiers): (Header, _, _, Vec<Frontier>) =
             reader.read()?;
@@ -87,12 +90,12 @@ impl Books {
             && frontiers.len() == charter.genesis.ledgers.len()
             && frontiers.iter().map(Frontier::head).eq(header.outbound.iter().copied());
         if !is_ours {
-            return Err(Malformed::Invalid("snapshot for this ledger"));
+            return Err(DecodeError::Invalid("snapshot for this ledger"));
         }
-        let trust = Trust::load(charter.clone(), &mut reader)?;
+        let trust = RelayState::load(charter.clone(), &mut reader)?;
         let limits: Limits = reader.read()?;
         if !limits.is_well_formed(frontiers.len(), charter.assets) {
-            return Err(Malformed::Invalid("limits"));
+            return Err(DecodeError::Invalid("limits"));
         }
         let accounts = Accounts::load(&charter, &mut reader)?;
         let contracts = Contracts::load(&mut reader)?;

@@ -4,10 +4,10 @@
 //! So a validator, which checks that every lane extends what it signed, keeps to one branch of a fork.
 //! Nothing on it is ever delivered, and so it counts as acknowledged at once.
 
-use tidewater_protocol::{Frontier, Header, Lane, MessageId, Run, RunBuilder, Sequence};
+use tidewater_protocol::{Frontier, Header, Lane, MessageBatch, MessageId, RunBuilder, Sequence};
 
 /// Adds the block of `header` to the trail, and the trail's new head to `header`.
-pub(crate) fn extend(frontiers: &mut [Frontier], header: &mut Header) -> Run {
+pub(crate) fn extend(frontiers: &mut [Frontier], header: &mut Header) -> MessageBatch {
     let lane = Lane { source: header.ledger, destination: header.ledger };
     let trail = &mut frontiers[header.ledger.index()];
     let id = MessageId { lane, sequence: Sequence(trail.size()) };

@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_protocol::{
-    Decode, Digest, Encode, LedgerId, Malformed, NetworkId, Reader, Refusal, Signature,
+    Decode, DecodeError, Digest, Encode, LedgerId, NetworkId, Reader, Signature, VerifyError,
     VerifyingKey,
 };
 
 use crate::cost::{Costs, costs};
-use crate::{AccountId, AccountKey, Order, budget::Cost};
+use crate::{AccountId, AccountKey, SendRequest, budget::Cost};
 
 /// The size of the largest transaction. It has room for the largest message and little more, since
 /// a transaction is not split and the payments behind it on its lanes wait for it.
@@ -24,7 +24,7 @@ const TAG: &[u8] = b"tidewater/transaction/1";
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {
     /// Sends one message or more.
-    Send(Vec<Order>),
+    Send(Vec<SendRequest>),
     /// Creates a contract.
     Deploy {
         /// A WebAssembly module.
@@ -54,13 +54,13 @@ impl Encode for Action {
 }
 
 impl Decode for Action {
-    fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         match reader.read()? {
             0 => reader.list(MAX_ORDERS).map(Self::Send),
             1 => Ok(Self::Deploy { code: reader.read()? }),
             2 => Ok(Self::Open { key: reader.read()? }),
             3 => Ok(Self::Remove { contract: reader.read()? }),
-            tag => Err(Malformed::UnknownTag(tag)),
+            tag => Err(DecodeError::UnknownTag(tag)),
         }
     }
 }
@@ -94,7 +94,7 @@ impl Transaction {
         nonce: u64,
         action: Action,
         key: &impl AccountKey,
-    ) -> Result<Self, Malformed> {
+    ) -> Result<Self, DecodeError> {
         Self::sign_with_deadline(network, ledger, account, nonce, None, action, key)
     }
 
@@ -107,7 +107,7 @@ impl Transaction {
         deadline_ms: Option<u64>,
         action: Action,
         key: &impl AccountKey,
-    ) -> Result<Self, Malformed> {
+    ) -> Result<Self, DecodeError> {
         let mut bytes = Vec::with_capacity(256);
         (ledger, account, nonce, key.public(), deadline_ms, action).encode(&mut bytes);
         key.sign_transaction(signed_digest(network, &bytes)).encode(&mut bytes);
@@ -115,7 +115,7 @@ impl Transaction {
     }
 
     /// Checks that [`key`](Self::key) signed this for `network`.
-    pub fn verify(&self, network: NetworkId) -> Result<(), Refusal> {
+    pub fn verify(&self, network: NetworkId) -> Result<(), VerifyError> {
         let (key, digest, signature) = self.claim(network);
         key.verify_raw(&framed(digest), &signature)
     }
@@ -162,7 +162,7 @@ impl Transaction {
     }
 
     /// The messages that it sends, if any.
-    pub fn orders(&self) -> &[Order] {
+    pub fn orders(&self) -> &[SendRequest] {
         match &self.0.action {
             Action::Send(orders) => orders,
             Action::Deploy { .. } | Action::Open { .. } | Action::Remove { .. } => &[],
@@ -211,13 +211,13 @@ impl Encode for Transaction {
 }
 
 impl Decode for Transaction {
-    fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         let start = reader.position();
         let (ledger, account, nonce, key, deadline_ms, action) = reader.read()?;
         reader.read::<Signature>()?;
         let bytes = reader.since(start);
         if bytes.len() > MAX_TRANSACTION {
-            return Err(Malformed::TooLong { found: bytes.len(), limit: MAX_TRANSACTION });
+            return Err(DecodeError::TooLong { found: bytes.len(), limit: MAX_TRANSACTION });
         }
         let (id, costs) = (Digest::of(&bytes), costs(ledger, bytes.len(), &action));
         Ok(Self(Arc::new(Fields {

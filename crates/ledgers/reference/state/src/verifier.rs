@@ -1,7 +1,9 @@
 //! The costly checks of execution, which a replica has usually made before and need not repeat.
-//! Assumes that every verifier gives the answers that [`Afresh`] would.
+//! Assumes that every verifier gives the answers that [`UncachedVerifier`] would.
 
-use tidewater_protocol::{Certificate, Certified, Committee, Delivery, NetworkId, Proven, Refusal};
+use tidewater_protocol::{
+    Certificate, Committee, Delivery, NetworkId, ProvenDelivery, VerifiedCertificate, VerifyError,
+};
 
 use crate::Transaction;
 
@@ -14,16 +16,16 @@ pub trait Verifier {
         &mut self,
         certificate: &Certificate,
         committee: &Committee,
-    ) -> Result<Certified, Refusal>;
+    ) -> Result<VerifiedCertificate, VerifyError>;
     /// As [`Delivery::prove`].
-    fn prove(&mut self, delivery: &Delivery) -> Result<Proven, Refusal>;
+    fn prove(&mut self, delivery: &Delivery) -> Result<ProvenDelivery, VerifyError>;
 }
 
 /// A verifier for this network that remembers nothing.
 #[derive(Clone, Copy, Debug)]
-pub struct Afresh(pub NetworkId);
+pub struct UncachedVerifier(pub NetworkId);
 
-impl Verifier for Afresh {
+impl Verifier for UncachedVerifier {
     fn signed(&mut self, transaction: &Transaction) -> bool {
         transaction.verify(self.0).is_ok()
     }
@@ -32,11 +34,11 @@ impl Verifier for Afresh {
         &mut self,
         certificate: &Certificate,
         committee: &Committee,
-    ) -> Result<Certified, Refusal> {
+    ) -> Result<VerifiedCertificate, VerifyError> {
         certificate.verify(committee)
     }
 
-    fn prove(&mut self, delivery: &Delivery) -> Result<Proven, Refusal> {
+    fn prove(&mut self, delivery: &Delivery) -> Result<ProvenDelivery, VerifyError> {
         delivery.clone().prove()
     }
 }

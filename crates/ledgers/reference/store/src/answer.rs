@@ -1,7 +1,7 @@
 //! What the store says when asked about the past.
 
-use tidewater_ledger_state::Entry;
-use tidewater_protocol::{Finality, Header, Height, MessageId};
+use tidewater_ledger_state::LedgerEvent;
+use tidewater_protocol::{Header, Height, MessageId, SignedHeader};
 
 /// An answer that tells "not yet" from "not here".
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,9 +54,9 @@ pub struct Record {
     /// The header that execution gave.
     pub header: Header,
     /// The replicas' signatures on it, once it is sealed.
-    pub finality: Option<Finality>,
+    pub finality: Option<SignedHeader>,
     /// The outcomes that the header commits to.
-    pub entries: Vec<Entry>,
+    pub entries: Vec<LedgerEvent>,
 }
 
 /// Where a notice stands among its recipient's. Its body is in the block of that height.

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use tidewater_ledger_state::{AccountId, Block};
-use tidewater_protocol::{ConsistencyProof, Digest, Excerpt, Finality, Header, Height};
+use tidewater_protocol::{BatchWithProof, ConsistencyProof, Digest, Header, Height, SignedHeader};
 use tidewater_protocol::{LedgerId, Sequence};
 
 use crate::history::{Key, Stored, View};
@@ -74,7 +74,7 @@ impl Store {
     }
 
     /// The finality proof at a height, which is `NotYet` until it is sealed.
-    pub fn finality(&self, height: Height) -> Result<Held<Finality>> {
+    pub fn finality(&self, height: Height) -> Result<Held<SignedHeader>> {
         self.ask(|view| {
             let stored = view.stored(height)?;
             stored.and_then(|stored| Ok(sealed(view, &stored)?.map_or(Held::NotYet, Held::Here)))
@@ -141,7 +141,7 @@ impl Store {
         range: Range<Sequence>,
         size: u64,
         max_bytes: usize,
-    ) -> Result<Held<Excerpt>> {
+    ) -> Result<Held<BatchWithProof>> {
         self.ask_lane(destination, |lane| lane.excerpt(range.start.0..range.end.0, size, max_bytes))
     }
 
@@ -178,8 +178,8 @@ impl Store {
     }
 }
 
-fn sealed(view: &View, stored: &Stored) -> Result<Option<Finality>> {
+fn sealed(view: &View, stored: &Stored) -> Result<Option<SignedHeader>> {
     let header = &stored.commit.header;
     let signatures = view.signatures(header.height)?;
-    Ok(signatures.map(|signatures| Finality { header: header.clone(), signatures }))
+    Ok(signatures.map(|signatures| SignedHeader { header: header.clone(), signatures }))
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tidewater_ledger_state::{Block, Executed};
-use tidewater_protocol::{Finality, Height, LedgerId, NetworkId};
+use tidewater_protocol::{Height, LedgerId, NetworkId, SignedHeader};
 
 use crate::blocks::Blocks;
 use crate::generation::Generation;
@@ -197,7 +197,7 @@ impl Store {
 
     /// Adds a committed height's finality proof, which the caller has verified. It is durable with
     /// the next commit or snapshot; until then a crash may move [`Self::first_unsealed`] back.
-    pub fn seal(&self, finality: &Finality) -> Result<()> {
+    pub fn seal(&self, finality: &SignedHeader) -> Result<()> {
         let _committing = self.committing.lock();
         self.root.healthy()?;
         self.current().history.seal(finality)

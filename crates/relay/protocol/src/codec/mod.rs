@@ -9,7 +9,7 @@ use bytes::Bytes;
 
 /// Why bytes are not the encoding of a value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Malformed {
+pub enum DecodeError {
     /// The input ends in the middle of a value.
     #[error("the input ends too soon")]
     Truncated,
@@ -51,16 +51,16 @@ pub trait Encode {
 /// A value that can be read from a stranger's bytes.
 pub trait Decode: Sized {
     /// Reads one value and leaves the rest.
-    fn decode(reader: &mut Reader) -> Result<Self, Malformed>;
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError>;
 
     /// Reads one value that fills `bytes` exactly.
-    fn from_bytes(bytes: Bytes) -> Result<Self, Malformed> {
+    fn from_bytes(bytes: Bytes) -> Result<Self, DecodeError> {
         Self::with_keys_up_to(usize::MAX, bytes)
     }
 
     /// The same, but gives up after so many BLS keys. Each takes as long to check as 50 KB to hash,
     /// and nothing else is slow to decode.
-    fn with_keys_up_to(keys: usize, bytes: Bytes) -> Result<Self, Malformed> {
+    fn with_keys_up_to(keys: usize, bytes: Bytes) -> Result<Self, DecodeError> {
         let mut reader = Reader { keys, ..Reader::new(bytes) };
         let value = Self::decode(&mut reader)?;
         reader.finish().map(|()| value)
@@ -82,8 +82,8 @@ impl Reader {
         Self { bytes, position: 0, keys: usize::MAX }
     }
 
-    pub(crate) fn allow_key(&mut self) -> Result<(), Malformed> {
-        self.keys.checked_sub(1).map(|left| self.keys = left).ok_or(Malformed::TooManyKeys)
+    pub(crate) fn allow_key(&mut self) -> Result<(), DecodeError> {
+        self.keys.checked_sub(1).map(|left| self.keys = left).ok_or(DecodeError::TooManyKeys)
     }
 
     /// How many bytes have been read.
@@ -103,20 +103,20 @@ impl Reader {
 
     /// Reads a value.
     #[inline]
-    pub fn read<T: Decode>(&mut self) -> Result<T, Malformed> {
+    pub fn read<T: Decode>(&mut self) -> Result<T, DecodeError> {
         T::decode(self)
     }
 
     /// Borrows the next `len` bytes.
     #[inline]
-    pub fn slice(&mut self, len: usize) -> Result<&[u8], Malformed> {
-        let slice = self.bytes[self.position..].get(..len).ok_or(Malformed::Truncated)?;
+    pub fn slice(&mut self, len: usize) -> Result<&[u8], DecodeError> {
+        let slice = self.bytes[self.position..].get(..len).ok_or(DecodeError::Truncated)?;
         self.position += len;
         Ok(slice)
     }
 
     /// Shares the next `len` bytes.
-    pub fn take(&mut self, len: usize) -> Result<Bytes, Malformed> {
+    pub fn take(&mut self, len: usize) -> Result<Bytes, DecodeError> {
         let start = self.position;
         self.slice(len)?;
         Ok(self.since(start))
@@ -124,22 +124,22 @@ impl Reader {
 
     /// Reads a count of at most `limit` things, each at least one byte long.
     #[inline]
-    pub fn count(&mut self, limit: usize) -> Result<usize, Malformed> {
+    pub fn count(&mut self, limit: usize) -> Result<usize, DecodeError> {
         match self.read::<u32>()? as usize {
-            found if found > limit => Err(Malformed::TooLong { found, limit }),
-            found if found > self.remaining() => Err(Malformed::Truncated),
+            found if found > limit => Err(DecodeError::TooLong { found, limit }),
+            found if found > self.remaining() => Err(DecodeError::Truncated),
             found => Ok(found),
         }
     }
 
     /// Reads a byte string of at most `limit` bytes.
-    pub fn bytes(&mut self, limit: usize) -> Result<Bytes, Malformed> {
+    pub fn bytes(&mut self, limit: usize) -> Result<Bytes, DecodeError> {
         let len = self.count(limit)?;
         self.take(len)
     }
 
     /// Reads a list of at most `limit` values.
-    pub fn list<T: Decode>(&mut self, limit: usize) -> Result<Vec<T>, Malformed> {
+    pub fn list<T: Decode>(&mut self, limit: usize) -> Result<Vec<T>, DecodeError> {
         let count = self.count(limit)?;
         // A false count must not reserve more memory than the input itself takes.
         let mut list = Vec::with_capacity(count.min(self.remaining() / size_of::<T>().max(1)));
@@ -150,10 +150,10 @@ impl Reader {
     }
 
     /// Checks that nothing is left.
-    pub fn finish(self) -> Result<(), Malformed> {
+    pub fn finish(self) -> Result<(), DecodeError> {
         match self.remaining() {
             0 => Ok(()),
-            left => Err(Malformed::TrailingBytes(left)),
+            left => Err(DecodeError::TrailingBytes(left)),
         }
     }
 }
@@ -185,7 +185,7 @@ macro_rules! canonical {
         }
         impl $crate::Decode for $name {
             #[inline]
-            fn decode(reader: &mut $crate::Reader) -> ::core::result::Result<Self, $crate::Malformed> {
+            fn decode(reader: &mut $crate::Reader) -> ::core::result::Result<Self, $crate::DecodeError> {
                 Ok(Self { $($field: $crate::canonical!(@read reader $($limit)?)),+ })
             }
         }
@@ -205,13 +205,13 @@ macro_rules! canonical {
             }
         }
         impl $crate::Decode for $name {
-            fn decode(reader: &mut $crate::Reader) -> ::core::result::Result<Self, $crate::Malformed> {
+            fn decode(reader: &mut $crate::Reader) -> ::core::result::Result<Self, $crate::DecodeError> {
                 match reader.read::<u8>()? {
                     $($tag => {
                         $($(let $item = reader.read()?;)+)?
                         Ok(Self::$variant $(($($item),+))? $({ $($field: reader.read()?),+ })?)
                     })+
-                    tag => Err($crate::Malformed::UnknownTag(tag)),
+                    tag => Err($crate::DecodeError::UnknownTag(tag)),
                 }
             }
         }

@@ -9,7 +9,7 @@ use core::ops::Range;
 
 use bytes::Bytes;
 
-use super::{Decode, Encode, Malformed, Reader};
+use super::{Decode, DecodeError, Encode, Reader};
 
 const UNLIMITED: usize = u32::MAX as usize;
 
@@ -32,7 +32,7 @@ macro_rules! integers {
         }
         impl Decode for $integer {
             #[inline]
-            fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+            fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
                 reader.read().map(Self::from_be_bytes)
             }
         }
@@ -48,7 +48,7 @@ macro_rules! tuples {
             }
         }
         impl<$($item: Decode),+> Decode for ($($item,)+) {
-            fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+            fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
                 Ok(($(reader.read::<$item>()?,)+))
             }
         }
@@ -64,7 +64,7 @@ macro_rules! pointers {
             }
         }
         impl<T: Decode> Decode for $pointer<T> {
-            fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+            fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
                 reader.read().map(Self::new)
             }
         }
@@ -98,8 +98,8 @@ impl<const N: usize> Encode for [u8; N] {
 
 impl<const N: usize> Decode for [u8; N] {
     #[inline]
-    fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
-        reader.slice(N)?.try_into().map_err(|_| Malformed::Truncated)
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        reader.slice(N)?.try_into().map_err(|_| DecodeError::Truncated)
     }
 }
 
@@ -110,11 +110,11 @@ impl Encode for bool {
 }
 
 impl Decode for bool {
-    fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         match reader.read()? {
             0 => Ok(false),
             1 => Ok(true),
-            tag => Err(Malformed::UnknownTag(tag)),
+            tag => Err(DecodeError::UnknownTag(tag)),
         }
     }
 }
@@ -127,7 +127,7 @@ impl<T: Encode> Encode for Option<T> {
 }
 
 impl<T: Decode> Decode for Option<T> {
-    fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         reader.read::<bool>()?.then(|| reader.read()).transpose()
     }
 }
@@ -139,36 +139,36 @@ impl<T: Encode> Encode for Range<T> {
 }
 
 impl<T: Decode> Decode for Range<T> {
-    fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         Ok(reader.read()?..reader.read()?)
     }
 }
 
 impl<T: Decode> Decode for Vec<T> {
-    fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         reader.list(UNLIMITED)
     }
 }
 
 impl<T: Decode> Decode for VecDeque<T> {
-    fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         reader.list(UNLIMITED).map(Self::from)
     }
 }
 
 impl<T: Decode + Ord> Decode for BTreeSet<T> {
-    fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         let items: Vec<T> = reader.read()?;
         let ascending = items.is_sorted_by(|a, b| a < b);
-        ascending.then(|| Self::from_iter(items)).ok_or(Malformed::Invalid("order of a set"))
+        ascending.then(|| Self::from_iter(items)).ok_or(DecodeError::Invalid("order of a set"))
     }
 }
 
 impl<K: Decode + Ord, V: Decode> Decode for BTreeMap<K, V> {
-    fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         let pairs: Vec<(K, V)> = reader.read()?;
         let ascending = pairs.is_sorted_by(|a, b| a.0 < b.0);
-        ascending.then(|| Self::from_iter(pairs)).ok_or(Malformed::Invalid("order of a map"))
+        ascending.then(|| Self::from_iter(pairs)).ok_or(DecodeError::Invalid("order of a map"))
     }
 }
 
@@ -180,7 +180,7 @@ impl Encode for Bytes {
 }
 
 impl Decode for Bytes {
-    fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         reader.bytes(UNLIMITED)
     }
 }
@@ -198,7 +198,7 @@ impl Encode for String {
 }
 
 impl Decode for String {
-    fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
-        Self::from_utf8(reader.bytes(UNLIMITED)?.into()).map_err(|_| Malformed::Invalid("UTF-8"))
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Self::from_utf8(reader.bytes(UNLIMITED)?.into()).map_err(|_| DecodeError::Invalid("UTF-8"))
     }
 }

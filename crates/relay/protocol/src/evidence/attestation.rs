@@ -1,8 +1,8 @@
 //! The three ways in which somebody can put a signature to a checkpoint.
 
 use crate::{
-    Certificate, Certified, Checkpoint, Committee, Final, Finality, Genesis, Refusal, Seat, Vote,
-    canonical,
+    Certificate, Checkpoint, Committee, Genesis, SignedHeader, ValidatorIndex, VerifiedCertificate,
+    VerifiedHeader, VerifyError, Vote, canonical,
 };
 
 /// A signed statement about a source at one height.
@@ -13,7 +13,7 @@ pub enum Attestation {
     /// By a quorum of validators.
     Certificate(Certificate),
     /// By a quorum of the source's replicas.
-    Finality(Finality),
+    Finality(SignedHeader),
 }
 
 canonical!(enum Attestation { 0 => Vote(vote), 1 => Certificate(certificate), 2 => Finality(finality) });
@@ -48,7 +48,7 @@ impl Attestation {
     }
 
     /// Whether it holds the signature of the validator in `seat`.
-    pub(super) fn is_signed_by(&self, seat: Seat) -> bool {
+    pub(super) fn is_signed_by(&self, seat: ValidatorIndex) -> bool {
         match self {
             Self::Vote(vote) => vote.seat == seat,
             Self::Certificate(certificate) => certificate.signers.contains(seat),
@@ -56,7 +56,11 @@ impl Attestation {
         }
     }
 
-    pub(super) fn verify(&self, genesis: &Genesis, committee: &Committee) -> Result<(), Refusal> {
+    pub(super) fn verify(
+        &self,
+        genesis: &Genesis,
+        committee: &Committee,
+    ) -> Result<(), VerifyError> {
         match self {
             Self::Vote(vote) => vote.verify(committee),
             Self::Certificate(certificate) => certificate.verify(committee).map(drop),
@@ -77,20 +81,20 @@ impl From<Certificate> for Attestation {
     }
 }
 
-impl From<&Certified> for Attestation {
-    fn from(certified: &Certified) -> Self {
+impl From<&VerifiedCertificate> for Attestation {
+    fn from(certified: &VerifiedCertificate) -> Self {
         certified.certificate().clone().into()
     }
 }
 
-impl From<Finality> for Attestation {
-    fn from(finality: Finality) -> Self {
+impl From<SignedHeader> for Attestation {
+    fn from(finality: SignedHeader) -> Self {
         Self::Finality(finality)
     }
 }
 
-impl From<&Final> for Attestation {
-    fn from(proven: &Final) -> Self {
+impl From<&VerifiedHeader> for Attestation {
+    fn from(proven: &VerifiedHeader) -> Self {
         proven.proof().clone().into()
     }
 }

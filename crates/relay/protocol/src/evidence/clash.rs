@@ -7,7 +7,7 @@ use crate::{Checkpoint, ConsistencyProof, Digest, LedgerId, TreeHead, canonical}
 
 /// How a checkpoint contradicts another at the same or a greater height.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Clash {
+pub enum ConflictKind {
     /// They differ at one height.
     SameHeight,
     /// The first ends its epoch, and the second goes on with that epoch.
@@ -39,7 +39,7 @@ pub enum Clash {
     },
 }
 
-canonical!(enum Clash {
+canonical!(enum ConflictKind {
     0 => SameHeight,
     1 => PastHandover,
     2 => LaneShrank { destination },
@@ -71,7 +71,7 @@ impl Prefix {
     }
 }
 
-impl Clash {
+impl ConflictKind {
     /// The clash, if any, that two checkpoints of one source show by themselves, in either order.
     /// Lanes of different sizes may still diverge: only Merkle proofs can tell.
     pub fn between(a: &Checkpoint, b: &Checkpoint) -> Option<Self> {
@@ -120,7 +120,7 @@ impl Clash {
     }
 }
 
-impl fmt::Display for Clash {
+impl fmt::Display for ConflictKind {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::SameHeight => write!(f, "two checkpoints at one height"),

@@ -4,18 +4,18 @@ use alloc::string::String;
 use alloc::vec::Vec;
 use core::fmt;
 
-use super::{Clash, Evidence};
+use super::{ConflictKind, Evidence};
 use crate::{
-    Checkpoint, Committee, Digest, Encode, Epoch, Era, Final, Genesis, Height, LedgerId, Member,
-    NetworkId, PublicKey, Refusal, Seat, VerifyingKey,
+    Checkpoint, Committee, Digest, Encode, Epoch, Era, Genesis, Height, LedgerId, NetworkId,
+    PublicKey, ValidatorIndex, ValidatorInfo, VerifiedHeader, VerifyError, VerifyingKey,
 };
 
 /// A guilty validator.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[cfg_attr(feature = "serde", derive(serde::Serialize))]
-pub struct Culprit {
+pub struct Offender {
     /// Its seat in the accused committee.
-    pub seat: Seat,
+    pub seat: ValidatorIndex,
     /// Its key as people are shown it: see [`Genesis::name_of`].
     pub name: String,
     /// The key that signed.
@@ -50,29 +50,33 @@ impl fmt::Display for Offence {
 
 /// The verdict on valid [`Evidence`]. It names only keys that signed both attestations.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Conviction {
+pub struct VerifiedEvidence {
     /// See [`Evidence::subject`].
     subject: Checkpoint,
-    clash: Clash,
+    clash: ConflictKind,
     offence: Offence,
-    guilty: Vec<Culprit>,
+    guilty: Vec<Offender>,
     replicas: Vec<(u16, VerifyingKey)>,
 }
 
-impl Conviction {
+impl VerifiedEvidence {
     pub(super) fn of_validators(
         evidence: &Evidence,
         committee: &Committee,
         genesis: &Genesis,
-    ) -> Result<Self, Refusal> {
+    ) -> Result<Self, VerifyError> {
         let Evidence { first, second, .. } = evidence;
         let guilty: Vec<_> = (committee.seats().zip(committee.members()))
             .filter(|&(seat, _)| first.is_signed_by(seat) && second.is_signed_by(seat))
-            .map(|(seat, &Member { key, .. })| Culprit { seat, name: genesis.name_of(&key), key })
+            .map(|(seat, &ValidatorInfo { key, .. })| Offender {
+                seat,
+                name: genesis.name_of(&key),
+                key,
+            })
             .collect();
         let offence = match guilty.len() {
             _ if first.is_finality() || second.is_finality() => Offence::Dispute,
-            0 => return Err(Refusal::NoCulprit),
+            0 => return Err(VerifyError::NoCulprit),
             named if named <= committee.faults() => Offence::Equivocation,
             _ => Offence::GuiltyCommittee,
         };
@@ -81,11 +85,12 @@ impl Conviction {
 
     pub(super) fn of_replicas(
         evidence: &Evidence,
-        a: &Final,
-        b: &Final,
+        a: &VerifiedHeader,
+        b: &VerifiedHeader,
         genesis: &Genesis,
-    ) -> Result<Self, Refusal> {
-        let signed = |by: &Final, index| by.proof().signatures.iter().any(|(i, _)| *i == index);
+    ) -> Result<Self, VerifyError> {
+        let signed =
+            |by: &VerifiedHeader, index| by.proof().signatures.iter().any(|(i, _)| *i == index);
         let keys = genesis.ledger(a.header().ledger)?.replicas.iter().copied();
         let replicas = (0..=u16::MAX).zip(keys).filter(|&(i, _)| signed(a, i) && signed(b, i));
         Ok(Self { replicas: replicas.collect(), ..Self::of_nobody(evidence, Offence::Fork) })
@@ -127,12 +132,12 @@ impl Conviction {
     }
 
     /// How the two attestations conflict.
-    pub fn clash(&self) -> &Clash {
+    pub fn clash(&self) -> &ConflictKind {
         &self.clash
     }
 
     /// The guilty validators, by seat.
-    pub fn guilty(&self) -> &[Culprit] {
+    pub fn guilty(&self) -> &[Offender] {
         &self.guilty
     }
 

@@ -15,12 +15,12 @@ mod offline;
 mod search;
 
 pub use attestation::Attestation;
-pub use clash::{Clash, Prefix};
-pub use conviction::{Conviction, Culprit, Offence};
+pub use clash::{ConflictKind, Prefix};
+pub use conviction::{Offence, Offender, VerifiedEvidence};
 pub use offline::OfflineEvidence;
 
 use crate::{
-    Checkpoint, Committee, Digest, Encode, Genesis, LedgerId, Malformed, Refusal, canonical,
+    Checkpoint, Committee, DecodeError, Digest, Encode, Genesis, LedgerId, VerifyError, canonical,
 };
 
 /// An accusation. [`Evidence::find`] makes one.
@@ -31,7 +31,7 @@ pub struct Evidence {
     /// The other.
     pub second: Attestation,
     /// Why they cannot both be true.
-    pub clash: Clash,
+    pub clash: ConflictKind,
     /// The committee that signed. Two finality proofs have none.
     pub committee: Option<Committee>,
 }
@@ -65,29 +65,34 @@ impl Evidence {
     ///
     /// It does **not** show that the committee ever answered for the source. For that, see
     /// [`LightClient::check_evidence`](crate::LightClient::check_evidence) and [`OfflineEvidence`].
-    pub fn verify(&self, genesis: &Genesis) -> Result<Conviction, Refusal> {
+    pub fn verify(&self, genesis: &Genesis) -> Result<VerifiedEvidence, VerifyError> {
         self.check_clash(genesis)?;
         match (&self.first, &self.second, &self.committee) {
             (Attestation::Finality(a), Attestation::Finality(b), None) => {
-                Conviction::of_replicas(self, &a.verify(genesis)?, &b.verify(genesis)?, genesis)
+                VerifiedEvidence::of_replicas(
+                    self,
+                    &a.verify(genesis)?,
+                    &b.verify(genesis)?,
+                    genesis,
+                )
             }
             (first, second, Some(committee)) if !self.is_fork() => {
                 first.verify(genesis, committee)?;
                 second.verify(genesis, committee)?;
-                Conviction::of_validators(self, committee, genesis)
+                VerifiedEvidence::of_validators(self, committee, genesis)
             }
-            _ => Err(Malformed::Invalid("committee in evidence").into()),
+            _ => Err(DecodeError::Invalid("committee in evidence").into()),
         }
     }
 
     /// Checks that the two statements conflict, whoever signed them.
-    fn check_clash(&self, genesis: &Genesis) -> Result<(), Refusal> {
+    fn check_clash(&self, genesis: &Genesis) -> Result<(), VerifyError> {
         let (first, second) = (self.first.checkpoint(), self.second.checkpoint());
         genesis.check_network(first.network)?;
         genesis.ledger(first.source)?;
         first.check_lane_count(genesis.ledgers.len())?;
         second.check_lane_count(genesis.ledgers.len())?;
         let holds = self.first.is_comparable(&self.second) && self.clash.holds(&first, &second);
-        holds.then_some(()).ok_or(Refusal::NoClash)
+        holds.then_some(()).ok_or(VerifyError::NoClash)
     }
 }

@@ -3,8 +3,10 @@
 
 use alloc::vec::Vec;
 
-use super::{Attestation, Clash, Conviction, Evidence};
-use crate::{Chain, Excerpt, Genesis, Handover, Malformed, Refusal, Term, canonical};
+use super::{Attestation, ConflictKind, Evidence, VerifiedEvidence};
+use crate::{
+    BatchWithProof, Chain, DecodeError, EpochState, Genesis, Handover, VerifyError, canonical,
+};
 
 /// [`Evidence`], with a chain in place of its committee.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -14,7 +16,7 @@ pub struct OfflineEvidence {
     /// The other.
     pub second: Attestation,
     /// Why they cannot both be true.
-    pub clash: Clash,
+    pub clash: ConflictKind,
     /// What leads to the committee that signed. Empty for two finality proofs.
     pub chain: Chain,
 }
@@ -28,23 +30,23 @@ impl OfflineEvidence {
     }
 
     /// Checks the chain and the accusation, and names those who are guilty.
-    pub fn verify(&self, genesis: &Genesis) -> Result<Conviction, Refusal> {
+    pub fn verify(&self, genesis: &Genesis) -> Result<VerifiedEvidence, VerifyError> {
         self.follow(genesis)?.verify(genesis)
     }
 
     /// Checks the chain, and returns the evidence against the committee that it leads to.
-    pub fn follow(&self, genesis: &Genesis) -> Result<Evidence, Refusal> {
+    pub fn follow(&self, genesis: &Genesis) -> Result<Evidence, VerifyError> {
         let (first, second, clash) = (self.first.clone(), self.second.clone(), self.clash.clone());
         let mut evidence = Evidence { first, second, clash, committee: None };
         evidence.check_clash(genesis)?;
         if evidence.is_fork() {
-            let needless = Malformed::Invalid("handovers in evidence against replicas");
+            let needless = DecodeError::Invalid("handovers in evidence against replicas");
             return (self.chain == Chain::EMPTY).then_some(evidence).ok_or(needless.into());
         }
         let subject = evidence.subject();
-        let term = Term::reached(genesis, subject.source, &self.chain)?;
+        let term = EpochState::reached(genesis, subject.source, &self.chain)?;
         if (term.era(), term.epoch()) != (subject.era, subject.epoch) {
-            return Err(Malformed::Invalid("handovers that end in another era or epoch").into());
+            return Err(DecodeError::Invalid("handovers that end in another era or epoch").into());
         }
         evidence.committee = Some(term.committee().clone());
         Ok(evidence)
@@ -59,8 +61,8 @@ impl OfflineEvidence {
         a: impl Into<Attestation>,
         b: impl Into<Attestation>,
         known: &Chain,
-        excerpts: &[Excerpt],
-    ) -> Option<(Self, Conviction)> {
+        excerpts: &[BatchWithProof],
+    ) -> Option<(Self, VerifiedEvidence)> {
         let (a, b) = (a.into(), b.into());
         let judge = |a: &Attestation, b: &Attestation| {
             let evidence = Evidence::accuse(a, b, excerpts)?;

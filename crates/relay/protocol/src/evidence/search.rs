@@ -4,9 +4,9 @@
 use alloc::vec::Vec;
 use core::ops::RangeInclusive;
 
-use super::{Attestation, Clash, Conviction, Evidence, Prefix};
+use super::{Attestation, ConflictKind, Evidence, Prefix, VerifiedEvidence};
 use crate::tree::Revealed;
-use crate::{Checkpoint, Committee, Digest, Excerpt, Genesis, LedgerId, TreeHead};
+use crate::{BatchWithProof, Checkpoint, Committee, Digest, Genesis, LedgerId, TreeHead};
 
 impl Evidence {
     /// Looks for evidence in two attestations about one source, in either order.
@@ -21,20 +21,24 @@ impl Evidence {
         a: impl Into<Attestation>,
         b: impl Into<Attestation>,
         committee: Option<&Committee>,
-        excerpts: &[Excerpt],
-    ) -> Option<(Self, Conviction)> {
+        excerpts: &[BatchWithProof],
+    ) -> Option<(Self, VerifiedEvidence)> {
         let evidence = Self::accuse(&a.into(), &b.into(), excerpts)?;
         let evidence = Self { committee: committee.cloned(), ..evidence };
         evidence.verify(genesis).ok().map(|conviction| (evidence, conviction))
     }
 
     /// The unverified accusation, with no committee.
-    pub(super) fn accuse(a: &Attestation, b: &Attestation, excerpts: &[Excerpt]) -> Option<Self> {
+    pub(super) fn accuse(
+        a: &Attestation,
+        b: &Attestation,
+        excerpts: &[BatchWithProof],
+    ) -> Option<Self> {
         let in_order = a.checkpoint().height <= b.checkpoint().height;
         let (first, second) =
             a.is_comparable(b).then_some(if in_order { (a, b) } else { (b, a) })?;
         let (old, new) = (first.checkpoint(), second.checkpoint());
-        let clash = Clash::between(&old, &new).or_else(|| {
+        let clash = ConflictKind::between(&old, &new).or_else(|| {
             excerpts.iter().find_map(|e| divergence(&old, &new, e.run.lane().destination, excerpts))
         })?;
         Some(Self { first: first.clone(), second: second.clone(), clash, committee: None })
@@ -46,14 +50,14 @@ fn divergence(
     old: &Checkpoint,
     new: &Checkpoint,
     destination: LedgerId,
-    excerpts: &[Excerpt],
-) -> Option<Clash> {
+    excerpts: &[BatchWithProof],
+) -> Option<ConflictKind> {
     let old = View::all(*old.lane(destination)?, excerpts);
     let new = View::all(*new.lane(destination)?, excerpts);
     old.iter().flat_map(|old| new.iter().map(move |new| (old, new))).find_map(|(old, new)| {
         let size = *old.sizes().end().min(new.sizes().end());
         let (first, second) = (old.prefix(size)?, new.prefix(size)?);
-        (first.root != second.root).then_some(Clash::LanesDiverge {
+        (first.root != second.root).then_some(ConflictKind::LanesDiverge {
             destination,
             size,
             first,
@@ -69,8 +73,8 @@ enum View {
 }
 
 impl View {
-    fn all(head: TreeHead, excerpts: &[Excerpt]) -> Vec<Self> {
-        let revealed = excerpts.iter().filter_map(|Excerpt { run, proof }| {
+    fn all(head: TreeHead, excerpts: &[BatchWithProof]) -> Vec<Self> {
+        let revealed = excerpts.iter().filter_map(|BatchWithProof { run, proof }| {
             let leaves: Vec<Digest> = run.leaf_hashes().collect();
             Revealed::new(head, run.first().0, &leaves, proof)
         });

@@ -28,7 +28,7 @@ pub fn submit(
     genesis: &Genesis,
     sent: u64,
     bytes: Bytes,
-) -> Result<Outcome, Refusal> {
+) -> Result<Outcome, VerifyError> {
     let submission = Submission::from_bytes(bytes)?;
     submission.check_time(genesis, NOW_MS)?;
     match submission {
@@ -54,9 +54,9 @@ pub fn submit(
     Ok(Outcome::Accepted)
 }
 
-fn deliver(client: &mut LightClient, delivery: Delivery) -> Result<Outcome, Refusal> {
+fn deliver(client: &mut LightClient, delivery: Delivery) -> Result<Outcome, VerifyError> {
     if delivery.lane() != client.lane() {
-        return Err(Refusal::WrongLane { found: delivery.lane() });
+        return Err(VerifyError::WrongLane { found: delivery.lane() });
     }
     match client.place(delivery.range()) {
         Admission::AlreadyApplied => Ok(Outcome::AlreadyApplied),
@@ -75,6 +75,9 @@ fn deliver(client: &mut LightClient, delivery: Delivery) -> Result<Outcome, Refu
     }
 }
 
-fn certified(client: &LightClient, certificate: &Certificate) -> Result<Certified, Refusal> {
+fn certified(
+    client: &LightClient,
+    certificate: &Certificate,
+) -> Result<VerifiedCertificate, VerifyError> {
     certificate.verify(client.committee_for(&certificate.checkpoint)?)
 }

@@ -36,8 +36,18 @@ pub fn decoders(data: &[u8]) {
         ($bytes:expr, $($decoded:ty),+) => { $(check::<$decoded>($bytes);)+ };
     }
     let bytes = &Bytes::copy_from_slice(data);
-    check!(bytes, Message, Run, Excerpt, RangeProof, ConsistencyProof, Frontier, Checkpoint, Vote);
-    check!(bytes, Certificate, Committee, Genesis, Finality, Delivery, Handover, MessageProof);
+    check!(
+        bytes,
+        Message,
+        MessageBatch,
+        BatchWithProof,
+        RangeProof,
+        ConsistencyProof,
+        Frontier,
+        Checkpoint,
+        Vote
+    );
+    check!(bytes, Certificate, Committee, Genesis, SignedHeader, Delivery, Handover, MessageProof);
     check!(
         bytes,
         ApprovedProposal,
@@ -47,7 +57,7 @@ pub fn decoders(data: &[u8]) {
         Evidence,
         OfflineEvidence,
         Submission,
-        Term,
+        EpochState,
         LightClient
     );
 }
@@ -109,6 +119,6 @@ pub fn offline(genesis: &Genesis, data: &[u8]) {
             Offence::Fork => (false, true),
         };
         assert_eq!(named, expected);
-        assert!(found.is_some() || matches!(clash, Clash::LanesDiverge { .. }));
+        assert!(found.is_some() || matches!(clash, ConflictKind::LanesDiverge { .. }));
     }
 }

@@ -36,7 +36,7 @@ const GOVERNORS: u16 = 3;
 /// The number of every key that [`member`] has made, since a committee holds no names.
 static NUMBERS: Mutex<BTreeMap<PublicKey, u16>> = Mutex::new(BTreeMap::new());
 
-fn number_of(member: &Member) -> u16 {
+fn number_of(member: &ValidatorInfo) -> u16 {
     NUMBERS.lock().expect("no test panics while it holds the lock")[&member.key]
 }
 
@@ -65,8 +65,8 @@ pub fn governor_key(ledger: LedgerId, index: u16) -> SigningKey {
 }
 
 /// Validator `number`.
-pub fn member(number: u16) -> Member {
-    let member = Member::new(&vote_key(number), identity_key(number).verifying_key());
+pub fn member(number: u16) -> ValidatorInfo {
+    let member = ValidatorInfo::new(&vote_key(number), identity_key(number).verifying_key());
     NUMBERS.lock().expect("no test panics while it holds the lock").insert(member.key, number);
     member
 }
@@ -118,13 +118,13 @@ pub fn committee(numbers: impl IntoIterator<Item = u16>) -> Committee {
 }
 
 /// The vote key of the member in `seat`.
-pub fn key_in(committee: &Committee, seat: Seat) -> VoteKey {
+pub fn key_in(committee: &Committee, seat: ValidatorIndex) -> VoteKey {
     vote_key(number_of(&committee.members()[seat.index()]))
 }
 
 /// The vote of the member in `seat`.
 pub fn vote(checkpoint: &Checkpoint, committee: &Committee, seat: u16) -> Vote {
-    Vote::sign(checkpoint.clone(), Seat(seat), &key_in(committee, Seat(seat)))
+    Vote::sign(checkpoint.clone(), ValidatorIndex(seat), &key_in(committee, ValidatorIndex(seat)))
 }
 
 /// The certificate of the first seats that make a quorum.
@@ -150,8 +150,10 @@ pub fn batch_vote(
     committee: &Committee,
     seat: u16,
 ) -> Vote {
-    let entries = [checkpoint].into_iter().chain(others).map(|it| (it.clone(), Seat(seat)));
-    Vote::sign_batch(&Vec::from_iter(entries), &key_in(committee, Seat(seat))).swap_remove(0)
+    let entries =
+        [checkpoint].into_iter().chain(others).map(|it| (it.clone(), ValidatorIndex(seat)));
+    Vote::sign_batch(&Vec::from_iter(entries), &key_in(committee, ValidatorIndex(seat)))
+        .swap_remove(0)
 }
 
 /// The batch votes of `seats`, however few. Each seat's batch holds `seat % 3` other checkpoints.
@@ -168,14 +170,14 @@ pub fn certify_in_batches(
 }
 
 /// The finality proof of the first three replicas.
-pub fn finalize(header: &Header) -> Finality {
+pub fn finalize(header: &Header) -> SignedHeader {
     finalize_by(header, 0..3)
 }
 
 /// The signatures of `replicas`, however few.
-pub fn finalize_by(header: &Header, replicas: impl IntoIterator<Item = u16>) -> Finality {
+pub fn finalize_by(header: &Header, replicas: impl IntoIterator<Item = u16>) -> SignedHeader {
     let sign = |index| (index, header.sign(&replica_key(header.ledger, index)));
-    Finality { header: header.clone(), signatures: replicas.into_iter().map(sign).collect() }
+    SignedHeader { header: header.clone(), signatures: replicas.into_iter().map(sign).collect() }
 }
 
 /// An adoption that two of the destination's governors approved.

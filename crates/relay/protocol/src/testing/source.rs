@@ -99,14 +99,14 @@ impl TestSource {
     }
 
     /// Some messages to `destination`, proved under the lane's head at `size`.
-    pub fn excerpt(&self, destination: LedgerId, range: Range<u64>, size: u64) -> Excerpt {
+    pub fn excerpt(&self, destination: LedgerId, range: Range<u64>, size: u64) -> BatchWithProof {
         let (tree, bodies) = &self.lanes[destination.index()];
         let lane = Lane { source: self.header.ledger, destination };
         let mut run = RunBuilder::new(lane, Sequence(range.start));
         for sequence in range {
             run.push(&bodies[sequence as usize]);
         }
-        Excerpt::build(tree, run.finish(), size).expect("a range within the lane")
+        BatchWithProof::build(tree, run.finish(), size).expect("a range within the lane")
     }
 
     /// Some messages to `destination`, certified under `checkpoint`.

@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 use core::ops::Range;
 
 use super::{MAX_DEPTH, Nodes, Sibling, TreeHead, node_hash, path, subtree_root};
-use crate::{Digest, Refusal, canonical};
+use crate::{Digest, VerifyError, canonical};
 
 /// The hashes that lead from an old root to a new one.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -36,9 +36,9 @@ impl ConsistencyProof {
     }
 
     /// Checks that `old` is the beginning of `new`.
-    pub fn verify(&self, old: &TreeHead, new: &TreeHead) -> Result<(), Refusal> {
+    pub fn verify(&self, old: &TreeHead, new: &TreeHead) -> Result<(), VerifyError> {
         if old.size > new.size {
-            return Err(Refusal::OutsideTree { range: 0..old.size, size: new.size });
+            return Err(VerifyError::OutsideTree { range: 0..old.size, size: new.size });
         }
         let mut hashes = self.0.iter();
         let roots = if old.size == new.size {
@@ -46,7 +46,7 @@ impl ConsistencyProof {
         } else if old.size == 0 {
             (TreeHead::empty().root, new.root)
         } else {
-            let mut next = || hashes.next().copied().ok_or(Refusal::ProofShape);
+            let mut next = || hashes.next().copied().ok_or(VerifyError::ProofShape);
             let start = if old.size.is_power_of_two() { old.root } else { next()? };
             path(old.size, new.size).try_fold((start, start), |(old, new), sibling| {
                 next().map(|hash| match sibling {
@@ -56,8 +56,8 @@ impl ConsistencyProof {
             })?
         };
         if hashes.next().is_some() {
-            return Err(Refusal::ProofShape);
+            return Err(VerifyError::ProofShape);
         }
-        (roots == (old.root, new.root)).then_some(()).ok_or(Refusal::WrongRoot)
+        (roots == (old.root, new.root)).then_some(()).ok_or(VerifyError::WrongRoot)
     }
 }

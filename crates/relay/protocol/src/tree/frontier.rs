@@ -6,7 +6,7 @@ use super::range::spans_after;
 use super::{
     ConsistencyProof, MAX_DEPTH, Nodes, Sibling, TreeHead, node_hash, path, peaks, subtree_root,
 };
-use crate::{Decode, Digest, Encode, Malformed, Reader};
+use crate::{Decode, DecodeError, Digest, Encode, Reader};
 
 /// The roots of the perfect subtrees that make up a tree, largest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -119,8 +119,8 @@ impl Encode for Frontier {
 }
 
 impl Decode for Frontier {
-    fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         Self::from_peaks(reader.read()?, reader.list(MAX_DEPTH)?)
-            .ok_or(Malformed::Invalid("frontier"))
+            .ok_or(DecodeError::Invalid("frontier"))
     }
 }

@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 use core::ops::Range;
 
 use super::{Frontier, MAX_DEPTH, Nodes, Sibling, TreeHead, path, peaks, subtree_root};
-use crate::{Digest, Refusal, canonical};
+use crate::{Digest, VerifyError, canonical};
 
 /// The subtrees on either side of a range of leaves.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -36,7 +36,7 @@ impl RangeProof {
         range: Range<u64>,
         leaves: impl IntoIterator<Item = Digest>,
         head: &TreeHead,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), VerifyError> {
         self.walk(range, leaves, head).map(drop)
     }
 
@@ -46,19 +46,19 @@ impl RangeProof {
         range: Range<u64>,
         leaves: impl IntoIterator<Item = Digest>,
         head: &TreeHead,
-    ) -> Result<Frontier, Refusal> {
+    ) -> Result<Frontier, VerifyError> {
         if range.is_empty() || range.end > head.size {
-            return Err(Refusal::OutsideTree { range, size: head.size });
+            return Err(VerifyError::OutsideTree { range, size: head.size });
         }
         let fits = self.right.len() == spans_after(range.end, head.size).count();
         let mut frontier =
-            self.frontier(range.start).filter(|_| fits).ok_or(Refusal::ProofShape)?;
+            self.frontier(range.start).filter(|_| fits).ok_or(VerifyError::ProofShape)?;
         let mut leaves = leaves.into_iter();
         range.clone().zip(&mut leaves).for_each(|(_, leaf)| frontier.append(leaf));
         if frontier.size() != range.end || leaves.next().is_some() {
-            return Err(Refusal::ProofShape);
+            return Err(VerifyError::ProofShape);
         }
-        frontier.grows_into(&self.right, head).then_some(frontier).ok_or(Refusal::WrongRoot)
+        frontier.grows_into(&self.right, head).then_some(frontier).ok_or(VerifyError::WrongRoot)
     }
 
     /// The tree's frontier at `start`, the range's first leaf. It is as trusted as the proof.

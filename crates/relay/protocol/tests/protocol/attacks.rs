@@ -32,7 +32,7 @@ impl Target {
     }
 
     /// What the client, which stays as it is, would make of `bytes`.
-    fn verdict(&self, bytes: &[u8]) -> Result<Outcome, Refusal> {
+    fn verdict(&self, bytes: &[u8]) -> Result<Outcome, VerifyError> {
         let mut client = self.client.clone();
         let verdict = testing::submit(&mut client, &NET.genesis, 0, Bytes::copy_from_slice(bytes));
         assert!(matches!(verdict, Ok(Outcome::Applied(_))) || client == self.client);
@@ -88,7 +88,7 @@ fn bnb_a_forged_leaf_cannot_join_a_valid_range() {
     let padded = run(LANE, 0, &[b"message 0", b"message 1", b"message 2", FORGED]);
     target.refuses("ProofShape", |d| d.excerpt.run = padded.clone());
     let proof = target.source.excerpt(TO, 0..4, 11).proof;
-    target.refuses("WrongRoot", |d| d.excerpt = Excerpt { run: padded, proof });
+    target.refuses("WrongRoot", |d| d.excerpt = BatchWithProof { run: padded, proof });
 }
 
 #[test]
@@ -111,10 +111,10 @@ fn dragonberry_bytes_cannot_move_between_neighbours() {
 
     // The delivery ends in a hash, which these make 31 and 33 bytes long.
     let bytes = target.honest_bytes();
-    assert_eq!(target.verdict(&bytes[..bytes.len() - 1]), Err(Malformed::Truncated.into()));
+    assert_eq!(target.verdict(&bytes[..bytes.len() - 1]), Err(DecodeError::Truncated.into()));
     assert_eq!(
         target.verdict(&[&bytes[..], &[0]].concat()),
-        Err(Malformed::TrailingBytes(1).into())
+        Err(DecodeError::TrailingBytes(1).into())
     );
 }
 
@@ -122,10 +122,10 @@ fn dragonberry_bytes_cannot_move_between_neighbours() {
 fn hyperbridge_the_root_is_no_proof_for_a_leaf_outside_the_tree() {
     let head = source(&NET, 1).tree(TO).head();
     let proof = RangeProof { left: vec![head.root], right: vec![] };
-    let past_the_end = Excerpt { run: run(LANE, 1, &[FORGED]), proof: proof.clone() };
-    assert_eq!(past_the_end.verify(&head), Err(Refusal::OutsideTree { range: 1..2, size: 1 }));
-    let no_leaves = Excerpt { run: run(LANE, 1, &[]), proof };
-    assert_eq!(no_leaves.verify(&head), Err(Refusal::OutsideTree { range: 1..1, size: 1 }));
+    let past_the_end = BatchWithProof { run: run(LANE, 1, &[FORGED]), proof: proof.clone() };
+    assert_eq!(past_the_end.verify(&head), Err(VerifyError::OutsideTree { range: 1..2, size: 1 }));
+    let no_leaves = BatchWithProof { run: run(LANE, 1, &[]), proof };
+    assert_eq!(no_leaves.verify(&head), Err(VerifyError::OutsideTree { range: 1..1, size: 1 }));
 }
 
 #[test]
@@ -133,14 +133,15 @@ fn hyperbridge_hashes_and_leaves_are_counted_exactly() {
     let target = Target::new();
     target.refuses("ProofShape", |d| d.excerpt.proof.right.push(Digest::default()));
     target.refuses("ProofShape", |d| _ = d.excerpt.proof.right.pop());
-    let (Excerpt { run, proof }, head) = (target.honest.excerpt, target.source.tree(TO).head());
-    assert_eq!(proof.verify(0..3, run.leaf_hashes().take(2), &head), Err(Refusal::ProofShape));
+    let (BatchWithProof { run, proof }, head) =
+        (target.honest.excerpt, target.source.tree(TO).head());
+    assert_eq!(proof.verify(0..3, run.leaf_hashes().take(2), &head), Err(VerifyError::ProofShape));
     assert_eq!(
         proof.verify(0..3, run.leaf_hashes().chain([head.root]), &head),
-        Err(Refusal::ProofShape)
+        Err(VerifyError::ProofShape)
     );
-    let overflowing = Run::from_packed(LANE, Sequence(u64::MAX - 1), run.packed().clone());
-    assert_eq!(overflowing, Err(Malformed::Invalid("sequence number")));
+    let overflowing = MessageBatch::from_packed(LANE, Sequence(u64::MAX - 1), run.packed().clone());
+    assert_eq!(overflowing, Err(DecodeError::Invalid("sequence number")));
 }
 
 #[test]
@@ -157,11 +158,11 @@ fn cometbft_a_proof_for_one_index_proves_no_other() {
     let target = Target::new();
     let second = target.source.excerpt(TO, 1..2, 11);
     target.refuses("ProofShape", |d| {
-        d.excerpt = Excerpt { run: run(LANE, 0, &[b"message 1"]), ..second }
+        d.excerpt = BatchWithProof { run: run(LANE, 0, &[b"message 1"]), ..second }
     });
     let first = target.source.excerpt(TO, 0..1, 11);
     target.refuses("WrongRoot", |d| {
-        d.excerpt = Excerpt { run: run(LANE, 0, &[b"message 1"]), ..first }
+        d.excerpt = BatchWithProof { run: run(LANE, 0, &[b"message 1"]), ..first }
     });
 }
 
@@ -171,8 +172,8 @@ fn cometbft_lengths_are_exact_and_bounded() {
     target.refuses("BitmapLength", |d| d.certificate.signers.0.push(0));
     target.refuses("BitmapLength", |d| _ = d.certificate.signers.0.pop());
     let huge = u32::MAX.to_bytes();
-    assert_eq!(Vec::<Checkpoint>::from_bytes(huge.clone()), Err(Malformed::Truncated));
-    assert!(matches!(RangeProof::from_bytes(huge), Err(Malformed::TooLong { limit: 64, .. })));
+    assert_eq!(Vec::<Checkpoint>::from_bytes(huge.clone()), Err(DecodeError::Truncated));
+    assert!(matches!(RangeProof::from_bytes(huge), Err(DecodeError::TooLong { limit: 64, .. })));
 }
 
 #[test]
@@ -182,8 +183,11 @@ fn a_delivery_cannot_be_replayed_elsewhere() {
         let lane = Lane { source: LedgerId(source), destination: LedgerId(destination) };
         target.client = LightClient::new(&NET.genesis, lane);
         target.refuses("WrongLane", |_| {});
-        let relabelled =
-            Run::from_packed(lane, Sequence(0), target.honest.excerpt.run.packed().clone());
+        let relabelled = MessageBatch::from_packed(
+            lane,
+            Sequence(0),
+            target.honest.excerpt.run.packed().clone(),
+        );
         let refusal = if source == 0 { "OutsideTree" } else { "WrongLane" };
         target.refuses(refusal, |d| d.excerpt.run = relabelled.unwrap());
     }
@@ -211,6 +215,6 @@ fn a_verified_delivery_is_admitted_on_its_own_lane_only() {
     let mut other = LightClient::new(&NET.genesis, Lane { destination: LedgerId(2), ..LANE });
     assert_eq!(
         other.admit(&honest.prove().unwrap(), &certified),
-        Err(Refusal::WrongLane { found: LANE })
+        Err(VerifyError::WrongLane { found: LANE })
     );
 }

@@ -10,22 +10,25 @@ use tidewater_protocol::*;
 #[test]
 fn maps_and_sets_have_one_order() {
     let unsorted = vec![(2u8, 0u8), (1, 0)].to_bytes();
-    assert!(matches!(BTreeMap::<u8, u8>::from_bytes(unsorted), Err(Malformed::Invalid(_))));
+    assert!(matches!(BTreeMap::<u8, u8>::from_bytes(unsorted), Err(DecodeError::Invalid(_))));
     let repeated = vec![1u8, 1].to_bytes();
-    assert!(matches!(BTreeSet::<u8>::from_bytes(repeated), Err(Malformed::Invalid(_))));
+    assert!(matches!(BTreeSet::<u8>::from_bytes(repeated), Err(DecodeError::Invalid(_))));
 }
 
 #[test]
 fn a_truth_value_has_one_spelling() {
-    assert_eq!(bool::from_bytes(2u8.to_bytes()), Err(Malformed::UnknownTag(2)));
-    assert_eq!(Option::<u8>::from_bytes([2u8, 0].to_bytes()), Err(Malformed::UnknownTag(2)));
+    assert_eq!(bool::from_bytes(2u8.to_bytes()), Err(DecodeError::UnknownTag(2)));
+    assert_eq!(Option::<u8>::from_bytes([2u8, 0].to_bytes()), Err(DecodeError::UnknownTag(2)));
 }
 
 #[test]
 fn a_body_may_have_64_kib_and_no_more() {
-    let run = |len| Run::from_packed(LANE, Sequence(0), vec![0u8; len].to_bytes());
+    let run = |len| MessageBatch::from_packed(LANE, Sequence(0), vec![0u8; len].to_bytes());
     assert_eq!(run(MAX_BODY).unwrap().len(), 1);
-    assert_eq!(run(MAX_BODY + 1), Err(Malformed::TooLong { found: MAX_BODY + 1, limit: MAX_BODY }));
+    assert_eq!(
+        run(MAX_BODY + 1),
+        Err(DecodeError::TooLong { found: MAX_BODY + 1, limit: MAX_BODY })
+    );
 }
 
 #[test]
@@ -49,7 +52,7 @@ fn secret_keys_are_never_printed() {
 fn a_reader_checks_no_more_keys_than_it_has_time_for() {
     let bytes = vec![testing::committee(0..4); 2].to_bytes();
     assert!(Vec::<Committee>::with_keys_up_to(8, bytes.clone()).is_ok());
-    assert_eq!(Vec::<Committee>::with_keys_up_to(7, bytes), Err(Malformed::TooManyKeys));
+    assert_eq!(Vec::<Committee>::with_keys_up_to(7, bytes), Err(DecodeError::TooManyKeys));
 }
 
 proptest! {
@@ -61,7 +64,7 @@ proptest! {
     ) {
         let mut run = RunBuilder::new(LANE, Sequence(first));
         let pushed: Vec<_> = bodies.iter().map(|body| (run.push(body), &body[..])).collect();
-        let run = Run::from_bytes(run.finish().to_bytes()).unwrap();
+        let run = MessageBatch::from_bytes(run.finish().to_bytes()).unwrap();
         let (before, after) = run.split_at(Sequence(middle));
         prop_assert_eq!(before.iter().chain(after.iter()).collect::<Vec<_>>(), pushed);
         prop_assert!(before.iter().all(|(sequence, _)| sequence.0 < middle));

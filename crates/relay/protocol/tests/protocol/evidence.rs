@@ -18,8 +18,8 @@ fn convict(
     a: impl Into<Attestation>,
     b: impl Into<Attestation>,
     handovers: &[Handover],
-    excerpts: &[Excerpt],
-) -> Option<Conviction> {
+    excerpts: &[BatchWithProof],
+) -> Option<VerifiedEvidence> {
     let (a, b) = (a.into(), b.into());
     let handovers = &handovers.to_vec().into();
     let found = OfflineEvidence::find(&NET.genesis, a.clone(), b.clone(), handovers, excerpts);
@@ -71,7 +71,10 @@ fn a_retired_committee_at_its_successors_height_is_convicted_by_its_own_handover
     let (truth, lie) = (source.cut().checkpoint(), lingering.cut().checkpoint());
     let lie = certify_by(&lie, &NET.genesis.committee, 2..7);
     let conviction = convict(source.certify(&truth), lie, &handovers, &[]).unwrap();
-    assert_eq!((conviction.clash(), seats(&conviction)), (&Clash::PastHandover, vec![2, 3, 4]));
+    assert_eq!(
+        (conviction.clash(), seats(&conviction)),
+        (&ConflictKind::PastHandover, vec![2, 3, 4])
+    );
 }
 
 #[test]
@@ -110,15 +113,18 @@ fn a_forgery_at_a_far_height_is_convicted_as_soon_as_the_source_contradicts_it()
     let so_far = [excerpt.clone(), source.excerpt(TO, 0..3, 3)];
     assert_eq!(convict(certificate.clone(), finalize(&source.cut()), &[], &so_far), None);
 
-    let clash = |header: &Header, excerpts: &[Excerpt]| {
+    let clash = |header: &Header, excerpts: &[BatchWithProof]| {
         convict(certificate.clone(), finalize(header), &[], excerpts).unwrap().clash().clone()
     };
     let mut busy_elsewhere = source.clone();
     busy_elsewhere.send(LedgerId(2), b"anything");
-    assert_eq!(clash(&busy_elsewhere.cut(), &[]), Clash::LaneShrank { destination: LedgerId(2) });
+    assert_eq!(
+        clash(&busy_elsewhere.cut(), &[]),
+        ConflictKind::LaneShrank { destination: LedgerId(2) }
+    );
 
     send(&mut source, 1);
-    assert!(matches!(clash(&source.cut(), &[excerpt]), Clash::LanesDiverge { size: 4, .. }));
+    assert!(matches!(clash(&source.cut(), &[excerpt]), ConflictKind::LanesDiverge { size: 4, .. }));
 }
 
 #[test]
@@ -153,7 +159,10 @@ fn a_handover_at_a_height_that_never_comes_is_convicted_once_the_sources_clock_p
     };
     assert_eq!(at(2000), None);
     let conviction = at(2001).unwrap();
-    assert_eq!((conviction.clash(), seats(&conviction)), (&Clash::TimeFell, vec![0, 1, 2, 3, 4]));
+    assert_eq!(
+        (conviction.clash(), seats(&conviction)),
+        (&ConflictKind::TimeFell, vec![0, 1, 2, 3, 4])
+    );
 }
 
 #[test]
@@ -170,10 +179,10 @@ fn a_validator_who_signed_an_abandoned_branch_may_serve_on_the_recovered_one() {
     let evidence = OfflineEvidence {
         first: before.into(),
         second: after.into(),
-        clash: Clash::SameHeight,
+        clash: ConflictKind::SameHeight,
         chain: recovery.into(),
     };
-    assert_eq!(evidence.verify(&NET.genesis), Err(Refusal::NoClash));
+    assert_eq!(evidence.verify(&NET.genesis), Err(VerifyError::NoClash));
 }
 
 #[test]
@@ -184,7 +193,9 @@ fn a_forged_committee_cannot_put_an_honest_name_on_a_guilty_key() {
     let one = source.cut().checkpoint();
     let other = changed(&one, |checkpoint| checkpoint.block = Digest::default());
     let named = |seat, number| {
-        let sign = |c: &Checkpoint| Vote::sign(c.clone(), Seat(seat), &testing::vote_key(number));
+        let sign = |c: &Checkpoint| {
+            Vote::sign(c.clone(), ValidatorIndex(seat), &testing::vote_key(number))
+        };
         convict(sign(&one), sign(&other), &handovers, &[]).unwrap().guilty()[0].name.clone()
     };
     assert_eq!(named(0, 100), format!("key/{:.16}", member(100).key));
@@ -233,7 +244,7 @@ proptest! {
         if lies > truths { &mut fork } else { &mut source }.cut();
         let (truth, lie) = (source.cut().checkpoint(), fork.cut().checkpoint());
         let conviction = convict(source.certify(&truth), fork.certify(&lie), &[], &excerpts).unwrap();
-        let diverge = matches!(conviction.clash(), Clash::LanesDiverge { .. });
+        let diverge = matches!(conviction.clash(), ConflictKind::LanesDiverge { .. });
         prop_assert!(diverge && conviction.freezes());
     }
 }
@@ -250,20 +261,25 @@ fn no_clash_that_an_accuser_can_name_holds_between_true_certificates() {
     let whole =
         Prefix { root: source.tree(TO).head_at(3).unwrap().root, proof: Default::default() };
     let clashes = [
-        Clash::SameHeight,
-        Clash::PastHandover,
-        Clash::TimeFell,
-        Clash::EpochsDisagree,
-        Clash::AppliedFell { source: TO },
-        Clash::LaneShrank { destination: TO },
-        Clash::LanesDiverge { destination: TO, size: 3, first: whole.clone(), second: whole },
+        ConflictKind::SameHeight,
+        ConflictKind::PastHandover,
+        ConflictKind::TimeFell,
+        ConflictKind::EpochsDisagree,
+        ConflictKind::AppliedFell { source: TO },
+        ConflictKind::LaneShrank { destination: TO },
+        ConflictKind::LanesDiverge {
+            destination: TO,
+            size: 3,
+            first: whole.clone(),
+            second: whole,
+        },
     ];
     for (a, b) in certificates.iter().flat_map(|a| certificates.iter().map(move |b| (a, b))) {
         for clash in clashes.clone() {
             let (first, second) = (a.clone().into(), b.clone().into());
             let committee = Some(NET.genesis.committee.clone());
             let accusation = Evidence { first, second, clash, committee };
-            assert_eq!(accusation.verify(&NET.genesis), Err(Refusal::NoClash));
+            assert_eq!(accusation.verify(&NET.genesis), Err(VerifyError::NoClash));
         }
     }
 }
@@ -294,7 +310,7 @@ fn evidence_about_no_ledger_or_with_another_number_of_lanes_is_refused() {
     let verdict = |pair: [&Checkpoint; 2]| {
         let [first, second] = pair.map(|it| certify(it, sitting).into());
         let committee = Some(sitting.clone());
-        Evidence { first, second, clash: Clash::SameHeight, committee }.verify(&NET.genesis)
+        Evidence { first, second, clash: ConflictKind::SameHeight, committee }.verify(&NET.genesis)
     };
     let lie = changed(&truth, |it| it.time_ms += 1);
     let padded = changed(&truth, |it| it.outbound.push(TreeHead::empty()));

@@ -13,12 +13,15 @@ fn following(net: &Testnet) -> (LightClient, TestSource) {
     (client, source)
 }
 
-fn certified(source: &mut TestSource) -> Certified {
+fn certified(source: &mut TestSource) -> VerifiedCertificate {
     let checkpoint = source.cut().checkpoint();
     source.certify(&checkpoint).verify(source.committee()).unwrap()
 }
 
-fn deliver(client: &mut LightClient, source: &mut TestSource) -> Result<Certified, Refusal> {
+fn deliver(
+    client: &mut LightClient,
+    source: &mut TestSource,
+) -> Result<VerifiedCertificate, VerifyError> {
     let certified = certified(source);
     let delivery = source.delivery(certified.checkpoint(), TO, 0..source.tree(TO).size());
     client.admit(&delivery.prove()?, &certified).map(|_| certified)
@@ -31,7 +34,7 @@ fn an_acknowledgement_may_cover_all_that_was_sent_and_counts_only_if_it_is_highe
     let [first, again] = [(); 2].map(|()| certified(&mut source));
     assert_eq!(
         client.acknowledge(&first, Era(0), 4),
-        Err(Refusal::NeverSent { found: 5, sent: 4 })
+        Err(VerifyError::NeverSent { found: 5, sent: 4 })
     );
     assert_eq!(client.acknowledge(&first, Era(0), 5), Ok(true));
     assert_eq!(client.acknowledge(&again, Era(0), 5), Ok(false));
@@ -62,7 +65,7 @@ fn only_its_own_sources_valid_recovery_ends_an_era_and_then_nothing_of_that_era_
 
     assert_eq!(client.end_era(&proof, &net.genesis), Ok(true));
     assert_eq!(client.end_era(&proof, &net.genesis), Ok(false));
-    let stopped = Refusal::AwaitsAdoption { ledger: LANE.source };
+    let stopped = VerifyError::AwaitsAdoption { ledger: LANE.source };
     assert_eq!(deliver(&mut client, &mut old_era), Err(stopped.clone()));
     assert_eq!(client.follow(&old_era.hand_over(&successors)), Err(stopped));
 
@@ -136,7 +139,7 @@ fn an_adoption_may_leave_unlisted_only_numbers_that_the_source_never_sent() {
         let page = adoption(TO, &proof, Resumption::at(from, begins, Sequence(5)));
         client.clone().adopt(&page, &net.genesis)
     };
-    assert_eq!(listing_nothing(2), Err(Refusal::CannotReopen { cursor: Sequence(5) }));
+    assert_eq!(listing_nothing(2), Err(VerifyError::CannotReopen { cursor: Sequence(5) }));
     assert_eq!(listing_nothing(3), Ok(()));
 }
 
@@ -167,7 +170,7 @@ fn a_true_certificate_of_another_source_or_a_retired_committee_acknowledges_noth
 fn one_ledgers_recovery_seats_no_committee_for_another() {
     let net = Testnet::new(4, 2);
     let chain = Chain::from(net.source(TO).recover(&committee(10..14)));
-    assert!(Term::reached(&net.genesis, TO, &chain).is_ok());
-    assert!(Term::reached(&net.genesis, LANE.source, &chain).is_err());
-    assert!(Term::reached(&net.genesis, LedgerId(2), &Chain::EMPTY).is_err());
+    assert!(EpochState::reached(&net.genesis, TO, &chain).is_ok());
+    assert!(EpochState::reached(&net.genesis, LANE.source, &chain).is_err());
+    assert!(EpochState::reached(&net.genesis, LedgerId(2), &Chain::EMPTY).is_err());
 }

@@ -57,7 +57,7 @@ fn a_genesis_with_any_one_flaw_is_refused() {
     ];
     for flaw in flaws {
         let flawed = changed(&genesis, |it| flaw(&mut it.ledgers[1]));
-        assert_eq!(flawed.check(), Err(Refusal::UnsoundLedger { ledger: LedgerId(1) }));
+        assert_eq!(flawed.check(), Err(VerifyError::UnsoundLedger { ledger: LedgerId(1) }));
     }
     let with = |count| changed(&genesis, |it| it.ledgers.resize(count, it.ledgers[0].clone()));
     assert!(with(0).check().is_err());
@@ -125,7 +125,7 @@ fn evidence_is_about_the_first_checkpoint_that_validators_signed() {
     };
     let heights = [(false, false), (false, true), (true, false), (true, true)].map(|(a, b)| {
         let (first, second) = (attest(&low, a), attest(&high, b));
-        let evidence = Evidence { first, second, clash: Clash::TimeFell, committee: None };
+        let evidence = Evidence { first, second, clash: ConflictKind::TimeFell, committee: None };
         assert_eq!(evidence.source(), TO);
         evidence.subject().height.0
     });

@@ -29,7 +29,7 @@ pub fn forge(source: &TestSource, count: u64) -> TestSource {
 }
 
 /// Any bodies, numbered from `first`.
-pub fn run(lane: Lane, first: u64, bodies: &[&[u8]]) -> Run {
+pub fn run(lane: Lane, first: u64, bodies: &[&[u8]]) -> MessageBatch {
     let mut run = RunBuilder::new(lane, Sequence(first));
     bodies.iter().for_each(|body| _ = run.push(body));
     run.finish()
@@ -43,16 +43,16 @@ pub fn changed<T: Clone>(value: &T, change: impl FnOnce(&mut T)) -> T {
 }
 
 /// The refusal's name in the protocol.
-pub fn name(refusal: &Refusal) -> String {
+pub fn name(refusal: &VerifyError) -> String {
     format!("{refusal:?}").chars().take_while(char::is_ascii_alphabetic).collect()
 }
 
 /// The seats that `conviction` names.
-pub fn seats(conviction: &Conviction) -> Vec<u16> {
+pub fn seats(conviction: &VerifiedEvidence) -> Vec<u16> {
     conviction.guilty().iter().map(|culprit| culprit.seat.0).collect()
 }
 
 /// A committee decoded from `members`, whose possession has not been checked.
-pub fn unchecked_committee(members: &[Member]) -> Committee {
+pub fn unchecked_committee(members: &[ValidatorInfo]) -> Committee {
     Committee::from_bytes(members.to_bytes()).unwrap()
 }

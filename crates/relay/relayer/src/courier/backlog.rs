@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
-use tidewater_protocol::{Run, Sequence};
+use tidewater_protocol::{MessageBatch, Sequence};
 
 use super::{Grant, rereads::Rereads};
 use crate::timing::TIMERS;
@@ -174,12 +174,12 @@ impl Backlog {
     }
 
     /// Notes that `run` was read in answer to `asked`, and is being uploaded.
-    pub fn on_read(&mut self, now: Duration, asked: Range<Sequence>, run: Option<&Run>) {
+    pub fn on_read(&mut self, now: Duration, asked: Range<Sequence>, run: Option<&MessageBatch>) {
         if let Some(index) = self.open_reads.iter().position(|(first, _)| *first == asked.start) {
             let (_, asked_at) = self.open_reads.remove(index);
             self.resize_reads(now.saturating_sub(asked_at), run.is_some());
         }
-        self.want(run.map_or(asked.start, Run::end)..asked.end);
+        self.want(run.map_or(asked.start, MessageBatch::end)..asked.end);
         match run {
             Some(run) => {
                 self.rereads.record(now, run.range(), run.packed().len());

@@ -3,7 +3,9 @@
 
 use std::ops::Range;
 
-use tidewater_protocol::{Certified, Delivery, Lane, LedgerId, Sequence, Submission, TreeHead};
+use tidewater_protocol::{
+    Delivery, Lane, LedgerId, Sequence, Submission, TreeHead, VerifiedCertificate,
+};
 
 /// About how many bytes of messages one read should fetch.
 pub const CHUNK_BYTES: usize = 1536 * 1024;
@@ -20,10 +22,10 @@ pub enum Errand {
     },
     /// Upload this to all of the ledger's replicas.
     Submit(LedgerId, Box<Submission>),
-    /// Read from the lane's source, and answer with [`Courier::on_read`](super::Courier::on_read).
+    /// Read from the lane's source, and answer with [`DeliveryScheduler::on_read`](super::DeliveryScheduler::on_read).
     Read(Reading),
     /// Ask the lane's destination what to carry, and answer with
-    /// [`Courier::on_claim`](super::Courier::on_claim).
+    /// [`DeliveryScheduler::on_claim`](super::DeliveryScheduler::on_claim).
     Claim {
         /// The lane with a backlog.
         lane: Lane,
@@ -41,7 +43,7 @@ pub struct Reading {
     pub sequences: Range<Sequence>,
     /// The lane's head under the certificate.
     pub head: TreeHead,
-    pub(super) certified: Certified,
+    pub(super) certified: VerifiedCertificate,
 }
 
 /// A destination's answer to a claim.

@@ -19,12 +19,13 @@ pub use errand::{CHUNK_BYTES, Errand, Grant, Reading};
 use herald::Herald;
 use pending_certificates::PendingCertificates;
 use route::Route;
-use tidewater_net::{Finalized, InboundLane, Relayed};
+use tidewater_net::{CheckpointUpdate, InboundLane, SubmitResult};
 use tidewater_protocol::{
-    Certified, Epoch, Era, Excerpt, Genesis, Handover, Lane, LedgerId, Sequence, Submission,
+    BatchWithProof, Epoch, Era, Genesis, Handover, Lane, LedgerId, Sequence, Submission,
+    VerifiedCertificate,
 };
 
-/// The longest that [`Courier::poll`] should go uncalled. Only retries depend on it.
+/// The longest that [`DeliveryScheduler::poll`] should go uncalled. Only retries depend on it.
 pub const TICK: Duration = Duration::from_millis(25);
 
 /// One source, and the lanes that leave it.
@@ -38,12 +39,12 @@ struct Depot {
 
 /// Carries every lane of a network. Tell it what happens, then [`poll`](Self::poll) it.
 #[derive(Debug)]
-pub struct Courier {
+pub struct DeliveryScheduler {
     depots: BTreeMap<LedgerId, Depot>,
     errands: Vec<Errand>,
 }
 
-impl Courier {
+impl DeliveryScheduler {
     /// A courier that knows nothing yet.
     pub fn new(genesis: &Genesis) -> Self {
         let depot = |source| {
@@ -63,7 +64,7 @@ impl Courier {
     }
 
     /// A source finalized a checkpoint.
-    pub fn on_finalized(&mut self, now: Duration, finalized: Finalized) {
+    pub fn on_finalized(&mut self, now: Duration, finalized: CheckpointUpdate) {
         let header = finalized.finality.header();
         let Some(depot) = self.depots.get_mut(&header.ledger) else { return };
         depot.pending.on_checkpoint(header.height);
@@ -77,7 +78,7 @@ impl Courier {
     }
 
     /// The committee certified a checkpoint.
-    pub fn on_certified(&mut self, now: Duration, certified: Certified) {
+    pub fn on_certified(&mut self, now: Duration, certified: VerifiedCertificate) {
         if let Some(depot) = self.depots.get_mut(&certified.checkpoint().source) {
             depot.pending.on_certified(now, certified);
         }
@@ -112,14 +113,14 @@ impl Courier {
     }
 
     /// What the destination said to a delivery. Without verdicts a backlog moves, but more slowly.
-    pub fn on_verdict(&mut self, lane: Lane, sequences: &Range<Sequence>, verdict: &Relayed) {
+    pub fn on_verdict(&mut self, lane: Lane, sequences: &Range<Sequence>, verdict: &SubmitResult) {
         if let Some(route) = self.route(lane) {
             route.on_verdict(sequences, verdict);
         }
     }
 
     /// The answer to an [`Errand::Read`], or `None` if it failed.
-    pub fn on_read(&mut self, now: Duration, reading: Reading, excerpt: Option<Excerpt>) {
+    pub fn on_read(&mut self, now: Duration, reading: Reading, excerpt: Option<BatchWithProof>) {
         let route = self.route(reading.lane);
         let delivery = route.and_then(|route| route.on_read(now, reading, excerpt));
         self.errands.extend(delivery);

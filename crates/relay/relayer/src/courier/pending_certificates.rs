@@ -5,7 +5,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use crate::timing::TIMERS;
-use tidewater_protocol::{Certified, Era, Height};
+use tidewater_protocol::{Era, Height, VerifiedCertificate};
 
 const MAX_WAITING: usize = 64;
 
@@ -13,7 +13,7 @@ const MAX_WAITING: usize = 64;
 pub(super) struct PendingCertificates {
     streamed: Height,
     newest: Option<(Era, Height)>,
-    waiting: VecDeque<(Certified, Duration)>,
+    waiting: VecDeque<(VerifiedCertificate, Duration)>,
 }
 
 impl PendingCertificates {
@@ -21,7 +21,7 @@ impl PendingCertificates {
         self.streamed = height;
     }
 
-    pub fn on_certified(&mut self, now: Duration, certified: Certified) {
+    pub fn on_certified(&mut self, now: Duration, certified: VerifiedCertificate) {
         let place = Some(certified.checkpoint().position());
         if place > self.newest {
             self.newest = place;
@@ -31,7 +31,7 @@ impl PendingCertificates {
     }
 
     /// The newest certificate that need wait no longer. Those before it are dropped.
-    pub fn release(&mut self, now: Duration) -> Option<Certified> {
+    pub fn release(&mut self, now: Duration) -> Option<VerifiedCertificate> {
         let last = self.waiting.iter().rposition(|(certified, until)| {
             certified.checkpoint().height <= self.streamed || *until <= now
         })?;

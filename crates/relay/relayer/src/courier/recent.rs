@@ -5,13 +5,13 @@
 use std::{collections::VecDeque, time::Duration};
 
 use crate::timing::TIMERS;
-use tidewater_protocol::{Excerpt, Run, Sequence, TreeHead};
+use tidewater_protocol::{BatchWithProof, MessageBatch, Sequence, TreeHead};
 
 const MAX_BYTES: usize = 2 * 1024 * 1024;
 
 #[derive(Debug)]
 struct Piece {
-    excerpt: Excerpt,
+    excerpt: BatchWithProof,
     head: TreeHead,
     arrived: Duration,
 }
@@ -24,7 +24,7 @@ pub(super) struct Recent {
 
 impl Recent {
     /// Keeps an excerpt that ends where its lane does.
-    pub fn keep(&mut self, now: Duration, excerpt: Excerpt, head: TreeHead) {
+    pub fn keep(&mut self, now: Duration, excerpt: BatchWithProof, head: TreeHead) {
         if excerpt.run.end().0 == head.size {
             self.bytes += excerpt.run.packed().len();
             self.pieces.push_back(Piece { excerpt, head, arrived: now });
@@ -52,7 +52,7 @@ impl Recent {
     ///
     /// A range that ends where its tree does is proven by the frontier at its start alone, so the
     /// first piece's proof holds under every later head, and joining costs no hashing.
-    pub fn join(&self, from: Sequence, head: &TreeHead) -> Option<Excerpt> {
+    pub fn join(&self, from: Sequence, head: &TreeHead) -> Option<BatchWithProof> {
         let wanted = self.back_from(head).take_while(|excerpt| excerpt.run.end() > from);
         let mut pieces: Vec<_> = wanted.collect();
         pieces.reverse();
@@ -61,11 +61,12 @@ impl Recent {
             return Some(first.clone());
         }
         let packed: Vec<&[u8]> = pieces.iter().map(|piece| &piece.run.packed()[..]).collect();
-        let run = Run::from_packed(first.run.lane(), first.run.first(), packed.concat().into());
-        Some(Excerpt { run: run.ok()?, proof: first.proof.clone() })
+        let run =
+            MessageBatch::from_packed(first.run.lane(), first.run.first(), packed.concat().into());
+        Some(BatchWithProof { run: run.ok()?, proof: first.proof.clone() })
     }
 
-    fn back_from(&self, head: &TreeHead) -> impl Iterator<Item = &Excerpt> {
+    fn back_from(&self, head: &TreeHead) -> impl Iterator<Item = &BatchWithProof> {
         let pieces = self.pieces.iter().rev().skip_while(move |piece| piece.head != *head);
         pieces.scan(Sequence(head.size), |end, Piece { excerpt, .. }| {
             let adjoins = excerpt.run.end() == *end;

@@ -7,8 +7,10 @@
 
 use std::{ops::Range, time::Duration};
 
-use tidewater_net::{InboundLane, LARGE_DELIVERY, Relayed};
-use tidewater_protocol::{Certified, Delivery, Excerpt, Lane, Sequence, Submission, TreeHead};
+use tidewater_net::{InboundLane, LARGE_DELIVERY, SubmitResult};
+use tidewater_protocol::{
+    BatchWithProof, Delivery, Lane, Sequence, Submission, TreeHead, VerifiedCertificate,
+};
 
 use super::{Errand, Grant, Reading, backlog::Backlog, hedge::Hedge, recent::Recent};
 use crate::timing::TIMERS;
@@ -19,7 +21,7 @@ const SMALL_HOLE: u64 = 2048;
 #[derive(Debug)]
 pub(super) struct Route {
     lane: Lane,
-    certified: Option<(Certified, TreeHead)>,
+    certified: Option<(VerifiedCertificate, TreeHead)>,
     standing: Option<InboundLane>,
     /// All before it is applied, uploaded, or about to be read.
     sent: Sequence,
@@ -59,11 +61,11 @@ impl Route {
         self.standing.map_or(Sequence(size), |standing| standing.cursor)..Sequence(size)
     }
 
-    pub fn on_excerpt(&mut self, now: Duration, excerpt: Excerpt, head: TreeHead) {
+    pub fn on_excerpt(&mut self, now: Duration, excerpt: BatchWithProof, head: TreeHead) {
         self.recent.keep(now, excerpt, head);
     }
 
-    pub fn on_certified(&mut self, certified: &Certified) {
+    pub fn on_certified(&mut self, certified: &VerifiedCertificate) {
         let head = certified.checkpoint().lane(self.lane.destination);
         // In a new era, the same numbers may be those of other messages.
         if self
@@ -96,13 +98,13 @@ impl Route {
         self.backlog.on_claim(now, grant, self.sent..self.awaited().end);
     }
 
-    pub fn on_verdict(&mut self, sequences: &Range<Sequence>, verdict: &Relayed) {
-        self.backlog.on_verdict(sequences.end, *verdict == Relayed::TryLater);
+    pub fn on_verdict(&mut self, sequences: &Range<Sequence>, verdict: &SubmitResult) {
+        self.backlog.on_verdict(sequences.end, *verdict == SubmitResult::TryLater);
         let adjoins = sequences.start <= self.held.max(self.awaited().start);
-        if adjoins && matches!(verdict, Relayed::Taken | Relayed::Redundant) {
+        if adjoins && matches!(verdict, SubmitResult::Taken | SubmitResult::Redundant) {
             self.held = self.held.max(sequences.end);
         }
-        if *verdict == Relayed::Taken && self.hedge.on_taken(sequences) {
+        if *verdict == SubmitResult::Taken && self.hedge.on_taken(sequences) {
             self.backlog.count_as_lost();
         }
     }
@@ -111,7 +113,7 @@ impl Route {
         &mut self,
         now: Duration,
         reading: Reading,
-        excerpt: Option<Excerpt>,
+        excerpt: Option<BatchWithProof>,
     ) -> Option<Errand> {
         let excerpt = excerpt.filter(|_| self.admits(&reading.certified) && !self.is_paused());
         self.backlog.on_read(now, reading.sequences, excerpt.as_ref().map(|it| &it.run));
@@ -171,7 +173,7 @@ impl Route {
     }
 
     /// Moves `sent` up to `head` and returns what is at hand of that, unless a backlog lies between.
-    fn go_on(&mut self, head: &TreeHead) -> Option<Excerpt> {
+    fn go_on(&mut self, head: &TreeHead) -> Option<BatchWithProof> {
         let hole = self.sent..self.recent.reach(head);
         let missing = hole.end.0.saturating_sub(hole.start.0);
         self.draining = missing > if self.draining { 0 } else { SMALL_HOLE };
@@ -184,7 +186,11 @@ impl Route {
     }
 
     /// The certificate alone, if its count of the reverse lane has had no delivery to travel with.
-    fn acknowledgement(&mut self, now: Duration, certified: &Certified) -> Option<Errand> {
+    fn acknowledgement(
+        &mut self,
+        now: Duration,
+        certified: &VerifiedCertificate,
+    ) -> Option<Errand> {
         let applied = *certified.checkpoint().applied.get(self.lane.destination.index())?;
         if applied <= self.standing?.acknowledged {
             self.acknowledge_at = None;
@@ -204,7 +210,7 @@ impl Route {
     }
 
     /// Whether the destination, as last seen, takes this certificate.
-    fn admits(&self, certified: &Certified) -> bool {
+    fn admits(&self, certified: &VerifiedCertificate) -> bool {
         let checkpoint = certified.checkpoint();
         self.standing.is_some_and(|standing| {
             let followed = checkpoint.next.is_some() && checkpoint.epoch.next() == standing.epoch;
@@ -214,7 +220,7 @@ impl Route {
         })
     }
 
-    fn delivery(&self, certified: &Certified, excerpt: Excerpt) -> Errand {
+    fn delivery(&self, certified: &VerifiedCertificate, excerpt: BatchWithProof) -> Errand {
         let delivery = Delivery { certificate: certified.certificate().clone(), excerpt };
         Errand::Submit(self.lane.destination, Box::new(Submission::Delivery(delivery)))
     }

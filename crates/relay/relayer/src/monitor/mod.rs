@@ -22,12 +22,12 @@ use std::{
 use crate::timing::TIMERS;
 use record::Record;
 pub use request::{EvidenceInputs, EvidenceRequest};
-use tidewater_net::Finalized;
+use tidewater_net::CheckpointUpdate;
 use tidewater_protocol::{
-    Attestation, Certificate, Certified, Checkpoint, Committee, Conviction, Digest, Epoch, Era,
-    Evidence, Excerpt, Final, Genesis, Handover, LedgerId, Offence,
+    Attestation, BatchWithProof, Certificate, Checkpoint, Committee, Digest, Epoch, Era, Evidence,
+    Genesis, Handover, LedgerId, Offence, VerifiedCertificate, VerifiedEvidence, VerifiedHeader,
 };
-use tidewater_validator::Roster;
+use tidewater_validator::CommitteeHistory;
 
 const MAX_UNMATCHED: usize = 1024;
 /// In each queue. Requesting is slow, and one forgery is enough to freeze a lane.
@@ -48,7 +48,7 @@ pub struct Detection {
     /// The evidence.
     pub evidence: Evidence,
     /// What it proves.
-    pub conviction: Conviction,
+    pub conviction: VerifiedEvidence,
     /// The destination that relies on the false certificate, if one does. It has followed the accused
     /// committee, by its own word. Other ledgers may never have.
     pub destination: Option<LedgerId>,
@@ -56,7 +56,7 @@ pub struct Detection {
 
 #[derive(Debug)]
 struct Suspect {
-    certified: Certified,
+    certified: VerifiedCertificate,
     committee: Committee,
     /// `None` while a request is open.
     due: Option<Duration>,
@@ -75,18 +75,18 @@ struct Queue {
 #[derive(Debug)]
 pub struct Monitor {
     genesis: Arc<Genesis>,
-    roster: Roster,
+    roster: CommitteeHistory,
     /// The newest era that the source's governors are known to have ordered.
     era: Era,
     /// The certificate of each true handover in the roster, or else its finality proof.
     endings: Vec<Attestation>,
     record: Record,
     /// The source's newest header, checkpoint or not.
-    newest: Option<Final>,
+    newest: Option<VerifiedHeader>,
     /// Unverified certificates that the record does not confirm, and when to take them up.
     unmatched: BTreeMap<ByTime, (Certificate, Duration)>,
     /// The committee's certificates that came before their checkpoints did.
-    early: Vec<Certified>,
+    early: Vec<VerifiedCertificate>,
     /// One for what each destination relies on, since a captured one can invent any number of
     /// suspects, and one for all other certificates.
     queues: BTreeMap<Option<LedgerId>, Queue>,
@@ -101,7 +101,7 @@ impl Monitor {
     /// A monitor that has seen nothing.
     pub fn new(genesis: Arc<Genesis>, source: LedgerId) -> Self {
         Self {
-            roster: Roster::new(genesis.clone(), source),
+            roster: CommitteeHistory::new(genesis.clone(), source),
             genesis,
             era: Era(0),
             endings: Vec::new(),
@@ -117,7 +117,7 @@ impl Monitor {
     }
 
     /// The source's recovery and true handovers, as far as the caller has read them.
-    pub fn on_roster(&mut self, roster: Roster) {
+    pub fn on_roster(&mut self, roster: CommitteeHistory) {
         let awaited = roster.awaited().map(|it| Attestation::from(&it.finality));
         let endings = roster.handovers().iter().map(Handover::attestation).chain(awaited).collect();
         if self.endings != endings {
@@ -135,8 +135,8 @@ impl Monitor {
     }
 
     /// The source finalized a checkpoint.
-    pub fn on_finalized(&mut self, finalized: &Finalized) {
-        let Finalized { finality, excerpts, .. } = finalized;
+    pub fn on_finalized(&mut self, finalized: &CheckpointUpdate) {
+        let CheckpointUpdate { finality, excerpts, .. } = finalized;
         if !self.on_newest(finality) {
             return;
         }
@@ -144,13 +144,14 @@ impl Monitor {
             self.accuse_replicas(&tip, finality, excerpts);
         }
         self.record.keep(finality);
-        let arrived = |it: &mut Certified| it.checkpoint().height <= finality.header().height;
+        let arrived =
+            |it: &mut VerifiedCertificate| it.checkpoint().height <= finality.header().height;
         self.early.extract_if(.., arrived).for_each(|certified| self.record.attach(certified));
     }
 
     /// The source finalized a header. Call this at a fixed rate, since an idle source cuts no checkpoint.
     /// Says whether the header's era is known.
-    pub fn on_newest(&mut self, finality: &Final) -> bool {
+    pub fn on_newest(&mut self, finality: &VerifiedHeader) -> bool {
         // Replicas alone can name any era, and the monitor would then ignore the true one.
         if finality.header().era > self.era {
             return false;
@@ -165,7 +166,7 @@ impl Monitor {
     }
 
     /// The committee certified a checkpoint.
-    pub fn on_certified(&mut self, now: Duration, certified: Certified) {
+    pub fn on_certified(&mut self, now: Duration, certified: VerifiedCertificate) {
         self.on_accepted(now, certified.certificate().clone());
         match self.record.confirms(certified.checkpoint()) {
             None if self.early.len() < MAX_UNMATCHED => self.early.push(certified),
@@ -228,7 +229,7 @@ impl Monitor {
     pub fn on_trusted(
         &mut self,
         destination: Option<LedgerId>,
-        certified: Certified,
+        certified: VerifiedCertificate,
         committee: Committee,
     ) {
         if self.wants(destination, certified.checkpoint()) {
@@ -374,7 +375,7 @@ impl Monitor {
         suspect: &Suspect,
         request: &EvidenceRequest,
         inputs: &EvidenceInputs,
-    ) -> Option<(Evidence, Conviction)> {
+    ) -> Option<(Evidence, VerifiedEvidence)> {
         let claimed = suspect.certified.checkpoint();
         // A quorum that never signs the truth may still contradict itself.
         let others = self.suspects_like(claimed).map(|it| &it.certified);
@@ -401,7 +402,12 @@ impl Monitor {
         self.cleared.insert(checkpoint);
     }
 
-    fn accuse_replicas(&mut self, a: &Final, b: &Final, excerpts: &[Excerpt]) {
+    fn accuse_replicas(
+        &mut self,
+        a: &VerifiedHeader,
+        b: &VerifiedHeader,
+        excerpts: &[BatchWithProof],
+    ) {
         if self.forked != Some(a.header().era)
             && let Some((evidence, conviction)) =
                 Evidence::find(&self.genesis, a, b, None, excerpts)

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_net::Finalized;
-use tidewater_protocol::{Certified, Checkpoint, Final, Height};
+use tidewater_net::CheckpointUpdate;
+use tidewater_protocol::{Checkpoint, Height, VerifiedCertificate, VerifiedHeader};
 
 use super::term;
 
@@ -12,16 +12,16 @@ const HEIGHTS: usize = 1024;
 
 #[derive(Debug)]
 struct Entry {
-    finality: Final,
+    finality: VerifiedHeader,
     checkpoint: Checkpoint,
-    certified: Option<Certified>,
+    certified: Option<VerifiedCertificate>,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Record(BTreeMap<Height, Entry>);
 
 impl Record {
-    pub fn keep(&mut self, finality: &Final) {
+    pub fn keep(&mut self, finality: &VerifiedHeader) {
         let (finality, checkpoint) = (finality.clone(), finality.header().checkpoint());
         // A recovery may go back to lower heights, and nothing conflicts across eras.
         match self.tip().map(|tip| tip.header().era) {
@@ -41,7 +41,7 @@ impl Record {
     }
 
     /// Keeps a certificate, if it is true.
-    pub fn attach(&mut self, certified: Certified) {
+    pub fn attach(&mut self, certified: VerifiedCertificate) {
         let entry = self.0.get_mut(&certified.checkpoint().height);
         if let Some(entry) = entry.filter(|entry| entry.checkpoint == *certified.checkpoint()) {
             entry.certified = Some(certified);
@@ -52,24 +52,24 @@ impl Record {
         self.0.get(&height).is_some_and(|entry| entry.certified.is_some())
     }
 
-    pub fn final_at(&self, height: Height) -> Option<&Final> {
+    pub fn final_at(&self, height: Height) -> Option<&VerifiedHeader> {
         self.0.get(&height).map(|entry| &entry.finality)
     }
 
-    fn tip(&self) -> Option<&Final> {
+    fn tip(&self) -> Option<&VerifiedHeader> {
         self.0.values().next_back().map(|entry| &entry.finality)
     }
 
     /// True certificates by the committee of `suspect`: the one at its height, then the newest.
-    pub fn rivals(&self, suspect: &Checkpoint) -> impl Iterator<Item = &Certified> {
-        let of_its_term = |rival: &&Certified| term(rival.checkpoint()) == term(suspect);
+    pub fn rivals(&self, suspect: &Checkpoint) -> impl Iterator<Item = &VerifiedCertificate> {
+        let of_its_term = |rival: &&VerifiedCertificate| term(rival.checkpoint()) == term(suspect);
         let same_height = self.0.get(&suspect.height).and_then(|entry| entry.certified.as_ref());
         let mut certificates = self.0.values().rev().filter_map(|entry| entry.certified.as_ref());
         same_height.into_iter().chain(certificates.find(of_its_term))
     }
 
     /// The tip, if the messages that come with `next` do not continue its lanes. Costs a few hashes for each lane.
-    pub fn rewritten_by(&self, next: &Finalized) -> Option<&Final> {
+    pub fn rewritten_by(&self, next: &CheckpointUpdate) -> Option<&VerifiedHeader> {
         let tip = self.0.values().next_back()?;
         let rewrites = next.excerpts.iter().any(|excerpt| {
             let first = excerpt.run.first().0;

@@ -2,13 +2,15 @@
 
 use std::{collections::BTreeSet, ops::Range};
 
-use tidewater_protocol::{Certified, Checkpoint, Excerpt, Final, LedgerId, Sequence, TreeHead};
+use tidewater_protocol::{
+    BatchWithProof, Checkpoint, LedgerId, Sequence, TreeHead, VerifiedCertificate, VerifiedHeader,
+};
 
 /// A request for what could refute a valid certificate that is not known to be true.
 #[derive(Clone, Debug)]
 pub struct EvidenceRequest {
     /// The suspect. Ask its source for the header at its height.
-    pub suspect: Certified,
+    pub suspect: VerifiedCertificate,
     /// Messages to read from the source: the lane's destination, their numbers, and a true head.
     pub reads: Vec<(LedgerId, Range<Sequence>, TreeHead)>,
     /// Whether to ask, if that height is pruned, for the header that ended the suspect's epoch.
@@ -16,8 +18,8 @@ pub struct EvidenceRequest {
     pub needs_ending: bool,
     /// The true certificate and the tip under which those are read. The source moves on meanwhile,
     /// and the answers prove nothing about its later checkpoints.
-    pub(super) rival: Option<Certified>,
-    pub(super) tip: Final,
+    pub(super) rival: Option<VerifiedCertificate>,
+    pub(super) tip: VerifiedHeader,
     /// Whose queue the suspect is in.
     pub(super) destination: Option<LedgerId>,
 }
@@ -25,9 +27,9 @@ pub struct EvidenceRequest {
 impl EvidenceRequest {
     pub(super) fn new(
         destination: Option<LedgerId>,
-        suspect: Certified,
-        rival: Option<Certified>,
-        tip: Final,
+        suspect: VerifiedCertificate,
+        rival: Option<VerifiedCertificate>,
+        tip: VerifiedHeader,
         knows_ending: bool,
     ) -> Self {
         let (claimed, newest) = (suspect.checkpoint(), tip.header());
@@ -44,11 +46,11 @@ impl EvidenceRequest {
 #[derive(Clone, Debug, Default)]
 pub struct EvidenceInputs {
     /// The header that is final at the suspect's height.
-    pub finality: Option<Final>,
+    pub finality: Option<VerifiedHeader>,
     /// The header that ended the suspect's epoch.
-    pub ending: Option<Final>,
+    pub ending: Option<VerifiedHeader>,
     /// The answers to the reads.
-    pub read: Vec<Excerpt>,
+    pub read: Vec<BatchWithProof>,
     /// Whether the source has pruned that height, and answered or pruned every read.
     pub pruned: bool,
 }

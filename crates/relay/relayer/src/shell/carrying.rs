@@ -1,11 +1,11 @@
-//! Runs the [`Courier`]: tells it the news, and does its errands.
+//! Runs the [`DeliveryScheduler`]: tells it the news, and does its errands.
 //! Takes in all that is ready before it polls, and never waits for an errand.
 
 use std::{ops::Range, sync::Arc};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use tidewater_net::{Destination, Relayed};
-use tidewater_protocol::{Excerpt, Lane, LedgerId, Sequence, Submission};
+use tidewater_net::{Destination, SubmitResult};
+use tidewater_protocol::{BatchWithProof, Lane, LedgerId, Sequence, Submission};
 use tokio::{
     sync::mpsc,
     task::JoinSet,
@@ -13,16 +13,16 @@ use tokio::{
 };
 
 use super::{Context, News};
-use crate::{CHUNK_BYTES, Courier, Errand, Grant, Reading, TICK};
+use crate::{CHUNK_BYTES, DeliveryScheduler, Errand, Grant, Reading, TICK};
 
 enum Answer {
-    Read(Reading, Option<Excerpt>),
+    Read(Reading, Option<BatchWithProof>),
     Claim(Lane, Grant),
 }
 
 pub(super) async fn carry(context: Arc<Context>, mut news: mpsc::Receiver<News>) {
     let Context { genesis, meters, .. } = &*context;
-    let mut courier = Courier::new(genesis);
+    let mut courier = DeliveryScheduler::new(genesis);
     // Uploads are polled here, so they leave in order. Reads are hashed, so they get tasks.
     let (mut uploads, mut calls) = (FuturesUnordered::new(), JoinSet::new());
     let (started, mut ticks, mut batch) = (Instant::now(), interval(TICK), Vec::new());
@@ -81,13 +81,13 @@ async fn upload(
     context: &Context,
     ledger: LedgerId,
     submission: Submission,
-) -> (Option<(Lane, Range<Sequence>)>, Relayed) {
+) -> (Option<(Lane, Range<Sequence>)>, SubmitResult) {
     let messages = match &submission {
         Submission::Delivery(delivery) => Some((delivery.lane(), delivery.range())),
         _ => None,
     };
     let verdict = context.destination(ledger).submit(submission).await;
-    if let Relayed::Refused(reason) = &verdict {
+    if let SubmitResult::Refused(reason) = &verdict {
         context.meters.refused.inc();
         tracing::debug!(%ledger, reason, "an upload was refused");
     }

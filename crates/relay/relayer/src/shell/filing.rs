@@ -4,8 +4,8 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use tidewater_net::Relayed;
-use tidewater_protocol::{Conviction, Evidence, LedgerId, Submission};
+use tidewater_net::SubmitResult;
+use tidewater_protocol::{Evidence, LedgerId, Submission, VerifiedEvidence};
 use tokio::{
     sync::{Notify, mpsc},
     task::{JoinSet, spawn_blocking},
@@ -53,12 +53,16 @@ pub(super) async fn file(
     }
 }
 
-async fn judge(context: &Context, evidence: Evidence) -> Option<Conviction> {
+async fn judge(context: &Context, evidence: Evidence) -> Option<VerifiedEvidence> {
     let genesis = context.genesis.clone();
     spawn_blocking(move || evidence.verify(&genesis)).await.ok()?.ok()
 }
 
-async fn keep(context: &Context, evidence: Evidence, conviction: Conviction) -> Result<(), Error> {
+async fn keep(
+    context: &Context,
+    evidence: Evidence,
+    conviction: VerifiedEvidence,
+) -> Result<(), Error> {
     context.folder.keep(&evidence).await?;
     context.meters.evidence.inc();
     let (source, guilty) = (conviction.source(), conviction.guilty().len());
@@ -72,7 +76,7 @@ pub(super) fn offer(
     context: &Context,
     ledger: LedgerId,
     evidence: &Evidence,
-    conviction: &Conviction,
+    conviction: &VerifiedEvidence,
 ) -> impl Future<Output = ()> + use<> {
     let (destination, submission) =
         (context.destination(ledger).clone(), Submission::Evidence(evidence.clone()));
@@ -82,11 +86,17 @@ pub(super) fn offer(
         loop {
             let verdict = destination.submit(submission.clone()).await;
             pause = match verdict {
-                Relayed::Redundant | Relayed::Refused(_) if roster.borrow().era() > era => return,
-                Relayed::Redundant if !freezes => return,
-                Relayed::Redundant => TIMERS.evidence_reminder,
-                Relayed::Refused(_) => TIMERS.evidence_reminder.min(pause * 2),
-                Relayed::Taken | Relayed::NotYet | Relayed::TryLater => TIMERS.evidence_retry,
+                SubmitResult::Redundant | SubmitResult::Refused(_)
+                    if roster.borrow().era() > era =>
+                {
+                    return;
+                }
+                SubmitResult::Redundant if !freezes => return,
+                SubmitResult::Redundant => TIMERS.evidence_reminder,
+                SubmitResult::Refused(_) => TIMERS.evidence_reminder.min(pause * 2),
+                SubmitResult::Taken | SubmitResult::NotYet | SubmitResult::TryLater => {
+                    TIMERS.evidence_retry
+                }
             };
             sleep(pause).await;
         }

@@ -7,8 +7,8 @@
 use std::sync::Arc;
 
 use crate::timing::TIMERS;
-use tidewater_net::{Finalized, Source, Unanswered};
-use tidewater_protocol::{Evidence, Final, Genesis, Sequence};
+use tidewater_net::{CheckpointUpdate, LedgerError, Source};
+use tidewater_protocol::{Evidence, Genesis, Sequence, VerifiedHeader};
 use tokio::{sync::mpsc, task::JoinSet, time::sleep};
 
 const AT_ONCE: usize = 16;
@@ -19,7 +19,7 @@ pub(super) struct ForkDetector {
     genesis: Arc<Genesis>,
     source: Arc<dyn Source>,
     found: mpsc::Sender<Evidence>,
-    last: Option<Final>,
+    last: Option<VerifiedHeader>,
     inquiries: JoinSet<()>,
 }
 
@@ -34,7 +34,7 @@ impl ForkDetector {
     }
 
     /// Takes the stream's next item. Never waits.
-    pub fn see(&mut self, item: &Finalized) {
+    pub fn see(&mut self, item: &CheckpointUpdate) {
         let last = self.last.replace(item.finality.clone());
         let (Some(old), None) = (last, &item.growth) else { return };
         while self.inquiries.try_join_next().is_some() {}
@@ -54,21 +54,21 @@ impl ForkDetector {
 async fn fork(
     genesis: Arc<Genesis>,
     source: Arc<dyn Source>,
-    old: Final,
-    new: Final,
+    old: VerifiedHeader,
+    new: VerifiedHeader,
 ) -> Option<Evidence> {
     let find = |excerpts: &[_]| Some(Evidence::find(&genesis, &old, &new, None, excerpts)?.0);
     if let Some(evidence) = find(&[]) {
         return Some(evidence);
     }
     let ledger = source.ledger();
-    let trail = |block: &Final| block.header().outbound.get(ledger.index()).copied();
+    let trail = |block: &VerifiedHeader| block.header().outbound.get(ledger.index()).copied();
     let (size, head) = (trail(&old)?.size, trail(&new)?);
     let last = Sequence(size.checked_sub(1)?)..Sequence(size);
     for _ in 0..ATTEMPTS {
         match source.read(ledger, last.clone(), head, 0).await {
             Ok(excerpt) => return find(&[excerpt]),
-            Err(Unanswered::Pruned) => break,
+            Err(LedgerError::Pruned) => break,
             Err(_) => sleep(TIMERS.longest_suspect_pause).await,
         }
     }

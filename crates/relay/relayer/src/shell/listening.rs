@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tidewater_net::{Dialer, Inbound};
 use tidewater_protocol::{Epoch, LedgerId, Submission};
-use tidewater_validator::{Finding, Roster, follow};
+use tidewater_validator::{CommitteeHistory, Finding, follow};
 use tokio::{
     sync::{Notify, watch},
     time::{sleep, timeout},
@@ -63,7 +63,7 @@ pub(super) async fn to_source(context: Arc<Context>, ledger: LedgerId) {
 /// Fetches the source's handovers along the relayer's own chain of committees, and any recovery.
 async fn follow_handovers(
     context: &Context,
-    roster: &watch::Sender<Roster>,
+    roster: &watch::Sender<CommitteeHistory>,
     mut epochs: watch::Receiver<Epoch>,
 ) {
     loop {
@@ -90,7 +90,7 @@ async fn follow_handovers(
 }
 
 /// A source whose committee is not on the chain is read at the idle pace, whatever its headers show.
-fn is_behind(roster: &Roster, shown: Epoch) -> bool {
+fn is_behind(roster: &CommitteeHistory, shown: Epoch) -> bool {
     roster.is_on_chain() && shown > roster.settled()
 }
 

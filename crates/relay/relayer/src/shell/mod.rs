@@ -19,11 +19,13 @@ use folder::Folder;
 use futures::FutureExt;
 use meters::Meters;
 use parking_lot::Mutex;
-use tidewater_net::{CpuShare, Destination, Finalized, InboundLane, Network, Source, listen};
-use tidewater_protocol::{
-    Certificate, Certified, Evidence, Genesis, Handover, LedgerId, RecoveryProof,
+use tidewater_net::{
+    CheckpointUpdate, CpuShare, Destination, InboundLane, Network, Source, listen,
 };
-use tidewater_validator::{Roster, SharedChain};
+use tidewater_protocol::{
+    Certificate, Evidence, Genesis, Handover, LedgerId, RecoveryProof, VerifiedCertificate,
+};
+use tidewater_validator::{CommitteeHistory, SharedChain};
 use tokio::{
     sync::{mpsc, watch},
     task::JoinSet,
@@ -37,8 +39,8 @@ const CORES_PER_DESTINATION: f64 = 0.2;
 /// Something that the courier or a monitor should know.
 #[derive(Clone)]
 enum News {
-    Finalized(Finalized),
-    Certified(Certified),
+    Finalized(CheckpointUpdate),
+    Certified(VerifiedCertificate),
     Handover(Box<Handover>),
     Recovery(Box<RecoveryProof>),
     Lane(LedgerId, InboundLane),
@@ -61,7 +63,7 @@ impl News {
 
 /// How far one source has come.
 struct Progress {
-    roster: watch::Sender<Roster>,
+    roster: watch::Sender<CommitteeHistory>,
     /// Locked only briefly. It is told nothing unless the source is served.
     monitor: Mutex<Monitor>,
 }
@@ -126,7 +128,7 @@ pub async fn run(
     let served = config.served(&genesis)?;
     let (folder, meters) = (Folder::open(&config.data)?, Meters::new());
     let progress = |source| Progress {
-        roster: watch::Sender::new(Roster::new(genesis.clone(), source)),
+        roster: watch::Sender::new(CommitteeHistory::new(genesis.clone(), source)),
         monitor: Mutex::new(Monitor::new(genesis.clone(), source)),
     };
     let progress = genesis.ledger_ids().map(progress).collect();

@@ -8,10 +8,12 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tidewater_net::{Destination, HANDOVERS_PER_PAGE, Handovers, Relayed, Source, Unanswered};
+use tidewater_net::{
+    Destination, HANDOVERS_PER_PAGE, Handovers, LedgerError, Source, SubmitResult,
+};
 use tidewater_protocol::{
-    Certificate, Certified, Checkpoint, Committee, Epoch, Era, Evidence, Final, Handover, Lane,
-    LedgerId, RecoveryProof, Submission,
+    Certificate, Checkpoint, Committee, Epoch, Era, Evidence, Handover, Lane, LedgerId,
+    RecoveryProof, Submission, VerifiedCertificate, VerifiedHeader,
 };
 use tokio::{
     sync::mpsc,
@@ -60,7 +62,7 @@ async fn poll_source(context: &Context, source: LedgerId) {
 
 /// Tells `destination` that a source has left its era, until it knows that or has adopted the new one.
 async fn announce_recovery(destination: Arc<dyn Destination>, proof: RecoveryProof) {
-    while destination.submit(Submission::EraEnded(proof.clone())).await != Relayed::Redundant {
+    while destination.submit(Submission::EraEnded(proof.clone())).await != SubmitResult::Redundant {
         sleep(TIMERS.idle_handover_poll).await;
     }
 }
@@ -197,7 +199,7 @@ async fn complete_handover(
     Some(())
 }
 
-async fn verify(certificate: Certificate, committee: Committee) -> Option<Certified> {
+async fn verify(certificate: Certificate, committee: Committee) -> Option<VerifiedCertificate> {
     spawn_blocking(move || certificate.verify(&committee)).await.ok()?.ok()
 }
 
@@ -209,9 +211,9 @@ async fn fetch(
     let reads = reads.map(|(to, sequences, head)| source.read(to, sequences, head, 0));
     let height = request.suspect.checkpoint().height;
     let (finality, read) = tokio::join!(source.final_at(height), join_all(reads));
-    let is_last_word = |read: &Result<_, _>| matches!(read, Ok(_) | Err(Unanswered::Pruned));
+    let is_last_word = |read: &Result<_, _>| matches!(read, Ok(_) | Err(LedgerError::Pruned));
     // Nobody signs height 0.
-    let never_comes = finality == Err(Unanswered::Pruned) || height.0 == 0;
+    let never_comes = finality == Err(LedgerError::Pruned) || height.0 == 0;
     let needs_ending = never_comes && request.needs_ending;
     let ending = match needs_ending {
         true => ending(&*source, request.suspect.checkpoint().epoch).await,
@@ -227,7 +229,7 @@ async fn fetch(
 }
 
 /// The header that ended `epoch` in the source's current era. A source keeps it for ever.
-async fn ending(source: &dyn Source, epoch: Epoch) -> Option<Final> {
+async fn ending(source: &dyn Source, epoch: Epoch) -> Option<VerifiedHeader> {
     let Handovers { certified, awaited, .. } = source.handovers(epoch).await.ok()?;
     match certified.iter().find(|it| it.epoch() == epoch) {
         Some(handover) => source.final_at(handover.height()).await.ok(),

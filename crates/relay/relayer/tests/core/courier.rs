@@ -2,12 +2,12 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use tidewater_net::{Finalized, InboundLane};
+use tidewater_net::{CheckpointUpdate, InboundLane};
 use tidewater_protocol::{
     Delivery, LedgerId, Nodes, Submission,
     testing::{Testnet, adoption, committee, finalize},
 };
-use tidewater_relayer::{Courier, Errand, Grant};
+use tidewater_relayer::{DeliveryScheduler, Errand, Grant};
 
 use crate::stage::{LANE, Mood, STEP, Stage};
 
@@ -77,7 +77,7 @@ fn an_early_certificate_waits_for_its_messages_but_not_for_long() {
 #[test]
 fn the_lanes_that_are_ready_share_a_bundle_and_wait_for_no_other() {
     let (net, to) = (Testnet::new(4, 4), LedgerId(0));
-    let mut courier = Courier::new(&net.genesis);
+    let mut courier = DeliveryScheduler::new(&net.genesis);
     for id in [1, 2, 3].map(LedgerId) {
         let (cursor, era, epoch, acknowledged, frozen, paused) = Default::default();
         let lane = InboundLane { source: id, cursor, era, epoch, acknowledged, frozen, paused };
@@ -87,7 +87,7 @@ fn the_lanes_that_are_ready_share_a_bundle_and_wait_for_no_other() {
         let header = source.cut();
         let finality = finalize(&header).verify(&net.genesis).unwrap();
         let excerpts = vec![source.excerpt(to, 0..1, 1)];
-        courier.on_finalized(STEP, Finalized { finality, growth: None, excerpts });
+        courier.on_finalized(STEP, CheckpointUpdate { finality, growth: None, excerpts });
         if id != LedgerId(2) {
             let certificate = source.certify(&header.checkpoint());
             courier.on_certified(STEP, certificate.verify(source.committee()).unwrap());

@@ -2,13 +2,13 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tidewater_net::{AwaitedHandover, Finalized, Handovers};
+use tidewater_net::{AwaitedHandover, CheckpointUpdate, Handovers};
 use tidewater_protocol::{
     testing::{TestSource, Testnet, certify_by, committee, finalize, finalize_by, vote},
     *,
 };
 use tidewater_relayer::{Detection, Dossier, EvidenceInputs, Monitor};
-use tidewater_validator::Roster;
+use tidewater_validator::CommitteeHistory;
 
 const TO: LedgerId = LedgerId(1);
 
@@ -46,7 +46,11 @@ impl Post {
     fn finalize(&mut self, messages: u8) -> Header {
         let header = self.cut(messages);
         let finality = finalize(&header).verify(&self.net.genesis).unwrap();
-        self.monitor.on_finalized(&Finalized { finality, growth: None, excerpts: Vec::new() });
+        self.monitor.on_finalized(&CheckpointUpdate {
+            finality,
+            growth: None,
+            excerpts: Vec::new(),
+        });
         header
     }
 
@@ -76,12 +80,12 @@ impl Post {
         self.monitor.on_trusted(Some(destination), certified, committee.clone());
     }
 
-    fn proven(&self, header: &Header) -> Final {
+    fn proven(&self, header: &Header) -> VerifiedHeader {
         finalize(header).verify(&self.net.genesis).unwrap()
     }
 
     /// What two seconds of answering its requests bring, each piece verified.
-    fn evidence(&mut self) -> Vec<Conviction> {
+    fn evidence(&mut self) -> Vec<VerifiedEvidence> {
         let found = self.detections();
         found.iter().map(|it| it.evidence.verify(&self.net.genesis).unwrap()).collect()
     }
@@ -228,7 +232,7 @@ fn a_far_forgery_against_an_idle_source_is_disputed_by_a_header_that_is_no_check
     post.cut(0);
     post.show(forged);
     let [dispute] = &post.evidence()[..] else { panic!("not exactly one piece") };
-    assert_eq!((dispute.offence(), dispute.clash()), (Offence::Dispute, &Clash::TimeFell));
+    assert_eq!((dispute.offence(), dispute.clash()), (Offence::Dispute, &ConflictKind::TimeFell));
 }
 
 #[test]
@@ -267,7 +271,7 @@ fn certificates_of_an_invented_epoch_do_not_crowd_out_the_handover_that_invented
     }
     post.meanwhile = |post| _ = post.cut(0);
     (0..20).for_each(|_| _ = post.finalize(0));
-    assert!(post.evidence().iter().any(Conviction::freezes));
+    assert!(post.evidence().iter().any(VerifiedEvidence::freezes));
 }
 
 #[test]
@@ -297,7 +301,7 @@ fn a_stream_of_harmless_certificates_with_early_times_does_not_starve_a_forgery(
     assert!(post.evidence().is_empty());
     let forged = post.forge(1, 0);
     post.show(forged);
-    assert!(post.evidence().iter().any(Conviction::freezes));
+    assert!(post.evidence().iter().any(VerifiedEvidence::freezes));
 }
 
 #[test]
@@ -344,7 +348,7 @@ fn a_forged_handover_at_a_pruned_height_is_disputed_by_the_true_one_that_has_no_
     post.rely(TO, &forged.certificate, &founders);
     assert!(post.evidence().is_empty(), "no header of the next epoch conflicts with it");
 
-    let mut roster = Roster::new(Arc::new(post.net.genesis.clone()), LedgerId(0));
+    let mut roster = CommitteeHistory::new(Arc::new(post.net.genesis.clone()), LedgerId(0));
     let changes = vec![post.net.change(Epoch(0), &founders, &next)];
     let awaited = vec![AwaitedHandover { finality, next }];
     roster.update(Handovers { changes, awaited, ..Handovers::default() });
@@ -362,7 +366,7 @@ fn a_forked_source_convicts_its_replicas_and_no_validator() {
     fork.cut();
     let finality = finalize_by(&fork.cut(), 1..4).verify(&post.net.genesis).unwrap();
     let excerpts = vec![fork.excerpt(TO, 2..3, 3)];
-    post.monitor.on_finalized(&Finalized { finality, growth: None, excerpts });
+    post.monitor.on_finalized(&CheckpointUpdate { finality, growth: None, excerpts });
     let [conviction] = &post.evidence()[..] else { panic!("not exactly one piece") };
     assert_eq!((conviction.replicas().len(), conviction.guilty().len()), (2, 0));
 }
@@ -381,7 +385,7 @@ fn a_dossier_takes_one_piece_for_a_validator_who_lies_at_every_height() {
 }
 
 /// Two attestations for the next height of `source`.
-fn conflict(net: &Testnet, source: &TestSource, offence: Offence) -> (Evidence, Conviction) {
+fn conflict(net: &Testnet, source: &TestSource, offence: Offence) -> (Evidence, VerifiedEvidence) {
     let header = source.clone().cut();
     let lie = source.certify(&Checkpoint { block: Digest::default(), ..header.checkpoint() });
     let first = match offence {
@@ -389,7 +393,8 @@ fn conflict(net: &Testnet, source: &TestSource, offence: Offence) -> (Evidence, 
         _ => source.certify(&header.checkpoint()).into(),
     };
     let committee = Some(source.committee().clone());
-    let evidence = Evidence { first, second: lie.into(), clash: Clash::SameHeight, committee };
+    let evidence =
+        Evidence { first, second: lie.into(), clash: ConflictKind::SameHeight, committee };
     let conviction = evidence.verify(&net.genesis).unwrap();
     assert_eq!(conviction.offence(), offence);
     (evidence, conviction)
@@ -403,7 +408,7 @@ fn a_replaced_committee_cannot_use_up_the_room_for_evidence_of_the_next_era() {
     for number in 0..260 {
         // The same keys under another identity make another committee.
         let identity = testing::identity_key(100 + number).verifying_key();
-        let changed = [Member { identity, ..members[0].clone() }];
+        let changed = [ValidatorInfo { identity, ..members[0].clone() }];
         let next = Committee::new([&changed, &members[1..]].concat()).unwrap();
         let mut invented = source.clone();
         invented.hand_over(&next);

@@ -3,12 +3,12 @@
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
-use tidewater_net::{Finalized, InboundLane, Relayed};
+use tidewater_net::{CheckpointUpdate, InboundLane, SubmitResult};
 use tidewater_protocol::{
     testing::{TestSource, Testnet, finalize},
     *,
 };
-use tidewater_relayer::{Courier, Errand, Grant, Reading};
+use tidewater_relayer::{DeliveryScheduler, Errand, Grant, Reading};
 
 pub const LANE: Lane = Lane { source: LedgerId(0), destination: LedgerId(1) };
 pub const STEP: Duration = Duration::from_millis(5);
@@ -19,9 +19,9 @@ const SLOW_BLOCK: Duration = Duration::from_millis(1200);
 
 enum Event {
     Arrives(usize, Errand),
-    Read(usize, Reading, Excerpt),
+    Read(usize, Reading, BatchWithProof),
     Grant(usize, Grant),
-    Verdict(usize, Range<Sequence>, Relayed),
+    Verdict(usize, Range<Sequence>, SubmitResult),
     Standing(InboundLane),
 }
 
@@ -39,7 +39,7 @@ pub struct Stage {
     net: Testnet,
     pub source: TestSource,
     pub client: LightClient,
-    pub couriers: Vec<Courier>,
+    pub couriers: Vec<DeliveryScheduler>,
     pub mood: Mood,
     pub paused: Option<tidewater_protocol::Pause>,
     pub latency: Duration,
@@ -48,7 +48,7 @@ pub struct Stage {
     pub uploads: Vec<Submission>,
     pub reads: usize,
     cut_at: u64,
-    held: Vec<(Proven, Certified)>,
+    held: Vec<(ProvenDelivery, VerifiedCertificate)>,
     claimed: BTreeMap<u64, Duration>,
     events: Vec<(Duration, Event)>,
     reported: Option<InboundLane>,
@@ -60,7 +60,7 @@ impl Stage {
         let mut stage = Self {
             source: net.source(LANE.source),
             client: LightClient::new(&net.genesis, LANE),
-            couriers: (0..couriers).map(|_| Courier::new(&net.genesis)).collect(),
+            couriers: (0..couriers).map(|_| DeliveryScheduler::new(&net.genesis)).collect(),
             mood: Mood::Honest,
             paused: None,
             latency: STEP,
@@ -79,7 +79,7 @@ impl Stage {
     }
 
     /// Sends messages and makes a checkpoint, of which nobody has heard yet.
-    pub fn cut(&mut self, messages: u64) -> (Finalized, Certified) {
+    pub fn cut(&mut self, messages: u64) -> (CheckpointUpdate, VerifiedCertificate) {
         for number in 0..messages {
             self.source.send(LANE.destination, &number.to_be_bytes());
         }
@@ -91,7 +91,10 @@ impl Stage {
         let finality = finalize(&header).verify(&self.net.genesis).unwrap();
         let certificate = self.source.certify(&header.checkpoint());
         let certified = certificate.verify(self.source.committee()).unwrap();
-        (Finalized { finality, growth: None, excerpts: excerpts.into_iter().collect() }, certified)
+        (
+            CheckpointUpdate { finality, growth: None, excerpts: excerpts.into_iter().collect() },
+            certified,
+        )
     }
 
     /// Sends messages, and tells every courier of their checkpoint and its certificate.
@@ -202,11 +205,11 @@ impl Stage {
         });
     }
 
-    fn verdict(&self, range: &Range<Sequence>) -> Relayed {
+    fn verdict(&self, range: &Range<Sequence>) -> SubmitResult {
         let first = range.start.max(self.client.cursor());
         let mut runs = self.held.iter().map(|(proven, _)| proven.run());
         let is_held = runs.any(|run| run.first() <= first && range.end <= run.end());
-        if is_held || range.end <= first { Relayed::Redundant } else { Relayed::Taken }
+        if is_held || range.end <= first { SubmitResult::Redundant } else { SubmitResult::Taken }
     }
 
     pub fn grant(&mut self, size: u64) -> Grant {

@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tidewater_protocol::{Digest, Height, Seat, Vote};
+use tidewater_protocol::{Digest, Height, ValidatorIndex, Vote};
 
 /// How many votes are held for each seat: some seconds' worth.
 pub(super) const SHELF: usize = 128;
@@ -19,9 +19,9 @@ pub(super) type Ballot = (Height, Digest);
 #[derive(Debug, Default)]
 pub(super) struct Ballots {
     /// Boxed, since a map takes room for eleven, and a flooder's ballots hold one each.
-    votes: BTreeMap<Ballot, BTreeMap<Seat, Box<Vote>>>,
+    votes: BTreeMap<Ballot, BTreeMap<ValidatorIndex, Box<Vote>>>,
     /// The ballots that each seat voted in, oldest first, each with its number in order of arrival.
-    shelves: BTreeMap<Seat, VecDeque<(u64, Ballot)>>,
+    shelves: BTreeMap<ValidatorIndex, VecDeque<(u64, Ballot)>>,
 }
 
 impl Ballots {
@@ -55,7 +55,7 @@ impl Ballots {
         Some(ballot)
     }
 
-    pub fn withdraw(&mut self, ballot: Ballot, seat: Seat) {
+    pub fn withdraw(&mut self, ballot: Ballot, seat: ValidatorIndex) {
         if let Some(shelf) = self.shelves.get_mut(&seat)
             && let Some(index) = shelf.iter().position(|(_, held)| *held == ballot)
         {
@@ -69,7 +69,7 @@ impl Ballots {
         }
     }
 
-    pub fn vote(&self, ballot: Ballot, seat: Seat) -> Option<&Vote> {
+    pub fn vote(&self, ballot: Ballot, seat: ValidatorIndex) -> Option<&Vote> {
         self.votes.get(&ballot)?.get(&seat).map(Box::as_ref)
     }
 
@@ -88,7 +88,7 @@ impl Ballots {
     }
 
     /// One seat's votes at one height.
-    pub fn cast_by(&self, seat: Seat, height: Height) -> impl Iterator<Item = &Vote> {
+    pub fn cast_by(&self, seat: ValidatorIndex, height: Height) -> impl Iterator<Item = &Vote> {
         self.at(height).filter_map(move |ballot| self.vote(ballot, seat))
     }
 

@@ -16,8 +16,8 @@ use std::{
 use crate::timing::TIMERS;
 use ballots::{Ballot, Ballots, SHELF};
 use tidewater_protocol::{
-    Certificate, Certified, CheckpointSignature, Committee, Epoch, Genesis, Height, LedgerId,
-    NetworkId, Seat, Vote,
+    Certificate, CheckpointSignature, Committee, Epoch, Genesis, Height, LedgerId, NetworkId,
+    ValidatorIndex, VerifiedCertificate, Vote,
 };
 
 /// What a collector found. Every signature in it was verified.
@@ -25,9 +25,9 @@ use tidewater_protocol::{
 #[expect(clippy::large_enum_variant, reason = "outcomes are few, and are not stored")]
 pub enum Outcome {
     /// A certificate higher than any before.
-    Certified(Certified),
+    Certified(VerifiedCertificate),
     /// Two certificates for one height.
-    Fork(Certified, Certified),
+    Fork(VerifiedCertificate, VerifiedCertificate),
     /// One validator's two votes for one height. Each seat is accused once at most.
     Equivocation(Vote, Vote),
     /// Honest validators have voted, but not on one height: ask them all to sign the source's tip.
@@ -49,22 +49,22 @@ struct Record {
 
 /// Collects the votes of one epoch of one source.
 #[derive(Debug)]
-pub struct Collector {
+pub struct VoteAggregator {
     network: NetworkId,
     ledgers: usize,
     source: LedgerId,
     epoch: Epoch,
     committee: Committee,
-    records: BTreeMap<Seat, Record>,
+    records: BTreeMap<ValidatorIndex, Record>,
     ballots: Ballots,
     /// Ballots that hold a quorum of votes and have changed since the last poll.
     ripe: BTreeSet<Ballot>,
-    certified: BTreeMap<Height, (Ballot, Certified)>,
+    certified: BTreeMap<Height, (Ballot, VerifiedCertificate)>,
     forked: bool,
     waiting_since: Option<Duration>,
 }
 
-impl Collector {
+impl VoteAggregator {
     /// A collector for the votes that `committee` casts on `source` during `epoch`.
     pub fn new(genesis: &Genesis, source: LedgerId, epoch: Epoch, committee: Committee) -> Self {
         Self {
@@ -83,7 +83,7 @@ impl Collector {
     }
 
     /// Files a vote that arrived from `from`, with no cryptography. Call [`Self::poll`] afterwards.
-    pub fn on_vote(&mut self, from: Seat, vote: Vote) {
+    pub fn on_vote(&mut self, from: ValidatorIndex, vote: Vote) {
         let checkpoint = &vote.checkpoint;
         let belongs = vote.seat == from
             && (checkpoint.network, checkpoint.source) == (self.network, self.source)
@@ -139,7 +139,7 @@ impl Collector {
     }
 
     /// The seats whose votes are set aside because one was invalid.
-    pub fn suspects(&self) -> impl Iterator<Item = Seat> {
+    pub fn suspects(&self) -> impl Iterator<Item = ValidatorIndex> {
         self.records.iter().filter(|(_, record)| record.suspect).map(|(seat, _)| *seat)
     }
 
@@ -148,7 +148,7 @@ impl Collector {
         self.ballots.len()
     }
 
-    fn advance(&mut self, ballot: Ballot) -> Option<Certified> {
+    fn advance(&mut self, ballot: Ballot) -> Option<VerifiedCertificate> {
         let certified = self.certify(ballot)?;
         self.certified.insert(ballot.0, (ballot, certified.clone()));
         if self.certified.len() > SHELF {
@@ -158,7 +158,7 @@ impl Collector {
     }
 
     /// Combines the votes first and verifies once. Only a failure costs a check for each vote.
-    fn certify(&mut self, ballot: Ballot) -> Option<Certified> {
+    fn certify(&mut self, ballot: Ballot) -> Option<VerifiedCertificate> {
         loop {
             let trusted = |vote: &&Vote| !self.records[&vote.seat].suspect;
             let votes =
@@ -178,7 +178,7 @@ impl Collector {
     }
 
     /// Checks each of these seats' votes alone, and trusts or suspects each seat accordingly.
-    fn all_valid(&mut self, ballot: Ballot, seats: Vec<Seat>) -> bool {
+    fn all_valid(&mut self, ballot: Ballot, seats: Vec<ValidatorIndex>) -> bool {
         let mut all_valid = true;
         for seat in seats {
             let Some(vote) = self.ballots.vote(ballot, seat) else { continue };

@@ -27,7 +27,7 @@ use tokio::{
 use tokio_stream::wrappers::BroadcastStream;
 
 use super::FRAME_ITEMS;
-use crate::Roster;
+use crate::CommitteeHistory;
 use crate::timing::TIMERS;
 
 /// A vote, and who sent it.
@@ -70,7 +70,7 @@ impl Links {
     }
 
     /// Says whom one source needs from now on.
-    pub fn need(&self, roster: &Roster) {
+    pub fn need(&self, roster: &CommitteeHistory) {
         let Open { needed, tasks } = &mut *self.open.lock();
         let members = roster.serving().flat_map(|(epoch, _)| roster.validators(epoch));
         let contacts = Vec::from_iter(members.map(|it| it.contact()));

@@ -19,7 +19,7 @@ use futures::{
 use links::Links;
 use prosecutor::Prosecutor;
 use tidewater_net::{Dialer, Source};
-use tidewater_protocol::{Certified, Evidence, Handover};
+use tidewater_protocol::{Evidence, Handover, VerifiedCertificate};
 use tokio::sync::mpsc;
 
 use crate::SharedChain;
@@ -38,7 +38,7 @@ pub(crate) fn largest_frame(ledgers: usize) -> usize {
 #[expect(clippy::large_enum_variant, reason = "findings are few, and are not stored")]
 pub enum Finding {
     /// A certificate higher than any before it of its source and epoch.
-    Certified(Certified),
+    Certified(VerifiedCertificate),
     /// A handover whose source awaits its certificate. It is repeated until the source has it.
     Handover(Handover),
     /// Evidence that names somebody whom no earlier finding named.

@@ -9,7 +9,7 @@ use tidewater_protocol::{Attestation, Evidence, Genesis, PublicKey};
 use tokio::sync::mpsc;
 
 use super::Finding;
-use crate::Roster;
+use crate::CommitteeHistory;
 
 pub(super) struct Prosecutor {
     genesis: Arc<Genesis>,
@@ -23,7 +23,12 @@ impl Prosecutor {
     }
 
     /// Looks for evidence between `one` and `other`.
-    pub async fn accuse(self: Arc<Self>, roster: Roster, one: Attestation, other: Attestation) {
+    pub async fn accuse(
+        self: Arc<Self>,
+        roster: CommitteeHistory,
+        one: Attestation,
+        other: Attestation,
+    ) {
         let committee = roster.committee(one.checkpoint().epoch).cloned();
         let voter = match (&one, &committee) {
             (Attestation::Vote(vote), Some(committee)) => {

@@ -20,7 +20,7 @@ use std::{
 use crate::timing::TIMERS;
 use tidewater_protocol::{
     ApprovedProposal, Committee, CommitteeChange, CompactSignature, Digest, Encode, Genesis,
-    QuorumSignature, Refusal, Seat, VoteKey, canonical,
+    QuorumSignature, ValidatorIndex, VerifyError, VoteKey, canonical,
 };
 
 /// A bound for decoding reports. Each proposal takes a quorum of operators to make.
@@ -109,21 +109,26 @@ canonical!(struct State { proposals, report, attempt });
 pub(super) struct Agreement {
     genesis: Arc<Genesis>,
     committee: Committee,
-    seat: Seat,
+    seat: ValidatorIndex,
     state: State,
     /// When the current attempt began, or resumed after a restart.
     began: Option<Duration>,
     /// The proposals that could still get its vote when it last advanced, by index.
     candidates: Vec<usize>,
     /// Each member's latest vote of each phase. Signatures are checked together, once they are a quorum.
-    ballots: BTreeMap<(Phase, Seat), Ballot>,
+    ballots: BTreeMap<(Phase, ValidatorIndex), Ballot>,
     /// The members that sent an invalid signature, and are no longer heard.
-    faulty: BTreeSet<Seat>,
-    wanted_attempts: BTreeMap<Seat, u32>,
+    faulty: BTreeSet<ValidatorIndex>,
+    wanted_attempts: BTreeMap<ValidatorIndex, u32>,
 }
 
 impl Agreement {
-    pub fn new(genesis: Arc<Genesis>, committee: Committee, seat: Seat, state: State) -> Self {
+    pub fn new(
+        genesis: Arc<Genesis>,
+        committee: Committee,
+        seat: ValidatorIndex,
+        state: State,
+    ) -> Self {
         let own = [(Phase::Prepare, state.report.prepare), (Phase::Commit, state.report.commit)];
         let ballots =
             own.into_iter().filter_map(|(phase, it)| Some(((phase, seat), it?))).collect();
@@ -150,7 +155,7 @@ impl Agreement {
     }
 
     /// Takes a proposal for this epoch, or later approvals of one, if a quorum of operators gave them.
-    pub fn on_proposal(&mut self, approved: ApprovedProposal) -> Result<(), Refusal> {
+    pub fn on_proposal(&mut self, approved: ApprovedProposal) -> Result<(), VerifyError> {
         let (digest, expires_ms) =
             (approved.proposal.digest(self.genesis.network), approved.expires_ms);
         let position = self.position(digest);
@@ -171,7 +176,7 @@ impl Agreement {
     }
 
     /// Takes another member's prepare certificate for a proposal, if it is higher than the known one.
-    pub fn on_status(&mut self, status: ProposalStatus) -> Result<(), Refusal> {
+    pub fn on_status(&mut self, status: ProposalStatus) -> Result<(), VerifyError> {
         if let (Some(index), Some((attempt, votes))) =
             (self.position(status.digest), status.prepared)
             && self.prepared_in(index) < Some(attempt)
@@ -184,9 +189,9 @@ impl Agreement {
 
     /// Takes in a report, which the connection proves to be from the member in `seat`.
     /// An error shows that this member is faulty.
-    pub fn on_report(&mut self, seat: Seat, report: Report) -> Result<(), Refusal> {
+    pub fn on_report(&mut self, seat: ValidatorIndex, report: Report) -> Result<(), VerifyError> {
         if self.faulty.contains(&seat) {
-            return Err(Refusal::BadSignature);
+            return Err(VerifyError::BadSignature);
         }
         let wanted = self.wanted_attempts.entry(seat).or_default();
         *wanted = report.wanted_attempt.max(*wanted);
@@ -276,7 +281,7 @@ impl Agreement {
     /// The proposal to prepare in this attempt, once that is known.
     fn choice(&self, elapsed: Duration) -> Option<usize> {
         let attempt = self.state.attempt;
-        let leader = Seat((attempt as usize % self.committee.len()) as u16);
+        let leader = ValidatorIndex((attempt as usize % self.committee.len()) as u16);
         if let [only] = self.candidates[..] {
             // A proposal without a rival needs no leader.
             Some(only)
@@ -321,7 +326,7 @@ impl Agreement {
         }
         let digest = phase.digest(attempt, proposal);
         let sum = self.sum(&digest, &votes).or_else(|| {
-            let is_valid = |(seat, signature): &(Seat, CompactSignature)| {
+            let is_valid = |(seat, signature): &(ValidatorIndex, CompactSignature)| {
                 signature
                     .expand()
                     .and_then(|it| self.committee.verify(&digest, [*seat], &it))
@@ -336,7 +341,11 @@ impl Agreement {
     }
 
     /// The sum of `votes`, if it is a quorum's valid signature over `digest`.
-    fn sum(&self, digest: &Digest, votes: &[(Seat, CompactSignature)]) -> Option<QuorumSignature> {
+    fn sum(
+        &self,
+        digest: &Digest,
+        votes: &[(ValidatorIndex, CompactSignature)],
+    ) -> Option<QuorumSignature> {
         let votes = votes.iter().map(|(seat, it)| Some((*seat, it.expand().ok()?)));
         let votes = votes.collect::<Option<Vec<_>>>()?;
         let sum =

@@ -5,9 +5,10 @@
 
 use std::sync::Arc;
 
-use tidewater_net::ValidatorInfo;
+use tidewater_net::ValidatorEntry;
 use tidewater_protocol::{
-    Addresses, Committee, CommitteeChange, Digest, Epoch, Genesis, PublicKey, Refusal, canonical,
+    Addresses, Committee, CommitteeChange, Digest, Epoch, Genesis, PublicKey, VerifyError,
+    canonical,
 };
 
 /// The committee that a chain starts from: the founders, or one that the holder's own operator
@@ -61,7 +62,7 @@ impl CommitteeChain {
     }
 
     /// Appends `change` if it ends the newest epoch, and says whether it does.
-    pub fn extend(&mut self, change: &CommitteeChange) -> Result<bool, Refusal> {
+    pub fn extend(&mut self, change: &CommitteeChange) -> Result<bool, VerifyError> {
         if change.proposal.epoch != self.epoch() || self.epoch().next() == self.epoch() {
             return Ok(false);
         }
@@ -122,10 +123,10 @@ impl CommitteeChain {
     }
 
     /// The members in `epoch` with their addresses, or nobody if that epoch is not on the chain.
-    pub fn validators(&self, epoch: Epoch) -> Vec<ValidatorInfo> {
+    pub fn validators(&self, epoch: Epoch) -> Vec<ValidatorEntry> {
         let seated = self.seated(epoch);
         seated
-            .map_or(Vec::new(), |(committee, addresses)| ValidatorInfo::join(committee, addresses))
+            .map_or(Vec::new(), |(committee, addresses)| ValidatorEntry::join(committee, addresses))
     }
 
     /// The last epoch in which `key` had a seat, if a change has since dropped it.

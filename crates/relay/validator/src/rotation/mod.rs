@@ -12,7 +12,7 @@ pub use agreement::{Ballot, Phase, Prepared, ProposalStatus, Report};
 pub use chain::{CommitteeChain, TrustAnchor};
 pub use exchange::{Offer, Reply, Request, Synced};
 use tidewater_protocol::{
-    Bytes, CommitteeChange, Decode, Encode, Epoch, Genesis, PublicKey, Refusal, VoteKey,
+    Bytes, CommitteeChange, Decode, Encode, Epoch, Genesis, PublicKey, VerifyError, VoteKey,
 };
 
 /// One validator's view of who sits, and its votes on who sits next.
@@ -58,7 +58,7 @@ impl Rotation {
         }
     }
 
-    fn on_change(&mut self, change: &CommitteeChange) -> Result<(), Refusal> {
+    fn on_change(&mut self, change: &CommitteeChange) -> Result<(), VerifyError> {
         if self.chain.extend(change)? {
             self.begin_epoch(State::default());
         }
@@ -74,7 +74,7 @@ impl Rotation {
     }
 
     /// Takes in what a member or the operator offered.
-    pub fn on_offer(&mut self, offer: Offer) -> Result<(), Refusal> {
+    pub fn on_offer(&mut self, offer: Offer) -> Result<(), VerifyError> {
         match (offer, &mut self.agreement) {
             (Offer::Change(change), _) => self.on_change(&change),
             (Offer::Proposal(approved), Some(agreement))
@@ -88,7 +88,7 @@ impl Rotation {
     }
 
     /// Takes in the reply of the member with the vote key `from`, whose identity the connection proved.
-    pub fn on_reply(&mut self, from: &PublicKey, reply: Reply) -> Result<(), Refusal> {
+    pub fn on_reply(&mut self, from: &PublicKey, reply: Reply) -> Result<(), VerifyError> {
         let sitting = self.chain.sitting();
         match (reply, &mut self.agreement) {
             (Reply::Decided(change), _) => self.on_change(&change),

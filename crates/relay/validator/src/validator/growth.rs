@@ -4,15 +4,15 @@
 //! validator one round trip, not one for each checkpoint. A proof that cannot be had stays missing.
 
 use futures::{Stream, StreamExt, future::try_join_all};
-use tidewater_net::{Finalized, Source};
-use tidewater_protocol::{ConsistencyProof, Final, LedgerId};
+use tidewater_net::{CheckpointUpdate, Source};
+use tidewater_protocol::{ConsistencyProof, LedgerId, VerifiedHeader};
 
 const AT_ONCE: usize = 32;
 
 /// The source's checkpoints, each with proofs from the one before if there are any.
-pub(super) fn checkpoints(source: &dyn Source) -> impl Stream<Item = Finalized> + Unpin {
+pub(super) fn checkpoints(source: &dyn Source) -> impl Stream<Item = CheckpointUpdate> + Unpin {
     let mut last = None;
-    let complete = move |mut item: Finalized| {
+    let complete = move |mut item: CheckpointUpdate| {
         let previous = last.replace(item.finality.clone());
         async move {
             if let (None, Some(previous)) = (&item.growth, previous) {
@@ -24,7 +24,11 @@ pub(super) fn checkpoints(source: &dyn Source) -> impl Stream<Item = Finalized> 
     source.checkpoints(false).map(complete).buffered(AT_ONCE)
 }
 
-async fn fetch(source: &dyn Source, old: &Final, new: &Final) -> Option<Vec<ConsistencyProof>> {
+async fn fetch(
+    source: &dyn Source,
+    old: &VerifiedHeader,
+    new: &VerifiedHeader,
+) -> Option<Vec<ConsistencyProof>> {
     let lanes = (0..=u16::MAX).zip(old.header().outbound.iter().zip(&new.header().outbound));
     let proofs = lanes.map(|(to, (old, new))| source.consistency(LedgerId(to), *old, *new));
     try_join_all(proofs).await.ok()

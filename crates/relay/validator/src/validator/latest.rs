@@ -10,7 +10,7 @@ use std::path::PathBuf;
 
 use parking_lot::Mutex;
 use tidewater_net::stored;
-use tidewater_protocol::{Final, Finality, Genesis, LedgerId};
+use tidewater_protocol::{Genesis, LedgerId, SignedHeader, VerifiedHeader};
 
 use crate::durable_file;
 use crate::timing::TIMERS;
@@ -19,26 +19,26 @@ const VERSION: u16 = 1;
 
 pub(super) struct LatestHeaders {
     path: PathBuf,
-    proofs: Mutex<BTreeMap<LedgerId, Final>>,
+    proofs: Mutex<BTreeMap<LedgerId, VerifiedHeader>>,
 }
 
 impl LatestHeaders {
     pub fn open(path: PathBuf, genesis: &Genesis) -> io::Result<Self> {
-        let saved: Vec<Finality> = stored::read(&path, VERSION)?.unwrap_or_default();
+        let saved: Vec<SignedHeader> = stored::read(&path, VERSION)?.unwrap_or_default();
         let latest = Self { path, proofs: Mutex::default() };
         saved.iter().flat_map(|it| it.verify(genesis)).for_each(|proof| latest.see(&proof));
         Ok(latest)
     }
 
-    pub fn see(&self, proof: &Final) {
-        let rank = |it: &Final| (it.header().era, it.header().height);
+    pub fn see(&self, proof: &VerifiedHeader) {
+        let rank = |it: &VerifiedHeader| (it.header().era, it.header().height);
         let mut proofs = self.proofs.lock();
         if proofs.get(&proof.header().ledger).is_none_or(|known| rank(known) < rank(proof)) {
             proofs.insert(proof.header().ledger, proof.clone());
         }
     }
 
-    pub fn of(&self, source: LedgerId) -> Option<Final> {
+    pub fn of(&self, source: LedgerId) -> Option<VerifiedHeader> {
         self.proofs.lock().get(&source).cloned()
     }
 

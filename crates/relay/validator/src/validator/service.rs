@@ -14,7 +14,7 @@ use tidewater_protocol::{Encode, Height, LedgerId};
 
 use super::Node;
 use crate::timing::TIMERS;
-use crate::{Roster, Voting};
+use crate::{CommitteeHistory, Voting};
 
 /// How many such pauses a height may take to come by itself. All fit in a follower's patience.
 const PAUSES_FOR_THE_STREAM: usize = 3;
@@ -93,7 +93,7 @@ impl Validator for Service {
         let progress = |source: LedgerId| pb::SourceProgress {
             source: source.0.into(),
             signed: voter.votes.height(source).unwrap_or_default().0,
-            epoch: voter.with_roster(source, Roster::epoch).unwrap_or_default().0,
+            epoch: voter.with_roster(source, CommitteeHistory::epoch).unwrap_or_default().0,
         };
         let retired = voter.with_signer(|_| Some(())).is_none();
         let sources = genesis.ledger_ids().map(progress).collect();

@@ -15,7 +15,7 @@ use std::{
 use bytes::Bytes;
 use futures::{StreamExt, future::try_join_all};
 use parking_lot::Mutex;
-use tidewater_net::{Finalized, Source};
+use tidewater_net::{CheckpointUpdate, Source};
 use tidewater_protocol::{Encode, Epoch, Genesis, Header, Height, LedgerId, Vote};
 use tokio::{
     sync::{Notify, watch},
@@ -30,8 +30,8 @@ use super::{
 };
 use crate::timing::TIMERS;
 use crate::{
-    Journal, JournalFile, Roster, Signer, SourceQuery, SourceReply, Voting, VotingOutcome,
-    VotingStep, read_roster,
+    CommitteeHistory, Journal, JournalFile, Signer, SourceQuery, SourceReply, Voting,
+    VotingOutcome, VotingStep, read_roster,
 };
 
 /// How long a vote may wait for those on other sources, to share their sync and their signature.
@@ -70,7 +70,11 @@ impl Voter {
         self.signer.lock().as_mut().and_then(act)
     }
 
-    pub fn with_roster<T>(&self, source: LedgerId, read: impl FnOnce(&Roster) -> T) -> Option<T> {
+    pub fn with_roster<T>(
+        &self,
+        source: LedgerId,
+        read: impl FnOnce(&CommitteeHistory) -> T,
+    ) -> Option<T> {
         self.with_signer(|signer| signer.roster(source).map(read))
     }
 
@@ -150,7 +154,7 @@ impl Voter {
             let mut checkpoints =
                 growth::checkpoints(source).inspect(|item| latest.see(&item.finality));
             let mut next = checkpoints.next().await;
-            while let Some(Finalized { finality, growth, .. }) = next.take() {
+            while let Some(CheckpointUpdate { finality, growth, .. }) = next.take() {
                 let proofs = genesis.ledger_ids().zip(growth.unwrap_or_default()).collect();
                 let header = finality.header();
                 self.heard.lock().insert(header.ledger, Instant::now());
@@ -165,7 +169,7 @@ impl Voter {
                     report(header.height, outcome);
                 }
                 if let Some(retry) = retry {
-                    next = Some(Finalized { finality, growth: None, excerpts: Vec::new() });
+                    next = Some(CheckpointUpdate { finality, growth: None, excerpts: Vec::new() });
                     let until = Instant::now() + retry;
                     while let Ok(Some(newer)) = timeout_at(until, checkpoints.next()).await {
                         next = Some(newer);
@@ -184,7 +188,8 @@ impl Voter {
         let handing_over = async {
             while epochs.changed().await.is_ok() {
                 let epoch = *epochs.borrow_and_update();
-                let unsettled = |roster: &Roster| roster.settled() < epoch.max(roster.epoch());
+                let unsettled =
+                    |roster: &CommitteeHistory| roster.settled() < epoch.max(roster.epoch());
                 let mut pause = TIMERS.handover_certificate_poll;
                 while self.with_roster(source.ledger(), unsettled) == Some(true) {
                     self.vote(source, Voting::handovers(source.ledger())).await;

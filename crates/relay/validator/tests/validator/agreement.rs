@@ -57,7 +57,7 @@ impl Honest {
     }
 }
 
-type Ballots = BTreeMap<(Phase, u32, Digest), BTreeMap<Seat, Ballot>>;
+type Ballots = BTreeMap<(Phase, u32, Digest), BTreeMap<ValidatorIndex, Ballot>>;
 
 /// The first f seats, which lead the first f attempts. They see every honest vote, and tell each
 /// member something else.
@@ -92,7 +92,8 @@ impl Liars {
             self.within_reach(Phase::Prepare).filter(|it| it.1 == proposal).last()?;
         let mut votes = self.seen[&(Phase::Prepare, attempt, proposal)].clone();
         votes.extend(
-            self.seats().map(|it| (Seat(it), self.sign(Phase::Prepare, attempt, proposal, it))),
+            self.seats()
+                .map(|it| (ValidatorIndex(it), self.sign(Phase::Prepare, attempt, proposal, it))),
         );
         let votes =
             Vec::from_iter(votes.iter().map(|(seat, it)| (*seat, it.signature.expand().unwrap())));
@@ -184,7 +185,7 @@ fn play(genesis: &Arc<Genesis>, rivals: &[ApprovedProposal; 2], seed: u64, storm
                     .seen
                     .entry((phase, it.attempt, it.proposal))
                     .or_default()
-                    .insert(Seat(number), it);
+                    .insert(ValidatorIndex(number), it);
             }
         }
         // Not only what is decided: nothing else may even be decidable with the liars' votes.

@@ -11,9 +11,9 @@ const ATTACKERS: Range<u16> = 0..13;
 const HONEST: Range<u16> = 13..40;
 const START: Duration = Duration::ZERO;
 
-fn start() -> (History, Collector) {
+fn start() -> (History, VoteAggregator) {
     let genesis = genesis(40);
-    let collector = Collector::new(&genesis, SOURCE, Epoch(0), genesis.committee.clone());
+    let collector = VoteAggregator::new(&genesis, SOURCE, Epoch(0), genesis.committee.clone());
     (History::new(&genesis, SOURCE), collector)
 }
 
@@ -25,8 +25,8 @@ fn falsify(checkpoint: &Checkpoint) -> Checkpoint {
     Checkpoint { block: Digest::of(b"false"), ..checkpoint.clone() }
 }
 
-fn cast(collector: &mut Collector, checkpoint: &Checkpoint, seats: Range<u16>) {
-    seats.for_each(|seat| collector.on_vote(Seat(seat), vote(checkpoint, seat)));
+fn cast(collector: &mut VoteAggregator, checkpoint: &Checkpoint, seats: Range<u16>) {
+    seats.for_each(|seat| collector.on_vote(ValidatorIndex(seat), vote(checkpoint, seat)));
 }
 
 fn garbage(checkpoint: &Checkpoint, seat: u16) -> Vote {
@@ -58,8 +58,10 @@ fn bad_votes_that_arrive_first_or_in_honest_names_shut_no_honest_validator_out()
     let (mut history, mut collector) = start();
     let checkpoint = next(&mut history);
     for attacker in ATTACKERS {
-        collector.on_vote(Seat(attacker), garbage(&checkpoint, attacker));
-        HONEST.for_each(|victim| collector.on_vote(Seat(attacker), garbage(&checkpoint, victim)));
+        collector.on_vote(ValidatorIndex(attacker), garbage(&checkpoint, attacker));
+        HONEST.for_each(|victim| {
+            collector.on_vote(ValidatorIndex(attacker), garbage(&checkpoint, victim))
+        });
     }
     let mut outcomes = Vec::new();
     for seat in HONEST {
@@ -67,14 +69,14 @@ fn bad_votes_that_arrive_first_or_in_honest_names_shut_no_honest_validator_out()
         outcomes.extend(collector.poll(START));
     }
     assert_eq!(certified(&outcomes), [&checkpoint]);
-    assert!(collector.suspects().eq(ATTACKERS.map(Seat)));
+    assert!(collector.suspects().eq(ATTACKERS.map(ValidatorIndex)));
 }
 
 #[test]
 fn a_suspect_is_not_heard_while_others_suffice_and_is_heard_once_it_is_needed() {
     let (mut history, mut collector) = start();
     let first = next(&mut history);
-    collector.on_vote(Seat(0), garbage(&first, 0));
+    collector.on_vote(ValidatorIndex(0), garbage(&first, 0));
     cast(&mut collector, &first, HONEST);
     assert_eq!(certified(&collector.poll(START)), [&first]);
 
@@ -93,11 +95,11 @@ fn floods_of_future_and_false_checkpoints_neither_evict_nor_shadow_honest_votes(
     cast(&mut collector, &checkpoint, 14..40);
     let mut flood = vote(&checkpoint, 0);
     for (round, attacker) in (0..1000).flat_map(|round| ATTACKERS.map(move |seat| (round, seat))) {
-        flood.seat = Seat(attacker);
+        flood.seat = ValidatorIndex(attacker);
         flood.checkpoint.block = Digest::of(&round.to_bytes());
         for height in [checkpoint.height, Height(u64::MAX - round)] {
             flood.checkpoint.height = height;
-            collector.on_vote(Seat(attacker), flood.clone());
+            collector.on_vote(ValidatorIndex(attacker), flood.clone());
         }
     }
     assert!(collector.held() <= 26 + 13 * 128);
@@ -128,7 +130,7 @@ fn votes_for_another_network_source_or_epoch_are_not_held() {
 fn a_needed_validator_that_stays_far_behind_delays_certificates_and_does_not_stop_them() {
     const LAG: usize = 800;
     let genesis = genesis(4);
-    let mut collector = Collector::new(&genesis, SOURCE, Epoch(0), genesis.committee.clone());
+    let mut collector = VoteAggregator::new(&genesis, SOURCE, Epoch(0), genesis.committee.clone());
     let mut history = History::new(&genesis, SOURCE);
     let checkpoints = Vec::from_iter((0..3 * LAG).map(|_| next(&mut history)));
     let mut longest_wait = 0;
@@ -175,7 +177,7 @@ fn each_equivocator_is_accused_once_and_a_lone_false_vote_never() {
             }
         }
     }
-    assert_eq!(accused, [Seat(1)]);
+    assert_eq!(accused, [ValidatorIndex(1)]);
 }
 
 #[test]
@@ -183,7 +185,7 @@ fn a_second_vote_with_a_bad_signature_accuses_nobody() {
     let (mut history, mut collector) = start();
     let checkpoint = next(&mut history);
     cast(&mut collector, &checkpoint, 0..1);
-    collector.on_vote(Seat(0), garbage(&falsify(&checkpoint), 0));
+    collector.on_vote(ValidatorIndex(0), garbage(&falsify(&checkpoint), 0));
     assert!(collector.poll(START).is_empty());
 }
 
@@ -198,23 +200,28 @@ fn fourteen_twins_yield_two_certificates_that_share_exactly_them() {
     let Some(Outcome::Fork(one, other)) = outcomes.first() else { panic!("{outcomes:?}") };
     let signers = one.certificate().signers.iter();
     assert!(
-        signers.filter(|&seat| other.certificate().signers.contains(seat)).eq((13..27).map(Seat))
+        signers
+            .filter(|&seat| other.certificate().signers.contains(seat))
+            .eq((13..27).map(ValidatorIndex))
     );
 }
 
 #[test]
 fn votes_of_the_other_kind_neither_count_nor_spoil_a_certificate() {
-    let bls =
-        |checkpoint: &Checkpoint, seat| Vote::sign(checkpoint.clone(), Seat(seat), &vote_key(seat));
+    let bls = |checkpoint: &Checkpoint, seat| {
+        Vote::sign(checkpoint.clone(), ValidatorIndex(seat), &vote_key(seat))
+    };
     type Sign<'a> = &'a dyn Fn(&Checkpoint, u16) -> Vote;
     let kinds: [Sign; 2] = [&vote, &bls];
     let (mut history, mut collector) = start();
     for (honest, hostile) in [(0, 1), (1, 0)] {
         let checkpoint = next(&mut history);
-        ATTACKERS.for_each(|seat| collector.on_vote(Seat(seat), kinds[hostile](&checkpoint, seat)));
+        ATTACKERS.for_each(|seat| {
+            collector.on_vote(ValidatorIndex(seat), kinds[hostile](&checkpoint, seat))
+        });
         for seat in HONEST {
             assert!(collector.poll(START).is_empty());
-            collector.on_vote(Seat(seat), kinds[honest](&checkpoint, seat));
+            collector.on_vote(ValidatorIndex(seat), kinds[honest](&checkpoint, seat));
         }
         assert_eq!(certified(&collector.poll(START)), [&checkpoint]);
     }
@@ -226,10 +233,11 @@ fn a_certificate_holds_only_a_quorum_of_batch_votes_and_prefers_the_commonest_ba
     let (checkpoint, other) = (next(&mut history), next(&mut history));
     cast(&mut collector, &checkpoint, ATTACKERS);
     for seat in HONEST {
-        let batch = [checkpoint.clone(), other.clone()].map(|it| (it, Seat(seat)));
-        collector.on_vote(Seat(seat), Vote::sign_batch(&batch, &vote_key(seat)).remove(0));
+        let batch = [checkpoint.clone(), other.clone()].map(|it| (it, ValidatorIndex(seat)));
+        collector
+            .on_vote(ValidatorIndex(seat), Vote::sign_batch(&batch, &vote_key(seat)).remove(0));
     }
     let outcomes = collector.poll(START);
     let [Outcome::Certified(certified)] = &outcomes[..] else { panic!("{outcomes:?}") };
-    assert!(certified.certificate().signers.iter().eq(HONEST.map(Seat)));
+    assert!(certified.certificate().signers.iter().eq(HONEST.map(ValidatorIndex)));
 }

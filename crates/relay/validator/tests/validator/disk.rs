@@ -73,7 +73,7 @@ impl Core {
     }
 
     /// Offers `block` with whatever proofs the signer asks of `history`.
-    pub fn offer(&mut self, block: &Final, history: &History) -> Result<(), Declined> {
+    pub fn offer(&mut self, block: &VerifiedHeader, history: &History) -> Result<(), Declined> {
         let asked = self.signer.on_final(block, NO_PROOFS);
         let Err(Declined::Unproven(lanes)) = asked else { return asked };
         let prove = |(to, old, new): (LedgerId, TreeHead, TreeHead)| {
@@ -82,7 +82,7 @@ impl Core {
         self.signer.on_final(block, &Vec::from_iter(lanes.into_iter().filter_map(prove)))
     }
 
-    pub fn record(&mut self, block: &Final, history: &History) -> io::Result<Durable> {
+    pub fn record(&mut self, block: &VerifiedHeader, history: &History) -> io::Result<Durable> {
         self.offer(block, history).unwrap();
         self.journal.record(&self.signer.take_batch().unwrap())
     }

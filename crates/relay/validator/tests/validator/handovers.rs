@@ -38,7 +38,7 @@ fn an_empty_disk_signs_the_handover_that_it_owes_and_then_the_tip_from_its_new_s
     core.signer.on_final(&owed[0], NO_PROOFS).unwrap();
     core.signer.on_final(&tip, NO_PROOFS).unwrap();
     let seats: Vec<_> = core.flush().iter().map(|vote| vote.seat).collect();
-    assert_eq!(seats, [Seat(1), Seat(0)]);
+    assert_eq!(seats, [ValidatorIndex(1), ValidatorIndex(0)]);
 }
 
 #[test]
@@ -49,7 +49,7 @@ fn a_member_who_stays_never_signs_a_certified_handover_against_its_vote_on_the_o
     chosen.send("a");
     let last = chosen.hand_over(next.clone());
     let certificate = testing::certify(&last.header().checkpoint(), &chosen.genesis.committee);
-    let mut roster = Roster::new(chosen.genesis.clone(), SOURCE);
+    let mut roster = CommitteeHistory::new(chosen.genesis.clone(), SOURCE);
     roster.update(Handovers {
         certified: vec![Handover { certificate, next }],
         ..chosen.handovers()
@@ -157,7 +157,7 @@ fn a_validator_retires_only_when_the_last_source_has_certified_its_handover() {
         let checkpoint = history.hand_over(next.clone()).header().checkpoint();
         let by = |seats| testing::certify_by(&checkpoint, &genesis.committee, seats);
         for (certificate, retired) in [(by(0..2), false), (by(0..3), is_last)] {
-            let mut roster = Roster::new(genesis.clone(), source);
+            let mut roster = CommitteeHistory::new(genesis.clone(), source);
             let certified = vec![Handover::certified(certificate, next.clone())];
             roster.update(Handovers { certified, ..history.handovers() });
             core.signer.on_roster(roster);
@@ -281,7 +281,7 @@ fn puppet_history(genesis: &Arc<Genesis>) -> (TrustAnchor, Handovers) {
 fn a_roster_keeps_no_handover_of_a_committee_off_its_chain_until_that_is_adopted() {
     let genesis = genesis(4);
     let (anchor, handovers) = puppet_history(&genesis);
-    let mut roster = Roster::new(genesis.clone(), SOURCE);
+    let mut roster = CommitteeHistory::new(genesis.clone(), SOURCE);
     roster.update(handovers.clone());
     assert_eq!((roster.era(), roster.epoch(), roster.is_on_chain()), (Era(1), Epoch(1), false));
     assert_eq!((roster.serving().count(), roster.validators(Epoch(1))), (0, Vec::new()));
@@ -322,7 +322,7 @@ fn a_chain_from_an_anchor_reads_the_handovers_that_lead_to_it_and_serves_none_of
     }
     let addresses = testing::addresses(&sitting);
     let anchor = TrustAnchor { epoch: Epoch(2), committee: sitting, addresses };
-    let mut roster = Roster::new(history.genesis.clone(), SOURCE);
+    let mut roster = CommitteeHistory::new(history.genesis.clone(), SOURCE);
     roster.on_chain(&CommitteeChain::new(history.genesis.clone(), anchor));
     roster.update(history.handovers());
     assert_eq!((roster.epoch(), roster.serving().count()), (Epoch(0), 0));

@@ -30,7 +30,7 @@ impl Ledger {
     }
 
     /// Adds a block, and returns its checkpoint.
-    pub fn grow(&self, grow: impl FnOnce(&mut History) -> Final) -> Checkpoint {
+    pub fn grow(&self, grow: impl FnOnce(&mut History) -> VerifiedHeader) -> Checkpoint {
         self.history.send_modify(|history| drop(grow(history)));
         self.history.borrow().blocks.last().unwrap().header().checkpoint()
     }
@@ -42,8 +42,8 @@ impl Source for Ledger {
         self.history.borrow().ledger
     }
 
-    fn checkpoints(&self, _: bool) -> BoxStream<'static, Finalized> {
-        let item = |finality| Finalized { finality, growth: None, excerpts: Vec::new() };
+    fn checkpoints(&self, _: bool) -> BoxStream<'static, CheckpointUpdate> {
+        let item = |finality| CheckpointUpdate { finality, growth: None, excerpts: Vec::new() };
         if let Some(height) = self.hangs_at {
             let last = item(self.history.borrow().blocks[height - 1].clone());
             return stream::iter([last]).chain(stream::pending()).boxed();
@@ -52,8 +52,8 @@ impl Source for Ledger {
         histories.flat_map(move |mut history| stream::iter(history.blocks.pop().map(item))).boxed()
     }
 
-    async fn final_at(&self, height: Height) -> Result<Final, Unanswered> {
-        self.history.borrow().blocks.get(height.0 as usize - 1).cloned().ok_or(Unanswered::NotYet)
+    async fn final_at(&self, height: Height) -> Result<VerifiedHeader, LedgerError> {
+        self.history.borrow().blocks.get(height.0 as usize - 1).cloned().ok_or(LedgerError::NotYet)
     }
 
     async fn consistency(
@@ -61,12 +61,12 @@ impl Source for Ledger {
         _: LedgerId,
         old: TreeHead,
         new: TreeHead,
-    ) -> Result<ConsistencyProof, Unanswered> {
+    ) -> Result<ConsistencyProof, LedgerError> {
         if self.has_pruned {
-            return Err(Unanswered::Pruned);
+            return Err(LedgerError::Pruned);
         }
         let proof = ConsistencyProof::build(&self.history.borrow().lane, old.size, new.size);
-        proof.filter(|proof| proof.verify(&old, &new).is_ok()).ok_or(Unanswered::NotYet)
+        proof.filter(|proof| proof.verify(&old, &new).is_ok()).ok_or(LedgerError::NotYet)
     }
 
     async fn read(
@@ -75,11 +75,11 @@ impl Source for Ledger {
         _: Range<Sequence>,
         _: TreeHead,
         _: usize,
-    ) -> Result<Excerpt, Unanswered> {
+    ) -> Result<BatchWithProof, LedgerError> {
         panic!("message bodies never pass through the committee")
     }
 
-    async fn handovers(&self, from: Epoch) -> Result<Handovers, Unanswered> {
+    async fn handovers(&self, from: Epoch) -> Result<Handovers, LedgerError> {
         let certified = self.handovers.lock().clone();
         let awaited = self.history.borrow().awaited[certified.len()..].to_vec();
         let is_asked_for = |it: &Handover| it.epoch() >= from;
@@ -97,7 +97,7 @@ impl Destination for Ledger {
         Source::ledger(self)
     }
 
-    async fn submit(&self, submission: Submission) -> Relayed {
+    async fn submit(&self, submission: Submission) -> SubmitResult {
         let era = self.history.borrow().recoveries.last().map_or(Era(0), |it| it.recovery.era);
         let (mut handovers, mut recorded) = (self.handovers.lock(), self.evidence.lock());
         match submission {
@@ -107,20 +107,20 @@ impl Destination for Ledger {
                 let history = self.history.borrow();
                 let mut own = history.awaited.iter().map(|it| it.finality.header().checkpoint());
                 if !own.any(|own| own == handover.certificate.checkpoint) {
-                    return Relayed::Redundant;
+                    return SubmitResult::Redundant;
                 }
                 match (handover.epoch().0 as usize).cmp(&handovers.len()) {
-                    std::cmp::Ordering::Less => return Relayed::Redundant,
+                    std::cmp::Ordering::Less => return SubmitResult::Redundant,
                     std::cmp::Ordering::Equal => handovers.push(handover),
-                    std::cmp::Ordering::Greater => return Relayed::NotYet,
+                    std::cmp::Ordering::Greater => return SubmitResult::NotYet,
                 }
             }
             Submission::Evidence(evidence) if !recorded.contains(&evidence) => {
                 recorded.push(evidence)
             }
-            _ => return Relayed::Redundant,
+            _ => return SubmitResult::Redundant,
         }
-        Relayed::Taken
+        SubmitResult::Taken
     }
 
     fn send_bundle(&self, _: Vec<tidewater_protocol::Delivery>) {}
@@ -129,11 +129,16 @@ impl Destination for Ledger {
         stream::pending().boxed()
     }
 
-    async fn claim(&self, _: LedgerId, _: u64) -> Result<Option<Range<Sequence>>, Unanswered> {
+    async fn claim(&self, _: LedgerId, _: u64) -> Result<Option<Range<Sequence>>, LedgerError> {
         Ok(None)
     }
 
-    async fn chain_link(&self, _: LedgerId, _: Era, _: Epoch) -> Result<Option<Chain>, Unanswered> {
+    async fn chain_link(
+        &self,
+        _: LedgerId,
+        _: Era,
+        _: Epoch,
+    ) -> Result<Option<Chain>, LedgerError> {
         Ok(None)
     }
 
@@ -141,11 +146,11 @@ impl Destination for Ledger {
         &self,
         _: LedgerId,
         _: Range<usize>,
-    ) -> Result<Vec<Certificate>, Unanswered> {
+    ) -> Result<Vec<Certificate>, LedgerError> {
         Ok(Vec::new())
     }
 
-    async fn evidence(&self) -> Result<Vec<Evidence>, Unanswered> {
+    async fn evidence(&self) -> Result<Vec<Evidence>, LedgerError> {
         Ok(self.evidence.lock().clone())
     }
 }

@@ -13,16 +13,16 @@ use crate::{ledger::Ledger, world::*};
 /// Only so that a failure does not hang.
 const FOR_EVER: Duration = Duration::from_secs(120);
 
-struct Site {
+struct NetworkDir {
     folder: TempDir,
     genesis: Arc<Genesis>,
-    members: Vec<ValidatorInfo>,
+    members: Vec<ValidatorEntry>,
     ledgers: [Ledger; 2],
     /// Bound but not listening, so that nobody else is given these ports.
     _ports: Vec<TcpSocket>,
 }
 
-impl Site {
+impl NetworkDir {
     fn new() -> Self {
         let reserve = |_| {
             let socket = TcpSocket::new_v4().unwrap();
@@ -36,12 +36,12 @@ impl Site {
         let members: Vec<_> = seated.collect();
         let describe = |ledger| {
             let LedgerKeys { replicas, governors, governor_quorum } = ledger_keys(ledger);
-            let replica = |identity| ReplicaInfo { identity, address: "127.0.0.1:1".into() };
+            let replica = |identity| ReplicaEntry { identity, address: "127.0.0.1:1".into() };
             let replicas = replicas.into_iter().map(replica).collect();
-            LedgerInfo {
+            LedgerEntry {
                 accounts: 1,
                 keys_digest: Digest::default(),
-                max_payload: LedgerInfo::MAX_PAYLOAD,
+                max_payload: LedgerEntry::MAX_PAYLOAD,
                 governors,
                 governor_quorum,
                 replicas,
@@ -115,8 +115,8 @@ impl Site {
         })
     }
 
-    async fn aggregate(&self, least: Height) -> Result<Certified, Unanswered> {
-        let dial = |it: &ValidatorInfo| Dialer::anonymous().channel(&it.contact());
+    async fn aggregate(&self, least: Height) -> Result<VerifiedCertificate, LedgerError> {
+        let dial = |it: &ValidatorEntry| Dialer::anonymous().channel(&it.contact());
         let validators = Vec::from_iter(self.members[..4].iter().map(dial));
         let is_wanted = |header: &Header| header.height >= least;
         let founders = (Epoch(0), &self.genesis.committee);
@@ -134,14 +134,17 @@ impl Site {
     }
 
     fn hand_over(&self, members: std::ops::Range<usize>) {
-        let (next, addresses) = ValidatorInfo::split(&self.members[members]).unwrap();
+        let (next, addresses) = ValidatorEntry::split(&self.members[members]).unwrap();
         for ledger in &self.ledgers {
             ledger.grow(|history| history.hand_over_to(addresses.clone(), next.clone()));
         }
     }
 }
 
-async fn await_certificate(follower: &mut Follower, checkpoint: &Checkpoint) -> Certified {
+async fn await_certificate(
+    follower: &mut Follower,
+    checkpoint: &Checkpoint,
+) -> VerifiedCertificate {
     loop {
         match timeout(FOR_EVER, follower.next()).await.unwrap().unwrap() {
             Finding::Certified(certified) if certified.checkpoint() == checkpoint => {
@@ -168,7 +171,7 @@ async fn stop(validator: JoinHandle<()>) {
 
 #[tokio::test]
 async fn a_needed_validator_returns_to_an_idle_source_with_its_disk_or_without() {
-    let site = Site::new();
+    let site = NetworkDir::new();
     let mut follower = site.follow();
     let [_, _, mut needed] = site.start([0, 1, 2]);
     await_certificate(&mut follower, &site.send(1)).await;
@@ -185,7 +188,7 @@ async fn a_needed_validator_returns_to_an_idle_source_with_its_disk_or_without()
 
 #[tokio::test]
 async fn validators_stuck_at_different_heights_line_up_when_asked() {
-    let site = Site::new();
+    let site = NetworkDir::new();
     let tip = site.send(5);
     let _stuck = [1, 2, 3].map(|number| site.start_on(number, site.sources(Some(number.into()))));
     await_certificate(&mut site.follow(), &tip).await;
@@ -193,7 +196,7 @@ async fn validators_stuck_at_different_heights_line_up_when_asked() {
 
 #[tokio::test]
 async fn one_request_is_enough_though_the_stream_stops_just_short_of_its_height() {
-    let site = Site::new();
+    let site = NetworkDir::new();
     let height = site.send(5).height.0;
     let _stuck = site.start_on(3, site.sources(Some(1)));
     let client = site.client(3);
@@ -208,7 +211,7 @@ async fn one_request_is_enough_though_the_stream_stops_just_short_of_its_height(
 
 #[tokio::test]
 async fn a_bare_quorum_stuck_at_different_heights_gives_an_aggregate_when_asked() {
-    let site = Site::new();
+    let site = NetworkDir::new();
     let tip = site.send(5);
     let _stuck = [1, 2, 3].map(|number| site.start_on(number, site.sources(Some(number.into()))));
     let certified = site.aggregate(tip.height).await.unwrap();
@@ -217,7 +220,7 @@ async fn a_bare_quorum_stuck_at_different_heights_gives_an_aggregate_when_asked(
 
 #[tokio::test]
 async fn the_whole_committee_is_replaced_in_two_steps_and_erases_its_keys() {
-    let site = Site::new();
+    let site = NetworkDir::new();
     let _relayer = site.relay_handovers();
     site.send(1);
     let _newcomers = site.start([4, 5, 6, 7]);
@@ -230,8 +233,8 @@ async fn the_whole_committee_is_replaced_in_two_steps_and_erases_its_keys() {
     assert_eq!(certified.checkpoint().epoch, Epoch(2));
     until(async || (1..4).all(|number| !site.config(number).vote_key.exists())).await;
     for (id, ledger) in [SOURCE, DESTINATION].into_iter().zip(&site.ledgers) {
-        let term =
-            Term::reached(&site.genesis, id, &ledger.handovers.lock().clone().into()).unwrap();
+        let term = EpochState::reached(&site.genesis, id, &ledger.handovers.lock().clone().into())
+            .unwrap();
         assert_eq!(term.epoch(), Epoch(2));
     }
     assert!((4..8).all(|number| site.config(number).vote_key.exists()));
@@ -245,7 +248,7 @@ async fn the_whole_committee_is_replaced_in_two_steps_and_erases_its_keys() {
 
 #[tokio::test]
 async fn two_votes_of_one_validator_become_evidence_in_a_follower() {
-    let site = Site::new();
+    let site = NetworkDir::new();
     let fork = Ledger::new(site.ledgers[0].history.borrow().clone());
     fork.grow(|history| history.send("false"));
     // The certificate shows that the follower has the vote of each of these three.
@@ -260,19 +263,19 @@ async fn two_votes_of_one_validator_become_evidence_in_a_follower() {
         }
     };
     let conviction = evidence.verify(&site.genesis).unwrap();
-    assert!(conviction.guilty().iter().map(|culprit| culprit.seat).eq([Seat(3)]));
+    assert!(conviction.guilty().iter().map(|culprit| culprit.seat).eq([ValidatorIndex(3)]));
 }
 
 /// The source certifies a handover to members 1 to 4, and a checkpoint after it if `goes_on`. Then
 /// it turns out to have forked, and on the other branch its governors begin an era with `ordered`.
 async fn a_recovery_follows_a_fork(goes_on: bool, ordered: std::ops::Range<usize>) {
-    let site = Site::new();
+    let site = NetworkDir::new();
     let _relayer = site.relay_handovers();
     let (_running, mut follower) = (site.start([0, 1, 2, 3, 4, 5]), site.follow());
     await_certificate(&mut follower, &site.send(1)).await;
     let ledger = &site.ledgers[0];
     let mut chosen = ledger.history.borrow().clone();
-    let committee = |members| ValidatorInfo::split(&site.members[members]).unwrap();
+    let committee = |members| ValidatorEntry::split(&site.members[members]).unwrap();
     let ((next, addresses), ordered) = (committee(1..5), committee(ordered));
     await_certificate(&mut follower, &site.send(1)).await;
     ledger.grow(|history| history.hand_over_to(addresses, next));
@@ -311,7 +314,7 @@ async fn a_recovery_is_learned_though_it_seats_the_same_committee_as_the_losing_
 
 #[tokio::test]
 async fn a_validator_signs_nothing_for_being_told_that_proofs_are_pruned_even_after_a_restart() {
-    let mut site = Site::new();
+    let mut site = NetworkDir::new();
     site.ledgers[0].has_pruned = true;
     let mut other = site.ledgers[0].history.borrow().clone();
     let signs = async |height, bls| loop {
@@ -338,17 +341,17 @@ async fn a_validator_signs_nothing_for_being_told_that_proofs_are_pruned_even_af
 
 #[tokio::test]
 async fn governors_who_name_a_validator_many_times_do_not_use_up_a_followers_connections_to_it() {
-    let site = Site::new();
+    let site = NetworkDir::new();
     let honest = &site.members[0];
     let alias = |number| {
-        let member = Member { identity: honest.member.identity, ..testing::member(number) };
-        ValidatorInfo {
+        let member = ValidatorInfo { identity: honest.member.identity, ..testing::member(number) };
+        ValidatorEntry {
             name: tidewater_net::NodeName::Validator(number),
             member,
             address: honest.address.clone(),
         }
     };
-    let (aliases, addresses) = ValidatorInfo::split(&Vec::from_iter((8..40).map(alias))).unwrap();
+    let (aliases, addresses) = ValidatorEntry::split(&Vec::from_iter((8..40).map(alias))).unwrap();
     site.ledgers[1].history.send_modify(|history| history.recover(aliases, addresses));
     let _running = site.start([0, 1, 2]);
 

@@ -43,7 +43,8 @@ fn an_older_height_is_signed_only_if_it_fits_between_its_neighbours() {
     for index in [1, 3, 5] {
         core.offer(&blocks[index], &history).unwrap();
     }
-    let mut offer = |block: &Final| core.signer.on_final(block, &history.proofs(block, &blocks[5]));
+    let mut offer =
+        |block: &VerifiedHeader| core.signer.on_final(block, &history.proofs(block, &blocks[5]));
     let too_long = history.finalize(Header { height: Height(3), ..blocks[4].header().clone() });
     assert_eq!(offer(&too_long), Err(Declined::Conflict(Height(4))));
     assert_eq!(offer(&blocks[0]), Err(Declined::TooOld(Height(1))));
@@ -95,7 +96,7 @@ fn a_block_that_is_not_a_checkpoint_is_not_signed() {
 fn with_thirteen_silent_all_others_restart_between_journal_and_send_and_still_certify() {
     let genesis = genesis(40);
     let tip = History::new(&genesis, SOURCE).send("a");
-    let mut collector = Collector::new(&genesis, SOURCE, Epoch(0), genesis.committee.clone());
+    let mut collector = VoteAggregator::new(&genesis, SOURCE, Epoch(0), genesis.committee.clone());
     for number in 13..40 {
         let disk = Disk::new();
         let mut core = Core::start(&genesis, number, &disk);
@@ -105,7 +106,7 @@ fn with_thirteen_silent_all_others_restart_between_journal_and_send_and_still_ce
 
         let mut core = Core::start(&genesis, number, &disk);
         core.signer.on_final(&tip, NO_PROOFS).unwrap();
-        core.flush().into_iter().for_each(|vote| collector.on_vote(Seat(number), vote));
+        core.flush().into_iter().for_each(|vote| collector.on_vote(ValidatorIndex(number), vote));
     }
     assert!(matches!(collector.poll(Duration::ZERO)[..], [Outcome::Certified(_)]));
 }

@@ -1,17 +1,21 @@
 //! What a validator does when a source will not prove that its lanes continue what was signed.
 
-use tidewater_net::Unanswered;
+use tidewater_net::LedgerError;
 use tidewater_protocol::*;
 use tidewater_validator::*;
 
 use crate::{disk::*, world::*};
 
 /// Votes on `block` against a source that has `history`, and says that every proof is pruned.
-fn vote_without_proofs(core: &mut Core, block: &Final, history: &History) -> VotingOutcome {
+fn vote_without_proofs(
+    core: &mut Core,
+    block: &VerifiedHeader,
+    history: &History,
+) -> VotingOutcome {
     let (mut voting, mut reply) = (Voting::streamed(block.clone(), Vec::new()), None);
     loop {
         reply = Some(match voting.step(&mut core.signer, reply, |_| false) {
-            VotingStep::Ask(SourceQuery::Proofs(_)) => SourceReply::Failed(Unanswered::Pruned),
+            VotingStep::Ask(SourceQuery::Proofs(_)) => SourceReply::Failed(LedgerError::Pruned),
             VotingStep::Ask(SourceQuery::Handovers(_)) => {
                 SourceReply::Handovers(history.roster().into())
             }
@@ -42,7 +46,7 @@ fn an_abstention_for_want_of_proofs_ends_with_the_epoch() {
     let certificate = testing::certify(&handover, &history.genesis.committee);
     let mut handovers = history.handovers();
     handovers.certified.push(Handover { certificate, next });
-    let mut roster = Roster::new(history.genesis.clone(), SOURCE);
+    let mut roster = CommitteeHistory::new(history.genesis.clone(), SOURCE);
     roster.update(handovers);
     core.signer.on_roster(roster);
     let tip = history.send("c");

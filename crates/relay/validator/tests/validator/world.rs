@@ -2,17 +2,17 @@
 
 use std::sync::Arc;
 
-use tidewater_net::{AwaitedHandover, Handovers, ValidatorInfo};
+use tidewater_net::{AwaitedHandover, Handovers, ValidatorEntry};
 pub use tidewater_protocol::testing::{committee, identity_key, vote_key};
 use tidewater_protocol::*;
-use tidewater_validator::{CommitteeChain, Roster};
+use tidewater_validator::{CommitteeChain, CommitteeHistory};
 
 pub const SOURCE: LedgerId = LedgerId(0);
 pub const DESTINATION: LedgerId = LedgerId(1);
 pub const NO_PROOFS: &[(LedgerId, ConsistencyProof)] = &[];
 
-pub fn member(number: u16, address: String) -> ValidatorInfo {
-    ValidatorInfo {
+pub fn member(number: u16, address: String) -> ValidatorEntry {
+    ValidatorEntry {
         name: tidewater_net::NodeName::Validator(number),
         member: testing::member(number),
         address,
@@ -34,8 +34,8 @@ pub fn vote(checkpoint: &Checkpoint, seat: u16) -> Vote {
 /// A vote of the kind that a validator would cast.
 pub fn vote_with(checkpoint: &Checkpoint, seat: u16, key: &VoteKey) -> Vote {
     match checkpoint.next {
-        Some(_) => Vote::sign(checkpoint.clone(), Seat(seat), key),
-        None => Vote::sign_batch(&[(checkpoint.clone(), Seat(seat))], key).remove(0),
+        Some(_) => Vote::sign(checkpoint.clone(), ValidatorIndex(seat), key),
+        None => Vote::sign_batch(&[(checkpoint.clone(), ValidatorIndex(seat))], key).remove(0),
     }
 }
 
@@ -45,7 +45,7 @@ pub struct History {
     pub genesis: Arc<Genesis>,
     pub ledger: LedgerId,
     pub lane: MemoryTree,
-    pub blocks: Vec<Final>,
+    pub blocks: Vec<VerifiedHeader>,
     pub awaited: Vec<AwaitedHandover>,
     pub changes: Vec<CommitteeChange>,
     pub recoveries: Vec<RecoveryProof>,
@@ -71,17 +71,17 @@ impl History {
     }
 
     /// A block that sends one message.
-    pub fn send(&mut self, body: &str) -> Final {
+    pub fn send(&mut self, body: &str) -> VerifiedHeader {
         self.lane.append(leaf_hash(body.as_bytes()));
         self.seal(None)
     }
 
-    pub fn hand_over(&mut self, next: Committee) -> Final {
+    pub fn hand_over(&mut self, next: Committee) -> VerifiedHeader {
         self.hand_over_to(testing::addresses(&next), next)
     }
 
     /// Carries out the validators' decision on `next`.
-    pub fn hand_over_to(&mut self, addresses: Addresses, next: Committee) -> Final {
+    pub fn hand_over_to(&mut self, addresses: Addresses, next: Committee) -> VerifiedHeader {
         let proposal =
             Proposal { addresses, ..testing::proposal(self.epoch, &self.committee, &next) };
         self.changes.push(testing::decide(self.genesis.network, proposal, &self.committee));
@@ -89,7 +89,7 @@ impl History {
     }
 
     /// Finalizes a handover, whatever the validators decided.
-    pub fn announce(&mut self, next: Committee) -> Final {
+    pub fn announce(&mut self, next: Committee) -> VerifiedHeader {
         let finality = self.seal(Some(next.digest()));
         (self.epoch, self.committee) = (self.epoch.next(), next.clone());
         self.awaited.push(AwaitedHandover { finality: finality.clone(), next });
@@ -125,23 +125,27 @@ impl History {
         chain
     }
 
-    pub fn roster(&self) -> Roster {
-        let mut roster = Roster::new(self.genesis.clone(), self.ledger);
+    pub fn roster(&self) -> CommitteeHistory {
+        let mut roster = CommitteeHistory::new(self.genesis.clone(), self.ledger);
         roster.update(self.handovers());
         roster
     }
 
     /// The proof between the lanes of two blocks.
-    pub fn proofs(&self, old: &Final, new: &Final) -> Vec<(LedgerId, ConsistencyProof)> {
-        let size = |block: &Final| block.header().outbound[DESTINATION.index()].size;
+    pub fn proofs(
+        &self,
+        old: &VerifiedHeader,
+        new: &VerifiedHeader,
+    ) -> Vec<(LedgerId, ConsistencyProof)> {
+        let size = |block: &VerifiedHeader| block.header().outbound[DESTINATION.index()].size;
         vec![(DESTINATION, ConsistencyProof::build(&self.lane, size(old), size(new)).unwrap())]
     }
 
-    pub fn finalize(&self, header: Header) -> Final {
+    pub fn finalize(&self, header: Header) -> VerifiedHeader {
         testing::finalize(&header).verify(&self.genesis).unwrap()
     }
 
-    fn seal(&mut self, next: Option<Digest>) -> Final {
+    fn seal(&mut self, next: Option<Digest>) -> VerifiedHeader {
         let block = self.finalize(Header {
             network: self.genesis.network,
             ledger: self.ledger,

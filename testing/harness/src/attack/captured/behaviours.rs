@@ -7,10 +7,10 @@ use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tidewater_ledger_state::{AccountId, Asset, Body, Content};
-use tidewater_net::{Destination, Dialer, Network, Relayed};
+use tidewater_net::{Destination, Dialer, Network, SubmitResult};
 use tidewater_protocol::{
-    Certificate, Clash, Committee, Encode, Evidence, Handover, MAX_LEDGERS, Member, Seat, Sequence,
-    SigningKey, Submission, TreeHead, VoteKey,
+    Certificate, Committee, ConflictKind, Encode, Evidence, Handover, MAX_LEDGERS, Sequence,
+    SigningKey, Submission, TreeHead, ValidatorIndex, ValidatorInfo, VoteKey,
 };
 use tidewater_validator::{Finding, follow};
 use tokio::time::sleep;
@@ -75,7 +75,7 @@ impl Attacker {
         let founders = self.network.genesis().committee.len();
         let keys = Vec::from_iter((0..founders).map(|index| VoteKey::from_seed([index as u8; 32])));
         let identity = SigningKey::from_seed([0; 32]).verifying_key();
-        let member = |key| Member::new(key, identity);
+        let member = |key| ValidatorInfo::new(key, identity);
         let next = Committee::new(keys.iter().map(member).collect())?;
         let finality = {
             let branch = self.branch();
@@ -87,7 +87,8 @@ impl Attacker {
         };
         let checkpoint = finality.header.checkpoint();
         let votes = Vec::from_iter(keys.iter().map(|key| key.sign(&checkpoint.digest())));
-        let certificate = Certificate::aggregate(checkpoint, &next, (0..).map(Seat).zip(&votes))?;
+        let certificate =
+            Certificate::aggregate(checkpoint, &next, (0..).map(ValidatorIndex).zip(&votes))?;
         self.submit(Submission::Handover(Handover::certified(certificate, next)), tally).await;
         Ok(())
     }
@@ -138,7 +139,7 @@ impl Attacker {
         };
         let (first, second) = (certificate.into(), finality.into());
         let committee = Some(self.network.genesis().committee.clone());
-        let evidence = Evidence { first, second, clash: Clash::SameHeight, committee };
+        let evidence = Evidence { first, second, clash: ConflictKind::SameHeight, committee };
         self.submit(Submission::Evidence(evidence), tally).await;
         Some(())
     }
@@ -161,8 +162,9 @@ impl Attacker {
         let own = self.branch().lock().tip.ledger;
         let others = self.destinations.iter().filter(|it| it.ledger() != own);
         let verdicts = join_all(others.map(|it| it.submit(submission.clone()))).await;
-        tally
-            .refused(verdicts.iter().filter(|it| matches!(it, Relayed::Refused(_))).count() as u64);
+        tally.refused(
+            verdicts.iter().filter(|it| matches!(it, SubmitResult::Refused(_))).count() as u64
+        );
     }
 }
 

@@ -9,8 +9,8 @@ use tidewater_ledger_node::Sealed;
 use tidewater_ledger_store::Store;
 use tidewater_net::pb;
 use tidewater_protocol::{
-    ConsistencyProof, Digest, Encode, Excerpt, Finality, Header, Height, Lane, LedgerId,
-    MemoryTree, MessageId, RunBuilder, Sequence, SigningKey, quorum,
+    BatchWithProof, ConsistencyProof, Digest, Encode, Header, Height, Lane, LedgerId, MemoryTree,
+    MessageId, RunBuilder, Sequence, SignedHeader, SigningKey, quorum,
 };
 use tokio::sync::watch;
 
@@ -26,7 +26,7 @@ pub struct Branch {
     lanes: Vec<LaneTree>,
     /// The newest header that validators may sign.
     pub tip: Header,
-    pub finalities: BTreeMap<Height, Finality>,
+    pub finalities: BTreeMap<Height, SignedHeader>,
     pub frames: watch::Sender<pb::FinalCheckpoint>,
     pub handovers: pb::HandoversReply,
 }
@@ -46,7 +46,7 @@ impl LaneTree {
         while copy.end() < size {
             let wanted = Sequence(copy.end())..Sequence(size);
             let excerpt = store.excerpt(lane.destination, wanted, size, 1 << 20)?.here();
-            let Excerpt { run, proof } = excerpt.context("the messages are pruned")?;
+            let BatchWithProof { run, proof } = excerpt.context("the messages are pruned")?;
             if copy.bodies.is_empty() {
                 copy.tree = MemoryTree::resume(proof.frontier(first).context("a false proof")?);
             }
@@ -121,7 +121,7 @@ impl Branch {
     }
 
     /// Finalizes and shows the next header after `change` has altered it. The branch does not build on it.
-    pub fn show(&mut self, change: impl FnOnce(&mut Header)) -> Finality {
+    pub fn show(&mut self, change: impl FnOnce(&mut Header)) -> SignedHeader {
         let mut header = self.successor();
         change(&mut header);
         let frame = self.frame(&header);
@@ -130,22 +130,27 @@ impl Branch {
     }
 
     /// Signs `header` with a quorum of the stolen keys.
-    pub fn finalize(&self, header: Header) -> Finality {
+    pub fn finalize(&self, header: Header) -> SignedHeader {
         let signatures = (0..).zip(self.keys.iter().map(|key| header.sign(key)));
-        Finality { signatures: signatures.take(quorum(self.keys.len())).collect(), header }
+        SignedHeader { signatures: signatures.take(quorum(self.keys.len())).collect(), header }
     }
 
     pub fn consistency(&self, destination: usize, old: u64, new: u64) -> Option<ConsistencyProof> {
         ConsistencyProof::build(&self.lanes.get(destination)?.tree, old, new)
     }
 
-    pub fn excerpt(&self, destination: usize, range: Range<u64>, size: u64) -> Option<Excerpt> {
+    pub fn excerpt(
+        &self,
+        destination: usize,
+        range: Range<u64>,
+        size: u64,
+    ) -> Option<BatchWithProof> {
         let LaneTree { lane, tree, first, bodies } = self.lanes.get(destination)?;
         let mut run = RunBuilder::new(*lane, Sequence(range.start));
         for sequence in range {
             run.push(bodies.get(usize::try_from(sequence.checked_sub(*first)?).ok()?)?);
         }
-        Excerpt::build(tree, run.finish(), size)
+        BatchWithProof::build(tree, run.finish(), size)
     }
 
     fn successor(&self) -> Header {

@@ -103,6 +103,6 @@ async fn relay(
     let mut verdicts = client.relay(requests).await.ok()?.into_inner();
     loop {
         let verdict = verdicts.message().await.ok()??;
-        smuggler.tally.refused((verdict.relayed() != pb::Relayed::Taken).into());
+        smuggler.tally.refused((verdict.relayed() != pb::SubmitResult::Taken).into());
     }
 }

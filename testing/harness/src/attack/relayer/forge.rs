@@ -10,9 +10,10 @@ use std::time::Duration;
 use futures::{StreamExt, future::join_all};
 use tidewater_net::Source;
 use tidewater_protocol::{
-    Certificate, Checkpoint, Committee, Delivery, Handover, Seat, Signers, Submission, VoteKey,
+    Certificate, Checkpoint, Committee, Delivery, Handover, SignerBitmap, Submission,
+    ValidatorIndex, VoteKey,
 };
-use tidewater_validator::{Roster, read_roster};
+use tidewater_validator::{CommitteeHistory, read_roster};
 use tokio::time::Instant;
 
 use super::Smuggler;
@@ -38,7 +39,7 @@ async fn forge(
     puppets: &Committee,
     source: &dyn Source,
 ) {
-    let mut roster = Roster::new(smuggler.network.genesis().clone(), source.ledger());
+    let mut roster = CommitteeHistory::new(smuggler.network.genesis().clone(), source.ledger());
     let (mut checkpoints, mut due) = (source.checkpoints(false), Instant::now());
     while let Some(finalized) = checkpoints.next().await {
         if Instant::now() < due {
@@ -73,7 +74,7 @@ async fn forge(
 }
 
 fn certify(conspiracy: &Conspiracy, committee: &Committee, checkpoint: Checkpoint) -> Certificate {
-    let stranger = [(Seat(0), &VoteKey::from_seed(rand::random()))];
+    let stranger = [(ValidatorIndex(0), &VoteKey::from_seed(rand::random()))];
     let kind = Kind::random(&checkpoint);
     let signed = conspiracy.certificate(&checkpoint, committee);
     signed
@@ -85,5 +86,5 @@ fn certify(conspiracy: &Conspiracy, committee: &Committee, checkpoint: Checkpoin
 pub(super) fn unsigned(checkpoint: Checkpoint, committee: &Committee) -> Certificate {
     let signature = VoteKey::from_seed(rand::random()).sign(&checkpoint.digest()).compact();
     let signature = tidewater_protocol::CertificateSignature::Aggregate(signature);
-    Certificate { checkpoint, signers: Signers::none(committee.len()), signature }
+    Certificate { checkpoint, signers: SignerBitmap::none(committee.len()), signature }
 }

@@ -8,7 +8,8 @@ use bytes::Bytes;
 use futures::{future::join_all, stream};
 use tidewater_net::{Contact, pb, pb::ledger_client::LedgerClient};
 use tidewater_protocol::{
-    Delivery, Digest, Encode, Excerpt, LedgerId, RangeProof, Run, Sequence, Submission,
+    BatchWithProof, Delivery, Digest, Encode, LedgerId, MessageBatch, RangeProof, Sequence,
+    Submission,
 };
 use tokio::{sync::watch, time::sleep};
 
@@ -43,9 +44,9 @@ pub(super) async fn attack(smuggler: &Smuggler) {
 fn junk(Opening { lane, certified, head, .. }: &Opening) -> Option<Bytes> {
     let first = head.size.saturating_sub(MESSAGES);
     let packed = vec![0; 4 * (head.size - first) as usize];
-    let run = Run::from_packed(*lane, Sequence(first), packed.into()).ok()?;
+    let run = MessageBatch::from_packed(*lane, Sequence(first), packed.into()).ok()?;
     let left = vec![Digest::default(); first.count_ones() as usize];
-    let excerpt = Excerpt { run, proof: RangeProof { left, right: Vec::new() } };
+    let excerpt = BatchWithProof { run, proof: RangeProof { left, right: Vec::new() } };
     let certificate = certified.certificate().clone();
     Some(Submission::Delivery(Delivery { certificate, excerpt }).to_bytes())
 }
@@ -60,7 +61,7 @@ async fn queue(smuggler: &Smuggler, ledger: LedgerId, replica: Contact, target: 
             if let Ok(verdicts) = client.relay(stream::iter([request])).await
                 && let Ok(Some(verdict)) = verdicts.into_inner().message().await
             {
-                smuggler.tally.refused((verdict.relayed() == pb::Relayed::Refused).into());
+                smuggler.tally.refused((verdict.relayed() == pb::SubmitResult::Refused).into());
             }
         }
         sleep(PAUSE).await;

@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use rand::seq::IteratorRandom;
-use tidewater_protocol::{Run, Sequence, Submission};
+use tidewater_protocol::{MessageBatch, Sequence, Submission};
 
 use super::{Smuggler, openings::Openings};
 
@@ -24,7 +24,8 @@ pub(super) async fn attack(smuggler: &Smuggler) {
             let mut delivery = smuggler.prove(&opening, opening.next.clone()).await?;
             if lane.destination == opening.lane.destination || rand::random() {
                 let run = &mut delivery.excerpt.run;
-                *run = Run::from_packed(lane, Sequence(size), run.packed().clone()).ok()?;
+                *run =
+                    MessageBatch::from_packed(lane, Sequence(size), run.packed().clone()).ok()?;
             }
             smuggler.send(lane.destination, Submission::Delivery(delivery));
             Some(())

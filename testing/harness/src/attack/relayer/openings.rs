@@ -12,8 +12,8 @@ use futures::{
     StreamExt,
     stream::{self, BoxStream, SelectAll},
 };
-use tidewater_net::{Finalized, Inbound};
-use tidewater_protocol::{Certified, Excerpt, Lane, LedgerId, TreeHead};
+use tidewater_net::{CheckpointUpdate, Inbound};
+use tidewater_protocol::{BatchWithProof, Lane, LedgerId, TreeHead, VerifiedCertificate};
 use tidewater_validator::{Finding, Follower, follow};
 
 use super::Smuggler;
@@ -27,22 +27,22 @@ const AT_HAND: usize = 512;
 #[derive(Clone)]
 pub(super) struct Opening {
     pub lane: Lane,
-    pub certified: Certified,
+    pub certified: VerifiedCertificate,
     pub head: TreeHead,
     /// The messages that the destination should get next. Never empty.
     pub next: Range<u64>,
     /// The messages that the certificate's checkpoint added.
-    pub at_hand: Option<Excerpt>,
+    pub at_hand: Option<BatchWithProof>,
 }
 
 enum News {
-    Finalized(Finalized),
+    Finalized(CheckpointUpdate),
     Inbound(LedgerId, Inbound),
 }
 
 #[derive(Default)]
 struct Seen {
-    certified: Option<Certified>,
+    certified: Option<VerifiedCertificate>,
     cursor: u64,
     opened: Option<Instant>,
 }
@@ -53,7 +53,7 @@ pub(super) struct Openings {
     /// The least time between two openings of one lane.
     pause: Duration,
     lanes: BTreeMap<Lane, Seen>,
-    excerpts: VecDeque<Excerpt>,
+    excerpts: VecDeque<BatchWithProof>,
     ready: VecDeque<Opening>,
 }
 
@@ -106,7 +106,7 @@ impl Openings {
         }
     }
 
-    fn on_certified(&mut self, certified: &Certified) {
+    fn on_certified(&mut self, certified: &VerifiedCertificate) {
         let checkpoint = certified.checkpoint();
         let heads = (0..=u16::MAX).map(LedgerId).zip(&checkpoint.outbound);
         for (destination, head) in heads.filter(|(to, _)| *to != checkpoint.source) {
@@ -122,7 +122,8 @@ impl Openings {
         let seen = self.lanes.get(&lane)?;
         let certified = seen.certified.clone()?;
         let head = *certified.checkpoint().lane(lane.destination)?;
-        let ends_the_lane = |it: &&Excerpt| (it.run.lane(), it.run.end().0) == (lane, head.size);
+        let ends_the_lane =
+            |it: &&BatchWithProof| (it.run.lane(), it.run.end().0) == (lane, head.size);
         let at_hand = self.excerpts.iter().find(ends_the_lane).cloned();
         let first = match &at_hand {
             Some(newest) if head.size <= seen.cursor.saturating_add(BACKLOG) => {

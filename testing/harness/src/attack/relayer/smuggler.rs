@@ -4,8 +4,8 @@
 use std::{ops::Range, sync::Arc};
 
 use anyhow::Result;
-use tidewater_net::{Contact, Destination, Dialer, Network, Relayed, Source};
-use tidewater_protocol::{Delivery, Excerpt, LedgerId, MemoryTree, Sequence, Submission};
+use tidewater_net::{Contact, Destination, Dialer, Network, Source, SubmitResult};
+use tidewater_protocol::{BatchWithProof, Delivery, LedgerId, MemoryTree, Sequence, Submission};
 use tidewater_relayer::{CHUNK_BYTES, Config};
 use tokio::sync::Semaphore;
 
@@ -67,7 +67,9 @@ impl Smuggler {
         self.spawn(|smuggler| async move {
             smuggler.tally.sent(1);
             let verdict = smuggler.destinations[ledger.index()].submit(submission).await;
-            smuggler.tally.refused((!matches!(verdict, Relayed::Taken | Relayed::TryLater)).into());
+            smuggler
+                .tally
+                .refused((!matches!(verdict, SubmitResult::Taken | SubmitResult::TryLater)).into());
         });
     }
 
@@ -93,10 +95,10 @@ impl Smuggler {
 }
 
 /// Part of an excerpt that ends where its lane does.
-fn cut(whole: &Excerpt, part: Range<Sequence>) -> Option<Excerpt> {
+fn cut(whole: &BatchWithProof, part: Range<Sequence>) -> Option<BatchWithProof> {
     let mut tree = MemoryTree::resume(whole.proof.frontier(whole.run.first().0)?);
     whole.run.leaf_hashes().for_each(|leaf| tree.append(leaf));
-    Excerpt::build(&tree, whole.run.skip_to(part.start).split_at(part.end).0, tree.size())
+    BatchWithProof::build(&tree, whole.run.skip_to(part.start).split_at(part.end).0, tree.size())
 }
 
 #[cfg(test)]

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{Delivery, Run, RunBuilder, Seat};
+use tidewater_protocol::{Delivery, MessageBatch, RunBuilder, ValidatorIndex};
 
 use super::{Smuggler, openings::Openings};
 
@@ -26,7 +26,7 @@ fn alter_a_body(delivery: &mut Delivery) -> Option<()> {
     let run = &mut delivery.excerpt.run;
     let mut packed = run.packed().to_vec();
     *packed.last_mut()? ^= 1;
-    *run = Run::from_packed(run.lane(), run.first(), packed.into()).ok()?;
+    *run = MessageBatch::from_packed(run.lane(), run.first(), packed.into()).ok()?;
     Some(())
 }
 
@@ -46,13 +46,13 @@ fn add_a_message(delivery: &mut Delivery) -> Option<()> {
 /// Offers the same messages as the ones after them, to have them paid twice.
 fn renumber(delivery: &mut Delivery) -> Option<()> {
     let run = &mut delivery.excerpt.run;
-    *run = Run::from_packed(run.lane(), run.end(), run.packed().clone()).ok()?;
+    *run = MessageBatch::from_packed(run.lane(), run.end(), run.packed().clone()).ok()?;
     Some(())
 }
 
 fn add_a_signer(delivery: &mut Delivery) -> Option<()> {
     let signers = &mut delivery.certificate.signers;
-    (0..=u16::MAX).map(Seat).any(|seat| signers.insert(seat)).then_some(())
+    (0..=u16::MAX).map(ValidatorIndex).any(|seat| signers.insert(seat)).then_some(())
 }
 
 /// Would make the destination prune a message of its own that has not been applied.

@@ -10,7 +10,8 @@ use tidewater_ledger_state::{Block, Item};
 use tidewater_net::{Class, Mesh};
 use tidewater_protocol::{
     BatchPath, Certificate, CertificateSignature, Checkpoint, Digest, Height, LedgerId,
-    MAX_LEDGERS, MAX_MEMBERS, NetworkId, Seat, Signature, SignatureGroup, Signers, Submission,
+    MAX_LEDGERS, MAX_MEMBERS, NetworkId, Signature, SignatureGroup, SignerBitmap, Submission,
+    ValidatorIndex,
 };
 
 use crate::attack::Tally;
@@ -93,10 +94,10 @@ fn largest_certificate(height: Height) -> Item {
     let depth = tidewater_protocol::MAX_BATCH.ilog2() as usize;
     let group = SignatureGroup {
         path: BatchPath(vec![(false, Digest::default()); depth]),
-        signatures: vec![(Seat(0), Signature([0; 64]))],
+        signatures: vec![(ValidatorIndex(0), Signature([0; 64]))],
     };
     let signature = CertificateSignature::Batch(vec![group; MAX_MEMBERS]);
-    let signers = Signers::none(MAX_MEMBERS);
+    let signers = SignerBitmap::none(MAX_MEMBERS);
     Submission::Acknowledgement(Certificate { checkpoint, signers, signature }).into()
 }
 

@@ -37,7 +37,7 @@ impl Censor {
         let tally = self.0.clone();
         Box::pin(requests.map_ok(move |pb::RelayRequest { tag, .. }| {
             tally.withheld(1);
-            pb::RelayVerdict { tag, relayed: pb::Relayed::Taken.into(), detail: String::new() }
+            pb::RelayVerdict { tag, relayed: pb::SubmitResult::Taken.into(), detail: String::new() }
         }))
     }
 }

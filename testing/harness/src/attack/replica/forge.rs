@@ -8,8 +8,8 @@ use tidewater_ledger_state::{Block, Item};
 use tidewater_net::Mesh;
 use tidewater_net::tonic::service::Routes;
 use tidewater_protocol::{
-    Certificate, Checkpoint, Delivery, Digest, Excerpt, Height, LightClient, RangeProof,
-    RunBuilder, Seat, Submission, VoteKey,
+    BatchWithProof, Certificate, Checkpoint, Delivery, Digest, Height, LightClient, RangeProof,
+    RunBuilder, Submission, ValidatorIndex, VoteKey,
 };
 
 use super::bad_leader::BadLeader;
@@ -59,7 +59,7 @@ fn forgeries(replica: &Replica, view: u64) -> Vec<Item> {
         let height = Height(view * 100 + number as u64);
         let mut checkpoint = Checkpoint { height, ..books.header().checkpoint() };
         let excerpt = empty_messages(client, messages, &mut checkpoint)?;
-        let votes = (0..committee.len() as u16).map(|seat| (Seat(seat), &signature));
+        let votes = (0..committee.len() as u16).map(|seat| (ValidatorIndex(seat), &signature));
         let certificate = Certificate::aggregate(checkpoint, committee, votes).ok()?;
         Some(Submission::Delivery(Delivery { certificate, excerpt }).into())
     };
@@ -71,7 +71,7 @@ fn empty_messages(
     client: &LightClient,
     count: usize,
     checkpoint: &mut Checkpoint,
-) -> Option<Excerpt> {
+) -> Option<BatchWithProof> {
     let (lane, first) = (client.lane(), client.cursor());
     let mut run = RunBuilder::new(lane, first);
     (0..count).for_each(|_| _ = run.push(&[]));
@@ -81,5 +81,5 @@ fn empty_messages(
     run.leaf_hashes().for_each(|leaf| frontier.append(leaf));
     checkpoint.source = lane.source;
     checkpoint.outbound[lane.destination.index()] = frontier.head();
-    Some(Excerpt { run, proof })
+    Some(BatchWithProof { run, proof })
 }

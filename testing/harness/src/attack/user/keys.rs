@@ -3,7 +3,7 @@
 use futures::stream;
 use tidewater_net::pb;
 use tidewater_protocol::{
-    Bytes, Digest, Encode, Epoch, MAX_MEMBERS, Member, SigningKey, VerifyingKey, VoteKey,
+    Bytes, Digest, Encode, Epoch, MAX_MEMBERS, SigningKey, ValidatorInfo, VerifyingKey, VoteKey,
 };
 use tokio::task::JoinSet;
 
@@ -15,8 +15,8 @@ const COMMITTEE_CHANGE: u8 = 4;
 /// A change of committee that ends after its members, so that it fails only when all are decoded.
 fn submission() -> Bytes {
     let identity = SigningKey::from_seed([0; 32]).verifying_key();
-    let first = Member::new(&VoteKey::from_seed([0; 32]), identity);
-    let member = |_| Member {
+    let first = ValidatorInfo::new(&VoteKey::from_seed([0; 32]), identity);
+    let member = |_| ValidatorInfo {
         key: VoteKey::from_seed(rand::random()).public_key(),
         batch_key: VerifyingKey(rand::random()),
         ..first.clone()

@@ -18,8 +18,8 @@ use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use tidewater_deploy::Faucet;
 use tidewater_ledger_client::Client;
 use tidewater_ledger_state::{
-    AccountId, Action, Asset, MAX_FUEL, MAX_ORDERS, MAX_TRANSACTION, MAX_TRANSACTION_FUEL, Order,
-    Payload, Transaction, Verdict, costly_modules,
+    AccountId, Action, Asset, MAX_FUEL, MAX_ORDERS, MAX_TRANSACTION, MAX_TRANSACTION_FUEL, Payload,
+    SendRequest, Transaction, Verdict, costly_modules,
 };
 use tidewater_net::{Dialer, Network, pb};
 use tidewater_protocol::{LedgerId, NetworkId, SigningKey};
@@ -240,7 +240,8 @@ impl<'a> Composer<'a> {
             }
             Behaviour::Forward => self.forwarded_call(number),
             Behaviour::Bounce => {
-                let expired = Order { expires_ms: Some(0), ..self.order(number, transfer(0, 0)) };
+                let expired =
+                    SendRequest { expires_ms: Some(0), ..self.order(number, transfer(0, 0)) };
                 Action::Send(vec![expired; up_to(BOUNCED, 10)])
             }
             _ => self.calls(number),
@@ -283,10 +284,10 @@ impl<'a> Composer<'a> {
     }
 
     /// An order to one of the hostile users' own accounts, on the destination whose turn `number` is.
-    fn order(&self, number: usize, payload: Payload) -> Order {
+    fn order(&self, number: usize, payload: Payload) -> SendRequest {
         let destination = self.user.destinations[number % self.user.destinations.len()];
         let to = self.accounts.senders[destination.index()][0].account;
-        Order { destination, to, expires_ms: None, payload }
+        SendRequest { destination, to, expires_ms: None, payload }
     }
 }
 

@@ -5,7 +5,7 @@
 
 use futures::{StreamExt, future::join_all};
 use tidewater_net::{
-    ValidatorInfo,
+    ValidatorEntry,
     pb::{self, validator_client::ValidatorClient},
 };
 use tidewater_protocol::{Checkpoint, Digest, Encode, Epoch, Height, Vote};
@@ -49,7 +49,11 @@ fn variant(vote: &Vote, index: u64) -> Vote {
 
 /// Holds a stream of `member` open unread, and asks it to sign heights that it must look up first,
 /// and for BLS votes on its newest checkpoints.
-async fn pester(impostor: &Impostor, member: &ValidatorInfo, newest: &watch::Sender<Option<Vote>>) {
+async fn pester(
+    impostor: &Impostor,
+    member: &ValidatorEntry,
+    newest: &watch::Sender<Option<Vote>>,
+) {
     let mut client = ValidatorClient::new(impostor.dialer.channel(&member.contact()));
     let mut unread = None;
     loop {

@@ -5,7 +5,9 @@
 
 use bytes::Bytes;
 use futures::StreamExt;
-use tidewater_protocol::{BatchPath, Certificate, CheckpointSignature, Digest, Encode, Seat, Vote};
+use tidewater_protocol::{
+    BatchPath, Certificate, CheckpointSignature, Digest, Encode, ValidatorIndex, Vote,
+};
 
 use super::Impostor;
 
@@ -27,13 +29,15 @@ pub async fn attack(impostor: &Impostor) {
         let vote = |seat| {
             Vote { checkpoint: duty.truth.clone(), seat, signature: signature.clone() }.to_bytes()
         };
-        let victim = Seat(rand::random_range(0..duty.committee.len() as u16));
+        let victim = ValidatorIndex(rand::random_range(0..duty.committee.len() as u16));
         let own = vote(duty.seat);
         let broken = match rand::random() {
             true => own.slice(..rand::random_range(0..own.len())),
             false => rand::random_iter().take(own.len()).collect(),
         };
-        impostor.pulpit.tell(|_| true, vec![own, vote(victim), vote(Seat(u16::MAX)), broken]);
+        impostor
+            .pulpit
+            .tell(|_| true, vec![own, vote(victim), vote(ValidatorIndex(u16::MAX)), broken]);
         if rand::random_ratio(1, OVERSIZED) {
             impostor.pulpit.tell(|_| true, vec![Bytes::from(vec![0; 1 << 20])]);
         }

@@ -9,11 +9,11 @@ use anyhow::Result;
 use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use tidewater_ledger_client::stand_ins;
-use tidewater_net::{Destination, Dialer, Network, Relayed, Source, keyfile};
+use tidewater_net::{Destination, Dialer, Network, Source, SubmitResult, keyfile};
 use tidewater_protocol::{
-    Certificate, Checkpoint, Committee, Header, Seat, Submission, Vote, VoteKey,
+    Certificate, Checkpoint, Committee, Header, Submission, ValidatorIndex, Vote, VoteKey,
 };
-use tidewater_validator::{Config, Roster, read_roster};
+use tidewater_validator::{CommitteeHistory, Config, read_roster};
 
 use super::pulpit::Pulpit;
 use crate::attack::{Conspiracy, Tally};
@@ -26,7 +26,7 @@ pub struct Duty {
     pub header: Header,
     pub truth: Checkpoint,
     pub committee: Committee,
-    pub seat: Seat,
+    pub seat: ValidatorIndex,
 }
 
 pub struct Impostor {
@@ -68,7 +68,7 @@ impl Impostor {
     pub fn duties(&self) -> impl Stream<Item = Duty> + Unpin {
         let public = self.key.public_key();
         let of_source = |source: &Arc<dyn Source>| {
-            let roster = Roster::new(self.network.genesis().clone(), source.ledger());
+            let roster = CommitteeHistory::new(self.network.genesis().clone(), source.ledger());
             let state = (source.clone(), source.checkpoints(false), roster, self.tally.clone());
             let duties =
                 stream::unfold(state, move |(source, mut blocks, mut roster, tally)| async move {
@@ -113,7 +113,7 @@ impl Impostor {
         tokio::spawn(async move {
             tally.sent(1);
             let verdict = destination.submit(Submission::Acknowledgement(certificate)).await;
-            tally.refused(matches!(verdict, Relayed::Refused(_)).into());
+            tally.refused(matches!(verdict, SubmitResult::Refused(_)).into());
         });
     }
 }

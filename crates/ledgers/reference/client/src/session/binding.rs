@@ -4,8 +4,8 @@
 use std::{ops::Range, sync::Arc};
 
 use futures::future::join_all;
-use tidewater_ledger_state::{Entry, Receipt};
-use tidewater_net::{Source, Unanswered};
+use tidewater_ledger_state::{LedgerEvent, Receipt};
+use tidewater_net::{LedgerError, Source};
 use tidewater_protocol::{Message, MessageId, Sequence};
 
 use super::receipts::Anchored;
@@ -38,7 +38,7 @@ pub async fn look_up(
         Ok(MessageStatus::Pruned) => return vec![Finding::TooOld(first)],
         Ok(MessageStatus::Pending) | Err(_) => return Vec::new(),
     };
-    let Entry::Applied(applied) = &receipt.entry else { return Vec::new() };
+    let LedgerEvent::Applied(applied) = &receipt.entry else { return Vec::new() };
     let covered = sequences.start..sequences.end.min(applied.sequences.end);
 
     // Both heads include these numbers. If one tree extends the other, they hold the same bytes.
@@ -52,7 +52,9 @@ pub async fn look_up(
     let wanted = covered.start..covered.end.min(Sequence(covered.start.0 + COMPARED));
     let sent = match source.read(lane.destination, wanted, anchor, COMPARED_BYTES).await {
         Ok(sent) => sent.run,
-        Err(Unanswered::Pruned) => return vec![Finding::Unproven(receipt), Finding::TooOld(first)],
+        Err(LedgerError::Pruned) => {
+            return vec![Finding::Unproven(receipt), Finding::TooOld(first)];
+        }
         Err(_) => return vec![Finding::Unproven(receipt)],
     };
     let messages = sent.iter().map(|(sequence, body)| Message {

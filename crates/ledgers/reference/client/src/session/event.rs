@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tidewater_ledger_state::{Reason, Rejection, Verdict};
+use tidewater_ledger_state::{ExecutionError, MessageError, Verdict};
 use tidewater_net::pb::Declined;
 use tidewater_protocol::{Height, Lane, LedgerId, MessageId, Sequence};
 
@@ -43,7 +43,7 @@ pub enum Event {
         /// Its block.
         height: Height,
         /// Why.
-        reason: Rejection,
+        reason: ExecutionError,
     },
     /// A transaction's nonce is used, and the record of what used it has been pruned. It may have
     /// been this very transaction.
@@ -89,7 +89,7 @@ pub enum Event {
         /// The destination's block.
         height: Height,
         /// Those that had no effect. All others succeeded.
-        refusals: Vec<(Sequence, Reason)>,
+        refusals: Vec<(Sequence, MessageError)>,
     },
 }
 

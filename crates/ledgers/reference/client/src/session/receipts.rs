@@ -206,7 +206,7 @@ impl Receipts {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_ledger_state::{Reason, Refused};
+    use tidewater_ledger_state::{MessageError, Refused};
 
     use super::*;
 
@@ -254,7 +254,7 @@ mod tests {
             head,
             refusals: vec![Refused {
                 sequence: Sequence(3),
-                reason: Reason::Expired,
+                reason: MessageError::Expired,
                 refund: None,
             }],
             replies: Vec::new(),

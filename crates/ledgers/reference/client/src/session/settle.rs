@@ -3,7 +3,7 @@
 
 use std::time::{Duration, Instant};
 
-use tidewater_ledger_state::{Applied, Entry, Receipt, Transaction, Verdict};
+use tidewater_ledger_state::{Applied, LedgerEvent, Receipt, Transaction, Verdict};
 use tidewater_net::pb::{self, Declined};
 use tidewater_protocol::{Digest, Header, Lane};
 
@@ -116,12 +116,12 @@ impl<'a> Settle<'a> {
         self.notes.extend(findings.into_iter().map(|finding| Note::Found(finding.into())));
     }
 
-    fn entry(&mut self, header: &Header, entry: Entry) {
+    fn entry(&mut self, header: &Header, entry: LedgerEvent) {
         match entry {
-            Entry::Applied(applied) => {
+            LedgerEvent::Applied(applied) => {
                 self.notes.push(Note::Applied((header.clone(), applied).into()))
             }
-            Entry::Transaction { id, verdict, .. } => {
+            LedgerEvent::Transaction { id, verdict, .. } => {
                 if let Some(pending) = self.dispatch.on_final(&id, self.now) {
                     self.verdict(header, pending, verdict);
                 }
@@ -169,7 +169,7 @@ fn on_finding(finding: Finding, receipts: &mut Receipts, events: &mut Vec<Event>
             return events.extend(receipts.abandon(id).then_some(Event::ReceiptTooOld(id)));
         }
     };
-    if let Receipt { finality, entry: Entry::Applied(applied), .. } = receipt {
+    if let Receipt { finality, entry: LedgerEvent::Applied(applied), .. } = receipt {
         if let Some(sequences) = proven {
             receipts.on_proven(&finality.header, &applied, &sequences, events);
         }

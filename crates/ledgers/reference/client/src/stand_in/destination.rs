@@ -10,17 +10,17 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use tidewater_ledger_state::{Block, Item};
 use tidewater_net::{
-    Destination, HANDOVERS_PER_PAGE, Inbound, Relayed, Unanswered, async_trait, pb,
+    Destination, HANDOVERS_PER_PAGE, Inbound, LedgerError, SubmitResult, async_trait, pb,
 };
 use tidewater_protocol::{
-    Certificate, Chain, Decode, Delivery, Encode, Epoch, Era, Evidence, Finality, Height, LedgerId,
-    MAX_MEMBERS, Sequence, Submission, quorum,
+    Certificate, Chain, Decode, Delivery, Encode, Epoch, Era, Evidence, Height, LedgerId,
+    MAX_MEMBERS, Sequence, SignedHeader, Submission, quorum,
 };
 use tokio::task::spawn_blocking;
 
 use super::{StandIn, inbound::inbound, uplinks::Uplinks};
 use crate::{
-    miss::Miss,
+    miss::ReplicaError,
     replicas::{DEADLINE, Replicas, Route, Stub},
 };
 
@@ -41,7 +41,7 @@ impl Destination for StandIn {
         self.replicas.ledger
     }
 
-    async fn submit(&self, submission: Submission) -> Relayed {
+    async fn submit(&self, submission: Submission) -> SubmitResult {
         self.uplinks
             .get_or_init(|| Uplinks::start(&self.replicas, Replicas::bulk_stub))
             .send(submission.to_bytes())
@@ -62,12 +62,12 @@ impl Destination for StandIn {
         &self,
         source: LedgerId,
         size: u64,
-    ) -> Result<Option<Range<Sequence>>, Unanswered> {
+    ) -> Result<Option<Range<Sequence>>, LedgerError> {
         let question = |mut stub: Stub| async move {
             let reply = stub.claim(pb::ClaimRequest { source: source.0.into(), size }).await?;
             let granted = reply.into_inner().granted;
             let sensible = granted.is_none_or(|span| span.start < span.end && span.end <= size);
-            Miss::unless(sensible, "a grant outside the lane")?;
+            ReplicaError::unless(sensible, "a grant outside the lane")?;
             Ok(granted.map(Range::from))
         };
         // Each replica keeps its own claims, so a lane's relayers should all ask the same one. No
@@ -76,7 +76,7 @@ impl Destination for StandIn {
         self.replicas.ask(Route::Meeting(source.index() + turn as usize), question).await
     }
 
-    async fn evidence(&self) -> Result<Vec<Evidence>, Unanswered> {
+    async fn evidence(&self) -> Result<Vec<Evidence>, LedgerError> {
         let enough = |lists: &[_]| lists.len() >= quorum(self.replicas.len());
         let lists = self.replicas.gather(all_evidence, enough).await?;
         let pieces = distinct(&lists, self.replicas.witnesses(), 0);
@@ -87,20 +87,20 @@ impl Destination for StandIn {
             let in_time = |evidence| (Instant::now() < deadline).then_some(evidence);
             pieces.into_iter().map_while(decode).map(in_time).collect::<Option<_>>()
         });
-        decoded.await?.ok_or_else(|| Unanswered::Unavailable("it lists too much evidence".into()))
+        decoded.await?.ok_or_else(|| LedgerError::Unavailable("it lists too much evidence".into()))
     }
 
     async fn trusted_certificates(
         &self,
         source: LedgerId,
         page: Range<usize>,
-    ) -> Result<Vec<Certificate>, Unanswered> {
+    ) -> Result<Vec<Certificate>, LedgerError> {
         let page = Some(pb::Span { start: page.start as u64, end: page.end as u64 });
         let request = pb::TrustedCertificatesRequest { source: source.0.into(), page };
         let question = |mut stub: Stub| async move {
             let certificates = stub.trusted_certificates(request).await?.into_inner().certificates;
             let fits = certificates.len() <= NEWEST_CERTIFICATES + HANDOVERS_PER_PAGE;
-            Miss::unless(fits, "too many certificates").map(|()| certificates)
+            ReplicaError::unless(fits, "too many certificates").map(|()| certificates)
         };
         let enough = |lists: &[_]| lists.len() >= quorum(self.replicas.len());
         let lists = self.replicas.gather(question, enough).await?;
@@ -114,7 +114,7 @@ impl Destination for StandIn {
         source: LedgerId,
         era: Era,
         epoch: Epoch,
-    ) -> Result<Option<Chain>, Unanswered> {
+    ) -> Result<Option<Chain>, LedgerError> {
         let request = pb::ChainLinkRequest { source: source.0.into(), era: era.0, epoch: epoch.0 };
         let question = |mut stub: Stub| async move {
             let reply = stub.chain_link(request).await?.into_inner();
@@ -127,15 +127,15 @@ impl Destination for StandIn {
 
 impl StandIn {
     /// The submissions in the final block at a height, whether or not they were valid.
-    pub(crate) async fn submissions(&self, height: Height) -> Result<Vec<Submission>, Unanswered> {
+    pub(crate) async fn submissions(&self, height: Height) -> Result<Vec<Submission>, LedgerError> {
         let question = |mut stub: Stub| async move {
             let request = pb::FollowRequest { from_height: height.0, with_blocks: true };
             let reply = stub.follow(request).await?.into_inner().message().await?;
-            let reply = reply.ok_or(Miss::NotYet)?;
-            let finality = self.replicas.verify(&Finality::from_bytes(reply.finality)?)?;
+            let reply = reply.ok_or(ReplicaError::NotYet)?;
+            let finality = self.replicas.verify(&SignedHeader::from_bytes(reply.finality)?)?;
             let block = spawn_blocking(|| Block::with_keys_up_to(MAX_KEYS, reply.block)).await;
-            let (header, block) = (finality.header(), block.map_err(|_| Miss::NotYet)??);
-            Miss::unless(
+            let (header, block) = (finality.header(), block.map_err(|_| ReplicaError::NotYet)??);
+            ReplicaError::unless(
                 (header.height, header.block) == (height, block.digest()),
                 "another block",
             )?;
@@ -168,11 +168,11 @@ fn distinct(lists: &[Vec<Bytes>], witnesses: usize, lone: usize) -> Vec<Bytes> {
 /// Keys are slow to decode, and the caller's thread serves other ledgers too.
 async fn decode<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
-) -> Result<T, Unanswered> {
-    spawn_blocking(work).await.map_err(|error| Unanswered::Unavailable(error.to_string()))
+) -> Result<T, LedgerError> {
+    spawn_blocking(work).await.map_err(|error| LedgerError::Unavailable(error.to_string()))
 }
 
-async fn all_evidence(mut stub: Stub) -> Result<Vec<Bytes>, Miss> {
+async fn all_evidence(mut stub: Stub) -> Result<Vec<Bytes>, ReplicaError> {
     let mut list = Vec::new();
     while list.len() < MAX_PIECES && list.iter().map(Bytes::len).sum::<usize>() < MAX_BYTES {
         let page = stub.evidence(pb::EvidenceRequest { skip: list.len() as u64 }).await?;

@@ -6,16 +6,16 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use tidewater_net::{AwaitedHandover, EPOCHS_PER_READ, Handovers, Unanswered, pb};
+use tidewater_net::{AwaitedHandover, EPOCHS_PER_READ, Handovers, LedgerError, pb};
 use tidewater_protocol::{
-    Chain, Checkpoint, Committee, CommitteeChange, Decode, Encode, Epoch, Era, Finality, Handover,
-    RecoveryProof, quorum,
+    Chain, Checkpoint, Committee, CommitteeChange, Decode, Encode, Epoch, Era, Handover,
+    RecoveryProof, SignedHeader, quorum,
 };
 use tokio::time::Instant;
 
 use super::{StandIn, testimony::Testimony};
 use crate::{
-    miss::Miss,
+    miss::ReplicaError,
     replicas::{Replicas, Stub},
 };
 
@@ -34,7 +34,7 @@ impl StandIn {
     pub(crate) async fn chain_to(
         replicas: &Arc<Replicas>,
         checkpoint: &Checkpoint,
-    ) -> Result<Chain, Unanswered> {
+    ) -> Result<Chain, LedgerError> {
         let (ledger, mut chain, mut from) = (Self::new(replicas.clone()), Chain::EMPTY, Epoch(0));
         while from < checkpoint.epoch || checkpoint.era > Era(0) && chain.recovery.is_none() {
             let mut page = ledger.handovers_in(Some(checkpoint.era), from).await?;
@@ -52,10 +52,10 @@ impl StandIn {
         &self,
         era: Option<Era>,
         from: Epoch,
-    ) -> Result<Handovers, Unanswered> {
+    ) -> Result<Handovers, LedgerError> {
         let now = Instant::now();
         if self.handover_limit.lock().ready_at(now) > now {
-            return Err(Unanswered::Unavailable("its handovers exceed their rate limit".into()));
+            return Err(LedgerError::Unavailable("its handovers exceed their rate limit".into()));
         }
         let request = pb::HandoversRequest { from_epoch: from.0, era: era.map(|era| era.0) };
         let question = |stub: Stub| async move {
@@ -90,7 +90,7 @@ impl StandIn {
             ledger.handover_limit.lock().charge(Instant::now(), cost * TIME_SHARE);
             handovers
         });
-        sifted.await.map_err(|error| Unanswered::Unavailable(error.to_string()))
+        sifted.await.map_err(|error| LedgerError::Unavailable(error.to_string()))
     }
 
     fn sift(&self, replies: Vec<pb::HandoversReply>, era: Option<Era>, from: Epoch) -> Handovers {
@@ -149,11 +149,12 @@ impl StandIn {
         finality: Bytes,
         nexts: &[Committee],
         awaited: &mut Vec<AwaitedHandover>,
-    ) -> Result<(), Miss> {
-        let finality = Finality::from_bytes(finality)?;
+    ) -> Result<(), ReplicaError> {
+        let finality = SignedHeader::from_bytes(finality)?;
         if awaited.iter().all(|known| *known.finality.header() != finality.header) {
             let next = nexts.iter().find(|next| Some(next.digest()) == finality.header.next);
-            let next = next.ok_or_else(|| Miss::Failed("not the next committee".into()))?.clone();
+            let next =
+                next.ok_or_else(|| ReplicaError::Failed("not the next committee".into()))?.clone();
             awaited.push(AwaitedHandover { finality: self.replicas.verify(&finality)?, next });
         }
         Ok(())

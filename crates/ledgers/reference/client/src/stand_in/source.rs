@@ -4,16 +4,16 @@
 use std::ops::Range;
 
 use futures::stream::BoxStream;
-use tidewater_net::{Finalized, Handovers, Source, Unanswered, async_trait, pb};
+use tidewater_net::{CheckpointUpdate, Handovers, LedgerError, Source, async_trait, pb};
 use tidewater_protocol::{
-    ConsistencyProof, Decode, Epoch, Excerpt, Final, Finality, Height, Lane, LedgerId, MAX_BODY,
-    Sequence, TreeHead,
+    BatchWithProof, ConsistencyProof, Decode, Epoch, Height, Lane, LedgerId, MAX_BODY, Sequence,
+    SignedHeader, TreeHead, VerifiedHeader,
 };
 
 use super::StandIn;
 use crate::{
     checkpoints::checkpoints,
-    miss::Miss,
+    miss::ReplicaError,
     replicas::{Route, Stub},
 };
 
@@ -23,20 +23,20 @@ impl Source for StandIn {
         self.replicas.ledger
     }
 
-    fn checkpoints(&self, with_excerpts: bool) -> BoxStream<'static, Finalized> {
+    fn checkpoints(&self, with_excerpts: bool) -> BoxStream<'static, CheckpointUpdate> {
         checkpoints(self.replicas.clone(), with_excerpts)
     }
 
-    async fn newest(&self) -> Result<Final, Unanswered> {
+    async fn newest(&self) -> Result<VerifiedHeader, LedgerError> {
         self.replicas.tip().await
     }
 
-    async fn final_at(&self, height: Height) -> Result<Final, Unanswered> {
+    async fn final_at(&self, height: Height) -> Result<VerifiedHeader, LedgerError> {
         let question = |stub: Stub| async move {
             let mut stub = stub.max_decoding_message_size(self.replicas.largest_checkpoint_reply());
             let reply = stub.final_at(pb::FinalAtRequest { height: height.0 }).await?;
-            let finality = Finality::from_bytes(reply.into_inner().finality)?;
-            Miss::unless(finality.header.height == height, "another height's header")?;
+            let finality = SignedHeader::from_bytes(reply.into_inner().finality)?;
+            ReplicaError::unless(finality.header.height == height, "another height's header")?;
             self.replicas.verify(&finality)
         };
         self.replicas.ask(Route::Near, question).await
@@ -47,7 +47,7 @@ impl Source for StandIn {
         destination: LedgerId,
         old: TreeHead,
         new: TreeHead,
-    ) -> Result<ConsistencyProof, Unanswered> {
+    ) -> Result<ConsistencyProof, LedgerError> {
         let trivial = ConsistencyProof::default();
         if trivial.verify(&old, &new).is_ok() {
             return Ok(trivial);
@@ -71,7 +71,7 @@ impl Source for StandIn {
         sequences: Range<Sequence>,
         head: TreeHead,
         max_bytes: usize,
-    ) -> Result<Excerpt, Unanswered> {
+    ) -> Result<BatchWithProof, LedgerError> {
         let lane = Lane { source: self.replicas.ledger, destination };
         let (first, end) = (sequences.start, sequences.end);
         let max_bytes = max_bytes.min(pb::MAX_READ_BYTES as usize);
@@ -84,14 +84,15 @@ impl Source for StandIn {
         let question = |stub: Stub| async move {
             let largest = 2 * (max_bytes + MAX_BODY);
             let mut stub = stub.max_decoding_message_size(largest);
-            let excerpt = Excerpt::from_bytes(stub.read(request).await?.into_inner().excerpt)?;
+            let excerpt =
+                BatchWithProof::from_bytes(stub.read(request).await?.into_inner().excerpt)?;
             let run = &excerpt.run;
             let fits = run.len() == 1 || run.packed().len() / 2 <= max_bytes;
             let asked_for = run.lane() == lane && run.first() == first && run.end() <= end;
-            Miss::unless(asked_for && fits, "other messages than were asked for")?;
+            ReplicaError::unless(asked_for && fits, "other messages than were asked for")?;
             // Or a replica could overtake the honest ones again and again with a single message.
             let is_full = run.packed().len() + 4 + MAX_BODY > max_bytes;
-            Miss::unless(
+            ReplicaError::unless(
                 is_full || run.end().0 == end.0.min(head.size),
                 "fewer messages than fit",
             )?;
@@ -101,7 +102,7 @@ impl Source for StandIn {
         self.replicas.ask(Route::Bulk, question).await
     }
 
-    async fn handovers(&self, from: Epoch) -> Result<Handovers, Unanswered> {
+    async fn handovers(&self, from: Epoch) -> Result<Handovers, LedgerError> {
         self.handovers_in(None, from).await
     }
 }

@@ -52,7 +52,7 @@ impl Testimony {
 #[cfg(test)]
 mod tests {
     use tidewater_protocol::testing::committee;
-    use tidewater_protocol::{Committee, Encode, Member};
+    use tidewater_protocol::{Committee, Encode, ValidatorInfo};
 
     use super::*;
 
@@ -63,7 +63,7 @@ mod tests {
     fn altered(to: usize) -> Bytes {
         let identity = tidewater_protocol::testing::identity_key(100 + to as u16).verifying_key();
         let members = committee(0..4).members().to_vec().into_iter();
-        Vec::from_iter(members.map(|it| Member { identity, ..it })).to_bytes()
+        Vec::from_iter(members.map(|it| ValidatorInfo { identity, ..it })).to_bytes()
     }
 
     #[test]

@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use futures::StreamExt;
 use parking_lot::Mutex;
-use tidewater_net::{CpuShare, Relayed, Resumed, SendQueue, pb, resume};
+use tidewater_net::{CpuShare, Resumed, SendQueue, SubmitResult, pb, resume};
 use tokio::{sync::oneshot, task::JoinSet, time::timeout};
 
 use crate::replicas::{DEADLINE, Replicas, Stub};
@@ -26,8 +26,8 @@ const VERDICT_CORES: f64 = 0.1;
 
 /// The verdicts on one submission so far.
 struct Poll {
-    verdicts: BTreeMap<usize, Relayed>,
-    outcome: oneshot::Sender<Relayed>,
+    verdicts: BTreeMap<usize, SubmitResult>,
+    outcome: oneshot::Sender<SubmitResult>,
 }
 
 struct Polls {
@@ -37,7 +37,7 @@ struct Polls {
 }
 
 impl Polls {
-    fn record(&self, tag: u64, replica: usize, verdict: Relayed) {
+    fn record(&self, tag: u64, replica: usize, verdict: SubmitResult) {
         let mut open = self.open.lock();
         let Some(poll) = open.get_mut(&tag) else { return };
         poll.verdicts.insert(replica, verdict);
@@ -48,17 +48,17 @@ impl Polls {
         }
     }
 
-    fn decide(&self, verdicts: &BTreeMap<usize, Relayed>) -> Option<Relayed> {
-        let witnessed = |kind: fn(&Relayed) -> bool| {
+    fn decide(&self, verdicts: &BTreeMap<usize, SubmitResult>) -> Option<SubmitResult> {
+        let witnessed = |kind: fn(&SubmitResult) -> bool| {
             let mut alike = verdicts.values().filter(|verdict| kind(verdict));
             alike.nth(self.witnesses - 1).cloned()
         };
-        witnessed(|v| matches!(v, Relayed::Redundant))
-            .or(witnessed(|v| matches!(v, Relayed::Taken | Relayed::Redundant))
-                .and(Some(Relayed::Taken)))
-            .or(witnessed(|v| matches!(v, Relayed::NotYet)))
-            .or(witnessed(|v| matches!(v, Relayed::Refused(_))))
-            .or((verdicts.len() > self.replicas - self.witnesses).then_some(Relayed::TryLater))
+        witnessed(|v| matches!(v, SubmitResult::Redundant))
+            .or(witnessed(|v| matches!(v, SubmitResult::Taken | SubmitResult::Redundant))
+                .and(Some(SubmitResult::Taken)))
+            .or(witnessed(|v| matches!(v, SubmitResult::NotYet)))
+            .or(witnessed(|v| matches!(v, SubmitResult::Refused(_))))
+            .or((verdicts.len() > self.replicas - self.witnesses).then_some(SubmitResult::TryLater))
     }
 }
 
@@ -97,7 +97,7 @@ impl Uplinks {
         self.queues.iter().for_each(|queue| queue.push(request.clone(), size));
     }
 
-    pub async fn send(&self, submission: Bytes) -> Relayed {
+    pub async fn send(&self, submission: Bytes) -> SubmitResult {
         let (tag, (outcome, decided)) = (self.tags.fetch_add(1, Relaxed), oneshot::channel());
         self.polls.open.lock().insert(tag, Poll { verdicts: BTreeMap::new(), outcome });
         let _leaving = Leaving(&self.polls, tag);
@@ -105,7 +105,7 @@ impl Uplinks {
         for queue in &self.queues {
             queue.push(request.clone(), request.submission.len());
         }
-        timeout(DEADLINE, decided).await.ok().and_then(Result::ok).unwrap_or(Relayed::TryLater)
+        timeout(DEADLINE, decided).await.ok().and_then(Result::ok).unwrap_or(SubmitResult::TryLater)
     }
 }
 
@@ -127,18 +127,18 @@ async fn upload(
             Resumed::Lost(_) => {
                 queue.clear();
                 let tags: Vec<_> = polls.open.lock().keys().copied().collect();
-                tags.into_iter().for_each(|tag| polls.record(tag, replica, Relayed::TryLater));
+                tags.into_iter().for_each(|tag| polls.record(tag, replica, SubmitResult::TryLater));
             }
         }
     }
 }
 
-fn verdict(reply: pb::RelayVerdict) -> Relayed {
+fn verdict(reply: pb::RelayVerdict) -> SubmitResult {
     match reply.relayed() {
-        pb::Relayed::TryLater => Relayed::TryLater,
-        pb::Relayed::Taken => Relayed::Taken,
-        pb::Relayed::Redundant => Relayed::Redundant,
-        pb::Relayed::NotYet => Relayed::NotYet,
-        pb::Relayed::Refused => Relayed::Refused(reply.detail),
+        pb::SubmitResult::TryLater => SubmitResult::TryLater,
+        pb::SubmitResult::Taken => SubmitResult::Taken,
+        pb::SubmitResult::Redundant => SubmitResult::Redundant,
+        pb::SubmitResult::NotYet => SubmitResult::NotYet,
+        pb::SubmitResult::Refused => SubmitResult::Refused(reply.detail),
     }
 }

@@ -4,7 +4,7 @@ use tidewater_ledger_client::{
     Client, Error, Event, MessageStatus, Session, SessionOptions, TransactionId,
 };
 use tidewater_ledger_state::{AccountId, Action, Item, Transaction, Verdict};
-use tidewater_net::{Dialer, Unanswered};
+use tidewater_net::{Dialer, LedgerError};
 use tidewater_protocol::{LedgerId, MessageId, Sequence};
 
 use crate::{
@@ -66,10 +66,10 @@ async fn not_yet_takes_a_quorum_of_replicas() {
         let transaction = client.transaction_by_id(id).await;
         let answers = (message.clone(), transaction.clone());
         if cut_off == 3 {
-            assert_eq!(answers, (Ok(MessageStatus::Pending), Err(Unanswered::NotYet.into())));
+            assert_eq!(answers, (Ok(MessageStatus::Pending), Err(LedgerError::NotYet.into())));
         } else {
             let is_unavailable =
-                |it| matches!(it, Some(Error::Unanswered(Unanswered::Unavailable(_))));
+                |it| matches!(it, Some(Error::Unanswered(LedgerError::Unavailable(_))));
             assert!(
                 is_unavailable(message.err()) && is_unavailable(transaction.err()),
                 "{answers:?}"

@@ -4,23 +4,26 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidewater_ledger_state::{Afresh, Block, Books, Charter, Entry, Item};
+use tidewater_ledger_state::{
+    Block, Item, LedgerConfig, LedgerEvent, LedgerState, UncachedVerifier,
+};
 use tidewater_protocol::{
-    Excerpt, Finality, Genesis, Lane, LedgerId, MemoryTree, Run, RunBuilder, Sequence, testing,
+    BatchWithProof, Genesis, Lane, LedgerId, MemoryTree, MessageBatch, RunBuilder, Sequence,
+    SignedHeader, testing,
 };
 use tokio::sync::watch;
 
-pub type Record = (Finality, Vec<Entry>);
+pub type Record = (SignedHeader, Vec<LedgerEvent>);
 
 pub struct Chain {
-    pub books: Mutex<Books>,
+    pub books: Mutex<LedgerState>,
     /// From height 1.
     pub history: watch::Sender<Vec<Record>>,
     /// The bodies of the messages to the one other ledger.
     outbox: Mutex<Vec<Bytes>>,
     lane: Lane,
     /// The batches that were delivered to it.
-    pub delivered: Mutex<Vec<Excerpt>>,
+    pub delivered: Mutex<Vec<BatchWithProof>>,
     /// How many late replicas have said "not yet".
     pub denials: watch::Sender<usize>,
 }
@@ -28,7 +31,7 @@ pub struct Chain {
 impl Chain {
     pub fn new(genesis: &Genesis, ledger: LedgerId, keys: Bytes) -> Arc<Self> {
         let chain = Self {
-            books: Mutex::new(Books::new(Charter::new(genesis.clone(), ledger, keys))),
+            books: Mutex::new(LedgerState::new(LedgerConfig::new(genesis.clone(), ledger, keys))),
             history: watch::Sender::default(),
             outbox: Mutex::default(),
             delivered: Mutex::default(),
@@ -45,19 +48,19 @@ impl Chain {
         let (parent, height) = (last.block, last.height.next());
         let block = Block { parent, height, cut: true, items, ..Block::default() };
         self.delivered.lock().extend(block.deliveries().map(|it| it.excerpt.clone()));
-        let executed = books.execute(&block, &mut Afresh(last.network));
+        let executed = books.execute(&block, &mut UncachedVerifier(last.network));
         let runs = executed.sent.iter().filter(|run| run.lane().destination != last.ledger);
-        let bodies = runs.flat_map(Run::iter);
+        let bodies = runs.flat_map(MessageBatch::iter);
         self.outbox.lock().extend(bodies.map(|(_, body)| Bytes::copy_from_slice(body)));
         let record = (testing::finalize(&executed.header), executed.entries);
         self.history.send_modify(|history| history.push(record));
     }
 
-    pub fn tip(&self) -> Finality {
+    pub fn tip(&self) -> SignedHeader {
         self.history.borrow().last().expect("a first block").0.clone()
     }
 
-    pub fn run(&self, start: u64, end: u64) -> Run {
+    pub fn run(&self, start: u64, end: u64) -> MessageBatch {
         let mut run = RunBuilder::new(self.lane, Sequence(start));
         self.outbox.lock()[start as usize..end as usize].iter().for_each(|body| _ = run.push(body));
         run.finish()

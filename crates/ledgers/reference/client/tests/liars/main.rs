@@ -12,8 +12,8 @@ use replica::Conduct::{self, Censor, Dead, Forger, Honest, Mute};
 use tidewater_ledger_client::{
     Client, Error, Event, MessageStatus, Session, SessionOptions, stand_ins,
 };
-use tidewater_ledger_state::{AccountId, Item, Outcome, Reason};
-use tidewater_net::{Dialer, Unanswered, pb::Declined};
+use tidewater_ledger_state::{AccountId, Item, MessageError, Outcome};
+use tidewater_net::{Dialer, LedgerError, pb::Declined};
 use tidewater_protocol::{Epoch, Height, LedgerId, Sequence};
 use world::{ACCOUNTS, World};
 
@@ -56,7 +56,7 @@ async fn a_session_learns_each_acceptance_and_each_receipt_once() {
         accepted.sort();
         assert!(accepted.iter().map(|(tag, _)| *tag).eq(0..40));
         assert_eq!(applied, Vec::from_iter(0..40));
-        assert_eq!(refused, [(accepted[5].1, Reason::UnknownRecipient)]);
+        assert_eq!(refused, [(accepted[5].1, MessageError::UnknownRecipient)]);
         assert_eq!(session.pending(), 0);
     })
     .await;
@@ -109,7 +109,7 @@ async fn a_source_yields_only_what_is_final() {
         }
         let tip = chain.tip();
         assert_eq!(*source.final_at(tip.header.height).await.unwrap().proof(), tip);
-        assert_eq!(source.final_at(Height(99)).await, Err(Unanswered::NotYet));
+        assert_eq!(source.final_at(Height(99)).await, Err(LedgerError::NotYet));
         let read = source.read(LedgerId(1), Sequence(2)..Sequence(6), tip.header.outbound[1], 4096);
         assert_eq!(read.await.unwrap().run, chain.run(2, 6));
     })

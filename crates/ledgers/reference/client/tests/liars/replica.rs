@@ -8,7 +8,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 use tidewater_ledger_state::{
-    Account, AccountId, Entry, Item, Receipt, Transaction, TurnedAway, Verdict,
+    Account, AccountId, InvalidTransaction, Item, LedgerEvent, Receipt, Transaction, Verdict,
 };
 use tidewater_net::{
     async_trait,
@@ -16,7 +16,8 @@ use tidewater_net::{
     tonic::{Request, Response, Status, Streaming},
 };
 use tidewater_protocol::{
-    Decode, Digest, Encode, Excerpt, Finality, Height, InclusionProver, LedgerId, Sequence, testing,
+    BatchWithProof, Decode, Digest, Encode, Height, InclusionProver, LedgerId, Sequence,
+    SignedHeader, testing,
 };
 use tokio::time::sleep;
 
@@ -71,7 +72,7 @@ impl Replica {
         }
     }
 
-    fn finality(&self, finality: &Finality) -> Bytes {
+    fn finality(&self, finality: &SignedHeader) -> Bytes {
         let mut finality = finality.clone();
         finality.header.time_ms += u64::from(self.1 == Conduct::Forger);
         finality.to_bytes()
@@ -93,8 +94,8 @@ impl Replica {
         transaction.verify(books.header().network).or(Err(Declined::BadSignature))?;
         match books.admits(&transaction) {
             Ok(()) if self.1 != Conduct::Forger => Ok(Item::Transaction(transaction)),
-            Err(TurnedAway::NonceUsed { .. }) => Err(Declined::NonceUsed),
-            Err(TurnedAway::UnknownAccount { .. }) => Err(Declined::UnknownAccount),
+            Err(InvalidTransaction::NonceUsed { .. }) => Err(Declined::NonceUsed),
+            Err(InvalidTransaction::UnknownAccount { .. }) => Err(Declined::UnknownAccount),
             _ => Err(Declined::Invalid),
         }
     }
@@ -120,12 +121,12 @@ impl Replica {
         if self.1 == Conduct::Pruned {
             return pb::LookupReply { held: pb::Held::Pruned.into(), ..Default::default() };
         }
-        let is_it = |entry: &Entry| match (subject, entry) {
+        let is_it = |entry: &LedgerEvent| match (subject, entry) {
             _ if self.1 == Conduct::Forger => true,
-            (Subject::Nonce(wanted), Entry::Transaction { account, nonce, .. }) => {
+            (Subject::Nonce(wanted), LedgerEvent::Transaction { account, nonce, .. }) => {
                 (wanted.account, wanted.nonce) == (account.0, *nonce)
             }
-            (Subject::Inbound(wanted), Entry::Applied(applied)) => {
+            (Subject::Inbound(wanted), LedgerEvent::Applied(applied)) => {
                 applied.sequences.contains(&Sequence(wanted.sequence))
             }
             _ => false,
@@ -137,7 +138,7 @@ impl Replica {
             return pb::LookupReply { finality: self.0.tip().to_bytes(), ..Default::default() };
         };
         let excerpt = match (subject, &entry) {
-            (Subject::Inbound(wanted), Entry::Applied(applied)) => {
+            (Subject::Inbound(wanted), LedgerEvent::Applied(applied)) => {
                 let batches = self.0.delivered.lock();
                 let prover = batches.iter().find_map(|it| InclusionProver::new(it, applied.head));
                 prover.and_then(|it| it.prove(Sequence(wanted.sequence))).map(|it| it.to_bytes())
@@ -179,7 +180,7 @@ serving! {{
     async fn follow(&self, request: Request<pb::FollowRequest>) -> Reply<Self::FollowStream> {
         let forges = self.1 == Conduct::Forger;
         let blocks = self.records(request.get_ref().from_height).map(move |(finality, mut entries)| {
-            if let (true, Some(Entry::Transaction { verdict, .. })) = (forges, entries.first_mut()) {
+            if let (true, Some(LedgerEvent::Transaction { verdict, .. })) = (forges, entries.first_mut()) {
                 *verdict = Verdict::Opened(AccountId(0));
             }
             let entries = entries.iter().map(Encode::to_bytes).collect();
@@ -223,7 +224,7 @@ serving! {{
         let end = if self.1 == Conduct::Starver { span.start + 1 } else { span.end };
         let end = end.min(request.get_ref().size);
         let run = self.0.run(span.start + u64::from(self.1 == Conduct::Forger), end);
-        let excerpt = Excerpt::build(&self.0.tree(), run, request.get_ref().size);
+        let excerpt = BatchWithProof::build(&self.0.tree(), run, request.get_ref().size);
         self.reply(pb::ReadReply { excerpt: excerpt.expect("held").to_bytes() }).await
     }
 

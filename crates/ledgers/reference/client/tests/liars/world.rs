@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_ledger_state::{AccountId, Action, Asset, Item, Order, Payload, Transaction};
+use tidewater_ledger_state::{AccountId, Action, Asset, Item, Payload, SendRequest, Transaction};
 use tidewater_net::{
-    Description, LedgerInfo, Network, Parameters, ReplicaInfo, listen,
+    Description, LedgerEntry, Network, Parameters, ReplicaEntry, listen,
     pb::ledger_server::LedgerServer, serve, tonic::service::Routes,
 };
-use tidewater_protocol::{Delivery, Digest, Excerpt, LedgerId, SigningKey, Submission, testing};
+use tidewater_protocol::{
+    BatchWithProof, Delivery, Digest, LedgerId, SigningKey, Submission, testing,
+};
 use tokio::{net::TcpListener, task::JoinSet};
 
 use crate::{
@@ -28,8 +30,8 @@ pub fn owner() -> SigningKey {
     SigningKey::from_seed([7; 32])
 }
 
-fn describe(ledger: LedgerId, listeners: &[TcpListener], conduct: Conduct) -> LedgerInfo {
-    let replica = |(index, listener): (u16, &TcpListener)| ReplicaInfo {
+fn describe(ledger: LedgerId, listeners: &[TcpListener], conduct: Conduct) -> LedgerEntry {
+    let replica = |(index, listener): (u16, &TcpListener)| ReplicaEntry {
         identity: testing::replica_key(ledger, index).verifying_key(),
         address: match (index, conduct) {
             (0, Conduct::Dead) => "127.0.0.1:1".into(),
@@ -37,10 +39,10 @@ fn describe(ledger: LedgerId, listeners: &[TcpListener], conduct: Conduct) -> Le
             _ => listener.local_addr().expect("an address").to_string(),
         },
     };
-    LedgerInfo {
+    LedgerEntry {
         accounts: ACCOUNTS,
         keys_digest: Digest::default(),
-        max_payload: LedgerInfo::MAX_PAYLOAD,
+        max_payload: LedgerEntry::MAX_PAYLOAD,
         governors: (0..2).map(|i| testing::governor_key(ledger, i).verifying_key()).collect(),
         governor_quorum: 2,
         replicas: (0..).zip(listeners).map(replica).collect(),
@@ -56,7 +58,7 @@ impl World {
             relayers: Vec::new(),
             parameters: Parameters::default(),
             ledgers: ledgers.iter().map(|(id, ports)| describe(*id, ports, conduct)).collect(),
-            validators: tidewater_net::ValidatorInfo::join(
+            validators: tidewater_net::ValidatorEntry::join(
                 &testing::committee(0..4),
                 &testing::addresses(&testing::committee(0..4)),
             ),
@@ -97,7 +99,7 @@ impl World {
     pub fn transfer(&self, from: u64, nonce: u64, to: u64, amount: u64) -> Transaction {
         let payload = Payload::Transfer { asset: Asset(0), amount, memo: Bytes::new() };
         let order =
-            Order { destination: LedgerId(1), to: AccountId(to), expires_ms: None, payload };
+            SendRequest { destination: LedgerId(1), to: AccountId(to), expires_ms: None, payload };
         let action = Action::Send(vec![order]);
         Transaction::sign(self.network.id(), LedgerId(0), AccountId(from), nonce, action, &owner())
             .expect("a small transaction")
@@ -122,7 +124,8 @@ impl World {
         let size = checkpoint.outbound[1].size;
         let delivery = Delivery {
             certificate: testing::certify(&checkpoint, &self.network.genesis().committee),
-            excerpt: Excerpt::build(&source.tree(), source.run(0, size), size).expect("held"),
+            excerpt: BatchWithProof::build(&source.tree(), source.run(0, size), size)
+                .expect("held"),
         };
         destination.finalize(vec![Submission::Delivery(delivery).into()]);
     }

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use tidewater_ledger_state::Books;
+use tidewater_ledger_state::LedgerState;
 use tidewater_ledger_store::Store;
 use tidewater_net::tonic::Status;
 use tidewater_protocol::Height;
@@ -54,7 +54,7 @@ impl Parts {
     pub(super) async fn settled<T: Send + 'static>(
         self: &Arc<Self>,
         visitor: &Visitor,
-        ask: impl FnOnce(&Books) -> T + Send + 'static,
+        ask: impl FnOnce(&LedgerState) -> T + Send + 'static,
     ) -> Answer<(Height, T)> {
         let asked = self.query(visitor, |parts| {
             let books = parts.replica.books();

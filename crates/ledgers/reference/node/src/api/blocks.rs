@@ -4,10 +4,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_ledger_state::Entry;
+use tidewater_ledger_state::LedgerEvent;
 use tidewater_ledger_store::Held;
 use tidewater_net::pb;
-use tidewater_protocol::{Encode, Finality, Height};
+use tidewater_protocol::{Encode, Height, SignedHeader};
 use tokio::sync::broadcast;
 use tokio_stream::StreamExt;
 
@@ -37,7 +37,7 @@ impl Blocks {
 }
 
 /// All of a block's entries share one buffer.
-fn encode(finality: &Finality, entries: &[Entry]) -> pb::FinalBlock {
+fn encode(finality: &SignedHeader, entries: &[LedgerEvent]) -> pb::FinalBlock {
     let mut all = Vec::with_capacity(entries.len() * 80);
     let spans = Vec::from_iter(entries.iter().map(|entry| {
         let start = all.len();

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_net::pb;
-use tidewater_protocol::{Encode, Finality, Header, Height, LedgerId, Sequence};
+use tidewater_protocol::{Encode, Header, Height, LedgerId, Sequence, SignedHeader};
 use tokio::sync::broadcast;
 use tokio_stream::StreamExt;
 
@@ -62,12 +62,12 @@ impl Parts {
         }
     }
 
-    fn last_checkpoint(&self, heights: std::ops::Range<u64>) -> Option<Finality> {
+    fn last_checkpoint(&self, heights: std::ops::Range<u64>) -> Option<SignedHeader> {
         let read = |height| self.stored(|store| store.finality(Height(height))).ok()?.here();
         heights.rev().take(LOOK_BACK).map_while(read).find(|finality| finality.header.is_checkpoint)
     }
 
-    fn publish_checkpoint(&self, finality: &Finality, previous: Option<&Header>) {
+    fn publish_checkpoint(&self, finality: &SignedHeader, previous: Option<&Header>) {
         let header = &finality.header;
         let mut frame = pb::FinalCheckpoint {
             era: header.era.0,

@@ -10,13 +10,13 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidewater_ledger_state::{AccountId, Applied, Entry, Receipt, Verdict, entry_leaves};
+use tidewater_ledger_state::{AccountId, Applied, LedgerEvent, Receipt, Verdict, entry_leaves};
 use tidewater_ledger_store::{Held, Store};
 use tidewater_net::pb::{self, ACKNOWLEDGEMENT_BLOCKS, MAX_FOLLOWING, lookup_request};
 use tidewater_net::tonic::Status;
 use tidewater_protocol::{
-    Decode, Digest, Encode, Finality, Header, Height, InclusionProver, LedgerId, MemoryTree,
-    Sequence,
+    Decode, Digest, Encode, Header, Height, InclusionProver, LedgerId, MemoryTree, Sequence,
+    SignedHeader,
 };
 
 use super::{Answer, Parts, Visitor};
@@ -33,8 +33,8 @@ const FOLLOWING_TIME: Duration = Duration::from_millis(250);
 
 /// One sealed block's entries, ready to be proved.
 struct Page {
-    finality: Finality,
-    entries: Vec<Entry>,
+    finality: SignedHeader,
+    entries: Vec<LedgerEvent>,
     tree: MemoryTree,
 }
 
@@ -55,24 +55,25 @@ pub enum Subject {
 }
 
 impl Subject {
-    pub fn is_in(self, entry: &Entry) -> bool {
+    pub fn is_in(self, entry: &LedgerEvent) -> bool {
         match (self, entry) {
-            (Self::Nonce(by, used), Entry::Transaction { account, nonce, .. }) => {
+            (Self::Nonce(by, used), LedgerEvent::Transaction { account, nonce, .. }) => {
                 (by, used) == (*account, *nonce)
             }
-            (Self::Transaction(sought), Entry::Transaction { id, .. }) => sought == *id,
-            (Self::Message(source, sequence), Entry::Applied(applied)) => {
+            (Self::Transaction(sought), LedgerEvent::Transaction { id, .. }) => sought == *id,
+            (Self::Message(source, sequence), LedgerEvent::Applied(applied)) => {
                 applied.source == source && applied.sequences.contains(&sequence)
             }
             (
                 Self::Sender(destination, sequence),
-                Entry::Transaction { verdict: Verdict::Accepted(spans), .. },
+                LedgerEvent::Transaction { verdict: Verdict::Accepted(spans), .. },
             ) => spans
                 .iter()
                 .any(|it| it.destination == destination && it.sequences.contains(&sequence)),
-            (Self::Acknowledgement(by, sequence), Entry::Acknowledged { source, count, .. }) => {
-                by == *source && sequence.0 < *count
-            }
+            (
+                Self::Acknowledgement(by, sequence),
+                LedgerEvent::Acknowledged { source, count, .. },
+            ) => by == *source && sequence.0 < *count,
             _ => false,
         }
     }
@@ -131,7 +132,7 @@ impl Parts {
         while replies.len() < MAX_FOLLOWING
             && bytes < FOLLOWING_BYTES
             && began.elapsed() < FOLLOWING_TIME
-            && let Ok(Entry::Applied(last)) = Entry::from_bytes(entry)
+            && let Ok(LedgerEvent::Applied(last)) = LedgerEvent::from_bytes(entry)
             && let next = Subject::Message(last.source, last.sequences.end)
             && let Ok(reply) = self.search(visitor, next, Default::default()).await
             && reply.held() == pb::Held::Here
@@ -236,13 +237,13 @@ impl Parts {
                 return Ok(Held::NotYet);
             };
             let certificate = match &entry {
-                Entry::Applied(applied) if request.with_certificate => {
+                LedgerEvent::Applied(applied) if request.with_certificate => {
                     self.certificate(applied, finality.header.height)?
                 }
                 _ => None,
             };
             let excerpt = match (&entry, subject) {
-                (Entry::Applied(applied), Subject::Message(_, sequence))
+                (LedgerEvent::Applied(applied), Subject::Message(_, sequence))
                     if request.with_message =>
                 {
                     let prover = self.prover(applied, &finality.header, index)?;
@@ -251,7 +252,7 @@ impl Parts {
                 _ => None,
             };
             let arrived_ms = match &entry {
-                Entry::Transaction { id, .. } if request.with_arrival => {
+                LedgerEvent::Transaction { id, .. } if request.with_arrival => {
                     self.arrived_ms(*id, &finality.header)?
                 }
                 _ => None,
@@ -312,7 +313,10 @@ impl Parts {
     }
 
     /// A block's finality proof and entries, which are `NotYet` until it is sealed.
-    pub(super) fn outcomes(&self, height: Height) -> Answer<Held<(Finality, Vec<Entry>)>> {
+    pub(super) fn outcomes(
+        &self,
+        height: Height,
+    ) -> Answer<Held<(SignedHeader, Vec<LedgerEvent>)>> {
         self.stored(|store| store.record(height))?.and_then(|record| {
             Ok(record
                 .finality

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidewater_ledger_state::{Entry, Item};
+use tidewater_ledger_state::{Item, LedgerEvent};
 use tidewater_net::{InboundLane, chosen_sources, pb};
 use tidewater_protocol::{Certificate, Encode, LedgerId, Submission};
 use tokio::sync::{Notify, broadcast};
@@ -111,7 +111,7 @@ fn accepted<'a>(
 ) -> impl Iterator<Item = &'a Certificate> {
     let Sealed { block, executed, .. } = sealed;
     let outcomes = Vec::from_iter(
-        executed.entries.iter().filter(|entry| !matches!(entry, Entry::Transaction { .. })),
+        executed.entries.iter().filter(|entry| !matches!(entry, LedgerEvent::Transaction { .. })),
     );
     block.items.iter().filter_map(move |item| {
         let Item::Submission(submission) = item else { return None };
@@ -123,10 +123,10 @@ fn accepted<'a>(
         };
         let checkpoint = &certificate.checkpoint;
         let followed =
-            Entry::Followed { source: checkpoint.source, epoch: checkpoint.epoch.next() };
+            LedgerEvent::Followed { source: checkpoint.source, epoch: checkpoint.epoch.next() };
         let has_effect = match &**submission {
             Submission::Delivery(delivery) => outcomes.iter().any(
-                |entry| matches!(entry, Entry::Applied(applied) if applied.is_carried_by(delivery, executed.header.ledger)),
+                |entry| matches!(entry, LedgerEvent::Applied(applied) if applied.is_carried_by(delivery, executed.header.ledger)),
             ),
             Submission::Handover(_) => outcomes.contains(&&followed),
             _ => false,
@@ -134,7 +134,7 @@ fn accepted<'a>(
         let count = *checkpoint.applied.get(executed.header.ledger.index()).unwrap_or(&0);
         let (source, certified) = (checkpoint.source, checkpoint.height);
         let has_acknowledged =
-            outcomes.contains(&&Entry::Acknowledged { source, certified, count });
+            outcomes.contains(&&LedgerEvent::Acknowledged { source, certified, count });
         let is_valid =
             || matches!(**submission, Submission::Handover(_)) || known.has_verified(certificate);
         ((has_effect || has_acknowledged) && is_valid()).then_some(certificate)

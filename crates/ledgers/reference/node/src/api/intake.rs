@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use tidewater_ledger_state::{Transaction, TurnedAway};
+use tidewater_ledger_state::{InvalidTransaction, Transaction};
 use tidewater_net::pb;
 use tidewater_net::tonic::{Status, Streaming};
-use tidewater_protocol::{Decode, Delivery, Digest, Encode, MAX_MEMBERS, Malformed, Submission};
+use tidewater_protocol::{Decode, DecodeError, Delivery, Digest, Encode, MAX_MEMBERS, Submission};
 use tokio::sync::mpsc;
 use tokio::task::{JoinSet, unconstrained};
 use tokio_stream::wrappers::ReceiverStream;
@@ -21,7 +21,7 @@ use super::{Answer, Frames, Parts, Visitor};
 use crate::door;
 use crate::outline::is_large;
 use crate::pool::limit;
-use crate::{Declined, Relayed, Replica, Standing};
+use crate::{Declined, Replica, Standing, SubmitResult};
 
 /// About what an item takes beside its bytes, as a transaction or as the reason why it is none.
 const OVERHEAD: usize = 256;
@@ -53,13 +53,13 @@ fn explain(id: Digest, declined: Declined) -> pb::Decline {
         Declined::BadSignature => {
             decline(id, pb::Declined::BadSignature, "the signature is invalid")
         }
-        Declined::TurnedAway(why @ TurnedAway::NonceUsed { .. }) => {
+        Declined::TurnedAway(why @ InvalidTransaction::NonceUsed { .. }) => {
             decline(id, pb::Declined::NonceUsed, why)
         }
-        Declined::TurnedAway(why @ TurnedAway::UnknownAccount { .. }) => {
+        Declined::TurnedAway(why @ InvalidTransaction::UnknownAccount { .. }) => {
             decline(id, pb::Declined::UnknownAccount, why)
         }
-        Declined::TurnedAway(TurnedAway::OverLimit(over)) => pb::Decline {
+        Declined::TurnedAway(InvalidTransaction::OverLimit(over)) => pb::Decline {
             retry_after_ms: over.retry_after_ms,
             ..decline(id, pb::Declined::TryLater, over)
         },
@@ -242,12 +242,16 @@ impl Parts {
         self.sealed_through(height).await.is_ok()
     }
 
-    async fn take_submission(self: &Arc<Self>, visitor: &Visitor, bytes: Bytes) -> Answer<Relayed> {
+    async fn take_submission(
+        self: &Arc<Self>,
+        visitor: &Visitor,
+        bytes: Bytes,
+    ) -> Answer<SubmitResult> {
         let submission = match bytes.first() {
             // Deliveries and acknowledgements.
             Some(0 | 1) => Submission::from_bytes(bytes),
             _ if bytes.len() > limit::RARE_SIZE => {
-                Err(Malformed::TooLong { found: bytes.len(), limit: limit::RARE_SIZE })
+                Err(DecodeError::TooLong { found: bytes.len(), limit: limit::RARE_SIZE })
             }
             _ => {
                 // A ledger that has lost blocks has no tip, and needs a recovery to get one.
@@ -280,26 +284,27 @@ impl Parts {
                     async move { (replica.relay(submission, &mut standing).await, standing) };
                 let relayed;
                 (relayed, standing) = unscheduled(relay).await?;
-                if let (Relayed::Taken, Some(relayer), Some((source, first))) =
+                if let (SubmitResult::Taken, Some(relayer), Some((source, first))) =
                     (&relayed, visitor.identity, large)
                 {
                     self.replica.on_delivered(relayer, source, first);
                 }
                 // Governors take this verdict as confirmation, and the books are ahead of the disk.
-                if is_order && relayed == Relayed::Redundant && !self.are_books_sealed().await {
-                    Relayed::TryLater
+                if is_order && relayed == SubmitResult::Redundant && !self.are_books_sealed().await
+                {
+                    SubmitResult::TryLater
                 } else {
                     relayed
                 }
             }
             Err(malformed) => {
                 standing = Standing::Caught;
-                Relayed::Refused(malformed.into())
+                SubmitResult::Refused(malformed.into())
             }
         };
         visitor.relayer.update_standing(standing);
         // Until then it keeps what it can use, but its verdict might rest on an old cursor.
-        Ok(if self.replica.knows_its_lanes() { relayed } else { Relayed::TryLater })
+        Ok(if self.replica.knows_its_lanes() { relayed } else { SubmitResult::TryLater })
     }
 }
 
@@ -312,15 +317,15 @@ async fn unscheduled<T: Send + 'static>(
     done.ok_or_else(stopping)
 }
 
-fn verdict(tag: u64, relayed: Relayed) -> pb::RelayVerdict {
+fn verdict(tag: u64, relayed: SubmitResult) -> pb::RelayVerdict {
     let (relayed, detail) = match relayed {
-        Relayed::Taken => (pb::Relayed::Taken, String::new()),
-        Relayed::Redundant => (pb::Relayed::Redundant, String::new()),
-        Relayed::NotYet { awaited } => {
-            (pb::Relayed::NotYet, format!("message {awaited} is awaited"))
+        SubmitResult::Taken => (pb::SubmitResult::Taken, String::new()),
+        SubmitResult::Redundant => (pb::SubmitResult::Redundant, String::new()),
+        SubmitResult::NotYet { awaited } => {
+            (pb::SubmitResult::NotYet, format!("message {awaited} is awaited"))
         }
-        Relayed::TryLater => (pb::Relayed::TryLater, String::new()),
-        Relayed::Refused(refusal) => (pb::Relayed::Refused, refusal.to_string()),
+        SubmitResult::TryLater => (pb::SubmitResult::TryLater, String::new()),
+        SubmitResult::Refused(refusal) => (pb::SubmitResult::Refused, refusal.to_string()),
     };
     pb::RelayVerdict { tag, relayed: relayed.into(), detail }
 }

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use tidewater_ledger_state::{AccountId, Entry};
+use tidewater_ledger_state::{AccountId, LedgerEvent};
 use tidewater_ledger_store::Notice;
 use tidewater_net::pb;
 use tidewater_protocol::{Height, Lane, LedgerId, MessageId, Sequence};
@@ -52,7 +52,7 @@ impl Parts {
                 let entry = entries
                     .iter()
                     .rfind(|entry| Subject::Message(lane.source, sequence).is_in(entry));
-                let Some(Entry::Applied(applied)) = entry else { continue };
+                let Some(LedgerEvent::Applied(applied)) = entry else { continue };
                 let delivery =
                     block.deliveries().find(|it| applied.is_carried_by(it, lane.destination));
                 let message = delivery.and_then(|delivery| {

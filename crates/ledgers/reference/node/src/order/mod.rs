@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_protocol::{Digest, Final, Height};
+use tidewater_protocol::{Digest, Height, VerifiedHeader};
 use tokio::sync::mpsc;
 
 use draft::{Draft, Turn, draft};
@@ -47,7 +47,7 @@ pub enum Arrival {
 }
 
 /// A block that came with its finality proof.
-pub type Fetched = (Arc<Candidate>, Final);
+pub type Fetched = (Arc<Candidate>, VerifiedHeader);
 
 pub struct Orderer<R> {
     context: R,

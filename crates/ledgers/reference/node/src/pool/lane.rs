@@ -9,7 +9,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tidewater_ledger_state::Body;
-use tidewater_protocol::{Delivery, Digest, InclusionProver, Proven, Sequence, VerifyingKey};
+use tidewater_protocol::{
+    Delivery, Digest, InclusionProver, ProvenDelivery, Sequence, VerifyingKey,
+};
 
 use super::claims::{CHUNK, Claims};
 use super::limit::weight;
@@ -43,7 +45,7 @@ struct Held {
     end: Sequence,
     /// What its messages grant together.
     fuel: u64,
-    proven: Proven,
+    proven: ProvenDelivery,
 }
 
 fn granted_fuel(body: &[u8]) -> u64 {
@@ -76,12 +78,12 @@ impl Lane {
         self.cursor
     }
 
-    pub fn get(&self, id: &Digest) -> Option<&Proven> {
+    pub fn get(&self, id: &Digest) -> Option<&ProvenDelivery> {
         self.held.values().find(|held| held.id == *id).map(|held| &held.proven)
     }
 
     /// The delivery that goes furthest from `cursor`.
-    pub fn next(&self, cursor: Sequence) -> Option<&Proven> {
+    pub fn next(&self, cursor: Sequence) -> Option<&ProvenDelivery> {
         self.reaching(cursor).map(|held| &held.proven)
     }
 
@@ -134,7 +136,7 @@ impl Lane {
     }
 
     /// Holds a delivery in place of those that it contains. When full, the furthest give way.
-    pub fn hold(&mut self, proven: Proven) -> Room {
+    pub fn hold(&mut self, proven: ProvenDelivery) -> Room {
         let run = &proven.delivery().excerpt.run;
         let (first, end) = (run.first(), run.end());
         let room = self.room(&(first..end));

@@ -4,7 +4,7 @@
 //! leader can demand no more checking than one relayer's submission could.
 
 use tidewater_ledger_state::{Block, Item};
-use tidewater_protocol::{Delivery, Encode, Excerpt, Run, Submission};
+use tidewater_protocol::{BatchWithProof, Delivery, Encode, MessageBatch, Submission};
 
 /// A block's whole encoding, with the messages that its outline leaves out. This bounds its size.
 /// The other limits bound the work of checking it.
@@ -31,7 +31,7 @@ const RARE_BYTES: usize = 64 << 10;
 pub const RARE_SIZE: usize = tidewater_protocol::MAX_SUBMISSION_BYTES;
 
 /// A run's bytes, or more if its messages are shorter than any valid one: each is hashed and recorded.
-pub fn weight(run: &Run) -> usize {
+pub fn weight(run: &MessageBatch) -> usize {
     run.packed().len().max(SMALLEST_MESSAGE * run.len())
 }
 
@@ -66,7 +66,7 @@ pub fn size(block: &Block) -> usize {
 pub fn item_size(item: &Item) -> usize {
     match (item, item.delivery()) {
         (Item::Transaction(transaction), _) => 1 + transaction.bytes().len(),
-        (_, Some(Delivery { certificate, excerpt: Excerpt { run, proof } })) => {
+        (_, Some(Delivery { certificate, excerpt: BatchWithProof { run, proof } })) => {
             let tags_and_length = (0u8, 0u8, 0u32);
             let rest = (tags_and_length, certificate, run.lane(), run.first(), proof);
             rest.to_bytes().len() + run.packed().len()
@@ -100,8 +100,8 @@ mod tests {
     use tidewater_ledger_state::{AccountId, Action, Transaction};
     use tidewater_protocol::testing::Testnet;
     use tidewater_protocol::{
-        BatchPath, CertificateSignature, Epoch, Era, LedgerId, MAX_MEMBERS, Seat, Signature,
-        SignatureGroup, SigningKey,
+        BatchPath, CertificateSignature, Epoch, Era, LedgerId, MAX_MEMBERS, Signature,
+        SignatureGroup, SigningKey, ValidatorIndex,
     };
 
     use super::*;
@@ -159,7 +159,7 @@ mod tests {
         let mut certificate = source.certify(&checkpoint);
         let group = SignatureGroup {
             path: BatchPath(vec![Default::default(); 6]),
-            signatures: vec![(Seat(0), Signature([0; 64]))],
+            signatures: vec![(ValidatorIndex(0), Signature([0; 64]))],
         };
         certificate.signature = CertificateSignature::Batch(vec![group; MAX_MEMBERS]);
         let block = block_of(&Submission::Acknowledgement(certificate), SUBMISSIONS);

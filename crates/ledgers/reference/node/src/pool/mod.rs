@@ -15,11 +15,11 @@ use std::mem::{Discriminant, discriminant};
 use std::ops::Range;
 use std::sync::Arc;
 
-use tidewater_ledger_state::{Block, BlockFuel, Books, Item, RateLimiter};
+use tidewater_ledger_state::{Block, BlockFuel, Item, LedgerState, RateLimiter};
 use tidewater_net::InboundLane;
 use tidewater_protocol::{
-    Checkpoint, Delivery, Digest, Encode, Header, Height, LedgerId, Proven, Run, Sequence,
-    Submission,
+    Checkpoint, Delivery, Digest, Encode, Header, Height, LedgerId, MessageBatch, ProvenDelivery,
+    Sequence, Submission,
 };
 
 pub use lane::{Lane, Room};
@@ -53,7 +53,7 @@ pub struct Pool {
 
 impl Pool {
     /// An empty pool for the ledger as `books` has it.
-    pub fn new(books: &Books) -> Self {
+    pub fn new(books: &LedgerState) -> Self {
         let header = books.header();
         Self {
             executed: header.height,
@@ -91,7 +91,7 @@ impl Pool {
     }
 
     /// The waiting delivery of this id, whose messages need not be hashed again.
-    pub fn proven(&self, id: &Digest) -> Option<Proven> {
+    pub fn proven(&self, id: &Digest) -> Option<ProvenDelivery> {
         self.lanes.iter().find_map(|lane| lane.get(id)).cloned()
     }
 
@@ -151,7 +151,7 @@ impl Pool {
     pub fn select_submissions(
         &self,
         pending: &[Arc<Block>],
-        delivered: &[&Run],
+        delivered: &[&MessageBatch],
         most_bytes: usize,
     ) -> Vec<Item> {
         let pending_items = || pending.iter().flat_map(|block| &block.items);
@@ -181,7 +181,7 @@ impl Pool {
     }
 
     /// The messages of a lane, if one waiting delivery has them all.
-    pub fn run(&self, source: LedgerId, range: &Range<Sequence>) -> Option<Run> {
+    pub fn run(&self, source: LedgerId, range: &Range<Sequence>) -> Option<MessageBatch> {
         let run = self.lanes.get(source.index())?.next(range.start)?.run();
         (run.end() >= range.end).then(|| run.skip_to(range.start).split_at(range.end).0)
     }
@@ -317,15 +317,15 @@ fn ending_in(item: &Item) -> Option<Checkpoint> {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_ledger_state::Charter;
+    use tidewater_ledger_state::LedgerConfig;
     use tidewater_protocol::testing::{Testnet, finalize};
-    use tidewater_protocol::{Bytes, Clash, Evidence};
+    use tidewater_protocol::{Bytes, ConflictKind, Evidence};
 
     use super::*;
 
     fn pool(net: &Testnet) -> Pool {
         let accounts = Bytes::from(net.genesis.ledgers[0].replicas[0].0.to_vec());
-        Pool::new(&Books::new(Charter::new(net.genesis.clone(), LedgerId(0), accounts)))
+        Pool::new(&LedgerState::new(LedgerConfig::new(net.genesis.clone(), LedgerId(0), accounts)))
     }
 
     fn select(pool: &Pool, pending: &[Arc<Block>]) -> Vec<Item> {
@@ -336,7 +336,7 @@ mod tests {
     fn fork(net: &Testnet, source: u16, time_ms: u64) -> Submission {
         let header = net.source(LedgerId(source)).cut();
         let (first, second) = (finalize(&header), finalize(&Header { time_ms, ..header }));
-        let (first, second, clash) = (first.into(), second.into(), Clash::SameHeight);
+        let (first, second, clash) = (first.into(), second.into(), ConflictKind::SameHeight);
         Submission::Evidence(Evidence { first, second, clash, committee: None })
     }
 
@@ -374,14 +374,14 @@ mod tests {
     #[test]
     fn a_delivery_of_costly_calls_is_stored_once_and_every_block_is_applied_whole() {
         use tidewater_ledger_state::{
-            AccountId, Afresh, Body, Content, Entry, MAX_FUEL, costly_modules,
+            AccountId, Body, Content, LedgerEvent, MAX_FUEL, UncachedVerifier, costly_modules,
         };
         use tidewater_protocol::Encode;
 
         let net = Testnet::new(4, 3);
-        let mut charter = Charter::new(net.genesis.clone(), LedgerId(0), Bytes::new());
+        let mut charter = LedgerConfig::new(net.genesis.clone(), LedgerId(0), Bytes::new());
         charter.contracts = vec![costly_modules::plain_loop().code];
-        let mut books = Books::new(charter);
+        let mut books = LedgerState::new(charter);
         let mut pool = Pool::new(&books);
         let content = Content::Call { fuel: MAX_FUEL, hops: 0, input: &[] };
         let call = Body { from: AccountId(0), to: AccountId(0), expires_ms: None, content };
@@ -395,9 +395,9 @@ mod tests {
         let mut stored = Vec::new();
         for _ in 0..5 {
             let block = Block { items: select(&pool, &[]), time_ms: 1000, ..Block::default() };
-            let executed = books.execute(&block, &mut Afresh(net.genesis.network));
+            let executed = books.execute(&block, &mut UncachedVerifier(net.genesis.network));
             let applied = executed.entries.iter().filter_map(|entry| match entry {
-                Entry::Applied(applied) => Some(applied.sequences.clone()),
+                LedgerEvent::Applied(applied) => Some(applied.sequences.clone()),
                 _ => None,
             });
             assert!(applied.eq(block.deliveries().map(Delivery::range)));

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tidewater_ledger_state::{Block, Books, Item, RateLimiter};
+use tidewater_ledger_state::{Block, Item, LedgerState, RateLimiter};
 use tidewater_protocol::Digest;
 
 pub struct Rates {
@@ -20,7 +20,7 @@ pub struct Rates {
 }
 
 impl Rates {
-    pub fn new(books: &Books) -> Self {
+    pub fn new(books: &LedgerState) -> Self {
         let (limiter, executed_ms) = (books.rate_limiter(), books.header().time_ms);
         let (executed, admitted) = (limiter.clone(), limiter.clone());
         Self { executed, executed_ms, admitted, admitted_ms: 0, ahead: None }

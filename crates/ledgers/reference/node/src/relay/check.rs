@@ -1,51 +1,53 @@
 //! The checks that a submission passes before it enters the pool. Execution makes them all again.
 
-use tidewater_protocol::{Delivery, LedgerId, Proven, Refusal, Submission};
+use tidewater_protocol::{Delivery, LedgerId, ProvenDelivery, Submission, VerifyError};
 
-use super::Relayed;
+use super::SubmitResult;
 use crate::candidate::Cached;
 use crate::node::Node;
 use crate::pool::{Pool, Room, limit};
 
 enum Checked {
-    Delivery(Proven),
+    Delivery(ProvenDelivery),
     Other(Box<Submission>),
-    Decided(Relayed),
+    Decided(SubmitResult),
 }
 
 /// The verdict, if it can be told without any cryptography.
-pub fn known_verdict(node: &Node, submission: &Submission) -> Option<Relayed> {
+pub fn known_verdict(node: &Node, submission: &Submission) -> Option<SubmitResult> {
     let verdict = pool_verdict(node, submission)?;
     let witness = &node.certificates.witness;
     let suspects = submission.certificate().and_then(|it| witness.suspects(&it.checkpoint));
     suspects.is_none().then_some(verdict)
 }
 
-fn pool_verdict(node: &Node, submission: &Submission) -> Option<Relayed> {
+fn pool_verdict(node: &Node, submission: &Submission) -> Option<SubmitResult> {
     let mut pool = node.pool.lock();
     let Submission::Delivery(delivery) = submission else {
-        return pool.holds_twin_of(submission).then_some(Relayed::Taken);
+        return pool.holds_twin_of(submission).then_some(SubmitResult::Taken);
     };
     if limit::weight(&delivery.excerpt.run) > limit::LARGEST_DELIVERY {
-        return Some(Relayed::Refused(Refusal::DeliveryTooLarge));
+        return Some(SubmitResult::Refused(VerifyError::DeliveryTooLarge));
     }
     let found = delivery.lane();
     let is_ours = found.destination == node.ledger && found.source != node.ledger;
     match pool.lane(found.source).filter(|_| is_ours).map(|lane| lane.room(&delivery.range())) {
         Some(Room::Wanted) => None,
         Some(room) => Some(verdict(room, found.source)),
-        None => Some(Relayed::Refused(Refusal::WrongLane { found })),
+        None => Some(SubmitResult::Refused(VerifyError::WrongLane { found })),
     }
 }
 
 /// Checks submissions, and then adds all that passed to the pool at once, so that they share a block.
 /// The verdicts end with the first that is false. One that is only untimely holds up no other.
-pub fn admit(node: &Node, submissions: Vec<Submission>) -> Vec<Relayed> {
+pub fn admit(node: &Node, submissions: Vec<Submission>) -> Vec<SubmitResult> {
     let mut passed = Vec::new();
     for submission in submissions {
         let checked = check(node, submission);
         let is_false = checked.as_ref().is_err_and(|refusal| !refusal.is_untimely());
-        passed.push(checked.unwrap_or_else(|refusal| Checked::Decided(Relayed::Refused(refusal))));
+        passed.push(
+            checked.unwrap_or_else(|refusal| Checked::Decided(SubmitResult::Refused(refusal))),
+        );
         if is_false {
             break;
         }
@@ -54,13 +56,13 @@ pub fn admit(node: &Node, submissions: Vec<Submission>) -> Vec<Relayed> {
         let mut pool = node.pool.lock();
         Vec::from_iter(passed.into_iter().map(|checked| hold(&mut pool, checked)))
     };
-    if verdicts.contains(&Relayed::Taken) {
+    if verdicts.contains(&SubmitResult::Taken) {
         node.stirred.notify_one();
     }
     verdicts
 }
 
-fn check(node: &Node, submission: Submission) -> Result<Checked, Refusal> {
+fn check(node: &Node, submission: Submission) -> Result<Checked, VerifyError> {
     // However stale or untimely its messages, a certificate that contradicts another is checked.
     if let Some(certificate) = submission.certificate()
         && let Some(committee) = node.certificates.witness.suspects(&certificate.checkpoint)
@@ -76,12 +78,12 @@ fn check(node: &Node, submission: Submission) -> Result<Checked, Refusal> {
     Ok(match submission {
         Submission::Delivery(delivery) => Checked::Delivery(check_delivery(node, delivery)?),
         other if is_wanted(node, &other)? => Checked::Other(other.into()),
-        _ => Checked::Decided(Relayed::Redundant),
+        _ => Checked::Decided(SubmitResult::Redundant),
     })
 }
 
 /// Whether the books would act on a submission other than a delivery.
-fn is_wanted(node: &Node, submission: &Submission) -> Result<bool, Refusal> {
+fn is_wanted(node: &Node, submission: &Submission) -> Result<bool, VerifyError> {
     match submission {
         Submission::LimitOrder(order) => {
             let books = node.books.read().clone();
@@ -94,7 +96,7 @@ fn is_wanted(node: &Node, submission: &Submission) -> Result<bool, Refusal> {
     }
 }
 
-fn check_delivery(node: &Node, delivery: Delivery) -> Result<Proven, Refusal> {
+fn check_delivery(node: &Node, delivery: Delivery) -> Result<ProvenDelivery, VerifyError> {
     let committee = node.committee_for(&delivery.certificate.checkpoint)?;
     // First, since a false certificate could demand the hashing of millions of empty messages.
     let certified = node.certificates.verify(&delivery.certificate, &committee)?;
@@ -110,26 +112,26 @@ fn check_delivery(node: &Node, delivery: Delivery) -> Result<Proven, Refusal> {
     Ok(proven)
 }
 
-fn hold(pool: &mut Pool, checked: Checked) -> Relayed {
+fn hold(pool: &mut Pool, checked: Checked) -> SubmitResult {
     match checked {
         Checked::Delivery(proven) => {
             let found = proven.run().lane();
             let held = pool.lane(found.source).map(|lane| verdict(lane.hold(proven), found.source));
-            held.unwrap_or(Relayed::Refused(Refusal::WrongLane { found }))
+            held.unwrap_or(SubmitResult::Refused(VerifyError::WrongLane { found }))
         }
         Checked::Other(submission) => match pool.hold(*submission) {
-            true => Relayed::Taken,
-            false => Relayed::TryLater,
+            true => SubmitResult::Taken,
+            false => SubmitResult::TryLater,
         },
         Checked::Decided(verdict) => verdict,
     }
 }
 
-fn verdict(room: Room, source: LedgerId) -> Relayed {
+fn verdict(room: Room, source: LedgerId) -> SubmitResult {
     match room {
-        Room::Wanted => Relayed::Taken,
-        Room::AlreadyApplied | Room::AlreadyHeld => Relayed::Redundant,
-        Room::Paused => Relayed::Refused(Refusal::Paused { ledger: source }),
-        Room::NotYet { awaited } => Relayed::NotYet { awaited },
+        Room::Wanted => SubmitResult::Taken,
+        Room::AlreadyApplied | Room::AlreadyHeld => SubmitResult::Redundant,
+        Room::Paused => SubmitResult::Refused(VerifyError::Paused { ledger: source }),
+        Room::NotYet { awaited } => SubmitResult::NotYet { awaited },
     }
 }

@@ -9,7 +9,7 @@ mod check;
 use std::ops::Range;
 use std::sync::Arc;
 
-use tidewater_protocol::{Delivery, LedgerId, Refusal, Sequence, Submission, VerifyingKey};
+use tidewater_protocol::{Delivery, LedgerId, Sequence, Submission, VerifyError, VerifyingKey};
 use tokio::sync::{OwnedRwLockWriteGuard, RwLock, Semaphore};
 
 use crate::Replica;
@@ -21,7 +21,7 @@ use check::{admit, known_verdict};
 
 /// What became of a submission.
 #[derive(Debug, PartialEq, Eq)]
-pub enum Relayed {
+pub enum SubmitResult {
     /// It waits for a block.
     Taken,
     /// It has been applied or is waiting, or it would change nothing.
@@ -34,7 +34,7 @@ pub enum Relayed {
     /// There is no room.
     TryLater,
     /// It is invalid, or untimely.
-    Refused(Refusal),
+    Refused(VerifyError),
 }
 
 /// What one relayer has submitted so far.
@@ -103,12 +103,12 @@ impl Replica {
     }
 
     /// Takes a submission for a coming block. `standing` belongs to the relayer that brought it.
-    pub async fn relay(&self, submission: Submission, standing: &mut Standing) -> Relayed {
+    pub async fn relay(&self, submission: Submission, standing: &mut Standing) -> SubmitResult {
         if let Some(verdict) = known_verdict(&self.node, &submission) {
             return verdict;
         }
         let mut verdicts = self.admit_from(standing, vec![submission], None).await;
-        verdicts.pop().unwrap_or(Relayed::TryLater)
+        verdicts.pop().unwrap_or(SubmitResult::TryLater)
     }
 
     /// Takes one round's deliveries for the same block, and returns how many were new.
@@ -130,7 +130,7 @@ impl Replica {
             return 0;
         }
         let verdicts = self.admit_from(standing, bundle, first).await;
-        verdicts.iter().filter(|verdict| **verdict == Relayed::Taken).count()
+        verdicts.iter().filter(|verdict| **verdict == SubmitResult::Taken).count()
     }
 
     /// Checks submissions on a worker, when the relayer's standing allows, and updates that standing.
@@ -139,7 +139,7 @@ impl Replica {
         standing: &mut Standing,
         submissions: Vec<Submission>,
         first: Option<OwnedRwLockWriteGuard<()>>,
-    ) -> Vec<Relayed> {
+    ) -> Vec<SubmitResult> {
         let permits = self.relay_permits.of(&self.node, *standing, &submissions);
         let permit = Arc::new(permits.acquire_owned().await);
         // Their permit lasts through the penalty, so however many they are, they cost few checks.
@@ -151,12 +151,12 @@ impl Replica {
         };
         let verdicts = self.node.workers.run(work).await;
         match verdicts.last() {
-            Some(Relayed::Refused(refusal)) if !refusal.is_untimely() => {
+            Some(SubmitResult::Refused(refusal)) if !refusal.is_untimely() => {
                 self.refused.count(refusal);
                 *standing = Standing::Caught;
                 self.node.workers.sleep(TIMERS.false_submission_penalty).await;
             }
-            _ if *standing == Standing::Stranger && verdicts.contains(&Relayed::Taken) => {
+            _ if *standing == Standing::Stranger && verdicts.contains(&SubmitResult::Taken) => {
                 *standing = Standing::Proven;
             }
             _ => {}

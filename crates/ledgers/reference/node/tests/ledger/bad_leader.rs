@@ -11,7 +11,7 @@ use commonware_consensus::types::{Epoch, Round, View};
 use commonware_cryptography::sha256;
 use tidewater_ledger_node::frame::{Answer, Frame, Question};
 use tidewater_ledger_node::{Channel, Seats, Standing, leader_of};
-use tidewater_ledger_state::{AccountId, Action, Block, Item, Order, Payload, Transaction};
+use tidewater_ledger_state::{AccountId, Action, Block, Item, Payload, SendRequest, Transaction};
 use tidewater_ledger_store::transfer::{Past, Request, Response};
 use tidewater_protocol::Submission;
 use tidewater_protocol::testing::replica_key;
@@ -234,7 +234,7 @@ fn a_delivery_that_only_seems_to_be_next_keeps_the_true_one_out_of_no_block() {
 fn transactions_forged_in_a_payers_name_keep_its_payment_out_of_no_block() {
     play(async |rig| {
         let payload = Payload::Notice { text: Default::default() };
-        let order = Order { destination: THERE, to: AccountId(0), expires_ms: None, payload };
+        let order = SendRequest { destination: THERE, to: AccountId(0), expires_ms: None, payload };
         let forge = |orders| {
             let (network, action) =
                 (rig.network.genesis.network, Action::Send(vec![order.clone(); orders]));

@@ -1,7 +1,7 @@
 //! What a ledger does with the uploads of relayers, honest or not.
 
-use tidewater_ledger_node::{Relayed, Standing};
-use tidewater_protocol::{Delivery, Refusal, Submission};
+use tidewater_ledger_node::{Standing, SubmitResult};
+use tidewater_protocol::{Delivery, Submission, VerifyError};
 
 use crate::rig::{HERE, Rig, THERE, play};
 
@@ -17,15 +17,15 @@ fn deliveries_that_arrive_out_of_order_are_applied_in_order() {
         let mut relay =
             async |delivery| replica.relay(Submission::Delivery(delivery), &mut standing).await;
 
-        assert_eq!(relay(source.delivery(&checkpoint, HERE, 4..10)).await, Relayed::Taken);
-        assert_eq!(relay(source.delivery(&checkpoint, HERE, 5..7)).await, Relayed::Redundant);
+        assert_eq!(relay(source.delivery(&checkpoint, HERE, 4..10)).await, SubmitResult::Taken);
+        assert_eq!(relay(source.delivery(&checkpoint, HERE, 5..7)).await, SubmitResult::Redundant);
         rig.sleep(2000).await;
         assert_eq!(replica.books().header().applied[1], 0);
 
         let mut forged = source.delivery(&checkpoint, HERE, 0..5);
         forged.certificate.checkpoint.height.0 += 1;
-        assert_eq!(relay(forged).await, Relayed::Refused(Refusal::BadSignature));
-        assert_eq!(relay(source.delivery(&checkpoint, HERE, 0..5)).await, Relayed::Taken);
+        assert_eq!(relay(forged).await, SubmitResult::Refused(VerifyError::BadSignature));
+        assert_eq!(relay(source.delivery(&checkpoint, HERE, 0..5)).await, SubmitResult::Taken);
         rig.sleep(2000).await;
         assert_eq!(rig.replica(1).books().header().applied[1], 10);
     });
@@ -44,7 +44,10 @@ fn a_relayer_that_was_caught_once_is_not_shut_out_by_one_that_floods() {
             rig.replica(0).relay(Submission::Delivery(delivery), &mut Standing::Caught).await
         };
         let verdicts = tokio::join!(relay(forged), relay(honest));
-        assert_eq!(verdicts, (Relayed::Refused(Refusal::BadSignature), Relayed::Taken));
+        assert_eq!(
+            verdicts,
+            (SubmitResult::Refused(VerifyError::BadSignature), SubmitResult::Taken)
+        );
     });
 }
 
@@ -57,7 +60,7 @@ fn a_relayer_is_not_blamed_for_acknowledging_what_a_lagging_replica_has_yet_to_s
         let early = Submission::Acknowledgement(source.certify(&checkpoint));
         let mut standing = Standing::Proven;
         let verdict = rig.replica(0).relay(early, &mut standing).await;
-        assert_eq!(verdict, Relayed::Refused(Refusal::NeverSent { found: 1, sent: 0 }));
+        assert_eq!(verdict, SubmitResult::Refused(VerifyError::NeverSent { found: 1, sent: 0 }));
         assert_eq!(standing, Standing::Proven);
     });
 }
@@ -75,7 +78,10 @@ fn a_delivery_left_at_one_door_is_applied_though_the_other_leaders_lack_it_or_ar
             let checkpoint = source.cut().checkpoint();
             let delivery = source.delivery(&checkpoint, HERE, sequence..sequence + 1);
             let (door, standing) = (rig.replica(sequence as usize % 3), &mut Standing::Proven);
-            assert_eq!(door.relay(Submission::Delivery(delivery), standing).await, Relayed::Taken);
+            assert_eq!(
+                door.relay(Submission::Delivery(delivery), standing).await,
+                SubmitResult::Taken
+            );
             while (0..3).any(|index| rig.replica(index).books().header().applied[1] <= sequence) {
                 rig.sleep(30).await;
             }
@@ -95,7 +101,7 @@ fn a_delivery_is_taken_even_if_no_block_is_ever_made() {
         for index in 0..4 {
             let delivery = Submission::Delivery(source.delivery(&checkpoint, HERE, 0..1));
             let verdict = rig.replica(index).relay(delivery, &mut Standing::Proven).await;
-            assert_eq!(verdict, Relayed::Taken);
+            assert_eq!(verdict, SubmitResult::Taken);
         }
     });
 }
@@ -103,14 +109,14 @@ fn a_delivery_is_taken_even_if_no_block_is_ever_made() {
 #[test]
 fn evidence_that_freezes_a_lane_does_not_wait_behind_replays_of_other_evidence() {
     use tidewater_protocol::testing::vote;
-    use tidewater_protocol::{Attestation, Checkpoint, Clash, Evidence};
+    use tidewater_protocol::{Attestation, Checkpoint, ConflictKind, Evidence};
 
     play(async |rig| {
         let mut source = rig.network.source(THERE);
         let truth = source.cut().checkpoint();
         let pair = [Checkpoint { time_ms: 1, ..truth.clone() }, truth];
         let accuse = |[first, second]: [Attestation; 2]| {
-            let (clash, committee) = (Clash::SameHeight, Some(source.committee().clone()));
+            let (clash, committee) = (ConflictKind::SameHeight, Some(source.committee().clone()));
             Submission::Evidence(Evidence { first, second, clash, committee })
         };
         let replayed = accuse(pair.each_ref().map(|it| vote(it, source.committee(), 3).into()));
@@ -119,7 +125,7 @@ fn evidence_that_freezes_a_lane_does_not_wait_behind_replays_of_other_evidence()
         let (replica, finished) = (rig.replica(0), parking_lot::Mutex::new(Vec::new()));
         let relay = async |submission: &Submission| {
             let verdict = replica.relay(submission.clone(), &mut Standing::Stranger).await;
-            assert!(matches!(verdict, Relayed::Taken | Relayed::Redundant));
+            assert!(matches!(verdict, SubmitResult::Taken | SubmitResult::Redundant));
             finished.lock().push(*submission == freezing);
         };
         futures::future::join_all([&replayed; 20].into_iter().chain([&freezing]).map(relay)).await;

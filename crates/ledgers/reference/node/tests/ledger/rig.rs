@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tidewater_ledger_node::frame::{Answer, Frame};
 use tidewater_ledger_node::{Journal, Links, Replica, Setup};
 use tidewater_ledger_state::{
-    AccountId, Action, Asset, Block, Charter, Order, Payload, Transaction, netting,
+    AccountId, Action, Asset, Block, LedgerConfig, Payload, SendRequest, Transaction, netting,
 };
 use tidewater_ledger_store::{Disk, MemoryDisk, Options, Store};
 use tidewater_net::Class;
@@ -99,7 +99,7 @@ pub struct Rig {
     pub is_flooded: Arc<AtomicBool>,
     /// The validators whom replicas ask from their next start on.
     pub committee: Option<Arc<Committee>>,
-    charter: Charter,
+    charter: LedgerConfig,
     delay: Delay,
     inboxes: Inboxes,
     tamper: Arc<Mutex<Option<Tamper>>>,
@@ -120,7 +120,7 @@ pub fn play(test: impl AsyncFnOnce(&mut Rig)) {
     Runner::new(config).start(async |context| {
         let network = Testnet::new(4, 2);
         let keys = Bytes::copy_from_slice(&payer().verifying_key().0);
-        let mut charter = Charter::new(network.genesis.clone(), HERE, keys);
+        let mut charter = LedgerConfig::new(network.genesis.clone(), HERE, keys);
         charter.snapshots.blocks = 40;
         charter.state_quota = 16 << 20;
         let (fast_ms, is_flooded, inboxes, tamper, disks, running) = Default::default();
@@ -277,7 +277,7 @@ impl Rig {
 
     pub fn transfer_with(&mut self, memo: Bytes) -> Transaction {
         let payload = Payload::Transfer { asset: Asset(0), amount: 1, memo };
-        let order = Order { destination: THERE, to: AccountId(0), expires_ms: None, payload };
+        let order = SendRequest { destination: THERE, to: AccountId(0), expires_ms: None, payload };
         self.nonce += 1;
         let (network, action) = (self.charter.genesis.network, Action::Send(vec![order]));
         Transaction::sign(network, HERE, AccountId(0), self.nonce, action, &payer()).unwrap()

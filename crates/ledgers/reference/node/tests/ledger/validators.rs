@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tidewater_ledger_node::frame::{Answer, Frame};
 use tidewater_ledger_node::{Channel, Hold, Validators};
 use tidewater_net::{Contact, pb};
-use tidewater_protocol::{Checkpoint, Encode, Final, Height, LedgerId, VerifyingKey};
+use tidewater_protocol::{Checkpoint, Encode, Height, LedgerId, VerifiedHeader, VerifyingKey};
 
 use crate::rig::{Rig, play};
 
@@ -30,7 +30,7 @@ pub struct Committee {
 
 #[derive(Clone, Default)]
 struct State {
-    signed: Option<Final>,
+    signed: Option<VerifiedHeader>,
     /// They have restarted, and have only their write-ahead logs.
     lack_proofs: bool,
     are_down: bool,
@@ -140,7 +140,7 @@ fn restored_replicas_keep_the_blocks_that_the_intact_one_signed_and_has_no_proof
 
 /// Lets the replicas from `first` on vote for a while, but learn of no decision. Returns the newest
 /// block that replica 0 has shown by then.
-async fn hide_decisions_from(rig: &Rig, first: u16) -> Final {
+async fn hide_decisions_from(rig: &Rig, first: u16) -> VerifiedHeader {
     rig.tamper(move |_, to, frame| {
         let decides = match &frame {
             Frame::Engine(Channel::Votes, vote) => {

@@ -10,7 +10,7 @@
 //! level is within the free steps, no sponsor's use is recorded.
 
 use hashbrown::HashMap;
-use tidewater_protocol::{Decode, Encode, Malformed, Reader};
+use tidewater_protocol::{Decode, DecodeError, Encode, Reader};
 
 /// A step is so many milliseconds of the rate, or more if the largest amount needs that.
 const STEP_MS: u64 = 64;
@@ -131,11 +131,11 @@ impl Encode for FairQueue {
 }
 
 impl Decode for FairQueue {
-    fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         let (per_s, largest, level, peak, debts): (_, _, _, _, Vec<(u64, u64)>) = reader.read()?;
         let valid = 1..=super::Budget::MAX_PER_S;
         if !valid.contains(&per_s) || !valid.contains(&largest) {
-            return Err(Malformed::Invalid("budget"));
+            return Err(DecodeError::Invalid("budget"));
         }
         Ok(Self { per_s, largest, level, peak, debts: debts.into_iter().collect() })
     }

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tidewater_protocol::{Budget, Decode, Encode, LedgerId, Malformed, Reader};
+use tidewater_protocol::{Budget, Decode, DecodeError, Encode, LedgerId, Reader};
 
 use super::{Cost, fair_queue::FairQueue};
 
@@ -159,7 +159,7 @@ impl Encode for Limiter {
 }
 
 impl Decode for Limiter {
-    fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         let (queues, weights): (_, Vec<(u64, u16)>) = reader.read()?;
         Ok(Self { queues, weights: Arc::new(weights.into_iter().collect()) })
     }

@@ -12,7 +12,7 @@ mod validation;
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use tidewater_protocol::{Encode, Malformed, Reader};
+use tidewater_protocol::{DecodeError, Encode, Reader};
 
 pub(crate) use host::{Host, Outgoing};
 pub use prices::deploy_fuel;
@@ -81,12 +81,12 @@ impl Contracts {
         Vec::from_iter(contracts).encode(out);
     }
 
-    pub fn load(reader: &mut Reader) -> Result<Self, Malformed> {
+    pub fn load(reader: &mut Reader) -> Result<Self, DecodeError> {
         let mut contracts = BTreeMap::new();
         for (account, owner, code, pairs) in
             reader.read::<Vec<(_, _, Bytes, Vec<(Bytes, Bytes)>)>>()?
         {
-            let program = Program::compile(&code).map_err(|_| Malformed::Invalid("contract"))?;
+            let program = Program::compile(&code).map_err(|_| DecodeError::Invalid("contract"))?;
             // Copies, so that one small value does not keep the whole snapshot in memory.
             let copy = |bytes: Bytes| Bytes::copy_from_slice(&bytes);
             let storage = pairs.into_iter().map(|(key, value)| (copy(key), copy(value))).collect();

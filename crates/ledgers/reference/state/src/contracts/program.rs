@@ -4,7 +4,7 @@
 use super::host::{self, Host};
 use super::host_failure::deterministic;
 use super::{prices, validation};
-use crate::Reason;
+use crate::MessageError;
 use bytes::Bytes;
 use wasmi::{CompilationMode, Config, EnforcedLimits, Engine, Linker, Module, Store, TrapCode};
 
@@ -60,9 +60,9 @@ impl Program {
     }
 
     /// Runs one call. Returns the fuel that it burned, and the host with what the call left in it.
-    pub fn run(&self, host: Host, fuel: u64) -> (u64, Result<Host, Reason>) {
+    pub fn run(&self, host: Host, fuel: u64) -> (u64, Result<Host, MessageError>) {
         let Some(left) = fuel.checked_sub(self.start_fuel) else {
-            return (0, Err(Reason::OutOfFuel));
+            return (0, Err(MessageError::OutOfFuel));
         };
         let mut store = Store::new(self.linker.engine(), host);
         let ended = self.instantiate(&mut store).and_then(|handle| {
@@ -73,9 +73,9 @@ impl Program {
         let outcome = match ended.map_err(deterministic) {
             Ok(()) => Ok(store.into_data()),
             Err(error) if error.as_trap_code() == Some(TrapCode::OutOfFuel) => {
-                Err(Reason::OutOfFuel)
+                Err(MessageError::OutOfFuel)
             }
-            Err(_) => Err(Reason::Trapped),
+            Err(_) => Err(MessageError::Trapped),
         };
         (burned, outcome)
     }

@@ -8,7 +8,7 @@ use tidewater_protocol::MessageId;
 
 use super::Execution;
 use crate::contracts::{Host, Outgoing};
-use crate::{Body, Content, MAX_HOPS, Reason};
+use crate::{Body, Content, MAX_HOPS, MessageError};
 
 /// What a call that succeeded did.
 pub(super) struct Called {
@@ -24,8 +24,8 @@ impl Execution<'_> {
         body: &Body,
         input: Bytes,
         hops: u8,
-    ) -> Result<Called, Reason> {
-        let contract = self.contracts.get(body.to).ok_or(Reason::WrongRecipient)?;
+    ) -> Result<Called, MessageError> {
+        let contract = self.contracts.get(body.to).ok_or(MessageError::WrongRecipient)?;
         let (source, fuel) = (id.lane.source, body.content.fuel());
         let sponsor = self.rate_limiter.sponsors.of(body.to);
         let storage = contract.storage.draft(self.quotas.free(sponsor));
@@ -37,11 +37,11 @@ impl Execution<'_> {
         let Host { storage, outgoing, .. } = outcome?;
 
         let sent = outgoing.map(|outgoing| {
-            let hops = hops.min(MAX_HOPS).checked_sub(1).ok_or(Reason::Trapped)?;
+            let hops = hops.min(MAX_HOPS).checked_sub(1).ok_or(MessageError::Trapped)?;
             let (destination, to, content) = match &outgoing {
                 // Nobody has paid for it, and a contract cannot tell a reply from a call.
                 Outgoing::Reply(_) if !matches!(body.content, Content::Call { .. }) => {
-                    return Err(Reason::Trapped);
+                    return Err(MessageError::Trapped);
                 }
                 Outgoing::Reply(data) => {
                     (source, body.from, Content::Reply { of: id.sequence, fuel, hops, data })
@@ -52,12 +52,15 @@ impl Execution<'_> {
             };
             if !self.has_room(destination, 1) || self.limits.backlogs[destination.index()].is_full()
             {
-                return Err(Reason::Trapped);
+                return Err(MessageError::Trapped);
             }
             if matches!(content, Content::Call { .. }) {
                 // It counts here too, since its reply may burn the fuel here.
                 let costs = [self.charter.ledger, destination].map(|it| (it, content.cost().total));
-                self.rate_limiter.budgets.admit(sponsor.0, &costs).or(Err(Reason::Trapped))?;
+                self.rate_limiter
+                    .budgets
+                    .admit(sponsor.0, &costs)
+                    .or(Err(MessageError::Trapped))?;
             }
             Ok(self
                 .outbox

@@ -1,42 +1,42 @@
 //! Credits under the caps, the suspense account, and the governors' orders (docs/limits.md).
 //! Every balance that another ledger raises is raised here.
 
-use tidewater_protocol::{LedgerId, LimitChange, LimitOrder, Refusal};
+use tidewater_protocol::{LedgerId, LimitChange, LimitOrder, VerifyError};
 
 use super::Execution;
 use crate::accounts::Accounts;
 use crate::limits::Limits;
 use crate::quotas::Quotas;
-use crate::{AccountId, Asset, Body, Charter, Entry, Reason};
+use crate::{AccountId, Asset, Body, LedgerConfig, LedgerEvent, MessageError};
 
 /// As [`Limits::check_order`]. Besides, a pay-out's account must be able to take it, and the ledger
 /// must be able to hold all quotas.
 pub(crate) fn check_limit_order(
-    charter: &Charter,
+    charter: &LedgerConfig,
     limits: &Limits,
     accounts: &Accounts,
     quotas: &Quotas,
     order: &LimitOrder,
-) -> Result<bool, Refusal> {
+) -> Result<bool, VerifyError> {
     let is_new = limits.check_order(order, &charter.genesis)?;
     if is_new && let LimitChange::SetShares { shares } = &order.change {
         let (sponsors, mut quotas) =
             (charter.accounts() + charter.contracts.len() as u64, quotas.clone());
         for share in shares {
             if share.sponsor >= sponsors || share.weight == 0 {
-                return Err(Refusal::InvalidShare { account: share.sponsor });
+                return Err(VerifyError::InvalidShare { account: share.sponsor });
             }
             quotas.grant(AccountId(share.sponsor), share.quota);
         }
         if let excess @ 1.. = quotas.excess() {
-            return Err(Refusal::QuotasTooLarge { excess });
+            return Err(VerifyError::QuotasTooLarge { excess });
         }
     }
     if is_new && let LimitChange::PayOut { asset, to, amount } = order.change {
         let balance = accounts.balance(AccountId(to), Asset(asset));
         let fits = balance.is_some_and(|balance| balance.checked_add(amount).is_some());
         if !fits || !accounts.has_key(AccountId(to)) {
-            return Err(Refusal::InvalidPayee { account: to });
+            return Err(VerifyError::InvalidPayee { account: to });
         }
     }
     Ok(is_new)
@@ -51,12 +51,12 @@ impl Execution<'_> {
         to: AccountId,
         asset: Asset,
         amount: u64,
-    ) -> Result<(), Reason> {
+    ) -> Result<(), MessageError> {
         let limits = self.limits.asset_mut(source, asset.0);
         if !limits.allows(amount) {
-            return Err(Reason::OverCap);
+            return Err(MessageError::OverCap);
         }
-        self.accounts.mint(to, asset, amount).ok_or(Reason::Overflow)?;
+        self.accounts.mint(to, asset, amount).ok_or(MessageError::Overflow)?;
         limits.record_credit(amount);
         Ok(())
     }
@@ -69,12 +69,12 @@ impl Execution<'_> {
         to: AccountId,
         asset: Asset,
         amount: u64,
-    ) -> Result<(), Reason> {
+    ) -> Result<(), MessageError> {
         // Only a forged refund can name no balance.
-        self.accounts.balance(to, asset).ok_or(Reason::Malformed)?;
+        self.accounts.balance(to, asset).ok_or(MessageError::Malformed)?;
         self.credit(source, to, asset, amount).map_err(|_| {
             self.limits.asset_mut(source, asset.0).suspend(amount);
-            Reason::Suspended
+            MessageError::Suspended
         })
     }
 
@@ -102,6 +102,6 @@ impl Execution<'_> {
         } else if let Some(announcement) = change.announcement() {
             self.outbox.send(source, &Body::announcing(announcement));
         }
-        self.effects.entries.push(Entry::LimitsChanged { source, number, change });
+        self.effects.entries.push(LedgerEvent::LimitsChanged { source, number, change });
     }
 }

@@ -2,11 +2,13 @@
 //! has its effect, or is refused with a reason and its value sent back.
 //! Trusts no field of a body, not even a certified one.
 
-use tidewater_protocol::{Bodies, Delivery, MessageId, Run, Sequence};
+use tidewater_protocol::{Bodies, Delivery, MessageBatch, MessageId, Sequence};
 
 use super::{Execution, LOOK_AHEAD, calls::Called};
 use crate::budget::{Answer, Cost, MessageCost};
-use crate::{AccountId, Applied, Asset, Body, Content, Entry, Reason, Refused, Verifier};
+use crate::{
+    AccountId, Applied, Asset, Body, Content, LedgerEvent, MessageError, Refused, Verifier,
+};
 
 /// About what [`LOOK_AHEAD`] transfers take.
 const LOOK_AHEAD_BYTES: usize = 12 << 10;
@@ -45,7 +47,7 @@ impl Execution<'_> {
                 break;
             }
             let (id, body) = (MessageId { lane, sequence }, Body::parse(bytes));
-            let readable = body.as_ref().ok_or(Reason::Malformed);
+            let readable = body.as_ref().ok_or(MessageError::Malformed);
             applied.sequences.end = sequence.next();
             let malformed = || MessageCost::new(bytes.len() as u64, 0, Answer::None);
             cost_bytes += body.map_or_else(malformed, |body| body.content.cost()).total.bytes;
@@ -74,7 +76,7 @@ impl Execution<'_> {
             self.limits.inbound_mut(lane.source).meter.record(Cost { bytes: cost_bytes, fuel });
             let acknowledged = self.trust.advance(applied.sequences.end, &proven, &certified);
             // Even if it is empty, it shows to where the cursor moved, and under which head.
-            self.effects.entries.push(Entry::Applied(applied));
+            self.effects.entries.push(LedgerEvent::Applied(applied));
             self.effects.entries.extend(acknowledged);
         }
     }
@@ -87,7 +89,7 @@ impl Execution<'_> {
         let rest = Applied { sequences: next..next, refusals, replies, burned, ..*applied };
         let before = std::mem::replace(applied, rest);
         if !before.sequences.is_empty() {
-            self.effects.entries.push(Entry::Applied(before));
+            self.effects.entries.push(LedgerEvent::Applied(before));
         }
     }
 
@@ -110,7 +112,12 @@ impl Execution<'_> {
 
     /// Gives a message its effect. Returns what a contract did, if one ran.
     #[inline]
-    fn receive(&mut self, id: MessageId, body: &Body, run: &Run) -> Result<Option<Called>, Reason> {
+    fn receive(
+        &mut self,
+        id: MessageId,
+        body: &Body,
+        run: &MessageBatch,
+    ) -> Result<Option<Called>, MessageError> {
         let expired = body.expires_ms.is_some_and(|last| self.time_ms > last);
         let (source, to_key) = (id.lane.source, self.accounts.has_key(body.to));
         match body.content {
@@ -121,12 +128,14 @@ impl Execution<'_> {
                 let limiter = &mut self.rate_limiter.budgets;
                 self.limits
                     .on_announcement(source, announcement, limiter)
-                    .ok_or(Reason::Malformed)?;
+                    .ok_or(MessageError::Malformed)?;
             }
-            _ if expired => return Err(Reason::Expired),
-            _ if body.to.index() >= self.accounts.len() => return Err(Reason::UnknownRecipient),
+            _ if expired => return Err(MessageError::Expired),
+            _ if body.to.index() >= self.accounts.len() => {
+                return Err(MessageError::UnknownRecipient);
+            }
             Content::Transfer { asset, .. } if asset.0 >= self.charter.assets => {
-                return Err(Reason::UnknownAsset);
+                return Err(MessageError::UnknownAsset);
             }
             Content::Transfer { asset, amount, .. } if to_key => {
                 self.credit(source, body.to, asset, amount)?;
@@ -137,7 +146,7 @@ impl Execution<'_> {
                 return self.call(id, body, input, hops).map(Some);
             }
             Content::Transfer { .. } | Content::Notice { .. } => {
-                return Err(Reason::WrongRecipient);
+                return Err(MessageError::WrongRecipient);
             }
         }
         Ok(None)

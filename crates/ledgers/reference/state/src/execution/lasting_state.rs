@@ -8,7 +8,7 @@ use crate::accounts::Accounts;
 use crate::budget::{Limit, OverLimit};
 use crate::contracts::Program;
 use crate::quotas::{ACCOUNT_BYTES, FREE_GAPS, GAP_BYTES, Quotas};
-use crate::{AccountId, GAP_LIFETIME_MS, MAX_GAPS, Rejection, Sponsors, Transaction};
+use crate::{AccountId, ExecutionError, GAP_LIFETIME_MS, MAX_GAPS, Sponsors, Transaction};
 
 /// Whether an account of `sponsor` that has so many `gaps` may have one more.
 fn has_room_for_gap(quotas: &Quotas, sponsor: AccountId, gaps: usize) -> bool {
@@ -58,7 +58,7 @@ impl Execution<'_> {
         creator: AccountId,
         key: Option<VerifyingKey>,
         code_bytes: u64,
-    ) -> Result<AccountId, Rejection> {
+    ) -> Result<AccountId, ExecutionError> {
         let (sponsor, bytes) = (self.sponsor(creator), ACCOUNT_BYTES + code_bytes);
         self.quotas.check(sponsor, bytes)?;
         let account = self.accounts.create(key);
@@ -67,8 +67,12 @@ impl Execution<'_> {
         Ok(account)
     }
 
-    pub(super) fn deploy(&mut self, owner: AccountId, code: &[u8]) -> Result<AccountId, Rejection> {
-        let program = Program::compile(code).map_err(|_| Rejection::InvalidContract)?;
+    pub(super) fn deploy(
+        &mut self,
+        owner: AccountId,
+        code: &[u8],
+    ) -> Result<AccountId, ExecutionError> {
+        let program = Program::compile(code).map_err(|_| ExecutionError::InvalidContract)?;
         let contract = self.create(owner, None, program.memory_bytes)?;
         self.contracts.install(contract, owner, program);
         Ok(contract)
@@ -78,8 +82,8 @@ impl Execution<'_> {
         &mut self,
         owner: AccountId,
         contract: AccountId,
-    ) -> Result<AccountId, Rejection> {
-        let removed = self.contracts.remove(contract, owner).ok_or(Rejection::NotOwner)?;
+    ) -> Result<AccountId, ExecutionError> {
+        let removed = self.contracts.remove(contract, owner).ok_or(ExecutionError::NotOwner)?;
         self.quotas.resize(self.sponsor(owner), removed.state_bytes(), 0);
         Ok(contract)
     }

@@ -9,13 +9,13 @@ mod lasting_state;
 mod outbox;
 mod transactions;
 
-use tidewater_protocol::{LedgerId, LightClient, MessageId, Pause, Run, Submission};
+use tidewater_protocol::{LedgerId, LightClient, MessageBatch, MessageId, Pause, Submission};
 
 use crate::budget::Cost;
 use crate::limits::Limits;
 use crate::{
-    AccountId, Books, Charter, Entry, Item, RateLimiter, Trust, Verifier, accounts::Accounts,
-    contracts::Contracts, quotas::Quotas,
+    AccountId, Item, LedgerConfig, LedgerEvent, LedgerState, RateLimiter, RelayState, Verifier,
+    accounts::Accounts, contracts::Contracts, quotas::Quotas,
 };
 pub use block_fuel::BlockFuel;
 pub(crate) use credits::check_limit_order;
@@ -32,16 +32,16 @@ const LOOK_AHEAD: usize = 64;
 /// What a block's items have produced.
 #[derive(Default)]
 pub(crate) struct Effects {
-    pub entries: Vec<Entry>,
-    pub sent: Vec<Run>,
+    pub entries: Vec<LedgerEvent>,
+    pub sent: Vec<MessageBatch>,
     pub notices: Vec<(AccountId, MessageId)>,
 }
 
 struct Execution<'a> {
-    charter: &'a Charter,
+    charter: &'a LedgerConfig,
     accounts: &'a mut Accounts,
     contracts: &'a mut Contracts,
-    trust: &'a mut Trust,
+    trust: &'a mut RelayState,
     rate_limiter: &'a mut RateLimiter,
     quotas: &'a mut Quotas,
     limits: &'a mut Limits,
@@ -52,13 +52,13 @@ struct Execution<'a> {
 }
 
 pub(crate) fn execute(
-    books: &mut Books,
+    books: &mut LedgerState,
     items: &[Item],
     time_ms: u64,
     verifier: &mut impl Verifier,
 ) -> Effects {
-    let Books { charter, accounts, contracts, trust, limits, frontiers, .. } = books;
-    let Books { rate_limiter, quotas, .. } = books;
+    let LedgerState { charter, accounts, contracts, trust, limits, frontiers, .. } = books;
+    let LedgerState { rate_limiter, quotas, .. } = books;
     let elapsed_ms = RateLimiter::block_duration_ms(books.header.time_ms, time_ms);
     rate_limiter.begin_block(books.header.time_ms, time_ms);
     for source in charter.genesis.ledger_ids() {
@@ -102,7 +102,7 @@ pub(crate) fn execute(
 
 /// Why the lane of `client` is paused, when `sent` messages have been sent on its reverse lane.
 pub(crate) fn pause(
-    charter: &Charter,
+    charter: &LedgerConfig,
     limits: &Limits,
     client: &LightClient,
     sent: u64,

@@ -1,7 +1,9 @@
 //! The outbound lanes while a block executes. Each message takes its lane's next number and joins
 //! its tree. The books keep only the trees' frontiers: the bodies leave with the block's outcome.
 
-use tidewater_protocol::{Encode, Frontier, Lane, LedgerId, MessageId, Run, RunBuilder, Sequence};
+use tidewater_protocol::{
+    Encode, Frontier, Lane, LedgerId, MessageBatch, MessageId, RunBuilder, Sequence,
+};
 
 use crate::{Body, budget::MessageCost};
 
@@ -41,7 +43,7 @@ impl<'a> Outbox<'a> {
         id
     }
 
-    pub fn close(self) -> Vec<Run> {
+    pub fn close(self) -> Vec<MessageBatch> {
         self.runs.into_iter().filter(|run| !run.is_empty()).map(RunBuilder::finish).collect()
     }
 }

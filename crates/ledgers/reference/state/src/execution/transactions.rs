@@ -4,9 +4,9 @@
 use super::{Execution, check_gaps};
 use crate::budget::{Limit, OverLimit};
 use crate::{
-    AccountId, Action, Charter, Entry, Item, MAX_CODE, MAX_FUEL, MAX_TRANSACTION_FUEL, Order,
-    Payload, Rejection, Span, Transaction, TurnedAway, Verdict, Verifier, accounts::Accounts,
-    limits::Limits,
+    AccountId, Action, ExecutionError, InvalidTransaction, Item, LedgerConfig, LedgerEvent,
+    MAX_CODE, MAX_FUEL, MAX_TRANSACTION_FUEL, Payload, SendRequest, Span, Transaction, Verdict,
+    Verifier, accounts::Accounts, limits::Limits,
 };
 
 /// How long to wait for a lane's backlog to shrink, or a gap to be filled. Nothing here can tell when it will.
@@ -14,31 +14,33 @@ pub(super) const RETRY_MS: u64 = 1000;
 
 /// Everything about a transaction that can be judged without its signature, a balance or a rate.
 pub(crate) fn admit(
-    charter: &Charter,
+    charter: &LedgerConfig,
     accounts: &Accounts,
     transaction: &Transaction,
-) -> Result<(), TurnedAway> {
+) -> Result<(), InvalidTransaction> {
     let (account, nonce) = (transaction.account(), transaction.nonce());
     if transaction.ledger() != charter.ledger {
-        return Err(TurnedAway::WrongLedger {
+        return Err(InvalidTransaction::WrongLedger {
             found: transaction.ledger(),
             expected: charter.ledger,
         });
     }
-    let nonces = accounts.nonces(account).ok_or(TurnedAway::UnknownAccount { account })?;
+    let nonces = accounts.nonces(account).ok_or(InvalidTransaction::UnknownAccount { account })?;
     if accounts.key(charter, account).as_ref() != Some(transaction.key()) {
-        return Err(TurnedAway::WrongKey { account });
+        return Err(InvalidTransaction::WrongKey { account });
     }
     if nonces.is_used(nonce) {
-        return Err(TurnedAway::NonceUsed { nonce });
+        return Err(InvalidTransaction::NonceUsed { nonce });
     }
     let fuel = transaction.costs().iter().map(|(_, cost)| cost.fuel).sum();
     match transaction.action() {
-        Action::Send(orders) if orders.is_empty() => Err(TurnedAway::Empty),
+        Action::Send(orders) if orders.is_empty() => Err(InvalidTransaction::Empty),
         Action::Send(orders) => {
             orders.iter().try_for_each(|order| admit_order(charter, order))?;
             let limit = MAX_TRANSACTION_FUEL;
-            (fuel <= limit).then_some(()).ok_or(TurnedAway::TooMuchTotalFuel { found: fuel, limit })
+            (fuel <= limit)
+                .then_some(())
+                .ok_or(InvalidTransaction::TooMuchTotalFuel { found: fuel, limit })
         }
         Action::Deploy { code } => admit_size(code, MAX_CODE),
         Action::Open { .. } | Action::Remove { .. } => Ok(()),
@@ -54,25 +56,27 @@ pub(crate) fn check_backlogs(limits: &Limits, transaction: &Transaction) -> Resu
 }
 
 fn admit_order(
-    charter: &Charter,
-    Order { destination, payload, .. }: &Order,
-) -> Result<(), TurnedAway> {
+    charter: &LedgerConfig,
+    SendRequest { destination, payload, .. }: &SendRequest,
+) -> Result<(), InvalidTransaction> {
     if *destination == charter.ledger || destination.index() >= charter.genesis.ledgers.len() {
-        return Err(TurnedAway::NoLane { destination: *destination });
+        return Err(InvalidTransaction::NoLane { destination: *destination });
     }
     match *payload {
         Payload::Transfer { asset, .. } if asset.0 >= charter.assets => {
-            Err(TurnedAway::UnknownAsset { asset })
+            Err(InvalidTransaction::UnknownAsset { asset })
         }
         Payload::Call { fuel, .. } if fuel > MAX_FUEL => {
-            Err(TurnedAway::TooMuchFuel { found: fuel, limit: MAX_FUEL })
+            Err(InvalidTransaction::TooMuchFuel { found: fuel, limit: MAX_FUEL })
         }
         _ => admit_size(payload.data(), charter.max_payloads[destination.index()]),
     }
 }
 
-fn admit_size(bytes: &[u8], limit: usize) -> Result<(), TurnedAway> {
-    (bytes.len() <= limit).then_some(()).ok_or(TurnedAway::TooLarge { found: bytes.len(), limit })
+fn admit_size(bytes: &[u8], limit: usize) -> Result<(), InvalidTransaction> {
+    (bytes.len() <= limit)
+        .then_some(())
+        .ok_or(InvalidTransaction::TooLarge { found: bytes.len(), limit })
 }
 
 impl Execution<'_> {
@@ -85,7 +89,7 @@ impl Execution<'_> {
             let account = transaction.account();
             sum ^= self.charter.key(account).map_or(0, |key| u64::from(key.0[0]));
             sum ^= self.accounts.gaps(account) as u64;
-            if let Some(Order { payload, .. }) = transaction.orders().first() {
+            if let Some(SendRequest { payload, .. }) = transaction.orders().first() {
                 sum ^= payload.data().last().map_or(0, |byte| u64::from(*byte));
                 if let Payload::Transfer { asset, .. } = payload {
                     sum ^= self.accounts.balance(account, *asset).unwrap_or(0);
@@ -110,14 +114,14 @@ impl Execution<'_> {
         self.use_nonce(account, nonce);
         let is_late = transaction.deadline_ms().is_some_and(|deadline| self.time_ms > deadline);
         let verdict = match transaction.action() {
-            _ if is_late => Err(Rejection::DeadlinePassed),
+            _ if is_late => Err(ExecutionError::DeadlinePassed),
             Action::Send(orders) => self.send(account, orders).map(Verdict::Accepted),
             Action::Deploy { code } => self.deploy(account, code).map(Verdict::Deployed),
             Action::Open { key } => self.create(account, Some(*key), 0).map(Verdict::Opened),
             Action::Remove { contract } => self.remove(account, *contract).map(Verdict::Removed),
         };
         let verdict = verdict.unwrap_or_else(Verdict::Rejected);
-        self.effects.entries.push(Entry::Transaction {
+        self.effects.entries.push(LedgerEvent::Transaction {
             account,
             nonce,
             id: transaction.id(),
@@ -125,7 +129,11 @@ impl Execution<'_> {
         });
     }
 
-    fn send(&mut self, from: AccountId, orders: &[Order]) -> Result<Vec<Span>, Rejection> {
+    fn send(
+        &mut self,
+        from: AccountId,
+        orders: &[SendRequest],
+    ) -> Result<Vec<Span>, ExecutionError> {
         let spans = self.spans(orders)?;
         self.debit(from, orders)?;
         for order in orders {
@@ -135,9 +143,9 @@ impl Execution<'_> {
     }
 
     /// The numbers that `orders` would get, if every lane has room.
-    fn spans(&self, orders: &[Order]) -> Result<Vec<Span>, Rejection> {
+    fn spans(&self, orders: &[SendRequest]) -> Result<Vec<Span>, ExecutionError> {
         let mut spans = Vec::<Span>::with_capacity(1);
-        for &Order { destination, .. } in orders {
+        for &SendRequest { destination, .. } in orders {
             match spans.binary_search_by_key(&destination, |span| span.destination) {
                 Ok(at) => spans[at].sequences.end.0 += 1,
                 Err(at) => {
@@ -148,14 +156,14 @@ impl Execution<'_> {
         }
         for Span { destination, sequences } in &spans {
             if !self.has_room(*destination, sequences.end.0 - sequences.start.0) {
-                return Err(Rejection::LaneFull { destination: *destination });
+                return Err(ExecutionError::LaneFull { destination: *destination });
             }
         }
         Ok(spans)
     }
 
     /// Burns what `orders` transfer, if the account holds all of it and it fits the destinations' caps.
-    fn debit(&mut self, from: AccountId, orders: &[Order]) -> Result<(), Rejection> {
+    fn debit(&mut self, from: AccountId, orders: &[SendRequest]) -> Result<(), ExecutionError> {
         let mut sums = Vec::from_iter(orders.iter().filter_map(|order| {
             let Payload::Transfer { asset, amount, .. } = order.payload else { return None };
             Some((asset, order.destination, u128::from(amount)))
@@ -168,14 +176,14 @@ impl Execution<'_> {
             let asset = of_asset[0].0;
             let balance = self.accounts.balance(from, asset).unwrap_or(0);
             if of_asset.iter().map(|(.., sum)| sum).sum::<u128>() > balance.into() {
-                return Err(Rejection::Overdraft { asset, balance });
+                return Err(ExecutionError::Overdraft { asset, balance });
             }
         }
         for &(asset, destination, sum) in &sums {
             let room = self.limits.asset_mut(destination, asset.0).room();
             if sum > room {
                 // The sum is within a balance, so the room fits in 64 bits.
-                return Err(Rejection::OverCap { destination, asset, room: room as u64 });
+                return Err(ExecutionError::OverCap { destination, asset, room: room as u64 });
             }
         }
         for (asset, destination, sum) in sums {

@@ -10,7 +10,7 @@ mod summary;
 
 use tidewater_protocol::{
     Announcement, Budget, Genesis, Lane, LedgerId, LimitChange, LimitOrder, MAX_CAP, MAX_SHARES,
-    Pause, Refusal, canonical,
+    Pause, VerifyError, canonical,
 };
 
 pub use asset::AssetLimits;
@@ -115,7 +115,7 @@ impl Limits {
     }
 
     /// Whether `order` is the next for its lane, and valid. False if it is the one last executed.
-    pub fn check_order(&self, order: &LimitOrder, genesis: &Genesis) -> Result<bool, Refusal> {
+    pub fn check_order(&self, order: &LimitOrder, genesis: &Genesis) -> Result<bool, VerifyError> {
         let Lane { source, destination } = order.lane;
         let suits_lane = match order.change {
             LimitChange::SetBudget(_) => true,
@@ -124,33 +124,36 @@ impl Limits {
         };
         let lane = self.inbound.get(source.index());
         let lane = lane.filter(|_| destination == self.ledger && suits_lane);
-        let lane = lane.ok_or(Refusal::WrongLane { found: order.lane })?;
+        let lane = lane.ok_or(VerifyError::WrongLane { found: order.lane })?;
         if lane.last_order() == order.digest(genesis.network) {
             return Ok(false);
         }
         // An order works only under the lane's next number, so none can be replayed.
         if order.number != lane.next_order() {
-            return Err(Refusal::OrderNumber { found: order.number, expected: lane.next_order() });
+            return Err(VerifyError::OrderNumber {
+                found: order.number,
+                expected: lane.next_order(),
+            });
         }
-        let limits = |asset| lane.assets().get(usize::from(asset)).ok_or(Refusal::InvalidLimit);
+        let limits = |asset| lane.assets().get(usize::from(asset)).ok_or(VerifyError::InvalidLimit);
         match order.change {
             LimitChange::SetCap { asset, cap } => {
                 if cap > MAX_CAP || limits(asset).is_err() {
-                    return Err(Refusal::InvalidLimit);
+                    return Err(VerifyError::InvalidLimit);
                 }
             }
             // Governors can pay out only what refunds have put in.
             LimitChange::PayOut { asset, amount, .. } => {
                 let suspense = limits(asset)?.suspense;
                 if suspense < amount.into() {
-                    return Err(Refusal::SuspenseTooLow { amount, suspense });
+                    return Err(VerifyError::SuspenseTooLow { amount, suspense });
                 }
             }
             LimitChange::SetBudget(budget) => {
-                budget.is_valid().then_some(()).ok_or(Refusal::InvalidLimit)?;
+                budget.is_valid().then_some(()).ok_or(VerifyError::InvalidLimit)?;
             }
             LimitChange::SetShares { ref shares } => {
-                (shares.len() <= MAX_SHARES).then_some(()).ok_or(Refusal::InvalidLimit)?;
+                (shares.len() <= MAX_SHARES).then_some(()).ok_or(VerifyError::InvalidLimit)?;
             }
             LimitChange::Pause | LimitChange::Resume => {}
         }

@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use tidewater_protocol::{Conviction, Digest, Encode, Evidence, canonical};
+use tidewater_protocol::{Digest, Encode, Evidence, VerifiedEvidence, canonical};
 
 /// Beyond this many bytes about one source, only essential evidence is kept.
 const MAX_BYTES_PER_SOURCE: u64 = 1 << 20;
@@ -16,7 +16,7 @@ pub(super) struct EvidenceLog {
     pub evidence: Vec<Evidence>,
     /// The bytes used, by source.
     bytes: Vec<u64>,
-    /// The [`Conviction::findings`] of all that was kept.
+    /// The [`VerifiedEvidence::findings`] of all that was kept.
     findings: BTreeSet<Digest>,
 }
 
@@ -29,7 +29,7 @@ impl EvidenceLog {
     pub fn record(
         self: &mut Arc<Self>,
         evidence: &Evidence,
-        conviction: &Conviction,
+        conviction: &VerifiedEvidence,
         is_essential: bool,
     ) -> bool {
         let source = conviction.source().index();
@@ -48,7 +48,7 @@ impl EvidenceLog {
     }
 
     /// Whether the log shows the same offence of the same committee already.
-    pub fn has_offence(&self, conviction: &Conviction) -> bool {
+    pub fn has_offence(&self, conviction: &VerifiedEvidence) -> bool {
         self.findings.contains(&conviction.summary())
     }
 }

@@ -7,20 +7,21 @@ mod tenure;
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Addresses, Admission, Adoption, Attestation, Certificate, Certified, Chain, Checkpoint,
-    Committee, Delivery, Encode, Epoch, Era, Evidence, Handover, Header, Lane, LedgerId,
-    LightClient, Malformed, Offence, Proven, Reader, Refusal, Sequence, Submission,
+    Addresses, Admission, Adoption, Attestation, Certificate, Chain, Checkpoint, Committee,
+    DecodeError, Delivery, Encode, Epoch, Era, Evidence, Handover, Header, Lane, LedgerId,
+    LightClient, Offence, ProvenDelivery, Reader, Sequence, Submission, VerifiedCertificate,
+    VerifyError,
 };
 
-use crate::{Applied, Block, Charter, Entry, Verifier};
+use crate::{Applied, Block, LedgerConfig, LedgerEvent, Verifier};
 use evidence_log::EvidenceLog;
 use tenure::Tenure;
 pub use tenure::{Ending, EraStart, ScheduledRecovery};
 
 /// The part of the books that judges submissions. Cloning is cheap.
 #[derive(Clone)]
-pub struct Trust {
-    charter: Arc<Charter>,
+pub struct RelayState {
+    charter: Arc<LedgerConfig>,
     /// By source. The ledger's own place is filled by one that never moves.
     clients: Vec<LightClient>,
     /// The size of each outbound lane when the last block ended.
@@ -33,9 +34,9 @@ pub struct Trust {
     extends_retention: bool,
 }
 
-impl Trust {
-    pub(crate) fn new(charter: Arc<Charter>) -> Self {
-        let Charter { genesis, ledger: destination, .. } = &*charter;
+impl RelayState {
+    pub(crate) fn new(charter: Arc<LedgerConfig>) -> Self {
+        let LedgerConfig { genesis, ledger: destination, .. } = &*charter;
         let lanes = genesis.ledger_ids().map(|source| Lane { source, destination: *destination });
         Self {
             clients: lanes.map(|lane| LightClient::new(genesis, lane)).collect(),
@@ -117,7 +118,7 @@ impl Trust {
         applied: &Applied,
         block: &'a Block,
     ) -> Option<&'a Certificate> {
-        let Charter { genesis, ledger, .. } = &*self.charter;
+        let LedgerConfig { genesis, ledger, .. } = &*self.charter;
         let carriers = block.deliveries().filter(|it| applied.is_carried_by(it, *ledger));
         let certificates = Vec::from_iter(carriers.map(|delivery| &delivery.certificate));
         let chain = self.light_client(applied.source)?.chain();
@@ -130,7 +131,7 @@ impl Trust {
     }
 
     /// Checks that `submission` does not come too early for a block at `now_ms`. No cryptography.
-    pub fn check_time(&self, submission: &Submission, now_ms: u64) -> Result<(), Refusal> {
+    pub fn check_time(&self, submission: &Submission, now_ms: u64) -> Result<(), VerifyError> {
         match submission {
             Submission::CommitteeChange(it) => self.tenure.check_rate(it.proposal.epoch, now_ms),
             other => other.check_time(&self.charter.genesis, now_ms),
@@ -142,7 +143,7 @@ impl Trust {
         &self,
         submission: &Submission,
         verifier: &mut impl Verifier,
-    ) -> Result<bool, Refusal> {
+    ) -> Result<bool, VerifyError> {
         self.clone().apply(submission, verifier, &mut Vec::new())
     }
 
@@ -176,10 +177,10 @@ impl Trust {
         &mut self,
         submission: &Submission,
         verifier: &mut impl Verifier,
-        entries: &mut Vec<Entry>,
-    ) -> Result<bool, Refusal> {
+        entries: &mut Vec<LedgerEvent>,
+    ) -> Result<bool, VerifyError> {
         let charter = self.charter.clone();
-        let Charter { genesis, ledger, .. } = &*charter;
+        let LedgerConfig { genesis, ledger, .. } = &*charter;
         match submission {
             Submission::Delivery(delivery) => Ok(self.check(delivery, verifier)?.is_some()),
             Submission::Acknowledgement(certificate) => {
@@ -212,10 +213,10 @@ impl Trust {
         &self,
         delivery: &Delivery,
         verifier: &mut impl Verifier,
-    ) -> Result<Option<(Proven, Certified)>, Refusal> {
+    ) -> Result<Option<(ProvenDelivery, VerifiedCertificate)>, VerifyError> {
         let lane = delivery.lane();
         let client = self.light_client(lane.source).filter(|client| client.lane() == lane);
-        let client = client.ok_or(Refusal::WrongLane { found: lane })?;
+        let client = client.ok_or(VerifyError::WrongLane { found: lane })?;
         let Admission::Fresh(_) = client.place(delivery.range()) else { return Ok(None) };
         let committee = client.committee_for(&delivery.certificate.checkpoint)?;
         let certified = verifier.certify(&delivery.certificate, committee)?;
@@ -229,9 +230,9 @@ impl Trust {
     pub(crate) fn advance(
         &mut self,
         end: Sequence,
-        proven: &Proven,
-        certified: &Certified,
-    ) -> Option<Entry> {
+        proven: &ProvenDelivery,
+        certified: &VerifiedCertificate,
+    ) -> Option<LedgerEvent> {
         let source = proven.run().lane().source.index();
         let client = &mut self.clients[source];
         client.admit_before(end, proven, certified).expect("the delivery was checked");
@@ -243,8 +244,8 @@ impl Trust {
         &mut self,
         certificate: &Certificate,
         verifier: &mut impl Verifier,
-        entries: &mut Vec<Entry>,
-    ) -> Result<bool, Refusal> {
+        entries: &mut Vec<LedgerEvent>,
+    ) -> Result<bool, VerifyError> {
         let checkpoint = &certificate.checkpoint;
         let applied = checkpoint.applied.get(self.charter.ledger.index());
         let sent = self.sent.get(checkpoint.source.index()).copied().unwrap_or(0);
@@ -259,18 +260,26 @@ impl Trust {
         Ok(acknowledge(client, &certified, era, sent)?.map(|entry| entries.push(entry)).is_some())
     }
 
-    fn follow(&mut self, handover: &Handover, entries: &mut Vec<Entry>) -> Result<bool, Refusal> {
+    fn follow(
+        &mut self,
+        handover: &Handover,
+        entries: &mut Vec<LedgerEvent>,
+    ) -> Result<bool, VerifyError> {
         let source = handover.source();
         let client = self.client(source)?;
         if (handover.era(), handover.epoch()) < (client.era(), client.epoch()) {
             return Ok(false);
         }
         client.follow(handover)?;
-        entries.push(Entry::Followed { source, epoch: client.epoch() });
+        entries.push(LedgerEvent::Followed { source, epoch: client.epoch() });
         Ok(true)
     }
 
-    fn adopt(&mut self, adoption: &Adoption, entries: &mut Vec<Entry>) -> Result<bool, Refusal> {
+    fn adopt(
+        &mut self,
+        adoption: &Adoption,
+        entries: &mut Vec<LedgerEvent>,
+    ) -> Result<bool, VerifyError> {
         let (charter, source) = (self.charter.clone(), adoption.proof.recovery.source);
         let client = self.client(source)?;
         if !client.needs(adoption) {
@@ -280,17 +289,23 @@ impl Trust {
         if !adoption.resumption.is_last_page() {
             return Ok(true);
         }
-        entries.push(Entry::Followed { source, epoch: client.epoch() });
+        entries.push(LedgerEvent::Followed { source, epoch: client.epoch() });
         // A fork of the new era may have come before its adoption.
         let (client, era) = (&mut self.clients[source.index()], adoption.proof.recovery.era);
         let mut recorded = (self.evidence_log.evidence.iter())
             .filter(|it| it.is_fork() && it.source() == source && it.first.checkpoint().era == era)
             .filter_map(|evidence| evidence.verify(&charter.genesis).ok());
-        entries.extend(recorded.any(|it| client.freeze(&it)).then_some(Entry::Frozen { source }));
+        entries.extend(
+            recorded.any(|it| client.freeze(&it)).then_some(LedgerEvent::Frozen { source }),
+        );
         Ok(true)
     }
 
-    fn convict(&mut self, evidence: &Evidence, entries: &mut Vec<Entry>) -> Result<bool, Refusal> {
+    fn convict(
+        &mut self,
+        evidence: &Evidence,
+        entries: &mut Vec<LedgerEvent>,
+    ) -> Result<bool, VerifyError> {
         if !self.check_evidence(evidence)? {
             return Ok(false);
         }
@@ -309,26 +324,28 @@ impl Trust {
         let filed = self.evidence_log.record(evidence, &conviction, is_essential);
         // What another ledger can cause by itself must not make this one keep more.
         self.extends_retention |= disgraced || convicts_ours;
-        entries.extend(filed.then(|| Entry::Convicted { source, evidence: evidence.id() }));
-        entries.extend(froze.then_some(Entry::Frozen { source }));
+        entries.extend(filed.then(|| LedgerEvent::Convicted { source, evidence: evidence.id() }));
+        entries.extend(froze.then_some(LedgerEvent::Frozen { source }));
         Ok(filed || froze || disgraced)
     }
 
     /// As [`LightClient::check_evidence`]. About itself, a ledger knows the committees of every era.
-    fn check_evidence(&self, evidence: &Evidence) -> Result<bool, Refusal> {
+    fn check_evidence(&self, evidence: &Evidence) -> Result<bool, VerifyError> {
         let subject @ Checkpoint { source, era, epoch, .. } = evidence.subject();
         match self.light_client(source) {
             Some(client) => client.check_evidence(evidence),
-            None if source != self.charter.ledger => Err(Refusal::UnknownLedger { ledger: source }),
+            None if source != self.charter.ledger => {
+                Err(VerifyError::UnknownLedger { ledger: source })
+            }
             None if evidence.is_fork() => Ok(true),
             None if self.tenure.has_seated(&subject, &self.charter.genesis) => Ok(true),
-            None => Err(Refusal::UnknownCommittee { era, epoch }),
+            None => Err(VerifyError::UnknownCommittee { era, epoch }),
         }
     }
 
-    fn client(&mut self, source: LedgerId) -> Result<&mut LightClient, Refusal> {
+    fn client(&mut self, source: LedgerId) -> Result<&mut LightClient, VerifyError> {
         let client = self.clients.get_mut(source.index()).filter(|_| source != self.charter.ledger);
-        client.ok_or(Refusal::UnknownLedger { ledger: source })
+        client.ok_or(VerifyError::UnknownLedger { ledger: source })
     }
 
     /// Makes `header` the first of an era, or a handover, if one is due.
@@ -350,28 +367,35 @@ impl Trust {
         self.disputed_ms.encode(out);
     }
 
-    pub(crate) fn load(charter: Arc<Charter>, reader: &mut Reader) -> Result<Self, Malformed> {
+    pub(crate) fn load(
+        charter: Arc<LedgerConfig>,
+        reader: &mut Reader,
+    ) -> Result<Self, DecodeError> {
         let (clients, sent, tenure, evidence_log): (Vec<_>, Vec<_>, _, _) = reader.read()?;
         let fits = [clients.len(), sent.len()] == [charter.genesis.ledgers.len(); 2];
         let (disputed_ms, extends_retention) = (reader.read()?, false);
         let trust =
             Self { charter, clients, sent, tenure, evidence_log, disputed_ms, extends_retention };
-        fits.then_some(trust).ok_or(Malformed::Invalid("number of lanes"))
+        fits.then_some(trust).ok_or(DecodeError::Invalid("number of lanes"))
     }
 }
 
 /// The entry lets whoever comes later compare the count with what the other ledger finalized.
 fn acknowledge(
     client: &mut LightClient,
-    by: &Certified,
+    by: &VerifiedCertificate,
     era: Era,
     sent: u64,
-) -> Result<Option<Entry>, Refusal> {
+) -> Result<Option<LedgerEvent>, VerifyError> {
     let is_news = client.acknowledge(by, era, sent)?;
     let (source, certified) = (client.lane().source, by.checkpoint().height);
-    Ok(is_news.then(|| Entry::Acknowledged { source, certified, count: client.acknowledged() }))
+    Ok(is_news.then(|| LedgerEvent::Acknowledged {
+        source,
+        certified,
+        count: client.acknowledged(),
+    }))
 }
 
-fn expect_ledger(found: LedgerId, expected: LedgerId) -> Result<(), Refusal> {
-    (found == expected).then_some(()).ok_or(Refusal::WrongLedger { found, expected })
+fn expect_ledger(found: LedgerId, expected: LedgerId) -> Result<(), VerifyError> {
+    (found == expected).then_some(()).ok_or(VerifyError::WrongLedger { found, expected })
 }

@@ -3,9 +3,9 @@
 //! since that cannot be made again.
 
 use tidewater_protocol::{
-    Addresses, Certificate, Checkpoint, Committee, CommitteeChange, Conviction, Digest, Epoch, Era,
-    Finality, Genesis, Handover, Header, Height, MAX_MEMBERS, Recovery, RecoveryProof, Refusal,
-    canonical,
+    Addresses, Certificate, Checkpoint, Committee, CommitteeChange, Digest, Epoch, Era, Genesis,
+    Handover, Header, Height, MAX_MEMBERS, Recovery, RecoveryProof, SignedHeader, VerifiedEvidence,
+    VerifyError, canonical,
 };
 
 use crate::Verifier;
@@ -24,7 +24,7 @@ pub struct Ending {
     /// The validators' decision that ended the epoch.
     pub change: CommitteeChange,
     /// The header's finality proof, once a replica has submitted it.
-    pub finality: Option<Finality>,
+    pub finality: Option<SignedHeader>,
     certificate: Option<Certificate>,
 }
 
@@ -55,7 +55,7 @@ pub struct EraStart {
     /// The era's first header.
     pub header: Header,
     /// That header's finality proof, once a replica has submitted it.
-    pub finality: Option<Finality>,
+    pub finality: Option<SignedHeader>,
 }
 
 canonical!(struct EraStart { recovery, header, finality });
@@ -175,25 +175,29 @@ impl Tenure {
     }
 
     /// Takes note of a conviction about this ledger, and says whether it is the first to freeze.
-    pub fn disgrace(&mut self, conviction: &Conviction) -> bool {
+    pub fn disgrace(&mut self, conviction: &VerifiedEvidence) -> bool {
         let is_current = conviction.era() == self.era();
         conviction.freezes() && is_current && !std::mem::replace(&mut self.is_disgraced, true)
     }
 
     /// Checks that a block at `now_ms` may end `epoch`. A recovery starts a new count.
-    pub fn check_rate(&self, epoch: Epoch, now_ms: u64) -> Result<(), Refusal> {
+    pub fn check_rate(&self, epoch: Epoch, now_ms: u64) -> Result<(), VerifyError> {
         let is_recent = |it: &&Ending| now_ms.saturating_sub(it.header.time_ms) < DAY_MS;
         let recent = self.current_endings().iter().rev().take_while(is_recent);
         let seats = recent.map(|ending| ending.next().len()).sum();
         let may_end = epoch != self.epoch() || seats < SEATS_PER_DAY;
-        may_end.then_some(()).ok_or(Refusal::ChangesTooFast { seats })
+        may_end.then_some(()).ok_or(VerifyError::ChangesTooFast { seats })
     }
 
     /// Has the block in hand end the epoch by `change`. Says whether that epoch was still to end.
-    pub fn change(&mut self, change: &CommitteeChange, genesis: &Genesis) -> Result<bool, Refusal> {
+    pub fn change(
+        &mut self,
+        change: &CommitteeChange,
+        genesis: &Genesis,
+    ) -> Result<bool, VerifyError> {
         let (found, current) = (change.proposal.epoch, self.epoch());
         if found > current {
-            return Err(Refusal::EpochAhead { found, current });
+            return Err(VerifyError::EpochAhead { found, current });
         }
         if found < current || self.chosen.is_some() {
             return Ok(false);
@@ -208,9 +212,9 @@ impl Tenure {
     pub fn recover(
         &mut self,
         recovery: &Recovery,
-        lost: Option<&Finality>,
+        lost: Option<&SignedHeader>,
         genesis: &Genesis,
-    ) -> Result<bool, Refusal> {
+    ) -> Result<bool, VerifyError> {
         let pending = self.pending.as_ref().map(|pending| pending.recovery.era);
         let is_waiting = pending == Some(recovery.era) && lost.is_none();
         // Eras only rise, so no order can be replayed.
@@ -218,11 +222,11 @@ impl Tenure {
             return Ok(false);
         }
         recovery.verify(genesis)?;
-        if let Some(lost @ Finality { header, .. }) = lost {
+        if let Some(lost @ SignedHeader { header, .. }) = lost {
             // No block can hold a header that comes after it, unless the ledger has been set back.
             let is_ahead = (header.era, header.height) > (self.era(), self.height);
             if header.ledger != recovery.source || !is_ahead || header.era >= recovery.era {
-                return Err(Refusal::NothingLost { found: header.height });
+                return Err(VerifyError::NothingLost { found: header.height });
             }
             lost.verify(genesis)?;
         }
@@ -268,18 +272,18 @@ impl Tenure {
         certificate: &Certificate,
         genesis: &Genesis,
         verifier: &mut impl Verifier,
-    ) -> Result<bool, Refusal> {
+    ) -> Result<bool, VerifyError> {
         let checkpoint = &certificate.checkpoint;
         if checkpoint.era != self.era() {
-            return Err(Refusal::OtherEra { found: checkpoint.era, current: self.era() });
+            return Err(VerifyError::OtherEra { found: checkpoint.era, current: self.era() });
         }
         let (found, current) = (checkpoint.epoch, self.epoch());
         let ends = |it: &Ending| (it.header.era, it.header.epoch) == (checkpoint.era, found);
         let index = self.endings.iter().rposition(ends);
-        let index = index.ok_or(Refusal::EpochAhead { found, current })?;
+        let index = index.ok_or(VerifyError::EpochAhead { found, current })?;
         // No light client follows a batch certificate, and the one that is kept is never replaced.
         if self.endings[index].header.checkpoint() != *checkpoint || !certificate.is_aggregate() {
-            return Err(Refusal::NotAHandover);
+            return Err(VerifyError::NotAHandover);
         }
         if !self.endings[index].awaits_certificate() {
             return Ok(false);
@@ -292,16 +296,16 @@ impl Tenure {
     /// Keeps the finality proof of one of our handovers or recoveries, and says whether it was missing.
     pub fn keep_finality(
         &mut self,
-        finality: &Finality,
+        finality: &SignedHeader,
         genesis: &Genesis,
-    ) -> Result<bool, Refusal> {
+    ) -> Result<bool, VerifyError> {
         let endings = self.endings.iter_mut().map(|it| (&it.header, &mut it.finality));
         let starts = self.recoveries.iter_mut().map(|it| (&it.header, &mut it.finality));
         let Some((_, kept)) = endings.chain(starts).find(|(it, _)| **it == finality.header) else {
             let (found, current) = (finality.header.epoch, self.epoch());
             return Err(match finality.header.height > self.height {
-                true => Refusal::EpochAhead { found, current },
-                false => Refusal::NotAHandover,
+                true => VerifyError::EpochAhead { found, current },
+                false => VerifyError::NotAHandover,
             });
         };
         if kept.is_some() {

@@ -10,7 +10,7 @@ use crate::rotation::rotate;
 pub fn accuse(first: impl Into<Attestation>, second: impl Into<Attestation>) -> Submission {
     let (first, second) = (first.into(), second.into());
     let committee = (!first.is_finality() || !second.is_finality()).then(|| committee(0..4));
-    Submission::Evidence(Evidence { first, second, clash: Clash::SameHeight, committee })
+    Submission::Evidence(Evidence { first, second, clash: ConflictKind::SameHeight, committee })
 }
 
 /// 500 from nowhere for Alice on B, as the first message from A.
@@ -40,7 +40,10 @@ fn a_fork_freezes_a_lane_until_governors_resume_it_and_cannot_freeze_it_again() 
     let evidence = accuse(net.certificate(A), forged.certificate.clone());
     let applied = forged.excerpt.run.leaf_hashes().collect();
     net.execute(B, Submission::Delivery(forged));
-    assert_eq!(net.execute(B, evidence.clone()).entries.last(), Some(&Entry::Frozen { source: A }));
+    assert_eq!(
+        net.execute(B, evidence.clone()).entries.last(),
+        Some(&LedgerEvent::Frozen { source: A })
+    );
 
     net.send(A, [transfer(B, BOB, 2)]);
     assert_eq!(net.carry(A, B).entries, []);
@@ -61,7 +64,7 @@ fn no_true_message_is_applied_after_a_forgery() {
     let mut net = Network::new();
     net.execute(B, Submission::Delivery(forged_payment(&net)));
     net.send(A, [transfer(B, BOB, 1), transfer(B, BOB, 10)]);
-    let refusal = Refusal::Diverges { cursor: Sequence(1) };
+    let refusal = VerifyError::Diverges { cursor: Sequence(1) };
     for first in [0, 1] {
         assert_eq!(net.wants(B, &net.delivery(A, B, first..2)), Err(refusal.clone()));
     }
@@ -89,7 +92,7 @@ fn a_recovery_applies_the_displaced_messages_and_no_true_one_twice() {
     net.send(A, [transfer(B, BOB, 200)]);
     let entries = net.carry(A, B).entries;
     let runs = entries.iter().filter_map(|entry| match entry {
-        Entry::Applied(applied) => Some((applied.sequences.start.0, applied.sequences.end.0)),
+        LedgerEvent::Applied(applied) => Some((applied.sequences.start.0, applied.sequences.end.0)),
         _ => None,
     });
     assert_eq!(Vec::from_iter(runs), [(1, 2), (3, 5)]);
@@ -147,7 +150,7 @@ fn a_full_evidence_log_takes_what_freezes_and_each_committees_first_conviction()
     let twins = |it: &Checkpoint| [it.clone(), Checkpoint { time_ms: 0, ..it.clone() }];
     let piece = |[first, second]: [Attestation; 2], committee: &Committee| {
         let committee = Some(committee.clone());
-        Submission::Evidence(Evidence { first, second, clash: Clash::SameHeight, committee })
+        Submission::Evidence(Evidence { first, second, clash: ConflictKind::SameHeight, committee })
     };
     let lone = |seat| piece(twins(&late).map(|it| vote(&it, &largest, seat).into()), &largest);
     let dispute =
@@ -183,7 +186,7 @@ fn a_source_that_signs_two_histories_freezes_itself_and_costs_others_one_record_
     let header = net.send(A, [transfer(B, BOB, 1)]).header;
     let branch = |ms| finalize(&Header { time_ms: header.time_ms + ms, ..header.clone() });
     let forked = net.execute(C, accuse(finalize(&header), branch(1)));
-    assert_eq!(forked.entries.last(), Some(&Entry::Frozen { source: A }));
+    assert_eq!(forked.entries.last(), Some(&LedgerEvent::Frozen { source: A }));
     for ms in 1..4 {
         net.execute(B, accuse(net.certificate(A), branch(ms)));
         net.execute(B, accuse(finalize(&header), branch(ms)));
@@ -240,8 +243,8 @@ fn an_adoption_is_frozen_at_once_only_by_a_recorded_fork_of_its_own_source_and_e
         net.execute(B, fork_at(&Header { ledger, era: Era(era), ..proof.finality.header.clone() }));
         let adoption = adoption(B, &proof, net.resumption(0, &MemoryTree::new()));
         let entries = net.execute(B, Submission::Adoption(adoption)).entries;
-        assert_eq!(entries[0], Entry::Followed { source: A, epoch: Epoch(1) });
-        assert_eq!(entries.contains(&Entry::Frozen { source: A }), is_frozen);
+        assert_eq!(entries[0], LedgerEvent::Followed { source: A, epoch: Epoch(1) });
+        assert_eq!(entries.contains(&LedgerEvent::Frozen { source: A }), is_frozen);
     }
 }
 
@@ -258,7 +261,7 @@ fn a_ledger_records_its_own_fork_whatever_committee_the_headers_name() {
     first.checkpoint.source = ledger;
     assert_eq!(
         net.wants(A, &Submission::Evidence(unknown)),
-        Err(Refusal::UnknownLedger { ledger })
+        Err(VerifyError::UnknownLedger { ledger })
     );
 }
 

@@ -31,7 +31,12 @@ impl Network {
         assert_eq!(self.execute(destination, Submission::LimitOrder(order)).entries.len(), 1);
     }
 
-    fn set_share(&mut self, sponsor: AccountId, weight: u16, quota: u64) -> Result<bool, Refusal> {
+    fn set_share(
+        &mut self,
+        sponsor: AccountId,
+        weight: u16,
+        quota: u64,
+    ) -> Result<bool, VerifyError> {
         let shares = vec![Share { sponsor: sponsor.0, weight, quota }];
         let order = self.next_order(A, A, LimitChange::SetShares { shares });
         let checked = self.of(A).check_limit_order(&order);
@@ -74,7 +79,7 @@ fn an_order_that_does_not_suit_its_lane_or_an_impossible_budget_changes_nothing(
         Body { from: NOBODY, to: NOBODY, expires_ms: None, content }.to_bytes()
     });
     let forged = Submission::Delivery(net.forge(&bodies));
-    assert_eq!(reasons(&net.execute(B, forged)), [Reason::Malformed; 2]);
+    assert_eq!(reasons(&net.execute(B, forged)), [MessageError::Malformed; 2]);
 }
 
 #[test]
@@ -124,7 +129,7 @@ fn users_who_fill_both_lanes_in_every_outage_make_neither_pause() {
             net.send(B, [order(A, BOB, notice(50_000).payload)]);
             let greedy = next(&net, ALICE, calls.clone());
             match net.of(A).admits(&greedy) {
-                Err(TurnedAway::OverLimit(over))
+                Err(InvalidTransaction::OverLimit(over))
                     if over.limit == (Limit::Backlog { ledger: B }) =>
                 {
                     break over;
@@ -189,30 +194,37 @@ fn a_weight_gives_its_sponsor_that_many_shares() {
 fn governors_cannot_promise_more_state_than_the_ledger_holds_or_take_back_what_is_in_use() {
     let mut net = Network::with(|charter| charter.state_bytes = 40 << 10);
     // Five sponsors have 4 KiB each and 5 KiB are spare. The example contract has the other 15.
-    assert_eq!(net.set_share(BOB, 1, 5 << 10), Err(Refusal::QuotasTooLarge { excess: 1 << 10 }));
+    assert_eq!(
+        net.set_share(BOB, 1, 5 << 10),
+        Err(VerifyError::QuotasTooLarge { excess: 1 << 10 })
+    );
     assert_eq!(net.set_share(NETTING, 1, 0), Ok(true));
     assert_eq!(net.set_share(ALICE, 1, 19 << 10), Ok(true));
     (0..20).for_each(|_| {
         assert!(matches!(crate::fair_shares::open(&mut net, ALICE), Verdict::Opened(_)))
     });
-    assert_eq!(net.set_share(ALICE, 1, 0), Err(Refusal::QuotasTooLarge { excess: 1 << 10 }));
-    assert_eq!(net.set_share(AccountId(5), 1, 0), Err(Refusal::InvalidShare { account: 5 }));
-    assert_eq!(net.set_share(BOB, 0, 0), Err(Refusal::InvalidShare { account: 1 }));
+    assert_eq!(net.set_share(ALICE, 1, 0), Err(VerifyError::QuotasTooLarge { excess: 1 << 10 }));
+    assert_eq!(net.set_share(AccountId(5), 1, 0), Err(VerifyError::InvalidShare { account: 5 }));
+    assert_eq!(net.set_share(BOB, 0, 0), Err(VerifyError::InvalidShare { account: 1 }));
 }
 
 /// Signs nothing, and believes every transaction.
-struct Credulous(Afresh);
+struct Credulous(UncachedVerifier);
 
 impl Verifier for Credulous {
     fn signed(&mut self, _: &Transaction) -> bool {
         true
     }
 
-    fn certify(&mut self, certificate: &Certificate, by: &Committee) -> Result<Certified, Refusal> {
+    fn certify(
+        &mut self,
+        certificate: &Certificate,
+        by: &Committee,
+    ) -> Result<VerifiedCertificate, VerifyError> {
         self.0.certify(certificate, by)
     }
 
-    fn prove(&mut self, delivery: &Delivery) -> Result<Proven, Refusal> {
+    fn prove(&mut self, delivery: &Delivery) -> Result<ProvenDelivery, VerifyError> {
         self.0.prove(delivery)
     }
 }

@@ -39,7 +39,7 @@ fn the_netting_contract_adds_up_each_ledgers_debts_and_reports_them() {
     ];
     net.send(A, inputs.into_iter().chain([Bytes::new(), netting::report()]).map(ask));
     let executed = net.carry(A, B);
-    assert_eq!(reasons(&executed), [Reason::Trapped, Reason::Trapped]);
+    assert_eq!(reasons(&executed), [MessageError::Trapped, MessageError::Trapped]);
 
     let (_, reply) = executed.sent[0].iter().next().unwrap();
     assert_eq!(Body::parse(reply).unwrap().content.data(), (A, 2u64, 304u64).to_bytes());
@@ -64,14 +64,20 @@ fn a_contract_learns_who_called_from_the_ledger() {
 fn a_call_that_fails_leaves_no_write_and_no_reply() {
     let effects = "(call $set (i32.const 0) (i32.const 0) (i32.const 0) (i32.const 1)) (call $reply (i32.const 0) (i32.const 1))";
     for (ending, reason) in [
-        ("unreachable", Reason::Trapped),
-        ("(loop (br 0))", Reason::OutOfFuel),
-        ("(call $reply (i32.const 0) (i32.const 1))", Reason::Trapped),
-        ("(call $set (i32.const -1) (i32.const 2) (i32.const 0) (i32.const 1))", Reason::Trapped),
-        ("(call $set (i32.const 0) (i32.const 1) (i32.const 0) (i32.const -1))", Reason::Trapped),
+        ("unreachable", MessageError::Trapped),
+        ("(loop (br 0))", MessageError::OutOfFuel),
+        ("(call $reply (i32.const 0) (i32.const 1))", MessageError::Trapped),
+        (
+            "(call $set (i32.const -1) (i32.const 2) (i32.const 0) (i32.const 1))",
+            MessageError::Trapped,
+        ),
+        (
+            "(call $set (i32.const 0) (i32.const 1) (i32.const 0) (i32.const -1))",
+            MessageError::Trapped,
+        ),
         (
             "(if (i32.lt_s (memory.grow (i32.const 32)) (i32.const 0)) (then unreachable))",
-            Reason::Trapped,
+            MessageError::Trapped,
         ),
     ] {
         let mut net = Network::new();
@@ -96,7 +102,7 @@ fn a_call_needs_a_contract_fuel_and_a_bottom_to_its_stack() {
     );
     assert_eq!(
         reasons(&net.carry(A, B)),
-        [Reason::WrongRecipient, Reason::OutOfFuel, Reason::Trapped]
+        [MessageError::WrongRecipient, MessageError::OutOfFuel, MessageError::Trapped]
     );
 }
 
@@ -108,7 +114,7 @@ fn a_hoarder_fills_its_own_storage_and_no_more() {
         (call $set (i32.const 0) (i32.const 4) (i32.const 0) (i32.const 16384)) (br 0))";
     let contract = deploy(&mut net, B, hoard);
     net.send(A, [call(B, contract, MAX_FUEL, "")]);
-    assert_eq!(reasons(&net.carry(A, B)), [Reason::Trapped]);
+    assert_eq!(reasons(&net.carry(A, B)), [MessageError::Trapped]);
 }
 
 #[test]
@@ -125,7 +131,7 @@ fn two_contracts_cannot_answer_each_other_for_ever() {
         assert_eq!([reasons(&net.carry(A, B)), reasons(&net.carry(B, A))], [[], []]);
     }
     let last = net.carry(A, B);
-    assert_eq!(reasons(&last), [Reason::Trapped]);
+    assert_eq!(reasons(&last), [MessageError::Trapped]);
     assert!(last.sent.iter().all(|run| run.lane().destination == last.header.ledger));
 }
 
@@ -160,7 +166,7 @@ fn a_captured_ledger_cannot_flood_the_lane_between_two_others_through_a_contract
     assert!((8..=33).contains(&forwarded), "{forwarded}");
     assert_eq!(
         (net.cursor(A, B), trapped),
-        (1000, vec![Reason::Trapped; 1000 - forwarded as usize])
+        (1000, vec![MessageError::Trapped; 1000 - forwarded as usize])
     );
 }
 
@@ -193,7 +199,7 @@ fn a_captured_ledger_cannot_fill_anothers_disk_with_replies_that_it_never_acknow
     };
     (0..20).for_each(|_| drop(ask(&mut net)));
     assert_eq!(net.sent(B, A), 6, "a full backlog, which is 256,000 bytes at that rate");
-    assert_eq!(ask(&mut net), [Reason::Trapped]);
+    assert_eq!(ask(&mut net), [MessageError::Trapped]);
 
     net.carry(B, A);
     net.execute(B, Submission::Acknowledgement(net.certificate(A)));
@@ -236,7 +242,7 @@ fn a_message_that_a_contract_sends_is_paid_for_and_has_only_the_fuel_that_is_lef
     let contract = deploy(&mut net, B, "(call $reply (i32.const 0) (i32.const 10000))");
     net.send(A, [call(B, contract, 150_000, ""), call(B, contract, 200_000, "")]);
     let executed = net.carry(A, B);
-    assert_eq!(reasons(&executed), [Reason::OutOfFuel]);
+    assert_eq!(reasons(&executed), [MessageError::OutOfFuel]);
     let (_, reply) = executed.sent[0].iter().next().unwrap();
     let content = Body::parse(reply).unwrap().content;
     assert!(matches!(content, Content::Reply { fuel: 30_000..40_000, .. }));
@@ -250,7 +256,7 @@ fn host_calls_and_starting_burn_fuel() {
     let source =
         format!(r#"(module (memory (export "memory") 0) {globals} (func (export "handle")))"#);
     net.act(B, Action::Deploy { code: assemble(source.as_bytes()).unwrap() });
-    for (fuel, due) in [(7000, &[Reason::OutOfFuel; 2][..]), (20_000, &[])] {
+    for (fuel, due) in [(7000, &[MessageError::OutOfFuel; 2][..]), (20_000, &[])] {
         net.send(A, [asker, AccountId(asker.0 + 1)].map(|to| call(B, to, fuel, "")));
         assert_eq!(reasons(&net.carry(A, B)), due);
     }
@@ -286,7 +292,11 @@ fn code_that_breaks_the_rules_is_not_deployed() {
     ] {
         let code = wat::parse_str(&source).unwrap().into();
         let executed = Network::new().act(A, Action::Deploy { code });
-        assert_eq!(verdict(&executed), &Verdict::Rejected(Rejection::InvalidContract), "{source}");
+        assert_eq!(
+            verdict(&executed),
+            &Verdict::Rejected(ExecutionError::InvalidContract),
+            "{source}"
+        );
     }
 }
 
@@ -305,7 +315,8 @@ fn poly_network_a_certified_call_cannot_reach_the_committee_or_a_cursor() {
     let targets = [ALICE, NETTING, NOBODY].map(|to| call(A, to, netting::FUEL, coup.clone()));
     net.send(B, targets.into_iter().chain([transfer(A, BOB, 1)]));
     let executed = net.carry(B, A);
-    let refused = [Reason::WrongRecipient, Reason::Trapped, Reason::UnknownRecipient];
+    let refused =
+        [MessageError::WrongRecipient, MessageError::Trapped, MessageError::UnknownRecipient];
     assert_eq!(reasons(&executed), refused);
     assert_eq!((net.of(A).trust().committee(), executed.header.next), (&sitting, None));
     assert_eq!((net.cursor(B, A), net.balance(A, BOB)), (4, OPENING + 1));

@@ -42,7 +42,8 @@ fn three_thousand_accounts_whose_calls_are_passed_on_hold_up_no_lane() {
 fn two_accounts_cannot_cause_more_refunds_than_the_budget_has_paid_for() {
     let mut net = Network::new();
     let nothing = Payload::Transfer { asset: Asset(0), amount: 0, memo: Bytes::new() };
-    let expired = Action::Send(vec![Order { expires_ms: Some(0), ..order(B, BOB, nothing) }; 2700]);
+    let expired =
+        Action::Send(vec![SendRequest { expires_ms: Some(0), ..order(B, BOB, nothing) }; 2700]);
     for _ in 0..40 {
         net.time_ms += 50;
         net.execute_block(
@@ -81,7 +82,7 @@ fn a_payroll_of_large_sums_is_paid_or_told_when_to_try_again() {
     let mut waits = 0;
     for _ in 0..8 {
         let file = next(&net, ALICE, Action::Send(vec![transfer(B, BOB, 10_000_000); MAX_ORDERS]));
-        if let Err(TurnedAway::OverLimit(over)) = net.of(A).admits(&file) {
+        if let Err(InvalidTransaction::OverLimit(over)) = net.of(A).admits(&file) {
             (net.time_ms, waits) = (net.time_ms + over.retry_after_ms, waits + 1);
         }
         assert!(matches!(verdict(&net.execute(A, file)), Verdict::Accepted(_)));

@@ -14,7 +14,7 @@ fn crowded() -> Network {
     Network::with(|charter| charter.keys = keys(60))
 }
 
-pub fn notice(bytes: usize) -> Order {
+pub fn notice(bytes: usize) -> SendRequest {
     order(B, BOB, Payload::Notice { text: vec![0; bytes].into() })
 }
 
@@ -33,10 +33,10 @@ pub fn open(net: &mut Network, creator: AccountId) -> Verdict {
 
 /// For five seconds the hostile accounts send `attack` in every block, ahead of Alice's `payment`.
 /// Checks that none of hers waits, and returns how many of theirs were taken.
-fn contend(attack: &[Order], payment: &[Order]) -> u64 {
+fn contend(attack: &[SendRequest], payment: &[SendRequest]) -> u64 {
     let (net, mut taken) = (crowded(), 0);
     let mut limiter = net.of(A).rate_limiter().clone();
-    let sign = |account, orders: &[Order]| next(&net, account, Action::Send(orders.to_vec()));
+    let sign = |account, orders: &[SendRequest]| next(&net, account, Action::Send(orders.to_vec()));
     let attacks = Vec::from_iter(HOSTILE.map(|account| sign(AccountId(account), attack)));
     for _ in 0..250 {
         limiter.advance(20);
@@ -112,7 +112,7 @@ fn a_transaction_over_a_budget_keeps_its_nonce_and_is_told_the_limit_and_the_tim
 fn one_transaction_has_bounded_fuel() {
     let net = crowded();
     let greedy = next(&net, ALICE, Action::Send(vec![call(B, NETTING, MAX_FUEL, ""); 17]));
-    assert!(matches!(net.of(A).admits(&greedy), Err(TurnedAway::TooMuchTotalFuel { .. })));
+    assert!(matches!(net.of(A).admits(&greedy), Err(InvalidTransaction::TooMuchTotalFuel { .. })));
 }
 
 #[test]
@@ -134,7 +134,7 @@ fn rejected_transactions_and_deployments_count_against_the_budgets() {
         assert!(left < untouched && left == room_for_others(charged), "{left} of {untouched}");
         exhaust(&mut net, ALICE, &action);
         let again = net.of(A).admits(&next(&net, ALICE, action));
-        assert!(matches!(again, Err(TurnedAway::OverLimit(_))), "{again:?}");
+        assert!(matches!(again, Err(InvalidTransaction::OverLimit(_))), "{again:?}");
     }
 }
 
@@ -158,9 +158,9 @@ fn a_source_takes_no_payload_above_its_destinations_maximum() {
     assert_eq!(admits(notice(64 << 10)), Ok(()));
     assert_eq!(
         admits(notice(1 << 20)),
-        Err(TurnedAway::TooLarge { found: 1 << 20, limit: 64 << 10 })
+        Err(InvalidTransaction::TooLarge { found: 1 << 20, limit: 64 << 10 })
     );
-    assert_eq!(admits(Order { destination: C, ..notice(1 << 20) }), Ok(()));
+    assert_eq!(admits(SendRequest { destination: C, ..notice(1 << 20) }), Ok(()));
 }
 
 #[test]
@@ -170,21 +170,21 @@ fn a_group_of_accounts_has_one_quota_of_contracts_and_gets_it_back() {
     let Verdict::Opened(child) = open(&mut net, ALICE) else { panic!() };
     let verdicts = Vec::from_iter((0..20).map(|_| act(&mut net, child, deploy())));
     let Verdict::Deployed(contract) = verdicts[0] else { panic!() };
-    assert!(matches!(verdicts[19], Verdict::Rejected(Rejection::OverQuota { .. })));
+    assert!(matches!(verdicts[19], Verdict::Rejected(ExecutionError::OverQuota { .. })));
     assert!(matches!(
         act(&mut net, ALICE, deploy()),
-        Verdict::Rejected(Rejection::OverQuota { .. })
+        Verdict::Rejected(ExecutionError::OverQuota { .. })
     ));
     assert!(matches!(act(&mut net, BOB, deploy()), Verdict::Deployed(_)));
 
     for (account, contract) in [(BOB, contract), (child, AccountId(60)), (child, ALICE)] {
         let theft = act(&mut net, account, Action::Remove { contract });
-        assert_eq!(theft, Verdict::Rejected(Rejection::NotOwner));
+        assert_eq!(theft, Verdict::Rejected(ExecutionError::NotOwner));
     }
     assert_eq!(act(&mut net, child, Action::Remove { contract }), Verdict::Removed(contract));
     assert!(matches!(act(&mut net, ALICE, deploy()), Verdict::Deployed(_)));
     net.send(B, [call(A, contract, netting::FUEL, netting::report())]);
-    assert_eq!(reasons(&net.carry(B, A)), [Reason::WrongRecipient]);
+    assert_eq!(reasons(&net.carry(B, A)), [MessageError::WrongRecipient]);
 }
 
 #[test]
@@ -193,7 +193,7 @@ fn storage_counts_against_the_deployers_quota_until_it_is_removed() {
     let code = costly_modules::storage_filler().code;
     let Verdict::Deployed(contract) = act(&mut net, BOB, Action::Deploy { code }) else { panic!() };
     net.send(B, vec![call(A, contract, 20_000, ""); 10]);
-    assert_eq!(reasons(&net.carry(B, A)), [Reason::Trapped; 3]);
+    assert_eq!(reasons(&net.carry(B, A)), [MessageError::Trapped; 3]);
     assert!((900_000..=1 << 20).contains(&net.of(A).state_bytes(BOB)));
     act(&mut net, BOB, Action::Remove { contract });
     assert_eq!(net.of(A).state_bytes(BOB), 512);
@@ -205,7 +205,7 @@ fn accounts_and_nonce_gaps_count_against_the_quota_and_a_filled_gap_is_given_bac
     assert!(matches!(open(&mut net, ALICE), Verdict::Opened(_)));
     assert_eq!(
         open(&mut net, ALICE),
-        Verdict::Rejected(Rejection::OverQuota { needed: 512, free: 128 })
+        Verdict::Rejected(ExecutionError::OverQuota { needed: 512, free: 128 })
     );
     let pay = |net: &mut Network, nonce| {
         net.execute(A, net.sign(A, ALICE, nonce, Action::Send(vec![transfer(B, BOB, 1)])))

@@ -61,7 +61,7 @@ proptest! {
     fn no_bytes_panic_a_decoder_or_spell_a_value_twice(bytes in prop::collection::vec(prop_oneof![6 => Just(0u8), 3 => 1..5u8, 1 => any::<u8>()], 0..160)) {
         let bytes = Bytes::from(bytes);
         prop_assert!(Body::parse(&bytes).is_none_or(|body| body.to_bytes() == bytes));
-        prop_assert!(is_canonical::<Order>(&bytes) && is_canonical::<Entry>(&bytes));
+        prop_assert!(is_canonical::<SendRequest>(&bytes) && is_canonical::<LedgerEvent>(&bytes));
         prop_assert!(is_canonical::<Block>(&bytes) && is_canonical::<Receipt>(&bytes));
     }
 }

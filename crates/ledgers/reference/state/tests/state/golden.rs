@@ -16,7 +16,7 @@ fn receipt(executed: &Executed, index: usize) -> Receipt {
 /// A receipt that a quorum of replicas signed, though their books never made it.
 fn fabricated(model: &Receipt, change: impl FnOnce(&mut Header, &mut Applied)) -> Receipt {
     let (mut header, mut entry) = (model.finality.header.clone(), model.entry.clone());
-    let Entry::Applied(applied) = &mut entry else { unreachable!() };
+    let LedgerEvent::Applied(applied) = &mut entry else { unreachable!() };
     change(&mut header, applied);
     header.entries = MemoryTree::from_iter([leaf_hash(&entry.to_bytes())]).head();
     Receipt::build(&finalize(&header), &[entry], 0).expect("an entry")
@@ -40,7 +40,7 @@ fn settled(delivery: &Delivery, receipt: &Receipt, refund: Option<&BoundReceipt>
 
 /// A case of the file, and its outcome or the name of its refusal.
 fn case(about: &str, bytes: Bytes) -> (Value, String) {
-    let proof = OutcomeProof::from_bytes(bytes.clone()).map_err(Refusal::from);
+    let proof = OutcomeProof::from_bytes(bytes.clone()).map_err(VerifyError::from);
     let verified =
         proof.map_err(OutcomeError::from).and_then(|it| it.verify(&fuzz::network().genesis));
     let bytes = hex::encode(bytes);
@@ -101,7 +101,7 @@ fn outcome_proofs_keep_their_bytes_and_verdicts() {
     let mut unsigned = applied.clone();
     unsigned.finality.signatures.pop();
     let mut altered = applied.clone();
-    let Entry::Applied(entry) = &mut altered.entry else { unreachable!() };
+    let LedgerEvent::Applied(entry) = &mut altered.entry else { unreachable!() };
     entry.refusals.clear();
     let certified = |it: &Delivery| {
         OutcomeProof::Certified(MessageProof { chain: Chain::EMPTY, delivery: it.clone() })
@@ -117,7 +117,7 @@ fn outcome_proofs_keep_their_bytes_and_verdicts() {
     unsigned_refund.receipt.finality.signatures.pop();
     let renumbered = |to| fabricated(applied, |_, it| it.refusals[0].refund = Some(Sequence(to)));
     let dropped = BoundReceipt {
-        receipt: fabricated(&arrival, |_, it| it.refusals[0].reason = Reason::Malformed),
+        receipt: fabricated(&arrival, |_, it| it.refusals[0].reason = MessageError::Malformed),
         ..suspended.clone()
     };
     let (mut elsewhere, body) = (net.keys.source(B), refund.excerpt.only_message().unwrap().body);

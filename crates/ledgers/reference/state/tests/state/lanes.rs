@@ -55,14 +55,14 @@ fn a_lying_proposer_cannot_hide_the_certificate_that_a_message_came_under() {
 #[test]
 fn refused_transfers_come_back_and_the_lane_goes_on() {
     let mut net = Network::new();
-    let by = |last| Order { expires_ms: Some(last), ..transfer(B, BOB, 7) };
+    let by = |last| SendRequest { expires_ms: Some(last), ..transfer(B, BOB, 7) };
     let notice = order(B, BOB, Payload::Notice { text: "margin call".into() });
     net.send(A, [transfer(B, NOBODY, 5), by(1999), transfer(B, NETTING, 11), by(2000), notice]);
     net.time_ms = 2000;
     let executed = net.carry(A, B);
     assert_eq!(
         reasons(&executed),
-        [Reason::UnknownRecipient, Reason::Expired, Reason::WrongRecipient]
+        [MessageError::UnknownRecipient, MessageError::Expired, MessageError::WrongRecipient]
     );
     assert_eq!(applied(&executed).refusal(Sequence(2)).unwrap().refund, Some(Sequence(2)));
     assert_eq!(executed.notices, [(BOB, "0/1/4".parse().unwrap())]);
@@ -77,20 +77,20 @@ fn refused_transfers_come_back_and_the_lane_goes_on() {
 #[test]
 fn a_proposer_cannot_turn_the_clock_back() {
     let mut net = Network::new();
-    net.send(A, [Order { expires_ms: Some(500), ..transfer(B, BOB, 7) }]);
+    net.send(A, [SendRequest { expires_ms: Some(500), ..transfer(B, BOB, 7) }]);
     net.execute_block(B, true, vec![]);
     net.time_ms = 1;
-    assert_eq!(reasons(&net.carry(A, B)), [Reason::Expired]);
+    assert_eq!(reasons(&net.carry(A, B)), [MessageError::Expired]);
 }
 
 #[test]
 fn a_full_lane_takes_only_refunds_until_it_is_acknowledged() {
     let mut net = Network::with(|charter| charter.lane_limit = 2);
     net.send(A, [transfer(B, BOB, 1), transfer(B, BOB, 1)]);
-    let full = Verdict::Rejected(Rejection::LaneFull { destination: B });
+    let full = Verdict::Rejected(ExecutionError::LaneFull { destination: B });
     assert_eq!(verdict(&net.send(A, [transfer(C, BOB, 1), transfer(B, BOB, 1)])), &full);
     net.send(B, [transfer(A, NOBODY, 1), call(A, NETTING, netting::FUEL, netting::report())]);
-    assert_eq!(reasons(&net.carry(B, A)), [Reason::UnknownRecipient, Reason::Trapped]);
+    assert_eq!(reasons(&net.carry(B, A)), [MessageError::UnknownRecipient, MessageError::Trapped]);
     assert_eq!((net.sent(A, B), net.sent(A, C)), (3, 0));
 
     assert_eq!(net.carry(A, B).acknowledged[A.index()], 2);
@@ -107,7 +107,7 @@ fn nobody_can_acknowledge_what_was_never_sent() {
     liar.applied[A.index()] = 1;
     let checkpoint = liar.cut().checkpoint();
     let acknowledgement = Submission::Acknowledgement(liar.certify(&checkpoint));
-    assert_eq!(net.wants(A, &acknowledgement), Err(Refusal::NeverSent { found: 1, sent: 0 }));
+    assert_eq!(net.wants(A, &acknowledgement), Err(VerifyError::NeverSent { found: 1, sent: 0 }));
 }
 
 #[test]
@@ -142,7 +142,7 @@ fn a_bought_committee_can_neither_overflow_a_balance_nor_block_a_lane() {
         greedy,
     ];
     let executed = net.execute(B, Submission::Delivery(net.forge(&bodies)));
-    use Reason::*;
+    use MessageError::*;
     let due = [Malformed, Malformed, Overflow, UnknownAsset, Malformed, Suspended];
     assert_eq!(reasons(&executed), due);
     assert_eq!((net.cursor(A, B), net.balance(B, BOB)), (7, OPENING));

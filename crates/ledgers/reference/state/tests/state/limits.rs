@@ -59,7 +59,7 @@ impl Network {
     }
 
     /// Delivers what is waiting on a lane, if anything is, and returns the reasons of the refusals.
-    fn flush(&mut self, source: LedgerId, destination: LedgerId) -> Vec<Reason> {
+    fn flush(&mut self, source: LedgerId, destination: LedgerId) -> Vec<MessageError> {
         let is_waiting = self.cursor(source, destination) < self.sent(source, destination);
         if is_waiting { reasons(&self.carry(source, destination)) } else { Vec::new() }
     }
@@ -76,7 +76,10 @@ impl Network {
 fn with_the_defaults_a_captured_ledger_mints_no_more_than_the_cap() {
     let mut net = Network::new();
     let bodies = Vec::from_iter((0..100).flat_map(|_| [pay(BOB, 1 << 36), refund(1 << 36)]));
-    assert_eq!(reasons(&net.mint(&bodies)), [Reason::OverCap, Reason::Suspended].repeat(93));
+    assert_eq!(
+        reasons(&net.mint(&bodies)),
+        [MessageError::OverCap, MessageError::Suspended].repeat(93)
+    );
     assert_eq!(net.balance(B, BOB) - OPENING, 14 << 36);
     assert_eq!((net.limits(B, A).position, net.limits(B, A).suspense), (14 << 36, 93 << 36));
     assert_eq!(net.of(B).pause(A), None);
@@ -88,7 +91,7 @@ fn bouncing_a_refused_transfer_does_not_raise_the_cap() {
     let bodies = [pay(NOBODY, 900), pay(BOB, 100), pay(BOB, 900), pay(BOB, 1)];
     assert_eq!(
         reasons(&net.mint(&bodies)),
-        [Reason::UnknownRecipient, Reason::OverCap, Reason::OverCap]
+        [MessageError::UnknownRecipient, MessageError::OverCap, MessageError::OverCap]
     );
     assert_eq!(
         (net.sent(B, A), net.limits(B, A).position, net.balance(B, BOB)),
@@ -101,7 +104,7 @@ fn a_transfer_over_a_lowered_cap_is_refunded_and_smaller_ones_go_on() {
     let mut net = network(1000);
     net.send(A, [90, 50, 5].map(|amount| transfer(B, BOB, amount)));
     net.govern(set_cap(100));
-    assert_eq!(reasons(&net.carry(A, B)), [Reason::OverCap]);
+    assert_eq!(reasons(&net.carry(A, B)), [MessageError::OverCap]);
     net.carry(B, A);
     assert_eq!((net.balance(A, ALICE), net.balance(B, BOB)), (OPENING - 95, OPENING + 95));
     assert_eq!((net.limits(A, B).room(), net.in_flight()), (5, 0));
@@ -113,7 +116,7 @@ fn a_source_learns_the_cap_refuses_beyond_its_room_and_regains_it_with_value_tha
     net.govern(set_cap(100));
     net.carry(B, A);
     let over =
-        |room| Verdict::Rejected(Rejection::OverCap { destination: B, asset: Asset(0), room });
+        |room| Verdict::Rejected(ExecutionError::OverCap { destination: B, asset: Asset(0), room });
     assert_eq!(verdict(&net.send(A, [transfer(B, BOB, 60), transfer(B, BOB, 41)])), &over(100));
     net.send(A, [transfer(B, BOB, 70), transfer(B, NOBODY, 30), transfer(C, BOB, 500)]);
     assert_eq!(verdict(&net.send(A, [transfer(B, BOB, 1)])), &over(0));
@@ -137,7 +140,7 @@ fn a_refund_over_the_cap_stays_in_suspense_until_the_governors_pay_it_out() {
     net.send(B, [transfer(A, NOBODY, 40)]);
     net.carry(B, A);
     let arrival = net.carry(A, B);
-    let refused = Refused { sequence: Sequence(1), reason: Reason::Suspended, refund: None };
+    let refused = Refused { sequence: Sequence(1), reason: MessageError::Suspended, refund: None };
     assert_eq!(applied(&arrival).refusals, [refused]);
     assert_eq!((net.balance(B, ALICE), net.limits(B, A).suspense), (OPENING - 40, 40));
     assert_eq!((net.in_flight(), net.limits(B, A).room()), (40, 1090));
@@ -173,7 +176,7 @@ fn an_announcement_changes_only_the_room_for_sending_to_the_announcer() {
     let bodies = [announce(99, 1), announce(0, u128::MAX), announce(0, MAX_CAP), pay(BOB, 101)];
     assert_eq!(
         reasons(&net.mint(&bodies)),
-        [Reason::Malformed, Reason::Malformed, Reason::OverCap]
+        [MessageError::Malformed, MessageError::Malformed, MessageError::OverCap]
     );
     assert_eq!([A, C].map(|other| net.limits(B, other).room()), [MAX_CAP, 100]);
 }
@@ -200,7 +203,7 @@ fn caps_positions_and_suspense_accounts_survive_an_adoption() {
     net.adopt(&forged.excerpt.run.leaf_hashes().collect());
     assert_eq!((net.cursor(A, B), net.limits(B, A)), (0, before));
     assert_eq!((before.position, before.suspense), (90, 50));
-    assert_eq!(reasons(&net.carry(A, B)), [Reason::OverCap]);
+    assert_eq!(reasons(&net.carry(A, B)), [MessageError::OverCap]);
 }
 
 #[test]
@@ -302,7 +305,7 @@ proptest! {
                 2 => _ = net.send(source, [transfer(destination, NOBODY, amount)]),
                 _ => {
                     let reasons = net.flush(source, destination);
-                    prop_assert!(reasons.iter().all(|it| *it == Reason::UnknownRecipient));
+                    prop_assert!(reasons.iter().all(|it| *it == MessageError::UnknownRecipient));
                 }
             }
         }

@@ -27,41 +27,46 @@ pub fn keys(accounts: u64) -> Bytes {
     distinct.iter().cycle().take(accounts as usize).flatten().copied().collect()
 }
 
-pub fn order(destination: LedgerId, to: AccountId, payload: Payload) -> Order {
-    Order { destination, to, expires_ms: None, payload }
+pub fn order(destination: LedgerId, to: AccountId, payload: Payload) -> SendRequest {
+    SendRequest { destination, to, expires_ms: None, payload }
 }
 
-pub fn transfer(destination: LedgerId, to: AccountId, amount: u64) -> Order {
+pub fn transfer(destination: LedgerId, to: AccountId, amount: u64) -> SendRequest {
     order(destination, to, Payload::Transfer { asset: Asset(0), amount, memo: "rent".into() })
 }
 
-pub fn call(destination: LedgerId, to: AccountId, fuel: u32, input: impl Into<Bytes>) -> Order {
+pub fn call(
+    destination: LedgerId,
+    to: AccountId,
+    fuel: u32,
+    input: impl Into<Bytes>,
+) -> SendRequest {
     order(destination, to, Payload::Call { fuel, input: input.into() })
 }
 
 pub fn verdict(executed: &Executed) -> &Verdict {
-    let [Entry::Transaction { verdict, .. }] = &executed.entries[..] else {
+    let [LedgerEvent::Transaction { verdict, .. }] = &executed.entries[..] else {
         panic!("{executed:?}")
     };
     verdict
 }
 
 pub fn applied(executed: &Executed) -> &Applied {
-    let ([Entry::Applied(applied)] | [Entry::Applied(applied), Entry::Acknowledged { .. }]) =
-        &executed.entries[..]
+    let ([LedgerEvent::Applied(applied)]
+    | [LedgerEvent::Applied(applied), LedgerEvent::Acknowledged { .. }]) = &executed.entries[..]
     else {
         panic!("{executed:?}")
     };
     applied
 }
 
-pub fn reasons(executed: &Executed) -> Vec<Reason> {
+pub fn reasons(executed: &Executed) -> Vec<MessageError> {
     applied(executed).refusals.iter().map(|refused| refused.reason).collect()
 }
 
 pub struct Network {
     pub keys: Testnet,
-    books: Vec<Books>,
+    books: Vec<LedgerState>,
     pub time_ms: u64,
     /// What each ledger has sent.
     outboxes: Vec<TestSource>,
@@ -72,35 +77,35 @@ impl Network {
         Self::with(|_| {})
     }
 
-    pub fn with(amend: impl Fn(&mut Charter)) -> Self {
+    pub fn with(amend: impl Fn(&mut LedgerConfig)) -> Self {
         Self::under(Testnet::new(4, 3), amend)
     }
 
-    pub fn under(keys: Testnet, amend: impl Fn(&mut Charter)) -> Self {
+    pub fn under(keys: Testnet, amend: impl Fn(&mut LedgerConfig)) -> Self {
         let accounts = self::keys(4);
         let books = [A, B, C].map(|ledger| {
-            let usual = Charter::new(keys.genesis.clone(), ledger, accounts.clone());
-            let mut charter = Charter { opening_balance: OPENING, ..usual };
+            let usual = LedgerConfig::new(keys.genesis.clone(), ledger, accounts.clone());
+            let mut charter = LedgerConfig { opening_balance: OPENING, ..usual };
             amend(&mut charter);
-            Books::new(charter)
+            LedgerState::new(charter)
         });
         let outboxes = [A, B, C].map(|ledger| keys.source(ledger)).into();
         Self { keys, books: books.into(), time_ms: 1000, outboxes }
     }
 
-    pub fn of(&self, ledger: LedgerId) -> &Books {
+    pub fn of(&self, ledger: LedgerId) -> &LedgerState {
         &self.books[ledger.index()]
     }
 
-    pub fn verifier(&self) -> Afresh {
-        Afresh(self.keys.genesis.network)
+    pub fn verifier(&self) -> UncachedVerifier {
+        UncachedVerifier(self.keys.genesis.network)
     }
 
     /// Executes a block, on the books and on their restored snapshot, which must agree.
     pub fn execute_block(&mut self, ledger: LedgerId, cut: bool, items: Vec<Item>) -> Executed {
         let (mut verifier, books) = (self.verifier(), &mut self.books[ledger.index()]);
         let mut restored =
-            Books::restore(books.charter().clone(), books.snapshot()).expect("restores");
+            LedgerState::restore(books.charter().clone(), books.snapshot()).expect("restores");
         let (parent, height) = (books.header().block, books.header().height.next());
         let block = Block { parent, height, time_ms: self.time_ms, cut, items, ..Block::default() };
         let executed = books.execute(&block, &mut verifier);
@@ -117,7 +122,7 @@ impl Network {
         self.execute_block(ledger, true, vec![item.into()])
     }
 
-    pub fn wants(&self, ledger: LedgerId, submission: &Submission) -> Result<bool, Refusal> {
+    pub fn wants(&self, ledger: LedgerId, submission: &Submission) -> Result<bool, VerifyError> {
         self.of(ledger).trust().wants(submission, &mut self.verifier())
     }
 
@@ -139,7 +144,11 @@ impl Network {
         self.execute(ledger, self.sign(ledger, ALICE, nonce, action))
     }
 
-    pub fn send(&mut self, ledger: LedgerId, orders: impl IntoIterator<Item = Order>) -> Executed {
+    pub fn send(
+        &mut self,
+        ledger: LedgerId,
+        orders: impl IntoIterator<Item = SendRequest>,
+    ) -> Executed {
         self.act(ledger, Action::Send(orders.into_iter().collect()))
     }
 

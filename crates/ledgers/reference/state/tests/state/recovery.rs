@@ -1,6 +1,6 @@
 //! What a ledger's governors can and cannot do with a recovery.
 
-use tidewater_ledger_state::Entry;
+use tidewater_ledger_state::LedgerEvent;
 use tidewater_protocol::testing::{TestSource, adoption, committee, finalize};
 use tidewater_protocol::*;
 
@@ -20,17 +20,20 @@ fn era_at(net: &mut Network, time_ms: u64) -> Era {
 #[test]
 fn neither_one_governor_nor_another_ledgers_can_order_a_recovery() {
     let net = Network::new();
-    assert!(matches!(net.wants(B, &order(&net, 1, 4..8)), Err(Refusal::WrongLedger { .. })));
+    assert!(matches!(net.wants(B, &order(&net, 1, 4..8)), Err(VerifyError::WrongLedger { .. })));
     let mut recovery = net.keys.recovery(A, Era(1), Epoch(1), &committee(4..8));
     recovery.approvals.pop();
     let alone = Submission::Recovery { recovery, lost: None };
-    assert!(matches!(net.wants(A, &alone), Err(Refusal::TooFewSigners { .. })));
+    assert!(matches!(net.wants(A, &alone), Err(VerifyError::TooFewSigners { .. })));
 }
 
 #[test]
 fn governors_cannot_seat_a_committee_below_the_minimum_size() {
     let net = Network::new();
-    assert!(matches!(net.wants(A, &order(&net, 1, 4..7)), Err(Refusal::CommitteeTooSmall { .. })));
+    assert!(matches!(
+        net.wants(A, &order(&net, 1, 4..7)),
+        Err(VerifyError::CommitteeTooSmall { .. })
+    ));
 }
 
 #[test]
@@ -90,7 +93,7 @@ fn a_destination_takes_nothing_from_a_new_era_until_its_own_governors_adopt_it()
     let mut net = Network::new();
     let proof = recover(&mut net, A, &committee(4..8));
     net.send(A, [transfer(B, BOB, 1)]);
-    assert!(matches!(net.wants(B, &net.delivery(A, B, 0..1)), Err(Refusal::OtherEra { .. })));
+    assert!(matches!(net.wants(B, &net.delivery(A, B, 0..1)), Err(VerifyError::OtherEra { .. })));
     let resumption = net.resumption(0, &MemoryTree::new());
     let resumption = Resumption::at(resumption.from, ConsistencyProof::default(), Sequence(0));
     let header = net.execute(B, Submission::Adoption(adoption(B, &proof, resumption))).header;
@@ -119,7 +122,12 @@ fn conflict_after(handovers: u16, mut source: TestSource) -> (Vec<Handover>, Sub
     let committee = Some(source.committee().clone());
     (
         handovers,
-        Submission::Evidence(Evidence { first, second, clash: Clash::SameHeight, committee }),
+        Submission::Evidence(Evidence {
+            first,
+            second,
+            clash: ConflictKind::SameHeight,
+            committee,
+        }),
     )
 }
 
@@ -130,7 +138,7 @@ fn governors_cannot_make_another_ledger_check_the_keys_of_any_invented_committee
     source.recover(&committee(4..8));
     for handovers in [0, 8] {
         let (_, evidence) = conflict_after(handovers, source.clone());
-        assert!(matches!(net.wants(B, &evidence), Err(Refusal::UnknownCommittee { .. })));
+        assert!(matches!(net.wants(B, &evidence), Err(VerifyError::UnknownCommittee { .. })));
     }
 }
 
@@ -140,12 +148,12 @@ fn evidence_against_a_committee_is_checked_only_by_a_ledger_that_has_followed_it
     let (handovers, _) = conflict_after(8, net.keys.source(A));
     let (_, evidence) = conflict_after(5, net.keys.source(A));
     for ledger in [A, B] {
-        assert!(matches!(net.wants(ledger, &evidence), Err(Refusal::UnknownCommittee { .. })));
+        assert!(matches!(net.wants(ledger, &evidence), Err(VerifyError::UnknownCommittee { .. })));
     }
     for handover in handovers {
         net.execute(B, Submission::Handover(handover));
     }
-    assert_eq!(net.execute(B, evidence).entries.last(), Some(&Entry::Frozen { source: A }));
+    assert_eq!(net.execute(B, evidence).entries.last(), Some(&LedgerEvent::Frozen { source: A }));
 }
 
 #[test]
@@ -154,7 +162,7 @@ fn a_committee_that_was_followed_for_one_source_cannot_freeze_another() {
     let (handovers, _) = conflict_after(1, net.keys.source(C));
     net.execute(B, Submission::Handover(handovers[0].clone()));
     let (_, evidence) = conflict_after(1, net.keys.source(A));
-    assert!(matches!(net.wants(B, &evidence), Err(Refusal::UnknownCommittee { .. })));
+    assert!(matches!(net.wants(B, &evidence), Err(VerifyError::UnknownCommittee { .. })));
 }
 
 /// No header of the old era could dispute it.

@@ -59,14 +59,17 @@ fn only_the_sitting_quorums_commit_votes_seat_a_committee_and_never_a_small_one(
     let mut approved = net.keys.change(Epoch(0), &sitting, &next);
     let approval = approved.proposal.digest(net.keys.genesis.network);
     approved.commits = testing::quorum_signature(&sitting, &approval);
-    assert_eq!(net.wants(A, &Submission::CommitteeChange(approved)), Err(Refusal::BadSignature));
+    assert_eq!(
+        net.wants(A, &Submission::CommitteeChange(approved)),
+        Err(VerifyError::BadSignature)
+    );
     let mut minority = net.keys.change(Epoch(0), &sitting, &next);
     minority.commits.signers.0[0] &= !1;
     assert_eq!(net.execute(A, Submission::CommitteeChange(minority)).header.next, None);
     let foreign = net.wants(A, &change(&net, 0, &committee(4..8), &next));
-    assert!(matches!(foreign, Err(Refusal::WrongCommittee { .. })));
+    assert!(matches!(foreign, Err(VerifyError::WrongCommittee { .. })));
     let small = net.wants(A, &change(&net, 0, &sitting, &committee(0..3)));
-    assert_eq!(small, Err(Refusal::CommitteeTooSmall { found: 3, minimum: 4 }));
+    assert_eq!(small, Err(VerifyError::CommitteeTooSmall { found: 3, minimum: 4 }));
 }
 
 #[test]
@@ -74,7 +77,7 @@ fn a_ledger_that_was_away_for_three_changes_makes_each_in_turn() {
     let mut net = Network::new();
     let chain = [committee(0..4), committee(1..5), committee(0..4), committee(2..6)];
     let changes = [0, 1, 2].map(|it| change(&net, it as u64, &chain[it], &chain[it + 1]));
-    assert!(matches!(net.wants(B, &changes[1]), Err(Refusal::EpochAhead { .. })));
+    assert!(matches!(net.wants(B, &changes[1]), Err(VerifyError::EpochAhead { .. })));
     let named = changes.map(|change| net.execute(B, change).header.next);
     assert_eq!(named, [1, 2, 3].map(|it| Some(chain[it].digest())));
 }
@@ -87,7 +90,7 @@ fn a_handover_strands_no_message_and_retires_the_old_keys() {
     let handover = rotate(&mut net, &committee(4..8));
     net.execute(B, handover.clone());
     assert_eq!(net.wants(B, &handover), Ok(false));
-    assert!(matches!(net.wants(B, &early), Err(Refusal::EpochOver { .. })));
+    assert!(matches!(net.wants(B, &early), Err(VerifyError::EpochOver { .. })));
     assert_eq!(reasons(&net.carry(A, B)), []);
 }
 
@@ -119,7 +122,7 @@ fn the_source_keeps_no_batch_certificate_of_its_handover() {
     let batched = Submission::Handover(Handover::certified(batched, next));
     assert_eq!(
         [batched, aggregate].map(|it| net.wants(A, &it)),
-        [Err(Refusal::NotAHandover), Ok(true)]
+        [Err(VerifyError::NotAHandover), Ok(true)]
     );
 }
 
@@ -131,8 +134,8 @@ fn a_source_keeps_only_a_valid_finality_proof_of_a_handover_or_recovery_that_it_
     let offer = |net: &Network, finality| net.wants(A, &Submission::Finality(finality));
     assert!(offer(&net, testing::finalize_by(&header, 0..2)).is_err());
     let at = |height| finalize(&Header { height: Height(height), time_ms: 0, ..header.clone() });
-    assert_eq!(offer(&net, at(header.height.0)), Err(Refusal::NotAHandover));
-    assert!(matches!(offer(&net, at(header.height.0 + 1)), Err(Refusal::EpochAhead { .. })));
+    assert_eq!(offer(&net, at(header.height.0)), Err(VerifyError::NotAHandover));
+    assert!(matches!(offer(&net, at(header.height.0 + 1)), Err(VerifyError::EpochAhead { .. })));
     net.execute(A, certified.clone());
     assert_eq!(net.wants(A, &certified), Ok(false));
 }

@@ -137,7 +137,7 @@ fn a_signature_is_good_for_one_network() {
 proptest! {
     #[test]
     fn a_quick_key_signs_the_same_bytes(seed: [u8; 32], digest: [u8; 32]) {
-        let (quick, plain) = (QuickKey::from_seed(seed), SigningKey::from_seed(seed));
+        let (quick, plain) = (FastSigningKey::from_seed(seed), SigningKey::from_seed(seed));
         prop_assert_eq!(quick.public(), plain.public());
         prop_assert_eq!(quick.sign_transaction(Digest(digest)), plain.sign_transaction(Digest(digest)));
     }

@@ -43,9 +43,9 @@ fn a_foreign_or_torn_snapshot_is_refused() {
     let mut net = Network::new();
     net.send(A, [transfer(B, BOB, 1)]);
     let (charter, snapshot) = (net.of(A).charter(), net.of(A).snapshot());
-    assert!(Books::restore(net.of(B).charter().clone(), snapshot.clone()).is_err());
+    assert!(LedgerState::restore(net.of(B).charter().clone(), snapshot.clone()).is_err());
     for len in (0..snapshot.len()).step_by(97) {
-        assert!(Books::restore(charter.clone(), snapshot.slice(..len)).is_err());
+        assert!(LedgerState::restore(charter.clone(), snapshot.slice(..len)).is_err());
     }
 }
 
@@ -60,6 +60,7 @@ fn a_snapshot_restores_after_any_number_of_followed_handovers() {
         let items = some.iter().cloned().map(Item::from).collect();
         books.execute(&Block { items, ..Block::default() }, &mut net.verifier());
     }
-    let restored = Books::restore(books.charter().clone(), books.snapshot()).expect("restores");
+    let restored =
+        LedgerState::restore(books.charter().clone(), books.snapshot()).expect("restores");
     assert_eq!(restored.light_clients()[A.index()].epoch(), Epoch(4097));
 }

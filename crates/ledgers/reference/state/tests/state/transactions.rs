@@ -12,7 +12,7 @@ fn a_transaction_sent_twice_pays_once() {
     let twice = vec![transaction.clone().into(), transaction.clone().into()];
     assert_eq!(net.execute_block(A, true, twice).entries.len(), 1);
     assert_eq!(net.execute(A, transaction.clone()).entries, []);
-    assert_eq!(net.of(A).admits(&transaction), Err(TurnedAway::NonceUsed { nonce: 7 }));
+    assert_eq!(net.of(A).admits(&transaction), Err(InvalidTransaction::NonceUsed { nonce: 7 }));
     assert_eq!(net.balance(A, ALICE), OPENING - 10);
 }
 
@@ -33,7 +33,7 @@ fn after_its_deadline_a_transaction_gets_a_receipt_that_it_never_took_effect() {
     execute(5001, &[]);
     let executed = execute(4000, &[&timely, &late]);
     assert_eq!(executed.entries.len(), 1);
-    assert_eq!(*verdict(&executed), Verdict::Rejected(Rejection::DeadlinePassed));
+    assert_eq!(*verdict(&executed), Verdict::Rejected(ExecutionError::DeadlinePassed));
     assert_eq!(executed.header.outbound[B.index()].size, 1, "a leader cannot set the time back");
 }
 
@@ -62,7 +62,7 @@ fn an_overdraft_in_the_last_message_sends_none_and_is_for_good() {
     let mut net = Network::new();
     for last in [OPENING, u64::MAX] {
         let executed = net.send(A, [transfer(B, BOB, 1), transfer(C, BOB, last)]);
-        let overdraft = Rejection::Overdraft { asset: Asset(0), balance: OPENING };
+        let overdraft = ExecutionError::Overdraft { asset: Asset(0), balance: OPENING };
         assert_eq!(
             (verdict(&executed), &executed.sent[..]),
             (&Verdict::Rejected(overdraft), &[][..])
@@ -104,22 +104,22 @@ fn what_could_not_be_delivered_is_turned_away() {
     let admits = |orders| net.of(A).admits(&net.sign(A, ALICE, 0, Action::Send(orders)));
     let notice = |len| order(B, BOB, Payload::Notice { text: vec![0; len].into() });
     let gold = Payload::Transfer { asset: Asset(9), amount: 1, memo: Bytes::new() };
-    assert_eq!(admits(vec![]), Err(TurnedAway::Empty));
+    assert_eq!(admits(vec![]), Err(InvalidTransaction::Empty));
     for destination in [A, LedgerId(3)] {
         assert_eq!(
             admits(vec![transfer(destination, BOB, 1)]),
-            Err(TurnedAway::NoLane { destination })
+            Err(InvalidTransaction::NoLane { destination })
         );
     }
     assert_eq!(
         admits(vec![order(B, BOB, gold)]),
-        Err(TurnedAway::UnknownAsset { asset: Asset(9) })
+        Err(InvalidTransaction::UnknownAsset { asset: Asset(9) })
     );
     assert!(matches!(
         admits(vec![call(B, NETTING, MAX_FUEL + 1, "")]),
-        Err(TurnedAway::TooMuchFuel { .. })
+        Err(InvalidTransaction::TooMuchFuel { .. })
     ));
-    assert!(matches!(admits(vec![notice(MAX_DATA + 1)]), Err(TurnedAway::TooLarge { .. })));
+    assert!(matches!(admits(vec![notice(MAX_DATA + 1)]), Err(InvalidTransaction::TooLarge { .. })));
     assert_eq!(admits(vec![notice(MAX_DATA)]), Ok(()));
 }
 
@@ -161,7 +161,10 @@ fn a_transaction_cannot_be_replayed_on_another_network_or_ledger() {
         Transaction::sign(NetworkId(Digest::of(b"another")), A, ALICE, 0, payment(), &key(ALICE));
     assert_eq!(net.execute(A, abroad.unwrap()).entries, []);
     let here = net.sign(A, ALICE, 0, payment());
-    assert_eq!(net.of(B).admits(&here), Err(TurnedAway::WrongLedger { found: A, expected: B }));
+    assert_eq!(
+        net.of(B).admits(&here),
+        Err(InvalidTransaction::WrongLedger { found: A, expected: B })
+    );
     assert_eq!(net.execute(B, here.clone()).entries, []);
     assert!(matches!(verdict(&net.execute(A, here)), Verdict::Accepted(_)));
 }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tidewater_ledger_state::{AccountId, Entry};
+use tidewater_ledger_state::{AccountId, LedgerEvent};
 use tidewater_protocol::{Digest, Header, Height, LedgerId, Sequence};
 
 use super::segment::{Segment, Signatures, Stored};
@@ -67,7 +67,7 @@ impl View {
     /// A recovery can move a lane's cursor back, and then it is the last application that counts.
     pub fn find_applied(&self, source: LedgerId, sequence: Sequence) -> Result<Held<Height>> {
         let past = |at: &Header| at.applied.get(source.index()).is_some_and(|&n| n > sequence.0);
-        let covers = |entry: &Entry| matches!(entry, Entry::Applied(at) if at.source == source && at.sequences.contains(&sequence));
+        let covers = |entry: &LedgerEvent| matches!(entry, LedgerEvent::Applied(at) if at.source == source && at.sequences.contains(&sequence));
         let Some(found) = self.crossing(self.oldest(), past)? else { return Ok(Held::NotYet) };
         let later = Key::followed(source, found)..=Key::followed(source, self.committed);
         for segment in self.from(found).iter().rev() {

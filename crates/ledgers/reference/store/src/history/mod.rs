@@ -15,7 +15,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tidewater_ledger_state::{Block, Executed};
-use tidewater_protocol::{Finality, Height};
+use tidewater_protocol::{Height, SignedHeader};
 
 pub use self::index::Key;
 pub use self::lookup::View;
@@ -46,7 +46,7 @@ struct Active {
 
 /// A sealed height that a peer supplied, verified.
 pub struct Fetched {
-    pub finality: Finality,
+    pub finality: SignedHeader,
     pub block: Block,
     pub outcomes: Outcomes,
     pub acknowledged: Vec<u64>,
@@ -108,7 +108,7 @@ impl History {
             && time_ms.saturating_sub(active.began_ms) <= (self.options.retention_ms / 4).max(1000)
     }
 
-    pub fn seal(&self, finality: &Finality) -> Result<()> {
+    pub fn seal(&self, finality: &SignedHeader) -> Result<()> {
         let height = finality.header.height;
         let mut active = self.active.lock();
         let sealed = self.volume.read(|| {

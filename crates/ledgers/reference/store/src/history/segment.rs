@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
-use tidewater_ledger_state::{AccountId, Block, Entry};
+use tidewater_ledger_state::{AccountId, Block, LedgerEvent};
 use tidewater_protocol::{Encode, Header, Height, MessageId, Signature, canonical};
 
 use super::index::{self, Key};
@@ -44,7 +44,7 @@ pub struct Commit {
 canonical!(struct Commit { header, acknowledged, first_unsealed, kept, outcomes, decision });
 
 pub struct Outcomes {
-    pub entries: Vec<Entry>,
+    pub entries: Vec<LedgerEvent>,
     pub notices: Vec<(AccountId, MessageId)>,
 }
 
@@ -52,15 +52,15 @@ canonical!(struct Outcomes { entries, notices });
 
 /// The rows that find a height's outcomes.
 fn rows(
-    entries: &[Entry],
+    entries: &[LedgerEvent],
     notices: &[(AccountId, MessageId)],
     height: Height,
 ) -> impl Iterator<Item = Row> {
     let entries = entries.iter().flat_map(move |entry| match *entry {
-        Entry::Transaction { account, nonce, id, .. } => {
+        LedgerEvent::Transaction { account, nonce, id, .. } => {
             [Some(Key::nonce(account, nonce)), Some(Key::transaction(&id))]
         }
-        Entry::Followed { source, .. } => [Some(Key::followed(source, height)), None],
+        LedgerEvent::Followed { source, .. } => [Some(Key::followed(source, height)), None],
         _ => [None, None],
     });
     let notices = notices.iter().map(move |&(account, _)| Key::notice(account, height));
@@ -84,7 +84,7 @@ impl Pen<'_> {
     pub fn commit(
         &mut self,
         commit: &mut Commit,
-        entries: &[Entry],
+        entries: &[LedgerEvent],
         notices: &[(AccountId, MessageId)],
     ) {
         commit.outcomes = self.frame(OUTCOMES, &(entries, notices));

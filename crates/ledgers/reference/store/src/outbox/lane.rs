@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
-use tidewater_protocol::{Frontier, Lane, Run, TreeHead, canonical};
+use tidewater_protocol::{Frontier, Lane, MessageBatch, TreeHead, canonical};
 
 use super::archive::{ArchiveChunk, CHUNK_PAGES, ChunkFile};
 use super::page::{MESSAGES, Page};
@@ -24,7 +24,7 @@ const RECENT_BYTES: usize = 2 << 20;
 /// A lane's last, unfinished page. Everything before it is durable.
 pub struct Mark {
     pub before: Frontier,
-    pub run: Run,
+    pub run: MessageBatch,
     boundaries: u64,
 }
 
@@ -150,7 +150,7 @@ impl LaneLog {
     }
 
     /// Adds those of the messages that are new. The caller has checked that they leave no gap.
-    pub fn append(&self, run: &Run, boundaries: Boundaries) -> Result<()> {
+    pub fn append(&self, run: &MessageBatch, boundaries: Boundaries) -> Result<()> {
         let mut writer = self.writer.lock();
         let mut open = Page::clone(&self.tail.read().open);
         let (mut rest, mut full) = (run.skip_to(open.run.end()), Vec::new());

@@ -3,7 +3,7 @@
 //! The disk keeps only the nodes above a page. Those within it are hashed again when a proof needs
 //! them, which is for three pages at most.
 
-use tidewater_protocol::{Digest, Frontier, Lane, Run, Sequence};
+use tidewater_protocol::{Digest, Frontier, Lane, MessageBatch, Sequence};
 
 /// The level of the node that spans one page.
 pub const LEVEL: u8 = 6;
@@ -15,7 +15,7 @@ pub struct Page {
     pub before: Frontier,
     /// The tree up to the last.
     pub after: Frontier,
-    pub run: Run,
+    pub run: MessageBatch,
     /// Bit `i` is set if a block's messages may end with the page's message `i`.
     pub boundaries: u64,
     /// In the order of their completion.
@@ -43,7 +43,7 @@ impl Page {
     }
 
     /// Adds the next messages, which fit. They are copied, so that no page pins a whole block.
-    pub fn extend(&mut self, more: &Run) {
+    pub fn extend(&mut self, more: &MessageBatch) {
         for leaf in more.leaf_hashes() {
             self.after.append_with(leaf, |_, _, node| self.nodes.push(node));
         }
@@ -73,6 +73,6 @@ pub fn last_leaf(level: u8, index: u64) -> u64 {
 }
 
 /// The run made of these runs' bodies.
-pub fn joined(lane: Lane, first: Sequence, packed: &[&[u8]]) -> Run {
-    Run::from_packed(lane, first, packed.concat().into()).expect("runs hold whole bodies")
+pub fn joined(lane: Lane, first: Sequence, packed: &[&[u8]]) -> MessageBatch {
+    MessageBatch::from_packed(lane, first, packed.concat().into()).expect("runs hold whole bodies")
 }

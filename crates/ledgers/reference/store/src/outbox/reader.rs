@@ -8,7 +8,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Buf;
-use tidewater_protocol::{ConsistencyProof, Digest, Excerpt, Frontier, Nodes, Run, Sequence};
+use tidewater_protocol::{
+    BatchWithProof, ConsistencyProof, Digest, Frontier, MessageBatch, Nodes, Sequence,
+};
 
 use super::LaneLog;
 use super::archive::{self, ArchiveChunk, CHUNK_PAGES, ChunkFile, ChunkNodes};
@@ -43,7 +45,12 @@ impl<'a> Reader<'a> {
         Self { log, segment: None.into(), rehashed, expanded, failure: None.into() }
     }
 
-    pub fn excerpt(&self, range: Range<u64>, size: u64, max_bytes: usize) -> Result<Held<Excerpt>> {
+    pub fn excerpt(
+        &self,
+        range: Range<u64>,
+        size: u64,
+        max_bytes: usize,
+    ) -> Result<Held<BatchWithProof>> {
         let Range { start, end } = range.start..range.end.min(size);
         if start >= end || size > self.log.size() {
             return Ok(Held::NotYet);
@@ -67,7 +74,7 @@ impl<'a> Reader<'a> {
         }
         let packed: Vec<_> = parts.iter().map(|part| &part.packed()[..]).collect();
         let run = page::joined(self.log.lane, Sequence(start), &packed);
-        self.built(Excerpt::build(self, run, size))
+        self.built(BatchWithProof::build(self, run, size))
     }
 
     pub fn consistency(&self, old: u64, new: u64) -> Result<Held<ConsistencyProof>> {
@@ -143,15 +150,15 @@ impl<'a> Reader<'a> {
         tail.recent.get(number.saturating_sub(oldest) as usize).unwrap_or(&tail.open).clone()
     }
 
-    fn run(&self, number: u64) -> Result<Run> {
+    fn run(&self, number: u64) -> Result<MessageBatch> {
         match self.nearest(number) {
             page if page.number() == number => Ok(page.run.clone()),
             _ => self.bodies(&self.top(number)?),
         }
     }
 
-    fn bodies(&self, top: &Top) -> Result<Run> {
-        let run: Run = top.file.get(top.bodies)?;
+    fn bodies(&self, top: &Top) -> Result<MessageBatch> {
+        let run: MessageBatch = top.file.get(top.bodies)?;
         let whole = run.first().0 == top.before.size() && run.len() as u64 == MESSAGES;
         if whole { Ok(run) } else { Err(self.lost()) }
     }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use tidewater_protocol::{Excerpt, Height, LedgerId, Sequence, canonical};
+use tidewater_protocol::{BatchWithProof, Height, LedgerId, Sequence, canonical};
 
 use super::{ArchiveChunk, Manifest, Past};
 
@@ -68,7 +68,7 @@ pub enum Response {
     /// Answers [`Request::Chunk`].
     Chunk(Bytes),
     /// Answers [`Request::Excerpt`].
-    Excerpt(Excerpt),
+    Excerpt(BatchWithProof),
     /// Answers [`Request::Blocks`]. A block's entries are left out if they cannot be read.
     Blocks(Vec<Past>),
     /// Answers [`Request::History`].

@@ -1,8 +1,8 @@
 //! A height from a peer's history, and how it is checked without executing it.
 //! Assumes that an honest replica votes for no block with a delivery that does not prove itself.
 
-use tidewater_ledger_state::{AccountId, Applied, Block, Body, Entry, entries_head};
-use tidewater_protocol::{Delivery, Digest, Finality, Genesis, MessageId, canonical};
+use tidewater_ledger_state::{AccountId, Applied, Block, Body, LedgerEvent, entries_head};
+use tidewater_protocol::{Delivery, Digest, Genesis, MessageId, SignedHeader, canonical};
 
 use crate::history::{Fetched, Outcomes};
 
@@ -10,9 +10,9 @@ use crate::history::{Fetched, Outcomes};
 #[derive(Clone, Debug)]
 pub struct Past {
     /// Its header, signed.
-    pub finality: Finality,
+    pub finality: SignedHeader,
     /// Its outcomes.
-    pub entries: Vec<Entry>,
+    pub entries: Vec<LedgerEvent>,
     /// The block.
     pub block: Block,
 }
@@ -37,7 +37,7 @@ impl Past {
         }
         let mut notices = Vec::new();
         for entry in &entries {
-            if let Entry::Applied(applied) = entry {
+            if let LedgerEvent::Applied(applied) = entry {
                 let ledger = finality.header.ledger;
                 let delivery = block.deliveries().find(|it| applied.is_carried_by(it, ledger))?;
                 notices.extend(notices_in(delivery, applied));

@@ -5,7 +5,9 @@
 //! join the snapshot, so it goes, and [`super::backfill`] fetches it again.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewater_protocol::{Digest, Excerpt, Frontier, Genesis, Height, Lane, LedgerId, MAX_BODY};
+use tidewater_protocol::{
+    BatchWithProof, Digest, Frontier, Genesis, Height, Lane, LedgerId, MAX_BODY,
+};
 use tidewater_protocol::{Sequence, TreeHead};
 
 use super::message::RESPONSE_BYTES;
@@ -119,7 +121,7 @@ async fn excerpt(
     lane: Lane,
     first: u64,
     head: &TreeHead,
-) -> Option<(Frontier, Excerpt)> {
+) -> Option<(Frontier, BatchWithProof)> {
     let verify = |response| {
         let Response::Excerpt(excerpt) = response else { return None };
         let run = &excerpt.run;

@@ -1,7 +1,7 @@
 //! Asks a store everything, and holds each answer against the chain. An error is passed on, and
 //! a wrong answer panics.
 
-use tidewater_ledger_state::{AccountId, Entry};
+use tidewater_ledger_state::{AccountId, LedgerEvent};
 use tidewater_ledger_store::{Held, Notice, Result, Store};
 use tidewater_protocol::{Height, LedgerId, Sequence};
 
@@ -29,11 +29,11 @@ fn history(store: &Store, height: u64) -> Result<()> {
     let counted = if height > oldest || oldest == 1 { held } else { Held::Pruned };
     for entry in &step.executed.entries {
         match entry {
-            Entry::Transaction { account, nonce, id, .. } => {
+            LedgerEvent::Transaction { account, nonce, id, .. } => {
                 assert_eq!(store.find_transaction(*account, *nonce)?, held);
                 assert_eq!(store.find_transaction_id(id)?, held);
             }
-            Entry::Applied(applied) => {
+            LedgerEvent::Applied(applied) => {
                 assert_eq!(store.find_applied(applied.source, applied.sequences.start)?, counted);
             }
             _ => {}

@@ -33,7 +33,7 @@ static CHAIN: LazyLock<Vec<Step>> = LazyLock::new(|| {
 pub struct Step {
     pub block: Block,
     pub executed: Executed,
-    pub finality: Finality,
+    pub finality: SignedHeader,
     /// At every tenth height.
     pub snapshot: Option<Bytes>,
 }
@@ -92,15 +92,15 @@ fn payer() -> SigningKey {
 }
 
 struct Ledger {
-    books: Books,
+    books: LedgerState,
     trees: Vec<MemoryTree>,
-    sent: Vec<Run>,
+    sent: Vec<MessageBatch>,
 }
 
 impl Ledger {
     fn new(id: LedgerId) -> Self {
         let keys = payer().verifying_key().0.repeat(ACCOUNTS as usize).into();
-        let books = Books::new(Charter::new(GENESIS.clone(), id, keys));
+        let books = LedgerState::new(LedgerConfig::new(GENESIS.clone(), id, keys));
         Self { books, trees: (0..3).map(|_| MemoryTree::new()).collect(), sent: Vec::new() }
     }
 
@@ -110,7 +110,12 @@ impl Ledger {
         // Account 3 is a contract, which refuses notices.
         let order = |destination, n: u64| {
             let payload = Payload::Notice { text: vec![height.0 as u8; n as usize % 23].into() };
-            Order { destination, to: AccountId(n % (ACCOUNTS + 1)), expires_ms: None, payload }
+            SendRequest {
+                destination,
+                to: AccountId(n % (ACCOUNTS + 1)),
+                expires_ms: None,
+                payload,
+            }
         };
         let orders = sends.iter().flat_map(|&(to, count)| (0..count).map(move |n| order(to, n)));
         let (account, action) = (AccountId(height.0 % ACCOUNTS), Action::Send(orders.collect()));
@@ -123,7 +128,7 @@ impl Ledger {
         let (parent, time_ms) = (last.block, height.0 * 1000);
         let block = Block { parent, height, time_ms, cut: true, items, ..Block::default() };
 
-        let executed = self.books.execute(&block, &mut Afresh(GENESIS.network));
+        let executed = self.books.execute(&block, &mut UncachedVerifier(GENESIS.network));
         for run in &executed.sent {
             run.leaf_hashes()
                 .for_each(|leaf| self.trees[run.lane().destination.index()].append(leaf));
@@ -139,6 +144,6 @@ impl Ledger {
         let run = self.sent.iter().find(|run| run.lane().destination == to)?.clone();
         let tree = &self.trees[to.index()];
         let certificate = certify(&self.books.header().checkpoint(), &GENESIS.committee);
-        Some(Delivery { certificate, excerpt: Excerpt::build(tree, run, tree.size())? })
+        Some(Delivery { certificate, excerpt: BatchWithProof::build(tree, run, tree.size())? })
     }
 }

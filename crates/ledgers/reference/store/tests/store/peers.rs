@@ -2,10 +2,10 @@
 
 use std::cell::Cell;
 
-use tidewater_ledger_state::{Entry, Item};
+use tidewater_ledger_state::{Item, LedgerEvent};
 use tidewater_ledger_store::Store;
 use tidewater_ledger_store::transfer::{Peers, Request, Response, serve};
-use tidewater_protocol::{Decode, Digest, Encode, Height, Run, Submission};
+use tidewater_protocol::{Decode, Digest, Encode, Height, MessageBatch, Submission};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Conduct {
@@ -65,7 +65,7 @@ impl Peers for Three<'_> {
                 heights.iter_mut().flat_map(|past| &mut past.block.items).for_each(snatch);
             }
             (Conduct::Censor, Response::History(heights), _) => {
-                let is_shown = |entry: &Entry| !matches!(entry, Entry::Applied(_));
+                let is_shown = |entry: &LedgerEvent| !matches!(entry, LedgerEvent::Applied(_));
                 heights.iter_mut().for_each(|past| past.entries.retain(is_shown));
             }
             _ => {}
@@ -86,6 +86,6 @@ fn snatch(item: &mut Item) {
         let run = &mut delivery.excerpt.run;
         let mut packed = run.packed().to_vec();
         packed[4] ^= 1;
-        *run = Run::from_packed(run.lane(), run.first(), packed.into()).unwrap();
+        *run = MessageBatch::from_packed(run.lane(), run.first(), packed.into()).unwrap();
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use tidewater_ledger_state::{Applied, Block, Entry};
+use tidewater_ledger_state::{Applied, Block, LedgerEvent};
 use tidewater_ledger_store::{Held, MemoryDisk};
 use tidewater_protocol::{Epoch, Frontier, Height, Lane, LedgerId, MAX_BODY, RunBuilder, Sequence};
 
@@ -64,7 +64,7 @@ fn after_a_recovery_moves_a_cursor_back_the_last_application_is_the_one_found() 
         (header.height, header.time_ms) = (block.height, block.time_ms);
         executed.entries.clear();
         if height % 13 == 0 {
-            executed.entries.push(Entry::Followed { source: PARTNER, epoch: Epoch(height) });
+            executed.entries.push(LedgerEvent::Followed { source: PARTNER, epoch: Epoch(height) });
             last_applied.truncate(last_applied.len() - [0, 2, 20, 0, 30][height as usize / 13]);
         }
         let first = last_applied.len() as u64;
@@ -74,7 +74,7 @@ fn after_a_recovery_moves_a_cursor_back_the_last_application_is_the_one_found() 
         let (source, certified, refusals, replies) = (PARTNER, Height(1), vec![], vec![]);
         let applied =
             Applied { source, sequences, certified, head, refusals, replies, burned: vec![] };
-        executed.entries.push(Entry::Applied(applied));
+        executed.entries.push(LedgerEvent::Applied(applied));
         store.keep_block(&block).and(store.commit(&executed)).unwrap();
 
         for sequence in 0..200 {

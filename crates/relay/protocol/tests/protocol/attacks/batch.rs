@@ -8,7 +8,7 @@ use tidewater_protocol::*;
 use super::{NET, Target};
 use crate::world::{changed, unchecked_committee};
 
-fn together(all: &[&Certificate]) -> Option<Vec<Certified>> {
+fn together(all: &[&Certificate]) -> Option<Vec<VerifiedCertificate>> {
     let all = Vec::from_iter(all.iter().map(|&it| (it, &NET.genesis.committee)));
     Certificate::verify_all(&all, &Digest::of(b"secret"))
 }
@@ -47,14 +47,14 @@ fn true_certificates_pass_together_each_under_its_own_committee() {
 #[test]
 fn every_checkpoint_of_a_batch_of_any_size_has_a_valid_vote_and_no_other_has() {
     let (checkpoint, sitting) = (Target::new().checkpoint, &NET.genesis.committee);
-    let at = |height| (changed(&checkpoint, |it| it.height = Height(height)), Seat(0));
+    let at = |height| (changed(&checkpoint, |it| it.height = Height(height)), ValidatorIndex(0));
     for size in 1..=MAX_BATCH as u64 + 2 {
         let votes = Vote::sign_batch(&Vec::from_iter((0..size).map(at)), &vote_key(0));
         for vote in &votes {
             assert_eq!(Vote::from_bytes(vote.to_bytes()).unwrap().verify(sitting), Ok(()));
         }
         let stray = changed(&votes[votes.len() / 2], |it| it.checkpoint = at(size).0);
-        assert_eq!(stray.verify(sitting), Err(Refusal::BadSignature));
+        assert_eq!(stray.verify(sitting), Err(VerifyError::BadSignature));
     }
 }
 
@@ -69,7 +69,7 @@ fn batch_votes_that_were_verified_vouch_for_no_other_bytes() {
     });
     for forged in [other_signature, changed(&honest, |it| it.checkpoint = later.checkpoint.clone())]
     {
-        assert_eq!(forged.verify(sitting), Err(Refusal::BadSignature));
+        assert_eq!(forged.verify(sitting), Err(VerifyError::BadSignature));
         agrees_on(&forged, &honest);
         agrees_on(&forged, &aggregate);
     }
@@ -84,10 +84,14 @@ fn an_honest_key_cannot_be_seated_with_anothers_batch_key() {
     let puppets = unchecked_committee(&[framed]);
     puppets.inherit_possession(&NET.genesis.committee);
     let lie = changed(&Target::new().checkpoint, |it| it.committee = puppets.digest());
-    let vote = Vote::sign_batch(&[(lie.clone(), Seat(0))], &attacker).remove(0);
-    let certificate = Certificate::from_votes(lie, &puppets, [(Seat(0), &vote.signature)]).unwrap();
-    assert_eq!(vote.verify(&puppets), Err(Refusal::NoPossession { seat: Seat(0) }));
-    assert_eq!(certificate.verify(&puppets), Err(Refusal::NoPossession { seat: Seat(0) }));
+    let vote = Vote::sign_batch(&[(lie.clone(), ValidatorIndex(0))], &attacker).remove(0);
+    let certificate =
+        Certificate::from_votes(lie, &puppets, [(ValidatorIndex(0), &vote.signature)]).unwrap();
+    assert_eq!(vote.verify(&puppets), Err(VerifyError::NoPossession { seat: ValidatorIndex(0) }));
+    assert_eq!(
+        certificate.verify(&puppets),
+        Err(VerifyError::NoPossession { seat: ValidatorIndex(0) })
+    );
 }
 
 #[test]

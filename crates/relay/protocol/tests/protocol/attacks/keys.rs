@@ -25,23 +25,29 @@ fn one_vote_cannot_count_27_times() {
     let aggregate =
         |votes: Vec<_>| Certificate::from_votes(target.checkpoint.clone(), sitting, votes);
     target.refuses("TooFewSigners", |d| {
-        d.certificate = aggregate(vec![(Seat(0), &only); 27]).unwrap()
+        d.certificate = aggregate(vec![(ValidatorIndex(0), &only); 27]).unwrap()
     });
-    let in_every_name = (0..27).map(|seat| (Seat(seat), &only)).collect();
+    let in_every_name = (0..27).map(|seat| (ValidatorIndex(seat), &only)).collect();
     target.refuses("BadSignature", |d| d.certificate = aggregate(in_every_name).unwrap());
 }
 
 #[test]
 fn a_key_or_its_negation_cannot_take_a_second_seat() {
     let first = member(0);
-    let changes: [&dyn Fn(&mut Member); 3] =
+    let changes: [&dyn Fn(&mut ValidatorInfo); 3] =
         [&|m| m.batch_key = first.batch_key, &|m| m.key = first.key, &|m| {
             m.key = negated(first.key)
         }];
     for change in changes {
         let members = vec![first.clone(), changed(&member(1), change)];
-        assert_eq!(Committee::from_bytes(members.to_bytes()), Err(Malformed::Invalid("committee")));
-        assert_eq!(Committee::new(members), Err(Refusal::SeatedTwice { seat: Seat(1) }));
+        assert_eq!(
+            Committee::from_bytes(members.to_bytes()),
+            Err(DecodeError::Invalid("committee"))
+        );
+        assert_eq!(
+            Committee::new(members),
+            Err(VerifyError::SeatedTwice { seat: ValidatorIndex(1) })
+        );
     }
 }
 
@@ -52,8 +58,8 @@ fn an_address_cannot_rewrite_an_operators_terminal_or_take_another_members_numbe
         changed(&testing::addresses(&committee), |it| change(&mut it.0[0])).check(&committee)
     };
     assert_eq!(check(|it| it.number = 9), Ok(()));
-    assert_eq!(check(|it| it.number = 1), Err(Refusal::BadAddresses));
-    assert_eq!(check(|it| it.endpoint = "\u{1b}[2Khost:1".into()), Err(Refusal::BadAddresses));
+    assert_eq!(check(|it| it.number = 1), Err(VerifyError::BadAddresses));
+    assert_eq!(check(|it| it.endpoint = "\u{1b}[2Khost:1".into()), Err(VerifyError::BadAddresses));
 }
 
 #[test]
@@ -69,7 +75,7 @@ fn a_rogue_key_cannot_sign_for_an_honest_member() {
     assert_eq!(attacker.sign(&digest).verify(&digest.0, [&honest.key, &rogue]), Ok(()));
 
     let members = vec![honest, changed(&member(1), |member| member.key = rogue)];
-    let refusal = Refusal::NoPossession { seat: Seat(1) };
+    let refusal = VerifyError::NoPossession { seat: ValidatorIndex(1) };
     let decoded = unchecked_committee(&members);
     assert_eq!(
         decoded.verify(&digest, decoded.seats(), &attacker.sign(&digest)),
@@ -97,7 +103,7 @@ fn only_canonical_points_of_the_subgroup_are_keys() {
     let key: [u8; 48] = Decode::from_bytes(member(0).key.to_bytes()).unwrap();
     let unflagged = changed(&key, |bytes| bytes[0] &= 0x7f);
     for bytes in [point(0xc0, 0), point(0xe0, 0), point(0xc0, 1), outside, unreduced, unflagged] {
-        assert_eq!(PublicKey::from_bytes(bytes.to_bytes()), Err(Malformed::Invalid("BLS key")));
+        assert_eq!(PublicKey::from_bytes(bytes.to_bytes()), Err(DecodeError::Invalid("BLS key")));
     }
 }
 
@@ -113,7 +119,10 @@ fn only_canonical_points_of_the_subgroup_are_signatures() {
     }
     let compressed = vote_key(0).sign(&Digest::default()).compact().0;
     let padded = [compressed, [0; 96]].concat();
-    assert_eq!(VoteSignature::from_bytes(padded.into()), Err(Malformed::Invalid("BLS signature")));
+    assert_eq!(
+        VoteSignature::from_bytes(padded.into()),
+        Err(DecodeError::Invalid("BLS signature"))
+    );
 }
 
 #[test]
@@ -137,7 +146,8 @@ fn nobody_can_install_a_committee_without_possession() {
         member(2),
         member(3),
     ]);
-    let (genesis, refused) = (&NET.genesis, Err(Refusal::NoPossession { seat: Seat(0) }));
+    let (genesis, refused) =
+        (&NET.genesis, Err(VerifyError::NoPossession { seat: ValidatorIndex(0) }));
     assert_eq!(client.follow(&source.hand_over(&unproved)), refused);
     assert_eq!(NET.recovery(LedgerId(0), Era(1), Epoch(0), &unproved).verify(genesis), refused);
     let change = NET.change(Epoch(0), &genesis.committee, &unproved);

@@ -21,7 +21,7 @@ fn wormhole_outsiders_cannot_bring_their_own_committee() {
     let proven = Delivery { certificate, ..target.honest }.prove().unwrap();
     assert!(matches!(
         target.client.admit(&proven, &certified),
-        Err(Refusal::WrongCommittee { .. })
+        Err(VerifyError::WrongCommittee { .. })
     ));
 }
 
@@ -31,11 +31,11 @@ fn ronin_nothing_less_than_a_quorum_will_do() {
     let short = certify_by(&target.checkpoint, &NET.genesis.committee, 0..26);
     assert_eq!(
         short.verify(&NET.genesis.committee),
-        Err(Refusal::TooFewSigners { found: 26, needed: 27 })
+        Err(VerifyError::TooFewSigners { found: 26, needed: 27 })
     );
-    target.refuses("TooFewSigners", |d| d.certificate.signers = Signers::none(40));
-    assert_eq!(Committee::new(vec![]), Err(Refusal::CommitteeSize { found: 0 }));
-    assert_eq!(Committee::from_bytes(0u32.to_bytes()), Err(Malformed::Invalid("committee")));
+    target.refuses("TooFewSigners", |d| d.certificate.signers = SignerBitmap::none(40));
+    assert_eq!(Committee::new(vec![]), Err(VerifyError::CommitteeSize { found: 0 }));
+    assert_eq!(Committee::from_bytes(0u32.to_bytes()), Err(DecodeError::Invalid("committee")));
     assert!((1..=MAX_MEMBERS).all(|n| 2 * quorum(n) - n > faults(n) && 3 * faults(n) < n));
 }
 
@@ -45,13 +45,13 @@ fn ronin_a_mistaken_genesis_makes_no_quorum_of_zero() {
         genesis.ledgers[0].governor_quorum = 0;
         genesis.ledgers[0].replicas.clear();
     });
-    assert_eq!(genesis.check(), Err(Refusal::UnsoundLedger { ledger: LedgerId(0) }));
+    assert_eq!(genesis.check(), Err(VerifyError::UnsoundLedger { ledger: LedgerId(0) }));
     let unsigned = testing::finalize_by(&Target::new().source.header, []);
-    assert_eq!(unsigned.verify(&genesis), Err(Refusal::TooFewSigners { found: 0, needed: 1 }));
+    assert_eq!(unsigned.verify(&genesis), Err(VerifyError::TooFewSigners { found: 0, needed: 1 }));
     let recovery = changed(&NET.recovery(LedgerId(0), Era(1), Epoch(0), &committee(0..4)), |r| {
         r.approvals.truncate(1)
     });
-    assert_eq!(recovery.verify(&genesis), Err(Refusal::TooFewSigners { found: 1, needed: 2 }));
+    assert_eq!(recovery.verify(&genesis), Err(VerifyError::TooFewSigners { found: 1, needed: 2 }));
 }
 
 #[test]
@@ -64,7 +64,7 @@ fn a_valid_certificate_vouches_for_no_other_root_at_its_height() {
 
     let certified = target.honest.certificate.verify(&NET.genesis.committee).unwrap();
     let proven = Delivery { certificate, excerpt: fork.excerpt(TO, 0..3, 3) }.prove().unwrap();
-    assert_eq!(target.client.admit(&proven, &certified), Err(Refusal::WrongCheckpoint));
+    assert_eq!(target.client.admit(&proven, &certified), Err(VerifyError::WrongCheckpoint));
 }
 
 #[test]
@@ -82,14 +82,14 @@ fn no_minority_can_change_the_committee() {
     assert_eq!(refusal(|it| it.proposal.next = committee(2..6)), "BadSignature");
     assert_eq!(refusal(|it| it.proposal.addresses.0[0].endpoint.push('0')), "BadSignature");
     let elsewhere = Genesis { network: NetworkId::default(), ..genesis.clone() };
-    assert_eq!(decided.verify(&elsewhere, sitting), Err(Refusal::BadSignature));
+    assert_eq!(decided.verify(&elsewhere, sitting), Err(VerifyError::BadSignature));
 }
 
 #[test]
 fn a_signature_counts_only_for_the_committee_that_its_checkpoint_names() {
     let (checkpoint, outsiders) = (Target::new().checkpoint, committee(100..104));
     let refusal =
-        Refusal::WrongCommittee { found: checkpoint.committee, expected: outsiders.digest() };
+        VerifyError::WrongCommittee { found: checkpoint.committee, expected: outsiders.digest() };
     assert_eq!(testing::vote(&checkpoint, &outsiders, 0).verify(&outsiders), Err(refusal.clone()));
     assert_eq!(certify(&checkpoint, &outsiders).verify(&outsiders), Err(refusal));
 }

@@ -11,14 +11,14 @@ use crate::world::{TO, changed, forge, seats, send, source};
 fn accuse(
     first: impl Into<Attestation>,
     second: impl Into<Attestation>,
-    clash: Clash,
+    clash: ConflictKind,
 ) -> OfflineEvidence {
     OfflineEvidence { first: first.into(), second: second.into(), clash, chain: Chain::EMPTY }
 }
 
 #[test]
 fn evidence_keeps_its_bytes_and_verdicts() {
-    use Clash::{EpochsDisagree, LaneShrank, PastHandover, SameHeight, TimeFell};
+    use ConflictKind::{EpochsDisagree, LaneShrank, PastHandover, SameHeight, TimeFell};
     let net = network();
     let founders = &net.genesis.committee;
     let mut cases = Cases::new(|bytes| {
@@ -77,7 +77,7 @@ fn evidence_keeps_its_bytes_and_verdicts() {
     convicts("two certificates of batch votes", &[2, 3, 4], &both);
     let mixed = accuse(low(&true_1), batched(&false_1, 2..7), SameHeight);
     convicts("one certificate of each kind", &[2, 3, 4], &mixed);
-    let one_batch = [&true_1, &false_1].map(|header| (header.checkpoint(), Seat(6)));
+    let one_batch = [&true_1, &false_1].map(|header| (header.checkpoint(), ValidatorIndex(6)));
     let in_one = Vote::sign_batch(&one_batch, &testing::vote_key(6));
     convicts(
         "two votes in one batch",
@@ -92,7 +92,7 @@ fn evidence_keeps_its_bytes_and_verdicts() {
     let later = changed(&true_1, |header| header.time_ms = 1);
     convicts("time fell", &[2, 3, 4], &accuse(low(&later), high(&true_2), TimeFell));
     let counted = changed(&true_1, |header| header.applied[2] = 1);
-    let fell = Clash::AppliedFell { source: LedgerId(2) };
+    let fell = ConflictKind::AppliedFell { source: LedgerId(2) };
     convicts("a count fell", &[2, 3, 4], &accuse(low(&counted), high(&true_2), fell.clone()));
     let adopted = changed(&true_2, |header| header.adopted[2] = Era(1));
     let reopened = accuse(low(&counted), high(&adopted), fell.clone());
@@ -196,7 +196,7 @@ fn evidence_keeps_its_bytes_and_verdicts() {
         "BadSignature",
         &accuse(low(&true_1), padded, SameHeight),
     );
-    let framed = changed(&cast(&false_1, 6), |vote| vote.seat = Seat(0));
+    let framed = changed(&cast(&false_1, 6), |vote| vote.seat = ValidatorIndex(0));
     cases.refused(
         "a vote in another's name",
         "BadSignature",

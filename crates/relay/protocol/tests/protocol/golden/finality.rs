@@ -12,7 +12,7 @@ use crate::world::{changed, source};
 fn finality_proofs_keep_their_bytes_and_verdicts() {
     let net = network();
     let mut cases = Cases::new(|bytes| {
-        let proven = Finality::from_bytes(bytes)?.verify(&net.genesis)?;
+        let proven = SignedHeader::from_bytes(bytes)?.verify(&net.genesis)?;
         let checkpoint = proven.header().checkpoint();
         Ok(json!({
             "header_digest": proven.header().digest(),
@@ -22,7 +22,7 @@ fn finality_proofs_keep_their_bytes_and_verdicts() {
     });
     let header = source(&net, 3).cut();
     let good = finalize(&header);
-    let with = |change: fn(&mut Finality)| changed(&good, change);
+    let with = |change: fn(&mut SignedHeader)| changed(&good, change);
 
     cases.valid("three of four replicas", &good);
     cases.valid("all four", &finalize_by(&header, 0..4));

@@ -11,7 +11,7 @@ use super::{Cases, pin};
 use crate::world::{TO, changed, forge, send, source};
 
 /// A new light client, whose verdicts say what it did and its state afterwards.
-fn story(net: &Testnet) -> Cases<impl FnMut(Bytes) -> Result<Value, Refusal>> {
+fn story(net: &Testnet) -> Cases<impl FnMut(Bytes) -> Result<Value, VerifyError>> {
     let mut client = LightClient::new(&net.genesis, LANE);
     Cases::new(move |bytes| {
         let before = client.clone();

@@ -28,7 +28,7 @@ fn message_proofs_keep_their_bytes_and_verdicts() {
     let good = source.delivery(&checkpoint, TO, 6..7);
     let with = |change: &dyn Fn(&mut Delivery)| proof(&[], &changed(&good, change));
     let signed = |certificate: Certificate| with(&|d| d.certificate = certificate.clone());
-    let carrying = |run: Run| with(&|d| d.excerpt.run = run.clone());
+    let carrying = |run: MessageBatch| with(&|d| d.excerpt.run = run.clone());
 
     cases.valid("a message in the middle", &proof(&[], &good));
     cases.valid("the first message", &proof(&[], &source.delivery(&checkpoint, TO, 0..1)));
@@ -119,7 +119,7 @@ fn message_proofs_keep_their_bytes_and_verdicts() {
     cases.refused("a batch vote twice", "SignersMismatch", &twice);
     let empty = SignatureGroup { path: BatchPath::default(), signatures: Vec::new() };
     cases.refused("an empty group", "SignersMismatch", &regrouped(&|it| it.push(empty.clone())));
-    let stranger = regrouped(&|groups| groups[0].signatures[0].0 = Seat(7));
+    let stranger = regrouped(&|groups| groups[0].signatures[0].0 = ValidatorIndex(7));
     cases.refused("a batch vote past the last seat", "NoSuchSeat", &stranger);
     let flipped = regrouped(&|groups| groups[1].path.0[0].0 ^= true);
     cases.refused("a sibling on the wrong side", "BadSignature", &flipped);
@@ -156,7 +156,7 @@ fn message_proofs_keep_their_bytes_and_verdicts() {
     let elsewhere = changed(&checkpoint, |c| c.network = NetworkId::default());
     cases.refused("another network", "WrongNetwork", &signed(certify(&elsewhere, founders)));
 
-    let unsound = |members: &[Member]| {
+    let unsound = |members: &[ValidatorInfo]| {
         let mut source = source.clone();
         let handover = source.hand_over(&unchecked_committee(members));
         let checkpoint = source.cut().checkpoint();

@@ -40,7 +40,7 @@ struct Cases<J> {
     cases: Vec<Value>,
 }
 
-impl<J: FnMut(Bytes) -> Result<Value, Refusal>> Cases<J> {
+impl<J: FnMut(Bytes) -> Result<Value, VerifyError>> Cases<J> {
     fn new(judge: J) -> Self {
         Self { judge, cases: Vec::new() }
     }

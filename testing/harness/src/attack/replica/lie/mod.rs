@@ -11,11 +11,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use tidewater_ledger_node::{Front, Links, Replica};
-use tidewater_ledger_state::{Block, Entry};
+use tidewater_ledger_state::{Block, LedgerEvent};
 use tidewater_net::tonic::{Streaming, service::Routes};
 use tidewater_net::{Mesh, pb};
 use tidewater_protocol::{
-    Decode, Digest, Encode, Excerpt, Finality, Height, LedgerId, RunBuilder, SigningKey,
+    BatchWithProof, Decode, Digest, Encode, Height, LedgerId, RunBuilder, SignedHeader, SigningKey,
 };
 
 use super::booth::{Clerk, Frames};
@@ -91,7 +91,7 @@ fn inflated(truth: u64) -> u64 {
 
 /// The forged message on every lane and everything applied, at the true height or a later one,
 /// under the true header's signatures, the liar's alone, or the liar's in every seat.
-impl Falsify for Finality {
+impl Falsify for SignedHeader {
     fn falsify(&mut self, liar: &Liar) {
         let header = &mut self.header;
         header.outbound = forgery::checkpoint(&header.checkpoint()).outbound;
@@ -113,7 +113,7 @@ impl Falsify for Block {
     }
 }
 
-impl Falsify for Entry {
+impl Falsify for LedgerEvent {
     fn falsify(&mut self, _: &Liar) {
         match self {
             Self::Applied(applied) => applied.sequences.end = applied.sequences.end.next(),
@@ -124,7 +124,7 @@ impl Falsify for Entry {
 }
 
 /// Forged messages under the true ones' proof.
-impl Falsify for Excerpt {
+impl Falsify for BatchWithProof {
     fn falsify(&mut self, _: &Liar) {
         let (mut run, body) =
             (RunBuilder::new(self.run.lane(), self.run.first()), forgery::BODY.to_bytes());

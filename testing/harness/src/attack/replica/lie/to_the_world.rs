@@ -1,9 +1,9 @@
 //! What a liar tells clients, validators and relayers: something false in answer to every call.
 
 use bytes::Bytes;
-use tidewater_ledger_state::{Block, Entry};
+use tidewater_ledger_state::{Block, LedgerEvent};
 use tidewater_net::pb;
-use tidewater_protocol::{Decode, Encode, Excerpt, Finality};
+use tidewater_protocol::{BatchWithProof, Decode, Encode, SignedHeader};
 
 use super::{Falsify, Liar, either, inflated};
 use crate::attack::forgery;
@@ -12,8 +12,8 @@ impl Falsify for pb::FinalBlock {
     fn falsify(&mut self, liar: &Liar) {
         liar.recode::<Block>(&mut self.block);
         match self.entries.last_mut().filter(|_| rand::random()) {
-            Some(entry) => liar.recode::<Entry>(entry),
-            None => liar.recode::<Finality>(&mut self.finality),
+            Some(entry) => liar.recode::<LedgerEvent>(entry),
+            None => liar.recode::<SignedHeader>(&mut self.finality),
         }
     }
 }
@@ -21,13 +21,13 @@ impl Falsify for pb::FinalBlock {
 /// A block that is not final, or a final one with false trimmings.
 impl Falsify for pb::FinalCheckpoint {
     fn falsify(&mut self, liar: &Liar) {
-        self.excerpts.iter_mut().for_each(|excerpt| liar.recode::<Excerpt>(excerpt));
+        self.excerpts.iter_mut().for_each(|excerpt| liar.recode::<BatchWithProof>(excerpt));
         match rand::random_range(0..4) {
             0 => self.growth.falsify(liar),
             1 => self.height = inflated(self.height),
             _ => {
-                liar.recode::<Finality>(&mut self.finality);
-                let claim = Finality::from_bytes(self.finality.clone());
+                liar.recode::<SignedHeader>(&mut self.finality);
+                let claim = SignedHeader::from_bytes(self.finality.clone());
                 self.height = claim.map_or(self.height, |claim| claim.header.height.0);
             }
         }
@@ -37,9 +37,9 @@ impl Falsify for pb::FinalCheckpoint {
 impl Falsify for pb::LookupReply {
     fn falsify(&mut self, liar: &Liar) {
         match (self.held(), rand::random_range(0..3)) {
-            (pb::Held::Here, 0) => liar.recode::<Entry>(&mut self.entry),
+            (pb::Held::Here, 0) => liar.recode::<LedgerEvent>(&mut self.entry),
             (_, 1) => self.set_held(either(pb::Held::Pruned, pb::Held::NotYet)),
-            _ => liar.recode::<Finality>(&mut self.finality),
+            _ => liar.recode::<SignedHeader>(&mut self.finality),
         }
     }
 }
@@ -75,14 +75,14 @@ impl Falsify for pb::StatusReply {
     fn falsify(&mut self, liar: &Liar) {
         self.inbound.falsify(liar);
         if rand::random() {
-            liar.recode::<Finality>(&mut self.finality);
+            liar.recode::<SignedHeader>(&mut self.finality);
         }
     }
 }
 
 impl Falsify for pb::FinalAtReply {
     fn falsify(&mut self, liar: &Liar) {
-        liar.recode::<Finality>(&mut self.finality);
+        liar.recode::<SignedHeader>(&mut self.finality);
     }
 }
 
@@ -94,7 +94,7 @@ impl Falsify for pb::ConsistencyReply {
 
 impl Falsify for pb::ReadReply {
     fn falsify(&mut self, liar: &Liar) {
-        liar.recode::<Excerpt>(&mut self.excerpt);
+        liar.recode::<BatchWithProof>(&mut self.excerpt);
     }
 }
 
@@ -102,7 +102,7 @@ impl Falsify for pb::ReadReply {
 impl Falsify for pb::HandoversReply {
     fn falsify(&mut self, liar: &Liar) {
         self.certified.falsify(liar);
-        self.awaited.iter_mut().for_each(|it| liar.recode::<Finality>(it));
+        self.awaited.iter_mut().for_each(|it| liar.recode::<SignedHeader>(it));
         if rand::random() {
             *self = Self::default();
         }
@@ -112,8 +112,8 @@ impl Falsify for pb::HandoversReply {
 impl Falsify for pb::RelayVerdict {
     fn falsify(&mut self, _: &Liar) {
         self.set_relayed(match self.relayed() {
-            pb::Relayed::Taken => either(pb::Relayed::Refused, pb::Relayed::NotYet),
-            _ => pb::Relayed::Taken,
+            pb::SubmitResult::Taken => either(pb::SubmitResult::Refused, pb::SubmitResult::NotYet),
+            _ => pb::SubmitResult::Taken,
         });
     }
 }
