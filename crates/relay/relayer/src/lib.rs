@@ -4,17 +4,17 @@
 //! The core decides, and sees no socket, clock or thread:
 //! - [`DeliveryScheduler`] carries messages, acknowledgements and handovers.
 //! - [`Monitor`] compares what is certified with what is final, and makes evidence.
-//! - [`Dossier`] keeps the evidence that says something new.
+//! - [`EvidencePool`] keeps the evidence that says something new.
 //!
 //! The shell acts: [`run`] is a relayer's process.
 
-mod courier;
-mod dossier;
+mod evidence_pool;
 mod monitor;
-mod shell;
+mod scheduler;
+mod tasks;
 mod timing;
 
-pub use courier::{CHUNK_BYTES, DeliveryScheduler, Errand, Grant, Reading, TICK};
-pub use dossier::Dossier;
+pub use evidence_pool::EvidencePool;
 pub use monitor::{Detection, EvidenceInputs, EvidenceRequest, Monitor};
-pub use shell::{Config, Error, run};
+pub use scheduler::{Action, CHUNK_BYTES, ClaimResponse, DeliveryScheduler, ReadRequest, TICK};
+pub use tasks::{Config, Error, run};

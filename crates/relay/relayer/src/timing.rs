@@ -9,17 +9,17 @@ pub struct Timers {
     /// The pause after a claim that got no answer.
     pub unanswered_claim_pause: Duration,
     /// How long an upload without a verdict counts as a sign that the destination is busy.
-    pub verdict_timeout: Duration,
+    pub result_timeout: Duration,
     /// From when on it is a sign that others' uploads are held up too: half the time that a claim lasts.
-    pub late_verdict: Duration,
+    pub late_result: Duration,
     /// How long a live lane's cursor may stand before the relayer carries from it. This is above an upload, a
     /// block and the report of it, on links of 110 ms each way.
-    pub live_hedge: Duration,
+    pub live_retransmit_timeout: Duration,
     /// The same for a backlog, where the destination's own hedge on claims should act first, for a destination
     /// that says it holds the next message, and for one that the last rescue did not move.
-    pub patient_hedge: Duration,
+    pub backlog_retransmit_timeout: Duration,
     /// A rescue says nothing about the next one after this long.
-    pub rescue_memory: Duration,
+    pub retransmit_growth_window: Duration,
     /// The pause before a handover or a change of committee is sent to a ledger again.
     pub handover_retry: Duration,
     /// How long a certificate waits for its messages to arrive on the source's stream.
@@ -62,11 +62,11 @@ pub struct Timers {
 pub const TIMERS: Timers = Timers {
     lost_claim_pause: Duration::from_millis(25),
     unanswered_claim_pause: Duration::from_millis(100),
-    verdict_timeout: Duration::from_secs(2),
-    late_verdict: Duration::from_millis(200),
-    live_hedge: Duration::from_millis(400),
-    patient_hedge: Duration::from_secs(1),
-    rescue_memory: Duration::from_secs(4),
+    result_timeout: Duration::from_secs(2),
+    late_result: Duration::from_millis(200),
+    live_retransmit_timeout: Duration::from_millis(400),
+    backlog_retransmit_timeout: Duration::from_secs(1),
+    retransmit_growth_window: Duration::from_secs(4),
     handover_retry: Duration::from_millis(500),
     message_stream_wait: Duration::from_millis(50),
     message_cache_lifetime: Duration::from_millis(1500),

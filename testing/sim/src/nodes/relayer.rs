@@ -14,8 +14,8 @@ use tidewater_protocol::{
     Lane, LedgerId, Offence, Submission, VerifiedEvidence, VerifiedHeader,
 };
 use tidewater_relayer::{
-    DeliveryScheduler, Dossier, Errand, EvidenceInputs, EvidenceRequest, Grant, Monitor, Reading,
-    TICK,
+    Action, ClaimResponse, DeliveryScheduler, EvidenceInputs, EvidencePool, EvidenceRequest,
+    Monitor, ReadRequest, TICK,
 };
 use tidewater_validator::{
     CommitteeChain, CommitteeHistory, Outcome, Reply, Request, SourceAggregator,
@@ -26,8 +26,8 @@ use crate::net::{Letter, Mailbox, Name};
 use crate::world::{LEDGERS, other};
 
 enum Answer {
-    Read(Reading, Option<BatchWithProof>),
-    Claim(Lane, Grant),
+    Read(ReadRequest, Option<BatchWithProof>),
+    Claim(Lane, ClaimResponse),
     Roster(Box<CommitteeHistory>),
     Inputs(Box<EvidenceRequest>, EvidenceInputs),
     /// What the other ledger relies on from this source, and that ledger's own newest header.
@@ -49,9 +49,9 @@ struct Followed {
 struct Relayer {
     caller: Caller,
     chain: CommitteeChain,
-    courier: DeliveryScheduler,
+    scheduler: DeliveryScheduler,
     ledgers: [Followed; 2],
-    dossier: Dossier,
+    evidence_pool: EvidencePool,
     calls: FuturesUnordered<BoxFuture<'static, Option<Answer>>>,
 }
 
@@ -65,10 +65,10 @@ pub async fn live(caller: Caller, mut mailbox: Mailbox) -> Result<()> {
         inbound: Height(0),
         has_frozen: false,
     });
-    let (courier, dossier, calls) =
-        (DeliveryScheduler::new(&genesis), Dossier::default(), Default::default());
+    let (scheduler, evidence_pool, calls) =
+        (DeliveryScheduler::new(&genesis), EvidencePool::default(), Default::default());
     let chain = CommitteeChain::from_genesis(&genesis);
-    let mut relayer = Relayer { caller, chain, courier, ledgers, dossier, calls };
+    let mut relayer = Relayer { caller, chain, scheduler, ledgers, evidence_pool, calls };
     let (mut letters, mut repeat_at) = (Vec::new(), world.now());
     loop {
         tokio::select! {
@@ -84,7 +84,7 @@ pub async fn live(caller: Caller, mut mailbox: Mailbox) -> Result<()> {
             LEDGERS.into_iter().for_each(|source| relayer.repeat(source));
         }
         LEDGERS.into_iter().for_each(|source| relayer.collect_and_monitor(source));
-        relayer.courier.poll(world.now()).into_iter().for_each(|errand| relayer.run(errand));
+        relayer.scheduler.poll(world.now()).into_iter().for_each(|action| relayer.run(action));
     }
 }
 
@@ -111,14 +111,14 @@ impl Relayer {
                 let finalized =
                     CheckpointUpdate { finality, growth: None, excerpts: excerpts.clone() };
                 source.monitor.on_finalized(&finalized);
-                self.courier.on_finalized(now, finalized);
+                self.scheduler.on_finalized(now, finalized);
             }
             (Letter::Inbound(height, lanes, certificates), Name::Replica { ledger, .. }) => {
                 let destination = &mut self.ledgers[ledger.index()];
                 if *height > destination.inbound {
                     let lane = lanes[other(ledger).index()];
                     (destination.inbound, destination.has_frozen) = (*height, lane.frozen);
-                    self.courier.on_inbound(ledger, lane);
+                    self.scheduler.on_inbound(ledger, lane);
                 }
                 for (_, certificate) in certificates {
                     let monitor = &mut self.ledgers[certificate.checkpoint.source.index()].monitor;
@@ -132,16 +132,18 @@ impl Relayer {
     fn on_answer(&mut self, answer: Answer) {
         let now = self.caller.world.now();
         match answer {
-            Answer::Read(reading, excerpt) => self.courier.on_read(now, reading, excerpt),
-            Answer::Claim(lane, grant) => self.courier.on_claim(now, lane, grant),
+            Answer::Read(read_request, excerpt) => {
+                self.scheduler.on_read(now, read_request, excerpt)
+            }
+            Answer::Claim(lane, grant) => self.scheduler.on_claim(now, lane, grant),
             Answer::Roster(roster) => {
                 let roster = *roster;
                 self.chain.merge(roster.committee_chain());
                 let followed = &mut self.ledgers[roster.source().index()];
                 if roster.era() > followed.aggregator.roster().era() {
-                    self.courier.on_recovery(roster.source(), roster.era());
+                    self.scheduler.on_recovery(roster.source(), roster.era());
                 }
-                followed.monitor.on_roster(roster.clone());
+                followed.monitor.on_history(roster.clone());
                 let (aggregator, handovers) =
                     (&mut self.ledgers[roster.source().index()].aggregator, roster.handovers());
                 let progress =
@@ -171,7 +173,7 @@ impl Relayer {
     }
 
     fn on_handover(&mut self, handover: Handover) {
-        self.courier.on_handover(handover);
+        self.scheduler.on_handover(handover);
     }
 
     fn ask_for_change(&self) {
@@ -221,7 +223,7 @@ impl Relayer {
             Some(Answer::Trusted(source, trusted, newest))
         });
         let followed = &self.ledgers[other(source).index()];
-        let mut pieces = self.dossier.pieces().iter();
+        let mut pieces = self.evidence_pool.pieces().iter();
         let freezing = pieces.rfind(|(_, it)| it.freezes() && it.source() == source);
         // The source answers a dispute with a checkpoint, whose certificate names the signers.
         if let Some((dispute, _)) = freezing.filter(|(_, it)| it.offence() == Offence::Dispute) {
@@ -240,7 +242,7 @@ impl Relayer {
                 Outcome::Certified(certified) => {
                     world.note("certificates", (me, source, certified.checkpoint().height));
                     followed.monitor.on_certified(now, certified.clone());
-                    self.courier.on_certified(now, certified);
+                    self.scheduler.on_certified(now, certified);
                 }
                 Outcome::Fork(one, other) => self.accuse((&one).into(), (&other).into()),
                 Outcome::Equivocation(one, other) => self.accuse(one.into(), other.into()),
@@ -257,25 +259,28 @@ impl Relayer {
         }
     }
 
-    fn run(&mut self, errand: Errand) {
+    fn run(&mut self, action: Action) {
         let Caller { world, me } = &self.caller;
-        match errand {
-            Errand::Bundle { destination, deliveries } => {
+        match action {
+            Action::Bundle { destination, deliveries } => {
                 world.post(*me, |to| to.is_replica_of(destination), Letter::Bundle(deliveries));
             }
-            Errand::Submit(ledger, submission) => world.submit(*me, ledger, *submission),
-            Errand::Read(reading) => self.call(async |caller| {
-                let excerpt =
-                    caller.read(reading.lane, reading.sequences.clone(), reading.head).await;
-                Some(Answer::Read(reading, excerpt))
+            Action::Submit(ledger, submission) => world.submit(*me, ledger, *submission),
+            Action::Read(read_request) => self.call(async |caller| {
+                let excerpt = caller
+                    .read(read_request.lane, read_request.sequences.clone(), read_request.head)
+                    .await;
+                Some(Answer::Read(read_request, excerpt))
             }),
-            Errand::Claim { lane, size } => self.call(async move |caller| {
+            Action::Claim { lane, size } => self.call(async move |caller| {
                 caller.world.tally.lock().add("claims on a backlog", 1);
                 let grant = caller.ask(lane.destination, |it, _| {
                     Ok(Held::Here(it.claim(lane.source, size, None)))
                 });
-                let grant = grant.await.map(|chunk| chunk.map_or(Grant::Nothing, Grant::Chunk));
-                Some(Answer::Claim(lane, grant.unwrap_or(Grant::Unanswered)))
+                let grant = grant
+                    .await
+                    .map(|chunk| chunk.map_or(ClaimResponse::Nothing, ClaimResponse::Chunk));
+                Some(Answer::Claim(lane, grant.unwrap_or(ClaimResponse::Unanswered)))
             }),
         }
     }
@@ -292,7 +297,7 @@ impl Relayer {
 
     fn file(&mut self, (evidence, conviction): (Evidence, VerifiedEvidence)) {
         let Caller { world, me } = &self.caller;
-        if self.dossier.file(&evidence, &conviction) {
+        if self.evidence_pool.file(&evidence, &conviction) {
             world.note("pieces of evidence", (me, conviction.clash(), conviction.guilty().len()));
             world.judge(|referee| referee.on_evidence(&evidence));
             world.submit(*me, other(conviction.source()), Submission::Evidence(evidence));

@@ -9,7 +9,7 @@
 //! the caller shows it again, periodically, whatever each destination relies on, together with the
 //! committee that the destination has followed. So it needs no chain, and no handover can hide a forgery.
 
-mod record;
+mod checkpoint_cache;
 mod request;
 
 use std::{
@@ -20,7 +20,7 @@ use std::{
 };
 
 use crate::timing::TIMERS;
-use record::Record;
+use checkpoint_cache::CheckpointCache;
 pub use request::{EvidenceInputs, EvidenceRequest};
 use tidewater_net::CheckpointUpdate;
 use tidewater_protocol::{
@@ -75,12 +75,12 @@ struct Queue {
 #[derive(Debug)]
 pub struct Monitor {
     genesis: Arc<Genesis>,
-    roster: CommitteeHistory,
+    history: CommitteeHistory,
     /// The newest era that the source's governors are known to have ordered.
     era: Era,
     /// The certificate of each true handover in the roster, or else its finality proof.
     endings: Vec<Attestation>,
-    record: Record,
+    checkpoint_cache: CheckpointCache,
     /// The source's newest header, checkpoint or not.
     newest: Option<VerifiedHeader>,
     /// Unverified certificates that the record does not confirm, and when to take them up.
@@ -101,11 +101,11 @@ impl Monitor {
     /// A monitor that has seen nothing.
     pub fn new(genesis: Arc<Genesis>, source: LedgerId) -> Self {
         Self {
-            roster: CommitteeHistory::new(genesis.clone(), source),
+            history: CommitteeHistory::new(genesis.clone(), source),
             genesis,
             era: Era(0),
             endings: Vec::new(),
-            record: Record::default(),
+            checkpoint_cache: CheckpointCache::default(),
             newest: None,
             unmatched: BTreeMap::new(),
             early: Vec::new(),
@@ -117,15 +117,16 @@ impl Monitor {
     }
 
     /// The source's recovery and true handovers, as far as the caller has read them.
-    pub fn on_roster(&mut self, roster: CommitteeHistory) {
-        let awaited = roster.awaited().map(|it| Attestation::from(&it.finality));
-        let endings = roster.handovers().iter().map(Handover::attestation).chain(awaited).collect();
+    pub fn on_history(&mut self, history: CommitteeHistory) {
+        let awaited = history.awaited().map(|it| Attestation::from(&it.finality));
+        let endings =
+            history.handovers().iter().map(Handover::attestation).chain(awaited).collect();
         if self.endings != endings {
             // A true handover may refute a certificate for a height that the source has pruned.
             self.cleared.clear();
         }
-        self.on_recovery(roster.era());
-        (self.roster, self.endings) = (roster, endings);
+        self.on_recovery(history.era());
+        (self.history, self.endings) = (history, endings);
     }
 
     /// The caller has verified the recovery that began `era`. A roster can take long to show that,
@@ -140,13 +141,15 @@ impl Monitor {
         if !self.on_newest(finality) {
             return;
         }
-        if let Some(tip) = self.record.rewritten_by(finalized).cloned() {
+        if let Some(tip) = self.checkpoint_cache.rewritten_by(finalized).cloned() {
             self.accuse_replicas(&tip, finality, excerpts);
         }
-        self.record.keep(finality);
+        self.checkpoint_cache.keep(finality);
         let arrived =
             |it: &mut VerifiedCertificate| it.checkpoint().height <= finality.header().height;
-        self.early.extract_if(.., arrived).for_each(|certified| self.record.attach(certified));
+        self.early
+            .extract_if(.., arrived)
+            .for_each(|certified| self.checkpoint_cache.attach(certified));
     }
 
     /// The source finalized a header. Call this at a fixed rate, since an idle source cuts no checkpoint.
@@ -168,16 +171,16 @@ impl Monitor {
     /// The committee certified a checkpoint.
     pub fn on_certified(&mut self, now: Duration, certified: VerifiedCertificate) {
         self.on_accepted(now, certified.certificate().clone());
-        match self.record.confirms(certified.checkpoint()) {
+        match self.checkpoint_cache.confirms(certified.checkpoint()) {
             None if self.early.len() < MAX_UNMATCHED => self.early.push(certified),
-            _ => self.record.attach(certified),
+            _ => self.checkpoint_cache.attach(certified),
         }
     }
 
     /// Somebody says that a destination has just accepted `certificate`. It is judged only if its
     /// committee is in the roster.
     pub fn on_accepted(&mut self, now: Duration, certificate: Certificate) {
-        let due = match self.record.confirms(&certificate.checkpoint) {
+        let due = match self.checkpoint_cache.confirms(&certificate.checkpoint) {
             Some(true) => return,
             Some(false) => now,
             None => now + TIMERS.suspect_grace,
@@ -198,9 +201,10 @@ impl Monitor {
         let is_handled = |queue: &Queue| {
             key_of(&queue.suspects, digest).is_some() || queue.convicted.contains(&term(checkpoint))
         };
-        (checkpoint.network, checkpoint.source) == (self.genesis.network, self.roster.source())
+        (checkpoint.network, checkpoint.source) == (self.genesis.network, self.history.source())
             && checkpoint.check_lane_count(self.genesis.ledgers.len()).is_ok()
-            && (self.record.confirms(checkpoint) != Some(true) || self.could_name(checkpoint))
+            && (self.checkpoint_cache.confirms(checkpoint) != Some(true)
+                || self.could_name(checkpoint))
             && !self.cleared.contains(&digest)
             && !self.queues.get(&destination).is_some_and(is_handled)
             && self.ending(checkpoint).is_none_or(|it| it.checkpoint() != *checkpoint)
@@ -213,7 +217,7 @@ impl Monitor {
 
     /// Whether a certificate of this true checkpoint is still missing, and might settle a dispute.
     fn could_name(&self, checkpoint: &Checkpoint) -> bool {
-        !self.record.has_certificate(checkpoint.height)
+        !self.checkpoint_cache.has_certificate(checkpoint.height)
             && self.disputed_committee(checkpoint).is_some()
     }
 
@@ -248,16 +252,16 @@ impl Monitor {
         // The reads are planned from the source's tip.
         let Some(tip) = self.newest.clone() else { return Vec::new() };
         self.take_up_unmatched(now);
-        let (mut requests, first_open) = (Vec::new(), self.roster.epoch());
+        let (mut requests, first_open) = (Vec::new(), self.history.epoch());
         for (&destination, queue) in &mut self.queues {
             for suspect in queue.suspects.values_mut() {
                 if suspect.due.take_if(|due| *due <= now).is_some() {
                     let Checkpoint { era, epoch, .. } = *suspect.certified.checkpoint();
                     // A dispute needs no second finality proof.
                     let knows_ending =
-                        suspect.is_disputed || (era == self.roster.era() && epoch < first_open);
+                        suspect.is_disputed || (era == self.history.era() && epoch < first_open);
                     let (suspect, tip) = (suspect.certified.clone(), tip.clone());
-                    let rival = self.record.rivals(suspect.checkpoint()).last().cloned();
+                    let rival = self.checkpoint_cache.rivals(suspect.checkpoint()).last().cloned();
                     requests.push(EvidenceRequest::new(
                         destination,
                         suspect,
@@ -279,16 +283,16 @@ impl Monitor {
         let Some((mut key, mut suspect)) = key.and_then(|key| suspects.remove_entry(&key)) else {
             return;
         };
-        let streamed = self.record.final_at(claimed.height).cloned();
+        let streamed = self.checkpoint_cache.final_at(claimed.height).cloned();
         if let Some((streamed, fetched)) = streamed.as_ref().zip(inputs.finality.as_ref()) {
             self.accuse_replicas(streamed, fetched, &[]);
         }
         let truth = streamed.or(inputs.finality.clone());
         if let Some(truth) = truth.filter(|truth| truth.header().checkpoint() == *claimed) {
             if truth.header().era <= self.era {
-                self.record.keep(&truth);
+                self.checkpoint_cache.keep(&truth);
             }
-            self.record.attach(suspect.certified);
+            self.checkpoint_cache.attach(suspect.certified);
             return self.clear(key.1);
         }
         if let Some((evidence, conviction)) = self.refute(&suspect, request, &inputs) {
@@ -338,7 +342,7 @@ impl Monitor {
         for (key, (certificate, due)) in std::mem::take(&mut self.unmatched) {
             let checkpoint = &certificate.checkpoint;
             let ahead = self.queues.get(&None).map_or(0, |it| it.suspects.range(..key).count());
-            let is_early = self.record.confirms(checkpoint).is_none() && now < due;
+            let is_early = self.checkpoint_cache.confirms(checkpoint).is_none() && now < due;
             if !self.wants(None, checkpoint) {
                 continue;
             } else if is_early || ahead >= MAX_SUSPECTS || failures == FAILURES_PER_POLL {
@@ -354,14 +358,14 @@ impl Monitor {
 
     /// The committee that `checkpoint` names, if the roster has it for that epoch.
     pub fn committee(&self, checkpoint: &Checkpoint) -> Option<&Committee> {
-        let committee = self.roster.committee(checkpoint.epoch)?;
-        (term(checkpoint) == (self.roster.era(), checkpoint.epoch, committee.digest()))
+        let committee = self.history.committee(checkpoint.epoch)?;
+        (term(checkpoint) == (self.history.era(), checkpoint.epoch, committee.digest()))
             .then_some(committee)
     }
 
     /// The true end of the epoch of `checkpoint`, if it is known.
     fn ending(&self, checkpoint: &Checkpoint) -> Option<&Attestation> {
-        let first = self.roster.recovery().map_or(0, |it| it.recovery.epoch.0);
+        let first = self.history.recovery().map_or(0, |it| it.recovery.epoch.0);
         self.endings.get(usize::try_from(checkpoint.epoch.0.checked_sub(first)?).ok()?)
     }
 
@@ -379,10 +383,10 @@ impl Monitor {
         let claimed = suspect.certified.checkpoint();
         // A quorum that never signs the truth may still contradict itself.
         let others = self.suspects_like(claimed).map(|it| &it.certified);
-        let rivals = self.record.rivals(claimed).chain(&request.rival).chain(others);
+        let rivals = self.checkpoint_cache.rivals(claimed).chain(&request.rival).chain(others);
         let rivals = rivals.map(Attestation::from);
         let finals = [
-            self.record.final_at(claimed.height),
+            self.checkpoint_cache.final_at(claimed.height),
             inputs.finality.as_ref(),
             inputs.ending.as_ref(),
         ];

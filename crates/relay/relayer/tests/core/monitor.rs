@@ -7,7 +7,7 @@ use tidewater_protocol::{
     testing::{TestSource, Testnet, certify_by, committee, finalize, finalize_by, vote},
     *,
 };
-use tidewater_relayer::{Detection, Dossier, EvidenceInputs, Monitor};
+use tidewater_relayer::{Detection, EvidenceInputs, EvidencePool, Monitor};
 use tidewater_validator::CommitteeHistory;
 
 const TO: LedgerId = LedgerId(1);
@@ -352,7 +352,7 @@ fn a_forged_handover_at_a_pruned_height_is_disputed_by_the_true_one_that_has_no_
     let changes = vec![post.net.change(Epoch(0), &founders, &next)];
     let awaited = vec![AwaitedHandover { finality, next }];
     roster.update(Handovers { changes, awaited, ..Handovers::default() });
-    post.monitor.on_roster(roster);
+    post.monitor.on_history(roster);
     post.rely(TO, &forged.certificate, &founders);
     assert!(post.guilty().is_empty());
 }
@@ -373,15 +373,15 @@ fn a_forked_source_convicts_its_replicas_and_no_validator() {
 
 #[test]
 fn a_dossier_takes_one_piece_for_a_validator_who_lies_at_every_height() {
-    let (mut post, mut dossier) = (Post::new(), Dossier::default());
+    let (mut post, mut evidence_pool) = (Post::new(), EvidencePool::default());
     for seat in [6, 6, 5, 6] {
         let (forged, truth) = (post.forge(1, 0).checkpoint, post.cut(1).checkpoint());
         let [a, b] = [forged, truth].map(|it| vote(&it, post.source.committee(), seat));
         let (evidence, conviction) =
             Evidence::find(&post.net.genesis, a, b, Some(post.source.committee()), &[]).unwrap();
-        dossier.file(&evidence, &conviction);
+        evidence_pool.file(&evidence, &conviction);
     }
-    assert_eq!(dossier.pieces().len(), 2);
+    assert_eq!(evidence_pool.pieces().len(), 2);
 }
 
 /// Two attestations for the next height of `source`.
@@ -402,7 +402,7 @@ fn conflict(net: &Testnet, source: &TestSource, offence: Offence) -> (Evidence, 
 
 #[test]
 fn a_replaced_committee_cannot_use_up_the_room_for_evidence_of_the_next_era() {
-    let (net, mut dossier) = (Testnet::new(4, 2), Dossier::default());
+    let (net, mut evidence_pool) = (Testnet::new(4, 2), EvidencePool::default());
     let mut source = net.source(LedgerId(0));
     let members = net.genesis.committee.members();
     for number in 0..260 {
@@ -413,12 +413,12 @@ fn a_replaced_committee_cannot_use_up_the_room_for_evidence_of_the_next_era() {
         let mut invented = source.clone();
         invented.hand_over(&next);
         let (evidence, conviction) = conflict(&net, &invented, Offence::GuiltyCommittee);
-        dossier.file(&evidence, &conviction);
+        evidence_pool.file(&evidence, &conviction);
     }
-    assert!(dossier.pieces().len() < 260);
+    assert!(evidence_pool.pieces().len() < 260);
     source.recover(&committee(4..8));
     let (evidence, conviction) = conflict(&net, &source, Offence::GuiltyCommittee);
-    assert!(dossier.file(&evidence, &conviction));
+    assert!(evidence_pool.file(&evidence, &conviction));
 }
 
 #[test]
@@ -444,15 +444,15 @@ fn the_largest_evidence_fits_in_a_submission() {
 
 #[test]
 fn a_captured_source_and_its_governors_get_a_bounded_number_of_bytes_in_a_dossier() {
-    let (net, mut dossier) = (Testnet::new(4, 2), Dossier::default());
+    let (net, mut evidence_pool) = (Testnet::new(4, 2), EvidencePool::default());
     let mut source = net.source(LedgerId(0));
     let (founders, large) = (committee(0..4), committee(0..MAX_MEMBERS as u16));
     for _ in 0..400 {
         source.recover(&founders);
         // Only the conviction is verified here, since a large committee is slow to sign.
         let (evidence, conviction) = conflict(&net, &source, Offence::Dispute);
-        dossier.file(&Evidence { committee: Some(large.clone()), ..evidence }, &conviction);
+        evidence_pool.file(&Evidence { committee: Some(large.clone()), ..evidence }, &conviction);
     }
-    let bytes: usize = dossier.pieces().iter().map(|(it, _)| it.to_bytes().len()).sum();
+    let bytes: usize = evidence_pool.pieces().iter().map(|(it, _)| it.to_bytes().len()).sum();
     assert!((1..=16 << 20).contains(&bytes), "{bytes}");
 }

@@ -12,17 +12,20 @@ use tidewater_protocol::{
     BatchWithProof, Delivery, Lane, Sequence, Submission, TreeHead, VerifiedCertificate,
 };
 
-use super::{Errand, Grant, Reading, backlog::Backlog, hedge::Hedge, recent::Recent};
+use super::{
+    Action, ClaimResponse, ReadRequest, backlog::Backlog, message_cache::MessageCache,
+    retransmit::RetransmitTimer,
+};
 use crate::timing::TIMERS;
 
 /// So few missing messages are read at once: a claim's round trip would cost more than duplicates do.
 const SMALL_HOLE: u64 = 2048;
 
 #[derive(Debug)]
-pub(super) struct Route {
+pub(super) struct LaneState {
     lane: Lane,
     certified: Option<(VerifiedCertificate, TreeHead)>,
-    standing: Option<InboundLane>,
+    inbound: Option<InboundLane>,
     /// All before it is applied, uploaded, or about to be read.
     sent: Sequence,
     /// The destination has said that it holds all before it.
@@ -30,39 +33,39 @@ pub(super) struct Route {
     /// Whether the messages after `sent` are shared out by claims.
     draining: bool,
     acknowledge_at: Option<Duration>,
-    recent: Recent,
+    message_cache: MessageCache,
     backlog: Backlog,
-    hedge: Hedge,
+    retransmit: RetransmitTimer,
 }
 
-impl Route {
+impl LaneState {
     pub fn new(lane: Lane) -> Self {
         Self {
             lane,
             certified: None,
-            standing: None,
+            inbound: None,
             sent: Sequence(0),
             held: Sequence(0),
             draining: false,
             acknowledge_at: None,
-            recent: Recent::default(),
+            message_cache: MessageCache::default(),
             backlog: Backlog::default(),
-            hedge: Hedge::default(),
+            retransmit: RetransmitTimer::default(),
         }
     }
 
-    pub fn standing(&self) -> Option<InboundLane> {
-        self.standing
+    pub fn inbound(&self) -> Option<InboundLane> {
+        self.inbound
     }
 
     /// The messages that are certified and not yet applied.
     pub fn awaited(&self) -> Range<Sequence> {
         let size = self.certified.as_ref().map_or(0, |(_, head)| head.size);
-        self.standing.map_or(Sequence(size), |standing| standing.cursor)..Sequence(size)
+        self.inbound.map_or(Sequence(size), |inbound| inbound.cursor)..Sequence(size)
     }
 
-    pub fn on_excerpt(&mut self, now: Duration, excerpt: BatchWithProof, head: TreeHead) {
-        self.recent.keep(now, excerpt, head);
+    pub fn on_batch(&mut self, now: Duration, excerpt: BatchWithProof, head: TreeHead) {
+        self.message_cache.keep(now, excerpt, head);
     }
 
     pub fn on_certified(&mut self, certified: &VerifiedCertificate) {
@@ -73,38 +76,38 @@ impl Route {
             .as_ref()
             .is_some_and(|(it, _)| it.checkpoint().era != certified.checkpoint().era)
         {
-            self.recent = Recent::default();
+            self.message_cache = MessageCache::default();
         }
         self.certified = head.map(|head| (certified.clone(), *head));
     }
 
-    pub fn on_standing(&mut self, standing: InboundLane) {
-        let before = self.standing.replace(standing).unwrap_or(standing);
-        let back_from_outage = before == standing && self.hedge.is_stuck_at(standing.cursor);
+    pub fn on_inbound(&mut self, inbound: InboundLane) {
+        let before = self.inbound.replace(inbound).unwrap_or(inbound);
+        let back_from_outage = before == inbound && self.retransmit.is_stuck_at(inbound.cursor);
         // Uploads that crossed a handover, a freeze or a pause were refused, and an outage lost them.
         let gates = |lane: InboundLane| (lane.era, lane.epoch, lane.frozen, lane.paused.is_some());
-        if back_from_outage || gates(before) != gates(standing) {
-            self.start_again(standing.cursor);
+        if back_from_outage || gates(before) != gates(inbound) {
+            self.restart_from(inbound.cursor);
             self.backlog.count_as_lost();
-            self.hedge = Hedge::default();
+            self.retransmit = RetransmitTimer::default();
         }
-        if standing.acknowledged > before.acknowledged {
+        if inbound.acknowledged > before.acknowledged {
             self.acknowledge_at = None;
         }
-        self.backlog.on_cursor(standing.cursor);
+        self.backlog.on_cursor(inbound.cursor);
     }
 
-    pub fn on_claim(&mut self, now: Duration, grant: Grant) {
-        self.backlog.on_claim(now, grant, self.sent..self.awaited().end);
+    pub fn on_claim(&mut self, now: Duration, response: ClaimResponse) {
+        self.backlog.on_claim(now, response, self.sent..self.awaited().end);
     }
 
-    pub fn on_verdict(&mut self, sequences: &Range<Sequence>, verdict: &SubmitResult) {
-        self.backlog.on_verdict(sequences.end, *verdict == SubmitResult::TryLater);
+    pub fn on_submit_result(&mut self, sequences: &Range<Sequence>, result: &SubmitResult) {
+        self.backlog.on_submit_result(sequences.end, *result == SubmitResult::TryLater);
         let adjoins = sequences.start <= self.held.max(self.awaited().start);
-        if adjoins && matches!(verdict, SubmitResult::Taken | SubmitResult::Redundant) {
+        if adjoins && matches!(result, SubmitResult::Taken | SubmitResult::Redundant) {
             self.held = self.held.max(sequences.end);
         }
-        if *verdict == SubmitResult::Taken && self.hedge.on_taken(sequences) {
+        if *result == SubmitResult::Taken && self.retransmit.on_taken(sequences) {
             self.backlog.count_as_lost();
         }
     }
@@ -112,69 +115,71 @@ impl Route {
     pub fn on_read(
         &mut self,
         now: Duration,
-        reading: Reading,
+        read_request: ReadRequest,
         excerpt: Option<BatchWithProof>,
-    ) -> Option<Errand> {
-        let excerpt = excerpt.filter(|_| self.admits(&reading.certified) && !self.is_paused());
-        self.backlog.on_read(now, reading.sequences, excerpt.as_ref().map(|it| &it.run));
+    ) -> Option<Action> {
+        let excerpt =
+            excerpt.filter(|_| self.is_acceptable(&read_request.certified) && !self.is_paused());
+        self.backlog.on_read(now, read_request.sequences, excerpt.as_ref().map(|it| &it.run));
         let needed = excerpt.filter(|excerpt| excerpt.run.end() > self.awaited().start)?;
-        Some(self.delivery(&reading.certified, needed))
+        Some(self.delivery(&read_request.certified, needed))
     }
 
     /// Does whatever is due, and returns the lane's part of the destination's bundle.
-    pub fn advance(&mut self, now: Duration, errands: &mut Vec<Errand>) -> Option<Delivery> {
-        let cursor = self.standing.map_or(Sequence(0), |standing| standing.cursor);
-        self.recent.forget(now, cursor);
-        let admitted = self.certified.clone().filter(|(certified, _)| self.admits(certified));
+    pub fn advance(&mut self, now: Duration, actions: &mut Vec<Action>) -> Option<Delivery> {
+        let cursor = self.inbound.map_or(Sequence(0), |inbound| inbound.cursor);
+        self.message_cache.forget(now, cursor);
+        let admitted =
+            self.certified.clone().filter(|(certified, _)| self.is_acceptable(certified));
         let (certified, head) = admitted?;
 
         if self.is_paused() {
-            errands.extend(self.acknowledgement(now, &certified));
+            actions.extend(self.acknowledgement(now, &certified));
             return None;
         }
 
         let patient = self.draining || cursor < self.held;
         let slack = if self.draining { self.backlog.slack() } else { Duration::ZERO };
-        let rescue = self.hedge.rescue(now, self.awaited(), patient, slack);
-        if rescue.is_some() {
-            self.start_again(cursor);
+        let retransmission = self.retransmit.retransmission(now, self.awaited(), patient, slack);
+        if retransmission.is_some() {
+            self.restart_from(cursor);
         }
         self.sent = self.sent.max(cursor);
         // What follows a rescue that moved nothing would be lost as well.
         let mut bundled = None;
-        if (rescue.is_some() || !self.hedge.is_stuck_at(cursor))
-            && let Some(excerpt) = self.go_on(&head)
+        if (retransmission.is_some() || !self.retransmit.is_stuck_at(cursor))
+            && let Some(excerpt) = self.next_batch(&head)
         {
-            if rescue.is_some() || excerpt.run.packed().len() >= LARGE_DELIVERY {
-                errands.push(self.delivery(&certified, excerpt));
+            if retransmission.is_some() || excerpt.run.packed().len() >= LARGE_DELIVERY {
+                actions.push(self.delivery(&certified, excerpt));
             } else {
                 bundled = Some(Delivery { certificate: certified.certificate().clone(), excerpt });
             }
         }
-        if let Some(rescue) = rescue.filter(|_| self.draining) {
-            self.sent = rescue.end;
-            self.backlog.want(rescue);
+        if let Some(retransmission) = retransmission.filter(|_| self.draining) {
+            self.sent = retransmission.end;
+            self.backlog.want(retransmission);
         }
 
         while let Some(sequences) = self.backlog.next_read(now, cursor) {
             let (lane, certified) = (self.lane, certified.clone());
-            errands.push(Errand::Read(Reading { lane, sequences, head, certified }));
+            actions.push(Action::Read(ReadRequest { lane, sequences, head, certified }));
         }
         while self.draining && self.backlog.next_claim(now) {
-            errands.push(Errand::Claim { lane: self.lane, size: head.size });
+            actions.push(Action::Claim { lane: self.lane, size: head.size });
         }
-        errands.extend(self.acknowledgement(now, &certified));
+        actions.extend(self.acknowledgement(now, &certified));
         bundled
     }
 
-    fn start_again(&mut self, cursor: Sequence) {
+    fn restart_from(&mut self, cursor: Sequence) {
         (self.sent, self.held) = (cursor, cursor);
         self.backlog.abandon();
     }
 
     /// Moves `sent` up to `head` and returns what is at hand of that, unless a backlog lies between.
-    fn go_on(&mut self, head: &TreeHead) -> Option<BatchWithProof> {
-        let hole = self.sent..self.recent.reach(head);
+    fn next_batch(&mut self, head: &TreeHead) -> Option<BatchWithProof> {
+        let hole = self.sent..self.message_cache.reach(head);
         let missing = hole.end.0.saturating_sub(hole.start.0);
         self.draining = missing > if self.draining { 0 } else { SMALL_HOLE };
         if self.draining || self.sent.0 >= head.size {
@@ -182,7 +187,7 @@ impl Route {
         }
         self.backlog.want(hole);
         let from = std::mem::replace(&mut self.sent, Sequence(head.size));
-        self.recent.join(from, head)
+        self.message_cache.join(from, head)
     }
 
     /// The certificate alone, if its count of the reverse lane has had no delivery to travel with.
@@ -190,9 +195,9 @@ impl Route {
         &mut self,
         now: Duration,
         certified: &VerifiedCertificate,
-    ) -> Option<Errand> {
+    ) -> Option<Action> {
         let applied = *certified.checkpoint().applied.get(self.lane.destination.index())?;
-        if applied <= self.standing?.acknowledged {
+        if applied <= self.inbound?.acknowledged {
             self.acknowledge_at = None;
             return None;
         }
@@ -201,27 +206,27 @@ impl Route {
         }
         self.acknowledge_at = Some(now + TIMERS.acknowledgement_delay);
         let alone = Submission::Acknowledgement(certified.certificate().clone());
-        Some(Errand::Submit(self.lane.destination, Box::new(alone)))
+        Some(Action::Submit(self.lane.destination, Box::new(alone)))
     }
 
     /// A paused lane takes acknowledgements and handovers, but no messages.
     fn is_paused(&self) -> bool {
-        self.standing.is_some_and(|standing| standing.paused.is_some())
+        self.inbound.is_some_and(|inbound| inbound.paused.is_some())
     }
 
     /// Whether the destination, as last seen, takes this certificate.
-    fn admits(&self, certified: &VerifiedCertificate) -> bool {
+    fn is_acceptable(&self, certified: &VerifiedCertificate) -> bool {
         let checkpoint = certified.checkpoint();
-        self.standing.is_some_and(|standing| {
-            let followed = checkpoint.next.is_some() && checkpoint.epoch.next() == standing.epoch;
-            !standing.frozen
-                && checkpoint.era == standing.era
-                && (checkpoint.epoch == standing.epoch || followed)
+        self.inbound.is_some_and(|inbound| {
+            let followed = checkpoint.next.is_some() && checkpoint.epoch.next() == inbound.epoch;
+            !inbound.frozen
+                && checkpoint.era == inbound.era
+                && (checkpoint.epoch == inbound.epoch || followed)
         })
     }
 
-    fn delivery(&self, certified: &VerifiedCertificate, excerpt: BatchWithProof) -> Errand {
+    fn delivery(&self, certified: &VerifiedCertificate, excerpt: BatchWithProof) -> Action {
         let delivery = Delivery { certificate: certified.certificate().clone(), excerpt };
-        Errand::Submit(self.lane.destination, Box::new(Submission::Delivery(delivery)))
+        Action::Submit(self.lane.destination, Box::new(Submission::Delivery(delivery)))
     }
 }

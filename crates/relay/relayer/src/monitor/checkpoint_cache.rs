@@ -18,9 +18,9 @@ struct Entry {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Record(BTreeMap<Height, Entry>);
+pub(super) struct CheckpointCache(BTreeMap<Height, Entry>);
 
-impl Record {
+impl CheckpointCache {
     pub fn keep(&mut self, finality: &VerifiedHeader) {
         let (finality, checkpoint) = (finality.clone(), finality.header().checkpoint());
         // A recovery may go back to lower heights, and nothing conflicts across eras.

@@ -2,23 +2,23 @@
 //! collector, each monitor and the evidence.
 //! Nothing that a monitor or the evidence does can hold up the courier.
 
-mod carrying;
 mod committee_changes;
 mod config;
-mod filing;
-mod folder;
+mod delivery;
+mod evidence_submit;
 mod fork_detector;
-mod listening;
-mod meters;
+mod metrics;
 mod monitor;
+mod storage;
+mod subscriptions;
 
 use std::{collections::BTreeMap, sync::Arc};
 
 pub use config::{Config, Error};
-use folder::Folder;
 use futures::FutureExt;
-use meters::Meters;
+use metrics::RelayerMetrics;
 use parking_lot::Mutex;
+use storage::Storage;
 use tidewater_net::{
     CheckpointUpdate, CpuShare, Destination, InboundLane, Network, Source, listen,
 };
@@ -38,7 +38,7 @@ const CORES_PER_DESTINATION: f64 = 0.2;
 
 /// Something that the courier or a monitor should know.
 #[derive(Clone)]
-enum News {
+enum Event {
     Finalized(CheckpointUpdate),
     Certified(VerifiedCertificate),
     Handover(Box<Handover>),
@@ -47,7 +47,7 @@ enum News {
     Accepted(Box<Certificate>),
 }
 
-impl News {
+impl Event {
     /// The ledger that it is about: the source, unless it concerns all of a destination's lanes.
     fn source(&self) -> LedgerId {
         match self {
@@ -63,7 +63,7 @@ impl News {
 
 /// How far one source has come.
 struct Progress {
-    roster: watch::Sender<CommitteeHistory>,
+    history: watch::Sender<CommitteeHistory>,
     /// Locked only briefly. It is told nothing unless the source is served.
     monitor: Mutex<Monitor>,
 }
@@ -77,11 +77,11 @@ struct Context {
     served: Vec<LedgerId>,
     destinations: Vec<Arc<dyn Destination>>,
     progress: Vec<Progress>,
-    folder: Folder,
-    meters: Meters,
-    courier: mpsc::Sender<News>,
+    storage: Storage,
+    metrics: RelayerMetrics,
+    scheduler: mpsc::Sender<Event>,
     /// For each served source.
-    monitors: BTreeMap<LedgerId, mpsc::Sender<News>>,
+    monitors: BTreeMap<LedgerId, mpsc::Sender<Event>>,
     /// Unverified, and it may repeat.
     evidence: mpsc::Sender<Evidence>,
 }
@@ -96,19 +96,19 @@ impl Context {
     }
 
     /// A monitor that has fallen behind misses it, and finds what matters by polling.
-    fn tell_monitor(&self, news: News) {
-        self.monitors.get(&news.source()).inspect(|it| _ = it.try_send(news));
+    fn notify_monitor(&self, event: Event) {
+        self.monitors.get(&event.source()).inspect(|it| _ = it.try_send(event));
     }
 
-    async fn tell_courier(&self, news: News) {
-        if self.served.contains(&news.source()) {
-            self.courier.send(news).await.ok();
+    async fn notify_scheduler(&self, event: Event) {
+        if self.served.contains(&event.source()) {
+            self.scheduler.send(event).await.ok();
         }
     }
 
-    async fn tell_both(&self, news: News) {
-        self.tell_monitor(news.clone());
-        self.tell_courier(news).await;
+    async fn notify_both(&self, event: Event) {
+        self.notify_monitor(event.clone());
+        self.notify_scheduler(event).await;
     }
 }
 
@@ -126,18 +126,18 @@ pub async fn run(
     assert!(sources.iter().map(|source| source.ledger()).eq(genesis.ledger_ids()));
     assert!(destinations.iter().map(|destination| destination.ledger()).eq(genesis.ledger_ids()));
     let served = config.served(&genesis)?;
-    let (folder, meters) = (Folder::open(&config.data)?, Meters::new());
+    let (storage, metrics) = (Storage::open(&config.data)?, RelayerMetrics::new());
     let progress = |source| Progress {
-        roster: watch::Sender::new(CommitteeHistory::new(genesis.clone(), source)),
+        history: watch::Sender::new(CommitteeHistory::new(genesis.clone(), source)),
         monitor: Mutex::new(Monitor::new(genesis.clone(), source)),
     };
     let progress = genesis.ledger_ids().map(progress).collect();
-    let (courier, for_courier) = mpsc::channel(1024);
-    let (monitors, for_monitors): (Vec<_>, Vec<_>) =
+    let (scheduler, scheduler_events) = mpsc::channel(1024);
+    let (monitors, monitor_events): (Vec<_>, Vec<_>) =
         served.iter().map(|_| mpsc::channel(1024)).unzip();
     let monitors = served.iter().copied().zip(monitors).collect();
     // Senders take turns, so a ledger that shows much evidence delays a monitor's by a piece or two.
-    let (evidence, for_filing) = mpsc::channel(1);
+    let (evidence, evidence_arrivals) = mpsc::channel(1);
     let context = Context {
         chain: SharedChain::of(&network),
         genesis,
@@ -145,9 +145,9 @@ pub async fn run(
         served,
         destinations,
         progress,
-        folder,
-        meters,
-        courier,
+        storage,
+        metrics,
+        scheduler,
         monitors,
         evidence,
     };
@@ -155,29 +155,29 @@ pub async fn run(
 
     let mut tasks = JoinSet::new();
     if let Some(address) = config.metrics {
-        let serving = context.meters.all.clone().serve(listen(address).map_err(Error::Metrics)?);
+        let serving = context.metrics.all.clone().serve(listen(address).map_err(Error::Metrics)?);
         tasks.spawn(serving.map(|result| result.map_err(Error::Metrics)));
     }
     // In one task, so that the courier gets all of a round's certificates before it makes its bundles.
-    let collecting = listening::to_committee(context.clone(), config.dialer()?);
-    let carrying = carrying::carry(context.clone(), for_courier);
+    let collecting = subscriptions::to_committee(context.clone(), config.dialer()?);
+    let delivery = delivery::carry(context.clone(), scheduler_events);
     tasks.spawn(async {
         tokio::select! {
             () = collecting => Ok(()),
-            () = carrying => Ok(()),
+            () = delivery => Ok(()),
         }
     });
     let (chain, dialer) = (context.chain.clone(), config.dialer()?);
     tasks.spawn(async move { chain.follow_validators(&dialer).map(Ok).await });
-    tasks.spawn(filing::file(context.clone(), for_filing));
-    for (&source, news) in context.served.iter().zip(for_monitors) {
-        tasks.spawn(monitor::run(context.clone(), source, news).map(Ok));
+    tasks.spawn(evidence_submit::file(context.clone(), evidence_arrivals));
+    for (&source, event) in context.served.iter().zip(monitor_events) {
+        tasks.spawn(monitor::run(context.clone(), source, event).map(Ok));
     }
     for ledger in context.genesis.ledger_ids() {
         tasks.spawn(committee_changes::submit_to(context.clone(), ledger).map(Ok));
-        tasks.spawn(listening::to_source(context.clone(), ledger).map(Ok));
-        let listening = listening::to_destination(context.clone(), ledger);
-        tasks.spawn(CpuShare::of_cores(CORES_PER_DESTINATION).run(listening).map(Ok));
+        tasks.spawn(subscriptions::to_source(context.clone(), ledger).map(Ok));
+        let subscriptions = subscriptions::to_destination(context.clone(), ledger);
+        tasks.spawn(CpuShare::of_cores(CORES_PER_DESTINATION).run(subscriptions).map(Ok));
     }
     tracing::info!(network = %context.genesis.network, "relaying");
     match tasks.join_next().await {

@@ -11,27 +11,27 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{Context, News, filing, fork_detector::ForkDetector};
+use super::{Context, Event, evidence_submit, fork_detector::ForkDetector};
 use crate::timing::TIMERS;
 
 pub(super) async fn to_committee(context: Arc<Context>, dialer: Dialer) {
     let sources = context.served.iter().map(|&it| context.source(it).clone()).collect();
     let mut follower = follow(context.chain.clone(), dialer, sources);
-    let mut errands = FuturesUnordered::new();
+    let mut actions = FuturesUnordered::new();
     loop {
         let finding = tokio::select! {
-            Some(()) = errands.next() => continue,
+            Some(()) = actions.next() => continue,
             finding = follower.next() => finding,
         };
         match finding {
-            Some(Finding::Certified(it)) => context.tell_both(News::Certified(it)).await,
+            Some(Finding::Certified(it)) => context.notify_both(Event::Certified(it)).await,
             Some(Finding::Handover(handover)) => {
-                context.tell_courier(News::Handover(Box::new(handover.clone()))).await;
+                context.notify_scheduler(Event::Handover(Box::new(handover.clone()))).await;
                 let source = context.destination(handover.source());
-                errands.push(source.submit(Submission::Handover(handover)).map(drop).boxed());
+                actions.push(source.submit(Submission::Handover(handover)).map(drop).boxed());
             }
             Some(Finding::Evidence(it)) => {
-                errands.push(context.evidence.send(it).map(drop).boxed())
+                actions.push(context.evidence.send(it).map(drop).boxed())
             }
             None => return,
         }
@@ -51,67 +51,69 @@ pub(super) async fn to_source(context: Arc<Context>, ledger: LedgerId) {
             let header = finalized.finality.header();
             let epoch = header.next_epoch();
             shown.send_if_modified(|known| std::mem::replace(known, epoch) != epoch);
-            context.tell_both(News::Finalized(finalized)).await;
+            context.notify_both(Event::Finalized(finalized)).await;
         }
     };
     tokio::select! {
         () = checkpoints, if context.served.contains(&ledger) => {}
-        () = follow_handovers(&context, &progress.roster, epochs) => {}
+        () = follow_handovers(&context, &progress.history, epochs) => {}
     }
 }
 
 /// Fetches the source's handovers along the relayer's own chain of committees, and any recovery.
 async fn follow_handovers(
     context: &Context,
-    roster: &watch::Sender<CommitteeHistory>,
+    history: &watch::Sender<CommitteeHistory>,
     mut epochs: watch::Receiver<Epoch>,
 ) {
     loop {
         timeout(
             TIMERS.idle_handover_poll,
-            epochs.wait_for(|shown| is_behind(&roster.borrow(), *shown)),
+            epochs.wait_for(|shown| is_behind(&history.borrow(), *shown)),
         )
         .await
         .ok();
-        let known = roster.borrow().clone();
+        let known = history.borrow().clone();
         let (source, told) = (context.source(known.source()), known.handovers());
         let era = known.era();
         if let Ok(newer) = context.chain.read_roster(known, &**source).await {
             if let Some(proof) = newer.recovery().filter(|_| newer.era() > era) {
-                context.tell_courier(News::Recovery(Box::new(proof.clone()))).await;
+                context.notify_scheduler(Event::Recovery(Box::new(proof.clone()))).await;
             }
             for handover in newer.handovers().into_iter().filter(|it| !told.contains(it)) {
-                context.tell_courier(News::Handover(Box::new(handover))).await;
+                context.notify_scheduler(Event::Handover(Box::new(handover))).await;
             }
-            roster.send_replace(newer);
+            history.send_replace(newer);
         }
         sleep(TIMERS.handover_poll).await;
     }
 }
 
 /// A source whose committee is not on the chain is read at the idle pace, whatever its headers show.
-fn is_behind(roster: &CommitteeHistory, shown: Epoch) -> bool {
-    roster.is_on_chain() && shown > roster.settled()
+fn is_behind(history: &CommitteeHistory, shown: Epoch) -> bool {
+    history.is_on_chain() && shown > history.settled()
 }
 
 pub(super) async fn to_destination(context: Arc<Context>, destination: LedgerId) {
     let froze = Notify::new();
     let inbound = async {
         let mut inbound = context.destination(destination).inbound(&context.served);
-        while let Some(news) = inbound.next().await {
-            match news {
-                Inbound::Lane(standing) => {
-                    if standing.frozen {
+        while let Some(event) = inbound.next().await {
+            match event {
+                Inbound::Lane(inbound) => {
+                    if inbound.frozen {
                         froze.notify_one();
                     }
-                    context.courier.send(News::Lane(destination, standing)).await.ok();
+                    context.scheduler.send(Event::Lane(destination, inbound)).await.ok();
                 }
-                Inbound::Accepted(certificate) => context.tell_monitor(News::Accepted(certificate)),
+                Inbound::Accepted(certificate) => {
+                    context.notify_monitor(Event::Accepted(certificate))
+                }
             }
         }
     };
     tokio::select! {
         () = inbound => {}
-        () = filing::visit_ledger(&context, destination, &froze) => {}
+        () = evidence_submit::visit_ledger(&context, destination, &froze) => {}
     }
 }

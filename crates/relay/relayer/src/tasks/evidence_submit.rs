@@ -13,7 +13,7 @@ use tokio::{
 };
 
 use super::{Context, Error, monitor};
-use crate::Dossier;
+use crate::EvidencePool;
 use crate::timing::TIMERS;
 
 /// How many ids of pieces already judged are remembered.
@@ -25,10 +25,10 @@ pub(super) async fn file(
     context: Arc<Context>,
     mut arrivals: mpsc::Receiver<Evidence>,
 ) -> Result<(), Error> {
-    let (mut dossier, mut judged) = (Dossier::default(), BTreeSet::new());
+    let (mut evidence_pool, mut judged) = (EvidencePool::default(), BTreeSet::new());
     // A piece that freezes must not wait for the syncs of those before it.
     let (mut offers, mut writes) = (JoinSet::new(), FuturesUnordered::new());
-    let mut kept = context.folder.evidence()?;
+    let mut kept = context.storage.evidence()?;
     loop {
         let next = async { if kept.is_empty() { arrivals.recv().await } else { kept.pop() } };
         let evidence = tokio::select! {
@@ -43,7 +43,7 @@ pub(super) async fn file(
         }
         if judged.insert(evidence.id())
             && let Some(conviction) = judge(&context, evidence.clone()).await
-            && dossier.file(&evidence, &conviction)
+            && evidence_pool.file(&evidence, &conviction)
         {
             for ledger in context.genesis.ledger_ids() {
                 offers.spawn(offer(&context, ledger, &evidence, &conviction));
@@ -63,8 +63,8 @@ async fn keep(
     evidence: Evidence,
     conviction: VerifiedEvidence,
 ) -> Result<(), Error> {
-    context.folder.keep(&evidence).await?;
-    context.meters.evidence.inc();
+    context.storage.keep(&evidence).await?;
+    context.metrics.evidence.inc();
     let (source, guilty) = (conviction.source(), conviction.guilty().len());
     tracing::warn!(%source, offence = %conviction.offence(), guilty, id = %evidence.id(), "evidence: {}", conviction.clash());
     Ok(())
@@ -80,14 +80,14 @@ pub(super) fn offer(
 ) -> impl Future<Output = ()> + use<> {
     let (destination, submission) =
         (context.destination(ledger).clone(), Submission::Evidence(evidence.clone()));
-    let roster = context.progress[conviction.source().index()].roster.subscribe();
+    let history = context.progress[conviction.source().index()].history.subscribe();
     let (era, freezes, mut pause) = (conviction.era(), conviction.freezes(), TIMERS.evidence_retry);
     async move {
         loop {
-            let verdict = destination.submit(submission.clone()).await;
-            pause = match verdict {
+            let result = destination.submit(submission.clone()).await;
+            pause = match result {
                 SubmitResult::Redundant | SubmitResult::Refused(_)
-                    if roster.borrow().era() > era =>
+                    if history.borrow().era() > era =>
                 {
                     return;
                 }

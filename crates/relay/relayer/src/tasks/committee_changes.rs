@@ -13,11 +13,11 @@ use crate::timing::TIMERS;
 
 /// Submits the change that `ledger` must carry out next, until its handovers show that it has.
 pub(super) async fn submit_to(context: Arc<Context>, ledger: LedgerId) {
-    let roster = &context.progress[ledger.index()].roster;
+    let history = &context.progress[ledger.index()].history;
     loop {
-        let mut roster = roster.borrow().clone();
-        roster.on_chain(&context.chain.get());
-        if let Some(change) = roster.change_due().cloned() {
+        let mut history = history.borrow().clone();
+        history.on_chain(&context.chain.get());
+        if let Some(change) = history.change_due().cloned() {
             context.destination(ledger).submit(Submission::CommitteeChange(change)).await;
             sleep(TIMERS.handover_retry).await;
         }

@@ -12,7 +12,7 @@ pub const CHUNK_BYTES: usize = 1536 * 1024;
 
 /// One call to a ledger.
 #[derive(Clone, Debug)]
-pub enum Errand {
+pub enum Action {
     /// Upload a bundle, which gets no verdict.
     Bundle {
         /// The ledger that it is for.
@@ -23,7 +23,7 @@ pub enum Errand {
     /// Upload this to all of the ledger's replicas.
     Submit(LedgerId, Box<Submission>),
     /// Read from the lane's source, and answer with [`DeliveryScheduler::on_read`](super::DeliveryScheduler::on_read).
-    Read(Reading),
+    Read(ReadRequest),
     /// Ask the lane's destination what to carry, and answer with
     /// [`DeliveryScheduler::on_claim`](super::DeliveryScheduler::on_claim).
     Claim {
@@ -36,7 +36,7 @@ pub enum Errand {
 
 /// Messages to fetch, and the certificate that they will travel under.
 #[derive(Clone, Debug)]
-pub struct Reading {
+pub struct ReadRequest {
     /// Their lane.
     pub lane: Lane,
     /// Their numbers. The answer may end early.
@@ -48,7 +48,7 @@ pub struct Reading {
 
 /// A destination's answer to a claim.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Grant {
+pub enum ClaimResponse {
     /// Carry these.
     Chunk(Range<Sequence>),
     /// Others are carrying all that it can hold.

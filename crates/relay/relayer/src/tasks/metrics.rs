@@ -4,7 +4,7 @@ use tidewater_net::{Counter, Gauge, Metrics};
 use tidewater_protocol::Delivery;
 
 #[derive(Clone)]
-pub(super) struct Meters {
+pub(super) struct RelayerMetrics {
     pub all: Metrics,
     bundles: Counter,
     deliveries: Counter,
@@ -16,7 +16,7 @@ pub(super) struct Meters {
     pub evidence: Gauge,
 }
 
-impl Meters {
+impl RelayerMetrics {
     pub fn new() -> Self {
         let all = Metrics::new();
         Self {

@@ -16,21 +16,21 @@ const MOST_CREDIT: i64 = 4 * MAX_BYTES_IN_FLIGHT as i64;
 const MAX_RANGES: usize = 1024;
 
 #[derive(Debug)]
-pub(super) struct Rereads {
+pub(super) struct RereadLimit {
     /// Disjoint ranges that have been read: each one's end, by its start.
     read: BTreeMap<Sequence, Sequence>,
     credit: i64,
     credited_at: Duration,
 }
 
-impl Default for Rereads {
+impl Default for RereadLimit {
     fn default() -> Self {
         let credit = MAX_BYTES_IN_FLIGHT as i64;
         Self { read: BTreeMap::new(), credit, credited_at: Duration::ZERO }
     }
 }
 
-impl Rereads {
+impl RereadLimit {
     /// Whether `sequences` may be read now.
     pub fn allows(&self, now: Duration, sequences: &Range<Sequence>) -> bool {
         self.credit_at(now) >= 0 || !self.was_read(sequences)
@@ -71,12 +71,16 @@ mod tests {
 
     #[test]
     fn repeated_reads_wait_for_credit_and_first_reads_never_do() {
-        let (mut rereads, now) = (Rereads::default(), Duration::ZERO);
+        let (mut reread_limit, now) = (RereadLimit::default(), Duration::ZERO);
         let range = |start, end| Sequence(start)..Sequence(end);
-        [range(20, 30), range(0, 10)].into_iter().for_each(|it| rereads.record(now, it, 0));
-        rereads.record(now, range(5, 10), MAX_BYTES_IN_FLIGHT + (1 << 20));
-        assert!(!rereads.allows(now, &range(9, 12)) && !rereads.allows(now, &range(15, 21)));
-        assert!(rereads.allows(now, &range(10, 20)) && rereads.allows(now, &range(30, 40)));
-        assert!(rereads.allows(Duration::from_secs(1), &range(0, 30)));
+        [range(20, 30), range(0, 10)].into_iter().for_each(|it| reread_limit.record(now, it, 0));
+        reread_limit.record(now, range(5, 10), MAX_BYTES_IN_FLIGHT + (1 << 20));
+        assert!(
+            !reread_limit.allows(now, &range(9, 12)) && !reread_limit.allows(now, &range(15, 21))
+        );
+        assert!(
+            reread_limit.allows(now, &range(10, 20)) && reread_limit.allows(now, &range(30, 40))
+        );
+        assert!(reread_limit.allows(Duration::from_secs(1), &range(0, 30)));
     }
 }

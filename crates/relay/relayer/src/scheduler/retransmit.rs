@@ -13,10 +13,10 @@ use crate::timing::TIMERS;
 const STRIDE: u64 = 2048;
 /// How many messages a rescue carries until one has been needed.
 const PROBE: u64 = 32;
-const MAX_RESCUE: u64 = 256 * STRIDE;
+const MAX_RETRANSMISSION: u64 = 256 * STRIDE;
 
 #[derive(Clone, Copy, Debug)]
-struct Rescue {
+struct Retransmission {
     at: Duration,
     cursor: Sequence,
     messages: u64,
@@ -25,18 +25,18 @@ struct Rescue {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Hedge {
+pub(super) struct RetransmitTimer {
     /// What the cursor is to reach, and since when.
     goal: Option<(Sequence, Duration)>,
-    last: Option<Rescue>,
+    last: Option<Retransmission>,
 }
 
-impl Hedge {
+impl RetransmitTimer {
     /// The part of `awaited` to carry now whoever has claimed it, if the hedge has run out.
     ///
     /// After a rescue that was needed the next is much larger, since the grants must be bad.
     /// To a destination that is down, or only slow, they stay small. `slack` is added to the wait.
-    pub fn rescue(
+    pub fn retransmission(
         &mut self,
         now: Duration,
         awaited: Range<Sequence>,
@@ -51,27 +51,28 @@ impl Hedge {
             < since
                 + slack
                 + if patient || self.is_stuck_at(cursor) {
-                    TIMERS.patient_hedge
+                    TIMERS.backlog_retransmit_timeout
                 } else {
-                    TIMERS.live_hedge
+                    TIMERS.live_retransmit_timeout
                 }
         {
             return None;
         }
-        let worked = self
-            .last
-            .filter(|last| last.was_needed && now < last.at + slack + TIMERS.rescue_memory);
+        let worked = self.last.filter(|last| {
+            last.was_needed && now < last.at + slack + TIMERS.retransmit_growth_window
+        });
         let messages =
-            worked.map_or(PROBE, |last| (last.messages * 4).clamp(4 * STRIDE, MAX_RESCUE));
-        self.last = Some(Rescue { at: now, cursor, messages, was_needed: false });
+            worked.map_or(PROBE, |last| (last.messages * 4).clamp(4 * STRIDE, MAX_RETRANSMISSION));
+        self.last = Some(Retransmission { at: now, cursor, messages, was_needed: false });
         self.goal = fresh;
         Some(first_of(awaited, messages))
     }
 
     /// The destination took `sequences` as new. Says whether that shows the last rescue was needed.
     pub fn on_taken(&mut self, sequences: &Range<Sequence>) -> bool {
-        let rescue = self.last.as_mut().filter(|last| sequences.contains(&last.cursor));
-        rescue.is_some_and(|rescue| !std::mem::replace(&mut rescue.was_needed, true))
+        let retransmission = self.last.as_mut().filter(|last| sequences.contains(&last.cursor));
+        retransmission
+            .is_some_and(|retransmission| !std::mem::replace(&mut retransmission.was_needed, true))
     }
 
     /// Whether a rescue has been tried at this very cursor.

@@ -8,7 +8,7 @@ use tidewater_protocol::{
     testing::{TestSource, Testnet, finalize},
     *,
 };
-use tidewater_relayer::{DeliveryScheduler, Errand, Grant, Reading};
+use tidewater_relayer::{Action, ClaimResponse, DeliveryScheduler, ReadRequest};
 
 pub const LANE: Lane = Lane { source: LedgerId(0), destination: LedgerId(1) };
 pub const STEP: Duration = Duration::from_millis(5);
@@ -18,9 +18,9 @@ const OVERDUE: Duration = Duration::from_millis(400);
 const SLOW_BLOCK: Duration = Duration::from_millis(1200);
 
 enum Event {
-    Arrives(usize, Errand),
-    Read(usize, Reading, BatchWithProof),
-    Grant(usize, Grant),
+    Arrives(usize, Action),
+    Read(usize, ReadRequest, BatchWithProof),
+    Grant(usize, ClaimResponse),
     Verdict(usize, Range<Sequence>, SubmitResult),
     Standing(InboundLane),
 }
@@ -35,7 +35,7 @@ pub enum Mood {
     Slow,
 }
 
-pub struct Stage {
+pub struct SimulatedLane {
     net: Testnet,
     pub source: TestSource,
     pub client: LightClient,
@@ -54,10 +54,10 @@ pub struct Stage {
     reported: Option<InboundLane>,
 }
 
-impl Stage {
+impl SimulatedLane {
     pub fn new(couriers: usize) -> Self {
         let net = Testnet::new(4, 2);
-        let mut stage = Self {
+        let mut sim = Self {
             source: net.source(LANE.source),
             client: LightClient::new(&net.genesis, LANE),
             couriers: (0..couriers).map(|_| DeliveryScheduler::new(&net.genesis)).collect(),
@@ -74,8 +74,8 @@ impl Stage {
             reported: None,
             net,
         };
-        stage.run(4 * STEP);
-        stage
+        sim.run(4 * STEP);
+        sim
     }
 
     /// Sends messages and makes a checkpoint, of which nobody has heard yet.
@@ -100,9 +100,9 @@ impl Stage {
     /// Sends messages, and tells every courier of their checkpoint and its certificate.
     pub fn publish(&mut self, messages: u64) {
         let (finalized, certified) = self.cut(messages);
-        for courier in &mut self.couriers {
-            courier.on_finalized(self.now, finalized.clone());
-            courier.on_certified(self.now, certified.clone());
+        for scheduler in &mut self.couriers {
+            scheduler.on_finalized(self.now, finalized.clone());
+            scheduler.on_certified(self.now, certified.clone());
         }
         self.poll();
     }
@@ -159,15 +159,15 @@ impl Stage {
     }
 
     fn poll(&mut self) {
-        for (index, courier) in self.couriers.iter_mut().enumerate() {
-            for errand in courier.poll(self.now) {
-                if let Errand::Bundle { deliveries, .. } = &errand {
+        for (index, scheduler) in self.couriers.iter_mut().enumerate() {
+            for action in scheduler.poll(self.now) {
+                if let Action::Bundle { deliveries, .. } = &action {
                     self.uploads.extend(deliveries.iter().cloned().map(Submission::Delivery));
                 }
-                if let Errand::Submit(_, submission) = &errand {
+                if let Action::Submit(_, submission) = &action {
                     self.uploads.push((**submission).clone());
                 }
-                self.events.push((self.now + self.latency, Event::Arrives(index, errand)));
+                self.events.push((self.now + self.latency, Event::Arrives(index, action)));
             }
         }
     }
@@ -212,31 +212,31 @@ impl Stage {
         if is_held || range.end <= first { SubmitResult::Redundant } else { SubmitResult::Taken }
     }
 
-    pub fn grant(&mut self, size: u64) -> Grant {
+    pub fn grant(&mut self, size: u64) -> ClaimResponse {
         let cursor = self.client.cursor().0;
         let starts = (cursor / CHUNK * CHUNK..size.min(cursor + WINDOW)).step_by(CHUNK as usize);
         let is_held = |start| self.held.iter().any(|(proven, _)| proven.run().first().0 == start);
         let is_free = |start| self.claimed.get(&start).is_none_or(|at| *at + OVERDUE <= self.now);
         match (self.mood, starts.into_iter().find(|start| is_free(*start) && !is_held(*start))) {
-            (Mood::Down, _) => Grant::Unanswered,
-            (Mood::Stingy, _) | (_, None) => Grant::Nothing,
+            (Mood::Down, _) => ClaimResponse::Unanswered,
+            (Mood::Stingy, _) | (_, None) => ClaimResponse::Nothing,
             (Mood::Honest | Mood::Slow, Some(start)) => {
                 self.claimed.entry(start).or_insert(self.now);
-                Grant::Chunk(Sequence(start.max(cursor))..Sequence(size.min(start + CHUNK)))
+                ClaimResponse::Chunk(Sequence(start.max(cursor))..Sequence(size.min(start + CHUNK)))
             }
         }
     }
 
     fn play(&mut self, event: Event) {
         let answer = match event {
-            Event::Arrives(_, Errand::Bundle { deliveries, .. }) => {
+            Event::Arrives(_, Action::Bundle { deliveries, .. }) => {
                 if self.mood != Mood::Down {
                     deliveries.into_iter().for_each(|it| self.take(Submission::Delivery(it)));
                 }
                 return;
             }
-            Event::Arrives(_, Errand::Submit(..)) if self.mood == Mood::Down => return,
-            Event::Arrives(from, Errand::Submit(_, submission)) => {
+            Event::Arrives(_, Action::Submit(..)) if self.mood == Mood::Down => return,
+            Event::Arrives(from, Action::Submit(_, submission)) => {
                 let Submission::Delivery(delivery) = &*submission else {
                     return self.take(*submission);
                 };
@@ -246,19 +246,19 @@ impl Stage {
                 verdict
             }
             Event::Verdict(to, range, verdict) => {
-                return self.couriers[to].on_verdict(LANE, &range, &verdict);
+                return self.couriers[to].on_submit_result(LANE, &range, &verdict);
             }
-            Event::Arrives(from, Errand::Claim { size, .. }) => {
+            Event::Arrives(from, Action::Claim { size, .. }) => {
                 Event::Grant(from, self.grant(size))
             }
-            Event::Arrives(from, Errand::Read(reading)) => {
+            Event::Arrives(from, Action::Read(read_request)) => {
                 self.reads += 1;
-                let range = reading.sequences.start.0..reading.sequences.end.0;
-                let excerpt = self.source.excerpt(LANE.destination, range, reading.head.size);
-                Event::Read(from, reading, excerpt)
+                let range = read_request.sequences.start.0..read_request.sequences.end.0;
+                let excerpt = self.source.excerpt(LANE.destination, range, read_request.head.size);
+                Event::Read(from, read_request, excerpt)
             }
-            Event::Read(to, reading, excerpt) => {
-                return self.couriers[to].on_read(self.now, reading, Some(excerpt));
+            Event::Read(to, read_request, excerpt) => {
+                return self.couriers[to].on_read(self.now, read_request, Some(excerpt));
             }
             Event::Grant(to, grant) => return self.couriers[to].on_claim(self.now, LANE, grant),
             Event::Standing(standing) => {

@@ -9,25 +9,25 @@ use tidewater_net::InboundLane;
 use tidewater_protocol::{Epoch, Era, Handover};
 
 #[derive(Debug, Default)]
-pub(super) struct Herald {
+pub(super) struct HandoverSender {
     /// The epoch whose end was announced last, and when.
     announced: Option<(Epoch, Duration)>,
 }
 
-impl Herald {
+impl HandoverSender {
     /// The handover that the destination needs next, unless it has just been sent.
     pub fn next<'a>(
         &mut self,
         now: Duration,
-        standing: InboundLane,
+        inbound: InboundLane,
         handovers: &'a BTreeMap<(Era, Epoch), Handover>,
     ) -> Option<&'a Handover> {
-        let handover = handovers.get(&(standing.era, standing.epoch))?;
-        let pending = |(epoch, at)| epoch == standing.epoch && now < at + TIMERS.handover_retry;
-        if standing.frozen || self.announced.is_some_and(pending) {
+        let handover = handovers.get(&(inbound.era, inbound.epoch))?;
+        let pending = |(epoch, at)| epoch == inbound.epoch && now < at + TIMERS.handover_retry;
+        if inbound.frozen || self.announced.is_some_and(pending) {
             return None;
         }
-        self.announced = Some((standing.epoch, now));
+        self.announced = Some((inbound.epoch, now));
         Some(handover)
     }
 }

@@ -21,26 +21,26 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{Context, News, Progress, filing};
+use super::{Context, Event, Progress, evidence_submit};
 use crate::timing::TIMERS;
 use crate::{Detection, EvidenceInputs, EvidenceRequest, Monitor};
 
-pub(super) async fn run(context: Arc<Context>, source: LedgerId, news: mpsc::Receiver<News>) {
+pub(super) async fn run(context: Arc<Context>, source: LedgerId, event: mpsc::Receiver<Event>) {
     let monitor = &context.progress[source.index()].monitor;
     let destinations = context.genesis.ledger_ids().filter(|it| *it != source);
     let lanes = destinations.map(|destination| poll_lane(&context, Lane { source, destination }));
     let poll_source = poll_source(&context, source);
-    tokio::join!(work(&context, source, monitor, news), join_all(lanes), poll_source);
+    tokio::join!(work(&context, source, monitor, event), join_all(lanes), poll_source);
 }
 
 /// Shows the monitor the source's newest header and newest recovery, and tells the destinations of
 /// that recovery. Neither waits for the source's handovers to be read.
 async fn poll_source(context: &Context, source: LedgerId) {
-    let Progress { monitor, roster } = &context.progress[source.index()];
+    let Progress { monitor, history } = &context.progress[source.index()];
     let (mut era, mut announcing) = (Era(0), JoinSet::new());
     loop {
         if let Ok(newest) = context.source(source).newest().await {
-            let mut known = roster.borrow().recovery().filter(|it| it.recovery.era > era).cloned();
+            let mut known = history.borrow().recovery().filter(|it| it.recovery.era > era).cloned();
             if known.is_none() && newest.header().era > era {
                 let shown = context.source(source).handovers(Epoch(u64::MAX)).await;
                 known = shown.unwrap_or_default().recoveries.pop();
@@ -71,24 +71,24 @@ async fn work(
     context: &Arc<Context>,
     source: LedgerId,
     monitor: &Mutex<Monitor>,
-    mut news: mpsc::Receiver<News>,
+    mut event: mpsc::Receiver<Event>,
 ) {
-    let mut roster = context.progress[source.index()].roster.subscribe();
-    roster.mark_changed();
+    let mut history = context.progress[source.index()].history.subscribe();
+    history.mark_changed();
     let (started, mut requests) = (Instant::now(), JoinSet::new());
     // For each destination, the task that offers it the newest evidence against what it relies on.
     let mut offers = BTreeMap::new();
     loop {
         let found = {
             let (now, mut monitor) = (started.elapsed(), monitor.lock());
-            if roster.has_changed().unwrap_or(false) {
-                monitor.on_roster(roster.borrow_and_update().clone());
+            if history.has_changed().unwrap_or(false) {
+                monitor.on_history(history.borrow_and_update().clone());
             }
-            for _ in 0..news.len() {
-                match news.try_recv() {
-                    Ok(News::Finalized(it)) => monitor.on_finalized(&it),
-                    Ok(News::Certified(it)) => monitor.on_certified(now, it),
-                    Ok(News::Accepted(it)) => monitor.on_accepted(now, *it),
+            for _ in 0..event.len() {
+                match event.try_recv() {
+                    Ok(Event::Finalized(it)) => monitor.on_finalized(&it),
+                    Ok(Event::Certified(it)) => monitor.on_certified(now, it),
+                    Ok(Event::Accepted(it)) => monitor.on_accepted(now, *it),
                     _ => {}
                 }
             }
@@ -104,7 +104,7 @@ async fn work(
             // A freeze must not depend on the store, which may be full, or not know the committee.
             if let Some(destination) = destination {
                 let mut task = JoinSet::new();
-                task.spawn(filing::offer(context, destination, &evidence, &conviction));
+                task.spawn(evidence_submit::offer(context, destination, &evidence, &conviction));
                 offers.insert(destination, task);
             }
             file(context, evidence).await;
@@ -127,7 +127,7 @@ async fn poll_lane(context: &Context, lane @ Lane { source, destination }: Lane)
     let progress = &context.progress[source.index()];
     for round in 0.. {
         // The first forged handover is no later than the true ones' end, so no others are read.
-        let end = progress.roster.borrow().handovers().len() + 1;
+        let end = progress.history.borrow().handovers().len() + 1;
         let first = round % end.div_ceil(HANDOVERS_PER_PAGE) * HANDOVERS_PER_PAGE;
         let page = first..end.min(first + HANDOVERS_PER_PAGE);
         let trusted = context.destination(destination).trusted_certificates(source, page).await;
@@ -188,9 +188,9 @@ async fn complete_handover(
 ) -> Option<()> {
     let checkpoint = &certificate.checkpoint;
     let (committee, next) = {
-        let roster = context.progress[source.index()].roster.borrow();
-        let awaited = roster.awaited().find(|it| it.finality.header().checkpoint() == *checkpoint);
-        (roster.committee(checkpoint.epoch)?.clone(), awaited?.next.clone())
+        let history = context.progress[source.index()].history.borrow();
+        let awaited = history.awaited().find(|it| it.finality.header().checkpoint() == *checkpoint);
+        (history.committee(checkpoint.epoch)?.clone(), awaited?.next.clone())
     };
     certificate.is_aggregate().then_some(())?;
     verify(certificate.clone(), committee).await?;

@@ -15,9 +15,9 @@ use super::Error;
 const VERSION: u16 = 2;
 const EXTENSION: &str = "evidence";
 
-pub(super) struct Folder(PathBuf);
+pub(super) struct Storage(PathBuf);
 
-impl Folder {
+impl Storage {
     pub fn open(path: &Path) -> Result<Self, Error> {
         fs::create_dir_all(path).map_err(Error::file(path))?;
         Ok(Self(path.into()))
@@ -37,15 +37,15 @@ impl Folder {
     }
 
     pub async fn keep(&self, evidence: &Evidence) -> Result<(), Error> {
-        let (folder, bytes) = (self.0.clone(), stored::encode(VERSION, evidence));
-        let path = folder.join(format!("{}.{EXTENSION}", evidence.id()));
+        let (storage, bytes) = (self.0.clone(), stored::encode(VERSION, evidence));
+        let path = storage.join(format!("{}.{EXTENSION}", evidence.id()));
         let write = move || {
             let draft = path.with_extension("draft");
             let mut file = File::create(&draft)?;
             file.write_all(&bytes)?;
             file.sync_all()?;
             fs::rename(draft, path)?;
-            File::open(folder)?.sync_all()
+            File::open(storage)?.sync_all()
         };
         spawn_blocking(write).await.map_err(|_| Error::Ended)?.map_err(Error::file(&self.0))
     }
@@ -68,11 +68,11 @@ mod tests {
         });
         let (evidence, _) =
             Evidence::find(&net.genesis, a, b, Some(&net.genesis.committee), &[]).unwrap();
-        let folder = Folder::open(dir.path()).unwrap();
-        folder.keep(&evidence).await.unwrap();
+        let storage = Storage::open(dir.path()).unwrap();
+        storage.keep(&evidence).await.unwrap();
         fs::write(dir.path().join("torn.evidence"), b"torn").unwrap();
 
-        let folder = Folder::open(dir.path()).unwrap();
-        assert_eq!(folder.evidence().unwrap(), [evidence]);
+        let storage = Storage::open(dir.path()).unwrap();
+        assert_eq!(storage.evidence().unwrap(), [evidence]);
     }
 }

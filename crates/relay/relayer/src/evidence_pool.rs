@@ -17,7 +17,7 @@ const MAX_FURTHER_BYTES: usize = 2 * MAX_SUBMISSION_BYTES;
 
 /// Verified evidence, oldest first.
 #[derive(Debug, Default)]
-pub struct Dossier {
+pub struct EvidencePool {
     pieces: Vec<(Evidence, VerifiedEvidence)>,
     findings: BTreeSet<Digest>,
     /// The pieces and bytes used, by source, offence, and whether each was the first of its era.
@@ -25,7 +25,7 @@ pub struct Dossier {
     budgets: BTreeMap<(LedgerId, Offence, bool), (usize, usize)>,
 }
 
-impl Dossier {
+impl EvidencePool {
     /// Takes `evidence` if it proves something new and fits. Says whether it did.
     pub fn file(&mut self, evidence: &Evidence, conviction: &VerifiedEvidence) -> bool {
         if conviction.findings().all(|finding| self.findings.contains(&finding)) {

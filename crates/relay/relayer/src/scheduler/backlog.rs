@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use tidewater_protocol::{MessageBatch, Sequence};
 
-use super::{Grant, rereads::Rereads};
+use super::{ClaimResponse, reread_limit::RereadLimit};
 use crate::timing::TIMERS;
 
 /// How many chunks are claimed or read at once: enough to hide the round trips of both.
@@ -28,27 +28,27 @@ pub(super) const MAX_BYTES_IN_FLIGHT: usize = 72 * 1024 * 1024;
 
 /// A chunk that is being read, or was uploaded.
 #[derive(Debug, Default)]
-struct Flight {
+struct InFlightChunk {
     bytes: usize,
     unanswered_since: Option<Duration>,
     /// Its upload may have reached nobody.
     is_in_doubt: bool,
 }
 
-impl Flight {
+impl InFlightChunk {
     fn is_unanswered(&self, now: Duration) -> bool {
-        self.unanswered_since.is_some_and(|since| now < since + TIMERS.verdict_timeout)
+        self.unanswered_since.is_some_and(|since| now < since + TIMERS.result_timeout)
     }
 
     /// Whether its upload may have reached nobody, because the verdict says so or none came.
     fn may_be_lost(&self, now: Duration) -> bool {
         self.is_in_doubt
-            || self.unanswered_since.is_some_and(|since| since + TIMERS.verdict_timeout <= now)
+            || self.unanswered_since.is_some_and(|since| since + TIMERS.result_timeout <= now)
     }
 
     fn is_late(&self, now: Duration) -> bool {
         self.is_unanswered(now)
-            && self.unanswered_since.is_some_and(|since| since + TIMERS.late_verdict <= now)
+            && self.unanswered_since.is_some_and(|since| since + TIMERS.late_result <= now)
     }
 }
 
@@ -57,13 +57,13 @@ pub(super) struct Backlog {
     /// What is still to be read: each range's end, by its start.
     wanted: BTreeMap<Sequence, Sequence>,
     /// By the cursor that will have passed each.
-    in_flight: BTreeMap<Sequence, Flight>,
+    in_flight: BTreeMap<Sequence, InFlightChunk>,
     /// The first message of each open read, and when it was asked for.
     open_reads: Vec<(Sequence, Duration)>,
     /// How many messages a read asks for, if reads have been slow. A read that times out is lost
     /// whole, so on a narrow link reads of a fixed size would never deliver anything.
     read_limit: Option<u64>,
-    rereads: Rereads,
+    reread_limit: RereadLimit,
     /// How long the slower of the recent reads took.
     read_time: Duration,
     open_claims: usize,
@@ -90,7 +90,7 @@ impl Backlog {
         self.in_flight.clear();
     }
 
-    pub fn on_verdict(&mut self, end: Sequence, is_in_doubt: bool) {
+    pub fn on_submit_result(&mut self, end: Sequence, is_in_doubt: bool) {
         if let Some(flight) = self.in_flight.get_mut(&end) {
             (flight.unanswered_since, flight.is_in_doubt) = (None, is_in_doubt);
         }
@@ -124,16 +124,16 @@ impl Backlog {
     }
 
     /// Takes the part of a grant that lies within `unsent`.
-    pub fn on_claim(&mut self, now: Duration, grant: Grant, unsent: Range<Sequence>) {
+    pub fn on_claim(&mut self, now: Duration, response: ClaimResponse, unsent: Range<Sequence>) {
         self.open_claims = self.open_claims.saturating_sub(1);
         self.last_claim_granted = false;
-        self.claim_at = match grant {
-            Grant::Unanswered => now + TIMERS.unanswered_claim_pause,
-            Grant::Nothing => now + TIMERS.lost_claim_pause,
-            Grant::Chunk(chunk) if self.is_likely_on_its_way(now, &chunk) => {
+        self.claim_at = match response {
+            ClaimResponse::Unanswered => now + TIMERS.unanswered_claim_pause,
+            ClaimResponse::Nothing => now + TIMERS.lost_claim_pause,
+            ClaimResponse::Chunk(chunk) if self.is_likely_on_its_way(now, &chunk) => {
                 now + TIMERS.lost_claim_pause
             }
-            Grant::Chunk(chunk) => {
+            ClaimResponse::Chunk(chunk) => {
                 let chunk = chunk.start.max(unsent.start)..chunk.end.min(unsent.end);
                 self.last_claim_granted = !chunk.is_empty();
                 self.want(first_of(chunk, MAX_GRANT));
@@ -162,7 +162,7 @@ impl Backlog {
             return None;
         }
         let chunk = first_of(start.max(cursor)..end, self.read_limit.unwrap_or(CHUNK));
-        if !self.rereads.allows(now, &chunk) {
+        if !self.reread_limit.allows(now, &chunk) {
             return None;
         }
         self.wanted.pop_first();
@@ -182,7 +182,7 @@ impl Backlog {
         self.want(run.map_or(asked.start, MessageBatch::end)..asked.end);
         match run {
             Some(run) => {
-                self.rereads.record(now, run.range(), run.packed().len());
+                self.reread_limit.record(now, run.range(), run.packed().len());
                 let flight = self.in_flight.entry(run.end()).or_default();
                 flight.bytes += run.packed().len();
                 flight.unanswered_since = Some(now);
@@ -220,8 +220,8 @@ mod tests {
 
     /// Whether the chunk that holds this one message is uploaded when it is granted.
     fn carries(backlog: &mut Backlog, now: Duration, message: u64) -> bool {
-        let grant = Grant::Chunk(Sequence(message)..Sequence(message + 1));
-        backlog.on_claim(now, grant, Sequence(0)..Sequence(9));
+        let response = ClaimResponse::Chunk(Sequence(message)..Sequence(message + 1));
+        backlog.on_claim(now, response, Sequence(0)..Sequence(9));
         let Some(chunk) = backlog.next_read(now, Sequence(0)) else { return false };
         let lane = Lane { source: LedgerId(0), destination: LedgerId(1) };
         let mut run = RunBuilder::new(lane, chunk.start);
@@ -247,20 +247,20 @@ mod tests {
     fn a_grant_that_a_later_one_overtook_is_carried_unless_uploads_are_late() {
         let backlog = &mut Backlog::default();
         assert!(carries(backlog, Duration::ZERO, 2));
-        assert!(carries(backlog, TIMERS.late_verdict / 2, 1));
-        assert!(!carries(backlog, TIMERS.late_verdict, 0));
+        assert!(carries(backlog, TIMERS.late_result / 2, 1));
+        assert!(!carries(backlog, TIMERS.late_result, 0));
     }
 
     #[test]
     fn a_chunk_is_carried_twice_only_if_its_upload_may_have_been_lost() {
         let backlog = &mut Backlog::default();
         assert!(carries(backlog, Duration::ZERO, 0));
-        backlog.on_verdict(Sequence(1), true);
+        backlog.on_submit_result(Sequence(1), true);
         assert!(carries(backlog, Duration::ZERO, 0));
         assert!(!carries(backlog, Duration::ZERO, 0));
-        assert!(carries(backlog, TIMERS.verdict_timeout, 0));
-        backlog.on_verdict(Sequence(1), false);
+        assert!(carries(backlog, TIMERS.result_timeout, 0));
+        backlog.on_submit_result(Sequence(1), false);
         assert!(!carries(backlog, Duration::ZERO, 0));
-        assert!(!carries(backlog, 2 * TIMERS.verdict_timeout, 0));
+        assert!(!carries(backlog, 2 * TIMERS.result_timeout, 0));
     }
 }

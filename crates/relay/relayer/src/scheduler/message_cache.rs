@@ -10,24 +10,24 @@ use tidewater_protocol::{BatchWithProof, MessageBatch, Sequence, TreeHead};
 const MAX_BYTES: usize = 2 * 1024 * 1024;
 
 #[derive(Debug)]
-struct Piece {
+struct CachedBatch {
     excerpt: BatchWithProof,
     head: TreeHead,
     arrived: Duration,
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Recent {
-    pieces: VecDeque<Piece>,
+pub(super) struct MessageCache {
+    pieces: VecDeque<CachedBatch>,
     bytes: usize,
 }
 
-impl Recent {
+impl MessageCache {
     /// Keeps an excerpt that ends where its lane does.
     pub fn keep(&mut self, now: Duration, excerpt: BatchWithProof, head: TreeHead) {
         if excerpt.run.end().0 == head.size {
             self.bytes += excerpt.run.packed().len();
-            self.pieces.push_back(Piece { excerpt, head, arrived: now });
+            self.pieces.push_back(CachedBatch { excerpt, head, arrived: now });
         }
     }
 
@@ -68,7 +68,7 @@ impl Recent {
 
     fn back_from(&self, head: &TreeHead) -> impl Iterator<Item = &BatchWithProof> {
         let pieces = self.pieces.iter().rev().skip_while(move |piece| piece.head != *head);
-        pieces.scan(Sequence(head.size), |end, Piece { excerpt, .. }| {
+        pieces.scan(Sequence(head.size), |end, CachedBatch { excerpt, .. }| {
             let adjoins = excerpt.run.end() == *end;
             *end = excerpt.run.first();
             adjoins.then_some(excerpt)

@@ -1,0 +1,189 @@
+//! Decides what to upload to whom, and when.
+//!
+//! Promises that every certified message reaches its destination once both ledgers can be reached,
+//! whatever other relayers do and whatever is lost on the way, in bounded memory.
+//! Assumes that its inputs were verified, grants aside. Keeps nothing: it resumes from the cursors.
+
+mod action;
+mod backlog;
+mod handover_sender;
+mod lane_state;
+mod message_cache;
+mod pending_certificates;
+mod reread_limit;
+mod retransmit;
+
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+pub use action::{Action, CHUNK_BYTES, ClaimResponse, ReadRequest};
+use handover_sender::HandoverSender;
+use lane_state::LaneState;
+use pending_certificates::PendingCertificates;
+use tidewater_net::{CheckpointUpdate, InboundLane, SubmitResult};
+use tidewater_protocol::{
+    BatchWithProof, Epoch, Era, Genesis, Handover, Lane, LedgerId, Sequence, Submission,
+    VerifiedCertificate,
+};
+
+/// The longest that [`DeliveryScheduler::poll`] should go uncalled. Only retries depend on it.
+pub const TICK: Duration = Duration::from_millis(25);
+
+/// One source, and the lanes that leave it.
+#[derive(Debug)]
+struct SourceState {
+    pending: PendingCertificates,
+    /// By the era and epoch that each ends.
+    handovers: BTreeMap<(Era, Epoch), Handover>,
+    lanes: BTreeMap<LedgerId, (LaneState, HandoverSender)>,
+}
+
+/// Carries every lane of a network. Tell it what happens, then [`poll`](Self::poll) it.
+#[derive(Debug)]
+pub struct DeliveryScheduler {
+    sources: BTreeMap<LedgerId, SourceState>,
+    actions: Vec<Action>,
+}
+
+impl DeliveryScheduler {
+    /// A courier that knows nothing yet.
+    pub fn new(genesis: &Genesis) -> Self {
+        let source_state = |source| {
+            let lane_state = |destination| LaneState::new(Lane { source, destination });
+            let destinations = genesis.ledger_ids().filter(|destination| *destination != source);
+            let lanes =
+                destinations.map(|id| (id, (lane_state(id), HandoverSender::default()))).collect();
+            (
+                source,
+                SourceState {
+                    pending: PendingCertificates::default(),
+                    handovers: BTreeMap::new(),
+                    lanes,
+                },
+            )
+        };
+        Self { sources: genesis.ledger_ids().map(source_state).collect(), actions: Vec::new() }
+    }
+
+    /// A source finalized a checkpoint.
+    pub fn on_finalized(&mut self, now: Duration, finalized: CheckpointUpdate) {
+        let header = finalized.finality.header();
+        let Some(source_state) = self.sources.get_mut(&header.ledger) else { return };
+        source_state.pending.on_checkpoint(header.height);
+        for excerpt in finalized.excerpts {
+            let destination = excerpt.run.lane().destination;
+            let head = header.outbound.get(destination.index());
+            if let Some(((lane_state, _), head)) =
+                source_state.lanes.get_mut(&destination).zip(head)
+            {
+                lane_state.on_batch(now, excerpt, *head);
+            }
+        }
+    }
+
+    /// The committee certified a checkpoint.
+    pub fn on_certified(&mut self, now: Duration, certified: VerifiedCertificate) {
+        if let Some(source_state) = self.sources.get_mut(&certified.checkpoint().source) {
+            source_state.pending.on_certified(now, certified);
+        }
+    }
+
+    /// A source handed over to its next committee.
+    pub fn on_handover(&mut self, handover: Handover) {
+        if let Some(SourceState { handovers, .. }) = self.sources.get_mut(&handover.source()) {
+            handovers.insert((handover.era(), handover.epoch()), handover);
+        }
+    }
+
+    /// A source began a new era, so its earlier handovers are of no more use.
+    pub fn on_recovery(&mut self, source: LedgerId, era: Era) {
+        if let Some(SourceState { handovers, .. }) = self.sources.get_mut(&source) {
+            handovers.retain(|(of, _), _| *of >= era);
+        }
+    }
+
+    /// `destination` told where one of its inbound lanes stands.
+    pub fn on_inbound(&mut self, destination: LedgerId, inbound: InboundLane) {
+        if let Some(lane_state) = self.lane_state(Lane { source: inbound.source, destination }) {
+            lane_state.on_inbound(inbound);
+        }
+    }
+
+    /// The answer to an [`Action::Claim`].
+    pub fn on_claim(&mut self, now: Duration, lane: Lane, response: ClaimResponse) {
+        if let Some(lane_state) = self.lane_state(lane) {
+            lane_state.on_claim(now, response);
+        }
+    }
+
+    /// What the destination said to a delivery. Without verdicts a backlog moves, but more slowly.
+    pub fn on_submit_result(
+        &mut self,
+        lane: Lane,
+        sequences: &Range<Sequence>,
+        result: &SubmitResult,
+    ) {
+        if let Some(lane_state) = self.lane_state(lane) {
+            lane_state.on_submit_result(sequences, result);
+        }
+    }
+
+    /// The answer to an [`Action::Read`], or `None` if it failed.
+    pub fn on_read(
+        &mut self,
+        now: Duration,
+        read_request: ReadRequest,
+        excerpt: Option<BatchWithProof>,
+    ) {
+        let lane_state = self.lane_state(read_request.lane);
+        let delivery =
+            lane_state.and_then(|lane_state| lane_state.on_read(now, read_request, excerpt));
+        self.actions.extend(delivery);
+    }
+
+    /// What is to be done now, in order. Whatever is ready for one destination is in one bundle.
+    pub fn poll(&mut self, now: Duration) -> Vec<Action> {
+        let mut actions = std::mem::take(&mut self.actions);
+        let mut bundles = BTreeMap::new();
+        for SourceState { pending, handovers, lanes } in self.sources.values_mut() {
+            let certified = pending.release(now);
+            for (destination, (lane_state, handover_sender)) in lanes {
+                certified.iter().for_each(|certified| lane_state.on_certified(certified));
+                if let Some(delivery) = lane_state.advance(now, &mut actions) {
+                    bundles.entry(*destination).or_insert_with(Vec::new).push(delivery);
+                }
+                let inbound = lane_state.inbound();
+                if let Some(handover) =
+                    inbound.and_then(|it| handover_sender.next(now, it, handovers))
+                {
+                    let handover = Box::new(Submission::Handover(handover.clone()));
+                    actions.push(Action::Submit(*destination, handover));
+                }
+            }
+        }
+        let bundles = bundles
+            .into_iter()
+            .map(|(destination, deliveries)| Action::Bundle { destination, deliveries });
+        bundles.chain(actions).collect()
+    }
+
+    /// How many messages are certified and not yet applied, on all lanes together.
+    pub fn awaited(&self) -> u64 {
+        let lanes = self.lanes().map(LaneState::awaited);
+        lanes.fold(0, |sum, it| sum.saturating_add(it.end.0.saturating_sub(it.start.0)))
+    }
+
+    /// Whether every destination has said where its lanes stand.
+    pub fn knows_every_cursor(&self) -> bool {
+        self.lanes().all(|lane_state| lane_state.inbound().is_some())
+    }
+
+    fn lanes(&self) -> impl Iterator<Item = &LaneState> {
+        self.sources
+            .values()
+            .flat_map(|source_state| source_state.lanes.values().map(|(lane_state, _)| lane_state))
+    }
+
+    fn lane_state(&mut self, lane: Lane) -> Option<&mut LaneState> {
+        Some(&mut self.sources.get_mut(&lane.source)?.lanes.get_mut(&lane.destination)?.0)
+    }
+}

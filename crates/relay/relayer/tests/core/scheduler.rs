@@ -1,0 +1,282 @@
+//! A courier delivers everything, and seldom twice. All times here are on the stage's own clock.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use tidewater_net::{CheckpointUpdate, InboundLane};
+use tidewater_protocol::{
+    Delivery, LedgerId, Nodes, Submission,
+    testing::{Testnet, adoption, committee, finalize},
+};
+use tidewater_relayer::{Action, ClaimResponse, DeliveryScheduler};
+
+use crate::simulated_lane::{LANE, Mood, STEP, SimulatedLane};
+
+const SECOND: Duration = Duration::from_secs(1);
+const BACKLOG: u64 = 300_000;
+
+#[test]
+fn a_delivery_leaves_with_its_certificate_and_waits_for_no_cursor() {
+    let mut sim = SimulatedLane::new(1);
+    [3, 4, 5].into_iter().for_each(|messages| sim.publish(messages));
+    assert_eq!(sim.ranges(), [0..3, 3..7, 7..12]);
+    sim.run(3 * SECOND);
+    assert!(sim.is_drained());
+    assert_eq!((sim.uploads.len(), sim.reads), (3, 0));
+}
+
+#[test]
+fn racing_couriers_make_identical_deliveries() {
+    let mut sim = SimulatedLane::new(3);
+    for _ in 0..10 {
+        sim.publish(7);
+        sim.run(STEP);
+    }
+    assert_eq!(sim.deliveries().map(Delivery::id).collect::<BTreeSet<_>>().len(), 10);
+}
+
+#[test]
+fn checkpoints_without_a_certificate_are_bridged_without_a_read() {
+    let mut sim = SimulatedLane::new(1);
+    sim.publish(3);
+    for messages in [5, 0, 9] {
+        let (finalized, _) = sim.cut(messages);
+        sim.couriers[0].on_finalized(sim.now, finalized);
+    }
+    sim.publish(2);
+    sim.drain();
+    assert_eq!((sim.ranges(), sim.reads), (vec![0..3, 3..19], 0));
+}
+
+#[test]
+fn a_checkpoint_that_the_stream_skipped_is_read() {
+    let mut sim = SimulatedLane::new(1);
+    sim.cut(5);
+    sim.publish(2);
+    assert!(sim.drain() <= 3 * STEP);
+    assert_eq!(sim.ranges(), [5..7, 0..5]);
+}
+
+#[test]
+fn an_early_certificate_waits_for_its_messages_but_not_for_long() {
+    let mut sim = SimulatedLane::new(1);
+    let (finalized, certified) = sim.cut(5);
+    sim.couriers[0].on_certified(sim.now, certified);
+    sim.run(2 * STEP);
+    sim.couriers[0].on_finalized(sim.now, finalized);
+    sim.drain();
+    assert_eq!(sim.reads, 0);
+
+    for _ in 0..20 {
+        let (_, certified) = sim.cut(5);
+        sim.couriers[0].on_certified(sim.now, certified);
+        sim.run(4 * STEP);
+    }
+    assert!(sim.client.cursor().0 >= 80, "a withheld stream must not hold the lane");
+}
+
+#[test]
+fn the_lanes_that_are_ready_share_a_bundle_and_wait_for_no_other() {
+    let (net, to) = (Testnet::new(4, 4), LedgerId(0));
+    let mut scheduler = DeliveryScheduler::new(&net.genesis);
+    for id in [1, 2, 3].map(LedgerId) {
+        let (cursor, era, epoch, acknowledged, frozen, paused) = Default::default();
+        let lane = InboundLane { source: id, cursor, era, epoch, acknowledged, frozen, paused };
+        scheduler.on_inbound(to, lane);
+        let mut source = net.source(id);
+        source.send(to, b"body");
+        let header = source.cut();
+        let finality = finalize(&header).verify(&net.genesis).unwrap();
+        let excerpts = vec![source.excerpt(to, 0..1, 1)];
+        scheduler.on_finalized(STEP, CheckpointUpdate { finality, growth: None, excerpts });
+        if id != LedgerId(2) {
+            let certificate = source.certify(&header.checkpoint());
+            scheduler.on_certified(STEP, certificate.verify(source.committee()).unwrap());
+        }
+    }
+    let actions = scheduler.poll(STEP);
+    let [Action::Bundle { deliveries, .. }] = &actions[..] else {
+        panic!("{actions:?}");
+    };
+    assert_eq!(Vec::from_iter(deliveries.iter().map(|it| it.lane().source.0)), [1, 3]);
+}
+
+#[test]
+fn a_lost_upload_is_sent_again() {
+    let mut sim = SimulatedLane::new(1);
+    sim.publish(3);
+    sim.mood = Mood::Down;
+    sim.run(STEP);
+    sim.mood = Mood::Honest;
+    assert!(sim.drain() < SECOND / 2);
+}
+
+#[test]
+fn a_rival_who_nibbles_does_not_put_off_the_hedge() {
+    let mut sim = SimulatedLane::new(1);
+    sim.publish(500);
+    sim.mood = Mood::Down;
+    sim.run(STEP);
+    sim.mood = Mood::Honest;
+    let checkpoint = sim.source.header.checkpoint();
+    for sequence in 0..25 {
+        let nibble = sim.source.delivery(&checkpoint, LANE.destination, sequence..sequence + 1);
+        sim.take(Submission::Delivery(nibble));
+        sim.run(4 * STEP);
+    }
+    assert!(sim.is_drained());
+}
+
+#[test]
+fn links_between_continents_cause_no_second_upload() {
+    let mut sim = SimulatedLane::new(1);
+    sim.latency = Duration::from_millis(110);
+    for _ in 0..100 {
+        sim.publish(50);
+        sim.run(5 * STEP);
+    }
+    sim.drain();
+    assert_eq!(sim.uploaded_messages(), sim.size());
+}
+
+#[test]
+fn eight_couriers_share_a_backlog() {
+    let race = |couriers| {
+        let mut sim = SimulatedLane::new(couriers);
+        sim.publish(BACKLOG);
+        (sim.drain(), sim.uploaded_messages())
+    };
+    let ((time_alone, alone), (time_together, together)) = (race(1), race(8));
+    assert_eq!((alone, together), (BACKLOG, BACKLOG));
+    assert!(time_together <= time_alone);
+}
+
+#[test]
+fn a_slow_destination_is_not_buried_in_second_uploads() {
+    let mut sim = SimulatedLane::new(8);
+    sim.mood = Mood::Slow;
+    sim.publish(100_000);
+    sim.run(10 * SECOND);
+    let probes = 8 * 10 * 32;
+    assert!(sim.uploaded_messages() <= 100_000 + probes, "{}", sim.uploaded_messages());
+}
+
+#[test]
+fn a_distant_courier_overtakes_the_traffic_and_goes_live_again() {
+    let mut sim = SimulatedLane::new(1);
+    sim.latency = Duration::from_millis(110);
+    sim.publish(100_000);
+    let mut traffic = |checkpoints| {
+        for _ in 0..checkpoints {
+            sim.publish(200);
+            sim.run(10 * STEP);
+        }
+        sim.reads
+    };
+    assert_eq!(traffic(140), traffic(20));
+    assert!(sim.drain() <= sim.latency);
+}
+
+#[test]
+fn a_destination_that_is_down_gets_only_probes() {
+    let mut sim = SimulatedLane::new(1);
+    sim.mood = Mood::Down;
+    sim.publish(BACKLOG);
+    sim.run(20 * SECOND);
+    assert!(sim.uploaded_messages() <= 20 * 32);
+    sim.mood = Mood::Honest;
+    assert!(sim.drain() < SECOND);
+}
+
+#[test]
+fn live_traffic_is_not_poured_into_a_destination_that_is_down() {
+    let mut sim = SimulatedLane::new(1);
+    sim.mood = Mood::Down;
+    for _ in 0..100 {
+        sim.publish(100);
+        sim.run(10 * STEP);
+    }
+    assert!(sim.uploads.len() < 20);
+    sim.mood = Mood::Honest;
+    assert!(sim.drain() < SECOND / 4);
+}
+
+#[test]
+fn hoarded_claims_cost_a_hedge() {
+    let mut sim = SimulatedLane::new(1);
+    sim.publish(100_000);
+    while sim.grant(100_000) != ClaimResponse::Nothing {}
+    assert!(sim.drain() < 2 * SECOND);
+}
+
+#[test]
+fn a_replica_that_grants_nothing_cannot_hold_a_backlog() {
+    let mut sim = SimulatedLane::new(1);
+    sim.mood = Mood::Stingy;
+    sim.publish(BACKLOG);
+    assert!(sim.drain() < 8 * SECOND);
+}
+
+#[test]
+fn an_acknowledgement_travels_alone_once_when_the_lane_is_idle() {
+    let mut sim = SimulatedLane::new(1);
+    sim.source.applied[LANE.destination.index()] = 9;
+    sim.publish(0);
+    sim.run(5 * SECOND);
+    assert_eq!((sim.client.acknowledged(), sim.uploads.len()), (9, 1));
+}
+
+#[test]
+fn a_destination_that_was_away_follows_every_handover_in_order() {
+    let mut sim = SimulatedLane::new(1);
+    sim.mood = Mood::Down;
+    for first in 1..=3 {
+        sim.publish(10);
+        let handover = sim.source.hand_over(&committee(first..first + 4));
+        sim.couriers[0].on_handover(handover);
+        sim.run(SECOND);
+    }
+    sim.publish(10);
+    sim.mood = Mood::Honest;
+    assert!(sim.drain() < SECOND);
+    assert_eq!(sim.client.epoch().0, 3);
+}
+
+#[test]
+fn a_recovery_makes_a_courier_forget_the_handovers_and_heights_of_the_losing_branch() {
+    let mut sim = SimulatedLane::new(1);
+    sim.mood = Mood::Down;
+    let net = Testnet::new(4, 2);
+    let mut losing = net.source(LANE.source);
+    for first in 1..=2 {
+        sim.couriers[0].on_handover(losing.hand_over(&committee(first..first + 4)));
+    }
+    let checkpoint = losing.cut().checkpoint();
+    let certified = losing.certify(&checkpoint).verify(losing.committee()).unwrap();
+    sim.couriers[0].on_certified(sim.now, certified);
+
+    let recovery = sim.source.recover(&committee(4..8));
+    sim.couriers[0].on_recovery(LANE.source, recovery.recovery.era);
+    let sent = sim.source.tree(LANE.destination);
+    let cursor = sim.client.cursor().0;
+    let applied = (0..cursor).filter_map(|index| sent.node(0, index)).collect();
+    let resumption = sim.source.resumption(LANE.destination, cursor, &applied);
+    let adoption = adoption(LANE.destination, &recovery, resumption);
+    sim.client.adopt(&adoption, &net.genesis).unwrap();
+    sim.mood = Mood::Honest;
+    sim.publish(10);
+    sim.run(SECOND);
+    assert!(sim.is_drained());
+    assert!(!sim.uploads.iter().any(|upload| matches!(upload, Submission::Handover(_))));
+}
+
+#[test]
+fn a_paused_lane_costs_no_uploads_or_reads_and_drains_when_it_resumes() {
+    let mut sim = SimulatedLane::new(2);
+    sim.paused = Some(tidewater_protocol::Pause::Governors);
+    sim.run(SECOND);
+    [5, 30_000].into_iter().for_each(|messages| sim.publish(messages));
+    sim.run(60 * SECOND);
+    assert_eq!((sim.uploads.len(), sim.reads), (0, 0));
+    sim.paused = None;
+    sim.drain();
+}
